@@ -1,0 +1,3 @@
+module github.com/mosaic-lens/smalti/tools
+
+go 1.26.8
