@@ -1,0 +1,228 @@
+package vfs
+
+import (
+	"bytes"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"syscall"
+)
+
+// sectorSize is the unit of allocation, and of atomicity in a torn write.
+const sectorSize = 512
+
+// inode is a file: what readers see, what a power loss keeps, and the changes between them.
+type inode struct {
+	current  content
+	durable  content
+	unsynced []contentChange
+	unlinked bool
+}
+
+type changeKind int
+
+const (
+	changeWrite changeKind = iota
+	changeAllocate
+	changePunch
+	changeTruncate // to the length offset
+)
+
+type contentChange struct {
+	kind   changeKind
+	offset int64
+	length int64
+	data   []byte // of changeWrite; immutable
+}
+
+// content is the bytes of a file, and which of its sectors occupy space.
+type content struct {
+	data           []byte
+	allocated      []bool
+	allocatedBytes int64
+}
+
+func (c *content) clone() content {
+	return content{slices.Clone(c.data), slices.Clone(c.allocated), c.allocatedBytes}
+}
+
+func countSectors(size int64) int64 { return (size + sectorSize - 1) / sectorSize }
+
+func (c *content) apply(change contentChange) {
+	size, end := int64(len(c.data)), change.offset+change.length
+	switch change.kind {
+	case changeWrite, changeAllocate:
+		c.resize(max(size, end))
+		copy(c.data[change.offset:], change.data)
+		c.setAllocated(change.offset/sectorSize, countSectors(end), true)
+	case changePunch:
+		clear(c.data[min(change.offset, size):min(end, size)])
+		c.setAllocated(countSectors(change.offset), min(end/sectorSize, countSectors(size)), false)
+	case changeTruncate:
+		c.resize(change.offset)
+	}
+}
+
+func (c *content) resize(size int64) {
+	if growth := size - int64(len(c.data)); growth >= 0 {
+		c.data = append(c.data, make([]byte, growth)...)
+		c.allocated = append(c.allocated, make([]bool, countSectors(size)-int64(len(c.allocated)))...)
+		return
+	}
+	c.setAllocated(countSectors(size), int64(len(c.allocated)), false)
+	c.data, c.allocated = c.data[:size], c.allocated[:countSectors(size)]
+}
+
+func (c *content) setAllocated(firstSector, endSector int64, allocated bool) {
+	for sector := firstSector; sector < endSector; sector++ {
+		switch {
+		case allocated && !c.allocated[sector]:
+			c.allocatedBytes += sectorSize
+		case !allocated && c.allocated[sector]:
+			c.allocatedBytes -= sectorSize
+		}
+		c.allocated[sector] = allocated
+	}
+}
+
+// countMissingBytes returns the space that a write to the range would allocate.
+func (c *content) countMissingBytes(offset, length int64) int64 {
+	var missing int64
+	for sector := offset / sectorSize; sector < countSectors(offset+length); sector++ {
+		if sector >= int64(len(c.allocated)) || !c.allocated[sector] {
+			missing += sectorSize
+		}
+	}
+	return missing
+}
+
+func (m *Memory) changeContent(node *inode, change contentChange) {
+	before := node.current.allocatedBytes
+	node.current.apply(change)
+	node.unsynced = append(node.unsynced, change)
+	if !node.unlinked {
+		m.usedBytes += node.current.allocatedBytes - before
+	}
+}
+
+type memoryFile struct {
+	memory    *Memory
+	name      string
+	node      *inode
+	bootCount int
+	closed    bool
+	holdsLock bool
+}
+
+func (f *memoryFile) isClosed() bool { return f.closed || f.bootCount != f.memory.bootCount }
+
+func (f *memoryFile) run(operation Operation, action func() error) error {
+	return f.memory.run(operation, f.name, func() error {
+		if f.isClosed() {
+			return fs.ErrClosed
+		}
+		return action()
+	})
+}
+
+func (f *memoryFile) change(operation Operation, change contentChange) error {
+	return f.run(operation, func() error {
+		if change.offset < 0 || change.length < 0 {
+			return syscall.EINVAL
+		}
+		if operation == OperationWrite {
+			if change.length == 0 {
+				return nil
+			}
+			missing := f.node.current.countMissingBytes(change.offset, change.length)
+			if missing > 0 && f.memory.usedBytes+missing > f.memory.capacity {
+				return syscall.ENOSPC
+			}
+		}
+		f.memory.changeContent(f.node, change)
+		return nil
+	})
+}
+
+func (f *memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	var count int
+	err := f.run(OperationRead, func() error {
+		if offset < 0 {
+			return syscall.EINVAL
+		}
+		data := f.node.current.data
+		count = copy(buffer, data[min(offset, int64(len(data))):])
+		return nil
+	})
+	if err == nil && count < len(buffer) {
+		err = io.EOF
+	}
+	return count, err
+}
+
+func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
+	if err := f.WriteVectorAt([][]byte{data}, offset); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (f *memoryFile) WriteVectorAt(buffers [][]byte, offset int64) error {
+	data := bytes.Join(buffers, nil)
+	return f.change(OperationWrite, contentChange{changeWrite, offset, int64(len(data)), data})
+}
+
+func (f *memoryFile) Allocate(offset, length int64) error {
+	return f.change(OperationWrite, contentChange{kind: changeAllocate, offset: offset, length: length})
+}
+
+func (f *memoryFile) PunchHole(offset, length int64) error {
+	return f.change(OperationPunch, contentChange{kind: changePunch, offset: offset, length: length})
+}
+
+func (f *memoryFile) Truncate(size int64) error {
+	return f.change(OperationTruncate, contentChange{kind: changeTruncate, offset: size})
+}
+
+func (f *memoryFile) StartWriteback(int64, int64) error { return nil }
+
+func (f *memoryFile) Size() (int64, error) {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if f.isClosed() {
+		return 0, fs.ErrClosed
+	}
+	return int64(len(f.node.current.data)), nil
+}
+
+func (f *memoryFile) Sync() error {
+	err := f.run(OperationSync, func() error {
+		for _, change := range f.node.unsynced {
+			f.node.durable.apply(change)
+		}
+		f.node.unsynced = nil
+		return nil
+	})
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if err != nil && !f.isClosed() {
+		// Linux marks the pages of a failed writeback clean: they stay
+		// readable, and no later sync writes them.
+		f.node.unsynced = nil
+	}
+	return err
+}
+
+func (f *memoryFile) Close() error {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if f.isClosed() {
+		return fs.ErrClosed
+	}
+	f.closed = true
+	if f.holdsLock {
+		delete(f.memory.locks, filepath.Clean(f.name))
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxVectorLength is Linux's IOV_MAX.
+const maxVectorLength = 1024
+
+// OS is the operating system's file system.
+type OS struct{}
+
+// OpenFile implements FS.
+func (OS) OpenFile(name string, flags int) (File, error) {
+	file, err := os.OpenFile(name, flags|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+// Remove implements FS.
+func (OS) Remove(name string) error { return os.Remove(name) }
+
+// Rename implements FS.
+func (OS) Rename(oldName, newName string) error { return os.Rename(oldName, newName) }
+
+// MkdirAll implements FS.
+func (system OS) MkdirAll(directory string) error {
+	directory = filepath.Clean(directory)
+	if info, err := os.Stat(directory); err == nil && info.IsDir() {
+		return nil
+	}
+	parent := filepath.Dir(directory)
+	if parent != directory {
+		if err := system.MkdirAll(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return system.SyncDir(parent)
+}
+
+// ReadDir implements FS.
+func (OS) ReadDir(directory string) ([]string, error) {
+	entries, err := os.ReadDir(directory)
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, err
+}
+
+// SyncDir implements FS.
+func (OS) SyncDir(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Lock implements FS.
+func (OS) Lock(name string) (io.Closer, error) {
+	file, err := os.OpenFile(name, os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = osFile{file}.call("lock", func(descriptor int) error {
+		err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB)
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return ErrLocked
+		}
+		return err
+	})
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// GetSpace implements FS.
+func (OS) GetSpace(directory string) (Space, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return Space{}, &fs.PathError{Op: "statfs", Path: directory, Err: err}
+	}
+	return Space{
+		TotalBytes:     int64(status.Blocks) * status.Frsize,
+		AvailableBytes: int64(status.Bavail) * status.Frsize,
+	}, nil
+}
+
+type osFile struct{ *os.File }
+
+// call runs a system call on the file's descriptor, which a concurrent Close
+// cannot release meanwhile, and repeats it after EINTR.
+func (f osFile) call(operation string, systemCall func(descriptor int) error) error {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := connection.Control(func(descriptor uintptr) {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			err = systemCall(int(descriptor))
+		}
+	})
+	if err = errors.Join(controlErr, err); err != nil {
+		return &fs.PathError{Op: operation, Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+func (f osFile) WriteVectorAt(buffers [][]byte, offset int64) error {
+	return f.call("pwritev", func(descriptor int) error {
+		for len(buffers) > 0 {
+			written, err := unix.Pwritev(descriptor, buffers[:min(len(buffers), maxVectorLength)], offset)
+			if err != nil {
+				return err
+			}
+			offset += int64(written)
+			for len(buffers) > 0 && written >= len(buffers[0]) {
+				written -= len(buffers[0])
+				buffers = buffers[1:]
+			}
+			if written > 0 {
+				buffers[0] = buffers[0][written:]
+			}
+		}
+		return nil
+	})
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f osFile) Allocate(offset, length int64) error {
+	return f.call("fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, 0, offset, length)
+	})
+}
+
+func (f osFile) PunchHole(offset, length int64) error {
+	return f.call("fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
+func (f osFile) StartWriteback(offset, length int64) error {
+	return f.call("sync_file_range", func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE)
+	})
+}
+
+func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
