@@ -1,0 +1,3 @@
+.PHONY: test-privileged
+test-privileged: ## Run test/ with partitions and disk faults (Linux, root, nft, ip, mkfs.ext4)
+	SMALTI_TEST_PRIVILEGED=1 go test -count=1 -timeout=30m ./test/...

@@ -1,0 +1,182 @@
+// Package cluster runs a Smalti cluster of real processes for a test, and
+// injects faults into it. It uses only the public interface: the binary,
+// cluster.json and HTTP.
+//
+//	c := cluster.Start(t, cluster.Options{VolumeSize: "1MiB"})
+//	cluster.Kill(c.MetadataNodes[0], c.VolumeServers[2])
+//	...
+//	cluster.Restart(c.MetadataNodes[0], c.VolumeServers[2])
+//
+// Functions fail the test instead of returning errors, so call them on the
+// test's goroutine and run load in the background. When the test ends, every
+// process is killed. A node that exited on its own, panicked or reported a data
+// race fails the test, and a failed test keeps the nodes' logs.
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startTimeout bounds start-up and recovery. It is long because it detects
+// hangs on a loaded machine; it is not a speed assertion.
+const startTimeout = 2 * time.Minute
+
+// Options configures `smalti dev`. The zero value is a small default cluster.
+type Options struct {
+	MetadataNodeCount int    // default 5
+	VolumeServerCount int    // default 4, the fewest that survive the loss of one
+	VolumeSize        string // default "8MiB"
+	DiskSize          string // default "1GiB"
+	// DistinctAddresses gives each node its own loopback address, which
+	// Network requires.
+	DistinctAddresses bool
+	// Directory holds the cluster; the default is t.TempDir().
+	Directory string
+	// ExtraArguments are appended to the `smalti dev` command line.
+	ExtraArguments []string
+	// Environment holds KEY=value settings for every process of the cluster.
+	Environment []string
+}
+
+// Cluster is a running `smalti dev` and its nodes.
+type Cluster struct {
+	Directory     string
+	MetadataNodes []*Node
+	VolumeServers []*Node
+
+	t           testing.TB
+	environment []string
+	processes   *processGroup
+	supervisor  *os.Process
+}
+
+// Start starts a cluster on free ports and returns once it accepts uploads.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	if options.Directory == "" {
+		options.Directory = t.TempDir()
+	}
+	volumeServerCount := cmp.Or(options.VolumeServerCount, 4)
+	arguments := []string{
+		BuildBinary(t), "dev",
+		"--dir", options.Directory,
+		"--base-port", strconv.Itoa(ReservePorts(t, 100+2*volumeServerCount)),
+		"--metadata-nodes", strconv.Itoa(cmp.Or(options.MetadataNodeCount, 5)),
+		"--volume-servers", strconv.Itoa(volumeServerCount),
+		"--volume-size", cmp.Or(options.VolumeSize, "8MiB"),
+		"--disk-size", cmp.Or(options.DiskSize, "1GiB"),
+	}
+	if options.DistinctAddresses {
+		arguments = append(arguments, "--distinct-addresses")
+	}
+	arguments = append(arguments, options.ExtraArguments...)
+
+	c := &Cluster{Directory: options.Directory, t: t, environment: options.Environment, processes: startProcessGroup(t)}
+	t.Cleanup(c.shutDown)
+	c.supervisor = c.processes.startProcess(arguments, c.environment, filepath.Join(c.Directory, "dev.log"))
+	c.loadManifest()
+	return c
+}
+
+func (c *Cluster) loadManifest() {
+	c.t.Helper()
+	var content []byte
+	WaitUntil(c.t, startTimeout, "smalti dev writes cluster.json", func() bool {
+		require.True(c.t, isRunning(c.supervisor), "smalti dev exited before it wrote cluster.json")
+		var err error
+		content, err = os.ReadFile(filepath.Join(c.Directory, "cluster.json"))
+		if !errors.Is(err, fs.ErrNotExist) {
+			require.NoError(c.t, err)
+		}
+		return err == nil
+	})
+	var manifest struct{ Nodes []*Node }
+	require.NoError(c.t, json.Unmarshal(content, &manifest))
+	for _, node := range manifest.Nodes {
+		process, err := os.FindProcess(node.PID)
+		require.NoError(c.t, err)
+		node.cluster, node.process = c, process
+		if node.Role == RoleMetadata {
+			c.MetadataNodes = append(c.MetadataNodes, node)
+		} else {
+			c.VolumeServers = append(c.VolumeServers, node)
+		}
+	}
+}
+
+// Nodes returns the metadata nodes, then the volume servers.
+func (c *Cluster) Nodes() []*Node {
+	return slices.Concat(c.MetadataNodes, c.VolumeServers)
+}
+
+// FindNode returns the node whose HTTP address is address, as in the "url" of
+// an assign or a lookup.
+func (c *Cluster) FindNode(address string) *Node {
+	c.t.Helper()
+	nodes := c.Nodes()
+	index := slices.IndexFunc(nodes, func(node *Node) bool { return node.Address == address })
+	require.GreaterOrEqual(c.t, index, 0, "no node has the address %q", address)
+	return nodes[index]
+}
+
+// ListAddresses returns the HTTP address (host:port) of each node.
+func ListAddresses(nodes []*Node) []string {
+	addresses := make([]string, len(nodes))
+	for i, node := range nodes {
+		addresses[i] = node.Address
+	}
+	return addresses
+}
+
+// NewCommand returns a smalti command that addresses this cluster.
+func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
+	c.t.Helper()
+	command := exec.CommandContext(c.t.Context(), BuildBinary(c.t), arguments...)
+	command.Env = append(os.Environ(), "SMALTI_METADATA="+strings.Join(ListAddresses(c.MetadataNodes), ","))
+	return command
+}
+
+// RunCommand runs a smalti command against this cluster, requires that it
+// succeeds, and returns its standard output.
+func (c *Cluster) RunCommand(arguments ...string) []byte {
+	c.t.Helper()
+	var errorOutput bytes.Buffer
+	command := c.NewCommand(arguments...)
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	require.NoError(c.t, err, "smalti %q\n%s%s", arguments, output, &errorOutput)
+	return output
+}
+
+// RequireNoCrash fails the test if a node has exited without being told to.
+func (c *Cluster) RequireNoCrash() {
+	c.t.Helper()
+	for _, node := range c.Nodes() {
+		require.True(c.t, node.process == nil || isRunning(node.process), "%s exited on its own", node.Name())
+	}
+}
+
+func (c *Cluster) shutDown() {
+	defer c.inspectLogs()
+	Kill(c.Nodes()...)
+	if c.supervisor != nil {
+		// SIGTERM lets a supervisor that never became ready stop its children.
+		_ = c.supervisor.Signal(syscall.SIGTERM)
+		WaitUntil(c.t, startTimeout, "smalti dev exits", func() bool { return !isRunning(c.supervisor) })
+	}
+}

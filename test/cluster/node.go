@@ -1,0 +1,162 @@
+package cluster
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The values of Node.Role.
+const (
+	RoleMetadata = "metadata"
+	RoleVolume   = "volume"
+)
+
+// Node is one entry of cluster.json. A test may change Command before a restart.
+type Node struct {
+	Role          string   `json:"role"`
+	Index         int      `json:"index"`
+	Address       string   `json:"http_address"`
+	PID           int      `json:"pid"`
+	DataDirectory string   `json:"data_dir"`
+	Command       []string `json:"command"`
+
+	cluster *Cluster
+	process *os.Process // nil while the test has the node stopped
+}
+
+// Name returns a name such as "metadata-0".
+func (n *Node) Name() string { return fmt.Sprintf("%s-%d", n.Role, n.Index) }
+
+// URL returns the node's HTTP URL for path, which starts with a slash.
+func (n *Node) URL(path string) string { return "http://" + n.Address + path }
+
+// Host returns the node's IP address.
+func (n *Node) Host() string {
+	host, _, err := net.SplitHostPort(n.Address)
+	require.NoError(n.cluster.t, err)
+	return host
+}
+
+var readinessClient = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// IsReady reports whether the node answers /readyz with 200.
+func (n *Node) IsReady() bool {
+	response, err := readinessClient.Get(n.URL("/readyz"))
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// Kill sends SIGKILL to all nodes at once and waits until they have exited.
+// It ignores nodes that are already stopped.
+func Kill(nodes ...*Node) { stopWithSignal(syscall.SIGKILL, nodes) }
+
+// Stop is Kill with SIGTERM: a graceful shutdown.
+func Stop(nodes ...*Node) { stopWithSignal(syscall.SIGTERM, nodes) }
+
+// WaitForExit waits for nodes that are expected to exit on their own.
+func WaitForExit(nodes ...*Node) {
+	for _, node := range nodes {
+		WaitUntil(node.cluster.t, startTimeout, node.Name()+" exits", func() bool { return !isRunning(node.process) })
+		node.process = nil
+	}
+}
+
+func stopWithSignal(signal syscall.Signal, nodes []*Node) {
+	for _, node := range nodes {
+		if node.process != nil && node.process.Signal(signal) != nil {
+			node.cluster.t.Errorf("%s had exited on its own", node.Name())
+		}
+	}
+	WaitForExit(nodes...)
+}
+
+// Pause sends SIGSTOP to the nodes.
+func Pause(nodes ...*Node) { sendSignal(syscall.SIGSTOP, nodes) }
+
+// Resume sends SIGCONT to the nodes.
+func Resume(nodes ...*Node) { sendSignal(syscall.SIGCONT, nodes) }
+
+func sendSignal(signal syscall.Signal, nodes []*Node) {
+	for _, node := range nodes {
+		require.NotNil(node.cluster.t, node.process, "%s is stopped", node.Name())
+		require.NoError(node.cluster.t, node.process.Signal(signal), "send %v to %s", signal, node.Name())
+	}
+}
+
+// Launch starts stopped nodes and returns without waiting for them.
+func Launch(nodes ...*Node) {
+	for _, node := range nodes {
+		c := node.cluster
+		require.Nil(c.t, node.process, "%s is already running", node.Name())
+		logPath := filepath.Join(c.Directory, node.Name()+".restarted.log")
+		node.process = c.processes.startProcess(node.Command, c.environment, logPath)
+		node.PID = node.process.Pid
+	}
+}
+
+// WaitUntilReady waits until each node answers /readyz with 200.
+func WaitUntilReady(nodes ...*Node) {
+	for _, node := range nodes {
+		t := node.cluster.t
+		WaitUntil(t, startTimeout, node.Name()+" is ready", func() bool {
+			require.True(t, isRunning(node.process), "%s is not running", node.Name())
+			return node.IsReady()
+		})
+	}
+}
+
+// Restart kills those of the nodes that are running, starts all of them, and
+// waits until they are ready.
+func Restart(nodes ...*Node) {
+	Kill(nodes...)
+	Launch(nodes...)
+	WaitUntilReady(nodes...)
+}
+
+// WipeDisk empties the data directory of a stopped node.
+func (n *Node) WipeDisk() {
+	t := n.cluster.t
+	require.Nil(t, n.process, "%s must be stopped before its disk is changed", n.Name())
+	entries, err := os.ReadDir(n.DataDirectory)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		require.NoError(t, os.RemoveAll(filepath.Join(n.DataDirectory, entry.Name())))
+	}
+}
+
+// BackUpDisk copies the data directory of a stopped node, replacing the node's
+// previous backup.
+func (n *Node) BackUpDisk() {
+	t := n.cluster.t
+	require.Nil(t, n.process, "%s must be stopped before its disk is copied", n.Name())
+	require.NoError(t, os.RemoveAll(n.getBackupDirectory()))
+	n.copyDirectory(n.DataDirectory, n.getBackupDirectory())
+}
+
+// RollBackDisk replaces the data directory of a stopped node with the copy
+// that BackUpDisk made.
+func (n *Node) RollBackDisk() {
+	n.WipeDisk()
+	n.copyDirectory(n.getBackupDirectory(), n.DataDirectory)
+}
+
+func (n *Node) getBackupDirectory() string {
+	return filepath.Join(n.cluster.Directory, n.Name()+".backup")
+}
+
+// copyDirectory uses cp because os.CopyFS loses modes and fills sparse files.
+func (n *Node) copyDirectory(source, destination string) {
+	output, err := exec.Command("cp", "-Rp", source+"/.", destination).CombinedOutput()
+	require.NoError(n.cluster.t, err, "%s", output)
+}
