@@ -1,0 +1,11 @@
+package protocol
+
+import "github.com/mosaic-lens/smalti/internal/rpc"
+
+// The procedures of a volume server, numbered 60 to 99.
+var (
+	// Put is authorized by the upload token in its request.
+	Put    = rpc.Declare[PutRequest, FileInfo](60, "Put", rpc.RoleAnonymous)
+	Get    = rpc.Declare[GetRequest, GetResponse](61, "Get", rpc.RoleAnonymous)
+	Remove = rpc.Declare[FileID, RemoveResponse](62, "Remove", rpc.RoleClient)
+)

@@ -1,0 +1,77 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// redialDelay is how long calls fail at once after a connection has failed.
+const redialDelay = 20 * time.Millisecond
+
+// Pool holds a process's clients, by address.
+type Pool struct {
+	dialer  Dialer
+	clients sync.Map // clientKey to *Client
+	ctx     context.Context
+	cancel  context.CancelFunc
+}
+
+type clientKey struct {
+	address string
+	bulk    bool
+}
+
+// NewPool returns an empty pool.
+func NewPool(dialer Dialer) *Pool {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Pool{dialer: dialer, ctx: ctx, cancel: cancel}
+}
+
+// Close fails all calls, present and future.
+func (p *Pool) Close() { p.cancel() }
+
+// Client returns the client of the node at address, which is host:port.
+func (p *Pool) Client(address string) *Client { return p.load(clientKey{address: address}) }
+
+// BulkClient is like Client, on a second connection: large messages on it do not
+// delay the small ones on the first.
+func (p *Pool) BulkClient(address string) *Client {
+	return p.load(clientKey{address: address, bulk: true})
+}
+
+func (p *Pool) load(key clientKey) *Client {
+	client, found := p.clients.Load(key)
+	if !found {
+		client, _ = p.clients.LoadOrStore(key, &Client{pool: p, address: key.address})
+	}
+	return client.(*Client)
+}
+
+// Client calls one node. It connects on first use, and again after a failure.
+type Client struct {
+	pool       *Pool
+	address    string
+	connection atomic.Pointer[connection]
+	// probeAt is 0 for a responsive node. For a node that lost a hedged call, it
+	// is the time, since processStart, at which to try the node again.
+	probeAt atomic.Int64
+}
+
+// Address returns the node's address.
+func (c *Client) Address() string { return c.address }
+
+// start sends a request; done is nil if it needs no response.
+func (c *Client) start(procedure uint16, request Message, done func([]byte, error)) {
+	current := c.connection.Load()
+	if current == nil || current.isReplaceable() {
+		if next := newConnection(); c.connection.CompareAndSwap(current, next) {
+			go next.run(c.pool, c.address)
+		}
+		current = c.connection.Load()
+	}
+	if err := current.start(procedure, request, done); err != nil && done != nil {
+		done(nil, err)
+	}
+}

@@ -1,0 +1,178 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A connection in use is closed after maxSilentChecks checks in which nothing
+// arrived. Waiting for TCP instead would leave it in retransmission backoff for
+// seconds after a partition heals. Counting checks, not elapsed time, keeps a
+// pause of this process from condemning its peers.
+const (
+	checkInterval   = 500 * time.Millisecond
+	maxSilentChecks = 4
+)
+
+// connection is the client's side of one TCP connection. It queues requests
+// while it dials, and is not reused after it fails.
+type connection struct {
+	queue    *sendQueue
+	received atomic.Bool // Bytes arrived since the last check.
+	failure  atomic.Pointer[failure]
+
+	mutex        sync.Mutex
+	pending      map[uint64]func([]byte, error) // nil after a failure.
+	lastCallID   uint64
+	watchdog     *time.Timer
+	watching     bool
+	sentOneWay   bool // Since the last check.
+	silentChecks int
+}
+
+type failure struct {
+	err  error
+	time time.Time
+}
+
+func newConnection() *connection {
+	return &connection{queue: newSendQueue(), pending: map[uint64]func([]byte, error){}}
+}
+
+func (c *connection) isReplaceable() bool {
+	failed := c.failure.Load()
+	return failed != nil && time.Since(failed.time) >= redialDelay
+}
+
+// start returns an error if and only if done will not be called.
+func (c *connection) start(procedure uint16, request Message, done func([]byte, error)) error {
+	h := header{tag: procedure}
+	c.mutex.Lock()
+	if c.pending == nil {
+		c.mutex.Unlock()
+		return c.failure.Load().err
+	}
+	if done != nil {
+		c.lastCallID++
+		h.callID = c.lastCallID
+		c.pending[h.callID] = done
+	} else {
+		c.sentOneWay = true
+	}
+	if !c.watching && c.watchdog != nil {
+		c.watching = true
+		c.watchdog.Reset(checkInterval)
+	}
+	c.mutex.Unlock()
+
+	if err := c.queue.push(h, request, maxQueuedBytes); err != nil && c.takePending(h.callID) != nil {
+		return err
+	}
+	return nil
+}
+
+func (c *connection) takePending(callID uint64) func([]byte, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	done := c.pending[callID]
+	delete(c.pending, callID)
+	return done
+}
+
+func (c *connection) run(pool *Pool, address string) {
+	socket, err := pool.dialer.dial(pool.ctx, address, "")
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	ctx, cancel := context.WithCancel(pool.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	failWith := func(cause error) {
+		c.fail(Errorf(Unavailable, "connection to %s failed: %w", address, cause))
+		cancel()
+	}
+	c.mutex.Lock()
+	c.watching = true
+	c.watchdog = time.AfterFunc(checkInterval, func() {
+		if !c.checkLiveness() {
+			failWith(fmt.Errorf("no reply for %v", maxSilentChecks*checkInterval))
+		}
+	})
+	c.mutex.Unlock()
+	go func() { failWith(c.queue.writeTo(ctx, socket)) }()
+	failWith(c.readResponses(socket))
+}
+
+// activityReader records progress inside a frame, which may be slow to arrive.
+type activityReader struct {
+	io.Reader
+	received *atomic.Bool
+}
+
+func (r activityReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	r.received.Store(true)
+	return count, err
+}
+
+func (c *connection) readResponses(socket net.Conn) error {
+	reader := bufio.NewReaderSize(activityReader{socket, &c.received}, readBufferSize)
+	for {
+		h, payload, err := readFrame(reader, MaxPayloadSize)
+		if err != nil {
+			return err
+		}
+		switch done := c.takePending(h.callID); {
+		case done == nil:
+		case h.tag == 0:
+			done(payload, nil)
+		default:
+			done(nil, Errorf(Code(h.tag), "%s", payload))
+		}
+	}
+}
+
+// checkLiveness returns false if the peer has been silent for too long. It
+// leaves the watchdog stopped on a connection that expects nothing.
+func (c *connection) checkLiveness() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.silentChecks++
+	if c.received.Swap(false) {
+		c.silentChecks = 0
+	}
+	if c.silentChecks >= maxSilentChecks {
+		return false
+	}
+	needsPing := c.silentChecks > 0 || c.sentOneWay
+	c.sentOneWay = false
+	c.watching = c.pending != nil && (needsPing || len(c.pending) > 0)
+	if c.watching {
+		c.watchdog.Reset(checkInterval)
+		if needsPing {
+			_ = c.queue.push(header{tag: pingProcedure}, new(Bytes), maxQueuedBytes) // A full queue provokes replies too.
+		}
+	}
+	return true
+}
+
+// fail completes every pending call with the connection's first error.
+func (c *connection) fail(err error) {
+	if !c.failure.CompareAndSwap(nil, &failure{err: err, time: time.Now()}) {
+		return
+	}
+	c.mutex.Lock()
+	pending := c.pending
+	c.pending = nil
+	c.mutex.Unlock()
+	for _, done := range pending {
+		done(nil, err)
+	}
+}

@@ -1,0 +1,144 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// Path is the URL path at which a node serves its Server.
+	Path = "/rpc"
+
+	// protocolName carries the wire format's version.
+	protocolName  = "smalti-rpc/1"
+	clusterHeader = "Smalti-Cluster"
+	streamHeader  = "Smalti-Stream"
+
+	// connectTimeout is below TCP's first SYN retransmission of one second, so a
+	// new attempt finds a healed link sooner than the kernel would.
+	connectTimeout   = 500 * time.Millisecond
+	handshakeTimeout = 2 * time.Second
+)
+
+// Dialer holds what a process needs to connect to nodes.
+type Dialer struct {
+	// ClusterID, if not empty, makes a node of another cluster refuse the connection.
+	ClusterID string
+	// Token is sent as a bearer credential if it is not empty.
+	Token string
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// LocalAddress, if not nil, is the source address of connections.
+	LocalAddress net.Addr
+}
+
+type handshakeError struct {
+	Error string `json:"error"`
+}
+
+// dial connects to address and upgrades the connection: to frames or, if stream
+// is not empty, to the byte stream of that name.
+func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, LocalAddr: d.LocalAddress}
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, Errorf(Unavailable, "%w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
+
+	conn := socket
+	if d.TLS != nil {
+		config := d.TLS.Clone()
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(address) // DialContext has parsed address.
+		}
+		conn = tls.Client(socket, config)
+	}
+	err = d.upgrade(conn, address, stream)
+	if !stop() {
+		return nil, Errorf(Unavailable, "handshake with %s: %w", address, ctx.Err())
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// upgrade may discard its read buffer, because a server sends nothing after its
+// response until the client has written.
+func (d *Dialer) upgrade(conn net.Conn, address, stream string) error {
+	request, err := http.NewRequest(http.MethodGet, "http://"+address+Path, nil)
+	if err != nil {
+		return Errorf(InvalidArgument, "address %q: %w", address, err)
+	}
+	request.Header = http.Header{
+		"Connection": {"Upgrade"}, "Upgrade": {protocolName},
+		clusterHeader: {d.ClusterID}, streamHeader: {stream},
+	}
+	if d.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+d.Token)
+	}
+	if err := request.Write(conn); err != nil {
+		return Errorf(Unavailable, "handshake with %s: %w", address, err)
+	}
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, readBufferSize)), request)
+	if err != nil {
+		return Errorf(Unavailable, "handshake with %s: %w", address, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		return nil
+	}
+	cause := handshakeError{Error: response.Status}
+	_ = json.NewDecoder(response.Body).Decode(&cause) // Other servers' bodies leave the status.
+	code := Code(response.StatusCode)
+	if code != Unauthenticated && code != PermissionDenied {
+		code = Unavailable // Any other refusal concerns this node, not the call.
+	}
+	return Errorf(code, "%s refused the connection: %s", address, cause.Error)
+}
+
+// checkUpgrade returns the privilege of a connection request.
+func (s *Server) checkUpgrade(request *http.Request) (Grant, error) {
+	if name := request.Header.Get("Upgrade"); name != protocolName {
+		return Grant{}, Errorf(InvalidArgument, "protocol %q is not supported: this node speaks %s", name, protocolName)
+	}
+	if id := request.Header.Get(clusterHeader); id != "" && id != s.clusterID {
+		return Grant{}, Errorf(Misdirected, "this node belongs to cluster %s, not to cluster %q", s.clusterID, id)
+	}
+	return s.authorize(request)
+}
+
+func refuseUpgrade(writer http.ResponseWriter, err error) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.WriteHeader(CodeOf(err).HTTPStatus())
+	_ = json.NewEncoder(writer).Encode(handshakeError{err.Error()}) // The peer may have left.
+}
+
+// acceptUpgrade may discard the server's read buffer, because a client sends
+// nothing after its request until it has read the response.
+func acceptUpgrade(writer http.ResponseWriter) (net.Conn, error) {
+	conn, _, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		return nil, err
+	}
+	if err = conn.SetDeadline(time.Time{}); err == nil {
+		_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocolName)
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}

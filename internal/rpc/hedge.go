@@ -1,0 +1,190 @@
+package rpc
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	minHedgeDelay = 5 * time.Millisecond
+	maxHedgeDelay = 250 * time.Millisecond
+	// probeInterval is how often an unresponsive node gets a duplicate of a call.
+	probeInterval = 500 * time.Millisecond
+)
+
+var processStart = time.Now()
+
+// Hedger estimates how long one kind of call may take before another node is
+// tried, as TCP estimates its retransmission timeout. The zero value is usable.
+type Hedger struct {
+	// MinDelay raises the lower bound of the delay, for calls that are costly to repeat.
+	MinDelay time.Duration
+
+	// Racing updates may lose a sample, which is harmless.
+	mean, deviation atomic.Int64
+}
+
+// Delay returns how long to wait for one node before trying the next.
+func (h *Hedger) Delay() time.Duration {
+	estimate := time.Duration(2*h.mean.Load() + 4*h.deviation.Load())
+	return max(min(estimate, maxHedgeDelay), minHedgeDelay, h.MinDelay)
+}
+
+func (h *Hedger) observe(latency time.Duration) {
+	difference := int64(latency) - h.mean.Load()
+	h.mean.Add(difference / 16)
+	h.deviation.Add((max(difference, -difference) - h.deviation.Load()) / 16)
+}
+
+// IsResponsive reports whether the node answered its latest hedged call in time.
+func (c *Client) IsResponsive() bool { return c.probeAt.Load() == 0 }
+
+func (c *Client) markUnresponsive() {
+	c.probeAt.CompareAndSwap(0, int64(time.Since(processStart)+probeInterval))
+}
+
+// claimProbe returns true for one caller in each probeInterval.
+func (c *Client) claimProbe() bool {
+	due, now := c.probeAt.Load(), time.Since(processStart)
+	return due != 0 && int64(now) >= due && c.probeAt.CompareAndSwap(due, int64(now+probeInterval))
+}
+
+// orderAttempts moves unresponsive nodes to the end. If the preferred node is due
+// for a probe, it stays first, and initialCount includes its substitute.
+func orderAttempts(clients []*Client) (ordered []*Client, initialCount int) {
+	if !slices.ContainsFunc(clients, func(c *Client) bool { return !c.IsResponsive() }) {
+		return clients, 1
+	}
+	var unresponsive []*Client
+	initialCount = 1
+	for _, client := range clients {
+		switch {
+		case client.IsResponsive():
+			ordered = append(ordered, client)
+		case len(ordered) == 0 && client.claimProbe():
+			ordered, initialCount = append(ordered, client), min(2, len(clients))
+		default:
+			unresponsive = append(unresponsive, client)
+		}
+	}
+	return append(ordered, unresponsive...), initialCount
+}
+
+// CallHedged calls the first responsive client, then the next whenever the
+// hedger's delay passes or a call fails with a node-specific code. It returns
+// the first other outcome, or an error once every client has failed. The
+// procedure must be safe to execute more than once.
+func (p Procedure[Request, Response]) CallHedged(
+	ctx context.Context, hedger *Hedger, clients []*Client, request *Request,
+) (*Response, error) {
+	if len(clients) == 0 {
+		return nil, Errorf(Unavailable, "call %s: no node is known", p.name)
+	}
+	type attempt struct {
+		outcome[Response]
+		index int
+	}
+	clients, initialCount := orderAttempts(clients)
+	attempts := make(chan attempt, len(clients))
+	delay := hedger.Delay()
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+
+	startedCount, failedCount := 0, 0
+	startNext := func() {
+		index, startTime := startedCount, time.Now()
+		startedCount++
+		p.Start(clients[index], request, func(response *Response, err error) {
+			switch latency := time.Since(startTime); {
+			case CodeOf(err) == Unavailable:
+				clients[index].markUnresponsive()
+			case err == nil:
+				hedger.observe(min(latency, 2*delay))
+				if latency <= delay && !clients[index].IsResponsive() {
+					clients[index].probeAt.Store(0)
+				}
+			}
+			attempts <- attempt{outcome[Response]{response, err}, index}
+		})
+	}
+	for range initialCount {
+		startNext()
+	}
+	var lastError error
+	for failedCount < len(clients) {
+		select {
+		case result := <-attempts:
+			if !CodeOf(result.err).IsNodeSpecific() {
+				if result.index >= initialCount {
+					for _, overtaken := range clients[:result.index] {
+						overtaken.markUnresponsive()
+					}
+				}
+				return result.response, result.err
+			}
+			failedCount++
+			// A stale location is reported in preference to a transient failure.
+			if CodeOf(lastError) != Misdirected {
+				lastError = result.err
+			}
+		case <-timer.C:
+		case <-ctx.Done():
+			if lastError != nil {
+				return nil, Errorf(Unavailable, "call %s: %w (last error: %v)", p.name, ctx.Err(), lastError)
+			}
+			return nil, Errorf(Unavailable, "call %s: %w", p.name, ctx.Err())
+		}
+		if startedCount < len(clients) {
+			startNext()
+			timer.Reset(delay)
+		}
+	}
+	return nil, lastError
+}
+
+// Group is a set of interchangeable nodes. Each group prefers them in an order of
+// its own, which spreads processes, and a failed node's load, over the others.
+type Group struct {
+	pool    *Pool
+	clients atomic.Pointer[[]*Client]
+	hedgers sync.Map // Procedure number to *Hedger.
+}
+
+// NewGroup returns the group of the nodes at addresses.
+func NewGroup(pool *Pool, addresses []string) *Group {
+	group := &Group{pool: pool}
+	group.clients.Store(new([]*Client))
+	group.SetAddresses(addresses)
+	return group
+}
+
+// Clients returns the members in order of preference. The caller must not modify the slice.
+func (g *Group) Clients() []*Client { return *g.clients.Load() }
+
+// SetAddresses replaces the members, unless addresses is empty or names the present ones.
+func (g *Group) SetAddresses(addresses []string) {
+	current := g.Clients()
+	clients := make([]*Client, len(addresses))
+	changed := len(clients) != len(current)
+	for index, address := range addresses {
+		clients[index] = g.pool.Client(address)
+		changed = changed || !slices.Contains(current, clients[index])
+	}
+	if changed && len(clients) > 0 {
+		rand.Shuffle(len(clients), func(i, j int) { clients[i], clients[j] = clients[j], clients[i] })
+		g.clients.Store(&clients)
+	}
+}
+
+// CallAny is CallHedged on the members of group.
+func (p Procedure[Request, Response]) CallAny(ctx context.Context, group *Group, request *Request) (*Response, error) {
+	hedger, found := group.hedgers.Load(p.number)
+	if !found {
+		hedger, _ = group.hedgers.LoadOrStore(p.number, new(Hedger))
+	}
+	return p.CallHedged(ctx, hedger.(*Hedger), group.Clients(), request)
+}

@@ -1,0 +1,89 @@
+package rpc
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// maxQueuedBytes is the size at which a send queue refuses frames.
+	maxQueuedBytes = 16 << 20
+	writeTimeout   = 30 * time.Second
+)
+
+// Buffers are pooled so that an idle connection holds none.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// sendQueue collects the frames of many goroutines for one write.
+type sendQueue struct {
+	filled  chan struct{} // Signaled when buffer becomes non-nil.
+	drained chan struct{} // Signaled when buffer becomes nil.
+
+	mutex  sync.Mutex
+	buffer *[]byte
+}
+
+func newSendQueue() *sendQueue {
+	return &sendQueue{filled: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
+}
+
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// push queues a frame, unless the queue holds limit bytes or more.
+func (q *sendQueue) push(h header, message Message, limit int) error {
+	size := message.SizeVT()
+	if size > MaxPayloadSize {
+		return Errorf(TooLarge, "message of %d bytes exceeds the limit of %d", size, MaxPayloadSize)
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.buffer == nil {
+		q.buffer = bufferPool.Get().(*[]byte)
+		signal(q.filled)
+	} else if len(*q.buffer) >= limit {
+		return Errorf(Unavailable, "overloaded: %d bytes are waiting to be sent", len(*q.buffer))
+	}
+	*q.buffer = appendFrame(*q.buffer, h, message, size)
+	return nil
+}
+
+func (q *sendQueue) isFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.buffer != nil && len(*q.buffer) >= maxQueuedBytes
+}
+
+// writeTo writes queued frames to conn until a write fails or ctx ends.
+func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
+	for {
+		select {
+		case <-q.filled:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		// Goroutines that are already runnable add their frames to this write.
+		runtime.Gosched()
+		q.mutex.Lock()
+		buffer := q.buffer
+		q.buffer = nil
+		q.mutex.Unlock()
+		signal(q.drained)
+
+		if err := conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+			return err
+		}
+		if _, err := conn.Write(*buffer); err != nil {
+			return err
+		}
+		*buffer = (*buffer)[:0]
+		bufferPool.Put(buffer)
+	}
+}
