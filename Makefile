@@ -1,5 +1,37 @@
+# Every target needs only Go unless its description says otherwise. "make help" lists them.
+
+.DEFAULT_GOAL := build
+
+.PHONY: build
+build: ## Build the static binary bin/smalti
+	CGO_ENABLED=0 go build -trimpath -o bin/smalti ./cmd/smalti
+
+.PHONY: run
+run: build ## Start a cluster on this machine; ARGS are passed to "smalti dev"
+	bin/smalti dev $(ARGS)
+
+.PHONY: test
+test: ## Run the tests
+	go test ./...
+
+.PHONY: race
+race: ## Run the in-process tests with the race detector (needs a C compiler)
+	go test -race ./client/... ./internal/...
+
+.PHONY: lint
+lint: ## Check formatting and run the linters
+	go tool -modfile=tools/lint.mod golangci-lint run
+
+.PHONY: format
+format: ## Format the source code
+	go tool -modfile=tools/lint.mod golangci-lint fmt
+
 .PHONY: generate
 generate: ## Regenerate the protobuf codecs
 	go tool -modfile=tools/buf.mod buf generate --template tools/buf.gen.yaml
+
+.PHONY: help
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "%-22s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
 -include make/*.mk

@@ -1,0 +1,100 @@
+package auth
+
+import (
+	"crypto/hmac"
+	"encoding/base64"
+	"encoding/binary"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// A token is the unpadded base64url encoding of 42 bytes, with big-endian integers:
+//
+//	0         1       2        6            14          18          22    42
+//	+---------+-------+--------+------------+-----------+-----------+-----+
+//	| version | scope | key id | expires at | volume id | first key | MAC |
+//	+---------+-------+--------+------------+-----------+-----------+-----+
+//
+// The MAC is HMAC-SHA-256 of the preceding bytes, truncated. The expiry is in Unix seconds.
+// Volume id and first key are zero except in upload tokens. See journal/tokens.md for why this is not a JWT.
+const (
+	tokenVersion = 1
+	claimsSize   = 22
+	macSize      = 20
+	tokenSize    = claimsSize + macSize
+	tokenLength  = tokenSize / 3 * 4
+)
+
+type claims struct {
+	scope              Scope
+	expiresAt          int64
+	volumeID, firstKey uint32
+}
+
+func (a *Authority) sign(c claims) string {
+	keys := a.keys.Load()
+	if keys == nil {
+		return ""
+	}
+	key := (*keys)[0]
+	var raw [tokenSize]byte
+	raw[0], raw[1] = tokenVersion, byte(c.scope)
+	binary.BigEndian.PutUint32(raw[2:], key.id)
+	binary.BigEndian.PutUint64(raw[6:], uint64(c.expiresAt))
+	binary.BigEndian.PutUint32(raw[14:], c.volumeID)
+	binary.BigEndian.PutUint32(raw[18:], c.firstKey)
+	mac := key.computeMAC([claimsSize]byte(raw[:]))
+	copy(raw[claimsSize:], mac[:])
+	var text [tokenLength]byte
+	base64.RawURLEncoding.Encode(text[:], raw[:])
+	return string(text[:])
+}
+
+// verify checks a token's format, signature and expiry. It uses required only in error messages.
+func (a *Authority) verify(token string, required Scope) (claims, error) {
+	if token == "" {
+		return claims{}, rpc.Errorf(rpc.Unauthenticated, "missing token: send \"Authorization: Bearer <token>\" with scope %q", required)
+	}
+	var raw [tokenSize]byte
+	if !decodeToken(&raw, token) {
+		return claims{}, rpc.Errorf(rpc.Unauthenticated, "malformed token")
+	}
+	keyID := binary.BigEndian.Uint32(raw[2:])
+	key := a.findKey(keyID)
+	if key == nil {
+		return claims{}, rpc.Errorf(rpc.Unauthenticated, "token was signed by key %08x, which is retired or belongs to another cluster", keyID)
+	}
+	if mac := key.computeMAC([claimsSize]byte(raw[:])); !hmac.Equal(mac[:], raw[claimsSize:]) {
+		return claims{}, rpc.Errorf(rpc.Unauthenticated, "token has an invalid signature")
+	}
+	c := claims{
+		scope:     Scope(raw[1]),
+		expiresAt: int64(binary.BigEndian.Uint64(raw[6:])),
+		volumeID:  binary.BigEndian.Uint32(raw[14:]),
+		firstKey:  binary.BigEndian.Uint32(raw[18:]),
+	}
+	if time.Now().Unix() > c.expiresAt {
+		return claims{}, rpc.Errorf(rpc.Unauthenticated, "token expired at %s", time.Unix(c.expiresAt, 0).UTC().Format(time.RFC3339))
+	}
+	return c, nil
+}
+
+func decodeToken(raw *[tokenSize]byte, token string) bool {
+	if len(token) != tokenLength {
+		return false
+	}
+	var text [tokenLength]byte
+	copy(text[:], token)
+	size, err := base64.RawURLEncoding.Decode(raw[:], text[:])
+	return err == nil && size == tokenSize && raw[0] == tokenVersion
+}
+
+func (a *Authority) findKey(id uint32) *Key {
+	for _, key := range *a.keys.Load() {
+		if key.id == id {
+			return key
+		}
+	}
+	return nil
+}

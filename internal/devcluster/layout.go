@@ -1,0 +1,162 @@
+package devcluster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+const (
+	volumePortOffset   = config.DefaultVolumePort - config.DefaultMetadataPort
+	addressesPerSubnet = 250
+	maxMetadataCount   = 9
+	minVolumeCount     = 3
+)
+
+// Layout is the shape of a cluster. It is stored in the cluster's directory, so a flag that a later run
+// omits keeps its value. The zero value of a field means that the flag was omitted.
+type Layout struct {
+	MetadataNodes     int         `json:"metadata_nodes" placeholder:"5" help:"Number of metadata nodes."`
+	VolumeServers     int         `json:"volume_servers" placeholder:"6" help:"Number of volume servers."`
+	Racks             int         `json:"racks" placeholder:"N" help:"Number of racks to spread the volume servers over. Default: no racks."`
+	VolumeSize        config.Size `json:"volume_size" placeholder:"SIZE" help:"Size at which a volume stops taking uploads, such as 64MiB. Default: 1/64 of the disk size, at most 1GiB."`
+	DiskSize          config.Size `json:"disk_size" placeholder:"SIZE" help:"Capacity of each volume server. Default: the file system's free space."`
+	BasePort          int         `json:"base_port" placeholder:"9333" help:"Port of the first metadata node. Volume servers start 67 ports higher."`
+	DistinctAddresses *bool       `json:"distinct_addresses" help:"Give each node its own loopback address, so that a firewall rule can cut any link (Linux)."`
+
+	ClusterID string `json:"cluster_id" kong:"-"`
+}
+
+// Node is one entry of cluster.json.
+type Node struct {
+	Role        string   `json:"role"`
+	Index       int      `json:"index"`
+	HTTPAddress string   `json:"http_address"`
+	PID         int      `json:"pid"`
+	DataDir     string   `json:"data_dir"`
+	Command     []string `json:"command"`
+}
+
+func (n Node) getName() string { return n.Role + "-" + strconv.Itoa(n.Index) }
+
+// resolveLayout fills the omitted fields of flags from the stored layout, or else from the defaults.
+func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, err error) {
+	stored := Layout{
+		MetadataNodes: 5, VolumeServers: 6, BasePort: config.DefaultMetadataPort,
+		DistinctAddresses: new(false), ClusterID: "dev-" + strings.ToLower(rand.Text()[:12]),
+	}
+	path := filepath.Join(directory, layoutFileName)
+	text, err := os.ReadFile(path)
+	if isNew = errors.Is(err, fs.ErrNotExist); !isNew {
+		if err := cmp.Or(err, json.Unmarshal(text, &stored)); err != nil {
+			return Layout{}, false, fmt.Errorf("read %s: %w", path, err)
+		}
+	}
+	layout = Layout{
+		MetadataNodes:     cmp.Or(flags.MetadataNodes, stored.MetadataNodes),
+		VolumeServers:     cmp.Or(flags.VolumeServers, stored.VolumeServers),
+		Racks:             cmp.Or(flags.Racks, stored.Racks),
+		VolumeSize:        cmp.Or(flags.VolumeSize, stored.VolumeSize),
+		DiskSize:          cmp.Or(flags.DiskSize, stored.DiskSize),
+		BasePort:          cmp.Or(flags.BasePort, stored.BasePort),
+		DistinctAddresses: cmp.Or(flags.DistinctAddresses, stored.DistinctAddresses),
+		ClusterID:         stored.ClusterID,
+	}
+	if !isNew && layout.MetadataNodes != stored.MetadataNodes {
+		return Layout{}, false, fmt.Errorf("--metadata-nodes is %d, but the cluster in %s was created with %d",
+			layout.MetadataNodes, directory, stored.MetadataNodes)
+	}
+	return layout, isNew, layout.validate()
+}
+
+func (l Layout) validate() error {
+	switch {
+	case l.MetadataNodes < 1 || l.MetadataNodes > maxMetadataCount:
+		return fmt.Errorf("--metadata-nodes is %d, expected 1 to %d", l.MetadataNodes, maxMetadataCount)
+	case l.VolumeServers < minVolumeCount:
+		return fmt.Errorf("--volume-servers is %d, but three replicas need at least %d", l.VolumeServers, minVolumeCount)
+	case l.Racks < 0:
+		return fmt.Errorf("--racks is %d, expected a positive number", l.Racks)
+	case l.BasePort < 1 || l.VolumeServers > math.MaxUint16+1-volumePortOffset-l.BasePort:
+		return fmt.Errorf("--base-port %d with %d volume servers needs ports outside 1 to 65535", l.BasePort, l.VolumeServers)
+	case l.DiskSize != 0 && l.VolumeSize > l.DiskSize/2:
+		return fmt.Errorf("--volume-size %s is more than half of --disk-size %s, which leaves no space for compaction", l.VolumeSize, l.DiskSize)
+	}
+	return nil
+}
+
+// chooseVolumeSize returns a size at which dozens of volumes fit on a disk, however small it is.
+func (l Layout) chooseVolumeSize(directory string) (config.Size, error) {
+	if l.VolumeSize != 0 {
+		return l.VolumeSize, nil
+	}
+	diskSize := l.DiskSize
+	if diskSize == 0 {
+		space, err := vfs.OS{}.GetSpace(directory)
+		if err != nil {
+			return 0, err
+		}
+		diskSize = config.Size(space.AvailableBytes)
+	}
+	const granularity = 64 << 10
+	return min(max(diskSize/64/granularity, 1)*granularity, 1<<30), nil
+}
+
+// planNodes returns the metadata nodes, then the volume servers.
+func (l Layout) planNodes(executable, directory string, volumeSize config.Size) (metadata, volumes []Node) {
+	var addresses []string
+	for i := range l.MetadataNodes {
+		addresses = append(addresses, l.formatAddress(fmt.Sprintf("127.1.0.%d", i+1), i))
+	}
+	newNode := func(role string, index int, address string, threadCount int, arguments ...string) Node {
+		node := Node{Role: role, Index: index, HTTPAddress: address}
+		node.DataDir = filepath.Join(directory, node.getName())
+		node.Command = append([]string{
+			executable, role, "--cluster-id", l.ClusterID, "--address", address, "--metadata", strings.Join(addresses, ","),
+			"--data-dir", node.DataDir, "--threads", strconv.Itoa(threadCount),
+		}, arguments...)
+		return node
+	}
+	// A Go process with idle threads spends CPU on waking them and on their search for work. Each tier gets
+	// enough threads to fill the machine, and each process at least two, so that a system call does not stall it.
+	coreCount := runtime.GOMAXPROCS(0)
+	countThreads := func(processCount int) int { return max((coreCount+processCount-1)/processCount, 2) }
+	for i, address := range addresses {
+		metadata = append(metadata, newNode("metadata", i, address, countThreads(l.MetadataNodes), "--volume-size", volumeSize.String()))
+	}
+	const sharedHeadroomMiB = 2048
+	headroom := config.Size(min(max(sharedHeadroomMiB/l.VolumeServers, 4), 32)) << 20
+	for j := range l.VolumeServers {
+		arguments := []string{"--gc-headroom", headroom.String()}
+		if l.DiskSize != 0 {
+			arguments = append(arguments, "--disk-size", l.DiskSize.String())
+		}
+		if l.Racks != 0 {
+			arguments = append(arguments, "--rack", "rack-"+strconv.Itoa(j%l.Racks))
+		}
+		host := fmt.Sprintf("127.2.%d.%d", j/addressesPerSubnet, j%addressesPerSubnet+1)
+		volumes = append(volumes, newNode("volume", j, l.formatAddress(host, volumePortOffset+j), countThreads(l.VolumeServers), arguments...))
+	}
+	return metadata, volumes
+}
+
+func (l Layout) formatAddress(distinctHost string, portOffset int) string {
+	host := "127.0.0.1"
+	if *l.DistinctAddresses {
+		host = distinctHost
+	}
+	return net.JoinHostPort(host, strconv.Itoa(l.BasePort+portOffset))
+}

@@ -1,0 +1,101 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// Replication is SeaweedFS's notation for three copies, the only replication that Smalti has.
+const Replication = "002"
+
+const maxFormSize = 4 << 10
+
+// unsupportedParameter describes a SeaweedFS parameter that would change the result if it were honored.
+type unsupportedParameter struct {
+	reason string
+	// neutralValues ask for what Smalti does anyway. So does the empty value.
+	neutralValues []string
+}
+
+var (
+	placementParameter = unsupportedParameter{reason: "the cluster chooses the placement"}
+	imageParameter     = unsupportedParameter{reason: "files are returned unchanged"}
+
+	unsupportedParameters = map[string]unsupportedParameter{
+		"ttl":                 {reason: "files do not expire"},
+		"replication":         {"every file has three copies (" + Replication + ")", []string{Replication}},
+		"collection":          {reason: "there are no collections"},
+		"dataCenter":          placementParameter,
+		"rack":                placementParameter,
+		"dataNode":            placementParameter,
+		"disk":                placementParameter,
+		"preallocate":         placementParameter,
+		"writableVolumeCount": placementParameter,
+		"memoryMapMaxSizeMb":  placementParameter,
+		"callback":            {reason: "use CORS instead of JSONP"},
+		"ts":                  {reason: "the server sets the modification time"},
+		"type":                {reason: "the server replicates every upload"},
+		"cm":                  {"large files need no chunk manifest", []string{"false"}},
+		"readDeleted":         {"a deleted file is never returned", []string{"false"}},
+		"width":               imageParameter,
+		"height":              imageParameter,
+		"mode":                imageParameter,
+		"crop_x1":             imageParameter,
+		"crop_y1":             imageParameter,
+		"crop_x2":             imageParameter,
+		"crop_y2":             imageParameter,
+	}
+)
+
+// ParseQuery returns the request's query parameters, or nil without an allocation if there are none.
+// It refuses, by name, a SeaweedFS parameter that Smalti does not honor. Other unknown parameters pass,
+// because browsers and caches append their own.
+func ParseQuery(r *http.Request) (url.Values, error) {
+	return parseParameters(r.URL.RawQuery)
+}
+
+// ParseForm is ParseQuery for endpoints, such as assign, that also take parameters from a form-encoded body.
+func ParseForm(r *http.Request) (url.Values, error) {
+	if r.Method != http.MethodPost || r.ContentLength == 0 {
+		return ParseQuery(r)
+	}
+	mediaType, _, _ := strings.Cut(r.Header.Get("Content-Type"), ";")
+	if !strings.EqualFold(strings.TrimSpace(mediaType), "application/x-www-form-urlencoded") {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "parameters in a body must be application/x-www-form-urlencoded, got %q", mediaType)
+	}
+	form, err := io.ReadAll(io.LimitReader(r.Body, maxFormSize+1))
+	if err != nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "read form: %v", err)
+	}
+	if len(form) > maxFormSize {
+		return nil, rpc.Errorf(rpc.TooLarge, "form exceeds the limit of %d bytes", maxFormSize)
+	}
+	return parseParameters(strings.TrimSpace(string(form)) + "&" + r.URL.RawQuery)
+}
+
+func parseParameters(encoded string) (url.Values, error) {
+	if encoded == "" {
+		return nil, nil
+	}
+	parameters, err := url.ParseQuery(encoded)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "malformed parameters: %v", err)
+	}
+	for name, values := range parameters {
+		parameter, isUnsupported := unsupportedParameters[name]
+		if !isUnsupported {
+			continue
+		}
+		for _, value := range values {
+			if value != "" && !slices.Contains(parameter.neutralValues, value) {
+				return nil, rpc.Errorf(rpc.InvalidArgument, "parameter %s=%q is not supported: %s", name, value, parameter.reason)
+			}
+		}
+	}
+	return parameters, nil
+}

@@ -1,0 +1,43 @@
+// Package node runs the parts that every process of a cluster has: the listener, TLS, the RPC upgrade,
+// health checks, metrics, CORS and graceful shutdown. A Service adds the role.
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// Environment is what a node provides to its Service. No field is nil.
+type Environment struct {
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	// RPC receives the calls of nodes and clients. A Service registers its handlers in its constructor.
+	RPC *rpc.Server
+	// Peers dials other nodes, with this node's source address and certificate.
+	Peers *rpc.Pool
+	// HTTP is Peers for HTTP requests. It does not follow redirects.
+	HTTP *http.Client
+	// Auth verifies tokens. The Service checks them on its own endpoints.
+	Auth *auth.Authority
+}
+
+// Service is the role of a node: a metadata node or a volume server.
+type Service interface {
+	// ServeHTTP gets every request that the node does not answer itself. It may be called before Run.
+	// It must not use the request, its header map or the ResponseWriter after it returns.
+	http.Handler
+	// Run does the background work until ctx is canceled, then releases all resources.
+	// If it returns earlier, the process exits with its error.
+	Run(ctx context.Context) error
+	// CheckReady returns why the node should get no traffic, or nil.
+	CheckReady(ctx context.Context) error
+	// Drain starts a graceful shutdown: it steers new work to other nodes, and returns when that has taken
+	// effect or ctx expires. The node then finishes the requests in progress and cancels Run.
+	Drain(ctx context.Context)
+}

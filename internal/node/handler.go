@@ -1,0 +1,115 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	readinessTimeout = 900 * time.Millisecond
+	pprofPrefix      = "/debug/pprof/"
+)
+
+// handler serves the endpoints that every node has, and passes the rest to the service.
+type handler struct {
+	service     Service
+	environment Environment
+	metrics     http.Handler
+	corsOrigins []string
+	isDraining  atomic.Bool
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength != 0 {
+		// A handler that streams a long body extends this deadline as it makes progress.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(httpapi.StallTimeout))
+	}
+	if len(h.corsOrigins) > 0 && h.applyCORS(w, r) {
+		return
+	}
+	switch path := r.URL.Path; {
+	case path == rpc.Path:
+		h.environment.RPC.ServeHTTP(w, r)
+	case path == "/healthz":
+		httpapi.WriteJSON(w, r, http.StatusOK, map[string]bool{"alive": true})
+	case path == "/readyz":
+		h.serveReadiness(w, r)
+	case path == "/metrics":
+		h.serveAuthorized(w, r, auth.ScopeMonitor, h.metrics.ServeHTTP)
+	case strings.HasPrefix(path, pprofPrefix):
+		h.serveAuthorized(w, r, auth.ScopeAdmin, serveProfile)
+	default:
+		h.service.ServeHTTP(w, r)
+	}
+}
+
+func (h *handler) serveAuthorized(w http.ResponseWriter, r *http.Request, scope auth.Scope, serve http.HandlerFunc) {
+	if err := h.environment.Auth.Authorize(r, scope); err != nil {
+		httpapi.WriteError(w, err)
+		return
+	}
+	serve(w, r)
+}
+
+func (h *handler) serveReadiness(w http.ResponseWriter, r *http.Request) {
+	if h.isDraining.Load() {
+		httpapi.WriteErrorStatus(w, http.StatusServiceUnavailable, "node is shutting down")
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), readinessTimeout)
+	defer cancel()
+	if err := h.service.CheckReady(ctx); err != nil {
+		httpapi.WriteErrorStatus(w, http.StatusServiceUnavailable, err.Error())
+		return
+	}
+	httpapi.WriteJSON(w, r, http.StatusOK, map[string]bool{"ready": true})
+}
+
+func serveProfile(w http.ResponseWriter, r *http.Request) {
+	switch strings.TrimPrefix(r.URL.Path, pprofPrefix) {
+	case "profile":
+		pprof.Profile(w, r)
+	case "trace":
+		pprof.Trace(w, r)
+	case "symbol":
+		pprof.Symbol(w, r)
+	default:
+		pprof.Index(w, r)
+	}
+}
+
+// applyCORS adds the CORS headers for an allowed origin. It returns true if it has answered a preflight.
+// Cookies are never allowed: a request's only credential is its token.
+func (h *handler) applyCORS(w http.ResponseWriter, r *http.Request) bool {
+	header, origin := w.Header(), r.Header.Get("Origin")
+	isPreflight := r.Method == http.MethodOptions && origin != ""
+	if slices.Contains(h.corsOrigins, "*") {
+		origin = "*"
+	} else {
+		header.Add("Vary", "Origin")
+	}
+	if !slices.Contains(h.corsOrigins, origin) {
+		if isPreflight {
+			httpapi.WriteError(w, rpc.Errorf(rpc.PermissionDenied, "origin %q is not in --cors-origins", origin))
+		}
+		return isPreflight
+	}
+	header.Set("Access-Control-Allow-Origin", origin)
+	header.Set("Access-Control-Expose-Headers", "*")
+	if isPreflight {
+		header.Set("Access-Control-Allow-Methods", "GET, HEAD, PUT, POST, DELETE")
+		header.Set("Access-Control-Allow-Headers", "Authorization, *")
+		header.Set("Access-Control-Max-Age", "86400")
+		w.WriteHeader(http.StatusNoContent)
+	}
+	return isPreflight
+}

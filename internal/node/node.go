@@ -1,0 +1,153 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+const (
+	maxHeaderBytes = 16 << 10
+	headerTimeout  = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
+)
+
+// Node is one process of a cluster.
+type Node struct {
+	// Config must be normalized.
+	Config *Config
+	Logger *slog.Logger
+	// NewService is called once, before the node accepts connections.
+	NewService func(Environment) (Service, error)
+	// Reload makes the node read its certificates and token keys again.
+	Reload <-chan os.Signal
+
+	credentials credentials
+}
+
+// Run serves until ctx is canceled, then shuts down gracefully. It returns early if the service fails.
+func (n *Node) Run(ctx context.Context) error {
+	if err := n.credentials.load(n.Config); err != nil {
+		return err
+	}
+	listener, err := listen(n.Config)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	registry := n.newRegistry(listener)
+	source, clientTLS := getSourceAddress(listener), n.credentials.newClientTLS()
+	environment := Environment{
+		Logger:  n.Logger,
+		Metrics: registry,
+		RPC:     rpc.NewServer(n.Config.ClusterID, n.credentials.authorizeConnection),
+		Peers:   rpc.NewPool(rpc.Dialer{ClusterID: n.Config.ClusterID, TLS: clientTLS, LocalAddress: source}),
+		HTTP:    newHTTPClient(source, clientTLS),
+		Auth:    &n.credentials.authority,
+	}
+	defer environment.HTTP.CloseIdleConnections()
+	defer environment.Peers.Close()
+	defer environment.RPC.Close()
+	service, err := n.NewService(environment)
+	if err != nil {
+		return err
+	}
+	return n.serve(ctx, listener, &handler{
+		service: service, environment: environment, corsOrigins: n.Config.CORSOrigins,
+		metrics: promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}),
+	})
+}
+
+func (n *Node) serve(ctx context.Context, listener net.Listener, h *handler) error {
+	if n.credentials.authority.Enabled() {
+		listener = tls.NewListener(listener, &tls.Config{
+			GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return n.credentials.serverTLS.Load(), nil },
+		})
+	}
+	server := &http.Server{
+		Handler:           h,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
+	}
+	defer server.Close()
+	serviceCtx, stopService := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopService()
+	serviceResult, serverResult := make(chan error, 1), make(chan error, 1)
+	go func() { serviceResult <- h.service.Run(serviceCtx) }()
+	go func() { serverResult <- server.Serve(listener) }()
+	n.Logger.Info("listening", "address", listener.Addr(), "cluster", n.Config.ClusterID,
+		"tls", n.credentials.authority.Enabled(), "version", version.Get())
+
+	for {
+		select {
+		case <-n.Reload:
+			if err := n.credentials.load(n.Config); err != nil {
+				n.Logger.Error("reload failed; the previous credentials stay in use", "error", err)
+			} else {
+				n.Logger.Info("reloaded the credentials")
+			}
+		case err := <-serviceResult:
+			return err
+		case err := <-serverResult:
+			stopService()
+			<-serviceResult
+			return fmt.Errorf("accept connections: %w", err)
+		case <-ctx.Done():
+			n.drain(h, server)
+			stopService()
+			if err := <-serviceResult; !errors.Is(err, context.Canceled) {
+				return err
+			}
+			return nil
+		}
+	}
+}
+
+// drain steers new requests to other nodes, and waits for those in progress.
+func (n *Node) drain(h *handler, server *http.Server) {
+	n.Logger.Info("shutting down")
+	ctx, cancel := context.WithTimeout(context.Background(), n.Config.ShutdownTimeout)
+	defer cancel()
+	h.isDraining.Store(true)
+	h.service.Drain(ctx)
+	if err := server.Shutdown(ctx); err != nil {
+		n.Logger.Warn("aborting the requests in progress", "timeout", n.Config.ShutdownTimeout, "error", err)
+		_ = server.Close()
+	}
+}
+
+func (n *Node) newRegistry(listener *limitedListener) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(registry)
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "smalti_build_info", Help: "Always 1; the labels identify the binary and the cluster.",
+		ConstLabels: prometheus.Labels{"version": version.Get(), "cluster": n.Config.ClusterID},
+	}).Set(1)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "smalti_connections", Help: "Open incoming connections."},
+		func() float64 { return float64(listener.openCount.Load()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "smalti_connections_refused_total", Help: "Connections closed because of --max-connections."},
+		func() float64 { return float64(listener.refusedCount.Load()) })
+	if n.credentials.authority.Enabled() {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "smalti_certificate_expiry_timestamp_seconds", Help: "When the first of the served certificates expires."},
+			n.credentials.getExpiry)
+	}
+	return registry
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package node
+
+import "syscall"
+
+func configureOutgoingSocket(_, _ string, _ syscall.RawConn) error { return nil }

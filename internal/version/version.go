@@ -1,0 +1,19 @@
+// Package version identifies the running binary.
+package version
+
+import "runtime/debug"
+
+// Release is the latest entry of CHANGELOG.md. The packaging reads it from this line.
+const Release = "0.1.0"
+
+// Get returns the release and, for a build from a git checkout, the commit.
+func Get() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return Release + "+" + setting.Value[:min(len(setting.Value), 10)]
+			}
+		}
+	}
+	return Release
+}
