@@ -15,6 +15,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
+const byteOrderMark = "\uFEFF"
+
 // File is a flag that names a TOML file whose keys are the command's other flags.
 // The command line overrides the environment, which overrides the file.
 // A relative path in the file is relative to the file's directory.
@@ -47,7 +49,7 @@ func readValues(path string, flags []*kong.Flag) (map[*kong.Flag]any, error) {
 		return nil, err
 	}
 	var document map[string]any
-	if err := toml.Unmarshal(bytes.TrimPrefix(text, []byte("\uFEFF")), &document); err != nil {
+	if err := toml.Unmarshal(bytes.TrimPrefix(text, []byte(byteOrderMark)), &document); err != nil {
 		if syntaxErr, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, column := syntaxErr.Position()
 			return nil, fmt.Errorf("line %d, column %d: %w", line, column, err)
