@@ -1,0 +1,205 @@
+package metadata
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+// volumeEntry is all state of one volume id.
+type volumeEntry struct {
+	id    uint32
+	dirty bool // used only by the goroutine that applies commands
+	// ordered is nil before the creation is applied, and after the drop.
+	ordered atomic.Pointer[Volume]
+
+	mutex          sync.Mutex
+	committed      bitmap
+	deleted        bitmap
+	committedCount uint32
+	liveCount      uint32        // committed and not deleted
+	replicas       []replicaData // sorted by id
+	pinnedDigests  map[uint32][]byte
+}
+
+// replicaData is the commutative state of a replica.
+type replicaData struct {
+	id uint32
+	// complete stands for a held set that contains every live file.
+	complete bool
+	held     bitmap
+	report   ReplicaReport
+}
+
+// Version orders the heartbeats of a server. The zero value precedes all.
+type Version struct {
+	Registration, Sequence uint64
+}
+
+func getVersion(heartbeat *protocol.HeartbeatRequest) Version {
+	return Version{heartbeat.GetRegistration(), heartbeat.GetSequence()}
+}
+
+func (v Version) isAfter(other Version) bool {
+	return cmp.Or(cmp.Compare(v.Registration, other.Registration), cmp.Compare(v.Sequence, other.Sequence)) > 0
+}
+
+// ReplicaReport is the newest protocol.ReplicaStatus of a replica.
+type ReplicaReport struct {
+	// Version is zero until the server has reported the replica.
+	Version                 Version
+	SizeBytes, GarbageBytes uint64
+	FinishedCompactionGrant uint64
+	FileCount, MissingCount uint32
+	Uploading               bool
+}
+
+// join applies a commutative command.
+func (c *contents) join(command *Command) {
+	switch kind := command.Kind.(type) {
+	case *Command_CommitFiles:
+		c.commitFiles(kind.CommitFiles)
+	case *Command_DeleteFiles:
+		c.deleteFiles(kind.DeleteFiles)
+	case *Command_ReportHeld:
+		c.reportHeld(kind.ReportHeld)
+	case *Command_Heartbeats:
+		for _, heartbeat := range kind.Heartbeats.Heartbeats {
+			c.joinHeartbeat(heartbeat)
+		}
+	default:
+		panic(fmt.Sprintf("ordered command %T was proposed as commutative", kind))
+	}
+}
+
+func (c *contents) commitFiles(files *CommitFiles) {
+	liveCount := 0
+	for index, word := range files.Words {
+		entry, wordIndex := c.touchVolume(files.Volumes[index]), files.WordIndexes[index]
+		entry.mutex.Lock()
+		entry.ensureReplica(files.FirstHolders[index]).addHeld(wordIndex, word)
+		entry.ensureReplica(files.SecondHolders[index]).addHeld(wordIndex, word)
+		added := entry.committed.addWord(wordIndex, word)
+		addedLiveCount := bits.OnesCount64(added &^ entry.deleted.getWord(wordIndex))
+		entry.committedCount += uint32(bits.OnesCount64(added))
+		entry.liveCount += uint32(addedLiveCount)
+		entry.mutex.Unlock()
+		liveCount += addedLiveCount
+	}
+	c.liveFileCount.Add(int64(liveCount))
+}
+
+func (c *contents) deleteFiles(files *DeleteFiles) {
+	liveCount := 0
+	for index, word := range files.Words {
+		entry, wordIndex := c.touchVolume(files.Volumes[index]), files.WordIndexes[index]
+		entry.mutex.Lock()
+		removedLiveCount := bits.OnesCount64(entry.deleted.addWord(wordIndex, word) & entry.committed.getWord(wordIndex))
+		entry.liveCount -= uint32(removedLiveCount)
+		entry.mutex.Unlock()
+		liveCount += removedLiveCount
+	}
+	c.liveFileCount.Add(-int64(liveCount))
+}
+
+func (c *contents) reportHeld(report *ReportHeld) {
+	for _, held := range report.Replicas {
+		entry := c.touchVolume(held.Volume)
+		entry.mutex.Lock()
+		replica := entry.ensureReplica(held.Replica)
+		for _, key := range held.Keys {
+			replica.addHeld(key/keysPerWord, 1<<(key%keysPerWord))
+		}
+		for _, pinned := range held.PinnedDigests {
+			entry.pinDigest(pinned)
+		}
+		entry.mutex.Unlock()
+	}
+	for _, name := range report.CompleteReplicas {
+		entry := c.touchVolume(name.Volume)
+		entry.mutex.Lock()
+		replica := entry.ensureReplica(name.Replica)
+		replica.complete, replica.held = true, bitmap{}
+		entry.mutex.Unlock()
+	}
+}
+
+func (c *contents) joinHeartbeat(heartbeat *protocol.HeartbeatRequest) {
+	version := getVersion(heartbeat)
+	if server := c.touchServer(heartbeat.Server); version.isAfter(getVersion(server.heartbeat.Load())) {
+		server.heartbeat.Store(copyHeartbeat(heartbeat, nil))
+	}
+	// Each replica has its own version: an older heartbeat may carry a change
+	// that a newer one does not repeat.
+	for _, status := range heartbeat.Replicas {
+		entry := c.touchVolume(status.Volume)
+		entry.mutex.Lock()
+		if replica := entry.ensureReplica(status.Replica); version.isAfter(replica.report.Version) {
+			replica.report = ReplicaReport{
+				Version: version, SizeBytes: status.SizeBytes, GarbageBytes: status.GarbageBytes,
+				FinishedCompactionGrant: status.FinishedCompactionGrant,
+				FileCount:               status.FileCount, MissingCount: status.MissingCount, Uploading: status.Uploading,
+			}
+		}
+		entry.mutex.Unlock()
+	}
+}
+
+// copyHeartbeat returns heartbeat with other replica statuses.
+func copyHeartbeat(heartbeat *protocol.HeartbeatRequest, replicas []*protocol.ReplicaStatus) *protocol.HeartbeatRequest {
+	return &protocol.HeartbeatRequest{
+		Server: heartbeat.Server, Registration: heartbeat.Registration, Sequence: heartbeat.Sequence,
+		Disks: heartbeat.Disks, Replicas: replicas, ReplicaDigest: heartbeat.ReplicaDigest,
+		Cursor: heartbeat.Cursor, Leaving: heartbeat.Leaving,
+	}
+}
+
+// searchReplica returns the position at which replica id is, or would be inserted.
+func (e *volumeEntry) searchReplica(id uint32) (position int, found bool) {
+	for position < len(e.replicas) && e.replicas[position].id < id {
+		position++
+	}
+	return position, position < len(e.replicas) && e.replicas[position].id == id
+}
+
+// getReplica returns the data of a replica, which is empty if nothing was joined.
+func (e *volumeEntry) getReplica(id uint32) replicaData {
+	if position, found := e.searchReplica(id); found {
+		return e.replicas[position]
+	}
+	return replicaData{id: id}
+}
+
+func (e *volumeEntry) ensureReplica(id uint32) *replicaData {
+	position, found := e.searchReplica(id)
+	if !found {
+		if e.replicas == nil {
+			e.replicas = make([]replicaData, 0, ReplicaCount)
+		}
+		e.replicas = slices.Insert(e.replicas, position, replicaData{id: id})
+	}
+	return &e.replicas[position]
+}
+
+// pinDigest records the digest of a committed file. A file has one content, so
+// two digests never differ; keeping the lower one makes this a join regardless.
+func (e *volumeEntry) pinDigest(pinned *protocol.PinnedDigest) {
+	if e.pinnedDigests == nil {
+		e.pinnedDigests = make(map[uint32][]byte)
+	}
+	if existing, found := e.pinnedDigests[pinned.Key]; !found || bytes.Compare(pinned.Digest, existing) < 0 {
+		e.pinnedDigests[pinned.Key] = pinned.Digest
+	}
+}
+
+func (r *replicaData) addHeld(wordIndex uint32, word uint64) {
+	if !r.complete {
+		r.held.addWord(wordIndex, word)
+	}
+}

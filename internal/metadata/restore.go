@@ -1,0 +1,200 @@
+package metadata
+
+import (
+	"fmt"
+	"iter"
+	"math/bits"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
+)
+
+// restorer builds new contents. It derives the indexes as records arrive, which
+// leaves little for Install to do on the log's goroutine.
+type restorer struct {
+	*contents
+	state     *State
+	diskUsage map[uint64]DiskUsage
+}
+
+// NewRestorer implements replog.StateMachine.
+func (s *State) NewRestorer() replog.Restorer {
+	return &restorer{contents: newContents(), state: s, diskUsage: make(map[uint64]DiskUsage)}
+}
+
+// Put implements replog.Restorer.
+func (r *restorer) Put(key uint64, value []byte) (err error) {
+	switch id := uint32(key); key >> 32 {
+	case clusterRecordKind:
+		err = r.putCluster(value)
+	case serverRecordKind:
+		err = r.putServer(id, value)
+	case volumeRecordKind:
+		err = r.putVolume(id, value)
+	default:
+		err = fmt.Errorf("unknown record kind %d", key>>32)
+	}
+	if err != nil {
+		return fmt.Errorf("metadata snapshot record %#x: %w", key, err)
+	}
+	return nil
+}
+
+// Install implements replog.Restorer.
+func (r *restorer) Install(index uint64, commutative iter.Seq2[uint64, []byte]) {
+	slices.Sort(r.writable)
+	for server, ids := range r.serverVolumes {
+		slices.Sort(ids)
+		r.serverVolumes[server] = slices.Compact(ids)
+	}
+	for _, entry := range r.servers.all() {
+		if server := entry.ordered.Load(); server != nil {
+			for index := range server.Disks {
+				server.Disks[index].DiskUsage = r.diskUsage[server.Disks[index].ID]
+			}
+		}
+	}
+	var slots []uint64
+	var commands []*Command
+	for slot, encoded := range commutative {
+		command := mustDecode(encoded)
+		r.join(command)
+		slots, commands = append(slots, slot), append(commands, command)
+	}
+	r.index.Store(index)
+	r.state.current.Store(r.contents)
+	r.state.orderedVersion.Add(1)
+	for _, observer := range r.state.observers {
+		if observer.Restored != nil {
+			observer.Restored(index)
+		}
+	}
+	for position, command := range commands {
+		r.state.notifyJoined(slots[position], command)
+	}
+}
+
+func (r *restorer) putCluster(value []byte) error {
+	var record ClusterRecord
+	if err := record.UnmarshalVT(value); err != nil {
+		return err
+	}
+	if record.FormatVersion != snapshotFormatVersion {
+		return fmt.Errorf("format version is %d, but this binary reads version %d", record.FormatVersion, snapshotFormatVersion)
+	}
+	r.nextVolume.Store(record.NextVolume)
+	r.nextServer, r.withdrawals = record.NextServer, record.Withdrawals
+	r.settings.Store(&Settings{
+		CompactionPaused: record.CompactionPaused, RepairPaused: record.RepairPaused, Rebalancing: record.Rebalancing,
+	})
+	return nil
+}
+
+func (r *restorer) putServer(id uint32, value []byte) error {
+	var record ServerRecord
+	if err := record.UnmarshalVT(value); err != nil {
+		return err
+	}
+	entry := &serverEntry{id: id}
+	entry.heartbeat.Store(record.Heartbeat)
+	if ordered := record.Ordered; ordered != nil {
+		server := &Server{
+			ID: id, Location: &protocol.Location{Address: ordered.Address, PublicAddress: ordered.PublicAddress},
+			Rack: ordered.Rack, Host: ordered.Host, ProcessID: string(ordered.ProcessId),
+			Registration: ordered.Registration, Draining: ordered.Draining, Removed: ordered.Removed,
+		}
+		for _, disk := range ordered.Disks {
+			server.Disks = append(server.Disks,
+				Disk{ID: disk.Id, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining})
+		}
+		entry.ordered.Store(server)
+	}
+	r.servers.set(id, entry)
+	return nil
+}
+
+func (r *restorer) putVolume(id uint32, value []byte) error {
+	// The record aliases value, which saves a copy of each bitmap.
+	var record VolumeRecord
+	if err := record.UnmarshalVTUnsafe(value); err != nil {
+		return err
+	}
+	entry := &volumeEntry{id: id}
+	if err := entry.decodeCommutativeState(&record); err != nil {
+		return err
+	}
+	if record.Ordered != nil {
+		volume, err := decodeOrderedVolume(id, record.Ordered)
+		if err != nil {
+			return err
+		}
+		entry.ordered.Store(volume)
+		r.indexVolume(volume)
+	}
+	r.liveFileCount.Add(int64(entry.liveCount))
+	r.volumes.set(id, entry)
+	return nil
+}
+
+func (r *restorer) indexVolume(volume *Volume) {
+	r.volumeCounts[volume.State].Add(1)
+	if volume.State == Writable {
+		r.writable = append(r.writable, volume.ID)
+	}
+	for _, replica := range volume.Replicas {
+		r.serverVolumes[replica.Server] = append(r.serverVolumes[replica.Server], volume.ID)
+		usage := r.diskUsage[replica.Disk]
+		usage.account(volume.ID, replica, 1)
+		r.diskUsage[replica.Disk] = usage
+	}
+}
+
+func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error) {
+	if len(record.Secret) != fileid.SecretSize || record.State < Writable || record.State > Sealed {
+		return nil, fmt.Errorf("volume has state %d and a secret of %d bytes", record.State, len(record.Secret))
+	}
+	volume := &Volume{
+		ID: id, Epoch: record.Epoch, State: record.State, Secret: [fileid.SecretSize]byte(record.Secret),
+		SizeLimitBytes: record.SizeLimitBytes, NextKey: record.NextKey, NextReplica: record.NextReplica,
+		CompactingReplica: record.CompactingReplica, CompactionGrant: record.CompactionGrant,
+		Replicas: make([]Replica, len(record.Replicas)),
+	}
+	for index, replica := range record.Replicas {
+		volume.Replicas[index] = Replica{
+			ID: replica.Id, Server: replica.Server, Disk: replica.Disk,
+			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes,
+		}
+	}
+	return volume, nil
+}
+
+func (e *volumeEntry) decodeCommutativeState(record *VolumeRecord) (err error) {
+	if e.committed, err = decodeBitmap(record.Committed); err != nil {
+		return fmt.Errorf("committed: %w", err)
+	}
+	if e.deleted, err = decodeBitmap(record.Deleted); err != nil {
+		return fmt.Errorf("deleted: %w", err)
+	}
+	for wordIndex, word := range e.committed.allWords() {
+		e.committedCount += uint32(bits.OnesCount64(word))
+		e.liveCount += uint32(bits.OnesCount64(word &^ e.deleted.getWord(wordIndex)))
+	}
+	for _, data := range record.Replicas {
+		replica := e.ensureReplica(data.Id)
+		if replica.held, err = decodeBitmap(data.Held); err != nil {
+			return fmt.Errorf("held by replica %d: %w", data.Id, err)
+		}
+		replica.complete = data.Complete
+		replica.report = ReplicaReport{
+			Version: Version{data.Registration, data.Sequence}, SizeBytes: data.SizeBytes, GarbageBytes: data.GarbageBytes,
+			FinishedCompactionGrant: data.FinishedCompactionGrant,
+			FileCount:               data.FileCount, MissingCount: data.MissingCount, Uploading: data.Uploading,
+		}
+	}
+	for _, pinned := range record.PinnedDigests {
+		e.pinDigest(&protocol.PinnedDigest{Key: pinned.Key, Digest: slices.Clone(pinned.Digest)})
+	}
+	return nil
+}

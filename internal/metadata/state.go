@@ -1,0 +1,240 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
+)
+
+// State is the metadata of a cluster. It implements replog.StateMachine.
+type State struct {
+	window    uint64
+	observers []Observer
+	// current is replaced as a whole when a snapshot is installed.
+	current        atomic.Pointer[contents]
+	orderedVersion atomic.Uint64
+}
+
+var _ replog.StateMachine = (*State)(nil)
+
+// Observer is told of changes after they become visible to readers. Its
+// functions run on the goroutine that applies commands, so they must not block.
+// They must not modify their arguments. Any of them may be nil.
+type Observer struct {
+	// VolumeChanged reports a new epoch, in slot order. previous is nil for a
+	// created volume, and current is nil for a dropped one.
+	VolumeChanged func(slot uint64, previous, current *Volume)
+	// ServerChanged reports a registration or an operator's change, in slot order.
+	ServerChanged func(slot uint64, server *Server)
+	// The next three report commutative commands: in any order, maybe repeatedly,
+	// and maybe before the creation of the volume or server that they name.
+	FilesDeleted     func(slot uint64, files *DeleteFiles)
+	HeldReported     func(slot uint64, report *ReportHeld)
+	HeartbeatApplied func(slot uint64, heartbeat *protocol.HeartbeatRequest)
+	// Restored reports that a snapshot at index replaced the state. The known
+	// commutative commands above index are then reported again.
+	Restored func(index uint64)
+}
+
+// contents is everything that a snapshot replaces.
+type contents struct {
+	index      atomic.Uint64
+	nextVolume atomic.Uint32
+	settings   atomic.Pointer[Settings]
+	volumes    table[volumeEntry]
+	servers    table[serverEntry]
+
+	volumeCounts  [Sealed + 1]atomic.Int64 // by state
+	liveFileCount atomic.Int64
+
+	indexMutex    sync.RWMutex
+	writable      idSet
+	serverVolumes map[uint32]idSet
+
+	// Only the goroutine that applies commands uses the remaining fields.
+	nextServer   uint32
+	withdrawals  []*Withdrawal // in order of final slot
+	dirtyVolumes []*volumeEntry
+	dirtyServers []*serverEntry
+}
+
+type serverEntry struct {
+	id        uint32
+	dirty     bool
+	ordered   atomic.Pointer[Server]
+	heartbeat atomic.Pointer[protocol.HeartbeatRequest] // without its replicas
+}
+
+// New returns an empty state for a log with the given window.
+func New(window uint64) *State {
+	state := &State{window: window}
+	state.current.Store(newContents())
+	return state
+}
+
+func newContents() *contents {
+	c := &contents{nextServer: 1, serverVolumes: make(map[uint32]idSet)}
+	c.nextVolume.Store(1)
+	c.settings.Store(new(Settings))
+	return c
+}
+
+// AddObserver must be called before the log starts to apply commands.
+func (s *State) AddObserver(observer Observer) {
+	s.observers = append(s.observers, observer)
+}
+
+// ApplyCommutative implements replog.StateMachine.
+func (s *State) ApplyCommutative(slot uint64, encoded []byte) {
+	command := mustDecode(encoded)
+	s.current.Load().join(command)
+	s.notifyJoined(slot, command)
+}
+
+// ApplyOrdered implements replog.StateMachine. It also accepts commutative
+// commands. command.proto gives the result of each kind.
+func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) any {
+	c := s.current.Load()
+	// Nodes call Advance at different indexes, but must agree on what is final here.
+	s.finalizeWithdrawals(c, slot-1)
+	apply := transition{contents: c, state: s, slot: slot}
+	command := mustDecode(encoded)
+	switch kind := command.Kind.(type) {
+	case *Command_RegisterServer:
+		server, err := apply.registerServer(kind.RegisterServer.GetRequest())
+		if err != nil {
+			return err
+		}
+		return server
+	case *Command_ConfigureServer:
+		return apply.configureServer(kind.ConfigureServer)
+	case *Command_CreateVolumes:
+		return apply.createVolumes(kind.CreateVolumes)
+	case *Command_GrantKeyRanges:
+		return apply.grantKeyRanges(kind.GrantKeyRanges)
+	case *Command_ChangeVolumes:
+		return apply.changeVolumes(kind.ChangeVolumes)
+	case *Command_ConfigureCluster:
+		apply.configureCluster(kind.ConfigureCluster)
+	default:
+		c.join(command)
+		s.notifyJoined(slot, command)
+	}
+	return nil
+}
+
+// Advance implements replog.StateMachine.
+func (s *State) Advance(index uint64) (targetIndex uint64) {
+	c := s.current.Load()
+	s.finalizeWithdrawals(c, index)
+	c.index.Store(index)
+	if len(c.withdrawals) == 0 {
+		return 0
+	}
+	return c.withdrawals[len(c.withdrawals)-1].FinalSlot
+}
+
+// finalizeWithdrawals completes the withdrawals whose window ends at or before index.
+func (s *State) finalizeWithdrawals(c *contents, index uint64) {
+	for len(c.withdrawals) > 0 && c.withdrawals[0].FinalSlot <= index {
+		withdrawal := c.withdrawals[0]
+		c.withdrawals = c.withdrawals[1:]
+		transition{contents: c, state: s, slot: withdrawal.FinalSlot}.finalize(withdrawal)
+	}
+}
+
+func (s *State) notifyJoined(slot uint64, command *Command) {
+	for _, observer := range s.observers {
+		switch kind := command.Kind.(type) {
+		case *Command_DeleteFiles:
+			if observer.FilesDeleted != nil {
+				observer.FilesDeleted(slot, kind.DeleteFiles)
+			}
+		case *Command_ReportHeld:
+			if observer.HeldReported != nil {
+				observer.HeldReported(slot, kind.ReportHeld)
+			}
+		case *Command_Heartbeats:
+			if observer.HeartbeatApplied != nil {
+				for _, heartbeat := range kind.Heartbeats.Heartbeats {
+					observer.HeartbeatApplied(slot, heartbeat)
+				}
+			}
+		}
+	}
+}
+
+// touchVolume returns the entry of a volume, created if necessary, and includes
+// it in the next snapshot.
+func (c *contents) touchVolume(id uint32) *volumeEntry {
+	entry := c.volumes.get(id)
+	if entry == nil {
+		entry = &volumeEntry{id: id}
+		c.volumes.set(id, entry)
+	}
+	if !entry.dirty {
+		entry.dirty = true
+		c.dirtyVolumes = append(c.dirtyVolumes, entry)
+	}
+	return entry
+}
+
+// touchServer is touchVolume for a server.
+func (c *contents) touchServer(id uint32) *serverEntry {
+	entry := c.servers.get(id)
+	if entry == nil {
+		entry = &serverEntry{id: id}
+		c.servers.set(id, entry)
+	}
+	if !entry.dirty {
+		entry.dirty = true
+		c.dirtyServers = append(c.dirtyServers, entry)
+	}
+	return entry
+}
+
+func (c *contents) getServer(id uint32) *Server {
+	if entry := c.servers.get(id); entry != nil {
+		return entry.ordered.Load()
+	}
+	return nil
+}
+
+// lookUpVolume returns a volume with its entry, or ErrUnknownVolume or ErrVolumeDropped.
+func (c *contents) lookUpVolume(id uint32) (*Volume, *volumeEntry, error) {
+	// The counter advances after a volume is published, so it must be read first.
+	if id == 0 || id >= c.nextVolume.Load() {
+		return nil, nil, ErrUnknownVolume
+	}
+	if entry := c.volumes.get(id); entry != nil {
+		if volume := entry.ordered.Load(); volume != nil {
+			return volume, entry, nil
+		}
+	}
+	return nil, nil, ErrVolumeDropped
+}
+
+func newInvalidError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, arguments...))
+}
+
+// idSet is a sorted set. Ids come from a counter, so most insertions append.
+type idSet []uint32
+
+func (set idSet) with(id uint32) idSet {
+	if position, found := slices.BinarySearch(set, id); !found {
+		return slices.Insert(set, position, id)
+	}
+	return set
+}
+
+func (set idSet) without(id uint32) idSet {
+	if position, found := slices.BinarySearch(set, id); found {
+		return slices.Delete(set, position, position+1)
+	}
+	return set
+}

@@ -1,0 +1,173 @@
+package metadata
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+)
+
+func (t transition) createVolumes(command *CreateVolumes) CreateResult {
+	result := CreateResult{FirstVolume: t.nextVolume.Load()}
+	if command.ExpectedNextVolume != result.FirstVolume {
+		result.Err = ErrConflict
+		return result
+	}
+	for _, request := range command.Volumes {
+		if result.Err = t.createVolume(request); result.Err != nil {
+			break
+		}
+		result.CreatedCount++
+	}
+	return result
+}
+
+func (t transition) createVolume(request *NewVolume) error {
+	id := t.nextVolume.Load()
+	if id == math.MaxUint32 {
+		return newInvalidError("all volume ids are used")
+	}
+	if len(request.Secret) != fileid.SecretSize || len(request.Replicas) != ReplicaCount {
+		return newInvalidError("new volume has %d replicas and a secret of %d bytes, expected %d and %d",
+			len(request.Replicas), len(request.Secret), ReplicaCount, fileid.SecretSize)
+	}
+	volume := &Volume{
+		ID: id, Epoch: 1, Secret: [fileid.SecretSize]byte(request.Secret), SizeLimitBytes: request.SizeLimitBytes,
+		NextReplica: 1, Replicas: make([]Replica, 0, ReplicaCount),
+	}
+	for _, target := range request.Replicas {
+		if err := t.appendReplica(volume, target, Replica{ReservedBytes: request.SizeLimitBytes}); err != nil {
+			return err
+		}
+	}
+	t.publishVolume(nil, volume)
+	return nil
+}
+
+// appendReplica places replica at target, if its reservation fits there.
+func (t transition) appendReplica(volume *Volume, target *Placement, replica Replica) error {
+	server := t.getServer(target.GetServer())
+	if !server.HasDisk(target.GetDisk()) || server.Removed {
+		return newInvalidError("server %d has no working disk %016x", target.GetServer(), target.GetDisk())
+	}
+	for _, other := range volume.Replicas {
+		if other.Server == server.ID && server.HasDisk(other.Disk) {
+			return newInvalidError("server %d already has replica %d of volume %d", server.ID, other.ID, volume.ID)
+		}
+	}
+	if disk := server.FindDisk(target.Disk); disk.ReservedBytes+replica.ReservedBytes+target.HeadroomBytes > disk.CapacityBytes {
+		return fmt.Errorf("reserve %d bytes on disk %016x of server %d: %w", replica.ReservedBytes, disk.ID, server.ID, ErrNoSpace)
+	}
+	replica.ID, replica.Server, replica.Disk = volume.NextReplica, server.ID, target.Disk
+	volume.Replicas = append(volume.Replicas, replica)
+	volume.NextReplica++
+	return nil
+}
+
+func (t transition) grantKeyRanges(command *GrantKeyRanges) []KeyRange {
+	ranges := make([]KeyRange, 0, len(command.Requests))
+	for _, request := range command.Requests {
+		previous, _, err := t.lookUpVolume(request.Volume)
+		limit := min(cmp.Or(request.KeyLimit, fileid.KeyLimit), fileid.KeyLimit)
+		if err != nil || previous.State != Writable || previous.NextKey >= limit || request.Count == 0 {
+			continue
+		}
+		granted := KeyRange{Volume: previous.ID, FirstKey: previous.NextKey, Count: min(request.Count, limit-previous.NextKey)}
+		ranges = append(ranges, granted)
+		// The epoch stays, or grants would make every compare-and-swap on a busy volume fail.
+		volume := *previous
+		volume.NextKey += granted.Count
+		t.touchVolume(volume.ID).ordered.Store(&volume)
+	}
+	return ranges
+}
+
+func (t transition) changeVolumes(command *ChangeVolumes) []error {
+	results := make([]error, len(command.Changes))
+	for index, change := range command.Changes {
+		results[index] = t.changeVolume(change)
+	}
+	return results
+}
+
+func (t transition) changeVolume(change *VolumeChange) error {
+	previous, _, err := t.lookUpVolume(change.Volume)
+	if err != nil {
+		return err
+	}
+	if change.Epoch != previous.Epoch {
+		return ErrConflict
+	}
+	volume := previous.cloneNextEpoch()
+	switch change.Action {
+	case VolumeChange_DRAIN:
+		volume.State = max(volume.State, Draining)
+	case VolumeChange_SEAL:
+		if volume.State < Sealing {
+			volume.State = Sealing
+			t.withdraw(Withdrawal_SEAL, volume.ID, 0)
+		}
+	case VolumeChange_FINISH_COMPACTION:
+		volume.CompactingReplica = 0
+	case VolumeChange_DROP:
+		if volume.State != Sealed {
+			return newInvalidError("volume %d cannot be dropped before its seal is final", volume.ID)
+		}
+		t.withdraw(Withdrawal_DROP, volume.ID, 0)
+		volume = nil
+	default:
+		if err := t.changeReplica(volume, change); err != nil {
+			return err
+		}
+	}
+	t.publishVolume(previous, volume)
+	return nil
+}
+
+// changeReplica applies the actions that name a replica.
+func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
+	replica := volume.FindReplica(change.Replica)
+	if replica == nil {
+		return fmt.Errorf("replica %d of volume %d: %w", change.Replica, volume.ID, ErrUnknownReplica)
+	}
+	switch change.Action {
+	case VolumeChange_ADD_REPLICA:
+		if replica.Replaces != 0 || volume.FindSuccessor(replica.ID) != nil {
+			return newInvalidError("replica %d of volume %d is already part of a move", replica.ID, volume.ID)
+		}
+		volume.State = max(volume.State, Draining)
+		return t.appendReplica(volume, change.Target,
+			Replica{KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes})
+	case VolumeChange_REMOVE_REPLICA:
+		return t.removeReplica(volume, *replica)
+	case VolumeChange_START_COMPACTION:
+		volume.CompactingReplica = replica.ID
+		volume.CompactionGrant++
+	case VolumeChange_RESERVE:
+		replica.ReservedBytes = change.SizeBytes
+	default:
+		panic(fmt.Sprintf("volume action %d at slot %d is unknown; a newer version wrote it", change.Action, t.slot))
+	}
+	return nil
+}
+
+// removeReplica ends a move: removing the source completes it, and removing the
+// target rolls it back. No other replica can be removed, so ReplicaCount remain.
+func (t transition) removeReplica(volume *Volume, replica Replica) error {
+	if successor := volume.FindSuccessor(replica.ID); successor != nil {
+		if volume.State != Sealed {
+			return newInvalidError("replica %d of volume %d cannot be removed before the seal is final", replica.ID, volume.ID)
+		}
+		successor.Replaces = 0
+	} else if replica.Replaces == 0 {
+		return newInvalidError("replica %d of volume %d has no replacement", replica.ID, volume.ID)
+	}
+	volume.Replicas = slices.DeleteFunc(volume.Replicas, func(other Replica) bool { return other.ID == replica.ID })
+	if volume.CompactingReplica == replica.ID {
+		volume.CompactingReplica = 0
+	}
+	t.withdraw(Withdrawal_REMOVE_REPLICA, volume.ID, replica.ID)
+	return nil
+}
