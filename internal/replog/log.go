@@ -10,9 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-// DefaultWindow is the default of Config.Window: about ten seconds of slots at peak traffic.
-const DefaultWindow = 1 << 18
-
 // Config describes one node of a log.
 type Config struct {
 	ClusterID string

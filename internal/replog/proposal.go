@@ -1,16 +1,21 @@
 package replog
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/consensus"
 )
 
 // RequestTimeout bounds every proposal and read round, so that a node without a majority can
 // answer its own callers within a second.
 const RequestTimeout = 700 * time.Millisecond
 
-// MaxCommandSize is the size limit of a command, in bytes.
-const MaxCommandSize = 4 << 20
+// MaxCommandSize is the size limit of a command, in bytes, counting 8 for each conflict key. It
+// leaves room in a consensus batch for the commands that precede it.
+const MaxCommandSize = consensus.MaxBatchBytes - fullBatchBytes - binary.MaxVarintLen32
 
 var (
 	// ErrUnavailable reports that the node could not reach a majority within RequestTimeout, or is
@@ -18,6 +23,9 @@ var (
 	ErrUnavailable = errors.New("replicated log is unavailable")
 	// ErrOverloaded reports a full queue. The request had no effect.
 	ErrOverloaded = errors.New("replicated log is overloaded")
+
+	errFarBehind      = fmt.Errorf("%w: this node is downloading a snapshot", ErrUnavailable)
+	errOutcomeUnknown = fmt.Errorf("%w: a snapshot hides the outcome of the proposal", ErrUnavailable)
 )
 
 // Class determines when a command is applied and acknowledged.

@@ -1,6 +1,10 @@
 package replog
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/mosaic-lens/smalti/internal/replog/snapshot"
+)
 
 // ProcessID identifies one run of one node. Every start draws a new one at random.
 type ProcessID [16]byte
@@ -51,7 +55,7 @@ type Changes interface {
 }
 
 // MaxRecordSize is the size limit of a snapshot record, in bytes.
-const MaxRecordSize = 64 << 20
+const MaxRecordSize = snapshot.MaxRecordSize
 
 // RecordWriter receives the changed records of a snapshot, each key at most once.
 type RecordWriter interface {

@@ -96,14 +96,14 @@ type Batch struct {
 	frame []byte
 }
 
-// Reserve appends a record of size bytes and returns it for the caller to fill.
-func (b *Batch) Reserve(size int) []byte {
+// Append adds the record that encode appends to its argument.
+func (b *Batch) Append(encode func(buffer []byte) []byte) {
 	if len(b.frame) == 0 {
 		b.frame = append(b.frame, make([]byte, frameHeaderSize)...)
 	}
-	b.frame = byteOrder.AppendUint32(b.frame, uint32(size))
-	b.frame = append(b.frame, make([]byte, size)...)
-	return b.frame[len(b.frame)-size:]
+	start := len(b.frame)
+	b.frame = encode(byteOrder.AppendUint32(b.frame, 0))
+	byteOrder.PutUint32(b.frame[start:], uint32(len(b.frame)-start-recordHeaderSize))
 }
 
 // Size returns the number of bytes that the batch takes on disk, which is 0 if it is empty.

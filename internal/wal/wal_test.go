@@ -25,7 +25,7 @@ func newTestDisk(t testing.TB, seed uint64) *vfs.Memory {
 func newBatch(records ...string) *Batch {
 	batch := &Batch{}
 	for _, record := range records {
-		copy(batch.Reserve(len(record)), record)
+		batch.Append(func(buffer []byte) []byte { return append(buffer, record...) })
 	}
 	return batch
 }

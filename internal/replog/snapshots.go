@@ -1,0 +1,142 @@
+package replog
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/consensus"
+	"github.com/mosaic-lens/smalti/internal/replog/snapshot"
+)
+
+// batchOverheadBytes approximates the memory of a retained batch beyond its content.
+const batchOverheadBytes = 200
+
+// logPosition is the progress of the log at the capture of a snapshot.
+type logPosition struct {
+	index        uint64
+	time         time.Duration
+	loggedBytes  int64
+	writtenBytes int64
+}
+
+// snapshots schedules a node's snapshots and the truncation of its log. Neither waits for a peer,
+// so the write-ahead log and memory are bounded however long one is away.
+type snapshots struct {
+	store  snapshot.Store
+	isBusy bool // a job is changing store
+	// base is the snapshot that the state machine's changes are relative to. durable is the one
+	// that a restart would load. They differ after a download that the log overtook.
+	base, durable snapshot.Manifest
+
+	loggedBytes  int64 // the memory of all batches chosen so far
+	writtenBytes int64 // the bytes of all commits so far
+	lastCapture  logPosition
+	// retained lists the durable snapshots above the truncation index, oldest first.
+	retained []logPosition
+}
+
+// startStoreJob runs a job with exclusive access to the store.
+func (n *Node) startStoreJob(run func() error, done func()) {
+	n.snapshots.isBusy = true
+	n.startJob(JobBackground, run, func() {
+		n.snapshots.isBusy = false
+		done()
+	})
+}
+
+func (n *Node) isSnapshotDue() bool {
+	s, limits := &n.snapshots, &n.config.Limits
+	growth := max(s.loggedBytes-s.lastCapture.loggedBytes, s.writtenBytes-s.lastCapture.writtenBytes)
+	return growth >= limits.RetentionBytes/2 ||
+		growth >= limits.SnapshotBytes && n.now-s.lastCapture.time >= limits.SnapshotInterval
+}
+
+func (n *Node) startSnapshot() {
+	s := &n.snapshots
+	if s.isBusy || n.download != nil || n.appliedIndex <= s.durable.Index || !n.isSnapshotDue() {
+		return
+	}
+	position := logPosition{n.appliedIndex, n.now, s.loggedBytes, s.writtenBytes}
+	s.lastCapture = position
+	changes, manifest := n.machine.CaptureChanges(), s.base
+	n.startStoreJob(func() (err error) {
+		manifest, err = s.store.Append(manifest, position.index, func(writer *snapshot.Writer) error { return changes.WriteTo(writer) })
+		return err
+	}, func() {
+		s.base, s.durable = manifest, manifest
+		s.retained = append(s.retained, position)
+		n.counters.Snapshots++
+		n.mergeLayers()
+	})
+}
+
+func (n *Node) mergeLayers() {
+	s := &n.snapshots
+	manifest := s.base
+	n.startStoreJob(func() (err error) {
+		manifest, err = s.store.Merge(manifest)
+		return err
+	}, func() {
+		s.base, s.durable = manifest, manifest
+		n.removeUnusedLayers()
+	})
+}
+
+// listUsedLayers returns the layers of this node's snapshot and of those that peers are downloading.
+func (n *Node) listUsedLayers() []snapshot.Layer {
+	layers := slices.Concat(n.snapshots.base.Layers, n.snapshots.durable.Layers)
+	for _, upload := range n.uploads {
+		if n.now < upload.expiry {
+			layers = append(layers, upload.manifest.Layers...)
+		}
+	}
+	return layers
+}
+
+func (n *Node) removeUnusedLayers() {
+	used := n.listUsedLayers()
+	n.startStoreJob(func() error { return n.snapshots.store.RemoveUnusedLayers(used) }, func() {})
+}
+
+// truncateLog frees the slots that lagging peers have had enough time to fetch.
+func (n *Node) truncateLog() {
+	s, limits := &n.snapshots, &n.config.Limits
+	for len(s.retained) > 0 {
+		oldest := s.retained[0]
+		// A peer that is downloading a snapshot needs the slots above it next.
+		isNeeded := n.now-oldest.time < limits.RetentionTime || slices.ContainsFunc(n.uploads, func(upload upload) bool {
+			return n.now < upload.expiry && upload.manifest.Index < oldest.index
+		})
+		// Truncation at oldest keeps what was logged after it.
+		if isNeeded && s.loggedBytes-oldest.loggedBytes < limits.RetentionBytes {
+			return
+		}
+		n.core.Truncate(consensus.Slot(oldest.index))
+		s.retained = s.retained[1:]
+	}
+}
+
+// installSnapshot replaces the state with a peer's durable snapshot, which restorer has loaded.
+func (n *Node) installSnapshot(manifest snapshot.Manifest, restorer Restorer) {
+	s := &n.snapshots
+	s.base, s.retained = manifest, nil
+	s.lastCapture = logPosition{manifest.Index, n.now, s.loggedBytes, s.writtenBytes}
+	n.core.InstallSnapshot(consensus.Slot(manifest.Index))
+	output := n.core.TakeOutput()
+	restorer.Install(manifest.Index, iterateCommutative(output.Chosen))
+	n.advanceMachine(manifest.Index)
+	n.handleOutput(output)
+}
+
+func iterateCommutative(batches []consensus.ChosenBatch) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		for _, chosen := range batches {
+			for _, command := range iterateCommands(chosen.Batch, Commutative) {
+				if !yield(uint64(chosen.Slot), command) {
+					return
+				}
+			}
+		}
+	}
+}
