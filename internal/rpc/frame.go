@@ -15,7 +15,7 @@ import (
 //
 // From the client, the tag is the procedure number, and call id 0 asks for no
 // response. From the server, the tag is an error Code with its text as the
-// payload, or 0 for success. Procedure 0 is a ping, answered with call id 0.
+// payload, or 0 for success. Procedure 0 is Ping, which is always answered.
 const (
 	headerSize    = 14
 	pingProcedure = 0

@@ -53,6 +53,36 @@ func (c *Client) claimProbe() bool {
 	return due != 0 && int64(now) >= due && c.probeAt.CompareAndSwap(due, int64(now+probeInterval))
 }
 
+// Probe pings the node, and records whether it answers within timeout.
+func (c *Client) Probe(ctx context.Context, timeout time.Duration) error {
+	pingCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := Ping.Call(pingCtx, c, new(Bytes))
+	if err == nil {
+		c.probeAt.Store(0)
+	} else if ctx.Err() == nil {
+		c.markUnresponsive()
+	}
+	return err
+}
+
+// OrderByResponsiveness returns clients with the unresponsive ones last, for
+// callers that cannot hedge. It probes those in the background.
+func OrderByResponsiveness(clients []*Client) []*Client {
+	var responsive, unresponsive []*Client
+	for _, client := range clients {
+		if client.IsResponsive() {
+			responsive = append(responsive, client)
+			continue
+		}
+		unresponsive = append(unresponsive, client)
+		if client.claimProbe() {
+			go func() { _ = client.Probe(client.pool.ctx, maxHedgeDelay) }() // Probe records the outcome.
+		}
+	}
+	return append(responsive, unresponsive...)
+}
+
 // orderAttempts moves unresponsive nodes to the end. If the preferred node is due
 // for a probe, it stays first, and initialCount includes its substitute.
 func orderAttempts(clients []*Client) (ordered []*Client, initialCount int) {

@@ -66,6 +66,9 @@ func Declare[Request, Response any, _ messagePointer[Request], _ messagePointer[
 	return Procedure[Request, Response]{number: number, name: name, role: role}
 }
 
+// Ping is answered by every server, from the connection's read goroutine.
+var Ping = Declare[Bytes, Bytes](pingProcedure, "Ping", RoleAnonymous)
+
 // decode is safe for every T that Declare accepts.
 func decode[T any](payload []byte) (*T, error) {
 	message := new(T)

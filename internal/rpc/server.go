@@ -138,7 +138,7 @@ func (s *session) waitForQueueSpace() bool {
 
 func (s *Server) dispatch(peer *session, h header, payload []byte) {
 	if h.tag == pingProcedure {
-		_ = peer.queue.push(header{}, new(Bytes), maxQueuedBytes) // Any queued frame answers a ping.
+		_ = peer.queue.push(header{callID: h.callID}, new(Bytes), math.MaxInt) // Cannot fail without a limit.
 		return
 	}
 	call := serverCall{session: peer, id: h.callID}

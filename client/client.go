@@ -1,0 +1,165 @@
+// Package client saves, reads and deletes files in a Smalti cluster.
+//
+//	store, err := client.New(client.Config{Addresses: []string{"127.0.0.1:9333"}})
+//	...
+//	defer store.Close()
+//	info, err := store.Upload(ctx, photo, client.Attributes{Name: "cat.jpg"})
+//	...
+//	file, err := store.Get(ctx, info.ID)
+//
+// A Client hedges each call across metadata nodes or replicas, and retries it
+// while the cluster is unavailable, so the failure of a node is not an error.
+// Share one Client: concurrent calls are batched on its connections.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	// DefaultRetryTimeout is the default of Config.RetryTimeout.
+	DefaultRetryTimeout = 10 * time.Second
+
+	memberRefreshInterval = 10 * time.Second
+	// minPutHedgeDelay is above a routine fsync stall, because a hedged upload
+	// costs the cluster a second round of replication.
+	minPutHedgeDelay = 30 * time.Millisecond
+)
+
+// Config configures a Client. Only Addresses is required.
+type Config struct {
+	// Addresses lists metadata nodes as host:port. The client learns the others
+	// from any that answers.
+	Addresses []string
+	// Token is the API token. Reads need none.
+	Token string
+	// TLS is nil for a cluster without TLS.
+	TLS *tls.Config
+	// RetryTimeout is how long after its first failure a call is retried.
+	RetryTimeout time.Duration
+	// HTTPOnly moves the content of small files over HTTP/1.1 too, so that they
+	// appear in HTTP traces. It is off because multiplexed frames are faster and
+	// are hedged within milliseconds (journal/client-transport.md).
+	HTTPOnly bool
+}
+
+// Attributes are stored with a file, and returned with it. Both are optional.
+type Attributes struct {
+	Name        string
+	ContentType string
+}
+
+// FileInfo describes a saved file.
+type FileInfo struct {
+	ID string
+	Attributes
+	Size int64
+	// ETag is the CRC-32C of the content in 8 hex digits, without quotes.
+	ETag string
+	// ModifiedAt is when the file was uploaded, to the second.
+	ModifiedAt time.Time
+}
+
+func newFileInfo(id string, info *protocol.FileInfo) FileInfo {
+	return FileInfo{
+		ID:         id,
+		Attributes: Attributes{Name: info.GetName(), ContentType: info.GetContentType()},
+		Size:       int64(info.GetSize()),
+		ETag:       fmt.Sprintf("%08x", info.GetChecksum()),
+		ModifiedAt: time.Unix(info.GetModifiedAtUnix(), 0),
+	}
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config   Config
+	pool     *rpc.Pool
+	metadata *rpc.Group
+	http     *http.Transport
+	scheme   string
+
+	assigns   assignQueue
+	locations locationCache
+	abandoned abandonedSet
+
+	putHedger, getHedger, removeHedger rpc.Hedger
+
+	// ctx ends at Close, and bounds the work that no caller owns.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// New returns a client. It connects in the background.
+func New(config Config) (*Client, error) {
+	if len(config.Addresses) == 0 {
+		return nil, errors.New("smalti: Config.Addresses is empty: expected host:port of a metadata node")
+	}
+	config.Addresses = slices.Clone(config.Addresses)
+	for index, text := range config.Addresses {
+		address, isSecure := strings.CutPrefix(strings.ToLower(strings.TrimSpace(text)), "https://")
+		address = strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/")
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("smalti: expected host:port of a metadata node: %w", err)
+		}
+		if isSecure && config.TLS == nil {
+			config.TLS = &tls.Config{}
+		}
+		config.Addresses[index] = address
+	}
+	config.Token = strings.TrimSpace(config.Token)
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
+
+	c := &Client{
+		config: config,
+		pool:   rpc.NewPool(rpc.Dialer{Token: config.Token, TLS: config.TLS}),
+		http:   newHTTPTransport(config.TLS),
+		scheme: "http",
+	}
+	if config.TLS != nil {
+		c.scheme = "https"
+	}
+	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
+	c.putHedger.MinDelay = minPutHedgeDelay
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	go c.followMembers()
+	return c, nil
+}
+
+// Close finishes deleting the ids that Upload has abandoned, and closes the
+// connections. Calls in progress fail.
+func (c *Client) Close() error {
+	c.abandoned.close()
+	c.cancel()
+	c.pool.Close()
+	c.http.CloseIdleConnections()
+	return nil
+}
+
+// followMembers keeps the configured addresses beside the reported ones, which
+// may not be reachable from here.
+func (c *Client) followMembers() {
+	for {
+		if response, err := protocol.Members.CallAny(c.ctx, c.metadata, &protocol.Empty{}); err == nil {
+			addresses := slices.Concat(c.config.Addresses, response.Members)
+			slices.Sort(addresses)
+			c.metadata.SetAddresses(slices.Compact(addresses))
+		}
+		select {
+		case <-time.After(memberRefreshInterval):
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// maxAbandonedIDs bounds the deletes that run in the background.
+const maxAbandonedIDs = 16384
+
+// Delete deletes a file, or an assigned id that was never uploaded to. When it
+// returns without an error, no replica serves the file again. It may be repeated.
+func (c *Client) Delete(ctx context.Context, id string) error {
+	parsed, err := parseID(id)
+	if err != nil {
+		return exportError("delete", err)
+	}
+	if err := c.remove(ctx, parsed); err != nil {
+		return exportError("delete "+id, err)
+	}
+	return nil
+}
+
+func (c *Client) remove(ctx context.Context, id fileid.ID) error {
+	err := c.callReplicas(ctx, id, func(replicas []*rpc.Client) error {
+		_, err := protocol.Remove.CallHedged(ctx, &c.removeHedger, replicas, protocol.EncodeFileID(id))
+		return err
+	})
+	if errors.Is(err, errVolumeDropped) {
+		return nil
+	}
+	return err
+}
+
+// abandonedSet tracks the background deletes.
+type abandonedSet struct {
+	mutex    sync.Mutex
+	count    int
+	isClosed bool
+	running  sync.WaitGroup
+}
+
+// abandon deletes an id whose upload failed but may still be committed. Nobody
+// knows the id, so its file would otherwise occupy space forever.
+func (c *Client) abandon(id fileid.ID) {
+	set := &c.abandoned
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if set.isClosed || set.count == maxAbandonedIDs {
+		return
+	}
+	set.count++
+	set.running.Go(func() {
+		_ = c.remove(c.ctx, id) // A failure costs only space, and has no caller to report to.
+		set.mutex.Lock()
+		defer set.mutex.Unlock()
+		set.count--
+	})
+}
+
+func (s *abandonedSet) close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	s.running.Wait()
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// The kinds of error, for errors.Is. The text of an error names its cause.
+var (
+	// ErrInvalid means a malformed or forged id, or another invalid argument.
+	ErrInvalid = errors.New("invalid argument")
+	// ErrUnauthorized means a missing, expired or insufficient token.
+	ErrUnauthorized = errors.New("unauthorized")
+	// ErrNotFound means that the file is deleted or was never saved.
+	ErrNotFound = errors.New("not found")
+	// ErrConflict means that the id is saved with other content.
+	ErrConflict = errors.New("conflict")
+	// ErrDeleted means that the id of a Put is deleted.
+	ErrDeleted = errors.New("deleted")
+	// ErrSealed means that the id of a Put can no longer be used: assign a new one.
+	ErrSealed = errors.New("sealed")
+	// ErrTooLarge means that the content exceeds the cluster's limit.
+	ErrTooLarge = errors.New("too large")
+	// ErrNoSpace means that the disks are full.
+	ErrNoSpace = errors.New("no space")
+	// ErrUnavailable means that the cluster did not answer in time. A Put or a
+	// Delete may still take effect, and is safe to repeat.
+	ErrUnavailable = errors.New("unavailable")
+)
+
+var errorKinds = map[rpc.Code]error{
+	rpc.InvalidArgument:  ErrInvalid,
+	rpc.Unauthenticated:  ErrUnauthorized,
+	rpc.PermissionDenied: ErrUnauthorized,
+	rpc.NotFound:         ErrNotFound,
+	rpc.Conflict:         ErrConflict,
+	rpc.Gone:             ErrDeleted,
+	rpc.Sealed:           ErrSealed,
+	rpc.TooLarge:         ErrTooLarge,
+	rpc.NoSpace:          ErrNoSpace,
+	rpc.Unavailable:      ErrUnavailable,
+	rpc.Misdirected:      ErrUnavailable,
+	rpc.Internal:         ErrUnavailable,
+}
+
+// exportError returns the public form of err, which may be nil.
+func exportError(operation string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if coded, found := errors.AsType[*rpc.Error](err); found && errorKinds[coded.Code] != nil {
+		return fmt.Errorf("smalti: %s: %w: %w", operation, errorKinds[coded.Code], err)
+	}
+	return fmt.Errorf("smalti: %s: %w", operation, err)
+}
+
+// isTransient reports whether err came from the cluster and may not recur. An
+// error of the caller's reader has no code, and is never transient.
+func isTransient(err error) bool {
+	coded, found := errors.AsType[*rpc.Error](err)
+	return found && coded.Code.IsNodeSpecific()
+}
+
+func parseID(text string) (fileid.ID, error) {
+	id, err := fileid.Parse(text)
+	if err != nil {
+		return id, rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	}
+	return id, nil
+}
+
+const (
+	minRetryDelay = 2 * time.Millisecond
+	maxRetryDelay = 400 * time.Millisecond
+)
+
+// retry calls attempt, with jittered exponential backoff, until its error is not
+// retryable or the retry timeout has passed since its first failure.
+func (c *Client) retry(ctx context.Context, isRetryable func(error) bool, attempt func() error) error {
+	var deadline time.Time
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		err := attempt()
+		if err == nil || !isRetryable(err) {
+			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(c.config.RetryTimeout)
+		} else if time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		case <-ctx.Done():
+			return fmt.Errorf("%w (last error: %w)", ctx.Err(), err)
+		case <-c.ctx.Done():
+			return fmt.Errorf("the client is closed (last error: %w)", err)
+		}
+	}
+}

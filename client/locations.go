@@ -1,0 +1,118 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// maxCachedVolumes bounds the location cache to about 100 MB.
+const maxCachedVolumes = 1 << 20
+
+// Location is a volume server, as host:port.
+type Location struct {
+	Address string
+	// PublicAddress is the address for URLs that are given to browsers.
+	PublicAddress string
+}
+
+func newLocations(locations []*protocol.Location) []Location {
+	converted := make([]Location, len(locations))
+	for index, location := range locations {
+		converted[index] = Location{Address: location.GetAddress(), PublicAddress: location.GetPublicAddress()}
+	}
+	return converted
+}
+
+// Lookup returns the replicas of a saved file, or ErrNotFound. It is linearizable.
+func (c *Client) Lookup(ctx context.Context, id string) ([]Location, error) {
+	parsed, err := parseID(id)
+	if err != nil {
+		return nil, exportError("lookup", err)
+	}
+	var response *protocol.LookupResponse
+	err = c.retry(ctx, isTransient, func() (err error) {
+		response, err = c.lookUp(ctx, &protocol.LookupRequest{Volume: parsed.Volume, FileId: id})
+		return err
+	})
+	if err != nil {
+		return nil, exportError("lookup "+id, err)
+	}
+	return newLocations(response.Locations), nil
+}
+
+// errVolumeDropped is a NotFound that Delete can tell from an id that never existed.
+var errVolumeDropped = rpc.Errorf(rpc.NotFound, "every file of the volume is deleted")
+
+func (c *Client) lookUp(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	response, err := protocol.Lookup.CallAny(ctx, c.metadata, request)
+	if err == nil && response.Dropped {
+		return nil, errVolumeDropped
+	}
+	return response, err
+}
+
+// locationCache maps volume ids to replicas. A stale entry is harmless, because
+// a server without the volume answers Misdirected.
+type locationCache struct {
+	mutex sync.RWMutex
+	// Each list is stored twice in a row, so that every rotation is a subslice.
+	volumes map[uint32][]*rpc.Client
+}
+
+func (l *locationCache) get(volume uint32) []*rpc.Client {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.volumes[volume]
+}
+
+func (l *locationCache) set(volume uint32, replicas []*rpc.Client) []*rpc.Client {
+	repeated := slices.Repeat(replicas, 2)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.volumes == nil || len(l.volumes) >= maxCachedVolumes {
+		l.volumes = map[uint32][]*rpc.Client{}
+	}
+	l.volumes[volume] = repeated
+	return repeated
+}
+
+func (l *locationCache) remove(volume uint32) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.volumes, volume)
+}
+
+func (c *Client) connect(locations []Location) []*rpc.Client {
+	replicas := make([]*rpc.Client, len(locations))
+	for index, location := range locations {
+		replicas[index] = c.pool.Client(location.Address)
+	}
+	return replicas
+}
+
+// callReplicas retries attempt with the replicas of a file, and looks them up
+// again after each failure. The key picks the first replica, which spreads the
+// load and keeps a file in one page cache.
+func (c *Client) callReplicas(ctx context.Context, id fileid.ID, attempt func([]*rpc.Client) error) error {
+	return c.retry(ctx, isTransient, func() error {
+		repeated := c.locations.get(id.Volume)
+		if repeated == nil {
+			response, err := c.lookUp(ctx, &protocol.LookupRequest{Volume: id.Volume})
+			if err != nil {
+				return err
+			}
+			repeated = c.locations.set(id.Volume, c.connect(newLocations(response.Locations)))
+		}
+		count := len(repeated) / 2
+		err := attempt(repeated[int(id.Key())%max(count, 1):][:count])
+		if isTransient(err) {
+			c.locations.remove(id.Volume)
+		}
+		return err
+	})
+}

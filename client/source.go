@@ -1,0 +1,101 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+)
+
+// maxBufferedSize is how much of a stream is kept in memory to be sent again.
+const maxBufferedSize = 16 << 20
+
+// source is the content of an upload, in a form that can be sent more than once.
+type source struct {
+	// head is the whole content, unless tail is set.
+	head *io.SectionReader
+	// tail is the rest of a long stream. It belongs to the first attempt that
+	// reaches it: net/http may still read a body after its request has failed,
+	// and two attempts that shared the tail would each send a part.
+	tail      io.Reader
+	tailOwner atomic.Pointer[sourceReader]
+}
+
+type randomAccessReader interface {
+	io.ReaderAt
+	io.Seeker
+}
+
+func newSource(content io.Reader) (*source, error) {
+	if file, ok := content.(randomAccessReader); ok {
+		// An *os.File that is a pipe has the methods, and fails to seek.
+		if start, err := file.Seek(0, io.SeekCurrent); err == nil {
+			if end, err := file.Seek(0, io.SeekEnd); err == nil && end > start {
+				return &source{head: io.NewSectionReader(file, start, end-start)}, nil
+			}
+		}
+	}
+	head, err := io.ReadAll(io.LimitReader(content, maxBufferedSize))
+	if err != nil {
+		return nil, &sourceError{err}
+	}
+	buffered := &source{head: io.NewSectionReader(bytes.NewReader(head), 0, int64(len(head)))}
+	if len(head) == maxBufferedSize {
+		buffered.tail = content
+	}
+	return buffered, nil
+}
+
+// getSize returns the length of the content, or -1 if it is unknown.
+func (s *source) getSize() int64 {
+	if s.tail != nil {
+		return -1
+	}
+	return s.head.Size()
+}
+
+func (s *source) isRepeatable() bool { return s.tailOwner.Load() == nil }
+
+// sourceError is a failure of the caller's reader, which no retry can cure.
+type sourceError struct{ cause error }
+
+func (e *sourceError) Error() string { return fmt.Sprintf("read the content: %v", e.cause) }
+func (e *sourceError) Unwrap() error { return e.cause }
+
+var errTailConsumed = errors.New("the stream has been read and cannot be sent again")
+
+// sourceReader reads a source from its start.
+type sourceReader struct {
+	source  *source
+	offset  int64
+	failure atomic.Pointer[sourceError]
+}
+
+func (r *sourceReader) Read(buffer []byte) (int, error) {
+	count, err := r.readNext(buffer)
+	r.offset += int64(count)
+	if err == io.EOF && r.offset < r.source.head.Size() {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil && err != io.EOF {
+		failure := &sourceError{err}
+		r.failure.Store(failure)
+		return count, failure
+	}
+	return count, err
+}
+
+func (r *sourceReader) readNext(buffer []byte) (int, error) {
+	source := r.source
+	if remaining := source.head.Size() - r.offset; remaining > 0 {
+		return source.head.ReadAt(buffer[:min(remaining, int64(len(buffer)))], r.offset)
+	}
+	if source.tail == nil {
+		return 0, io.EOF
+	}
+	if source.tailOwner.CompareAndSwap(nil, r); source.tailOwner.Load() != r {
+		return 0, errTailConsumed
+	}
+	return source.tail.Read(buffer)
+}

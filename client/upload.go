@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// attemptsPerID is how often Upload tries the replicas of one id before it
+// concludes that the volume, not the moment, is at fault.
+const attemptsPerID = 2
+
+// Upload saves content under a new id. When it returns without an error, the
+// file is fsynced on two replicas and its metadata is committed.
+//
+// Content that implements io.ReaderAt and io.Seeker, such as a file, is sent from
+// its current offset and can always be sent again after a failure. Of any other
+// reader, the first 16 MiB are buffered for that purpose; a later failure of the
+// receiving server is an error.
+func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attributes) (FileInfo, error) {
+	body, err := newSource(content)
+	if err != nil {
+		return FileInfo{}, exportError("upload", err)
+	}
+	var (
+		info         FileInfo
+		current      target
+		attemptsLeft int
+	)
+	isRetryable := func(err error) bool { return (isTransient(err) || needsNewID(err)) && body.isRepeatable() }
+	err = c.retry(ctx, isRetryable, func() (err error) {
+		if attemptsLeft == 0 {
+			if current, err = c.assign(ctx); err != nil {
+				return err
+			}
+			attemptsLeft = attemptsPerID
+		}
+		if info, err = c.put(ctx, current, body, attributes); err == nil {
+			return nil
+		}
+		if attemptsLeft--; attemptsLeft == 0 || needsNewID(err) {
+			attemptsLeft = 0
+			c.abandon(current.id)
+		}
+		return err
+	})
+	if err != nil && attemptsLeft > 0 {
+		c.abandon(current.id)
+	}
+	return info, exportError("upload", err)
+}
+
+func needsNewID(err error) bool {
+	code := rpc.CodeOf(err)
+	return code == rpc.Sealed || code == rpc.NoSpace || code == rpc.Gone
+}
+
+// Put saves content under an assigned id, with the guarantees of Upload. It may
+// be repeated with the same content; other content gets ErrConflict.
+func (c *Client) Put(ctx context.Context, assignment Assignment, content io.Reader, attributes Attributes) (FileInfo, error) {
+	id, err := parseID(assignment.ID)
+	if err != nil {
+		return FileInfo{}, exportError("put", err)
+	}
+	body, err := newSource(content)
+	if err != nil {
+		return FileInfo{}, exportError("put "+assignment.ID, err)
+	}
+	var info FileInfo
+	var finalError error
+	err = c.callReplicas(ctx, id, func(replicas []*rpc.Client) (err error) {
+		info, err = c.put(ctx, target{id, assignment.Token, &destination{replicas: replicas}}, body, attributes)
+		if !body.isRepeatable() {
+			finalError, err = err, nil
+		}
+		return err
+	})
+	if err == errVolumeDropped { //nolint:errorlint // The sentinel is never wrapped here.
+		err = rpc.Errorf(rpc.Gone, "%v", err)
+	} else if err == nil {
+		err = finalError
+	}
+	return info, exportError("put "+assignment.ID, err)
+}
+
+var inlineBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// put offers the content to each replica at most once.
+func (c *Client) put(ctx context.Context, to target, body *source, attributes Attributes) (FileInfo, error) {
+	size := body.getSize()
+	if size < 0 || size > protocol.MaxInlineSize || c.config.HTTPOnly {
+		return c.putOverHTTP(ctx, to, body, attributes)
+	}
+	buffer := inlineBuffers.Get().(*[]byte)
+	defer inlineBuffers.Put(buffer)
+	if int64(cap(*buffer)) < size {
+		*buffer = make([]byte, size)
+	}
+	content := (*buffer)[:size]
+	if _, err := io.ReadFull(&sourceReader{source: body}, content); err != nil {
+		return FileInfo{}, err
+	}
+	info, err := protocol.Put.CallHedged(ctx, &c.putHedger, to.replicas, &protocol.PutRequest{
+		Id: protocol.EncodeFileID(to.id), Token: to.token,
+		Name: attributes.Name, ContentType: attributes.ContentType, Content: content,
+	})
+	if err != nil {
+		return FileInfo{}, err
+	}
+	return newFileInfo(to.id.String(), info), nil
+}
