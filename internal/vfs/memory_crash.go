@@ -95,7 +95,7 @@ func (m *Memory) Clone() *Memory {
 	copies := map[*inode]*inode{nil: nil}
 	copyInode := func(node *inode) *inode {
 		if _, copied := copies[node]; !copied {
-			copies[node] = &inode{node.current.clone(), node.durable.clone(), slices.Clone(node.unsynced), node.unlinked}
+			copies[node] = &inode{node.current.clone(), node.durable.clone(), slices.Clone(node.unsynced), node.unlinked, node.syncFailed}
 		}
 		return copies[node]
 	}

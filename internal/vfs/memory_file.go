@@ -14,10 +14,11 @@ const sectorSize = 512
 
 // inode is a file: what readers see, what a power loss keeps, and the changes between them.
 type inode struct {
-	current  content
-	durable  content
-	unsynced []contentChange
-	unlinked bool
+	current    content
+	durable    content
+	unsynced   []contentChange
+	unlinked   bool
+	syncFailed bool
 }
 
 type changeKind int
@@ -187,13 +188,43 @@ func (f *memoryFile) Truncate(size int64) error {
 
 func (f *memoryFile) StartWriteback(int64, int64) error { return nil }
 
-func (f *memoryFile) Size() (int64, error) {
+// inspect runs action under the lock, without calling the hook.
+func (f *memoryFile) inspect(action func()) error {
 	f.memory.mutex.Lock()
 	defer f.memory.mutex.Unlock()
 	if f.isClosed() {
-		return 0, fs.ErrClosed
+		return fs.ErrClosed
 	}
-	return int64(len(f.node.current.data)), nil
+	action()
+	return nil
+}
+
+func (f *memoryFile) Size() (size int64, err error) {
+	err = f.inspect(func() { size = int64(len(f.node.current.data)) })
+	return size, err
+}
+
+func (f *memoryFile) AllocatedSize() (size int64, err error) {
+	err = f.inspect(func() { size = f.node.current.allocatedBytes })
+	return size, err
+}
+
+// EvictCache reveals what a failed Sync has lost, in the whole file.
+func (f *memoryFile) EvictCache(int64, int64) error {
+	return f.inspect(func() {
+		node := f.node
+		if !node.syncFailed {
+			return
+		}
+		unsynced := node.unsynced
+		if !node.unlinked {
+			f.memory.usedBytes += node.durable.allocatedBytes - node.current.allocatedBytes
+		}
+		node.current, node.unsynced, node.syncFailed = node.durable.clone(), nil, false
+		for _, change := range unsynced {
+			f.memory.changeContent(node, change)
+		}
+	})
 }
 
 func (f *memoryFile) Sync() error {
@@ -204,25 +235,19 @@ func (f *memoryFile) Sync() error {
 		f.node.unsynced = nil
 		return nil
 	})
-	f.memory.mutex.Lock()
-	defer f.memory.mutex.Unlock()
-	if err != nil && !f.isClosed() {
+	if err != nil {
 		// Linux marks the pages of a failed writeback clean: they stay
 		// readable, and no later sync writes them.
-		f.node.unsynced = nil
+		_ = f.inspect(func() { f.node.unsynced, f.node.syncFailed = nil, true })
 	}
 	return err
 }
 
 func (f *memoryFile) Close() error {
-	f.memory.mutex.Lock()
-	defer f.memory.mutex.Unlock()
-	if f.isClosed() {
-		return fs.ErrClosed
-	}
-	f.closed = true
-	if f.holdsLock {
-		delete(f.memory.locks, filepath.Clean(f.name))
-	}
-	return nil
+	return f.inspect(func() {
+		f.closed = true
+		if f.holdsLock {
+			delete(f.memory.locks, filepath.Clean(f.name))
+		}
+	})
 }

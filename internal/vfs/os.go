@@ -147,6 +147,19 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+func (f osFile) AllocatedSize() (int64, error) {
+	const statBlockSize = 512
+	var status unix.Stat_t
+	err := f.call("fstat", func(descriptor int) error { return unix.Fstat(descriptor, &status) })
+	return status.Blocks * statBlockSize, err
+}
+
+func (f osFile) EvictCache(offset, length int64) error {
+	return f.call("fadvise", func(descriptor int) error {
+		return unix.Fadvise(descriptor, offset, length, unix.FADV_DONTNEED)
+	})
+}
+
 func (f osFile) Allocate(offset, length int64) error {
 	return f.call("fallocate", func(descriptor int) error {
 		return unix.Fallocate(descriptor, 0, offset, length)

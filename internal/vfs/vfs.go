@@ -47,6 +47,8 @@ type File interface {
 	WriteVectorAt(buffers [][]byte, offset int64) error
 	// Size returns the file's length in bytes.
 	Size() (int64, error)
+	// AllocatedSize returns the disk space that the file occupies.
+	AllocatedSize() (int64, error)
 	// Truncate sets the file's length.
 	Truncate(size int64) error
 	// Allocate reserves disk blocks for a range and extends the file over it.
@@ -56,6 +58,9 @@ type File interface {
 	// StartWriteback starts writing a dirty range to the device without
 	// waiting. It shortens a later Sync and guarantees nothing.
 	StartWriteback(offset, length int64) error
+	// EvictCache drops the clean cached pages of a range, so that the next read
+	// comes from the device. A length of zero extends to the end of the file.
+	EvictCache(offset, length int64) error
 	// Sync makes the content and length durable (fdatasync). After a failure
 	// the unsynced writes may be lost even if a later Sync succeeds.
 	Sync() error

@@ -1,0 +1,82 @@
+package storage
+
+import "fmt"
+
+const (
+	// maxQueuedBytes bounds the appends of a disk that wait for their sync.
+	maxQueuedBytes = 256 << 20
+	// requestOverhead is what an append counts toward that bound besides its content.
+	requestOverhead = 1024
+)
+
+// StartAppend stores content, at most MaxAppendSize bytes, without blocking.
+// It calls done once: when the file is durable, or with the error. done must
+// not block, and content must not change until then.
+func (r *Replica) StartAppend(upload Upload, content []byte, done func(FileInfo, error)) {
+	if len(content) > MaxAppendSize {
+		done(FileInfo{}, fmt.Errorf("%w: an append has %d bytes, more than %d", ErrTooLarge, len(content), MaxAppendSize))
+		return
+	}
+	r.startStore(&upload, &headerFields{digest: ComputeDigest(content)}, content, done)
+}
+
+// Append is the blocking form of StartAppend.
+func (r *Replica) Append(upload Upload, content []byte) (FileInfo, error) {
+	return waitForResult(func(done func(FileInfo, error)) { r.StartAppend(upload, content, done) })
+}
+
+// startStore commits a file record. fields describe the content; the rest comes from upload.
+func (r *Replica) startStore(upload *Upload, fields *headerFields, payload []byte, done func(FileInfo, error)) {
+	if err := upload.validate(fields.digest); err != nil {
+		done(FileInfo{}, err)
+		return
+	}
+	queuedBytes := int64(len(payload) + requestOverhead)
+	if r.disk.queuedBytes.Load() > maxQueuedBytes {
+		done(FileInfo{}, ErrOverloaded)
+		return
+	}
+	r.disk.addQueuedBytes(queuedBytes)
+	fields.kind, fields.key, fields.attributes = kindFile, upload.Key, upload.Attributes
+	h := encodeHeader(fields, payload)
+	r.committer.submit(&request{
+		operation:   operationStore,
+		mode:        upload.Mode,
+		header:      h,
+		payload:     payload,
+		queuedBytes: queuedBytes,
+		info:        FileInfo{upload.Attributes, h.getFileSize(), h.getFinalChecksum(), fields.digest},
+		done:        done,
+	})
+}
+
+func (d *Disk) addQueuedBytes(delta int64) {
+	d.queuedBytes.Add(delta)
+	d.options.Metrics.queuedBytes.Add(float64(delta))
+}
+
+// StartDelete gives keys a tombstone, soon and without blocking. It works on a
+// full disk and for keys that hold nothing. Tombstones cost no sync of their
+// own: they become durable with the next append or checkpoint.
+func (r *Replica) StartDelete(keys []uint32) {
+	if len(keys) > 0 {
+		r.committer.submitTombstones(keys)
+	}
+}
+
+// Delete is like StartDelete, but waits until the tombstones are visible and,
+// unless the disk is full, durable.
+func (r *Replica) Delete(keys []uint32) error {
+	r.StartDelete(keys)
+	return r.committer.runBarrier(func() {})
+}
+
+func waitForResult(start func(done func(FileInfo, error))) (info FileInfo, err error) {
+	finished := make(chan struct{})
+	start(func(resultInfo FileInfo, resultErr error) {
+		info, err = resultInfo, resultErr
+		close(finished)
+	})
+	<-finished
+	return info, err
+}

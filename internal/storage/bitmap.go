@@ -1,0 +1,53 @@
+package storage
+
+import (
+	"iter"
+	"math/bits"
+)
+
+// Bitmap is a set of keys: key k is bit k%64 of word k/64.
+type Bitmap []uint64
+
+// Contains reports whether key is in the set.
+func (b Bitmap) Contains(key uint32) bool {
+	return int(key/64) < len(b) && b[key/64]>>(key%64)&1 != 0
+}
+
+// Add inserts key.
+func (b *Bitmap) Add(key uint32) {
+	if missing := int(key/64) + 1 - len(*b); missing > 0 {
+		*b = append(*b, make([]uint64, missing)...)
+	}
+	(*b)[key/64] |= 1 << (key % 64)
+}
+
+// Count returns the number of keys.
+func (b Bitmap) Count() int {
+	count := 0
+	for _, word := range b {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
+
+// Subtract returns a new set of the keys that are not in other.
+func (b Bitmap) Subtract(other Bitmap) Bitmap {
+	difference := append(Bitmap(nil), b...)
+	for i := range min(len(b), len(other)) {
+		difference[i] &^= other[i]
+	}
+	return difference
+}
+
+// Keys yields the keys in increasing order.
+func (b Bitmap) Keys() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for i, word := range b {
+			for ; word != 0; word &= word - 1 {
+				if !yield(uint32(i*64 + bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package storage
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// Buffer capacities are a power of two plus bufferSlack, so that a payload of
+// a round size fits in one class together with its header.
+const (
+	bufferSlack      = 4096
+	minBufferBits    = 12
+	bufferClassCount = 10 // up to 2 MiB, which holds any record
+)
+
+var bufferPools [bufferClassCount]sync.Pool
+
+// buffer is a pooled byte slice.
+type buffer struct {
+	bytes []byte
+	class int
+}
+
+// getBuffer returns a buffer of the given length and arbitrary content.
+func getBuffer(length int) *buffer {
+	class := bits.Len(uint(max(length-bufferSlack-1, 0)) >> minBufferBits)
+	pooled, ok := bufferPools[class].Get().(*buffer)
+	if !ok {
+		pooled = &buffer{bytes: make([]byte, 1<<(class+minBufferBits)+bufferSlack), class: class}
+	}
+	pooled.bytes = pooled.bytes[:length]
+	return pooled
+}
+
+// release returns the buffer, which may be nil, to its pool.
+func (b *buffer) release() {
+	if b != nil {
+		bufferPools[b.class].Put(b)
+	}
+}

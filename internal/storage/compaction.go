@@ -1,0 +1,407 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+// Compaction commits this much at a time, which bounds its memory and what an
+// upload in the same batch waits for.
+const (
+	moveBatchBytes     = 1 << 20
+	moveBatchFileCount = 1024
+)
+
+// compaction empties the old segments of a replica into a new one.
+type compaction struct {
+	replica  *Replica
+	throttle Throttle
+	// firstSegment is the new segment; all lower ones are old.
+	firstSegment uint32
+	// chunksMovedAt is the end of the log once no open writer had an old chunk.
+	// A file record before it may refer to old chunks even if it is new.
+	chunksMovedAt location
+
+	moves     []*request
+	records   []record // the buffers of moves
+	moveBytes int
+}
+
+type liveFile struct {
+	key   uint32
+	entry entry
+}
+
+// Compact frees the space of deleted and replaced files and abandoned uploads,
+// while the replica serves reads and appends. It creates no temporary file: if
+// it fails or the process crashes, every file is intact in its old or its new
+// location, and a later call does the rest.
+//
+// On a disk without space for a copy of the live files, it alternates between
+// punching holes in the old segments and moving what fits.
+func (r *Replica) Compact(ctx context.Context, throttle Throttle) error {
+	r.compactionMutex.Lock()
+	defer r.compactionMutex.Unlock()
+	c := &compaction{replica: r, throttle: throttle}
+	if throttle == nil {
+		c.throttle = func(context.Context, int) error { return nil }
+	}
+	if err := c.run(ctx); err != nil {
+		return fmt.Errorf("compact replica %v: %w", r.id, err)
+	}
+	return nil
+}
+
+func (c *compaction) run(ctx context.Context) error {
+	r := c.replica
+	if err := c.startSegment(); err != nil {
+		return err
+	}
+	c.moveOpenWriters(ctx)
+	files, tombstones, err := c.listOldFiles()
+	for err == nil && len(files) > 0 {
+		if err = c.moveWhatFits(ctx, files); err == nil {
+			files, tombstones, err = c.listOldFiles()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.copyTombstones(tombstones); err != nil {
+		return err
+	}
+	// The log alone would do, but start-up should not have to replay all of it.
+	if err := r.checkpoint(); err != nil && !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	r.filesMutex.Lock()
+	defer r.filesMutex.Unlock()
+	if err := r.checkOpen(); err != nil {
+		return err
+	}
+	return r.removeSegmentsBefore(c.firstSegment)
+}
+
+func (r *Replica) checkOpen() error {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if r.closed {
+		return ErrClosed
+	}
+	return nil
+}
+
+// startSegment directs appends to an empty segment.
+func (c *compaction) startSegment() error {
+	r := c.replica
+	r.filesMutex.Lock()
+	defer r.filesMutex.Unlock()
+	r.mutex.RLock()
+	tail, segmentCount := r.tail, len(r.segments)
+	r.mutex.RUnlock()
+	if err := r.checkOpen(); err != nil || tail.offset() == 0 && segmentCount > 1 {
+		c.firstSegment = tail.segment() // left by an attempt that moved nothing
+		return err
+	}
+	c.firstSegment = tail.segment() + 1
+	next := r.newSegment(c.firstSegment)
+	if err := next.create(); err != nil {
+		return err
+	}
+	err := r.disk.syncDirectory(r.disk.createdCount.Add(1))
+	if err == nil {
+		err = r.committer.runBarrier(func() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.segments = append(r.segments, next)
+			r.tail = makeLocation(next.number, 0)
+			r.committer.logEnd = r.tail
+		})
+	}
+	if err != nil {
+		return errors.Join(err, next.remove())
+	}
+	return nil
+}
+
+// moveOpenWriters moves the chunks of unfinished uploads, so that compaction
+// never waits for one. An upload whose chunks do not fit on the disk fails.
+func (c *compaction) moveOpenWriters(ctx context.Context) {
+	r := c.replica
+	r.mutex.RLock()
+	writers := slices.Collect(maps.Keys(r.writers))
+	r.mutex.RUnlock()
+	for _, w := range writers {
+		for index := 0; c.moveWriterChunk(w, index); index++ {
+			// A cancellation takes effect once no writer depends on old chunks.
+			_ = c.throttle(ctx, chunkRecordSize)
+		}
+	}
+	r.mutex.RLock()
+	c.chunksMovedAt = r.tail
+	r.mutex.RUnlock()
+}
+
+// moveWriterChunk returns false if the writer has no old chunk from index on.
+func (c *compaction) moveWriterChunk(w *Writer, index int) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err != nil || index >= len(w.chunks) || !c.isOld(w.chunks[index]) {
+		return false
+	}
+	w.chunks[index], w.err = c.moveChunk(w.chunks[index], index)
+	return true
+}
+
+func (c *compaction) isOld(at location) bool { return at != 0 && at.segment() < c.firstSegment }
+
+// listOldFiles returns the files that may depend on an old segment, in log order, and the tombstones.
+func (c *compaction) listOldFiles() (files []liveFile, tombstones []uint32, err error) {
+	err = c.replica.scanEntries(func(key uint32, e entry) {
+		if e.state == stateDeleted {
+			tombstones = append(tombstones, key)
+		} else if c.isOld(e.location) || e.chunkCount > 0 && e.location < c.chunksMovedAt {
+			files = append(files, liveFile{key, e})
+		}
+	})
+	slices.SortFunc(files, func(a, b liveFile) int { return cmp.Compare(a.entry.location, b.entry.location) })
+	return files, tombstones, err
+}
+
+// moveWhatFits moves at least one file or fails. It fills at most half of the
+// free space, or one file, so that uploads continue.
+func (c *compaction) moveWhatFits(ctx context.Context, files []liveFile) error {
+	var neededBytes int64
+	for _, file := range files {
+		neededBytes += file.entry.getStoredBytes()
+	}
+	space, err := c.measureSpace(2*neededBytes, files)
+	if err != nil {
+		return err
+	}
+	defer c.discardMoves()
+	var movedBytes int64
+	for _, file := range files {
+		size := file.entry.getStoredBytes()
+		if size > space.FreeBytes || movedBytes > 0 && movedBytes+size > space.FreeBytes/2 {
+			continue
+		}
+		if err := c.moveFile(ctx, file); err != nil {
+			return err
+		}
+		movedBytes += size
+	}
+	if movedBytes == 0 {
+		return fmt.Errorf("%w: none of the %d remaining files fits in %d bytes", ErrNoSpace, len(files), space.FreeBytes)
+	}
+	return c.commitMoves(ctx)
+}
+
+// measureSpace returns the free space. If that is below neededBytes, it first
+// frees the parts of the old segments that files do not refer to.
+func (c *compaction) measureSpace(neededBytes int64, files []liveFile) (Space, error) {
+	account := &c.replica.disk.space
+	space, err := account.measure(forMaintenance)
+	if err != nil || space.FreeBytes >= neededBytes {
+		return space, err
+	}
+	if err := c.punchGarbage(files); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return space, err
+	}
+	return account.measure(forMaintenance)
+}
+
+// moveFile copies a file's bytes and checksums without verifying them, so a
+// corrupt block stays detectable and the other blocks stay readable.
+func (c *compaction) moveFile(ctx context.Context, file liveFile) error {
+	move := &request{operation: operationMove, key: file.key, source: file.entry.location}
+	rec, err := c.replica.readFileRecord(file.key, file.entry, int(file.entry.recordLength))
+	c.records = append(c.records, rec)
+	if err != nil && !isUnrecoverable(err) {
+		return err
+	}
+	if err == nil && len(rec.prefetched) == rec.header.payloadLength() {
+		move.header, move.payload = rec.header, rec.prefetched
+		if err := c.moveChunks(ctx, rec.header); err != nil {
+			return err
+		}
+	}
+	c.moves = append(c.moves, move)
+	if c.moveBytes += int(file.entry.recordLength); c.moveBytes >= moveBatchBytes || len(c.moves) >= moveBatchFileCount {
+		return c.commitMoves(ctx)
+	}
+	return nil
+}
+
+// isUnrecoverable reports whether a record is damaged, as opposed to an I/O
+// error, after which its bytes may still be there.
+func isUnrecoverable(err error) bool {
+	return errors.Is(err, ErrCorrupt) && !errors.Is(err, syscall.EIO)
+}
+
+// moveChunks moves the old chunks of a file, and updates its header.
+func (c *compaction) moveChunks(ctx context.Context, h header) error {
+	for index := range h.chunkCount() {
+		if !c.isOld(h.getChunk(index)) {
+			continue
+		}
+		if err := cmp.Or(c.throttle(ctx, chunkRecordSize), ctx.Err()); err != nil {
+			return err
+		}
+		at, err := c.moveChunk(h.getChunk(index), index)
+		if err != nil && !isUnrecoverable(err) {
+			return err
+		}
+		h.setChunk(index, at)
+	}
+	return nil
+}
+
+func (c *compaction) moveChunk(source location, index int) (location, error) {
+	rec, err := c.replica.readChunkRecord(source, index, chunkRecordSize)
+	if err != nil {
+		return 0, err
+	}
+	defer rec.release()
+	if len(rec.prefetched) != chunkSize {
+		return 0, fmt.Errorf("%w: the chunk at %v is truncated", ErrCorrupt, source)
+	}
+	return c.replica.appendChunk(rec.header, rec.prefetched, forMaintenance)
+}
+
+// commitMoves submits the collected requests and waits until they are durable.
+func (c *compaction) commitMoves(ctx context.Context) error {
+	defer c.discardMoves()
+	if err := cmp.Or(c.throttle(ctx, c.moveBytes), ctx.Err()); err != nil {
+		return err
+	}
+	return c.replica.committer.commitAll(c.moves)
+}
+
+func (c *committer) commitAll(requests []*request) error {
+	var pending sync.WaitGroup
+	var firstErr error
+	pending.Add(len(requests))
+	done := func(_ FileInfo, err error) {
+		firstErr = cmp.Or(firstErr, err)
+		pending.Done()
+	}
+	for _, q := range requests {
+		q.done = done
+	}
+	if !c.enqueue(func() { c.queue = append(c.queue, requests...) }) {
+		return ErrClosed
+	}
+	pending.Wait()
+	return firstErr
+}
+
+func (c *compaction) discardMoves() {
+	for i := range c.records {
+		c.records[i].release()
+	}
+	c.moves, c.records, c.moveBytes = nil, c.records[:0], 0
+}
+
+// copyTombstones keeps the log sufficient to rebuild the index.
+func (c *compaction) copyTombstones(keys []uint32) error {
+	if _, err := c.measureSpace(computeTombstoneBytes(len(keys)), nil); err != nil {
+		return err
+	}
+	var copies []*request
+	for part := range slices.Chunk(keys, maxTombstonesPerRecord) {
+		h, payload := encodeTombstones(part)
+		copies = append(copies, &request{operation: operationCopy, header: h, payload: payload})
+	}
+	return c.replica.committer.commitAll(copies)
+}
+
+// extent is a range of the log.
+type extent struct{ start, end location }
+
+// punchGarbage frees every range of the old segments that is not part of files.
+func (c *compaction) punchGarbage(files []liveFile) error {
+	r := c.replica
+	// The holes take tombstone records with them, so the index must have those.
+	if err := r.checkpoint(); err != nil && !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	extents, err := c.listExtents(files)
+	if err != nil {
+		return err
+	}
+	r.filesMutex.Lock()
+	defer r.filesMutex.Unlock()
+	for _, s := range r.segments {
+		if s.number >= c.firstSegment {
+			break
+		}
+		size, _, err := s.measure()
+		if err == nil {
+			err = s.use(func(file vfs.File) error { return punchBetween(file, s.number, size, extents) })
+		}
+		if err != nil {
+			return err
+		}
+		_, allocatedSize, err := s.measure()
+		if err != nil {
+			return err
+		}
+		r.setUsedBytes(s, min(size, allocatedSize))
+	}
+	return nil
+}
+
+// listExtents returns the ranges that files occupy, in log order.
+func (c *compaction) listExtents(files []liveFile) ([]extent, error) {
+	var extents []extent
+	for _, file := range files {
+		at := file.entry.location
+		extents = append(extents, extent{at, at + location(file.entry.recordLength)})
+		if file.entry.chunkCount == 0 {
+			continue
+		}
+		rec, err := c.replica.readFileRecord(file.key, file.entry, headerPrefetchLength)
+		if isUnrecoverable(err) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		for index := range rec.header.chunkCount() {
+			extents = append(extents, extent{rec.header.getChunk(index), rec.header.getChunk(index) + chunkRecordSize})
+		}
+		rec.release()
+	}
+	slices.SortFunc(extents, func(a, b extent) int { return cmp.Compare(a.start, b.start) })
+	return extents, nil
+}
+
+// punchBetween frees the whole pages of a segment that no extent touches.
+func punchBetween(file vfs.File, segment uint32, size int64, extents []extent) error {
+	const pageMask = 4096 - 1
+	var start int64
+	punchUntil := func(end int64) error {
+		if first, last := (start+pageMask)&^pageMask, end&^pageMask; first < last {
+			return file.PunchHole(first, last-first)
+		}
+		return nil
+	}
+	for _, live := range extents {
+		if live.start.segment() == segment {
+			if err := punchUntil(live.start.offset()); err != nil {
+				return err
+			}
+			start = live.end.offset()
+		}
+	}
+	return punchUntil(size + pageMask)
+}

@@ -1,0 +1,278 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+const (
+	defaultMaxOpenFiles = 1024
+	// replicaConcurrency is how many replicas of a disk are opened or closed at once.
+	replicaConcurrency = 16
+
+	segmentSuffix = ".data"
+	indexSuffix   = ".index"
+)
+
+// Options configure a Disk.
+type Options struct {
+	// FS defaults to the operating system's.
+	FS vfs.FS
+	// Directory is created if it does not exist.
+	Directory string
+	// ClusterID is recorded on a new disk, and must match on an existing one.
+	ClusterID string
+	// CapacityBytes limits the disk's files. Zero leaves that to the file system.
+	CapacityBytes int64
+	// MaxOpenFiles defaults to 1024.
+	MaxOpenFiles int
+	Logger       *slog.Logger
+	Metrics      *Metrics
+	// OnFailure is called once, on its own goroutine, when a failed write or
+	// sync takes the disk out of service.
+	OnFailure func(*Disk, error)
+}
+
+// Disk is a directory of replicas, locked by this process. Its methods, and
+// those of its replicas, are safe for concurrent use.
+type Disk struct {
+	options  Options
+	identity identity
+	lock     io.Closer
+	files    fileCache
+	space    spaceAccount
+
+	failure         atomic.Pointer[error]
+	queuedBytes     atomic.Int64
+	checkpointSlots chan struct{}
+
+	// Files are numbered as they are created, so that one directory sync
+	// serves every replica that was created before it.
+	createdCount       atomic.Int64
+	directoryMutex     sync.Mutex
+	syncedCreatedCount int64
+
+	mutex    sync.Mutex
+	replicas map[ReplicaID]*Replica // nil once the disk is closed
+}
+
+// OpenDisk locks a directory and recovers its replicas. It reads only the
+// records that were written after each replica's last checkpoint.
+func OpenDisk(options Options) (*Disk, error) {
+	if options.FS == nil {
+		options.FS = vfs.OS{}
+	}
+	if options.Metrics == nil {
+		options.Metrics = NewMetrics(nil)
+	}
+	options.Logger = cmp.Or(options.Logger, slog.Default()).With("disk", options.Directory)
+	d := &Disk{
+		options:         options,
+		files:           fileCache{limit: cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)},
+		space:           spaceAccount{fs: options.FS, directory: options.Directory, capacityBytes: options.CapacityBytes},
+		checkpointSlots: make(chan struct{}, checkpointConcurrency),
+		replicas:        map[ReplicaID]*Replica{},
+	}
+	d.options.OnFailure = nil // a failure during recovery is returned instead
+	if err := d.load(); err != nil {
+		for _, replica := range d.replicas {
+			replica.close()
+		}
+		if d.lock != nil {
+			err = errors.Join(err, d.lock.Close())
+		}
+		return nil, fmt.Errorf("open disk %s: %w", options.Directory, err)
+	}
+	d.options.OnFailure = options.OnFailure
+	for _, replica := range d.replicas {
+		replica.retryCheckpoint()
+	}
+	return d, nil
+}
+
+func (d *Disk) load() (err error) {
+	system, directory := d.options.FS, d.options.Directory
+	if err := system.MkdirAll(directory); err != nil {
+		return err
+	}
+	if d.lock, err = system.Lock(filepath.Join(directory, lockFileName)); err != nil {
+		return err
+	}
+	// After a process crash, entries can be visible that are not yet durable.
+	if err := system.SyncDir(directory); err != nil {
+		return err
+	}
+	names, err := system.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	segments := map[ReplicaID][]uint32{}
+	for _, name := range names {
+		if id, segment, ok := parseFileName(name); ok {
+			segments[id] = append(segments[id], segment)
+		}
+	}
+	if d.identity, err = loadIdentity(&d.options, len(segments) > 0); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(replicaConcurrency)
+	for id, numbers := range segments {
+		numbers = slices.DeleteFunc(numbers, func(number uint32) bool { return number == 0 })
+		slices.Sort(numbers)
+		replica := d.newReplica(id, numbers)
+		if len(numbers) == 0 {
+			group.Go(replica.index.remove) // left by an interrupted Erase
+			continue
+		}
+		d.replicas[id] = replica
+		group.Go(replica.recover)
+	}
+	return group.Wait()
+}
+
+func formatSegmentName(id ReplicaID, segment uint32) string {
+	return id.String() + "." + strconv.FormatUint(uint64(segment), 10) + segmentSuffix
+}
+
+// parseFileName recognizes the files of replicas. An index has segment number 0.
+func parseFileName(name string) (id ReplicaID, segment uint32, ok bool) {
+	if strings.HasSuffix(name, indexSuffix) {
+		_, err := fmt.Sscanf(name, "%d-%d", &id.Volume, &id.Replica)
+		return id, 0, err == nil && name == id.String()+indexSuffix
+	}
+	_, err := fmt.Sscanf(name, "%d-%d.%d", &id.Volume, &id.Replica, &segment)
+	return id, segment, err == nil && name == formatSegmentName(id, segment)
+}
+
+// ID returns the random number that was drawn when the directory was last empty.
+func (d *Disk) ID() uint64 { return d.identity.DiskID }
+
+// Directory returns the path of the disk.
+func (d *Disk) Directory() string { return d.options.Directory }
+
+// GetSpace returns the disk's size and free space. If the file system cannot
+// be queried, no space is free.
+func (d *Disk) GetSpace() Space {
+	space, _ := d.space.measure(forUpload)
+	return space
+}
+
+// Err returns nil while the disk is in service, and then an ErrDiskFailed.
+func (d *Disk) Err() error {
+	if failure := d.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// fail takes the disk out of service. A sync is never retried, because the
+// kernel may have dropped the pages that it could not write.
+func (d *Disk) fail(cause error) error {
+	err := fmt.Errorf("%w: %w", ErrDiskFailed, cause)
+	if d.failure.CompareAndSwap(nil, &err) {
+		d.options.Logger.Error("disk is out of service", "error", cause)
+		d.options.Metrics.failedDisks.Inc()
+		if d.options.OnFailure != nil {
+			go d.options.OnFailure(d, err)
+		}
+	}
+	return d.Err()
+}
+
+// checkWrite classifies the result of a write.
+func (d *Disk) checkWrite(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case isOutOfSpace(err):
+		d.space.adjust(0) // the next reservation measures the free space
+		return fmt.Errorf("%w: %w", ErrNoSpace, err)
+	default:
+		return d.fail(err)
+	}
+}
+
+// syncDirectory makes the names of the first createdCount files durable.
+func (d *Disk) syncDirectory(createdCount int64) error {
+	d.directoryMutex.Lock()
+	defer d.directoryMutex.Unlock()
+	if err := d.Err(); err != nil || createdCount <= d.syncedCreatedCount {
+		return err
+	}
+	createdCount = d.createdCount.Load()
+	if err := d.options.FS.SyncDir(d.options.Directory); err != nil {
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+			return err // the directory could not be opened, so nothing was lost
+		}
+		return d.fail(err)
+	}
+	d.syncedCreatedCount = createdCount
+	return nil
+}
+
+// ListReplicas returns the replicas in no particular order.
+func (d *Disk) ListReplicas() []*Replica {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Collect(maps.Values(d.replicas))
+}
+
+// CreateReplica returns the replica with the given id, and creates it if
+// needed. It does not sync: an empty replica may vanish in a power loss.
+func (d *Disk) CreateReplica(id ReplicaID) (*Replica, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.replicas == nil {
+		return nil, ErrClosed
+	}
+	if replica := d.replicas[id]; replica != nil {
+		return replica, nil
+	}
+	replica := d.newReplica(id, []uint32{1})
+	if err := replica.segments[0].create(); err != nil {
+		return nil, fmt.Errorf("create replica %v: %w", id, err)
+	}
+	replica.committer.unsyncedCreation = d.createdCount.Add(1)
+	d.replicas[id] = replica
+	return replica, nil
+}
+
+// Close checkpoints and closes the replicas, and unlocks the directory.
+func (d *Disk) Close() error {
+	d.mutex.Lock()
+	replicas := d.replicas
+	d.replicas = nil
+	d.mutex.Unlock()
+	if replicas == nil {
+		return nil
+	}
+	var group errgroup.Group
+	group.SetLimit(replicaConcurrency)
+	for _, replica := range replicas {
+		group.Go(func() error {
+			defer replica.close()
+			// Without a checkpoint, the next start only reads more of the log.
+			if err := replica.checkpoint(); !errors.Is(err, ErrNoSpace) && !errors.Is(err, ErrClosed) {
+				return err
+			}
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), d.lock.Close())
+}

@@ -1,0 +1,41 @@
+package storage
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// Metrics are shared by the disks of a server.
+type Metrics struct {
+	syncSeconds    prometheus.Histogram
+	appendedFiles  prometheus.Counter
+	writtenBytes   prometheus.Counter
+	queuedBytes    prometheus.Gauge
+	corruptReads   prometheus.Counter
+	rebuiltIndexes prometheus.Counter
+	failedDisks    prometheus.Gauge
+}
+
+// NewMetrics registers the storage metrics with registerer, unless it is nil.
+func NewMetrics(registerer prometheus.Registerer) *Metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	return &Metrics{
+		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "smalti_storage_sync_seconds",
+			Help:    "Duration of fdatasync calls.",
+			Buckets: prometheus.ExponentialBuckets(100e-6, 2, 16),
+		}),
+		appendedFiles:  newCounter("smalti_storage_appended_files_total", "Files made durable by uploads, repair and compaction."),
+		writtenBytes:   newCounter("smalti_storage_written_bytes_total", "Bytes appended to segment files."),
+		queuedBytes:    newGauge("smalti_storage_queued_bytes", "Bytes of appends that wait for their fdatasync."),
+		corruptReads:   newCounter("smalti_storage_corrupt_reads_total", "Reads that found a corrupt copy."),
+		rebuiltIndexes: newCounter("smalti_storage_rebuilt_indexes_total", "Indexes that were rebuilt from a whole log at start-up."),
+		failedDisks:    newGauge("smalti_storage_failed_disks", "Disks taken out of service after a failed write or sync."),
+	}
+}

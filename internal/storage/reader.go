@@ -1,0 +1,264 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+)
+
+const (
+	// maxPrefetchLength is the longest record that Open reads whole.
+	maxPrefetchLength = 64<<10 + bufferSlack
+	// headerPrefetchLength covers most headers with one read.
+	headerPrefetchLength = 1024
+	// maxReadLength bounds one read of a large file, and so a Reader's memory.
+	maxReadLength = 256 << 10
+)
+
+// record is a verified header, and maybe the payload, which is not verified.
+type record struct {
+	location location
+	header   header
+	// prefetched is the part of the payload that was read with the header.
+	prefetched []byte
+	buffer     *buffer
+}
+
+func (rec *record) release() {
+	rec.buffer.release()
+	*rec = record{}
+}
+
+// readRecord reads and verifies the header at a location. It reads at least
+// prefetchLength bytes, if the segment has them.
+func (r *Replica) readRecord(at location, prefetchLength int) (record, error) {
+	s, err := r.findSegment(at)
+	if err != nil {
+		return record{}, err
+	}
+	data := getBuffer(max(prefetchLength, fixedHeaderSize))
+	count, err := s.readAvailable(at.offset(), data.bytes)
+	length, ok := header(data.bytes[:count]).parseLength(r.salt)
+	switch {
+	case err != nil:
+	case ok && length <= count && header(data.bytes[:length]).isBound(r.salt, at):
+		return record{at, data.bytes[:length], data.bytes[length:count], data}, nil
+	case ok && length > count && count == len(data.bytes):
+		data.release()
+		return r.readRecord(at, length)
+	default:
+		err = fmt.Errorf("%w: invalid record header at %v", ErrCorrupt, at)
+	}
+	data.release()
+	return record{}, err
+}
+
+// readFileRecord reads the file record of key at the location in e.
+func (r *Replica) readFileRecord(key uint32, e entry, prefetchLength int) (record, error) {
+	rec, err := r.readRecord(e.location, min(prefetchLength, int(e.recordLength)))
+	if err == nil && (rec.header.kind() != kindFile || rec.header.key() != key) {
+		rec.release()
+		return record{}, fmt.Errorf("%w: the record at %v belongs to another key", ErrCorrupt, e.location)
+	}
+	return rec, err
+}
+
+// readChunkRecord reads the chunk record with the given index in its file.
+func (r *Replica) readChunkRecord(at location, index, prefetchLength int) (record, error) {
+	rec, err := r.readRecord(at, prefetchLength)
+	if err == nil && (rec.header.kind() != kindChunk || rec.header.chunkCount() != index || rec.header.payloadLength() != chunkSize) {
+		rec.release()
+		return record{}, fmt.Errorf("%w: the record at %v is not chunk %d", ErrCorrupt, at, index)
+	}
+	return rec, err
+}
+
+// Reader reads one file, and returns only bytes whose checksums match. It
+// holds no lock and no open file, and follows the file if compaction moves it.
+// It is for one goroutine at a time.
+type Reader struct {
+	replica *Replica
+	key     uint32
+	info    FileInfo
+	file    record
+	chunk   record // the last one that was read
+	window  *buffer
+}
+
+// Open returns a reader for the file of key. For a file of up to 64 KiB, it
+// does all the I/O: one read of the index and one of the log.
+func (r *Replica) Open(key uint32) (*Reader, error) {
+	file, err := r.openRecord(key, maxPrefetchLength)
+	if err != nil {
+		return nil, r.describeReadError(key, err)
+	}
+	return &Reader{replica: r, key: key, info: file.header.getFileInfo(), file: file}, nil
+}
+
+// Stat returns the description of the file of key, without reading its content.
+func (r *Replica) Stat(key uint32) (FileInfo, error) {
+	file, err := r.openRecord(key, 0)
+	if err != nil {
+		return FileInfo{}, r.describeReadError(key, err)
+	}
+	defer file.release()
+	return file.header.getFileInfo(), nil
+}
+
+// openRecord reads the current record of key; whole, if it has at most wholeLength bytes.
+func (r *Replica) openRecord(key uint32, wholeLength int) (record, error) {
+	var failed entry
+	var readErr error
+	for {
+		e, err := r.findEntry(key)
+		if err == nil {
+			err = e.checkStored()
+		}
+		if err != nil {
+			return record{}, err
+		}
+		if e == failed {
+			return record{}, readErr
+		}
+		prefetchLength := headerPrefetchLength + int(e.chunkCount)*locationSize
+		if e.chunkCount == 0 && int(e.recordLength) <= wholeLength {
+			prefetchLength = wholeLength
+		}
+		var file record
+		if file, readErr = r.readFileRecord(key, e, prefetchLength); readErr == nil {
+			return file, nil
+		}
+		failed = e // compaction may have moved the record since the lookup
+	}
+}
+
+func (r *Replica) describeReadError(key uint32, err error) error {
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	r.disk.options.Metrics.corruptReads.Inc()
+	return fmt.Errorf("replica %v key %d: %w", r.id, key, err)
+}
+
+// Info returns the description of the file.
+func (f *Reader) Info() FileInfo { return f.info }
+
+// Next returns a prefix of the range [offset, offset+length), clamped to the
+// file. The prefix is empty only if the range is, and is valid until the next
+// call. If the file is deleted or replaced meanwhile, a call may fail with
+// ErrDeleted or ErrConflict.
+func (f *Reader) Next(offset, length int64) ([]byte, error) {
+	if offset < 0 {
+		return nil, fmt.Errorf("read offset %d is negative", offset)
+	}
+	if length = min(length, f.info.Size-offset); length <= 0 {
+		return nil, nil
+	}
+	for {
+		content, readErr := f.readRange(offset, length)
+		if readErr == nil {
+			return content, nil
+		}
+		if err := f.followMove(readErr); err != nil {
+			return nil, f.replica.describeReadError(f.key, err)
+		}
+	}
+}
+
+// followMove switches to the current record of the file, or returns readErr if it has not moved.
+func (f *Reader) followMove(readErr error) error {
+	current, err := f.replica.openRecord(f.key, 0)
+	switch {
+	case err != nil:
+		return err
+	case current.location == f.file.location:
+		err = readErr
+	case current.header.digest() != f.info.Digest:
+		err = ErrConflict
+	default:
+		f.file, current = current, f.file
+	}
+	current.release()
+	return err
+}
+
+func (f *Reader) readRange(offset, length int64) ([]byte, error) {
+	source := &f.file
+	index := min(int(offset/chunkSize), f.file.header.chunkCount())
+	if index < f.file.header.chunkCount() {
+		if at := f.file.header.getChunk(index); f.chunk.header == nil || f.chunk.location != at {
+			f.chunk.release()
+			var err error
+			if f.chunk, err = f.replica.readChunkRecord(at, index, chunkHeaderSize); err != nil {
+				return nil, err
+			}
+		}
+		source = &f.chunk
+	}
+	start := int(offset - int64(index)*chunkSize)
+	firstBlock := start / blockSize
+	blocksStart := firstBlock * blockSize
+	end := min(start+int(min(length, maxReadLength)), blocksStart+maxReadLength, source.header.payloadLength())
+	blocksEnd := min(countBlocks(end)*blockSize, source.header.payloadLength())
+	blocks, err := f.readPayload(source, blocksStart, blocksEnd)
+	if err != nil {
+		return nil, err
+	}
+	if !source.header.verifyBlocks(firstBlock, blocks) {
+		return nil, fmt.Errorf("%w: checksum mismatch near content offset %d", ErrCorrupt, offset)
+	}
+	return blocks[start-blocksStart : end-blocksStart], nil
+}
+
+func (f *Reader) readPayload(source *record, start, end int) ([]byte, error) {
+	if end <= len(source.prefetched) {
+		return source.prefetched[start:end], nil
+	}
+	s, err := f.replica.findSegment(source.location)
+	if err != nil {
+		return nil, err
+	}
+	f.window.release()
+	f.window = getBuffer(end - start)
+	return f.window.bytes, s.readAt(source.location.offset()+int64(len(source.header)+start), f.window.bytes)
+}
+
+// ReadAt implements io.ReaderAt, except that calls must not be concurrent.
+func (f *Reader) ReadAt(output []byte, offset int64) (int, error) {
+	count := 0
+	for count < len(output) {
+		content, err := f.Next(offset+int64(count), int64(len(output)-count))
+		if err != nil {
+			return count, err
+		}
+		if len(content) == 0 {
+			return count, io.EOF
+		}
+		count += copy(output[count:], content)
+	}
+	return count, nil
+}
+
+// WriteRange writes the range [offset, offset+length), clamped to the file, to output.
+func (f *Reader) WriteRange(output io.Writer, offset, length int64) (int64, error) {
+	var written int64
+	for {
+		content, err := f.Next(offset+written, length-written)
+		if len(content) == 0 {
+			return written, err
+		}
+		count, err := output.Write(content)
+		if written += int64(count); err != nil {
+			return written, err
+		}
+	}
+}
+
+// Close releases the reader's buffers.
+func (f *Reader) Close() error {
+	f.file.release()
+	f.chunk.release()
+	f.window.release()
+	f.window = nil
+	return nil
+}

@@ -1,0 +1,237 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A record is a header followed by a payload. Integers are little-endian.
+//
+//	 0  marker (4)             constant per replica; lets a scan resynchronize
+//	 4  header checksum (4)    CRC-32C from byte 8 to the payload, XOR hash(location)
+//	 8  kind (1)
+//	 9  reserved (1)
+//	10  chunk count (2)        chunks of this file that precede the payload
+//	12  key (4)
+//	16  payload length (4)
+//	20  preceding checksum (4) CRC-32C of the content in those chunks
+//	24  name length (2)
+//	26  content type length (2)
+//	28  modification time (8)
+//	36  digest (16)
+//	52  name, content type
+//	    chunk locations (8 each; file records only)
+//	    block checksums (4 each)
+//	    payload
+//
+// A block checksum is the CRC-32C of the file's content up to the end of that
+// block. One pass thus yields the block checksums and the file's checksum, and
+// any run of blocks is verified from the checksums at its two ends. The header
+// checksum binds them to the volume, the replica, the key and the block number.
+const (
+	fixedHeaderSize = 52
+	locationSize    = 8
+	checksumSize    = 4
+	keySize         = 4
+
+	blockSize = 16 << 10
+	// chunkSize is the payload of a chunk record, and the limit for any payload.
+	chunkSize       = 1 << 20
+	maxChunkCount   = MaxFileSize / chunkSize
+	chunkHeaderSize = fixedHeaderSize + chunkSize/blockSize*checksumSize
+	chunkRecordSize = chunkHeaderSize + chunkSize
+
+	maxTombstonesPerRecord = chunkSize / keySize
+)
+
+type recordKind uint8
+
+const (
+	// kindFile has the attributes of a file and the end of its content.
+	kindFile recordKind = iota + 1
+	// kindChunk is part of a large file. It has no key: it belongs to the file
+	// record that lists its location.
+	kindChunk
+	// kindTombstones has deleted keys as its payload.
+	kindTombstones
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// location is a segment number (24 bits) and a byte offset (40 bits). Locations
+// order records by age. Segments are numbered from 1, so 0 refers to no record.
+type location uint64
+
+const (
+	offsetBits     = 40
+	maxSegmentSize = 1<<offsetBits - 1
+)
+
+func makeLocation(segment uint32, offset int64) location {
+	return location(segment)<<offsetBits | location(offset)
+}
+
+func (l location) segment() uint32 { return uint32(l >> offsetBits) }
+func (l location) offset() int64   { return int64(l & maxSegmentSize) }
+func (l location) String() string {
+	return fmt.Sprintf("segment %d offset %d", l.segment(), l.offset())
+}
+
+// salt is a secret of one replica. Because checksums depend on it, neither
+// another replica's bytes nor uploaded content can pass for a record.
+type salt uint64
+
+func (s salt) marker() uint32 { return uint32(s>>32) | 1 }
+
+func (s salt) hash(value uint64) uint64 {
+	var input [8]byte
+	binary.LittleEndian.PutUint64(input[:], value)
+	return xxh3.HashSeed(input[:], uint64(s))
+}
+
+// header is an encoded record header.
+type header []byte
+
+// headerFields are the inputs of encodeHeader, besides the payload.
+type headerFields struct {
+	kind              recordKind
+	key               uint32
+	chunkCount        int
+	precedingChecksum uint32
+	attributes        Attributes
+	digest            Digest
+	chunks            []location
+}
+
+func countBlocks(length int) int { return (length + blockSize - 1) / blockSize }
+
+// encodeHeader checksums payload and returns a header that is not yet bound to a location.
+func encodeHeader(fields *headerFields, payload []byte) header {
+	name, contentType := fields.attributes.Name, fields.attributes.ContentType
+	h := make([]byte, fixedHeaderSize, fixedHeaderSize+len(name)+len(contentType)+
+		len(fields.chunks)*locationSize+countBlocks(len(payload))*checksumSize)
+	h[8] = byte(fields.kind)
+	binary.LittleEndian.PutUint16(h[10:], uint16(fields.chunkCount))
+	binary.LittleEndian.PutUint32(h[12:], fields.key)
+	binary.LittleEndian.PutUint32(h[16:], uint32(len(payload)))
+	binary.LittleEndian.PutUint32(h[20:], fields.precedingChecksum)
+	binary.LittleEndian.PutUint16(h[24:], uint16(len(name)))
+	binary.LittleEndian.PutUint16(h[26:], uint16(len(contentType)))
+	binary.LittleEndian.PutUint64(h[28:], uint64(fields.attributes.ModifiedAt))
+	copy(h[36:], fields.digest[:])
+	h = append(append(h, name...), contentType...)
+	for _, chunk := range fields.chunks {
+		h = binary.LittleEndian.AppendUint64(h, uint64(chunk))
+	}
+	checksum := fields.precedingChecksum
+	for start := 0; start < len(payload); start += blockSize {
+		checksum = crc32.Update(checksum, castagnoli, payload[start:min(start+blockSize, len(payload))])
+		h = binary.LittleEndian.AppendUint32(h, checksum)
+	}
+	return h
+}
+
+func (h header) kind() recordKind       { return recordKind(h[8]) }
+func (h header) chunkCount() int        { return int(binary.LittleEndian.Uint16(h[10:])) }
+func (h header) key() uint32            { return binary.LittleEndian.Uint32(h[12:]) }
+func (h header) payloadLength() int     { return int(binary.LittleEndian.Uint32(h[16:])) }
+func (h header) nameLength() int        { return int(binary.LittleEndian.Uint16(h[24:])) }
+func (h header) contentTypeLength() int { return int(binary.LittleEndian.Uint16(h[26:])) }
+func (h header) digest() Digest         { return Digest(h[36:fixedHeaderSize]) }
+func (h header) recordLength() int      { return len(h) + h.payloadLength() }
+
+// parseLength returns the length of the header whose fixed part starts h, or
+// false if those bytes cannot start a record of this replica.
+func (h header) parseLength(s salt) (int, bool) {
+	if len(h) < fixedHeaderSize || binary.LittleEndian.Uint32(h) != s.marker() || h.key() > MaxKey ||
+		h.payloadLength() > chunkSize || h.chunkCount() > maxChunkCount ||
+		max(h.nameLength(), h.contentTypeLength()) > MaxAttributeLength {
+		return 0, false
+	}
+	length := h.locationsOffset() + countBlocks(h.payloadLength())*checksumSize
+	if h.kind() == kindFile {
+		length += h.chunkCount() * locationSize
+	}
+	return length, true
+}
+
+func (h header) computeChecksum(s salt, at location) uint32 {
+	return crc32.Checksum(h[8:], castagnoli) ^ uint32(s.hash(uint64(at)))
+}
+
+// bind makes the header valid at one location of one replica.
+func (h header) bind(s salt, at location) {
+	binary.LittleEndian.PutUint32(h, s.marker())
+	binary.LittleEndian.PutUint32(h[4:], h.computeChecksum(s, at))
+}
+
+func (h header) isBound(s salt, at location) bool {
+	return binary.LittleEndian.Uint32(h[4:]) == h.computeChecksum(s, at)
+}
+
+func (h header) locationsOffset() int {
+	return fixedHeaderSize + h.nameLength() + h.contentTypeLength()
+}
+
+func (h header) getChunk(index int) location {
+	return location(binary.LittleEndian.Uint64(h[h.locationsOffset()+index*locationSize:]))
+}
+
+func (h header) setChunk(index int, at location) {
+	binary.LittleEndian.PutUint64(h[h.locationsOffset()+index*locationSize:], uint64(at))
+}
+
+// getChecksumBefore returns the CRC-32C of the content before a block of the payload.
+func (h header) getChecksumBefore(block int) uint32 {
+	if block == 0 {
+		return binary.LittleEndian.Uint32(h[20:])
+	}
+	return binary.LittleEndian.Uint32(h[len(h)-(countBlocks(h.payloadLength())-block+1)*checksumSize:])
+}
+
+// getFinalChecksum returns the CRC-32C of the content up to the end of the payload.
+func (h header) getFinalChecksum() uint32 {
+	return h.getChecksumBefore(countBlocks(h.payloadLength()))
+}
+
+// verifyBlocks reports whether data, a run of whole blocks, is the payload from firstBlock on.
+func (h header) verifyBlocks(firstBlock int, data []byte) bool {
+	checksum := crc32.Update(h.getChecksumBefore(firstBlock), castagnoli, data)
+	return checksum == h.getChecksumBefore(firstBlock+countBlocks(len(data)))
+}
+
+func (h header) getFileSize() int64 {
+	return int64(h.chunkCount())*chunkSize + int64(h.payloadLength())
+}
+
+func (h header) getFileInfo() FileInfo {
+	text := string(h[fixedHeaderSize:h.locationsOffset()])
+	return FileInfo{
+		Attributes: Attributes{
+			Name:        text[:h.nameLength()],
+			ContentType: text[h.nameLength():],
+			ModifiedAt:  int64(binary.LittleEndian.Uint64(h[28:])),
+		},
+		Size:     h.getFileSize(),
+		Checksum: h.getFinalChecksum(),
+		Digest:   h.digest(),
+	}
+}
+
+// encodeTombstones returns a record for at most maxTombstonesPerRecord keys.
+func encodeTombstones(keys []uint32) (header, []byte) {
+	payload := make([]byte, 0, len(keys)*keySize)
+	for _, key := range keys {
+		payload = binary.LittleEndian.AppendUint32(payload, key)
+	}
+	return encodeHeader(&headerFields{kind: kindTombstones}, payload), payload
+}
+
+// computeTombstoneBytes returns the space that keyCount tombstones take after a compaction.
+func computeTombstoneBytes(keyCount int) int64 {
+	recordCount := (keyCount + maxTombstonesPerRecord - 1) / maxTombstonesPerRecord
+	return int64(recordCount*fixedHeaderSize + countBlocks(keyCount*keySize)*checksumSize + keyCount*keySize)
+}

@@ -1,0 +1,225 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+const (
+	replayPrefetchLength = 8 << 10
+	markerSearchLength   = 64 << 10
+)
+
+// recover brings the index up to date with the log, and cuts off a torn tail.
+// It runs before the replica is shared.
+func (r *Replica) recover() error {
+	if err := r.recoverIndex(); err != nil {
+		return fmt.Errorf("recover replica %v: %w", r.id, err)
+	}
+	return nil
+}
+
+func (r *Replica) recoverIndex() error {
+	ends := make([]location, len(r.segments))
+	for i, s := range r.segments {
+		size, allocatedSize, err := s.measure()
+		if err != nil {
+			return err
+		}
+		ends[i] = makeLocation(s.number, size)
+		r.setUsedBytes(s, min(size, allocatedSize))
+	}
+	r.tail = ends[len(ends)-1]
+	r.committer.logEnd = r.tail
+	start, err := r.loadCheckpoint(ends)
+	if err != nil || start == r.tail || start == 0 && len(ends) == 1 && r.tail.offset() == 0 {
+		return err
+	}
+
+	validEnd := start
+	for i, s := range r.segments {
+		if from := max(start, makeLocation(s.number, 0)); from <= ends[i] {
+			if validEnd, err = r.replaySegment(s, from, ends[i]); err != nil {
+				return err
+			}
+		}
+	}
+	if err := r.truncateLog(validEnd); err != nil {
+		return err
+	}
+	// The index may have been ahead of its checkpoint, so the totals are recounted.
+	var recounted totals
+	if err := r.scanEntriesLocked(func(_ uint32, e entry) { recounted.addEntry(e, 1) }); err != nil {
+		return err
+	}
+	r.totals = recounted
+	err = r.writeIndex(r.recentEntries, checkpoint{logLocation: r.tail, totals: r.totals})
+	if errors.Is(err, ErrNoSpace) {
+		return nil // the entries stay in memory until there is space
+	}
+	r.recentEntries = nil
+	return err
+}
+
+func (s *segment) measure() (size, allocatedSize int64, err error) {
+	err = s.use(func(file vfs.File) (err error) {
+		if size, err = file.Size(); err == nil {
+			allocatedSize, err = file.AllocatedSize()
+		}
+		return err
+	})
+	return size, allocatedSize, err
+}
+
+// loadCheckpoint returns the location from which the log must be replayed. If
+// the index is unusable, it empties it and returns 0. ends are the ends of the segments.
+func (r *Replica) loadCheckpoint(ends []location) (location, error) {
+	c, valid, err := r.index.readCheckpoint()
+	if err != nil {
+		return 0, err
+	}
+	for _, end := range ends {
+		if end.segment() == c.logLocation.segment() && end < c.logLocation {
+			valid = false // the segment has lost records that the index refers to
+		}
+	}
+	if valid && c.logLocation <= r.tail {
+		r.setEntryCount(c.entryCount)
+		r.totals = c.totals
+		return c.logLocation, nil
+	}
+	if r.GetStats().SizeBytes > checkpointByteCount {
+		r.disk.options.Logger.Warn("rebuilding a missing or damaged index from the log", "replica", r.id)
+	}
+	err = r.index.use(func(file vfs.File) error { return r.disk.checkWrite(file.Truncate(0)) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	r.disk.options.Metrics.rebuiltIndexes.Inc()
+	return 0, r.index.sync()
+}
+
+// replaySegment applies the intact records between two locations, and returns
+// the end of the last one that is not a chunk.
+func (r *Replica) replaySegment(s *segment, from, end location) (location, error) {
+	// Replay must see only what is durable. A killed process leaves dirty
+	// pages, and a failed sync leaves clean pages that were never written.
+	if err := s.sync(); err != nil {
+		return 0, err
+	}
+	const pageMask = 4096 - 1
+	if err := s.use(func(file vfs.File) error { return file.EvictCache(from.offset()&^pageMask, 0) }); err != nil {
+		return 0, err
+	}
+	validEnd := from
+	for at := from; at < end; {
+		rec, err := r.readRecord(at, replayPrefetchLength)
+		if errors.Is(err, ErrCorrupt) {
+			if at, err = r.findMarker(s, at+1, end); err == nil {
+				continue
+			}
+		}
+		if err != nil {
+			return 0, err
+		}
+		at += location(rec.header.recordLength())
+		applied, err := r.replayRecord(s, &rec)
+		rec.release()
+		if err != nil {
+			return 0, err
+		}
+		if applied {
+			validEnd = at
+		}
+	}
+	return validEnd, nil
+}
+
+// findMarker returns the first location from which a record could start, or end.
+func (r *Replica) findMarker(s *segment, from, end location) (location, error) {
+	marker := binary.LittleEndian.AppendUint32(nil, r.salt.marker())
+	window := getBuffer(markerSearchLength)
+	defer window.release()
+	for ; from < end; from += location(markerSearchLength - len(marker)) {
+		count, err := s.readAvailable(from.offset(), window.bytes)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			return 0, err
+		}
+		if index := bytes.Index(window.bytes[:count], marker); index >= 0 {
+			return from + location(index), nil
+		}
+	}
+	return end, nil
+}
+
+// replayRecord applies a record unless it is a chunk or its payload is torn.
+func (r *Replica) replayRecord(s *segment, rec *record) (applied bool, err error) {
+	h := rec.header
+	if h.kind() == kindChunk {
+		return false, nil
+	}
+	payload := rec.prefetched[:min(len(rec.prefetched), h.payloadLength())]
+	if len(payload) < h.payloadLength() {
+		data := getBuffer(h.payloadLength())
+		defer data.release()
+		payload = data.bytes
+		err = s.readAt(rec.location.offset()+int64(len(h)), payload)
+	}
+	if errors.Is(err, ErrCorrupt) || err == nil && !h.verifyBlocks(0, payload) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	if h.kind() == kindFile {
+		return true, r.replayEntry(h.key(), makeStoredEntry(h, rec.location))
+	}
+	for ; len(payload) >= keySize && err == nil; payload = payload[keySize:] {
+		err = r.replayEntry(binary.LittleEndian.Uint32(payload)&MaxKey, entry{state: stateDeleted})
+	}
+	return true, err
+}
+
+func (r *Replica) replayEntry(key uint32, next entry) error {
+	previous, err := r.findEntry(key)
+	if err != nil || previous.state == stateDeleted {
+		return err
+	}
+	r.setEntryLocked(key, previous, next)
+	if len(r.recentEntries)%checkpointEntryCount != 0 {
+		return nil
+	}
+	// Rebuilding a whole index takes no more memory than replaying a tail.
+	if err = r.writeEntries(r.recentEntries); err == nil {
+		r.recentEntries = nil
+	} else if errors.Is(err, ErrNoSpace) {
+		return nil
+	}
+	return err
+}
+
+// truncateLog durably removes what follows validEnd in the last segment: torn
+// records, and chunks of uploads that were never committed.
+func (r *Replica) truncateLog(validEnd location) error {
+	last := r.segments[len(r.segments)-1]
+	if validEnd != r.tail {
+		err := last.use(func(file vfs.File) error { return r.disk.checkWrite(file.Truncate(validEnd.offset())) })
+		if err == nil {
+			err = last.sync()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.tail, r.committer.logEnd = validEnd, validEnd
+	r.setUsedBytes(last, validEnd.offset())
+	return nil
+}

@@ -1,0 +1,125 @@
+// Package storage keeps immutable files on local disks. It knows nothing of
+// the network.
+//
+// A Disk is a directory of replicas. A Replica is an append-only log of
+// checksummed records, plus a dense index from key to record that can be
+// rebuilt from the log. The log is one segment file, or more while a
+// compaction is unfinished. docs/formats/volume.md describes the bytes.
+//
+// Three invariants carry the design:
+//
+//   - One goroutine per replica decides what each key holds (commit.go). A file
+//     becomes visible only after the fdatasync that covers all of its bytes.
+//   - A record is valid only at the location that it was written for, and of
+//     two records for a key the later one wins. Any other bytes are ignored,
+//     so a torn write, a hole or an abandoned upload needs no repair.
+//   - Compaction moves files through the same commit path as an upload, and
+//     removes a segment only when no key refers to it.
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Limits on files.
+const (
+	// MaxKey is the highest key of a replica.
+	MaxKey = 1<<24 - 1
+	// MaxFileSize is the longest content that a Writer accepts.
+	MaxFileSize = 32 << 30
+	// MaxAppendSize is the longest content that Append accepts.
+	MaxAppendSize = chunkSize
+	// MaxAttributeLength is the longest name or content type, in bytes.
+	MaxAttributeLength = 4096
+)
+
+// Errors, to be matched with errors.Is.
+var (
+	ErrNotFound       = errors.New("file is not stored")
+	ErrDeleted        = errors.New("file is deleted")
+	ErrConflict       = errors.New("key holds different content")
+	ErrCorrupt        = errors.New("stored data is corrupt")
+	ErrDigestMismatch = errors.New("content does not match its digest")
+	ErrNoSpace        = errors.New("no space left on the disk")
+	ErrTooLarge       = errors.New("limit exceeded")
+	ErrOverloaded     = errors.New("append queue of the disk is full")
+	ErrClosed         = errors.New("replica is closed")
+	ErrDiskFailed     = errors.New("disk is out of service")
+)
+
+// Digest identifies content: its XXH3-128 hash, big-endian.
+type Digest [16]byte
+
+// ComputeDigest returns the digest of content.
+func ComputeDigest(content []byte) Digest { return xxh3.Hash128(content).Bytes() }
+
+// ReplicaID names one replica of a volume.
+type ReplicaID struct {
+	Volume  uint32
+	Replica uint32
+}
+
+// String returns the prefix of the replica's file names.
+func (id ReplicaID) String() string { return fmt.Sprintf("%d-%d", id.Volume, id.Replica) }
+
+// Attributes are stored with a file, and are no part of its identity.
+type Attributes struct {
+	Name        string
+	ContentType string
+	// ModifiedAt is in Unix seconds.
+	ModifiedAt int64
+}
+
+// FileInfo describes a stored file.
+type FileInfo struct {
+	Attributes
+	Size int64
+	// Checksum is the CRC-32C of the content.
+	Checksum uint32
+	Digest   Digest
+}
+
+// Mode says how an upload treats what its key already holds. In every mode, a
+// deleted key fails with ErrDeleted.
+type Mode uint8
+
+const (
+	// Claim stores the content if the key is free. If the key holds the same
+	// content, it succeeds with the stored FileInfo; otherwise it fails with
+	// ErrConflict, or with ErrCorrupt if the stored digest is unreadable.
+	Claim Mode = iota
+	// Confirm is like Claim, but fails with ErrNotFound if the key is free.
+	Confirm
+	// Replace stores the content even if the key holds a copy.
+	Replace
+)
+
+// Upload describes a file to store.
+type Upload struct {
+	Key uint32
+	Attributes
+	Mode Mode
+	// ExpectedDigest, unless it is zero, must be the digest of the content.
+	ExpectedDigest Digest
+}
+
+func (upload *Upload) validate(digest Digest) error {
+	switch {
+	case upload.Key > MaxKey:
+		return fmt.Errorf("%w: key %d is above %d", ErrTooLarge, upload.Key, MaxKey)
+	case len(upload.Name) > MaxAttributeLength:
+		return fmt.Errorf("%w: name has %d bytes, more than %d", ErrTooLarge, len(upload.Name), MaxAttributeLength)
+	case len(upload.ContentType) > MaxAttributeLength:
+		return fmt.Errorf("%w: content type has %d bytes, more than %d", ErrTooLarge, len(upload.ContentType), MaxAttributeLength)
+	case upload.ExpectedDigest != Digest{} && upload.ExpectedDigest != digest:
+		return fmt.Errorf("%w: expected %x, computed %x", ErrDigestMismatch, upload.ExpectedDigest, digest)
+	}
+	return nil
+}
+
+// Throttle blocks until background work may read or write byteCount more bytes.
+type Throttle = func(ctx context.Context, byteCount int) error
