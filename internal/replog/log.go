@@ -1,13 +1,21 @@
-// Package replog replicates a StateMachine over a leaderless log. It runs the consensus protocol
-// over a write-ahead log, snapshots and a transport.
+// Package replog replicates a StateMachine over a leaderless log.
+//
+// [Node] joins the consensus core to a write-ahead log, snapshots and their transfer, and is
+// deterministic. [Log] runs a Node on one goroutine, over real disks and sockets.
 package replog
 
 import (
 	"context"
-	"errors"
+	"crypto/rand"
 	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // Config describes one node of a log.
@@ -22,50 +30,140 @@ type Config struct {
 	// Window is the largest distance between a command's slot and the applied index at which it
 	// was validated. It is fixed at bootstrap. 0 means DefaultWindow.
 	Window uint64
+	Limits Limits
+	// FS is nil for the operating system's.
+	FS vfs.FS
 
+	// Bootstrap does not use the remaining fields. Logger and Metrics may be nil.
+	RPC     *rpc.Server
+	Peers   *rpc.Pool
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
 
+func (c Config) newNodeConfig() NodeConfig {
+	config := NodeConfig{
+		ClusterID: c.ClusterID,
+		NodeIndex: c.NodeIndex,
+		NodeCount: len(c.Addresses),
+		Window:    c.Window,
+		FS:        c.FS,
+		Directory: c.Directory,
+		Limits:    c.Limits,
+		Logger:    c.Logger,
+	}
+	if c.FS == nil {
+		config.FS = vfs.OS{}
+	}
+	rand.Read(config.Process[:])
+	return config.withDefaults()
+}
+
 // Bootstrap initializes config.Directory as a founding node of a new cluster.
-func Bootstrap(config Config) error { return errors.ErrUnsupported }
+func Bootstrap(config Config) error { return BootstrapNode(config.newNodeConfig()) }
 
 // Log is a running node. Its methods are safe for concurrent use. Callbacks run exactly once, on
-// the log's goroutine or before the call returns, and must not block.
-type Log struct{}
+// the log's goroutine or before the call returns. They may call the Log, but must not block.
+type Log struct {
+	node *Node // belongs to the goroutine of Run
+	*transport
+	inbox     inbox
+	jobs      sync.WaitGroup
+	metrics   *metrics
+	startTime time.Time
+
+	appliedIndex atomic.Uint64
+	status       atomic.Pointer[publishedStatus]
+}
+
+// publishingMachine makes the applied index visible before the callbacks that depend on it run.
+type publishingMachine struct {
+	StateMachine
+	appliedIndex *atomic.Uint64
+}
+
+func (m publishingMachine) Advance(index uint64) uint64 {
+	defer m.appliedIndex.Store(index)
+	return m.StateMachine.Advance(index)
+}
 
 // Open restores machine from config.Directory. If the directory is empty or corrupt, Run recovers
-// the node from its peers.
-func Open(config Config, machine StateMachine) (*Log, error) { return nil, errors.ErrUnsupported }
-
-// Run serves the log until ctx ends or the disk fails.
-func (l *Log) Run(ctx context.Context) error { return errors.ErrUnsupported }
+// the node from its peers. The directory stays locked until Run returns.
+func Open(config Config, machine StateMachine) (*Log, error) {
+	nodeConfig := config.newNodeConfig()
+	l := &Log{inbox: inbox{wake: make(chan struct{}, 1)}, metrics: newMetrics()}
+	var err error
+	if l.node, err = OpenNode(nodeConfig, publishingMachine{machine, &l.appliedIndex}, driver{l}, 0); err != nil {
+		return nil, err
+	}
+	l.transport = newTransport(config, nodeConfig, &l.inbox)
+	l.publishStatus()
+	if config.Metrics != nil {
+		l.metrics.register(config.Metrics, l)
+	}
+	return l, nil
+}
 
 // ProcessID returns the id that ApplyOrdered receives with the commands of this process.
-func (l *Log) ProcessID() ProcessID { return ProcessID{} }
+func (l *Log) ProcessID() ProcessID { return l.node.config.Process }
+
+// AppliedIndex returns the slot up to which all slots are applied.
+func (l *Log) AppliedIndex() uint64 { return l.appliedIndex.Load() }
 
 // StartProposal submits proposal and calls done with its outcome.
-func (l *Log) StartProposal(proposal Proposal, done func(Result, error)) {}
-
-// Propose is the blocking form of StartProposal.
-func (l *Log) Propose(ctx context.Context, proposal Proposal) (Result, error) {
-	return Result{}, errors.ErrUnsupported
+func (l *Log) StartProposal(proposal Proposal, done func(Result, error)) {
+	if err := push(&l.inbox, &l.inbox.proposals, request{Proposal: proposal, done: done}); err != nil {
+		done(Result{}, err)
+	}
 }
 
 // StartRead calls done with a read round that starts after this call.
-func (l *Log) StartRead(done func(*ReadRound, error)) {}
-
-// Read is the blocking form of StartRead.
-func (l *Log) Read(ctx context.Context) (*ReadRound, error) { return nil, errors.ErrUnsupported }
-
-// AppliedIndex returns the slot up to which all slots are applied.
-func (l *Log) AppliedIndex() uint64 { return 0 }
+func (l *Log) StartRead(done func(*ReadRound, error)) {
+	if err := push(&l.inbox, &l.inbox.reads, done); err != nil {
+		done(nil, err)
+	}
+}
 
 // StartWait calls done once index is applied, or with ErrUnavailable after RequestTimeout.
-func (l *Log) StartWait(index uint64, done func(error)) {}
+func (l *Log) StartWait(index uint64, done func(error)) {
+	if index <= l.AppliedIndex() {
+		done(nil)
+	} else if err := push(&l.inbox, &l.inbox.waits, waitRequest{index: index, done: done}); err != nil {
+		done(err)
+	}
+}
+
+// Propose is the blocking form of StartProposal. The end of ctx does not withdraw proposal.
+func (l *Log) Propose(ctx context.Context, proposal Proposal) (Result, error) {
+	return awaitCallback(ctx, func(done func(Result, error)) { l.StartProposal(proposal, done) })
+}
+
+// Read is the blocking form of StartRead.
+func (l *Log) Read(ctx context.Context) (*ReadRound, error) { return awaitCallback(ctx, l.StartRead) }
 
 // WaitApplied is the blocking form of StartWait.
-func (l *Log) WaitApplied(ctx context.Context, index uint64) error { return errors.ErrUnsupported }
+func (l *Log) WaitApplied(ctx context.Context, index uint64) error {
+	if index <= l.AppliedIndex() {
+		return nil
+	}
+	_, err := awaitCallback(ctx, func(done func(struct{}, error)) {
+		l.StartWait(index, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
 
-// Status returns the node's view of the log.
-func (l *Log) Status() Status { return Status{} }
+func awaitCallback[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	outcomes := make(chan outcome, 1)
+	start(func(value T, err error) { outcomes <- outcome{value, err} })
+	select {
+	case result := <-outcomes:
+		return result.value, result.err
+	case <-ctx.Done():
+		var zero T
+		return zero, ctx.Err()
+	}
+}

@@ -2,11 +2,11 @@ package replog
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/consensus"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 // RequestTimeout bounds every proposal and read round, so that a node without a majority can
@@ -20,10 +20,11 @@ const MaxCommandSize = consensus.MaxBatchBytes - fullBatchBytes - binary.MaxVari
 var (
 	// ErrUnavailable reports that the node could not reach a majority within RequestTimeout, or is
 	// recovering or too far behind. A proposal that fails with it may still take effect.
-	ErrUnavailable = errors.New("replicated log is unavailable")
+	ErrUnavailable = rpc.Errorf(rpc.Unavailable, "replicated log is unavailable")
 	// ErrOverloaded reports a full queue. The request had no effect.
-	ErrOverloaded = errors.New("replicated log is overloaded")
+	ErrOverloaded = rpc.Errorf(rpc.Unavailable, "replicated log is overloaded")
 
+	errStopped        = fmt.Errorf("%w: this node has stopped", ErrUnavailable)
 	errFarBehind      = fmt.Errorf("%w: this node is downloading a snapshot", ErrUnavailable)
 	errOutcomeUnknown = fmt.Errorf("%w: a snapshot hides the outcome of the proposal", ErrUnavailable)
 )

@@ -1,10 +1,19 @@
 package replog
 
+import (
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/consensus"
+)
+
 // Status is one node's view of the log.
 type Status struct {
 	NodeIndex int `json:"nodeIndex"`
 	// Voting is false while the node verifies or recovers its disk after a start.
-	Voting        bool           `json:"voting"`
+	Voting bool `json:"voting"`
+	// Downloading is true while the node is so far behind that it needs a peer's snapshot.
+	Downloading   bool           `json:"downloading"`
 	AppliedIndex  uint64         `json:"appliedIndex"`
 	SnapshotIndex uint64         `json:"snapshotIndex"`
 	WALBytes      int64          `json:"walBytes"`
@@ -21,4 +30,42 @@ type MemberStatus struct {
 	Revoked bool `json:"revoked"`
 	// ChosenIndex is the slot up to which all slots of the lane are known to be chosen.
 	ChosenIndex uint64 `json:"chosenIndex"`
+}
+
+// statusInterval is the most by which Log.Status lags behind the node.
+const statusInterval = 20 * time.Millisecond
+
+type publishedStatus struct {
+	NodeStatus
+	members []MemberStatus
+}
+
+func (l *Log) publishStatus() {
+	status := &publishedStatus{NodeStatus: l.node.Status()}
+	for index, lane := range status.Consensus.Lanes {
+		status.members = append(status.members, MemberStatus{
+			Index:       index,
+			Address:     l.members[index].client.Address(),
+			Reachable:   lane.IsReachable,
+			Revoked:     lane.Promised.Round > 0 && int(lane.Promised.Node) != index,
+			ChosenIndex: uint64(lane.ChosenThrough),
+		})
+	}
+	if previous := l.status.Swap(status); previous == nil || previous.Consensus.Phase != status.Consensus.Phase {
+		l.config.Logger.Info("log phase changed", "phase", status.Consensus.Phase.String(), "applied_index", l.AppliedIndex())
+	}
+}
+
+// Status returns the node's view of the log.
+func (l *Log) Status() Status {
+	status := l.status.Load()
+	return Status{
+		NodeIndex:     l.config.NodeIndex,
+		Voting:        status.Consensus.Phase == consensus.PhaseVoting,
+		Downloading:   status.IsDownloading,
+		AppliedIndex:  l.AppliedIndex(),
+		SnapshotIndex: status.SnapshotIndex,
+		WALBytes:      status.WALBytes,
+		Members:       slices.Clone(status.members),
+	}
 }
