@@ -8,11 +8,12 @@ import (
 )
 
 // Network injects packet faults between the nodes of a cluster that has
-// DistinctAddresses. Faults accumulate until Heal. Traffic between the test
-// and the nodes is never affected.
+// DistinctAddresses. Each fault lasts until its heal function or Heal is
+// called. Traffic between the test and the nodes is never affected.
 type Network struct {
 	t         testing.TB
 	delayLine *delayLine
+	faults    map[*string]struct{} // the rules of each fault in force
 }
 
 // Packets are dropped on input, so the sender sees silence and no local error.
@@ -29,7 +30,7 @@ table netdev faults {
 func NewNetwork(t testing.TB) *Network {
 	t.Helper()
 	RequireNamespaces(t)
-	n := &Network{t: t, delayLine: startDelayLine(t)}
+	n := &Network{t: t, delayLine: startDelayLine(t), faults: map[*string]struct{}{}}
 	n.applyRules(networkRuleset)
 	t.Cleanup(func() { n.applyRules("delete table ip faults; delete table netdev faults") })
 	return n
@@ -37,32 +38,50 @@ func NewNetwork(t testing.TB) *Network {
 
 // Partition drops all packets between the two sides. Nodes on neither side
 // still reach both, which makes the partition partial.
-func (n *Network) Partition(left, right []*Node) {
-	n.applyRules(formatDropRule(left, right, "") + formatDropRule(right, left, ""))
+func (n *Network) Partition(left, right []*Node) (heal func()) {
+	return n.addFault(formatDropRule(left, right, "") + formatDropRule(right, left, ""))
 }
 
 // PartitionOneWay drops the packets that sources send to destinations.
-func (n *Network) PartitionOneWay(sources, destinations []*Node) {
-	n.applyRules(formatDropRule(sources, destinations, ""))
+func (n *Network) PartitionOneWay(sources, destinations []*Node) (heal func()) {
+	return n.addFault(formatDropRule(sources, destinations, ""))
 }
 
 // LosePackets drops lossPercent of the packets between the sides, each way.
-func (n *Network) LosePackets(left, right []*Node, lossPercent int) {
+func (n *Network) LosePackets(left, right []*Node, lossPercent int) (heal func()) {
 	condition := fmt.Sprintf("numgen random mod 100 <= %d", lossPercent-1)
-	n.applyRules(formatDropRule(left, right, condition) + formatDropRule(right, left, condition))
+	return n.addFault(formatDropRule(left, right, condition) + formatDropRule(right, left, condition))
 }
 
 // DelayPackets delays the packets between the sides by delay, each way. The
 // last call sets the delay of all delayed links.
-func (n *Network) DelayPackets(left, right []*Node, delay time.Duration) {
+func (n *Network) DelayPackets(left, right []*Node, delay time.Duration) (heal func()) {
 	n.delayLine.delay.Store(int64(delay))
 	const rule = "add rule netdev faults delay %s fwd to " + delayDevice + "\n"
-	n.applyRules(fmt.Sprintf(rule, formatLinkMatch(left, right)) + fmt.Sprintf(rule, formatLinkMatch(right, left)))
+	return n.addFault(fmt.Sprintf(rule, formatLinkMatch(left, right)) + fmt.Sprintf(rule, formatLinkMatch(right, left)))
 }
 
 // Heal removes all faults.
 func (n *Network) Heal() {
-	n.applyRules("flush chain ip faults loss; flush chain netdev faults delay")
+	clear(n.faults)
+	n.applyFaults()
+}
+
+func (n *Network) addFault(rules string) (heal func()) {
+	n.faults[&rules] = struct{}{}
+	n.applyFaults()
+	return func() {
+		delete(n.faults, &rules)
+		n.applyFaults()
+	}
+}
+
+func (n *Network) applyFaults() {
+	script := []string{"flush chain ip faults loss; flush chain netdev faults delay"}
+	for rules := range n.faults {
+		script = append(script, *rules)
+	}
+	n.applyRules(strings.Join(script, "\n"))
 }
 
 // applyRules applies an nftables script as one transaction.

@@ -56,15 +56,15 @@ func TestNetworkFaultsAffectOnlyTheNamedLinks(t *testing.T) {
 	left, right, other := startEchoNode(t, "127.1.0.1"), startEchoNode(t, "127.1.0.2"), startEchoNode(t, "127.1.0.3")
 	const shortTimeout, longTimeout, delay = 200 * time.Millisecond, 30 * time.Second, 100 * time.Millisecond
 
-	for name, inject := range map[string]func(left, right []*Node){
+	for name, inject := range map[string]func(left, right []*Node) func(){
 		"partition":         network.Partition,
 		"one-way partition": network.PartitionOneWay,
-		"total loss":        func(left, right []*Node) { network.LosePackets(left, right, 100) },
+		"total loss":        func(left, right []*Node) func() { return network.LosePackets(left, right, 100) },
 	} {
-		inject([]*Node{left}, []*Node{right})
+		heal := inject([]*Node{left}, []*Node{right})
 		require.Error(t, exchangeBytes(left, right, shortTimeout), name)
 		require.NoError(t, exchangeBytes(left, other, longTimeout), name)
-		network.Heal()
+		heal()
 		require.NoError(t, exchangeBytes(left, right, longTimeout), name)
 	}
 
@@ -72,4 +72,8 @@ func TestNetworkFaultsAffectOnlyTheNamedLinks(t *testing.T) {
 	start := time.Now()
 	require.NoError(t, exchangeBytes(left, right, longTimeout))
 	require.GreaterOrEqual(t, time.Since(start), 4*delay, "the handshake and the exchange are two round trips")
+
+	network.Partition([]*Node{left}, []*Node{other})
+	network.Heal()
+	require.NoError(t, exchangeBytes(left, other, longTimeout))
 }

@@ -45,6 +45,9 @@ func (n *Node) Host() string {
 	return host
 }
 
+// IsRunning reports whether the node's process exists, paused or not.
+func (n *Node) IsRunning() bool { return isRunning(n.process) }
+
 var readinessClient = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // IsReady reports whether the node answers /readyz with 200.
@@ -63,6 +66,14 @@ func Kill(nodes ...*Node) { stopWithSignal(syscall.SIGKILL, nodes) }
 
 // Stop is Kill with SIGTERM: a graceful shutdown.
 func Stop(nodes ...*Node) { stopWithSignal(syscall.SIGTERM, nodes) }
+
+// KillIfRunning is Kill for a node that is allowed to have exited on its own.
+func KillIfRunning(node *Node) {
+	if node.process != nil {
+		_ = node.process.Kill()
+	}
+	WaitForExit(node)
+}
 
 // WaitForExit waits for nodes that are expected to exit on their own.
 func WaitForExit(nodes ...*Node) {

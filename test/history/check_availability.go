@@ -1,0 +1,120 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// MaxDelay is the promised bound on a commit's delay and on a refusal.
+const MaxDelay = time.Second
+
+// stream is a class of requests in which one success shows that a client that
+// retries would have been served.
+type stream struct {
+	kind Kind
+	node NodeID
+}
+
+// getStream returns o's stream. Each metadata node must serve by itself, but a
+// replica may refuse a file, for example once its volume is sealed.
+func getStream(o *Operation) stream {
+	if o.Kind == Assign || o.Kind == LookupFile || o.Kind == LookupVolume {
+		return stream{o.Kind, o.Node}
+	}
+	return stream{kind: o.Kind}
+}
+
+// checkAvailability checks which requests were served, and how quickly. It
+// sweeps the operations by start time, tracking the faults that can overlap.
+func (c *checker) checkAvailability() {
+	operations := make([]*Operation, len(c.history.Operations))
+	for i := range operations {
+		operations[i] = &c.history.Operations[i]
+	}
+	slices.SortFunc(operations, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) })
+	faults := slices.SortedFunc(slices.Values(c.history.Faults), func(a, b Fault) int { return cmp.Compare(a.End, b.End) })
+
+	firstFailures := map[stream]*Operation{}
+	for _, o := range operations {
+		for len(faults) > 0 && faults[0].End < o.Start {
+			faults = faults[1:]
+		}
+		if o.Outcome == Unexpected {
+			c.addViolation(UnexpectedAnswer, nil, o)
+		}
+		switch {
+		case o.Kind == Move || o.Outcome == Redirected:
+		case isImpaired(o.Node, o.End, faults):
+			if isCutOff(o, faults) {
+				c.checkRefusal(o)
+			}
+			// A run of failures does not continue across an excused period.
+			if first := firstFailures[getStream(o)]; first != nil && isImpaired(first.Node, o.End, faults) {
+				delete(firstFailures, getStream(o))
+			}
+		default:
+			c.checkDelay(o, firstFailures)
+		}
+	}
+}
+
+// isCutOff reports whether o's node had no metadata majority throughout o.
+func isCutOff(o *Operation, faults []Fault) bool {
+	for i := range faults {
+		if f := &faults[i]; f.CutStart < o.Start && o.End < f.CutEnd && f.affects(o.Node) {
+			return true
+		}
+	}
+	return false
+}
+
+// isImpaired reports whether one of the faults had begun on node by end.
+func isImpaired(node NodeID, end time.Duration, faults []Fault) bool {
+	for i := range faults {
+		if f := &faults[i]; f.Start <= end && f.affects(node) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *checker) checkRefusal(o *Operation) {
+	if isGrantedAssign(o) {
+		c.addViolation(MinorityWrite, nil, o)
+	}
+	if o.Node == GoClient { // retries for as long as its caller allows
+		return
+	}
+	c.report.RefusalCount++
+	c.report.LongestRefusal = max(c.report.LongestRefusal, o.End-o.Start)
+	if o.End-o.Start >= MaxDelay {
+		c.addViolation(SlowRefusal, nil, o)
+	}
+}
+
+// checkDelay checks a request that the cluster had to serve. Its delay counts
+// from the start of the unbroken run of failures that precedes it in its stream.
+func (c *checker) checkDelay(o *Operation, firstFailures map[stream]*Operation) {
+	key := getStream(o)
+	first := cmp.Or(firstFailures[key], o)
+	if o.Outcome.IsDefinite() {
+		delete(firstFailures, key)
+	} else {
+		firstFailures[key] = first
+		c.report.Failures[o.Kind.String()+": "+c.history.Details[o.Detail]]++
+		if o.Node == GoClient {
+			c.addViolation(ClientFailure, nil, o)
+		}
+	}
+
+	kind, longest := SlowRead, &c.report.LongestReadDelay
+	if o.Kind == Assign || o.Kind == Upload || o.Kind == Delete {
+		kind, longest = SlowCommit, &c.report.LongestCommitDelay
+	}
+	delay := o.End - first.Start
+	*longest = max(*longest, delay)
+	if delay >= MaxDelay {
+		c.addViolation(kind, nil, slices.Compact([]*Operation{first, o})...)
+	}
+}

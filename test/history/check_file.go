@@ -1,0 +1,117 @@
+package history
+
+import (
+	"slices"
+	"time"
+)
+
+// A file only moves forward: absent, saved with one content, deleted. So its
+// operations are linearizable exactly if some instant of saving and some later
+// instant of deletion fit them all, and comparing the extremes of their times
+// decides that without a search.
+
+// provesPresence reports whether the file was saved and not deleted at some
+// instant during o.
+func provesPresence(o *Operation) bool { return o.Outcome == OK && o.Kind != Delete }
+
+// provesDeletion reports whether the file was deleted by the end of o.
+func provesDeletion(o *Operation) bool {
+	return o.Outcome == Gone || o.Outcome == OK && o.Kind == Delete
+}
+
+func mayDelete(o *Operation) bool {
+	return o.Kind == Delete && (o.Outcome == OK || !o.Outcome.IsDefinite())
+}
+
+func maySave(o *Operation) bool {
+	return o.Kind == Upload && (o.Outcome == OK || !o.Outcome.IsDefinite())
+}
+
+func isAcknowledgedUpload(o *Operation) bool { return o.Kind == Upload && o.Outcome == OK }
+
+// checkFile checks the operations on one file, which are ordered by start.
+func (c *checker) checkFile(operations []*Operation) {
+	uploadStart := c.checkContent(operations)
+	c.checkLifetime(operations, uploadStart)
+	c.checkWriteHadMajority(operations, Upload)
+	c.checkWriteHadMajority(operations, Delete)
+}
+
+// checkContent checks that the file has one content, which a client uploaded.
+// It returns the earliest time at which that content can have been saved.
+func (c *checker) checkContent(operations []*Operation) (uploadStart time.Duration) {
+	first := findFirstToEnd(operations, func(o *Operation) bool { return provesPresence(o) && o.Content != 0 })
+	uploadStart = getFirstStart(operations, func(o *Operation) bool {
+		return maySave(o) && (first == nil || o.Content == first.Content)
+	})
+	for _, o := range operations {
+		switch {
+		case provesPresence(o) && o.Content != 0 && o.Content != first.Content:
+			c.addViolation(WrongContent, operations, first, o)
+		case o == first && uploadStart == never:
+			c.addViolation(WrongContent, operations, o)
+		case provesPresence(o) && o.End < uploadStart:
+			c.addViolation(UnfoundedAnswer, operations, o)
+		case o.Outcome == Conflict && !hasRivalUpload(operations, o):
+			c.addViolation(UnfoundedAnswer, operations, o)
+		default:
+			continue
+		}
+		break
+	}
+	return uploadStart
+}
+
+// hasRivalUpload reports whether other content was sent before upload ended.
+// Two racing uploads may each be refused, so the rival need not have won.
+func hasRivalUpload(operations []*Operation, upload *Operation) bool {
+	return slices.ContainsFunc(operations, func(o *Operation) bool {
+		return o.Kind == Upload && o.Content != upload.Content && o.Start <= upload.End
+	})
+}
+
+// checkLifetime checks that the file is present from the first proof of its
+// presence until a delete, and never after.
+func (c *checker) checkLifetime(operations []*Operation, uploadStart time.Duration) {
+	presence := findFirstToEnd(operations, provesPresence)
+	// Once the file is known to be saved, "not found" can only mean deleted.
+	deletion := findFirstToEnd(operations, func(o *Operation) bool {
+		return provesDeletion(o) || o.Outcome == NotFound && presence != nil && o.Start > presence.End
+	})
+	if deletion == nil {
+		return
+	}
+	if deletion.End < getFirstStart(operations, mayDelete) {
+		switch {
+		case presence == nil:
+			c.addViolation(UnfoundedAnswer, operations, deletion)
+		case slices.ContainsFunc(operations, isAcknowledgedUpload):
+			c.addViolation(LostFile, operations, presence, deletion)
+		default:
+			c.addViolation(UnstableFile, operations, presence, deletion)
+		}
+		return
+	}
+	for _, o := range operations {
+		if provesPresence(o) && max(o.Start, uploadStart) > deletion.End {
+			c.addViolation(ReappearedFile, operations, deletion, o)
+			return
+		}
+	}
+}
+
+// checkWriteHadMajority checks that the file's upload or delete did not both
+// begin and succeed while no metadata majority existed. A repeated write is
+// exempt, since its answer needs no commit.
+func (c *checker) checkWriteHadMajority(operations []*Operation, kind Kind) {
+	success := findFirstToEnd(operations, func(o *Operation) bool { return o.Kind == kind && o.Outcome == OK })
+	if success == nil {
+		return
+	}
+	start := getFirstStart(operations, func(o *Operation) bool { return o.Kind == kind })
+	for i := range c.history.Faults {
+		if f := &c.history.Faults[i]; f.affects(success.Node) && f.CutStart < start && success.End < f.CutEnd {
+			c.addViolation(MinorityWrite, operations, success)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package history
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	metadata1 NodeID = iota + 1
+	metadata2
+	server1
+	server2
+	server3
+	server4
+	server5
+	server6
+)
+
+var (
+	originalReplicas = ReplicaSet{server1, server2, server3}
+	movedReplicas    = ReplicaSet{server4, server2, server3}
+)
+
+func newHistory(operations []Operation, faults []Fault) *History {
+	return &History{
+		Operations: operations,
+		Faults:     faults,
+		NodeNames:  []string{"go-client", "m1", "m2", "s1", "s2", "s3", "s4", "s5", "s6"},
+		Details:    []string{""},
+	}
+}
+
+// newOperation returns an operation on file 1/1, with times in milliseconds.
+func newOperation(start, end time.Duration, kind Kind, outcome Outcome) Operation {
+	o := Operation{Start: start * time.Millisecond, End: end * time.Millisecond, Kind: kind, Outcome: outcome, Volume: 1, Key: 1, Node: server1}
+	switch {
+	case kind == Assign || kind == LookupFile || kind == LookupVolume:
+		o.Node, o.Count = metadata1, 1
+	case kind == Upload || kind == Read && outcome == OK:
+		o.Content = 1
+	}
+	return o
+}
+
+func (o Operation) withContent(content uint64) Operation { o.Content = content; return o }
+func (o Operation) withNode(node NodeID) Operation       { o.Node = node; return o }
+func (o Operation) withReplicas(s ReplicaSet) Operation  { o.Replicas = s; return o }
+func (o Operation) withKeys(key uint64, count uint16) Operation {
+	o.Key, o.Count = key, count
+	return o
+}
+
+func TestCheckReportsPlantedViolations(t *testing.T) {
+	op := newOperation
+	saved := op(0, 1, Upload, OK)
+	move := op(2, 3, Move, OK).withReplicas(ReplicaSet{server1, server4})
+	isolation := Fault{Start: 0, CutStart: time.Second, CutEnd: 8 * time.Second, End: 9 * time.Second, Nodes: []NodeID{metadata1}}
+	outage := isolation
+	outage.Nodes, outage.Outage = nil, true
+
+	tests := []struct {
+		name       string
+		expected   ViolationKind // empty for a legal history
+		operations []Operation
+		faults     []Fault
+	}{
+		{"read misses a saved file", LostFile, []Operation{saved, op(2, 3, Read, NotFound)}, nil},
+		{"lookup misses a saved file", LostFile, []Operation{saved, op(2, 3, LookupFile, NotFound)}, nil},
+		{"delete misses a saved file", LostFile, []Operation{saved, op(2, 3, Delete, NotFound)}, nil},
+		{"saved file is gone", LostFile, []Operation{saved, op(2, 3, Upload, Gone)}, nil},
+		{"file is lost before its delete", LostFile, []Operation{saved, op(2, 3, Read, NotFound), op(4, 5, Delete, OK)}, nil},
+		{"read races an upload", "", []Operation{op(0, 3, Upload, OK), op(1, 4, Read, NotFound)}, nil},
+		{"failed delete applies late", "", []Operation{saved, op(2, 3, Delete, Failed), op(4, 5, Read, OK), op(6, 7, Read, NotFound)}, nil},
+		{"failed upload applies late", "", []Operation{op(0, 1, Upload, Refused), op(2, 3, Read, NotFound), op(4, 5, Read, OK)}, nil},
+		{"failed upload flickers", UnstableFile, []Operation{op(0, 1, Upload, Failed), op(2, 3, Read, OK), op(4, 5, Read, NotFound)}, nil},
+
+		{"read after a delete", ReappearedFile, []Operation{saved, op(2, 3, Delete, OK), op(4, 5, Read, OK)}, nil},
+		{"lookup after a delete", ReappearedFile, []Operation{saved, op(2, 3, Delete, OK), op(4, 5, LookupFile, OK)}, nil},
+		{"upload after a delete", ReappearedFile, []Operation{saved, op(2, 3, Delete, OK), op(4, 5, Upload, OK)}, nil},
+		{"observed delete is undone", ReappearedFile, []Operation{saved, op(2, 3, Delete, Failed), op(4, 5, Read, NotFound), op(6, 7, Read, OK)}, nil},
+		{"read races a delete", "", []Operation{saved, op(2, 4, Delete, OK), op(3, 5, Read, OK)}, nil},
+
+		{"corrupt read", WrongContent, []Operation{saved, op(2, 3, Read, OK).withContent(2)}, nil},
+		{"corrupt read of a failed upload", WrongContent, []Operation{op(0, 1, Upload, Failed), op(2, 3, Read, OK).withContent(2)}, nil},
+		{"two contents saved", WrongContent, []Operation{saved, op(0, 1, Upload, OK).withContent(2)}, nil},
+		{"one of two contents saved", "", []Operation{saved, op(0, 1, Upload, Conflict).withContent(2)}, nil},
+		{"conflict without a rival", UnfoundedAnswer, []Operation{saved, op(2, 3, Upload, Conflict)}, nil},
+		{"file found before its upload", UnfoundedAnswer, []Operation{op(0, 1, LookupFile, OK), op(2, 3, Upload, OK)}, nil},
+
+		{"key repeats", DuplicateFileID, []Operation{op(0, 1, Assign, OK), op(2, 3, Assign, OK)}, nil},
+		{"batches overlap", DuplicateFileID, []Operation{op(0, 1, Assign, OK).withKeys(1, 5), op(2, 3, Assign, OK).withKeys(5, 1)}, nil},
+		{"batches adjoin", "", []Operation{op(0, 1, Assign, OK).withKeys(1, 5), op(2, 3, Assign, OK).withKeys(6, 1)}, nil},
+		{"removed volume is assigned", ReusedVolumeID, []Operation{op(0, 1, Assign, OK), op(2, 3, LookupVolume, NotFound), op(4, 5, Assign, OK).withKeys(2, 1)}, nil},
+		{"volume has two replica sets", ReusedVolumeID, []Operation{
+			op(0, 1, LookupVolume, OK).withReplicas(originalReplicas),
+			op(2, 3, LookupVolume, OK).withReplicas(ReplicaSet{server4, server5, server6}),
+		}, nil},
+		{"lookup misses an assigned volume", UnknownVolume, []Operation{op(0, 1, Assign, OK), op(2, 3, LookupVolume, NotFound), op(4, 5, LookupVolume, OK)}, nil},
+
+		{"lookup names the source", StaleLocation, []Operation{move, op(4, 5, LookupVolume, OK).withReplicas(originalReplicas)}, nil},
+		{"lookup names the destination", "", []Operation{move, op(4, 5, LookupVolume, OK).withReplicas(movedReplicas)}, nil},
+		{"replica moves back", "", []Operation{
+			move, op(4, 5, Move, Failed).withReplicas(ReplicaSet{server4, server1}),
+			op(6, 7, LookupVolume, OK).withReplicas(originalReplicas),
+		}, nil},
+
+		{"minority assigns", MinorityWrite, []Operation{op(2000, 2001, Assign, OK)}, []Fault{isolation}},
+		{"majority assigns", "", []Operation{op(2000, 2001, Assign, OK).withNode(metadata2)}, []Fault{isolation}},
+		{"upload in an outage", MinorityWrite, []Operation{op(2000, 2001, Upload, OK)}, []Fault{outage}},
+		{"delete in an outage", MinorityWrite, []Operation{saved, op(2000, 2001, Delete, OK)}, []Fault{outage}},
+		{"minority refuses", "", []Operation{op(2000, 2900, Assign, Refused), op(5000, 5900, Assign, Refused)}, []Fault{isolation}},
+		{"minority hangs", SlowRefusal, []Operation{op(2000, 3000, Assign, Refused)}, []Fault{isolation}},
+
+		{"slow commit", SlowCommit, []Operation{op(2000, 3000, Assign, OK).withNode(metadata2)}, []Fault{isolation}},
+		{"slow commit on an impaired node", "", []Operation{op(7000, 9500, Assign, OK)}, []Fault{isolation}},
+		{"slow commit after a fault", SlowCommit, []Operation{op(9500, 10500, Assign, OK)}, []Fault{isolation}},
+		{"quick refusals for a second", SlowCommit, []Operation{op(0, 1, Assign, Refused), op(500, 501, Assign, Refused), op(1000, 1001, Assign, OK)}, nil},
+		{"separate refusals", "", []Operation{op(0, 1, Assign, Refused), op(500, 501, Assign, OK), op(1000, 1001, Assign, Refused)}, nil},
+		{"slow read", SlowRead, []Operation{saved, op(2, 1002, Read, OK)}, nil},
+		{"Go client fails", ClientFailure, []Operation{op(2000, 2001, Upload, Failed).withNode(GoClient)}, []Fault{isolation}},
+		{"undocumented status", UnexpectedAnswer, []Operation{op(0, 1, Upload, Unexpected)}, nil},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			report := Check(newHistory(test.operations, test.faults))
+			if test.expected == "" {
+				require.Empty(t, report.ListViolations(), report)
+				return
+			}
+			require.Equal(t, []ViolationKind{test.expected}, report.ListViolations(), report)
+			require.Contains(t, report.String(), "VIOLATION: "+test.expected)
+		})
+	}
+}
+
+func TestSavedHistoryLoadsUnchanged(t *testing.T) {
+	recorder := NewRecorder()
+	node := recorder.IdentifyNode("127.0.0.1:9333")
+	for key := range uint64(chunkLength + 1) {
+		recorder.Record(Operation{Kind: Assign, Outcome: OK, Node: node, Volume: 1, Key: key, Count: 1}, "")
+	}
+	recorder.Record(Operation{Kind: Upload, Outcome: Refused}, "503 volume 17 is sealed")
+	recorder.RecordFault(Fault{Kind: "kill", Nodes: []NodeID{node}, End: time.Second})
+	expected := recorder.Snapshot()
+	require.Len(t, expected.Operations, chunkLength+2)
+	require.Equal(t, []string{"", "503 volume N is sealed"}, expected.Details)
+
+	path := filepath.Join(t.TempDir(), "history")
+	require.NoError(t, expected.Save(path))
+	actual, err := Load(path)
+	require.NoError(t, err)
+	require.True(t, expected.StartTime.Equal(actual.StartTime))
+	actual.StartTime = expected.StartTime
+	require.Equal(t, expected, actual)
+}
+
+// BenchmarkCheck checks ten million operations on a million files.
+func BenchmarkCheck(b *testing.B) {
+	kinds := []Kind{Assign, Upload, Read, Read, LookupFile, Read, Read, Read, Read, Delete}
+	var operations []Operation
+	for key := range uint64(1_000_000) {
+		for i, kind := range kinds {
+			start := time.Duration(key) + time.Duration(i)*1000
+			o := newOperation(start, start+1, kind, OK).withKeys(key, 1)
+			o.Volume = uint32(key%1000 + 1)
+			operations = append(operations, o)
+		}
+	}
+	for b.Loop() {
+		require.Empty(b, Check(newHistory(operations, nil)).ListViolations())
+	}
+}

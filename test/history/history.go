@@ -1,0 +1,151 @@
+// Package history records what clients sent to a cluster and got back, and
+// checks the record against Smalti's promises. It knows nothing of the
+// implementation. docs/testing.md maps each promise to its check.
+//
+// All times in a history come from one monotonic clock, so an operation that
+// ended before another started really preceded it.
+package history
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// History is the record of one run.
+type History struct {
+	// StartTime is the wall-clock time from which all other times count.
+	StartTime  time.Time
+	Operations []Operation
+	Faults     []Fault
+	// NodeNames is indexed by NodeID.
+	NodeNames []string
+	// Details is indexed by Operation.Detail.
+	Details []string
+}
+
+// NodeID identifies the receiver of a request.
+type NodeID uint16
+
+// GoClient is the NodeID of calls to the Go client, which picks its own nodes.
+const GoClient NodeID = 0
+
+// Kind is what an operation asked for.
+type Kind uint8
+
+// The kinds of operation.
+const (
+	Assign Kind = iota
+	Upload
+	Read
+	Delete
+	LookupFile
+	LookupVolume
+	Move
+	kindCount
+)
+
+func (k Kind) String() string {
+	return [...]string{"assign", "upload", "read", "delete", "lookup-file", "lookup-volume", "move"}[k]
+}
+
+// Outcome is what an operation's answer means.
+type Outcome uint8
+
+// After Failed, Refused and Unexpected, a write may take effect at any later
+// time, or never.
+const (
+	Failed     Outcome = iota // no answer, or an error that the request may get
+	Refused                   // 503
+	Unexpected                // an answer that the interface does not allow
+	Redirected                // the request belongs on another node
+	OK
+	NotFound
+	Conflict // the file has other content
+	Gone     // the file is deleted
+	outcomeCount
+)
+
+func (o Outcome) String() string {
+	return [...]string{"failed", "refused", "unexpected", "redirected", "ok", "not-found", "conflict", "gone"}[o]
+}
+
+// IsDefinite reports whether the outcome states something about the store.
+func (o Outcome) IsDefinite() bool { return o >= OK }
+
+// ReplicaSet lists the servers of a volume, padded with zeros.
+type ReplicaSet [4]NodeID
+
+func (s ReplicaSet) contains(node NodeID) bool { return node != 0 && slices.Contains(s[:], node) }
+
+// Operation is one request and its answer. It holds no pointers, so that the
+// garbage collector need not scan a long history.
+type Operation struct {
+	Start, End time.Duration
+	// Key is the part of the file id that is unique within Volume. It leaves
+	// out the signature, which would hide a repeated key.
+	Key uint64
+	// Content is a digest of the bytes uploaded or read; 0 if none were seen.
+	Content uint64
+	// Replicas is the answer to an assign or a lookup. For a move, it holds
+	// the source and the destination.
+	Replicas ReplicaSet
+	// Volume is 0 if the operation failed before it had a file id.
+	Volume uint32
+	// Count is the number of consecutive keys that an assign granted.
+	Count   uint16
+	Node    NodeID
+	Detail  uint16
+	Kind    Kind
+	Outcome Outcome
+}
+
+// Fault is a period in which some nodes are impaired. It covers the injection,
+// and lasts until those nodes are ready again.
+type Fault struct {
+	Kind       string
+	Start, End time.Duration
+	// Nodes need not answer during the fault. All others must, unless the
+	// fault is an Outage.
+	Nodes []NodeID
+	// Outage marks a fault beyond what the cluster promises to serve through.
+	// The safety promises still apply.
+	Outage bool
+	// From CutStart to CutEnd, Nodes were certainly unable to reach a metadata
+	// majority; in an Outage, all nodes were. Both are 0 for other faults.
+	CutStart, CutEnd time.Duration
+}
+
+func (f *Fault) affects(node NodeID) bool { return f.Outage || slices.Contains(f.Nodes, node) }
+
+func (h *History) formatOperation(o *Operation) string {
+	text := fmt.Sprintf("[%.6f, %.6f] %s %d/%x on %s: %s", o.Start.Seconds(), o.End.Seconds(),
+		o.Kind, o.Volume, o.Key, h.NodeNames[o.Node], o.Outcome)
+	if o.Count > 1 {
+		text += fmt.Sprintf(" count=%d", o.Count)
+	}
+	if o.Content != 0 {
+		text += fmt.Sprintf(" content=%016x", o.Content)
+	}
+	if o.Replicas != (ReplicaSet{}) {
+		text += fmt.Sprintf(" replicas=%v", h.listNodeNames(o.Replicas[:]))
+	}
+	if o.Detail != 0 {
+		text += " (" + h.Details[o.Detail] + ")"
+	}
+	return text
+}
+
+func (h *History) formatFault(f *Fault) string {
+	return fmt.Sprintf("[%.6f, %.6f] fault %s %v", f.Start.Seconds(), f.End.Seconds(), f.Kind, h.listNodeNames(f.Nodes))
+}
+
+func (h *History) listNodeNames(nodes []NodeID) []string {
+	var names []string
+	for _, node := range nodes {
+		if node != GoClient {
+			names = append(names, h.NodeNames[node])
+		}
+	}
+	return names
+}

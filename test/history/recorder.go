@@ -1,0 +1,109 @@
+package history
+
+import (
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// chunkLength bounds the copying that one Record call does under the lock.
+const chunkLength = 1 << 16
+
+// Recorder collects a History from concurrent clients.
+type Recorder struct {
+	startTime time.Time
+
+	mutex       sync.Mutex
+	chunks      [][]Operation
+	faults      []Fault
+	nodeNames   []string
+	nodeIDs     map[string]NodeID
+	details     []string
+	detailIndex map[string]uint16
+}
+
+// NewRecorder starts an empty history at time 0.
+func NewRecorder() *Recorder {
+	return &Recorder{
+		startTime:   time.Now(),
+		chunks:      [][]Operation{nil},
+		nodeNames:   []string{GoClient: "go-client"},
+		nodeIDs:     map[string]NodeID{},
+		details:     []string{""},
+		detailIndex: map[string]uint16{"": 0},
+	}
+}
+
+// Now returns the current time on the history's clock.
+func (r *Recorder) Now() time.Duration { return time.Since(r.startTime) }
+
+// IdentifyNode returns the NodeID of an HTTP address.
+func (r *Recorder) IdentifyNode(address string) NodeID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	id, known := r.nodeIDs[address]
+	if !known {
+		id = NodeID(len(r.nodeNames))
+		r.nodeIDs[address] = id
+		r.nodeNames = append(r.nodeNames, address)
+	}
+	return id
+}
+
+// NameNode sets the name that reports use for the node at address.
+func (r *Recorder) NameNode(address, name string) {
+	id := r.IdentifyNode(address)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.nodeNames[id] = name
+}
+
+// variablePattern matches the ids, addresses and sizes in an error message.
+var variablePattern = regexp.MustCompile(`\b\d+,[0-9a-f_]+|\b[0-9a-f]*\d[0-9a-f.:]*\b`)
+
+// Record adds an operation that ends now. detail describes an error, and is
+// stored without the numbers that follow its first word.
+func (r *Recorder) Record(operation Operation, detail string) {
+	operation.End = r.Now()
+	if status, message, found := strings.Cut(detail, " "); found {
+		detail = status + " " + variablePattern.ReplaceAllString(message, "N")
+	}
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index, known := r.detailIndex[detail]
+	if !known && len(r.details) <= math.MaxUint16 {
+		index = uint16(len(r.details))
+		r.detailIndex[detail] = index
+		r.details = append(r.details, detail)
+	}
+	operation.Detail = index
+	if len(r.chunks[len(r.chunks)-1]) == chunkLength {
+		r.chunks = append(r.chunks, make([]Operation, 0, chunkLength))
+	}
+	last := &r.chunks[len(r.chunks)-1]
+	*last = append(*last, operation)
+}
+
+// RecordFault adds a fault that has ended.
+func (r *Recorder) RecordFault(fault Fault) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.faults = append(r.faults, fault)
+}
+
+// Snapshot returns a copy of everything recorded so far.
+func (r *Recorder) Snapshot() *History {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return &History{
+		StartTime:  r.startTime,
+		Operations: slices.Concat(r.chunks...),
+		Faults:     slices.Clone(r.faults),
+		NodeNames:  slices.Clone(r.nodeNames),
+		Details:    slices.Clone(r.details),
+	}
+}
