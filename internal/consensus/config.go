@@ -61,3 +61,45 @@ func (c Config) validate() error {
 	}
 	return nil
 }
+
+// limits bounds the queues and replies of a Core, in bytes. Each may be exceeded
+// by one entry.
+type limits struct {
+	inflightBytes  int // proposed in one lane and not yet chosen
+	unwrittenBytes int // stored and waiting for TakeWrite
+	transferBytes  int // one fetch reply, or one retransmission
+	promiseBytes   int
+	recoveryBytes  int
+	readBytes      int // conflict keys of one read reply
+}
+
+var defaultLimits = limits{
+	inflightBytes:  2 << 20,
+	unwrittenBytes: 64 << 20,
+	transferBytes:  1 << 20,
+	promiseBytes:   4 << 20,
+	recoveryBytes:  8 << 20,
+	readBytes:      1 << 20,
+}
+
+// timing holds the timer intervals, all derived from Config.RevocationTimeout.
+// None of them affects safety.
+type timing struct {
+	timeout    time.Duration // revocation, and the first retransmission
+	skipDelay  time.Duration // wait for a batch that a skip could travel with
+	step       time.Duration // between probes, ranks of revokers, and frontier jumps
+	maxRetry   time.Duration // longest interval between retransmissions or probes
+	maxBackoff time.Duration // longest wait before another Prepare
+	heartbeat  time.Duration // between the probes of an idle node
+}
+
+func newTiming(timeout time.Duration) timing {
+	return timing{
+		timeout:    timeout,
+		skipDelay:  timeout / 6,
+		step:       timeout / 3,
+		maxRetry:   8 * timeout,
+		maxBackoff: 16 * timeout,
+		heartbeat:  32 * timeout,
+	}
+}

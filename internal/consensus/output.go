@@ -37,6 +37,14 @@ type Output struct {
 	Deadline time.Duration
 }
 
+func (o *Output) reset() {
+	clear(o.Messages)
+	clear(o.Chosen)
+	clear(o.Ordered)
+	clear(o.Reads)
+	*o = Output{Messages: o.Messages[:0], Chosen: o.Chosen[:0], Ordered: o.Ordered[:0], Failed: o.Failed[:0], Reads: o.Reads[:0]}
+}
+
 // ChosenBatch is the final value of a slot. It is one of this process's
 // proposals if Batch.Origin equals Config.Process.
 type ChosenBatch struct {
@@ -64,7 +72,8 @@ type ReadResult struct {
 	// peer could not list the batches in between. Local state must not be read
 	// until AppliedIndex reaches it.
 	Barrier Slot
-	// Pending lists the batches that may be chosen and are not yet applied here.
+	// Pending lists the batches that may be chosen and are not yet applied here,
+	// by ascending slot.
 	// A request that conflicts with one waits until Core.IsApplied(Slot).
 	Pending []PendingBatch
 }
@@ -74,6 +83,9 @@ type PendingBatch struct {
 	Slot         Slot
 	ConflictKeys []uint64
 }
+
+// size returns an upper bound on the encoding of b.
+func (b PendingBatch) size() int { return 16 + 8*len(b.ConflictKeys) }
 
 // SnapshotRequest asks the driver to download Peer's snapshot, whose index is
 // at least MinIndex, and to call InstallSnapshot.

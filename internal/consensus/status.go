@@ -19,7 +19,7 @@ func (p Phase) String() string { return [...]string{"checking", "recovering", "v
 // Status describes a Core, for metrics and for operators.
 type Status struct {
 	Phase Phase
-	// HasQuorum reports whether a majority, this node included, was heard from
+	// HasQuorum reports whether this node votes, and a majority has answered it
 	// in the last few seconds.
 	HasQuorum bool
 	// Frontier is the highest slot known to be in use in any lane.
@@ -38,7 +38,7 @@ type LaneStatus struct {
 	Promised Ballot
 	// ChosenThrough is the lane's last slot known as chosen, with all before it.
 	ChosenThrough Slot
-	// IsReachable reports whether the owner was heard from in the last few seconds.
+	// IsReachable reports whether the owner has answered as a voter in the last few seconds.
 	IsReachable bool
 	// Disk is the newest known version of the owner's disk.
 	Disk DiskVersion
@@ -60,4 +60,31 @@ type Counters struct {
 	RollbacksDetected  uint64 // times that a peer knew a newer version of this disk
 	DisksRecovered     uint64 // completed recoveries
 	SupersededVotes    uint64 // votes discarded because the voter's disk was replaced
+}
+
+// Status describes the core.
+func (c *Core) Status() Status {
+	status := Status{
+		Phase:          c.phase,
+		Frontier:       c.frontier,
+		AppliedIndex:   c.applied,
+		TruncatedIndex: c.truncated,
+		Lanes:          make([]LaneStatus, len(c.lanes)),
+		Counters:       c.counters,
+	}
+	reachableCount := 0
+	for index, lane := range c.lanes {
+		report := c.probes.reports[index]
+		status.Lanes[index] = LaneStatus{
+			Promised:      lane.promised,
+			ChosenThrough: max(lane.firstUnchosen, c.stride) - c.stride,
+			IsReachable:   report.lanes != nil && c.now-report.receivedAt < 3*c.timing.heartbeat,
+			Disk:          c.disks[index],
+		}
+		if status.Lanes[index].IsReachable {
+			reachableCount++
+		}
+	}
+	status.HasQuorum = c.phase == PhaseVoting && reachableCount >= c.majority
+	return status
 }

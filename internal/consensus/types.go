@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math/bits"
 )
 
 // NodeID is the index of a node in the cluster, and of the lane that it owns.
@@ -59,6 +60,23 @@ type Entry struct {
 	Batch       *Batch
 }
 
+// size returns an upper bound on the encoding of e.
+func (e Entry) size() int {
+	const overheadBytes = 80
+	if e.Batch == nil {
+		return overheadBytes
+	}
+	return overheadBytes + e.Batch.Size()
+}
+
+func sumSizes(entries []Entry) int {
+	total := 0
+	for _, entry := range entries {
+		total += entry.size()
+	}
+	return total
+}
+
 // DiskVersion identifies the state of a node's disk. Versions only grow, so a
 // node that learns of a version above its own knows that it has lost data.
 type DiskVersion struct {
@@ -72,3 +90,11 @@ type DiskVersion struct {
 func (v DiskVersion) Compare(other DiskVersion) int {
 	return cmp.Or(cmp.Compare(v.Incarnation, other.Incarnation), cmp.Compare(v.Position, other.Position))
 }
+
+// nodeSet is a set of node ids, such as the voters of a quorum.
+type nodeSet uint16
+
+func (s *nodeSet) add(node NodeID)           { *s |= 1 << node }
+func (s *nodeSet) remove(node NodeID)        { *s &^= 1 << node }
+func (s *nodeSet) contains(node NodeID) bool { return *s&(1<<node) != 0 }
+func (s *nodeSet) count() int                { return bits.OnesCount16(uint16(*s)) }

@@ -1,0 +1,173 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+)
+
+func (c *Core) handleCommit(from NodeID, announcement commit) {
+	lane := c.getLane(announcement.end)
+	if announcement.end > lane.lastCommit.end {
+		lane.lastCommit = announcement
+	}
+	c.learnCommitted(lane)
+	c.fetchIfBehind(lane, from, announcement.end)
+}
+
+// learnCommitted extends the lane's chosen prefix over the entries that were
+// accepted with the ballot of the last commit. An entry with another ballot may
+// hold a value that lost.
+func (c *Core) learnCommitted(lane *lane) {
+	if lane.firstUnchosen >= lane.lastCommit.end {
+		return
+	}
+	for entry := range lane.log.scan(lane.firstUnchosen) {
+		if entry.First != lane.firstUnchosen || entry.Last >= lane.lastCommit.end || entry.Ballot != lane.lastCommit.ballot {
+			return
+		}
+		lane.firstUnchosen = entry.Last + c.stride
+	}
+}
+
+// fetchIfBehind asks peer for the chosen entries that it has below end, unless a
+// fetch is under way. A lost fetch is repeated after the next such hint.
+func (c *Core) fetchIfBehind(lane *lane, peer NodeID, end Slot) {
+	if end > lane.firstUnchosen && peer != c.self && c.now >= lane.nextFetchAt && !c.isBacklogged() {
+		lane.nextFetchAt = c.now + c.timing.timeout
+		c.send(peer, fetch{lane.firstUnchosen})
+	}
+}
+
+func (c *Core) handleFetch(from NodeID, request fetch) {
+	lane := c.getLane(request.start)
+	reply := fetchReply{firstUnchosen: lane.firstUnchosen, truncated: c.truncated}
+	if request.start > c.truncated {
+		reply.entries, _ = lane.log.copyRange(request.start, lane.firstUnchosen, c.limits.transferBytes)
+	}
+	c.send(from, reply)
+}
+
+func (c *Core) handleFetchReply(from NodeID, reply fetchReply) {
+	lane := c.getLane(reply.firstUnchosen)
+	if lane.firstUnchosen <= reply.truncated {
+		c.snapshotRequest = &SnapshotRequest{Peer: from, MinIndex: reply.truncated}
+		return
+	}
+	fetched := laneLog{stride: c.stride, entries: reply.entries}
+	run := slices.Collect(fetched.scan(lane.firstUnchosen))
+	if len(run) == 0 || run[0].First != lane.firstUnchosen || c.isBacklogged() {
+		return
+	}
+	lane.log.put(run...)
+	c.persistEntries(run)
+	c.counters.FetchedEntries += uint64(len(run))
+	lane.firstUnchosen = run[len(run)-1].Last + c.stride
+	c.learnCommitted(lane)
+
+	lane.nextFetchAt = c.now
+	c.fetchIfBehind(lane, from, max(reply.firstUnchosen, lane.lastCommit.end))
+}
+
+// deliverChosen outputs the batches that were learned since the last call.
+func (c *Core) deliverChosen() {
+	prefixEnd := noLimit
+	for _, lane := range c.lanes {
+		if lane.firstUndelivered < lane.firstUnchosen || lane.owner == c.self {
+			c.deliverLane(lane)
+		}
+		prefixEnd = min(prefixEnd, lane.firstUnchosen)
+	}
+	c.applied = prefixEnd - 1
+
+	count, _ := c.searchUnappliedOrdered(prefixEnd)
+	c.output.Ordered = append(c.output.Ordered, c.unappliedOrdered[:count]...)
+	c.unappliedOrdered = slices.Delete(c.unappliedOrdered, 0, count)
+}
+
+func (c *Core) deliverLane(lane *lane) {
+	isOwn := lane.owner == c.self
+	if isOwn {
+		// Only InstallSnapshot leaves a proposal behind firstUndelivered.
+		c.counters.UnknownProposals += c.failProposalsBelow(lane.firstUndelivered, true)
+	}
+	for entry := range lane.log.scan(lane.firstUndelivered) {
+		if entry.First >= lane.firstUnchosen {
+			break
+		}
+		if entry.Batch == nil {
+			continue
+		}
+		chosen := ChosenBatch{entry.First, entry.Batch}
+		c.output.Chosen = append(c.output.Chosen, chosen)
+		if entry.Batch.HasOrdered {
+			index, _ := c.searchUnappliedOrdered(chosen.Slot)
+			c.unappliedOrdered = slices.Insert(c.unappliedOrdered, index, chosen)
+		}
+		if index := slices.Index(c.proposals, chosen.Slot); index >= 0 && entry.Batch.Origin == c.process {
+			c.proposals = slices.Delete(c.proposals, index, index+1)
+		}
+	}
+	lane.firstUndelivered = lane.firstUnchosen
+	if isOwn {
+		c.counters.LostProposals += c.failProposalsBelow(lane.firstUndelivered, false)
+	}
+}
+
+// failProposalsBelow outputs the proposals below end as failed, and counts them.
+func (c *Core) failProposalsBelow(end Slot, isUnknown bool) uint64 {
+	count, _ := slices.BinarySearch(c.proposals, end)
+	for _, slot := range c.proposals[:count] {
+		c.output.Failed = append(c.output.Failed, FailedProposal{Slot: slot, IsUnknown: isUnknown})
+	}
+	c.proposals = slices.Delete(c.proposals, 0, count)
+	return uint64(count)
+}
+
+func (c *Core) searchUnappliedOrdered(slot Slot) (int, bool) {
+	return slices.BinarySearchFunc(c.unappliedOrdered, slot, func(chosen ChosenBatch, slot Slot) int {
+		return cmp.Compare(chosen.Slot, slot)
+	})
+}
+
+// IsApplied reports whether all commands of slot have been output.
+func (c *Core) IsApplied(slot Slot) bool {
+	if slot >= c.getLane(slot).firstUndelivered {
+		return false
+	}
+	_, isWaiting := c.searchUnappliedOrdered(slot)
+	return !isWaiting
+}
+
+// Truncate discards the log through index, which a durable snapshot must cover.
+// A peer that needs those slots must then download the snapshot.
+func (c *Core) Truncate(index Slot) {
+	c.truncated = max(c.truncated, min(index, c.applied))
+	for _, lane := range c.lanes {
+		lane.log.discardBefore(findSlotAbove(c.truncated, lane.owner, c.stride))
+	}
+}
+
+// InstallSnapshot reports that the state machine was replaced by a durable
+// snapshot whose index is at least the last Output.AppliedIndex. Every chosen
+// batch above index is output again, because the snapshot may lack it.
+func (c *Core) InstallSnapshot(index Slot) {
+	if index < c.applied {
+		panic("consensus: InstallSnapshot with an index below the applied index")
+	}
+	c.resetToSnapshot(index)
+	c.counters.SnapshotsInstalled++
+	c.probes.sentAt = c.now - c.timing.heartbeat // find a peer with the rest of the log
+}
+
+func (c *Core) resetToSnapshot(index Slot) {
+	c.applied = index
+	c.Truncate(index)
+	c.raiseFrontier(index)
+	c.unappliedOrdered, c.snapshotRequest = nil, nil
+	for _, lane := range c.lanes {
+		lane.firstUndelivered = findSlotAbove(index, lane.owner, c.stride)
+		lane.firstUnchosen = max(lane.firstUnchosen, lane.firstUndelivered)
+		lane.nextFetchAt = c.now
+		c.learnCommitted(lane)
+	}
+}

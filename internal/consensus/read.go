@@ -1,0 +1,113 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// readRound collects the batches that a majority has accepted beyond this node's
+// chosen prefixes. A batch that was chosen before the round started is at a
+// majority, so at least one reply has it. No disk is involved: reporting a
+// value that is not yet durable only makes a read wait for its slot.
+type readRound struct {
+	result   ReadResult
+	repliers nodeSet
+	retryAt  time.Duration
+}
+
+// StartRead starts a read round, which is retried until it appears in
+// Output.Reads or is canceled.
+func (c *Core) StartRead() ReadID {
+	round := readRound{result: ReadResult{ID: ReadID(c.newRequestID())}}
+	round.repliers.add(c.self) // its own reply is computed last
+	c.reads = append(c.reads, round)
+	return round.result.ID
+}
+
+// CancelRead abandons a read round.
+func (c *Core) CancelRead(id ReadID) {
+	c.reads = slices.DeleteFunc(c.reads, func(round readRound) bool { return round.result.ID == id })
+}
+
+// runReads sends, repeats and completes the read rounds.
+func (c *Core) runReads() {
+	if c.phase != PhaseVoting {
+		return
+	}
+	remaining := c.reads[:0]
+	for _, round := range c.reads {
+		if round.repliers.count() >= c.majority {
+			c.output.Reads = append(c.output.Reads, c.finishRead(round.result))
+			continue
+		}
+		if c.isDue(round.retryAt) {
+			if round.retryAt != 0 {
+				c.counters.Retransmissions++
+			}
+			c.broadcast(readRequest{round.result.ID, c.listFirstUnchosen()}, round.repliers)
+			round.retryAt = c.now + c.timing.timeout
+			c.wakeAt(round.retryAt)
+		}
+		remaining = append(remaining, round)
+	}
+	clear(c.reads[len(remaining):])
+	c.reads = remaining
+}
+
+func (c *Core) handleReadRequest(from NodeID, request readRequest) {
+	c.send(from, c.buildReadReply(request))
+}
+
+func (c *Core) buildReadReply(request readRequest) readReply {
+	reply := readReply{id: request.id}
+	size := 0
+	for index, lane := range c.lanes {
+		if request.starts[index] <= c.truncated {
+			reply.barrier = c.truncated
+		}
+		for entry := range lane.log.scan(request.starts[index]) {
+			batch := PendingBatch{Slot: entry.First}
+			if entry.Batch != nil {
+				batch.ConflictKeys = entry.Batch.ConflictKeys
+				reply.pending = append(reply.pending, batch)
+			}
+			if size += batch.size(); size > c.limits.readBytes {
+				return readReply{id: request.id, barrier: c.frontier}
+			}
+		}
+	}
+	return reply
+}
+
+func (c *Core) handleReadReply(from NodeID, reply readReply) {
+	for index := range c.reads {
+		if round := &c.reads[index]; round.result.ID == reply.id && !round.repliers.contains(from) {
+			round.repliers.add(from)
+			round.result.addReply(reply)
+		}
+	}
+}
+
+func (r *ReadResult) addReply(reply readReply) {
+	r.Barrier = max(r.Barrier, reply.barrier)
+	r.Pending = append(r.Pending, reply.pending...)
+}
+
+// finishRead adds this node's own reply, and the batches inside its chosen
+// prefixes that still wait for their turn. It drops what is applied by now.
+func (c *Core) finishRead(result ReadResult) ReadResult {
+	result.addReply(c.buildReadReply(readRequest{starts: c.listFirstUnchosen()}))
+	for _, chosen := range c.unappliedOrdered {
+		result.Pending = append(result.Pending, PendingBatch{chosen.Slot, chosen.Batch.ConflictKeys})
+	}
+	if result.Barrier <= c.applied {
+		result.Barrier = 0
+	}
+	result.Pending = slices.DeleteFunc(result.Pending, func(batch PendingBatch) bool { return c.IsApplied(batch.Slot) })
+	slices.SortFunc(result.Pending, func(a, b PendingBatch) int { return cmp.Compare(a.Slot, b.Slot) })
+	result.Pending = slices.CompactFunc(result.Pending, func(a, b PendingBatch) bool {
+		return a.Slot == b.Slot && slices.Equal(a.ConflictKeys, b.ConflictKeys)
+	})
+	return result
+}
