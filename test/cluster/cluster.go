@@ -86,7 +86,8 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	arguments = append(arguments, options.ExtraArguments...)
 
-	c := &Cluster{Directory: options.Directory, t: t, environment: options.Environment, processes: startProcessGroup(t)}
+	c := &Cluster{Directory: options.Directory, t: t, processes: startProcessGroup(t)}
+	c.environment = append([]string{clockFileVariable + "=" + c.getClockPath()}, options.Environment...)
 	t.Cleanup(c.shutDown)
 	c.supervisor = c.processes.startProcess(arguments, c.environment, filepath.Join(c.Directory, "dev.log"))
 	c.loadManifest()

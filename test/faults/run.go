@@ -1,0 +1,158 @@
+// Package faults checks Smalti's promises while nodes fail under load. Its own
+// tests follow seeded random schedules; a scripted test elsewhere can use Run:
+//
+//	run := faults.StartRun(t, c, workload.Config{})
+//	fault := run.BeginFault("kill", c.MetadataNodes[0])
+//	cluster.Kill(c.MetadataNodes[0])
+//	run.WaitForUploads(100)
+//	cluster.Launch(c.MetadataNodes[0])
+//	fault.End()
+//	run.Finish()
+package faults
+
+import (
+	"context"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/test/cluster"
+	"github.com/mosaic-lens/smalti/test/history"
+	"github.com/mosaic-lens/smalti/test/workload"
+)
+
+// progressTimeout detects a cluster that has stopped; it is no speed assertion.
+const progressTimeout = time.Minute
+
+// Run is a recorded workload on a test cluster.
+type Run struct {
+	*workload.Workload
+	Cluster *cluster.Cluster
+
+	t          testing.TB
+	stopLoad   func()
+	openFaults map[*Fault]struct{}
+	report     *history.Report
+}
+
+// StartRun starts the load in the background. It fills in config's addresses.
+func StartRun(t testing.TB, c *cluster.Cluster, config workload.Config) *Run {
+	t.Helper()
+	config.MetadataAddresses = cluster.ListAddresses(c.MetadataNodes)
+	config.VolumeAddresses = cluster.ListAddresses(c.VolumeServers)
+	load, err := workload.New(config)
+	require.NoError(t, err)
+	for _, node := range c.Nodes() {
+		load.Recorder.NameNode(node.Address, node.Name())
+	}
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { load.Run(ctx) })
+	r := &Run{Workload: load, Cluster: c, t: t, openFaults: map[*Fault]struct{}{}}
+	r.stopLoad = func() {
+		cancel()
+		running.Wait()
+	}
+	t.Cleanup(func() {
+		if r.report == nil { // the history often explains an early failure
+			r.checkHistory()
+		}
+		assert.NoError(t, load.Close())
+	})
+	return r
+}
+
+// WaitForUploads waits until uploadCount more files have been saved.
+func (r *Run) WaitForUploads(uploadCount int64) {
+	r.t.Helper()
+	expectedCount := r.GetSavedCount() + uploadCount
+	cluster.WaitUntil(r.t, progressTimeout, "more files are saved", func() bool { return r.GetSavedCount() >= expectedCount })
+}
+
+// StopLoad stops the background load and waits for its last requests.
+func (r *Run) StopLoad() { r.stopLoad() }
+
+// Finish stops the load, reads every file from each of its replicas, and checks
+// the history. Every node must be up. A safety violation fails the test; the
+// caller decides whether the report's other violations do.
+func (r *Run) Finish() *history.Report {
+	r.t.Helper()
+	r.StopLoad()
+	assert.NoError(r.t, r.Audit())
+	r.checkHistory()
+	return r.report
+}
+
+func (r *Run) checkHistory() {
+	r.t.Helper()
+	r.StopLoad()
+	for fault := range r.openFaults {
+		fault.record()
+	}
+	recorded := r.Recorder.Snapshot()
+	r.report = history.Check(recorded)
+	r.t.Log(r.report)
+	assert.Empty(r.t, r.report.ListSafetyViolations())
+	if r.t.Failed() || len(r.report.ViolationCounts) > 0 {
+		file, err := os.CreateTemp("", "smalti-history-")
+		require.NoError(r.t, err)
+		require.NoError(r.t, file.Close())
+		require.NoError(r.t, recorded.Save(file.Name()))
+		r.t.Logf("the history is in %s", file.Name())
+	}
+}
+
+// Fault declares to the checker which nodes are excused from answering, and
+// for how long. It injects nothing itself.
+type Fault struct {
+	run   *Run
+	nodes []*cluster.Node
+	entry history.Fault
+}
+
+// BeginFault declares that nodes are about to be impaired. All other nodes
+// must keep serving.
+func (r *Run) BeginFault(kind string, nodes ...*cluster.Node) *Fault {
+	f := &Fault{run: r, nodes: nodes, entry: history.Fault{Kind: kind, Start: r.Recorder.Now()}}
+	for _, node := range nodes {
+		f.entry.Nodes = append(f.entry.Nodes, r.Recorder.IdentifyNode(node.Address))
+	}
+	r.openFaults[f] = struct{}{}
+	return f
+}
+
+// BeginOutage declares a fault during which no node has to serve.
+func (r *Run) BeginOutage(kind string) *Fault {
+	f := r.BeginFault(kind)
+	f.nodes, f.entry.Outage = r.Cluster.Nodes(), true
+	return f
+}
+
+// RequireRefusals declares that the fault's nodes cannot reach a metadata
+// majority, from now until the returned function is called. They must refuse
+// writes in that time, and quickly.
+func (f *Fault) RequireRefusals() (stop func()) {
+	f.entry.CutStart = f.run.Recorder.Now()
+	return func() { f.entry.CutEnd = f.run.Recorder.Now() }
+}
+
+// End waits until the fault's nodes are ready, and ends their excuse.
+func (f *Fault) End() {
+	f.run.t.Helper()
+	cluster.WaitUntilReady(f.nodes...)
+	if f.entry.Outage {
+		f.run.WaitForUploads(10)
+	}
+	f.record()
+}
+
+func (f *Fault) record() {
+	f.entry.End = f.run.Recorder.Now()
+	f.run.Recorder.RecordFault(f.entry)
+	delete(f.run.openFaults, f)
+}

@@ -1,0 +1,122 @@
+// Command recorder checks a cluster that runs on other machines. `record` loads
+// the cluster and saves the history, while something else injects faults.
+// `check` judges that history, given a list of those faults.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/mosaic-lens/smalti/test/history"
+	"github.com/mosaic-lens/smalti/test/workload"
+)
+
+type recordCommand struct {
+	Metadata  []string      `required:"" help:"HTTP addresses of all metadata nodes."`
+	Volume    []string      `required:"" help:"HTTP addresses of all volume servers."`
+	Duration  time.Duration `default:"20m" help:"How long to load the cluster; SIGINT ends the load early."`
+	Rate      int           `default:"2000" help:"Scenarios per second, of about 3 requests each."`
+	LiveBytes int64         `default:"1073741824" help:"Stored size above which uploads are followed by deletes."`
+	Seed      uint64        `default:"1" help:"Seed of the load."`
+	History   string        `arg:"" help:"Path of the history to write."`
+}
+
+// Run loads the cluster, then reads every file from each of its replicas.
+func (c *recordCommand) Run() error {
+	load, err := workload.New(workload.Config{
+		MetadataAddresses: c.Metadata, VolumeAddresses: c.Volume, Seed: c.Seed, Rate: c.Rate, MaxLiveBytes: c.LiveBytes,
+	})
+	if err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, c.Duration)
+	defer cancel()
+	load.Run(ctx)
+	return errors.Join(load.Audit(), load.Recorder.Snapshot().Save(c.History), load.Close())
+}
+
+type checkCommand struct {
+	History string `arg:"" type:"existingfile" help:"A history that record wrote."`
+	Faults  string `type:"existingfile" help:"JSON array of {kind, start, end, addresses, outage, cut_start, cut_end}, with Unix times. Without it, only safety is checked."`
+}
+
+// externalFault is a history.Fault with Unix times and node addresses.
+type externalFault struct {
+	Kind      string   `json:"kind"`
+	Start     float64  `json:"start"`
+	End       float64  `json:"end"`
+	Addresses []string `json:"addresses"`
+	Outage    bool     `json:"outage"`
+	CutStart  float64  `json:"cut_start"`
+	CutEnd    float64  `json:"cut_end"`
+}
+
+// Run prints the report, and fails if it has violations.
+func (c *checkCommand) Run() error {
+	recorded, err := history.Load(c.History)
+	if err != nil {
+		return err
+	}
+	listViolations := (*history.Report).ListSafetyViolations
+	if c.Faults != "" {
+		listViolations = (*history.Report).ListViolations
+		if err := addFaults(recorded, c.Faults); err != nil {
+			return fmt.Errorf("faults %s: %w", c.Faults, err)
+		}
+	}
+	report := history.Check(recorded)
+	fmt.Print(report)
+	if violations := listViolations(report); len(violations) > 0 {
+		return fmt.Errorf("violations: %q", violations)
+	}
+	return nil
+}
+
+func addFaults(recorded *history.History, path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var faults []externalFault
+	if err := json.Unmarshal(content, &faults); err != nil {
+		return err
+	}
+	convertTime := func(seconds float64) time.Duration {
+		return max(0, time.UnixMicro(int64(seconds*1e6)).Sub(recorded.StartTime))
+	}
+	for _, f := range faults {
+		fault := history.Fault{
+			Kind: f.Kind, Outage: f.Outage, Start: convertTime(f.Start), End: convertTime(f.End),
+			CutStart: convertTime(f.CutStart), CutEnd: convertTime(f.CutEnd),
+		}
+		for _, address := range f.Addresses {
+			node := slices.Index(recorded.NodeNames, address)
+			if node < 0 {
+				return fmt.Errorf("address %q is not in the history, which has %q", address, recorded.NodeNames)
+			}
+			fault.Nodes = append(fault.Nodes, history.NodeID(node))
+		}
+		recorded.Faults = append(recorded.Faults, fault)
+	}
+	return nil
+}
+
+func main() {
+	var commands struct {
+		Record recordCommand `cmd:"" help:"Load a cluster and record its answers."`
+		Check  checkCommand  `cmd:"" help:"Check a history against the promises."`
+	}
+	parsed := kong.Parse(&commands)
+	parsed.FatalIfErrorf(parsed.Run())
+}

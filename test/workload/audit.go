@@ -1,0 +1,77 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/test/history"
+)
+
+const (
+	auditConcurrency = 32
+	// A saved file that a healthy cluster cannot serve for auditTimeout counts
+	// as lost, whatever error the cluster gives.
+	auditTimeout       = 30 * time.Second
+	auditRetryInterval = 100 * time.Millisecond
+)
+
+// Audit reads every file that the workload ever sent, deleted or not, from each
+// of its replicas. Every node must be up. The answers go to the history; Audit
+// itself fails only if some replica gives no definite answer.
+func (w *Workload) Audit() error { return w.AuditFrom(0) }
+
+// GetFileCount returns the number of files sent so far, for AuditFrom.
+func (w *Workload) GetFileCount() int { return len(w.files.listFiles()) }
+
+// AuditFrom is Audit without the first firstIndex files.
+func (w *Workload) AuditFrom(firstIndex int) error {
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(auditConcurrency)
+	refreshed := map[uint32]bool{}
+	for _, f := range w.files.listFiles()[firstIndex:] {
+		if ctx.Err() != nil {
+			break
+		}
+		s := w.newScenario()
+		if !refreshed[f.volume] {
+			refreshed[f.volume] = true
+			s.refreshReplicas(f, history.LookupVolume)
+		}
+		group.Go(func() error { return s.auditFile(f) })
+	}
+	return group.Wait()
+}
+
+func (s *scenario) auditFile(f *file) error {
+	deadline := time.Now().Add(auditTimeout)
+	for _, address := range s.findReplicas(f) {
+		for !s.http.read(address, f, byteRange{}).IsDefinite() {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("%s gave no definite answer for %s in %v", address, f.id, auditTimeout)
+			}
+			time.Sleep(auditRetryInterval)
+		}
+	}
+	return nil
+}
+
+// DeleteFiles deletes random files until at most liveBytes remain.
+func (w *Workload) DeleteFiles(liveBytes int64) error {
+	deadline := time.Now().Add(10 * auditTimeout)
+	var group errgroup.Group
+	for range auditConcurrency {
+		group.Go(func() error {
+			for w.GetLiveBytes() > liveBytes {
+				if time.Now().After(deadline) {
+					return fmt.Errorf("%d live bytes remain after the timeout, expected at most %d", w.GetLiveBytes(), liveBytes)
+				}
+				w.newScenario().deleteLiveFile()
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

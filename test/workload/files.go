@@ -1,0 +1,160 @@
+package workload
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"strconv"
+	"sync"
+	"sync/atomic"
+)
+
+// file is a file id and the content that the workload sends to it.
+type file struct {
+	id      string
+	volume  uint32
+	key     uint64
+	content content
+	// rival is other content that races for the same id; its size is 0 if
+	// there is none, and otherwise that of content.
+	rival content
+}
+
+// A file id is a volume, a key, a signature and an optional offset in a batch.
+var fileIDPattern = regexp.MustCompile(`^([1-9]\d*),([0-9a-f]{8})[0-9a-f]{16}(?:_(\d+))?$`)
+
+func parseFile(id string) (*file, error) {
+	match := fileIDPattern.FindStringSubmatch(id)
+	if match == nil {
+		return nil, fmt.Errorf("malformed file id %q", id)
+	}
+	volume, err := strconv.ParseUint(match[1], 10, 32)
+	if err != nil {
+		return nil, fmt.Errorf("volume of file id %q: %w", id, err)
+	}
+	key, _ := strconv.ParseUint(match[2], 16, 64)    // the pattern bounds it
+	offset, _ := strconv.ParseUint(match[3], 10, 16) // 0 if absent
+	return &file{id: id, volume: uint32(volume), key: key + offset}, nil
+}
+
+// byteRange is a part of a file; the zero value is the whole file.
+type byteRange struct{ offset, length int }
+
+// identifyContent returns the digest of the whole content of which data is the
+// given part. For unknown data it returns a digest that matches no upload.
+func (f *file) identifyContent(data []byte, part byteRange) uint64 {
+	if part.length == 0 {
+		return computeDigest(data)
+	}
+	for _, candidate := range []content{f.content, f.rival} {
+		whole := candidate.generateBytes()
+		if len(whole) >= part.offset+part.length && bytes.Equal(data, whole[part.offset:][:part.length]) {
+			return computeDigest(whole)
+		}
+	}
+	return computeDigest(append(data, "corrupt"...))
+}
+
+// identifySize is identifyContent for an answer that has only a size.
+func (f *file) identifySize(size int64) uint64 {
+	if size == int64(f.content.size) {
+		return 0
+	}
+	return computeDigest(fmt.Appendf(nil, "wrong size %d", size))
+}
+
+// fileTable holds every file that the workload tried to upload.
+type fileTable struct {
+	savedCount atomic.Int64
+
+	mutex     sync.Mutex
+	all       []*file // append-only, oldest first
+	live      []*file // not known to be deleted, in no order
+	liveBytes int64
+	// replicas caches each volume's last known replicas. Stale entries are
+	// useful: they send requests to servers that a volume has left.
+	replicas map[uint32][]string
+}
+
+func newFileTable() *fileTable { return &fileTable{replicas: map[uint32][]string{}} }
+
+func (t *fileTable) addFile(f *file) {
+	t.mutex.Lock()
+	t.all = append(t.all, f)
+	t.mutex.Unlock()
+	t.addLiveFile(f)
+}
+
+func (t *fileTable) addLiveFile(f *file) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.live = append(t.live, f)
+	t.liveBytes += int64(f.content.size)
+}
+
+// takeLiveFile removes a random live file, or returns nil.
+func (t *fileTable) takeLiveFile(random *rand.Rand) *file {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.live) == 0 {
+		return nil
+	}
+	last := len(t.live) - 1
+	index := random.IntN(len(t.live))
+	if random.IntN(4) == 0 {
+		index = last - pickRank(random, len(t.live))
+	}
+	f := t.live[index]
+	t.live[index], t.live = t.live[last], t.live[:last]
+	t.liveBytes -= int64(f.content.size)
+	return f
+}
+
+// pickFile returns a file to read, deleted or not, or nil if there is none.
+func (t *fileTable) pickFile(random *rand.Rand) *file {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.all) == 0 {
+		return nil
+	}
+	switch draw := random.IntN(10); {
+	case draw < 5: // the newest, whose uploads may be in progress
+		return t.all[len(t.all)-1-pickRank(random, len(t.all))]
+	case draw < 7 && len(t.live) > 0: // popular until deleted
+		return t.live[pickRank(random, len(t.live))]
+	case draw < 9 && len(t.live) > 0:
+		return t.live[random.IntN(len(t.live))]
+	default:
+		return t.all[random.IntN(len(t.all))]
+	}
+}
+
+// pickRank draws from [0, count) with Zipf's distribution.
+func pickRank(random *rand.Rand, count int) int {
+	return int(rand.NewZipf(random, 1.1, 1, uint64(count-1)).Uint64())
+}
+
+func (t *fileTable) listFiles() []*file {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.all
+}
+
+func (t *fileTable) getLiveBytes() int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.liveBytes
+}
+
+func (t *fileTable) getReplicas(volume uint32) []string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.replicas[volume]
+}
+
+func (t *fileTable) setReplicas(volume uint32, replicas []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.replicas[volume] = replicas
+}

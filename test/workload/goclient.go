@@ -1,0 +1,105 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/test/history"
+)
+
+// goClientDriver records calls to the Go client. One call is one operation,
+// however many requests it hedges and retries.
+type goClientDriver struct {
+	recorder *history.Recorder
+	client   *client.Client
+}
+
+func newGoClientDriver(addresses []string, recorder *history.Recorder) (*goClientDriver, error) {
+	store, err := client.New(client.Config{Addresses: addresses})
+	if err != nil {
+		return nil, err
+	}
+	return &goClientDriver{recorder: recorder, client: store}, nil
+}
+
+func (d *goClientDriver) close() error { return d.client.Close() }
+
+// recordCall records call, which completes the operation from its result.
+func (d *goClientDriver) recordCall(operation history.Operation, call func(context.Context, *history.Operation) error) history.Outcome {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	operation.Start = d.recorder.Now()
+	err := call(ctx, &operation)
+	var detail string
+	if operation.Outcome = classifyError(err); !operation.Outcome.IsDefinite() {
+		detail = "client " + err.Error()
+	}
+	d.recorder.Record(operation, detail)
+	return operation.Outcome
+}
+
+func classifyError(err error) history.Outcome {
+	switch {
+	case err == nil:
+		return history.OK
+	case errors.Is(err, client.ErrNotFound):
+		return history.NotFound
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrNoSpace), errors.Is(err, context.DeadlineExceeded):
+		return history.Failed
+	default:
+		return history.Unexpected
+	}
+}
+
+// upload returns nil on failure.
+func (d *goClientDriver) upload(c content) (f *file) {
+	data := c.generateBytes()
+	d.recordCall(history.Operation{Kind: history.Upload, Content: computeDigest(data)}, func(ctx context.Context, operation *history.Operation) error {
+		info, err := d.client.Upload(ctx, bytes.NewReader(data), client.Attributes{})
+		if err != nil {
+			return err
+		}
+		f, err = recordImplicitAssign(d.recorder, operation, info.ID, c)
+		return err
+	})
+	return f
+}
+
+func (d *goClientDriver) read(f *file, part byteRange) history.Outcome {
+	return d.recordCall(f.newOperation(history.Read), func(ctx context.Context, operation *history.Operation) (err error) {
+		var body *client.File
+		if part.length == 0 {
+			body, err = d.client.Get(ctx, f.id)
+		} else {
+			body, err = d.client.GetRange(ctx, f.id, int64(part.offset), int64(part.length))
+		}
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		data, err := io.ReadAll(body)
+		if err == nil {
+			operation.Content = f.identifyContent(data, part)
+		}
+		return err
+	})
+}
+
+func (d *goClientDriver) stat(f *file) history.Outcome {
+	return d.recordCall(f.newOperation(history.Read), func(ctx context.Context, operation *history.Operation) error {
+		info, err := d.client.Stat(ctx, f.id)
+		if err == nil {
+			operation.Content = f.identifySize(info.Size)
+		}
+		return err
+	})
+}
+
+func (d *goClientDriver) delete(f *file) history.Outcome {
+	return d.recordCall(f.newOperation(history.Delete), func(ctx context.Context, _ *history.Operation) error {
+		return d.client.Delete(ctx, f.id)
+	})
+}
