@@ -51,9 +51,6 @@ func (r *Replica) Compact(ctx context.Context, throttle Throttle) error {
 	r.compactionMutex.Lock()
 	defer r.compactionMutex.Unlock()
 	c := &compaction{replica: r, throttle: throttle}
-	if throttle == nil {
-		c.throttle = func(context.Context, int) error { return nil }
-	}
 	if err := c.run(ctx); err != nil {
 		return fmt.Errorf("compact replica %v: %w", r.id, err)
 	}
@@ -65,7 +62,9 @@ func (c *compaction) run(ctx context.Context) error {
 	if err := c.startSegment(); err != nil {
 		return err
 	}
-	c.moveOpenWriters(ctx)
+	if err := c.moveOpenWriters(ctx); err != nil {
+		return err
+	}
 	files, tombstones, err := c.listOldFiles()
 	for err == nil && len(files) > 0 {
 		if err = c.moveWhatFits(ctx, files); err == nil {
@@ -134,31 +133,41 @@ func (c *compaction) startSegment() error {
 
 // moveOpenWriters moves the chunks of unfinished uploads, so that compaction
 // never waits for one. An upload whose chunks do not fit on the disk fails.
-func (c *compaction) moveOpenWriters(ctx context.Context) {
+func (c *compaction) moveOpenWriters(ctx context.Context) error {
 	r := c.replica
 	r.mutex.RLock()
 	writers := slices.Collect(maps.Keys(r.writers))
 	r.mutex.RUnlock()
 	for _, w := range writers {
-		for index := 0; c.moveWriterChunk(w, index); index++ {
-			// A cancellation takes effect once no writer depends on old chunks.
-			_ = c.throttle(ctx, chunkRecordSize)
+		for c.moveWriterChunk(w) {
+			if err := c.pace(ctx, chunkRecordSize); err != nil {
+				return err
+			}
 		}
 	}
 	r.mutex.RLock()
+	defer r.mutex.RUnlock()
 	c.chunksMovedAt = r.tail
-	r.mutex.RUnlock()
+	return nil
 }
 
-// moveWriterChunk returns false if the writer has no old chunk from index on.
-func (c *compaction) moveWriterChunk(w *Writer, index int) bool {
+// moveWriterChunk moves one old chunk, or returns false if the writer needs none.
+func (c *compaction) moveWriterChunk(w *Writer) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.err != nil || index >= len(w.chunks) || !c.isOld(w.chunks[index]) {
+	index := slices.IndexFunc(w.chunks, c.isOld)
+	if w.err != nil || index < 0 {
 		return false
 	}
 	w.chunks[index], w.err = c.moveChunk(w.chunks[index], index)
 	return true
+}
+
+func (c *compaction) pace(ctx context.Context, byteCount int) error {
+	if err := ctx.Err(); err != nil || c.throttle == nil {
+		return err
+	}
+	return c.throttle(ctx, byteCount)
 }
 
 func (c *compaction) isOld(at location) bool { return at != 0 && at.segment() < c.firstSegment }
@@ -253,7 +262,7 @@ func (c *compaction) moveChunks(ctx context.Context, h header) error {
 		if !c.isOld(h.getChunk(index)) {
 			continue
 		}
-		if err := cmp.Or(c.throttle(ctx, chunkRecordSize), ctx.Err()); err != nil {
+		if err := c.pace(ctx, chunkRecordSize); err != nil {
 			return err
 		}
 		at, err := c.moveChunk(h.getChunk(index), index)
@@ -280,7 +289,7 @@ func (c *compaction) moveChunk(source location, index int) (location, error) {
 // commitMoves submits the collected requests and waits until they are durable.
 func (c *compaction) commitMoves(ctx context.Context) error {
 	defer c.discardMoves()
-	if err := cmp.Or(c.throttle(ctx, c.moveBytes), ctx.Err()); err != nil {
+	if err := c.pace(ctx, c.moveBytes); err != nil {
 		return err
 	}
 	return c.replica.committer.commitAll(c.moves)

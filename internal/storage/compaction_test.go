@@ -1,0 +1,206 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+// deleteFraction deletes a random fraction of files, from the replica and the map.
+func deleteFraction(t *testing.T, r *Replica, files map[uint32][]byte, fraction float64) []uint32 {
+	t.Helper()
+	var keys []uint32
+	for _, key := range rand.New(rand.NewPCG(1, 1)).Perm(len(files))[:int(fraction*float64(len(files)))] {
+		keys = append(keys, uint32(key))
+		delete(files, uint32(key))
+	}
+	require.NoError(t, r.Delete(keys))
+	return keys
+}
+
+func fillDisk(t *testing.T, r *Replica, size int) map[uint32][]byte {
+	t.Helper()
+	files := map[uint32][]byte{}
+	for key := uint32(0); ; key++ {
+		content := makeContent(key, size)
+		if _, err := storeFile(r, Upload{Key: key}, content); err != nil {
+			require.ErrorIs(t, err, ErrNoSpace)
+			return files
+		}
+		files[key] = content
+	}
+}
+
+func getUsedBytes(memory *vfs.Memory) int64 {
+	space, _ := memory.GetSpace("/")
+	return space.TotalBytes - space.AvailableBytes
+}
+
+func TestCompactionFreesDeletedFiles(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	r := openReplica(t, memory)
+	files := map[uint32][]byte{}
+	for key := range uint32(1000) {
+		files[key] = mustStore(t, r, key, 2000)
+	}
+	deleted := deleteFraction(t, r, files, 0.8)
+	before := r.GetStats()
+	throttledBytes := 0
+	require.NoError(t, r.Compact(t.Context(), func(_ context.Context, byteCount int) error {
+		throttledBytes += byteCount
+		return nil
+	}))
+	require.GreaterOrEqual(t, throttledBytes, 200*2000)
+	require.Equal(t, Stats{SizeBytes: before.SizeBytes - before.GarbageBytes + 1000*entrySize, FileCount: 200}, r.GetStats())
+	require.Less(t, getUsedBytes(memory), int64(200*2000*1.1))
+
+	require.NoError(t, r.Disk().Close())
+	require.NoError(t, memory.Remove(testIndexPath))
+	r = openReplica(t, memory)
+	requireFiles(t, r, files)
+	for _, key := range deleted {
+		requireReadError(t, r, key, ErrDeleted)
+	}
+}
+
+func TestCompactionOnAFullDisk(t *testing.T) {
+	for _, size := range []int{1000, 50_000, 3 * chunkSize / 2} {
+		for _, limit := range []string{"file system", "option"} {
+			t.Run(fmt.Sprint(size, " bytes, limited by ", limit), func(t *testing.T) {
+				capacity := int64(max(2<<20, 10*size))
+				memory := vfs.NewMemory(1)
+				options := makeOptions(memory)
+				if limit == "option" {
+					options.CapacityBytes = capacity
+				} else {
+					memory.SetCapacity(capacity)
+				}
+				r := openReplicaWith(t, options)
+				files := fillDisk(t, r, size)
+				deleted := deleteFraction(t, r, files, 0.3)
+				require.NoError(t, r.Compact(t.Context(), func(context.Context, int) error {
+					require.LessOrEqual(t, getUsedBytes(memory), capacity)
+					return nil
+				}))
+				require.Zero(t, r.GetStats().GarbageBytes)
+				for i := range uint32(len(deleted) * 9 / 10) {
+					files[10_000+i] = mustStore(t, r, 10_000+i, size*8/10)
+				}
+				requireFiles(t, r, files)
+			})
+		}
+	}
+}
+
+func TestCompactionResumesAfterAnotherProgramFillsTheDisk(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	memory.SetCapacity(8 << 20)
+	r := openReplica(t, memory)
+	files := fillDisk(t, r, 20_000)
+	deleteFraction(t, r, files, 0.3)
+	unrelated, err := memory.OpenFile("/unrelated", os.O_CREATE)
+	require.NoError(t, err)
+	require.ErrorIs(t, r.Compact(t.Context(), func(context.Context, int) error {
+		space, _ := memory.GetSpace("/")
+		return unrelated.Allocate(0, space.AvailableBytes)
+	}), ErrNoSpace)
+
+	require.NoError(t, r.Disk().Err())
+	requireFiles(t, r, files)
+	for key := range files {
+		require.NoError(t, r.Delete([]uint32{key}))
+		requireReadError(t, r, key, ErrDeleted)
+		delete(files, key)
+		break
+	}
+	requireFiles(t, openReplica(t, crashClone(memory, vfs.DropUnsynced)), files)
+
+	require.NoError(t, memory.Remove("/unrelated"))
+	require.NoError(t, r.Compact(t.Context(), nil))
+	require.Zero(t, r.GetStats().GarbageBytes)
+	requireFiles(t, r, files)
+}
+
+func TestCompactionDoesNotUndoConcurrentChanges(t *testing.T) {
+	r := openReplica(t, vfs.NewMemory(1))
+	mustStore(t, r, 1, 100)
+	mustStore(t, r, 2, 100)
+	large := mustStore(t, r, 3, 2*chunkSize)
+	reader, err := r.Open(3)
+	require.NoError(t, err)
+	defer reader.Close()
+	// The throttle runs after the small files were read, and before they are committed.
+	require.NoError(t, r.Compact(t.Context(), func(context.Context, int) error {
+		_, err := r.Append(Upload{Key: 1, Mode: Replace}, []byte("winner"))
+		return errors.Join(err, r.Delete([]uint32{2}))
+	}))
+	require.NoError(t, checkFile(r, 1, []byte("winner")))
+	requireReadError(t, r, 2, ErrDeleted)
+	content, err := reader.Next(100, 100)
+	require.NoError(t, err)
+	require.Equal(t, large[100:200], content)
+
+	_, err = r.Append(Upload{Key: 3, Mode: Replace}, []byte("other"))
+	require.NoError(t, err)
+	require.NoError(t, r.Compact(t.Context(), nil))
+	_, err = reader.Next(200, 100)
+	require.ErrorIs(t, err, ErrConflict, "a reader must not mix two contents")
+}
+
+func TestConcurrentUseDuringCompactions(t *testing.T) {
+	options := makeOptions(vfs.OS{})
+	options.Directory, options.MaxOpenFiles = t.TempDir(), 2
+	r := openReplicaWith(t, options)
+	const workerCount, filesPerWorker = 6, 100
+	getSize := func(key uint32) int {
+		if key%25 == 0 {
+			return 2*chunkSize + int(key)
+		}
+		return int(key * 37 % 9000)
+	}
+	var workers, background errgroup.Group
+	var finished atomic.Bool
+	for worker := range uint32(workerCount) {
+		workers.Go(func() error {
+			for i := range uint32(filesPerWorker) {
+				key := worker*filesPerWorker + i
+				if _, err := storeFile(r, Upload{Key: key}, makeContent(key, getSize(key))); err != nil {
+					return err
+				}
+				if key%2 == 1 {
+					r.StartDelete([]uint32{key})
+				}
+				earlier := (worker*filesPerWorker + rand.N(i+1)) &^ 1
+				if err := checkFile(r, earlier, makeContent(earlier, getSize(earlier))); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	for _, action := range []func() error{r.checkpoint, func() error { return r.Compact(t.Context(), nil) }} {
+		background.Go(func() (err error) {
+			for err == nil && !finished.Load() {
+				err = action()
+			}
+			return err
+		})
+	}
+	err := workers.Wait()
+	finished.Store(true)
+	require.NoError(t, errors.Join(err, background.Wait(), r.Disk().Close()))
+	r = openReplicaWith(t, options)
+	require.Equal(t, workerCount*filesPerWorker/2, r.GetStats().FileCount)
+	for key := uint32(0); key < workerCount*filesPerWorker; key += 2 {
+		require.NoError(t, checkFile(r, key, makeContent(key, getSize(key))))
+	}
+}

@@ -1,0 +1,137 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+const (
+	testDirectory   = "/disk"
+	testSegmentPath = "/disk/7-2.1.data"
+	testIndexPath   = "/disk/7-2.index"
+)
+
+var testReplicaID = ReplicaID{Volume: 7, Replica: 2}
+
+func makeOptions(system vfs.FS) Options {
+	return Options{FS: system, Directory: testDirectory, ClusterID: "test", Logger: slog.New(slog.DiscardHandler)}
+}
+
+func openReplica(t testing.TB, system vfs.FS) *Replica {
+	t.Helper()
+	return openReplicaWith(t, makeOptions(system))
+}
+
+func openReplicaWith(t testing.TB, options Options) *Replica {
+	t.Helper()
+	disk, err := OpenDisk(options)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = disk.Close() })
+	replica, err := disk.CreateReplica(testReplicaID)
+	require.NoError(t, err)
+	return replica
+}
+
+// crashClone returns what a crash at this instant would leave of memory.
+func crashClone(memory *vfs.Memory, mode vfs.CrashMode) *vfs.Memory {
+	clone := memory.Clone()
+	clone.Crash(mode)
+	return clone
+}
+
+func makeContent(seed uint32, size int) []byte {
+	var key [32]byte
+	binary.LittleEndian.PutUint32(key[:], seed)
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8(key).Read(content)
+	return content
+}
+
+func storeFile(r *Replica, upload Upload, content []byte) (FileInfo, error) {
+	if len(content) <= MaxAppendSize {
+		return r.Append(upload, content)
+	}
+	w := r.NewWriter()
+	defer w.Close()
+	if _, err := w.ReadFrom(bytes.NewReader(content)); err != nil {
+		return FileInfo{}, err
+	}
+	return w.Commit(upload)
+}
+
+func mustStore(t testing.TB, r *Replica, key uint32, size int) []byte {
+	t.Helper()
+	content := makeContent(key, size)
+	_, err := storeFile(r, Upload{Key: key}, content)
+	require.NoError(t, err)
+	return content
+}
+
+func readFile(r *Replica, key uint32) ([]byte, error) {
+	reader, err := r.Open(key)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	var content bytes.Buffer
+	_, err = reader.WriteRange(&content, 0, reader.Info().Size)
+	return content.Bytes(), err
+}
+
+func checkFile(r *Replica, key uint32, expected []byte) error {
+	content, err := readFile(r, key)
+	if err != nil {
+		return fmt.Errorf("key %d: %w", key, err)
+	}
+	if !bytes.Equal(content, expected) {
+		return fmt.Errorf("key %d has wrong content", key)
+	}
+	return nil
+}
+
+func requireFiles(t testing.TB, r *Replica, files map[uint32][]byte) {
+	t.Helper()
+	for key, content := range files {
+		require.NoError(t, checkFile(r, key, content))
+	}
+}
+
+func requireReadError(t testing.TB, r *Replica, key uint32, expected error) {
+	t.Helper()
+	_, err := readFile(r, key)
+	require.ErrorIs(t, err, expected, "key %d", key)
+}
+
+// editFile durably replaces the content of a file, behind the back of any open disk.
+func editFile(t testing.TB, system vfs.FS, path string, edit func(content []byte) []byte) {
+	t.Helper()
+	content, err := vfs.ReadFile(system, path)
+	require.NoError(t, err)
+	content = edit(content)
+	file, err := system.OpenFile(path, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt(content, 0)
+	require.NoError(t, err)
+	require.NoError(t, file.Truncate(int64(len(content))))
+	require.NoError(t, file.Sync())
+}
+
+// flipByte corrupts the first segment at a distance from the first occurrence of pattern.
+func flipByte(t testing.TB, system vfs.FS, pattern []byte, distance int) {
+	t.Helper()
+	editFile(t, system, testSegmentPath, func(content []byte) []byte {
+		index := bytes.Index(content, pattern)
+		require.GreaterOrEqual(t, index, 0)
+		content[index+distance] ^= 1
+		return content
+	})
+}
