@@ -124,12 +124,23 @@ func (l *Log) StartRead(done func(*ReadRound, error)) {
 	}
 }
 
-// StartWait calls done once index is applied, or with ErrUnavailable after RequestTimeout.
+// StartWait calls done once all slots up to index are applied, or with ErrUnavailable after
+// RequestTimeout.
 func (l *Log) StartWait(index uint64, done func(error)) {
-	if index <= l.AppliedIndex() {
-		done(nil)
-	} else if err := push(&l.inbox, &l.inbox.waits, waitRequest{index: index, done: done}); err != nil {
-		done(err)
+	l.startWait(waitRequest{index: index, done: done})
+}
+
+// StartWaitSlots is like StartWait for slots alone. A slot without ordered commands is applied as
+// soon as it is chosen, so this wait does not depend on the lanes of silent nodes.
+func (l *Log) StartWaitSlots(slots []uint64, done func(error)) {
+	l.startWait(waitRequest{index: findHighestSlot(slots), slots: slots, done: done})
+}
+
+func (l *Log) startWait(wait waitRequest) {
+	if wait.index <= l.AppliedIndex() {
+		wait.done(nil)
+	} else if err := push(&l.inbox, &l.inbox.waits, wait); err != nil {
+		wait.done(err)
 	}
 }
 
@@ -143,11 +154,20 @@ func (l *Log) Read(ctx context.Context) (*ReadRound, error) { return awaitCallba
 
 // WaitApplied is the blocking form of StartWait.
 func (l *Log) WaitApplied(ctx context.Context, index uint64) error {
+	return l.wait(ctx, index, nil)
+}
+
+// WaitSlots is the blocking form of StartWaitSlots.
+func (l *Log) WaitSlots(ctx context.Context, slots []uint64) error {
+	return l.wait(ctx, findHighestSlot(slots), slots)
+}
+
+func (l *Log) wait(ctx context.Context, index uint64, slots []uint64) error {
 	if index <= l.AppliedIndex() {
 		return nil
 	}
 	_, err := awaitCallback(ctx, func(done func(struct{}, error)) {
-		l.StartWait(index, func(err error) { done(struct{}{}, err) })
+		l.startWait(waitRequest{index: index, slots: slots, done: func(err error) { done(struct{}{}, err) }})
 	})
 	return err
 }

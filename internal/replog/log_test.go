@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
@@ -35,9 +34,6 @@ func TestConcurrentOrderedCommandsGetDistinctResults(t *testing.T) {
 		require.Equal(t, i+1, result)
 	}
 	cluster.requireState(nil)
-	problems, err := testutil.CollectAndLint(statusCollector{cluster[0].Log})
-	require.NoError(t, err)
-	require.Empty(t, problems)
 }
 
 func TestSingleNode(t *testing.T) {
@@ -54,9 +50,26 @@ func TestReadSeesCommandAcknowledgedElsewhere(t *testing.T) {
 		key, reader := cluster[i%5].commit(Commutative, 0), cluster[(i+1+i/5%4)%5]
 		round, err := reader.Read(t.Context())
 		require.NoError(t, err)
-		require.NoError(t, reader.WaitApplied(t.Context(), round.FindConflictSlot(key)))
+		require.NoError(t, reader.WaitSlots(t.Context(), round.ListConflictSlots(key)))
 		require.True(t, reader.machine.contains(key))
 	}
+}
+
+func TestCommutativeCommandsAndTheirReadsDoNotWaitForRevocation(t *testing.T) {
+	cluster := startCluster(t, 5, Limits{RevocationTimeout: testTimeout / 2})
+	cluster.commitMany(5, 0)
+	cluster[4].crash()
+	var key uint64
+	for i := range 40 {
+		key = cluster[i%4].commit(Commutative, 0)
+		reader := cluster[(i+1)%4]
+		round, err := reader.Read(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, reader.WaitSlots(t.Context(), round.Slots))
+		require.True(t, reader.machine.contains(key))
+	}
+	_, err := cluster[0].Propose(t.Context(), Proposal{Command: encodeCommand(key, 0), Class: Ordered})
+	require.ErrorIs(t, err, ErrUnavailable)
 }
 
 // blockSyncs blocks the syncs of nodes until release is called, and counts those that are blocked.

@@ -1,7 +1,6 @@
 package replog
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -24,8 +23,10 @@ type activeRound struct {
 	barrier  uint64     // result is valid only once this index is applied
 }
 
+// waitRequest waits until index is applied with all below it, or until each of slots is applied.
 type waitRequest struct {
 	index    uint64
+	slots    []uint64
 	done     func(error)
 	deadline time.Duration
 }
@@ -35,8 +36,6 @@ type reader struct {
 	queue  []readRequest // the requests of the next round
 	rounds []activeRound
 	waits  []waitRequest
-	// checkedIndex is the applied index that waits was last compared with.
-	checkedIndex uint64
 }
 
 func (r *reader) hasRequests() bool { return len(r.queue)+len(r.rounds)+len(r.waits) > 0 }
@@ -54,17 +53,31 @@ func (n *Node) Read(done func(*ReadRound, error)) {
 	}
 }
 
-// Wait calls done once index is applied.
-func (n *Node) Wait(index uint64, done func(error)) {
+// Wait calls done once all slots up to index are applied.
+func (n *Node) Wait(index uint64, done func(error)) { n.addWait(waitRequest{index: index, done: done}) }
+
+// WaitSlots calls done once each of slots is applied.
+func (n *Node) WaitSlots(slots []uint64, done func(error)) {
+	n.addWait(waitRequest{index: findHighestSlot(slots), slots: slots, done: done})
+}
+
+func (n *Node) addWait(wait waitRequest) {
 	switch {
-	case index <= n.appliedIndex:
-		done(nil)
+	case wait.index <= n.appliedIndex:
+		wait.done(nil)
 	case len(n.reader.waits) >= maxQueueLength:
 		n.counters.Rejections++
-		done(ErrOverloaded)
+		wait.done(ErrOverloaded)
 	default:
-		n.reader.waits = append(n.reader.waits, waitRequest{index, done, n.now + RequestTimeout})
+		wait.deadline = n.now + RequestTimeout
+		n.reader.waits = append(n.reader.waits, wait)
 	}
+}
+
+// isWaitOver may be called only when all of the core's output has been applied.
+func (n *Node) isWaitOver(wait *waitRequest) bool {
+	isPending := func(slot uint64) bool { return !n.core.IsApplied(consensus.Slot(slot)) }
+	return wait.index <= n.appliedIndex || wait.slots != nil && !slices.ContainsFunc(wait.slots, isPending)
 }
 
 // startReadRound reports whether it started a round for the queued requests.
@@ -87,21 +100,6 @@ func (n *Node) recordReadResult(result consensus.ReadResult) {
 	}
 }
 
-func newReadRound(pending []consensus.PendingBatch) *ReadRound {
-	round := &ReadRound{}
-	for _, batch := range pending {
-		round.HighestSlot = max(round.HighestSlot, uint64(batch.Slot))
-		for _, key := range batch.ConflictKeys {
-			round.Conflicts = append(round.Conflicts, Conflict{key, uint64(batch.Slot)})
-		}
-	}
-	slices.SortFunc(round.Conflicts, func(a, b Conflict) int {
-		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(b.Slot, a.Slot))
-	})
-	round.Conflicts = slices.CompactFunc(round.Conflicts, func(a, b Conflict) bool { return a.Key == b.Key })
-	return round
-}
-
 // completeReads completes the rounds and the waits that the applied index allows.
 func (n *Node) completeReads() {
 	r := &n.reader
@@ -114,15 +112,12 @@ func (n *Node) completeReads() {
 		}
 		return true
 	})
-	if r.checkedIndex == n.appliedIndex {
-		return
-	}
-	r.checkedIndex = n.appliedIndex
 	r.waits = slices.DeleteFunc(r.waits, func(wait waitRequest) bool {
-		if wait.index <= n.appliedIndex {
+		isOver := n.isWaitOver(&wait)
+		if isOver {
 			wait.done(nil)
 		}
-		return wait.index <= n.appliedIndex
+		return isOver
 	})
 }
 

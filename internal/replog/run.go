@@ -148,6 +148,6 @@ func (l *Log) submitRequests(pending *inputs) {
 		l.node.Read(done)
 	}
 	for _, wait := range pending.waits {
-		l.node.Wait(wait.index, wait.done)
+		l.node.addWait(wait)
 	}
 }
