@@ -93,7 +93,7 @@ const (
 	// Grants compaction to replica, superseding any earlier grant.
 	VolumeChange_START_COMPACTION  VolumeChange_Action = 5
 	VolumeChange_FINISH_COMPACTION VolumeChange_Action = 6
-	// Sets the reservation of replica to size_bytes.
+	// Sets the reservation of every replica to size_bytes.
 	VolumeChange_RESERVE VolumeChange_Action = 7
 	// Retires a sealed volume without live files; final one window later.
 	VolumeChange_DROP VolumeChange_Action = 8

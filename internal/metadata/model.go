@@ -98,6 +98,10 @@ func (v *Volume) KeyFloor() (floor uint32) {
 	return floor
 }
 
+func (v *Volume) isBusy() bool {
+	return len(v.Replicas) > ReplicaCount || v.CompactingReplica != 0
+}
+
 // cloneNextEpoch returns a copy that may be modified until it is published.
 func (v *Volume) cloneNextEpoch() *Volume {
 	next := *v

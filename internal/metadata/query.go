@@ -41,6 +41,14 @@ func (s *State) WritableVolumes() []*Volume {
 	return slices.DeleteFunc(c.resolveVolumes(c.writable), func(volume *Volume) bool { return volume.State != Writable })
 }
 
+// BusyVolumes returns the volumes with a move or a compaction grant, in id order.
+func (s *State) BusyVolumes() []*Volume {
+	c := s.current.Load()
+	c.indexMutex.RLock()
+	defer c.indexMutex.RUnlock()
+	return c.resolveVolumes(c.busy)
+}
+
 // ListServerVolumes returns, in id order, up to limit volumes with ids above
 // afterVolume that have a replica on server, and whether there are more.
 func (s *State) ListServerVolumes(server, afterVolume uint32, limit int) (volumes []*Volume, more bool) {

@@ -45,6 +45,7 @@ func (r *restorer) Put(key uint64, value []byte) (err error) {
 // Install implements replog.Restorer.
 func (r *restorer) Install(index uint64, commutative iter.Seq2[uint64, []byte]) {
 	slices.Sort(r.writable)
+	slices.Sort(r.busy)
 	for server, ids := range r.serverVolumes {
 		slices.Sort(ids)
 		r.serverVolumes[server] = slices.Compact(ids)
@@ -142,6 +143,9 @@ func (r *restorer) indexVolume(volume *Volume) {
 	r.volumeCounts[volume.State].Add(1)
 	if volume.State == Writable {
 		r.writable = append(r.writable, volume.ID)
+	}
+	if volume.isBusy() {
+		r.busy = append(r.busy, volume.ID)
 	}
 	for _, replica := range volume.Replicas {
 		r.serverVolumes[replica.Server] = append(r.serverVolumes[replica.Server], volume.ID)

@@ -53,6 +53,7 @@ type contents struct {
 
 	indexMutex    sync.RWMutex
 	writable      idSet
+	busy          idSet
 	serverVolumes map[uint32]idSet
 
 	// Only the goroutine that applies commands uses the remaining fields.
@@ -225,15 +226,13 @@ func newInvalidError(format string, arguments ...any) error {
 // idSet is a sorted set. Ids come from a counter, so most insertions append.
 type idSet []uint32
 
-func (set idSet) with(id uint32) idSet {
-	if position, found := slices.BinarySearch(set, id); !found {
+// update adds or removes id.
+func (set idSet) update(id uint32, isMember bool) idSet {
+	position, found := slices.BinarySearch(set, id)
+	switch {
+	case isMember && !found:
 		return slices.Insert(set, position, id)
-	}
-	return set
-}
-
-func (set idSet) without(id uint32) idSet {
-	if position, found := slices.BinarySearch(set, id); found {
+	case !isMember && found:
 		return slices.Delete(set, position, position+1)
 	}
 	return set

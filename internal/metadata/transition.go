@@ -77,18 +77,15 @@ func (u *DiskUsage) account(volume uint32, replica Replica, sign int) {
 func (t transition) updateIndexes(id uint32, previous, current *Volume) {
 	t.indexMutex.Lock()
 	defer t.indexMutex.Unlock()
-	if current != nil && current.State == Writable {
-		t.writable = t.writable.with(id)
-	} else {
-		t.writable = t.writable.without(id)
-	}
+	t.writable = t.writable.update(id, current != nil && current.State == Writable)
+	t.busy = t.busy.update(id, current != nil && current.isBusy())
 	for _, replica := range previous.getReplicas() {
 		if !slices.ContainsFunc(current.getReplicas(), func(other Replica) bool { return other.Server == replica.Server }) {
-			t.serverVolumes[replica.Server] = t.serverVolumes[replica.Server].without(id)
+			t.serverVolumes[replica.Server] = t.serverVolumes[replica.Server].update(id, false)
 		}
 	}
 	for _, replica := range current.getReplicas() {
-		t.serverVolumes[replica.Server] = t.serverVolumes[replica.Server].with(id)
+		t.serverVolumes[replica.Server] = t.serverVolumes[replica.Server].update(id, true)
 	}
 }
 

@@ -111,6 +111,10 @@ func (t transition) changeVolume(change *VolumeChange) error {
 		}
 	case VolumeChange_FINISH_COMPACTION:
 		volume.CompactingReplica = 0
+	case VolumeChange_RESERVE:
+		for index := range volume.Replicas {
+			volume.Replicas[index].ReservedBytes = change.SizeBytes
+		}
 	case VolumeChange_DROP:
 		if volume.State != Sealed {
 			return newInvalidError("volume %d cannot be dropped before its seal is final", volume.ID)
@@ -145,8 +149,6 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 	case VolumeChange_START_COMPACTION:
 		volume.CompactingReplica = replica.ID
 		volume.CompactionGrant++
-	case VolumeChange_RESERVE:
-		replica.ReservedBytes = change.SizeBytes
 	default:
 		panic(fmt.Sprintf("volume action %d at slot %d is unknown; a newer version wrote it", change.Action, t.slot))
 	}

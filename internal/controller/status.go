@@ -1,0 +1,150 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/scheduler"
+)
+
+const (
+	maxStatusJobCount = 100
+	volumePageSize    = 1000
+)
+
+// GetClusterStatus returns this node's view of the servers, volumes and jobs.
+func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
+	totals, swept, settings := c.state.Totals(), c.sweep.totals.Load(), c.state.Settings()
+	servers := c.state.Servers()
+	status := &protocol.ClusterStatus{
+		LiveFileCount:       uint64(totals.LiveFileCount),
+		WritableVolumeCount: uint64(totals.VolumeCounts[metadata.Writable]),
+		DrainingVolumeCount: uint64(totals.VolumeCounts[metadata.Draining]),
+		SealedVolumeCount:   uint64(totals.VolumeCounts[metadata.Sealing] + totals.VolumeCounts[metadata.Sealed]),
+		StoredBytes:         swept.storedBytes, GarbageBytes: swept.garbageBytes, MissingCopyCount: swept.missingCopyCount,
+		DegradedVolumeCount: swept.degradedVolumeCount,
+		CompactionPaused:    settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
+		FailureDomain: scheduler.GetFailureDomain(servers),
+	}
+	for _, server := range servers {
+		described := c.describeServer(server)
+		status.Servers = append(status.Servers, described)
+		for _, disk := range described.Disks {
+			if disk.Missing || !described.Reachable {
+				status.UnavailableReplicaCount += uint64(disk.ReplicaCount)
+			}
+		}
+	}
+	for _, volume := range c.state.BusyVolumes() {
+		if busy, found := c.state.GetVolumeStatus(volume.ID); found {
+			c.addJobs(status, busy)
+		}
+	}
+	return status
+}
+
+func (c *Controller) describeServer(server *metadata.Server) *protocol.ServerStatus {
+	described := &protocol.ServerStatus{
+		Id: server.ID, Location: server.Location, Rack: server.Rack, Host: server.Host,
+		Reachable: c.health.isReachable(server.ID), Draining: server.Draining,
+	}
+	for _, disk := range server.Disks {
+		described.Disks = append(described.Disks, &protocol.DiskDetail{
+			Id: disk.ID, CapacityBytes: disk.CapacityBytes, FreeBytes: scheduler.GetFreeBytes(c.state, server.ID, disk),
+			ReservedBytes: disk.ReservedBytes, ReplicaCount: uint32(disk.ReplicaCount), Missing: disk.Missing, Draining: disk.Draining,
+		})
+	}
+	return described
+}
+
+func (c *Controller) addJobs(status *protocol.ClusterStatus, volume metadata.VolumeStatus) {
+	for index, replica := range volume.Replicas {
+		if replica.Replaces != 0 {
+			if status.MoveCount++; status.MoveCount <= maxStatusJobCount {
+				status.Moves = append(status.Moves, &protocol.Move{
+					Volume: volume.ID, Source: c.getAddress(volume.FindReplica(replica.Replaces).Server), Target: c.getAddress(replica.Server),
+					SizeBytes: replica.ReservedBytes, CopiedBytes: min(volume.Statuses[index].SizeBytes, replica.ReservedBytes),
+				})
+			}
+		}
+		if replica.ID == volume.CompactingReplica {
+			if status.CompactionCount++; status.CompactionCount <= maxStatusJobCount {
+				status.Compactions = append(status.Compactions, c.describeCompaction(volume, index))
+			}
+		}
+	}
+}
+
+func (c *Controller) describeCompaction(volume metadata.VolumeStatus, replicaIndex int) *protocol.Compaction {
+	report := volume.Statuses[replicaIndex]
+	return &protocol.Compaction{
+		Volume: volume.ID, Server: c.getAddress(volume.Replicas[replicaIndex].Server),
+		SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
+	}
+}
+
+func (c *Controller) listVolumeDetails(ctx context.Context, request *protocol.ListVolumeDetailsRequest) (*protocol.ListVolumeDetailsResponse, error) {
+	if err := c.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	response := new(protocol.ListVolumeDetailsResponse)
+	var volumes []*metadata.Volume
+	switch {
+	case request.Volume != 0:
+		status, err := c.findVolume(request.Volume)
+		if err != nil {
+			return nil, err
+		}
+		volumes = append(volumes, status.Volume)
+	case request.Server != "":
+		server, err := c.findServer(request.Server)
+		if err != nil {
+			return nil, err
+		}
+		volumes, response.More = c.state.ListServerVolumes(server.ID, request.AfterVolume, volumePageSize)
+	default:
+		volumes = c.state.ListVolumes(request.AfterVolume, volumePageSize+1)
+		volumes, response.More = volumes[:min(len(volumes), volumePageSize)], len(volumes) > volumePageSize
+	}
+	for _, volume := range volumes {
+		if status, found := c.state.GetVolumeStatus(volume.ID); found {
+			response.Volumes = append(response.Volumes, c.describeVolume(status))
+		}
+	}
+	return response, nil
+}
+
+func (c *Controller) describeVolume(status metadata.VolumeStatus) *protocol.VolumeDetail {
+	detail := &protocol.VolumeDetail{
+		Id: status.ID, State: status.State, SizeLimitBytes: status.SizeLimitBytes,
+		LiveFileCount: status.LiveCount, DeletedFileCount: status.CommittedCount - status.LiveCount,
+	}
+	for index, replica := range status.Replicas {
+		report := status.Statuses[index]
+		detail.Replicas = append(detail.Replicas, &protocol.ReplicaDetail{
+			Id: replica.ID, Server: replica.Server, Address: c.getAddress(replica.Server), Disk: replica.Disk,
+			Available: c.isAvailable(replica), SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
+			MissingFileCount: max(report.MissingCount, uint32(c.state.CountUnheldFiles(status.ID, replica.ID))),
+			Replaces:         replica.Replaces, Compacting: replica.ID == status.CompactingReplica,
+		})
+	}
+	return detail
+}
+
+func (c *Controller) isAvailable(replica metadata.Replica) bool {
+	return c.health.isReachable(replica.Server) && c.state.Server(replica.Server).HasDisk(replica.Disk)
+}
+
+func (c *Controller) getAddress(server uint32) string {
+	return c.state.Server(server).Location.Address
+}
+
+func (c *Controller) listServerVolumes(server uint32) []*metadata.Volume {
+	volumes, _ := c.state.ListServerVolumes(server, 0, math.MaxInt)
+	return volumes
+}
+
+func formatDisk(disk uint64) string { return fmt.Sprintf("%016x", disk) }

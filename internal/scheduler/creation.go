@@ -1,0 +1,118 @@
+package scheduler
+
+import (
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/metadata"
+)
+
+const (
+	// minWritableCount leaves a choice of volumes when a server of a small cluster fails.
+	minWritableCount = 8
+	maxWritableCount = 8192
+	// maxCreationsPerRound bounds the size of a command and the work of a round.
+	maxCreationsPerRound = 512
+	// idleDiskDivisor lets an eighth of the disks be without a writable volume.
+	// Without that slack, each full volume would be followed by one on the same
+	// three disks, and emptier disks would never catch up.
+	idleDiskDivisor = 8
+	// drainKeyCount leaves keys for the assigns that arrive while a drain takes effect.
+	drainKeyCount = fileid.KeyLimit / 16 * 15
+)
+
+// isFull reports whether a writable volume has run out of bytes, keys or disk space.
+func (p *Planner) isFull(status metadata.VolumeStatus) bool {
+	for _, replica := range status.Replicas {
+		if d := p.getDisk(replica); d.isAvailable() && d.freeBytes < d.headroomBytes/2 {
+			return true
+		}
+	}
+	return status.SizeBytes() >= status.SizeLimitBytes || status.NextKey >= drainKeyCount
+}
+
+// PlanCreations returns the volumes to create, without their secrets, or nil.
+// spareCount is the number of volumes that are expected to fill before the next
+// creation takes effect. Full volumes count as drained, so the result should be
+// proposed before the changes of the same round.
+//
+// Nearly every disk gets one writable volume, so that uploads can use the whole
+// cluster. Only volumes that fill quickly make it more than that.
+func (p *Planner) PlanCreations(spareCount int) *metadata.CreateVolumes {
+	targetCount := minWritableCount + spareCount
+	var healthyCount, usableCount int
+	for _, status := range p.writable {
+		availableCount := p.CountAvailableReplicas(status.Volume)
+		if availableCount >= metadata.ReplicaCount {
+			healthyCount++
+		}
+		if availableCount >= metadata.ReplicaCount-1 {
+			usableCount++
+		}
+	}
+	command := &metadata.CreateVolumes{ExpectedNextVolume: p.nextVolume}
+	for len(command.Volumes) < min(maxCreationsPerRound, maxWritableCount-len(p.writable)) {
+		if healthyCount >= targetCount && !p.hasTooManyIdleDisks() {
+			break
+		}
+		disks := p.chooseCopyset(nil, Reachable)
+		if len(disks) == metadata.ReplicaCount {
+			if healthyCount >= targetCount && disks[0].writableCount > 0 {
+				break
+			}
+			healthyCount++
+		} else if len(disks) == metadata.ReplicaCount-1 && usableCount < targetCount {
+			// Two replicas can save files. The third catches up when it returns.
+			disks = p.chooseCopyset(p.chooseCopyset(disks, Unreachable), Dead)
+		}
+		if len(disks) < metadata.ReplicaCount {
+			break
+		}
+		usableCount++
+		command.Volumes = append(command.Volumes, reserveVolume(disks))
+	}
+	if len(command.Volumes) == 0 {
+		return nil
+	}
+	return command
+}
+
+func (p *Planner) hasTooManyIdleDisks() bool {
+	var eligibleCount, idleCount int
+	for _, d := range p.disks {
+		if d.health == Reachable && d.isInService() && d.canTakeVolume() {
+			eligibleCount++
+			if d.writableCount == 0 {
+				idleCount++
+			}
+		}
+	}
+	return idleCount > eligibleCount/idleDiskDivisor
+}
+
+// chooseCopyset extends disks with disks of the given health, as far as it can.
+// It prefers the fewest writable volumes, then the lowest utilization.
+func (p *Planner) chooseCopyset(disks []*disk, health Health) []*disk {
+	isEligible := func(d *disk) bool { return d.health == health && d.canTakeVolume() }
+	getLoad := func(d *disk) float64 { return float64(d.writableCount) + d.getUtilization() }
+	for len(disks) < metadata.ReplicaCount {
+		chosen := p.chooseDisk(p.disks, disks, isEligible, getLoad)
+		if chosen == nil {
+			break
+		}
+		disks = append(disks, chosen)
+	}
+	return disks
+}
+
+// reserveVolume returns the largest volume that all of disks can take.
+func reserveVolume(disks []*disk) *metadata.NewVolume {
+	volume := &metadata.NewVolume{SizeLimitBytes: disks[0].sizeLimitBytes}
+	for _, d := range disks {
+		volume.SizeLimitBytes = min(volume.SizeLimitBytes, d.sizeLimitBytes, d.getAvailableBytes())
+	}
+	for _, d := range disks {
+		d.writableCount++
+		d.writableBytes += volume.SizeLimitBytes
+		volume.Replicas = append(volume.Replicas, d.reserve(volume.SizeLimitBytes))
+	}
+	return volume
+}

@@ -1,0 +1,147 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+)
+
+const (
+	// maxWritableAge bounds how long an abandoned upload can stay in a volume
+	// that fills slowly: only a seal turns it into garbage.
+	maxWritableAge = 24 * time.Hour
+	// sealMargin covers the assigns of nodes that applied the drain later than this one.
+	sealMargin = 2 * time.Second
+	// retryDelay is the wait for a resource whose release changes no state of the volume.
+	retryDelay = time.Second
+	// reservationToleranceDivisor avoids commands for changes of under 3%.
+	reservationToleranceDivisor = 32
+)
+
+// Ages are times for which the planning node has observed something. They start
+// at zero when that node restarts, which only delays decisions.
+type Ages struct {
+	// State is the time in the current lifecycle state.
+	State time.Duration
+	// CompactionGrant is the time since the current grant.
+	CompactionGrant time.Duration
+}
+
+// VolumePlan is the next step for a volume.
+type VolumePlan struct {
+	// Changes have consecutive epochs: if one fails, so do the rest.
+	Changes []*metadata.VolumeChange
+	// CompleteReplicas hold every live file of a sealed volume.
+	CompleteReplicas []*metadata.ReplicaName
+	// RevisitAfter, unless 0, is when to plan again even if nothing has changed.
+	RevisitAfter time.Duration
+}
+
+// volumePlanner accumulates the plan of one volume.
+type volumePlanner struct {
+	*Planner
+	metadata.VolumeStatus
+	VolumePlan
+	ages Ages
+}
+
+// PlanVolume returns the next step for a volume. It must be called again after
+// a change to the volume's ordered state, reports, held sets or tombstones, and
+// when one of its disks appears in ListEvacuatedDisks.
+func (p *Planner) PlanVolume(status metadata.VolumeStatus, ages Ages) VolumePlan {
+	v := &volumePlanner{Planner: p, VolumeStatus: status, ages: ages}
+	if v.State == metadata.Sealed && v.LiveCount == 0 && !p.settings.CompactionPaused {
+		v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_DROP})
+		return v.VolumePlan
+	}
+	v.planLifecycle()
+	v.planReservation()
+	v.planCompaction()
+	// Last, because it may fail for lack of space, or remove a replica that the others name.
+	v.planMoves()
+	return v.VolumePlan
+}
+
+func (v *volumePlanner) addChange(change *metadata.VolumeChange) {
+	change.Volume, change.Epoch = v.ID, v.Epoch+uint64(len(v.Changes))
+	v.Changes = append(v.Changes, change)
+}
+
+func (v *volumePlanner) revisitAfter(delay time.Duration) {
+	if v.RevisitAfter == 0 || delay < v.RevisitAfter {
+		v.RevisitAfter = delay
+	}
+}
+
+func (v *volumePlanner) isAvailable(replicaIndex int) bool {
+	return v.getDisk(v.Replicas[replicaIndex]).isAvailable()
+}
+
+func (v *volumePlanner) planLifecycle() {
+	switch v.State {
+	case metadata.Writable:
+		if v.isFull(v.VolumeStatus) || v.ages.State >= maxWritableAge && v.hasFiles() {
+			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_DRAIN})
+		}
+	case metadata.Draining:
+		if remaining := v.config.AssignLifetime + sealMargin - v.ages.State; remaining > 0 {
+			v.revisitAfter(remaining)
+		} else if v.isUploading() {
+			v.revisitAfter(retryDelay)
+		} else {
+			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_SEAL})
+		}
+	case metadata.Sealed:
+		for index, replica := range v.Replicas {
+			if !v.Statuses[index].Complete && v.state.CountUnheldFiles(v.ID, replica.ID) == 0 {
+				v.CompleteReplicas = append(v.CompleteReplicas, &metadata.ReplicaName{Volume: v.ID, Replica: replica.ID})
+			}
+		}
+	}
+}
+
+func (v *volumePlanner) hasFiles() bool {
+	for index := range v.Statuses {
+		if v.Statuses[index].FileCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// isUploading ignores unavailable replicas, whose last report may stay forever.
+func (v *volumePlanner) isUploading() bool {
+	for index := range v.Statuses {
+		if v.Statuses[index].Uploading && v.isAvailable(index) {
+			return true
+		}
+	}
+	return false
+}
+
+// getCurrentSize returns the size that every replica reaches by catching up, and
+// false if no available replica has reported one.
+func (v *volumePlanner) getCurrentSize() (sizeBytes uint64, known bool) {
+	for index := range v.Statuses {
+		if report := &v.Statuses[index]; report.Version != (metadata.Version{}) && v.Replicas[index].Replaces == 0 && v.isAvailable(index) {
+			sizeBytes, known = max(sizeBytes, report.SizeBytes), true
+		}
+	}
+	return sizeBytes, known
+}
+
+// planReservation makes the reservation of a volume that gets no more assigns
+// follow its size: down after a compaction, and up if it outgrew its limit.
+func (v *volumePlanner) planReservation() {
+	sizeBytes, known := v.getCurrentSize()
+	if v.State == metadata.Writable || !known {
+		return
+	}
+	for _, replica := range v.Replicas {
+		difference := max(sizeBytes, replica.ReservedBytes) - min(sizeBytes, replica.ReservedBytes)
+		if difference > sizeBytes/reservationToleranceDivisor && (sizeBytes > replica.ReservedBytes || !v.isUploading()) {
+			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_RESERVE, SizeBytes: sizeBytes})
+			return
+		}
+	}
+}

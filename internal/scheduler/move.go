@@ -1,0 +1,147 @@
+package scheduler
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+)
+
+// ErrNoTarget reports that no disk can take a replica.
+var ErrNoTarget = errors.New("no reachable disk in another failure domain has room for the replica")
+
+// planMoves ends or starts one move. A move adds its target first, and removes
+// its source only when the target holds every live file of the sealed volume.
+func (v *volumePlanner) planMoves() {
+	for index, replica := range v.Replicas {
+		if replica.Replaces == 0 {
+			continue
+		}
+		// The end of a move also depends on reachability, which changes no state.
+		v.revisitAfter(retryDelay)
+		if v.isIntact(index) && v.countIntactReplicas(replica.Replaces) >= metadata.ReplicaCount-1 {
+			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: replica.Replaces})
+			return
+		}
+		if v.getDisk(replica).isEvacuated() && v.isRedundant(replica.ID) {
+			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: replica.ID})
+			return
+		}
+	}
+	if v.settings.RepairPaused || v.CountAvailableReplicas(v.Volume) == 0 {
+		return
+	}
+	for _, replica := range v.Replicas {
+		if v.isMoving(replica) || !v.getDisk(replica).isEvacuated() && !v.isMisplaced(replica) {
+			continue
+		}
+		if v.startMove(replica, v.disks, nil) {
+			return
+		}
+		// The volumes with the fewest copies ask most often, and so get the next free disk.
+		v.revisitAfter(retryDelay >> (metadata.ReplicaCount - min(v.CountAvailableReplicas(v.Volume), metadata.ReplicaCount)))
+	}
+}
+
+// isIntact reports whether a replica is available and has every live file, both
+// by the metadata and by its own latest report.
+func (v *volumePlanner) isIntact(replicaIndex int) bool {
+	status := &v.Statuses[replicaIndex]
+	return status.Complete && status.Version != (metadata.Version{}) && status.MissingCount == 0 && v.isAvailable(replicaIndex)
+}
+
+func (v *volumePlanner) countIntactReplicas(excludedReplica uint32) (replicaCount int) {
+	for index, replica := range v.Replicas {
+		if replica.ID != excludedReplica && v.isIntact(index) {
+			replicaCount++
+		}
+	}
+	return replicaCount
+}
+
+// isRedundant reports whether another available replica holds every live file.
+// Otherwise replica id may have copied the last surviving copy of one.
+func (v *volumePlanner) isRedundant(id uint32) bool {
+	for index, replica := range v.Replicas {
+		if replica.ID != id && v.isAvailable(index) && v.Statuses[index].MissingCount == 0 && v.state.CountUnheldFiles(v.ID, replica.ID) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *volumePlanner) isMoving(replica metadata.Replica) bool {
+	return replica.Replaces != 0 || v.FindSuccessor(replica.ID) != nil
+}
+
+// isMisplaced reports whether a replica shares a failure domain with another. That
+// happens when racks are added or servers change racks.
+func (v *volumePlanner) isMisplaced(replica metadata.Replica) bool {
+	d := v.disksByID[replica.Disk]
+	return d != nil && v.sharesDomain(d, v.listPeerDisks(replica))
+}
+
+// listPeerDisks returns the disks of the other replicas that stay.
+func (v *volumePlanner) listPeerDisks(excluded metadata.Replica) []*disk {
+	peers := make([]*disk, 0, metadata.ReplicaCount)
+	for _, replica := range v.Replicas {
+		if d := v.disksByID[replica.Disk]; d != nil && !d.Missing && replica.ID != excluded.ID && v.FindSuccessor(replica.ID) == nil {
+			peers = append(peers, d)
+		}
+	}
+	return peers
+}
+
+// getMoveSize returns the reservation of a new replica.
+func (v *volumePlanner) getMoveSize() uint64 {
+	if sizeBytes, known := v.getCurrentSize(); known {
+		return sizeBytes
+	}
+	return v.SizeBytes()
+}
+
+// startMove adds the change that replaces source by a replica on the best of
+// candidates. isAcceptable, unless nil, restricts them further.
+func (v *volumePlanner) startMove(source metadata.Replica, candidates []*disk, isAcceptable func(*disk) bool) (started bool) {
+	sizeBytes, sourceDisk := v.getMoveSize(), v.getDisk(source)
+	if !v.unlimited && sourceDisk.isAvailable() && !sourceDisk.departures.admits(sizeBytes, largeDeparturesPerDisk, smallJobBytesPerDisk) {
+		return false
+	}
+	isEligible := func(d *disk) bool {
+		return d.health == Reachable && d.getAvailableBytes() > sizeBytes &&
+			(v.unlimited || d.arrivals.admits(sizeBytes, largeCopiesPerDisk, smallJobBytesPerDisk)) &&
+			!v.hasReplicaOn(d.server) && (isAcceptable == nil || isAcceptable(d))
+	}
+	target := v.chooseDisk(candidates, v.listPeerDisks(source), isEligible, (*disk).getSettledUtilization)
+	if target == nil {
+		return false
+	}
+	v.moveCount++
+	sourceDisk.departures.add(source.ReservedBytes)
+	target.arrivals.add(sizeBytes)
+	v.addChange(&metadata.VolumeChange{
+		Action: metadata.VolumeChange_ADD_REPLICA, Replica: source.ID, SizeBytes: sizeBytes, Target: target.reserve(sizeBytes),
+	})
+	return true
+}
+
+// hasReplicaOn ignores missing disks, so a wiped server can get its volumes back.
+func (v *volumePlanner) hasReplicaOn(server *metadata.Server) bool {
+	return slices.ContainsFunc(v.Replicas, func(replica metadata.Replica) bool {
+		return replica.Server == server.ID && server.HasDisk(replica.Disk)
+	})
+}
+
+// PlanMove returns the change that moves a replica to targetServer or, if that
+// is 0, to the best server.
+func (p *Planner) PlanMove(status metadata.VolumeStatus, source metadata.Replica, targetServer uint32) (*metadata.VolumeChange, error) {
+	v := &volumePlanner{Planner: p, VolumeStatus: status}
+	if v.isMoving(source) {
+		return nil, fmt.Errorf("replica %d of volume %d is already being moved", source.ID, v.ID)
+	}
+	if !v.startMove(source, p.disks, func(d *disk) bool { return targetServer == 0 || d.server.ID == targetServer }) {
+		return nil, ErrNoTarget
+	}
+	return v.Changes[0], nil
+}

@@ -1,0 +1,95 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+)
+
+// domainLevel is a kind of failure domain, from the widest to the narrowest.
+type domainLevel int
+
+const (
+	rackLevel domainLevel = iota
+	hostLevel
+	serverLevel
+	domainLevelCount
+)
+
+// GetFailureDomain returns the name of the level at which replicas on servers are separated.
+func GetFailureDomain(servers []*metadata.Server) string {
+	return [domainLevelCount]string{"rack", "host", "server"}[numberDomains(listDisks(servers))]
+}
+
+// numberDomains gives each disk a nonzero number per level, and returns the widest
+// level with enough domains in service. Reachability does not count, so an outage
+// never weakens placement. A server without a rack is in the domain of its host,
+// and a server without a host is alone in its domain.
+func numberDomains(disks []*disk) domainLevel {
+	type domainName struct {
+		rack, host string
+		server     uint32
+	}
+	numbers := make(map[domainName]int, len(disks))
+	var inService [domainLevelCount][]int
+	for _, d := range disks {
+		names := [domainLevelCount]domainName{{rack: d.server.Rack}, {host: d.server.Host}, {server: d.server.ID}}
+		for level := serverLevel; level >= rackLevel; level-- {
+			if names[level] == (domainName{}) {
+				names[level] = names[level+1]
+			}
+			if numbers[names[level]] == 0 {
+				numbers[names[level]] = len(numbers) + 1
+			}
+			d.domains[level] = numbers[names[level]]
+			if d.isInService() && len(inService[level]) < metadata.ReplicaCount && !slices.Contains(inService[level], d.domains[level]) {
+				inService[level] = append(inService[level], d.domains[level])
+			}
+		}
+	}
+	for level := range serverLevel {
+		if len(inService[level]) == metadata.ReplicaCount {
+			return level
+		}
+	}
+	return serverLevel
+}
+
+// sharesDomain reports whether d may not hold a replica beside those on peers.
+func (p *Planner) sharesDomain(d *disk, peers []*disk) bool {
+	return slices.ContainsFunc(peers, func(peer *disk) bool {
+		return peer.domains[p.level] == d.domains[p.level] || peer.server.ID == d.server.ID
+	})
+}
+
+// countSingleDomainLevels returns the number of levels at which d would complete
+// a replica set that lies in one domain. With two racks, that makes every volume use both.
+func countSingleDomainLevels(d *disk, peers []*disk) (levelCount int) {
+	if len(peers) < metadata.ReplicaCount-1 {
+		return 0
+	}
+	for level := range serverLevel {
+		if !slices.ContainsFunc(peers, func(peer *disk) bool { return peer.domains[level] != d.domains[level] }) {
+			levelCount++
+		}
+	}
+	return levelCount
+}
+
+// chooseDisk returns the eligible candidate with the lowest load among those
+// that separate a new replica best from those on peers, or nil.
+func (p *Planner) chooseDisk(candidates, peers []*disk, isEligible func(*disk) bool, getLoad func(*disk) float64) *disk {
+	var best *disk
+	var bestLevelCount int
+	var bestLoad float64
+	for _, d := range candidates {
+		if !d.isInService() || p.sharesDomain(d, peers) || !isEligible(d) {
+			continue
+		}
+		levelCount, load := countSingleDomainLevels(d, peers), getLoad(d)
+		if best == nil || levelCount < bestLevelCount || levelCount == bestLevelCount && load < bestLoad {
+			best, bestLevelCount, bestLoad = d, levelCount, load
+		}
+	}
+	return best
+}
