@@ -864,8 +864,8 @@ func (x *Replica) GetKeyFloor() uint32 {
 }
 
 // SyncRequest asks for what changed for a server after the log index cursor.
-// The node first applies the log up to cursor, then runs a read round, so the
-// response covers every delete that was acknowledged before the call.
+// The node runs a read round, so the response covers every delete that was
+// acknowledged before the call, even if the node has not reached cursor yet.
 type SyncRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Server        uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
@@ -926,7 +926,8 @@ type SyncResponse struct {
 	// The node no longer has the changes after the request's cursor. The server
 	// discards its file states, and calls ListVolumes with min_index = cursor.
 	Reset_ bool `protobuf:"varint,2,opt,name=reset,proto3" json:"reset,omitempty"`
-	// The changed volumes in which the server has or had a replica.
+	// The changed volumes in which the server has or had a replica. A change above
+	// cursor is listed only if it leaves the server without a replica.
 	Volumes []*Volume `protobuf:"bytes,3,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	// Chosen deletes, each as volume<<32 | key.
 	Tombstones []uint64 `protobuf:"fixed64,4,rep,packed,name=tombstones,proto3" json:"tombstones,omitempty"`
@@ -1075,9 +1076,12 @@ func (x *ListVolumesRequest) GetVolumes() []uint32 {
 }
 
 type ListVolumesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volumes       []*Volume              `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Volumes []*Volume              `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	More    bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// The volumes were read at or below this log index. The server serves them
+	// once its Sync cursor has reached it.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,7 +1130,15 @@ func (x *ListVolumesResponse) GetMore() bool {
 	return false
 }
 
+func (x *ListVolumesResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // HeartbeatRequest carries absolute values, versioned by (registration, sequence).
+// After Conflict or NotFound, the server registers again.
 type HeartbeatRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Server       uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
@@ -2187,10 +2199,11 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12!\n" +
 	"\fafter_volume\x18\x03 \x01(\rR\vafterVolume\x12\x18\n" +
-	"\avolumes\x18\x04 \x03(\rR\avolumes\"\\\n" +
+	"\avolumes\x18\x04 \x03(\rR\avolumes\"r\n" +
 	"\x13ListVolumesResponse\x121\n" +
 	"\avolumes\x18\x01 \x03(\v2\x17.smalti.protocol.VolumeR\avolumes\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xb2\x02\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xb2\x02\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +

@@ -1,0 +1,26 @@
+package httpapi
+
+import (
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// ParseFilePath parses the SeaweedFS forms of a file's URL path. name is empty except in the last form.
+//
+//	/17,00002a01c4f1e9a07b3d5528[.jpg]
+//	/17/00002a01c4f1e9a07b3d5528[.jpg]
+//	/17/00002a01c4f1e9a07b3d5528/name.jpg
+func ParseFilePath(path string) (id fileid.ID, name string, err error) {
+	text := strings.TrimPrefix(path, "/")
+	if volume, rest, found := strings.Cut(text, "/"); found {
+		rest, name, _ = strings.Cut(rest, "/")
+		text = volume + "," + rest
+	}
+	text, _, _ = strings.Cut(text, ".")
+	if id, err = fileid.Parse(text); err != nil {
+		return fileid.ID{}, "", rpc.Errorf(rpc.InvalidArgument, "%v", err)
+	}
+	return id, name, nil
+}

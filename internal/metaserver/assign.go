@@ -1,0 +1,76 @@
+package metaserver
+
+import (
+	"context"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/metaserver/keypool"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// maxIDsPerAssign is the most ids that one call returns.
+const maxIDsPerAssign = 4096
+
+// assign appends to runs between 1 and idCount new ids, and returns when they expire.
+//
+// The keys were granted long before, so uniqueness does not need the read round.
+// It is there so that a node without a majority refuses, as for any other write.
+func (s *Server) assign(ctx context.Context, runs []keypool.Run, idCount, batchCount uint32) ([]keypool.Run, time.Time, error) {
+	if batchCount > fileid.MaxBatchCount {
+		return nil, time.Time{}, rpc.Errorf(rpc.InvalidArgument, "count %d exceeds the limit of %d", batchCount, fileid.MaxBatchCount)
+	}
+	read, err := s.runReadRound(ctx)
+	if err != nil {
+		return nil, time.Time{}, err
+	}
+	if runs = s.keys.Take(runs, idCount, batchCount); len(runs) == 0 {
+		if runs, err = s.waitForKeys(ctx, read.deadline, idCount, batchCount); err != nil {
+			return nil, time.Time{}, err
+		}
+	}
+	assignedCount := uint32(0)
+	for _, run := range runs {
+		assignedCount += run.IDCount
+	}
+	s.metrics.assigns.Add(float64(assignedCount))
+	return runs, read.deadline.Add(s.policy.AssignLifetime - requestTimeout), nil
+}
+
+func (s *Server) waitForKeys(ctx context.Context, deadline time.Time, idCount, batchCount uint32) ([]keypool.Run, error) {
+	s.metrics.assignWaits.Inc()
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	for s.keys.Wait(ctx) == nil {
+		if runs := s.keys.Take(nil, idCount, batchCount); len(runs) > 0 {
+			return runs, nil
+		}
+	}
+	return nil, rpc.Errorf(rpc.Unavailable, "no volume is writable yet")
+}
+
+func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignRequest) (*protocol.AssignResponse, error) {
+	batchCount := max(1, request.BatchCount)
+	// Large batches get fewer ids, so that one call cannot empty the pool.
+	idCount := max(1, min(request.IdCount, maxIDsPerAssign/batchCount))
+	runs, expiresAt, err := s.assign(ctx, nil, idCount, batchCount)
+	if err != nil {
+		return nil, err
+	}
+	response := &protocol.AssignResponse{Runs: make([]*protocol.AssignedRun, len(runs)), ExpiresAtUnix: expiresAt.Unix()}
+	for index, run := range runs {
+		assigned := &protocol.AssignedRun{
+			Volume: run.Volume, FirstKey: run.FirstKey, Locations: run.Locations, Macs: make([]uint64, run.IDCount),
+		}
+		for position := range run.IDCount {
+			key := run.FirstKey + position*batchCount
+			assigned.Macs[position] = run.Signer.Sign(key, uint8(batchCount)).MAC
+			if s.environment.Auth.Enabled() {
+				assigned.Tokens = append(assigned.Tokens, s.environment.Auth.IssueUploadToken(run.Volume, key, expiresAt))
+			}
+		}
+		response.Runs[index] = assigned
+	}
+	return response, nil
+}

@@ -1,0 +1,210 @@
+// Package changefeed keeps, for each volume server, the recent tombstones and
+// volume changes that concern it. A cursor is a log index, so a server may
+// continue its feed at any metadata node.
+package changefeed
+
+import (
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
+)
+
+const (
+	// totalChangeLimit is shared by all servers: at most 48 MiB. A server that
+	// falls further behind than its share reloads its state instead.
+	totalChangeLimit = 1 << 20
+	minChangeLimit   = 1 << 10
+)
+
+// Feed is the replog.StateMachine of a metadata node. It passes every call to a
+// metadata.State, and holds its own lock during those that apply commands, so
+// that Read never sees a change of the state that is not in the feed yet.
+type Feed struct {
+	*metadata.State
+
+	mutex sync.RWMutex
+	// index is the slot up to which the feed is complete.
+	index uint64
+	// lastOrderedSlot exceeds index between an ordered command and the next Advance.
+	lastOrderedSlot uint64
+	// restoredIndex is the index of the last snapshot, whose changes are unknown.
+	restoredIndex uint64
+	queues        map[uint32]*queue
+	// unsettled has the tombstones above index. They may concern a server whose
+	// replica is added by a lower slot that is not applied yet.
+	unsettled []change
+}
+
+// New returns the feed of state. Call it before the log starts.
+func New(state *metadata.State) *Feed {
+	feed := &Feed{State: state, queues: make(map[uint32]*queue)}
+	state.AddObserver(metadata.Observer{
+		VolumeChanged: feed.addVolumeChange,
+		FilesDeleted:  feed.addTombstones,
+		Restored:      feed.reset,
+	})
+	return feed
+}
+
+// ApplyCommutative implements replog.StateMachine.
+func (f *Feed) ApplyCommutative(slot uint64, command []byte) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.State.ApplyCommutative(slot, command)
+}
+
+// ApplyOrdered implements replog.StateMachine.
+func (f *Feed) ApplyOrdered(slot uint64, proposer replog.ProcessID, command []byte) any {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.lastOrderedSlot = slot
+	return f.State.ApplyOrdered(slot, proposer, command)
+}
+
+// Advance implements replog.StateMachine.
+func (f *Feed) Advance(index uint64) (targetIndex uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.index = index
+	f.unsettled = slices.DeleteFunc(f.unsettled, func(tombstone change) bool { return tombstone.slot <= index })
+	return f.State.Advance(index)
+}
+
+// NewRestorer implements replog.StateMachine.
+func (f *Feed) NewRestorer() replog.Restorer { return restorer{f.State.NewRestorer(), f} }
+
+type restorer struct {
+	replog.Restorer
+	feed *Feed
+}
+
+func (r restorer) Install(index uint64, commutative iter.Seq2[uint64, []byte]) {
+	r.feed.mutex.Lock()
+	defer r.feed.mutex.Unlock()
+	r.Restorer.Install(index, commutative)
+}
+
+// The observers below run inside the methods above, with the lock held.
+
+func (f *Feed) reset(index uint64) {
+	f.index, f.restoredIndex, f.unsettled = index, index, nil
+	clear(f.queues)
+}
+
+func (f *Feed) addTombstones(slot uint64, files *metadata.DeleteFiles) {
+	if slot <= f.index {
+		return
+	}
+	for volumeID, key := range files.All() {
+		tombstone := change{slot: slot, volumeID: volumeID, key: key}
+		f.unsettled = append(f.unsettled, tombstone)
+		for server := range listServers(f.Volume(volumeID)) {
+			f.addChange(server, tombstone)
+		}
+	}
+}
+
+func (f *Feed) addVolumeChange(slot uint64, previous, current *metadata.Volume) {
+	update := change{slot: slot, key: volumeKey, volume: current}
+	for server := range listServers(previous) {
+		update.volumeID = previous.ID
+		f.addChange(server, update)
+	}
+	for server := range listServers(current) {
+		if hasServer(previous, server) {
+			continue
+		}
+		update.volumeID = current.ID
+		f.addChange(server, update)
+		for _, tombstone := range f.unsettled {
+			if tombstone.volumeID == current.ID {
+				f.addChange(server, tombstone)
+			}
+		}
+	}
+}
+
+func (f *Feed) addChange(server uint32, added change) {
+	if f.queues[server] == nil {
+		f.queues[server] = new(queue)
+	}
+	f.queues[server].insert(added)
+	f.queues[server].trim(max(minChangeLimit, totalChangeLimit/len(f.queues)), f.index)
+}
+
+// Read returns what changed for server after cursor. With the conflicts of a
+// read round, the response covers every delete acknowledged before that round.
+func (f *Feed) Read(server uint32, cursor uint64, conflicts []replog.Conflict) *protocol.SyncResponse {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	response := &protocol.SyncResponse{Cursor: max(cursor, f.index)}
+	queue := f.queues[server]
+	if cursor < max(f.restoredIndex, queue.getTrimmedSlot()) {
+		response.Reset_ = true
+		return response
+	}
+	for _, change := range queue.listAfter(cursor) {
+		switch {
+		case change.key != volumeKey:
+			response.Tombstones = append(response.Tombstones, protocol.PackFile(change.volumeID, change.key))
+		case change.volume == nil:
+			response.Volumes = append(response.Volumes, metadata.EncodeDroppedVolume(change.volumeID))
+		case change.slot <= f.index || !hasServer(change.volume, server):
+			// A server must not learn of a replica before its cursor covers it: the
+			// next node may be unaware of that replica, and omit its deletes.
+			response.Volumes = append(response.Volumes, f.EncodeVolume(change.volume))
+		}
+	}
+	response.PendingDeletes = f.listPendingDeletes(server, cursor, conflicts)
+	return response
+}
+
+func (f *Feed) listPendingDeletes(server uint32, cursor uint64, conflicts []replog.Conflict) (files []uint64) {
+	// A server that is ahead of this node may have replicas that this node does
+	// not know. Listing too much only costs lookups; waiting would stall its reads.
+	mayHaveUnknownReplica := func(volumeID uint32) bool {
+		round := replog.ReadRound{Conflicts: conflicts}
+		return cursor > f.index && (volumeID >= f.NextVolumeID() || round.FindConflictSlot(metadata.VolumeConflictKey(volumeID)) != 0)
+	}
+	for _, conflict := range conflicts {
+		volumeID, key := protocol.UnpackFile(conflict.Key)
+		if key != volumeKey && conflict.Slot > max(cursor, f.index) &&
+			(hasServer(f.Volume(volumeID), server) || mayHaveUnknownReplica(volumeID)) {
+			files = append(files, conflict.Key)
+		}
+	}
+	if cursor > f.index {
+		for _, tombstone := range f.unsettled {
+			if tombstone.slot > cursor && mayHaveUnknownReplica(tombstone.volumeID) {
+				files = append(files, protocol.PackFile(tombstone.volumeID, tombstone.key))
+			}
+		}
+	}
+	return files
+}
+
+// OrderedIndex returns an index that covers all ordered state read before the call.
+func (f *Feed) OrderedIndex() uint64 {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return max(f.index, f.lastOrderedSlot)
+}
+
+// listServers yields the server of each replica. volume may be nil.
+func listServers(volume *metadata.Volume) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for index := 0; volume != nil && index < len(volume.Replicas); index++ {
+			if !yield(volume.Replicas[index].Server) {
+				return
+			}
+		}
+	}
+}
+
+func hasServer(volume *metadata.Volume, server uint32) bool {
+	return volume != nil && slices.ContainsFunc(volume.Replicas, func(replica metadata.Replica) bool { return replica.Server == server })
+}

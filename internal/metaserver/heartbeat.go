@@ -1,0 +1,187 @@
+package metaserver
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	// heartbeatBatchInterval limits heartbeats to 50 slots per second and node,
+	// whatever the number of servers and their retry rate.
+	heartbeatBatchInterval = 20 * time.Millisecond
+	// maxStatusesPerBatch bounds the time for which a batch occupies the log's goroutine.
+	maxStatusesPerBatch = 2048
+)
+
+func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRequest) (*protocol.RegisterResponse, error) {
+	result, err := s.log.Propose(ctx, metadata.NewProposal(&metadata.RegisterServer{Request: request}))
+	if err != nil {
+		return nil, err
+	}
+	server, isRegistered := result.Value.(*metadata.Server)
+	if !isRegistered {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "register %s: %v", request.Location.GetAddress(), result.Value)
+	}
+	return &protocol.RegisterResponse{Server: server.ID, Registration: server.Registration}, nil
+}
+
+// heartbeatQueue holds at most one heartbeat for each server.
+type heartbeatQueue struct {
+	mutex   sync.Mutex
+	calls   map[uint32]heartbeatCall
+	nonzero chan struct{}
+}
+
+type heartbeatCall struct {
+	request     *protocol.HeartbeatRequest
+	responder   rpc.Responder[protocol.HeartbeatResponse]
+	arrivalTime time.Time
+}
+
+func newHeartbeatQueue() *heartbeatQueue {
+	return &heartbeatQueue{calls: make(map[uint32]heartbeatCall), nonzero: make(chan struct{}, 1)}
+}
+
+// add keeps the newer of two heartbeats of a server, and returns the other. The
+// newer one repeats every status that was not acknowledged.
+func (q *heartbeatQueue) add(call heartbeatCall) (superseded heartbeatCall, found bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	superseded, found = q.calls[call.request.Server]
+	if found && cmp.Or(cmp.Compare(call.request.Registration, superseded.request.Registration),
+		cmp.Compare(call.request.Sequence, superseded.request.Sequence)) < 0 {
+		return call, true
+	}
+	q.calls[call.request.Server] = call
+	q.signal()
+	return superseded, found
+}
+
+func (q *heartbeatQueue) signal() {
+	select {
+	case q.nonzero <- struct{}{}:
+	default:
+	}
+}
+
+// takeBatch removes the oldest heartbeat, then the smallest ones up to
+// maxStatusesPerBatch. Full reports thus progress without delaying liveness.
+func (q *heartbeatQueue) takeBatch() []heartbeatCall {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.calls) == 0 {
+		return nil
+	}
+	calls := slices.SortedFunc(maps.Values(q.calls), func(a, b heartbeatCall) int { return a.arrivalTime.Compare(b.arrivalTime) })
+	slices.SortStableFunc(calls[1:], func(a, b heartbeatCall) int { return len(a.request.Replicas) - len(b.request.Replicas) })
+	statusCount := 0
+	for position, call := range calls[1:] {
+		if statusCount += len(call.request.Replicas); statusCount > maxStatusesPerBatch {
+			calls = calls[:position+1]
+			q.signal()
+			break
+		}
+	}
+	for _, call := range calls {
+		delete(q.calls, call.request.Server)
+	}
+	return calls
+}
+
+func (s *Server) serveHeartbeat(request *protocol.HeartbeatRequest, responder rpc.Responder[protocol.HeartbeatResponse]) {
+	if err := s.checkHeartbeat(request); err != nil {
+		responder.Reply(nil, err)
+		return
+	}
+	if superseded, found := s.heartbeats.add(heartbeatCall{request, responder, time.Now()}); found {
+		superseded.responder.Reply(nil, rpc.Errorf(rpc.Unavailable, "heartbeat %d was replaced by a newer one", superseded.request.Sequence))
+	}
+}
+
+func (s *Server) checkHeartbeat(request *protocol.HeartbeatRequest) error {
+	if err := checkReportSize(request); err != nil {
+		return err
+	}
+	// Read before the server, which is then at least as new.
+	index := s.state.Index()
+	switch server := s.state.Server(request.Server); {
+	case request.Registration > index:
+		return nil
+	case server == nil || server.Removed:
+		return rpc.Errorf(rpc.NotFound, "server %d is not registered", request.Server)
+	case request.Registration != server.Registration:
+		return rpc.Errorf(rpc.Conflict, "registration %d of server %d was superseded by %d", request.Registration, server.ID, server.Registration)
+	}
+	return nil
+}
+
+// runHeartbeats proposes the queued heartbeats, one command at a time.
+func (s *Server) runHeartbeats(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.heartbeats.nonzero:
+		}
+		nextTime := time.Now().Add(heartbeatBatchInterval)
+		if calls := s.heartbeats.takeBatch(); len(calls) > 0 {
+			s.commitHeartbeats(ctx, calls)
+		}
+		time.Sleep(time.Until(nextTime))
+	}
+}
+
+func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
+	_, err := s.proposeValidated(ctx, replog.Proposal{Class: replog.Commutative, Background: true}, func() (metadata.Body, bool) {
+		command := &metadata.Heartbeats{Heartbeats: make([]*protocol.HeartbeatRequest, len(calls))}
+		for index, call := range calls {
+			command.Heartbeats[index] = s.state.FilterHeartbeat(call.request)
+		}
+		return command, false
+	})
+	if err != nil {
+		for _, call := range calls {
+			call.responder.Reply(nil, err)
+		}
+		return
+	}
+	s.metrics.heartbeats.Add(float64(len(calls)))
+	members, settings := s.listMembers(), s.state.Settings()
+	for _, call := range calls {
+		changes := s.feed.Read(call.request.Server, call.request.Cursor, nil)
+		call.responder.Reply(&protocol.HeartbeatResponse{
+			Changes: changes, Members: members, CompactionPaused: settings.CompactionPaused,
+			ReportAll: s.requestsFullReport(call.request, changes),
+		}, nil)
+	}
+}
+
+func (s *Server) requestsFullReport(request *protocol.HeartbeatRequest, changes *protocol.SyncResponse) bool {
+	server := s.state.Server(request.Server)
+	// While a change is on its way to the server, the digests are expected to differ.
+	isSuspect := server != nil && server.ReplicaDigest() != request.ReplicaDigest && len(changes.Volumes) == 0 && !changes.Reset_
+	if !s.reports.admit(time.Now(), request.Server, isSuspect, countReplicas(server)) {
+		return false
+	}
+	s.metrics.fullReports.Inc()
+	return true
+}
+
+func countReplicas(server *metadata.Server) (replicaCount int) {
+	if server == nil {
+		return 0
+	}
+	for _, disk := range server.Disks {
+		replicaCount += disk.ReplicaCount
+	}
+	return replicaCount
+}

@@ -1,0 +1,158 @@
+package keypool
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+// rank orders keys by preference. An assign gets a key of the lowest rank that is held.
+type rank int
+
+const (
+	// All replicas are available, and the key's file is expected to fit.
+	rankHealthy rank = iota
+	// All replicas are available, but the volume may be full when the file arrives.
+	rankOvercommitted
+	// The volume has reached its size limit, and is about to be drained.
+	rankFull
+	// One replica is unreachable or out of space.
+	rankDegraded
+	// Fewer than two replicas are known to be reachable. That is also how all
+	// volumes look after a restart or a partition, so their keys are a last resort.
+	rankUnreachable
+)
+
+// minFreeBytes is the free space below which a disk counts as full, unless the
+// volume needs less.
+const minFreeBytes = 4 << 20
+
+// candidate is a writable volume at one refresh.
+type candidate struct {
+	metadata.VolumeStatus
+	// rank applies to the keys below keyLimit, which are expected to fill the volume.
+	rank     rank
+	keyLimit uint32
+	// available has a bit for each replica that is reachable and has space.
+	available uint8
+}
+
+// listCandidates returns the volumes that can take uploads, best first.
+func (p *Pool) listCandidates() []candidate {
+	state := p.config.State
+	volumes := state.WritableVolumes()
+	candidates := make([]candidate, 0, len(volumes))
+	var sizeBytes, fileCount uint64
+	for _, volume := range volumes {
+		if status, found := state.GetVolumeStatus(volume.ID); found && status.State == metadata.Writable {
+			candidates = append(candidates, candidate{VolumeStatus: status})
+			sizeBytes += status.SizeBytes()
+			fileCount += uint64(countReportedFiles(&status))
+		}
+	}
+	p.demand.recordFiles(sizeBytes, fileCount)
+	usable := candidates[:0]
+	for _, candidate := range candidates {
+		if p.rankCandidate(&candidate) {
+			usable = append(usable, candidate)
+		}
+	}
+	slices.SortStableFunc(usable, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	preferDisjointVolumes(usable)
+	return usable
+}
+
+func countReportedFiles(status *metadata.VolumeStatus) (fileCount uint32) {
+	for index := range status.Statuses {
+		fileCount = max(fileCount, status.Statuses[index].FileCount)
+	}
+	return fileCount
+}
+
+// rankCandidate fills in c. It returns false if two replicas could not store a
+// file even if they were reachable.
+func (p *Pool) rankCandidate(c *candidate) bool {
+	// Commits are applied within milliseconds, while sizes wait for a heartbeat.
+	unreportedCount := c.LiveCount - min(c.LiveCount, countReportedFiles(&c.VolumeStatus))
+	freeBytes := max(0, float64(c.SizeLimitBytes)-float64(c.SizeBytes())-float64(unreportedCount)*p.demand.fileSize)
+
+	intactCount, availableCount := 0, 0
+	for index, replica := range c.Replicas {
+		if !p.hasSpace(replica, min(minFreeBytes, c.SizeLimitBytes)) {
+			continue
+		}
+		intactCount++
+		if p.config.IsReachable(replica.Server) {
+			availableCount++
+			c.available |= 1 << index
+		}
+	}
+	switch {
+	case availableCount < 2:
+		c.rank = rankUnreachable
+	case availableCount < metadata.ReplicaCount:
+		c.rank = rankDegraded
+	case freeBytes == 0:
+		c.rank = rankFull
+	}
+	// Granted keys without a commit are expected to bring a file, but no more of
+	// them than all pools hold. The rest were abandoned.
+	outstandingLimit := 2 * p.config.NodeCount * p.demand.getTargetCount()
+	settledCount := max(int(c.CommittedCount), int(c.NextKey)-outstandingLimit)
+	c.keyLimit = uint32(min(fileid.KeyLimit, float64(settledCount)+freeBytes/p.demand.fileSize+1))
+	return intactCount >= 2
+}
+
+func (p *Pool) hasSpace(replica metadata.Replica, sizeBytes uint64) bool {
+	if !p.config.State.Server(replica.Server).HasDisk(replica.Disk) {
+		return false
+	}
+	return !slices.ContainsFunc(p.config.State.LastHeartbeat(replica.Server).GetDisks(), func(disk *protocol.DiskStatus) bool {
+		return disk.Disk == replica.Disk && disk.FreeBytes < sizeBytes
+	})
+}
+
+// preferDisjointVolumes moves to the front those healthy candidates that share no
+// server with an earlier one. The order depends on replicated state alone, so all
+// nodes activate the same volumes, and a server has as few of them as possible.
+func preferDisjointVolumes(candidates []candidate) {
+	usedServers := make(map[uint32]bool)
+	disjointCount := 0
+	for position, c := range candidates {
+		if c.rank != rankHealthy {
+			break
+		}
+		if slices.ContainsFunc(c.Replicas, func(replica metadata.Replica) bool { return usedServers[replica.Server] }) {
+			continue
+		}
+		for _, replica := range c.Replicas {
+			usedServers[replica.Server] = true
+		}
+		copy(candidates[disjointCount+1:position+1], candidates[disjointCount:position])
+		candidates[disjointCount] = c
+		disjointCount++
+	}
+}
+
+// updateTarget returns the target of c, which is previous if nothing changed.
+func (p *Pool) updateTarget(previous *Target, c *candidate) *Target {
+	if previous != nil && previous.epoch == c.Epoch && previous.available == c.available {
+		return previous
+	}
+	target := &Target{Volume: c.ID, Signer: fileid.NewSigner(c.ID, c.Secret[:]), epoch: c.Epoch, available: c.available}
+	// The first replica coordinates the uploads. One per volume batches best, and
+	// the rotation by volume id spreads that work over the servers.
+	for _, expected := range []bool{true, false} {
+		for offset := range c.Replicas {
+			index := (int(c.ID) + offset) % len(c.Replicas)
+			if isAvailable := c.available&(1<<index) != 0; isAvailable == expected {
+				target.Locations = append(target.Locations, p.config.State.Server(c.Replicas[index].Server).Location)
+			}
+		}
+	}
+	target.EncodedLocations = p.config.EncodeLocations(target.Locations)
+	return target
+}

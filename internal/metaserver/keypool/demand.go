@@ -1,0 +1,70 @@
+package keypool
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// prefetchDuration of keys are held: many times the longest stall of the total order.
+	prefetchDuration = 3 * time.Second
+	minHeldCount     = 1024
+	maxHeldCount     = 1 << 24
+
+	// One more volume becomes active for each of these amounts of cluster traffic.
+	// With fewer active volumes, each fsync of a replica covers more uploads.
+	filesPerSecondPerVolume = 2500
+	bytesPerSecondPerVolume = 32 << 20
+	minActiveCount          = 2
+
+	// initialFileSize is assumed until a heartbeat has reported files.
+	initialFileSize  = 16 << 10
+	rateTimeConstant = time.Second
+	// batchRetention is how long grants stay sized for the largest batch seen.
+	batchRetention = 10 * time.Second
+)
+
+// demand estimates the traffic that a node will see in the next seconds.
+type demand struct {
+	updateTime    time.Time
+	keysPerSecond float64
+	// fileSize is the mean size of the files in writable volumes.
+	fileSize   float64
+	batchCount int
+	batchTime  time.Time
+}
+
+func newDemand() demand {
+	return demand{updateTime: time.Now(), fileSize: initialFileSize, batchCount: 1}
+}
+
+func (d *demand) recordAssigns(now time.Time, keyCount, largestBatch int) {
+	decay := math.Exp(-now.Sub(d.updateTime).Seconds() / rateTimeConstant.Seconds())
+	d.keysPerSecond = d.keysPerSecond*decay + float64(keyCount)/rateTimeConstant.Seconds()
+	d.updateTime = now
+	if largestBatch >= d.batchCount || now.Sub(d.batchTime) > batchRetention {
+		d.batchCount, d.batchTime = max(1, largestBatch), now
+	}
+}
+
+// recordFiles updates the mean file size. A small sample moves it only in part.
+func (d *demand) recordFiles(sizeBytes, fileCount uint64) {
+	if fileCount > 0 {
+		weight := float64(fileCount) / float64(fileCount+16)
+		d.fileSize += weight * (float64(sizeBytes)/float64(fileCount) - d.fileSize)
+		d.fileSize = max(1, d.fileSize)
+	}
+}
+
+// getTargetCount returns the number of keys to hold.
+func (d *demand) getTargetCount() int {
+	return min(maxHeldCount, max(minHeldCount, int(d.keysPerSecond*prefetchDuration.Seconds())))
+}
+
+// getActiveCount returns the number of volumes to rotate over, on the assumption
+// that each of nodeCount nodes sees the same traffic.
+func (d *demand) getActiveCount(nodeCount int) int {
+	filesPerSecond := d.keysPerSecond * float64(nodeCount)
+	volumeCount := max(filesPerSecond/filesPerSecondPerVolume, filesPerSecond*d.fileSize/bytesPerSecondPerVolume)
+	return max(minActiveCount, int(math.Ceil(volumeCount)))
+}

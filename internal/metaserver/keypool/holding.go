@@ -1,0 +1,90 @@
+package keypool
+
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+// maxRangeCount bounds the remainders that batches leave in a holding.
+const maxRangeCount = 64
+
+// Target is what an assign needs to know about a volume. It is immutable.
+type Target struct {
+	Volume uint32
+	Signer fileid.Signer
+	// Locations lists the replicas, the available ones first.
+	Locations []*protocol.Location
+	// EncodedLocations is the result of Config.EncodeLocations.
+	EncodedLocations []byte
+
+	epoch     uint64
+	available uint8
+}
+
+// keyRange is the keys from first up to, but excluding, end.
+type keyRange struct{ first, end uint32 }
+
+// holding is the unused keys of one volume, in increasing order.
+type holding struct {
+	target *Target
+	ranges []keyRange
+}
+
+func (h *holding) add(added keyRange) {
+	if last := len(h.ranges) - 1; last >= 0 && h.ranges[last].end == added.first {
+		h.ranges[last].end = added.end
+		return
+	}
+	if len(h.ranges) == maxRangeCount {
+		shortest := slices.MinFunc(h.ranges, func(a, b keyRange) int { return int(a.end-a.first) - int(b.end-b.first) })
+		h.ranges = slices.DeleteFunc(h.ranges, func(r keyRange) bool { return r == shortest })
+	}
+	h.ranges = append(h.ranges, added)
+}
+
+// take removes up to idCount consecutive batches that start below keyLimit.
+func (h *holding) take(idCount, batchCount, keyLimit uint32) (firstKey, takenCount uint32) {
+	for position := range h.ranges {
+		r := &h.ranges[position]
+		if r.first >= keyLimit {
+			break
+		}
+		takenCount = min(idCount, (r.end-r.first)/batchCount, (keyLimit-r.first+batchCount-1)/batchCount)
+		if takenCount == 0 {
+			continue
+		}
+		firstKey = r.first
+		if r.first += takenCount * batchCount; r.first == r.end {
+			h.ranges = slices.Delete(h.ranges, position, position+1)
+		}
+		return firstKey, takenCount
+	}
+	return 0, 0
+}
+
+func (h *holding) hasKeyBelow(keyLimit uint32) bool {
+	return len(h.ranges) > 0 && h.ranges[0].first < keyLimit
+}
+
+// countKeys returns the number of keys below keyLimit that are in whole batches.
+// The receiver may be nil.
+func (h *holding) countKeys(keyLimit uint32, batchCount int) (keyCount int) {
+	if h == nil {
+		return 0
+	}
+	for _, r := range h.ranges {
+		if r.first < keyLimit {
+			keyCount += int(min(r.end, keyLimit)-r.first) / batchCount * batchCount
+		}
+	}
+	return keyCount
+}
+
+func (h *holding) discardBelow(keyFloor uint32) {
+	h.ranges = slices.DeleteFunc(h.ranges, func(r keyRange) bool { return r.end <= keyFloor })
+	if len(h.ranges) > 0 {
+		h.ranges[0].first = max(h.ranges[0].first, keyFloor)
+	}
+}

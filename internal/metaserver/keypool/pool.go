@@ -1,0 +1,179 @@
+// Package keypool chooses the volume and the keys of each assign.
+//
+// Keys come from ordered grants, which stall while a silent node blocks the
+// total order. The pool therefore keeps several seconds of keys, and Take only
+// reads memory. A background loop ranks the writable volumes, discards keys that
+// became unusable, and proposes the next grant.
+package keypool
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
+)
+
+// ErrNoKeys reports that no volume could be assigned before the context ended.
+var ErrNoKeys = errors.New("no writable volume is available")
+
+// Log is the part of a replog.Log that a pool uses.
+type Log interface {
+	StartProposal(proposal replog.Proposal, done func(replog.Result, error))
+}
+
+// Config has the dependencies of a Pool.
+type Config struct {
+	State       *metadata.State
+	Log         Log
+	IsReachable func(server uint32) bool
+	// EncodeLocations runs once for each Target, so that replies need not repeat the work.
+	EncodeLocations func([]*protocol.Location) []byte
+	// NodeCount is the number of metadata nodes, each of which has a pool.
+	NodeCount int
+}
+
+// Pool holds the granted keys of one process. It is safe for concurrent use.
+type Pool struct {
+	config Config
+	wakeUp chan struct{}
+	grants chan []metadata.KeyRange
+	// Only Run uses demand and grantPending.
+	demand       demand
+	grantPending bool
+
+	mutex    sync.Mutex
+	holdings map[uint32]*holding
+	// sources lists the usable keys, best first. Take rotates over the first
+	// activeCount elements that have the best rank.
+	sources     []source
+	activeCount int
+	rotation    int
+	// takenCount and largestBatch describe the calls since the last refresh.
+	takenCount, largestBatch int
+	heldCount                int
+	// refreshed is closed and replaced by each refresh.
+	refreshed chan struct{}
+}
+
+// source is the keys of one holding below keyLimit.
+type source struct {
+	*holding
+	rank     rank
+	keyLimit uint32
+}
+
+// Run is IDCount consecutive ids of one volume.
+type Run struct {
+	*Target
+	FirstKey, IDCount uint32
+}
+
+// New returns an empty pool.
+func New(config Config) *Pool {
+	return &Pool{
+		config: config, wakeUp: make(chan struct{}, 1), grants: make(chan []metadata.KeyRange, 1),
+		demand: newDemand(), holdings: make(map[uint32]*holding), refreshed: make(chan struct{}),
+	}
+}
+
+// Take appends to runs between 1 and idCount ids of batchCount keys each, spread
+// over the active volumes. No key is returned twice. If there is none, it returns
+// runs unchanged, and Wait returns when another call is worthwhile.
+func (p *Pool) Take(runs []Run, idCount, batchCount uint32) []Run {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.largestBatch = max(p.largestBatch, int(batchCount))
+	for idCount > 0 {
+		run, found := p.takeRun(idCount, batchCount)
+		if !found {
+			p.requestRefresh()
+			break
+		}
+		runs = append(runs, run)
+		idCount -= run.IDCount
+		p.takenCount += int(run.IDCount * batchCount)
+	}
+	if p.takenCount > p.heldCount/8 {
+		p.requestRefresh()
+	}
+	return runs
+}
+
+// maxRunLength keeps the ids of a large request from all going to one volume.
+const maxRunLength = 64
+
+// takeRun tries the next active source, then all sources in order.
+func (p *Pool) takeRun(idCount, batchCount uint32) (Run, bool) {
+	if len(p.sources) == 0 {
+		return Run{}, false
+	}
+	p.rotation++
+	run, _ := p.takeFromSource(p.rotation%p.countActiveSources(), idCount, batchCount)
+	for position := 0; run.IDCount == 0 && position < len(p.sources); {
+		var isRemoved bool
+		if run, isRemoved = p.takeFromSource(position, idCount, batchCount); !isRemoved {
+			position++
+		}
+	}
+	return run, run.IDCount > 0
+}
+
+// takeFromSource removes the source if it is exhausted or outdated.
+func (p *Pool) takeFromSource(position int, idCount, batchCount uint32) (run Run, isRemoved bool) {
+	source := p.sources[position]
+	// A new epoch may be a drain, a move or a key floor; the next refresh decides.
+	current := p.config.State.Volume(source.target.Volume)
+	if current != nil && current.Epoch == source.target.epoch {
+		run.Target = source.target
+		run.FirstKey, run.IDCount = source.take(min(idCount, maxRunLength), batchCount, source.keyLimit)
+		if source.hasKeyBelow(source.keyLimit) {
+			return run, false
+		}
+	}
+	p.sources = slices.Delete(p.sources, position, position+1)
+	return run, true
+}
+
+func (p *Pool) countActiveSources() int {
+	limit := min(p.activeCount, len(p.sources))
+	if limit > 0 && p.sources[0].rank != rankHealthy {
+		// These volumes may overfill, so the excess is spread widely.
+		limit = min(maxSpreadCount, len(p.sources))
+	}
+	for limit > 1 && p.sources[limit-1].rank != p.sources[0].rank {
+		limit--
+	}
+	return limit
+}
+
+// Wait requests keys, and returns after the next refresh or with ErrNoKeys.
+func (p *Pool) Wait(ctx context.Context) error {
+	p.mutex.Lock()
+	refreshed := p.refreshed
+	p.mutex.Unlock()
+	p.requestRefresh()
+	select {
+	case <-refreshed:
+		return nil
+	case <-ctx.Done():
+		return ErrNoKeys
+	}
+}
+
+// CountKeys returns the number of keys that the pool holds.
+func (p *Pool) CountKeys() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return max(0, p.heldCount-p.takenCount)
+}
+
+func (p *Pool) requestRefresh() {
+	select {
+	case p.wakeUp <- struct{}{}:
+	default:
+	}
+}

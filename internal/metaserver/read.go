@@ -1,0 +1,80 @@
+package metaserver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// requestTimeout bounds all waits of one request, so that a node that cannot
+// answer says so within a second.
+const requestTimeout = 900 * time.Millisecond
+
+// linearizableRead is a read round with the deadline of its request. Local state
+// is linearizable for a file or volume once the matching wait has returned.
+type linearizableRead struct {
+	server   *Server
+	round    *replog.ReadRound
+	deadline time.Time
+}
+
+// runReadRound confirms that a majority is reachable, and learns what it has accepted.
+func (s *Server) runReadRound(ctx context.Context) (linearizableRead, error) {
+	deadline := time.Now().Add(requestTimeout)
+	round, err := s.log.Read(ctx)
+	return linearizableRead{s, round, deadline}, err
+}
+
+func (r linearizableRead) waitForSlots(ctx context.Context, slots []uint64) error {
+	if len(slots) == 0 || slices.Max(slots) <= r.server.log.AppliedIndex() {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, r.deadline)
+	defer cancel()
+	if err := r.server.log.WaitSlots(ctx, slots); err != nil {
+		return rpc.Errorf(rpc.Unavailable, "wait for %d pending slots of the log: %w", len(slots), err)
+	}
+	return nil
+}
+
+// waitForAll waits for every reported slot. Only that proves an absence.
+func (r linearizableRead) waitForAll(ctx context.Context) error {
+	return r.waitForSlots(ctx, r.round.Slots)
+}
+
+// getVolume returns a volume with its current replica set, or
+// metadata.ErrVolumeDropped, or an error for the caller.
+func (r linearizableRead) getVolume(ctx context.Context, id uint32) (*metadata.Volume, error) {
+	slots := r.round.ListConflictSlots(metadata.VolumeConflictKey(id))
+	if id >= r.server.state.NextVolumeID() {
+		slots = r.round.Slots
+	}
+	if err := r.waitForSlots(ctx, slots); err != nil {
+		return nil, err
+	}
+	volume, err := r.server.state.LookUpVolume(id)
+	if errors.Is(err, metadata.ErrUnknownVolume) {
+		return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found", id)
+	}
+	return volume, err
+}
+
+// getFileState returns the state of a file. A tombstone is permanent, and a
+// saved file can only be changed by a delete, so most calls do not wait.
+func (r linearizableRead) getFileState(ctx context.Context, volume, key uint32) (protocol.FileState, error) {
+	slots := r.round.Slots
+	switch r.server.state.FileState(volume, key) {
+	case metadata.Deleted:
+		return metadata.Deleted, nil
+	case metadata.Saved:
+		slots = r.round.ListConflictSlots(protocol.PackFile(volume, key))
+	}
+	err := r.waitForSlots(ctx, slots)
+	return r.server.state.FileState(volume, key), err
+}

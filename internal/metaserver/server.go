@@ -1,0 +1,138 @@
+// Package metaserver is a metadata node. It serves the calls of clients and
+// volume servers from a metadata.State that a replog.Log replicates. All nodes
+// run the same code, and none has a special role.
+//
+// No step of an upload waits for the total order: an assign takes prefetched
+// keys (package keypool), and a commit is a commutative command. Reads are made
+// linearizable by a read round, and wait only for the commands that conflict.
+package metaserver
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/controller"
+	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/metaserver/changefeed"
+	"github.com/mosaic-lens/smalti/internal/metaserver/keypool"
+	"github.com/mosaic-lens/smalti/internal/metaserver/liveness"
+	"github.com/mosaic-lens/smalti/internal/node"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/scheduler"
+)
+
+// Server is the node.Service of a metadata node.
+type Server struct {
+	config      Config
+	policy      scheduler.Config
+	environment node.Environment
+	metrics     metrics
+
+	state      *metadata.State
+	log        *replog.Log
+	feed       *changefeed.Feed
+	liveness   *liveness.Tracker
+	keys       *keypool.Pool
+	controller *controller.Controller
+
+	heartbeats    *heartbeatQueue
+	reports       *reportBudget
+	bulkReads     chan struct{}
+	submitHandler *httpapi.SubmitHandler
+}
+
+var _ node.Service = (*Server)(nil)
+
+// New restores the node's state from config.Directory, and registers its procedures.
+func New(config Config, environment node.Environment) (*Server, error) {
+	policy, err := scheduler.Config{
+		VolumeSizeBytes: config.VolumeSizeBytes, GarbageThreshold: config.GarbageThreshold, RepairGracePeriod: config.RepairGracePeriod,
+	}.Resolve()
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		config: config, policy: policy, environment: environment, state: metadata.New(replog.DefaultWindow),
+		heartbeats: newHeartbeatQueue(), reports: newReportBudget(), bulkReads: make(chan struct{}, maxBulkReadCount),
+	}
+	s.feed, s.liveness = changefeed.New(s.state), liveness.NewTracker(s.state)
+
+	logConfig := config.newLogConfig()
+	logConfig.RPC, logConfig.Peers = environment.RPC, environment.Peers
+	logConfig.Logger, logConfig.Metrics = environment.Logger, environment.Metrics
+	if s.log, err = replog.Open(logConfig, s.feed); err != nil {
+		return nil, fmt.Errorf("open the log in %s: %w", config.Directory, err)
+	}
+	controllerConfig := controller.Config{NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy}
+	if s.controller, err = controller.New(controllerConfig, s.state, s.log, s.liveness.IsReachable, environment); err != nil {
+		return nil, err
+	}
+	s.keys = keypool.New(keypool.Config{
+		State: s.state, Log: s.log, IsReachable: s.liveness.IsReachable,
+		EncodeLocations: encodeLocations, NodeCount: len(config.Addresses),
+	})
+	s.submitHandler = &httpapi.SubmitHandler{Auth: environment.Auth, Client: environment.HTTP, Assign: s.assignForSubmit}
+	s.registerMetrics()
+	s.registerProcedures()
+	return s, nil
+}
+
+func (s *Server) registerProcedures() {
+	server := s.environment.RPC
+	protocol.Assign.Handle(server, s.serveAssign)
+	protocol.Lookup.Handle(server, s.serveLookup)
+	protocol.Members.Handle(server, s.serveMembers)
+	protocol.Register.Handle(server, s.serveRegister)
+	protocol.Heartbeat.HandleInline(server, s.serveHeartbeat)
+	protocol.Sync.Handle(server, s.serveSync)
+	protocol.ListVolumes.Handle(server, s.serveListVolumes)
+	protocol.Commit.Handle(server, s.serveCommit)
+	protocol.Delete.Handle(server, s.serveDelete)
+	protocol.ReportHeld.Handle(server, s.serveReportHeld)
+	protocol.LookupFiles.Handle(server, s.serveLookupFiles)
+	protocol.GetFileStates.Handle(server, s.serveGetFileStates)
+}
+
+// Run serves the log and the background work until ctx ends or the disk fails.
+func (s *Server) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.log.Run(ctx) })
+	group.Go(func() error { return s.keys.Run(ctx) })
+	group.Go(func() error { return s.runHeartbeats(ctx) })
+	group.Go(func() error { return s.controller.Run(ctx) })
+	return group.Wait()
+}
+
+// CheckReady returns nil if the node reaches a majority and has caught up with it.
+func (s *Server) CheckReady(ctx context.Context) error {
+	read, err := s.runReadRound(ctx)
+	if err != nil {
+		return err
+	}
+	if !s.log.Status().Voting {
+		return rpc.Errorf(rpc.Unavailable, "the node is recovering its disk, and does not vote yet")
+	}
+	return read.waitForAll(ctx)
+}
+
+// Drain has nothing to hand over: callers hedge to the other nodes, and those
+// fill this node's lane.
+func (s *Server) Drain(context.Context) {}
+
+func (s *Server) serveMembers(context.Context, *protocol.Empty) (*protocol.MembersResponse, error) {
+	return &protocol.MembersResponse{Members: s.listMembers()}, nil
+}
+
+func (s *Server) listMembers() []string {
+	members := s.log.Status().Members
+	addresses := make([]string, len(members))
+	for index, member := range members {
+		addresses[index] = member.Address
+	}
+	return addresses
+}

@@ -1,0 +1,71 @@
+package metaserver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	volumesPerPage = 1024
+	// maxBulkReadCount bounds the memory and cores that reconnecting servers can take from uploads.
+	maxBulkReadCount = 4
+)
+
+func (s *Server) serveSync(ctx context.Context, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
+	read, err := s.runReadRound(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := s.feed.Read(request.Server, request.Cursor, read.round.Conflicts)
+	s.metrics.syncs.Inc()
+	return response, nil
+}
+
+func (s *Server) serveListVolumes(ctx context.Context, request *protocol.ListVolumesRequest) (*protocol.ListVolumesResponse, error) {
+	if err := checkFileCount(len(request.Volumes)); err != nil {
+		return nil, err
+	}
+	release, err := s.admitBulkRead(ctx, request.MinIndex)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	response := new(protocol.ListVolumesResponse)
+	for _, id := range request.Volumes {
+		if volume, err := s.state.LookUpVolume(id); err == nil {
+			response.Volumes = append(response.Volumes, s.state.EncodeVolume(volume))
+		} else if errors.Is(err, metadata.ErrVolumeDropped) {
+			response.Volumes = append(response.Volumes, metadata.EncodeDroppedVolume(id))
+		}
+	}
+	if len(request.Volumes) == 0 {
+		var volumes []*metadata.Volume
+		volumes, response.More = s.state.ListServerVolumes(request.Server, request.AfterVolume, volumesPerPage)
+		for _, volume := range volumes {
+			response.Volumes = append(response.Volumes, s.state.EncodeVolume(volume))
+		}
+	}
+	response.Index = s.feed.OrderedIndex()
+	return response, nil
+}
+
+// admitBulkRead waits until minIndex is applied, and fewer than maxBulkReadCount
+// large reads are in progress.
+func (s *Server) admitBulkRead(ctx context.Context, minIndex uint64) (release func(), err error) {
+	if err := s.log.WaitApplied(ctx, minIndex); err != nil {
+		return nil, err
+	}
+	select {
+	case s.bulkReads <- struct{}{}:
+		return func() { <-s.bulkReads }, nil
+	case <-time.After(requestTimeout):
+		return nil, rpc.Errorf(rpc.Unavailable, "overloaded: %d volume lists or bitmaps are being read", maxBulkReadCount)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
