@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/client"
+)
+
+// runBatch calls process for each item, on parallelCount goroutines. An error that concerns one item is
+// reported and skipped, as cp and rm do. An error that every other item would get too stops the batch.
+func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount int, process func(context.Context, Item) error) error {
+	var (
+		mu       sync.Mutex
+		failures []error
+	)
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCount)
+	itemCount := 0
+	for item := range items {
+		if groupCtx.Err() != nil {
+			break
+		}
+		itemCount++
+		group.Go(func() error {
+			err := process(groupCtx, item)
+			if err == nil || groupCtx.Err() != nil || isFatal(err) {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			failures = append(failures, err)
+			return nil
+		})
+	}
+	fatalErr := group.Wait()
+	if fatalErr == nil {
+		fatalErr = ctx.Err()
+	}
+	if fatalErr == nil && itemCount == 1 {
+		return errors.Join(failures...)
+	}
+	for _, err := range failures {
+		fmt.Fprintln(os.Stderr, quoteText(err.Error()))
+	}
+	if fatalErr == nil && len(failures) > 0 {
+		return fmt.Errorf("%d of %d failed, first: %w", len(failures), itemCount, failures[0])
+	}
+	return fatalErr
+}
+
+var errOutput = errors.New("write to standard output")
+
+func isFatal(err error) bool {
+	return errors.Is(err, client.ErrUnauthorized) || errors.Is(err, client.ErrUnavailable) ||
+		errors.Is(err, client.ErrNoSpace) || errors.Is(err, errOutput)
+}

@@ -1,0 +1,29 @@
+// Package cli implements the commands that work with files and operate a running cluster.
+package cli
+
+import "github.com/mosaic-lens/smalti/internal/rpc"
+
+// The exit codes of every command. docs/cli.md lists them.
+const (
+	ExitFailure     = 1
+	ExitUsage       = 2
+	ExitNotFound    = 3
+	ExitDenied      = 4
+	ExitUnavailable = 5
+)
+
+// GetExitCode returns the exit code that reports err.
+func GetExitCode(err error) int {
+	switch rpc.CodeOf(err) {
+	case rpc.InvalidArgument:
+		return ExitUsage
+	case rpc.NotFound, rpc.Gone:
+		return ExitNotFound
+	case rpc.Unauthenticated, rpc.PermissionDenied:
+		return ExitDenied
+	case rpc.Unavailable, rpc.Sealed:
+		return ExitUnavailable
+	default:
+		return ExitFailure
+	}
+}

@@ -1,0 +1,214 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/config"
+)
+
+const parallelDeleteCount = 512
+
+// fileRecord is the JSON form of a file.
+type fileRecord struct {
+	ID          string    `json:"fid"`
+	Path        string    `json:"path,omitempty"`
+	Name        string    `json:"name"`
+	ContentType string    `json:"contentType"`
+	Size        int64     `json:"size"`
+	ETag        string    `json:"eTag"`
+	ModifiedAt  time.Time `json:"modifiedAt"`
+	Replicas    []string  `json:"replicas,omitempty"`
+}
+
+func newFileRecord(info client.FileInfo, path string) fileRecord {
+	return fileRecord{
+		ID: info.ID, Path: path, Name: info.Name, ContentType: info.ContentType,
+		Size: info.Size, ETag: info.ETag, ModifiedAt: info.ModifiedAt.UTC(),
+	}
+}
+
+// extractID returns the file id in an argument or in a line of put's output. A file's URL is accepted too.
+func extractID(text string) string {
+	text, _, _ = strings.Cut(strings.TrimSpace(strings.TrimPrefix(text, "\uFEFF")), "\t")
+	return text[strings.LastIndexByte(text, '/')+1:]
+}
+
+// GetCommand is "smalti get".
+type GetCommand struct {
+	ID     string       `arg:"" name:"fid" help:"File id."`
+	Path   string       `arg:"" optional:"" help:"Same as --output."`
+	Output string       `short:"o" env:"-" placeholder:"FILE" help:"File to write. Default: standard output."`
+	Offset config.Size  `env:"-" placeholder:"SIZE" help:"First byte to read."`
+	Length *config.Size `env:"-" placeholder:"SIZE" help:"Number of bytes to read. Default: to the end."`
+	config.Connection
+}
+
+// Help returns the details for --help.
+func (*GetCommand) Help() string {
+	return `The output file is replaced only when the download is complete.
+
+Examples:
+
+    smalti get "$fid" -o cat.jpg
+    smalti get "$fid" --offset 1KiB --length 16 | od -c`
+}
+
+// Run downloads the file.
+func (c *GetCommand) Run(ctx context.Context) error {
+	store, err := openClient(&c.Connection)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	length := int64(-1)
+	if c.Length != nil {
+		length = int64(*c.Length)
+	}
+	file, err := store.GetRange(ctx, extractID(c.ID), int64(c.Offset), length)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	path := cmp.Or(c.Output, c.Path, "-")
+	if path == "-" {
+		_, err = io.Copy(os.Stdout, file)
+		return err
+	}
+	if remaining := file.Size - int64(c.Offset); length < 0 || length > remaining {
+		length = remaining
+	}
+	bar := newProgressBar(max(length, 1), withBytes)
+	defer bar.Close()
+	return replaceFile(path, io.TeeReader(file, progressWriter{bar}))
+}
+
+// replaceFile leaves no partial file at path. A device, a pipe or a link is written through instead.
+func replaceFile(path string, content io.Reader) error {
+	temporaryPath, permissions := filepath.Join(filepath.Dir(path), ".smalti-"+rand.Text()), os.FileMode(0o666)
+	if status, err := os.Lstat(path); err == nil {
+		if !status.Mode().IsRegular() {
+			return writeFile(path, content, permissions)
+		}
+		permissions = status.Mode().Perm()
+	}
+	defer os.Remove(temporaryPath)
+	if err := writeFile(temporaryPath, content, permissions); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return os.Rename(temporaryPath, path)
+}
+
+func writeFile(path string, content io.Reader, permissions os.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, permissions)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	return errors.Join(err, file.Close())
+}
+
+// RemoveCommand is "smalti rm".
+type RemoveCommand struct {
+	IDs  []string `arg:"" name:"fid" sep:"none" help:"File ids, or - to read one from each line of standard input."`
+	JSON bool     `help:"Print one JSON object for each deleted file."`
+	config.Connection
+}
+
+// Help returns the details for --help.
+func (*RemoveCommand) Help() string {
+	return `Deleting a deleted file succeeds.
+
+Examples:
+
+    smalti rm "$fid"
+    smalti rm - < ids.tsv`
+}
+
+// Run deletes the files.
+func (c *RemoveCommand) Run(ctx context.Context) error {
+	store, err := openClient(&c.Connection)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	lines := bufio.NewScanner(os.Stdin)
+	listIDs := func(yield func(string) bool) {
+		for _, argument := range c.IDs {
+			if argument != "-" && !yield(extractID(argument)) {
+				return
+			}
+			for argument == "-" && lines.Scan() {
+				if strings.TrimSpace(lines.Text()) != "" && !yield(extractID(lines.Text())) {
+					return
+				}
+			}
+		}
+	}
+	err = runBatch(ctx, listIDs, parallelDeleteCount, func(ctx context.Context, id string) error {
+		if err := store.Delete(ctx, id); err != nil || !c.JSON {
+			return err
+		}
+		return printJSON(map[string]any{"fid": id, "deleted": true})
+	})
+	return errors.Join(err, lines.Err())
+}
+
+// StatCommand is "smalti stat".
+type StatCommand struct {
+	ID   string `arg:"" name:"fid" help:"File id."`
+	JSON bool   `help:"Print JSON."`
+	config.Connection
+}
+
+// Help returns the details for --help.
+func (*StatCommand) Help() string {
+	return `Example:
+
+    smalti stat "$fid" --json`
+}
+
+// Run describes the file.
+func (c *StatCommand) Run(ctx context.Context) error {
+	store, err := openClient(&c.Connection)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	info, err := store.Stat(ctx, extractID(c.ID))
+	if err != nil {
+		return err
+	}
+	locations, err := store.Lookup(ctx, info.ID)
+	if err != nil {
+		return err
+	}
+	record := newFileRecord(info, "")
+	for _, location := range locations {
+		record.Replicas = append(record.Replicas, location.PublicAddress)
+	}
+	if c.JSON {
+		return printJSON(record)
+	}
+	t := newTable()
+	t.addRow("File id", record.ID)
+	t.addRow("Name", record.Name)
+	t.addRow("Type", record.ContentType)
+	t.addRow("Size", fmt.Sprintf("%d (%s)", record.Size, humanize.IBytes(uint64(record.Size))))
+	t.addRow("ETag", record.ETag)
+	t.addRow("Modified", record.ModifiedAt.Format(time.RFC3339))
+	t.addRow("Replicas", strings.Join(record.Replicas, " "))
+	return t.Flush()
+}
