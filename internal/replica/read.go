@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+// File is a saved file that is open for reading. It reads the local copy, and
+// other replicas' if that is missing or turns out to be corrupt.
+// It is not safe for concurrent use.
+type File struct {
+	Info storage.FileInfo
+
+	replica *Replica
+	key     uint32
+	local   *storage.Reader // nil if there is no usable local copy.
+	// fetched is the last range that another replica sent.
+	fetched       []byte
+	fetchedOffset int64
+}
+
+// Open opens a file if it is saved and not deleted at some instant during the
+// call. Otherwise it fails with NotFound, or with Unavailable if it cannot know.
+func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
+	if r.IsDeleted(key) {
+		return nil, newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
+	}
+	deadline := time.Now().Add(metadataTimeout)
+	barrier := r.manager.startBarrier()
+	loading := r.startLoading()
+	file := &File{replica: r, key: key}
+	localErr := file.openLocal() // Overlaps the barrier.
+
+	barrier, err := r.manager.waitForBarrier(ctx, barrier, deadline)
+	if err == nil && loading != nil {
+		loadCtx, cancel := context.WithDeadline(ctx, deadline)
+		r.waitUntilLoaded(loadCtx) // If this fails, the lookup decides.
+		cancel()
+	}
+	if err == nil && (file.local == nil || barrier.hasPendingDelete(r.packFile(key)) || !r.isLive(key, file.Info.Digest)) {
+		err = file.resolve(ctx, localErr)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+// isLive reports whether a local copy may be served, given a barrier with no pending delete for it.
+func (r *Replica) isLive(key uint32, digest storage.Digest) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.isVerifiedLocked(key, digest) && !r.deleted.contains(key) && !r.isClosed.Load()
+}
+
+func newNotFoundError(state protocol.FileState) error {
+	if state == protocol.FileState_FILE_STATE_DELETED {
+		return rpc.Errorf(rpc.NotFound, "the file is deleted")
+	}
+	return rpc.Errorf(rpc.NotFound, "the file was never saved")
+}
+
+func (f *File) openLocal() error {
+	local, err := f.replica.store.Open(f.key)
+	if err == nil {
+		f.local, f.Info = local, local.Info()
+	}
+	return err
+}
+
+// resolve asks the metadata tier whether the file is saved, and a holder what its content is.
+func (f *File) resolve(ctx context.Context, localErr error) error {
+	r := f.replica
+	if r.IsDeleted(f.key) {
+		return newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
+	}
+	record, err := r.lookupSaved(f.key)
+	if err != nil {
+		return err
+	}
+	if errors.Is(localErr, storage.ErrNotFound) {
+		localErr = f.openLocal() // The upload may have finished since the first attempt.
+	}
+	if f.local != nil && r.isVerified(f.key, f.Info.Digest) {
+		return nil
+	}
+	remote, err := r.openRemote(ctx, f.key, record, f.local == nil)
+	if err != nil {
+		// The holders drop their copies when the file is deleted.
+		if _, lookupErr := r.lookupSaved(f.key); rpc.CodeOf(lookupErr) == rpc.NotFound {
+			return lookupErr
+		}
+		return err
+	}
+	if f.local != nil && f.Info.Digest == remote.Info.Digest {
+		r.MarkSaved(f.key, false)
+		return nil
+	}
+	f.Close()
+	*f = *remote
+	r.manager.metrics.remoteReads.Inc()
+	r.startRepair(f.key, localErr)
+	return nil
+}
+
+func (r *Replica) lookupSaved(key uint32) (*protocol.FileRecord, error) {
+	record, err := r.LookupFile(key)
+	if err == nil && record.State != protocol.FileState_FILE_STATE_SAVED {
+		err = newNotFoundError(record.State)
+	}
+	return record, err
+}
+
+// Next returns a verified, non-empty prefix of the range, which must be
+// non-empty and inside the file. The bytes are valid until the next call or Close.
+func (f *File) Next(ctx context.Context, offset, length int64) ([]byte, error) {
+	if f.local != nil {
+		content, err := f.local.Next(offset, length)
+		if err == nil {
+			return content, nil
+		}
+		f.Close()
+		f.replica.manager.metrics.remoteReads.Inc()
+		f.replica.startRepair(f.key, err)
+	}
+	if offset < f.fetchedOffset || offset >= f.fetchedOffset+int64(len(f.fetched)) {
+		if err := f.fetch(ctx, offset, length); err != nil {
+			return nil, err
+		}
+	}
+	content := f.fetched[offset-f.fetchedOffset:]
+	return content[:min(int64(len(content)), length)], nil
+}
+
+// WriteRange writes a range, which must be inside the file, to writer.
+func (f *File) WriteRange(ctx context.Context, writer io.Writer, offset, length int64) error {
+	for end := offset + length; offset < end; {
+		content, err := f.Next(ctx, offset, end-offset)
+		if err != nil {
+			return err
+		}
+		if _, err := writer.Write(content); err != nil {
+			return err
+		}
+		offset += int64(len(content))
+	}
+	return nil
+}
+
+// Close releases the local copy.
+func (f *File) Close() {
+	if f.local != nil {
+		f.local.Close()
+		f.local = nil
+	}
+}

@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+const (
+	minCopyHedgeDelay = 20 * time.Millisecond
+	copyTimeout       = 5 * time.Second
+	// sizeTimeout bounds how long a delete asks other replicas for the size in its reply.
+	sizeTimeout = 50 * time.Millisecond
+)
+
+// FindSavedDigest returns the digest of the file whose lookup returned record, with the state SAVED.
+func (r *Replica) FindSavedDigest(ctx context.Context, key uint32, record *protocol.FileRecord) (storage.Digest, error) {
+	if digest, isPinned := r.getPinned(key); isPinned {
+		return digest, nil
+	}
+	r.startLoading()
+	if local, err := r.store.Stat(key); err == nil && r.waitUntilLoaded(ctx) && r.isVerified(key, local.Digest) {
+		return local.Digest, nil
+	}
+	remote, err := r.openRemote(ctx, key, record, false)
+	if err != nil {
+		return storage.Digest{}, err
+	}
+	return remote.Info.Digest, nil
+}
+
+// openRemote opens a saved file at its other holders or, if its digest is pinned, at any other replica.
+func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.FileRecord, prefetch bool) (*File, error) {
+	request := &protocol.ReadCopyRequest{Volume: r.volumeID, Key: key}
+	if prefetch {
+		request.Length = protocol.MaxInlineSize
+	}
+	sources := record.Holders
+	if digest, isPinned := r.getPinned(key); isPinned {
+		request.Digest, sources = digest[:], slices.Concat(sources, r.Volume().Replicas)
+	}
+	for _, holder := range record.Holders {
+		request.Holders = append(request.Holders, holder.Id)
+	}
+	response, err := r.readCopy(ctx, sources, request)
+	if err != nil && prefetch {
+		// The holders' first blocks may be corrupt. With the digest, any replica is a source.
+		return r.openRemote(ctx, key, record, false)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &File{replica: r, key: key, fetched: response.Content, Info: storage.FileInfo{
+		Attributes: storage.Attributes{Name: response.Name, ContentType: response.ContentType, ModifiedAt: response.ModifiedAtUnix},
+		Size:       int64(response.Size), Checksum: response.Checksum, Digest: storage.Digest(response.Digest),
+	}}, nil
+}
+
+// fetch reads a prefix of the range from any other replica that has the file's content.
+func (f *File) fetch(ctx context.Context, offset, length int64) error {
+	response, err := f.replica.readCopy(ctx, f.replica.Volume().Replicas, &protocol.ReadCopyRequest{
+		Volume: f.replica.volumeID, Key: f.key, Offset: uint64(offset), Length: uint64(length), Digest: f.Info.Digest[:],
+	})
+	if err != nil {
+		return err
+	}
+	if len(response.Content) == 0 {
+		return rpc.Errorf(rpc.Internal, "a replica returned no content at offset %d of %d bytes", offset, f.Info.Size)
+	}
+	f.fetched, f.fetchedOffset = response.Content, offset
+	return nil
+}
+
+func (r *Replica) readCopy(ctx context.Context, sources []*protocol.Replica, request *protocol.ReadCopyRequest) (*protocol.ReadCopyResponse, error) {
+	var clients []*rpc.Client
+	for _, source := range sources {
+		if client := r.manager.config.Peers.BulkClient(source.Location.GetAddress()); source.Id != r.id && !slices.Contains(clients, client) {
+			clients = append(clients, client)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	response, err := protocol.ReadCopy.CallHedged(ctx, &r.manager.copyHedger, clients, request)
+	if err == nil && len(response.Digest) != len(storage.Digest{}) {
+		err = errors.New("the response has no digest")
+	}
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "no reachable replica has an intact copy of key %d of volume %d: %v", request.Key, r.volumeID, err)
+	}
+	return response, nil
+}
+
+// findSize returns the size of any replica's copy, or 0.
+func (r *Replica) findSize(ctx context.Context, key uint32) int64 {
+	if local, err := r.store.Stat(key); err == nil || errors.Is(err, storage.ErrDeleted) {
+		return local.Size
+	}
+	ctx, cancel := context.WithTimeout(ctx, sizeTimeout)
+	defer cancel()
+	members := r.Volume().Replicas
+	request := &protocol.ReadCopyRequest{Volume: r.volumeID, Key: key}
+	for _, member := range members {
+		request.Holders = append(request.Holders, member.Id)
+	}
+	response, _ := r.readCopy(ctx, members, request) // The size is informational.
+	return int64(response.GetSize())
+}
+
+// handleReadCopy serves another replica's request.
+func (m *Manager) handleReadCopy(request *protocol.ReadCopyRequest, responder rpc.Responder[protocol.ReadCopyResponse]) {
+	go func() {
+		replica, err := m.Resolve(responder.Context(), request.Volume)
+		if err == nil {
+			err = replica.serveCopy(responder.Context(), request, func(response *protocol.ReadCopyResponse) { responder.Reply(response, nil) })
+		}
+		if err != nil {
+			// Misdirected sends the caller to the next replica, without counting this server as unresponsive.
+			responder.Reply(nil, rpc.Errorf(rpc.Misdirected, "%s: %v", m.config.Location.Address, err))
+		}
+	}()
+}
+
+// serveCopy calls reply, which must not retain the response, unless it fails.
+func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyRequest, reply func(*protocol.ReadCopyResponse)) error {
+	local, err := r.store.Open(request.Key)
+	if err != nil {
+		if errors.Is(err, storage.ErrCorrupt) {
+			r.startRepair(request.Key, err)
+		}
+		return err
+	}
+	defer local.Close()
+	info := local.Info()
+	if len(request.Digest) == 0 {
+		// After a rollback, a holder's disk may have content that it had replaced.
+		if !slices.Contains(request.Holders, r.id) || !r.waitUntilLoaded(ctx) {
+			return errors.New("this replica is not known to be a holder")
+		}
+		if pinned, isPinned := r.getPinned(request.Key); isPinned {
+			request.Digest = pinned[:]
+		}
+	}
+	if len(request.Digest) > 0 && !bytes.Equal(request.Digest, info.Digest[:]) {
+		return storage.ErrConflict
+	}
+	response := &protocol.ReadCopyResponse{
+		Size: uint64(info.Size), Checksum: info.Checksum, Digest: info.Digest[:],
+		Name: info.Name, ContentType: info.ContentType, ModifiedAtUnix: info.ModifiedAt,
+	}
+	if request.Offset < response.Size && request.Length > 0 {
+		length := min(request.Length, response.Size-request.Offset, protocol.MaxInlineSize)
+		if response.Content, err = local.Next(int64(request.Offset), int64(length)); err != nil {
+			r.startRepair(request.Key, err)
+			return err
+		}
+	}
+	reply(response)
+	return nil
+}

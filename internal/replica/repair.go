@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+const (
+	// repairConcurrency is the number of files that one Repair call copies at once, so that they share fsyncs.
+	repairConcurrency = 16
+	// maxReadRepairs bounds the repairs that reads start. Maintenance finds the others.
+	maxReadRepairs = 8
+)
+
+// Throttle waits until byteCount bytes may be copied. A nil Throttle does not wait.
+type Throttle = func(ctx context.Context, byteCount int) error
+
+// Repair makes this replica a holder of those keys that are saved: it compares an
+// unverified copy with a holder's, fetches one that is missing or has other
+// content, and reports them. A file that fails does not stop the others.
+func (r *Replica) Repair(ctx context.Context, keys []uint32, throttle Throttle) error {
+	return r.repair(ctx, keys, false, throttle)
+}
+
+// RepairCorrupt is Repair for a copy whose content is corrupt, which it always fetches.
+func (r *Replica) RepairCorrupt(ctx context.Context, key uint32, throttle Throttle) error {
+	return r.repair(ctx, []uint32{key}, true, throttle)
+}
+
+func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, throttle Throttle) error {
+	r.waitUntilLoaded(ctx) // Without the states, every copy is compared with a holder's.
+	files := make([]uint64, len(keys))
+	for index, key := range keys {
+		files[index] = r.packFile(key)
+	}
+	lookupCtx, cancel := context.WithTimeout(ctx, backgroundTimeout)
+	defer cancel()
+	records, err := r.manager.sendLookups(lookupCtx, files)
+	if err != nil {
+		return err
+	}
+
+	var group errgroup.Group
+	group.SetLimit(repairConcurrency)
+	var mutex sync.Mutex
+	var held []uint32
+	for index, record := range records {
+		key := keys[index]
+		if r.applyRecord(key, record); record.State != protocol.FileState_FILE_STATE_SAVED {
+			continue
+		}
+		group.Go(func() error {
+			if err := r.repairFile(ctx, key, record, isCorrupt, throttle); err != nil {
+				if errors.Is(err, storage.ErrDeleted) || r.IsDeleted(key) {
+					return nil
+				}
+				return fmt.Errorf("repair key %d of volume %d: %w", key, r.volumeID, err)
+			}
+			r.markVerified(key)
+			mutex.Lock()
+			defer mutex.Unlock()
+			held = append(held, key)
+			return nil
+		})
+	}
+	if err = group.Wait(); len(held) > 0 {
+		err = errors.Join(err, r.manager.reportHeld(ctx, r.describeHeld(held)))
+	}
+	return err
+}
+
+// repairFile returns nil once the local copy is durable and has the committed content.
+func (r *Replica) repairFile(ctx context.Context, key uint32, record *protocol.FileRecord, isCorrupt bool, throttle Throttle) error {
+	local, localErr := r.store.Stat(key)
+	source := &File{replica: r, key: key, Info: local}
+	if localErr != nil || !r.isVerified(key, local.Digest) {
+		var err error
+		if source, err = r.openRemote(ctx, key, record, localErr != nil); err != nil {
+			return err
+		}
+	}
+	isWinner := localErr == nil && local.Digest == source.Info.Digest
+	if isWinner && !isCorrupt {
+		return nil
+	}
+	if errors.Is(localErr, storage.ErrNotFound) {
+		// A delayed upload of other content may claim the key first.
+		if err := r.copyFile(ctx, source, storage.Claim, throttle); !errors.Is(err, storage.ErrConflict) {
+			return err
+		}
+	}
+	if !isWinner {
+		if err := r.pinDigest(ctx, key, source.Info.Digest); err != nil {
+			return err
+		}
+	}
+	return r.copyFile(ctx, source, storage.Replace, throttle)
+}
+
+// pinDigest commits the digest of a file before its local copy is replaced. If
+// the disk is later rolled back to that copy, the pin shows that it lost.
+func (r *Replica) pinDigest(ctx context.Context, key uint32, digest storage.Digest) error {
+	err := r.manager.reportHeld(ctx, &protocol.HeldKeys{
+		Volume: r.volumeID, Replica: r.id, PinnedDigests: []*protocol.PinnedDigest{{Key: key, Digest: digest[:]}},
+	})
+	if err == nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.pinLocked(key, digest[:])
+	}
+	return err
+}
+
+func (r *Replica) copyFile(ctx context.Context, source *File, mode storage.Mode, throttle Throttle) error {
+	writer := r.store.NewWriter()
+	defer writer.Close()
+	if err := source.WriteRange(ctx, throttledWriter{ctx, writer, throttle}, 0, source.Info.Size); err != nil {
+		return err
+	}
+	upload := storage.Upload{Key: source.key, Attributes: source.Info.Attributes, Mode: mode, ExpectedDigest: source.Info.Digest}
+	if _, err := writer.Commit(upload); err != nil {
+		return err
+	}
+	r.manager.metrics.repairedFiles.Inc()
+	r.manager.metrics.repairedBytes.Add(float64(source.Info.Size))
+	return nil
+}
+
+type throttledWriter struct {
+	ctx      context.Context
+	writer   io.Writer
+	throttle Throttle
+}
+
+func (w throttledWriter) Write(content []byte) (int, error) {
+	if w.throttle != nil {
+		if err := w.throttle(w.ctx, len(content)); err != nil {
+			return 0, err
+		}
+	}
+	return w.writer.Write(content)
+}
+
+// repairSet has the files that are being repaired because a read needed them.
+type repairSet struct {
+	mutex sync.Mutex
+	files map[uint64]struct{}
+}
+
+// startRepair repairs a file in the background. localErr is the error of the local copy, or nil if it has other content.
+func (r *Replica) startRepair(key uint32, localErr error) {
+	isCorrupt := errors.Is(localErr, storage.ErrCorrupt)
+	if isCorrupt {
+		r.manager.metrics.corruptReads.Inc()
+	}
+	r.SetRepairHint()
+	repairs, file := &r.manager.repairs, r.packFile(key)
+	repairs.mutex.Lock()
+	defer repairs.mutex.Unlock()
+	if _, isRunning := repairs.files[file]; isRunning || len(repairs.files) >= maxReadRepairs || r.isClosed.Load() {
+		return
+	}
+	if repairs.files == nil {
+		repairs.files = map[uint64]struct{}{}
+	}
+	repairs.files[file] = struct{}{}
+	go func() {
+		if err := r.repair(r.manager.ctx, []uint32{key}, isCorrupt, nil); err != nil && r.manager.ctx.Err() == nil {
+			r.manager.config.Logger.Warn("repair after a read failed", "error", err)
+		}
+		repairs.mutex.Lock()
+		defer repairs.mutex.Unlock()
+		delete(repairs.files, file)
+	}()
+}

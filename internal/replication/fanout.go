@@ -1,0 +1,185 @@
+package replication
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+const (
+	chunkSize = 256 << 10
+	// A replica may be maxWindow chunks behind the client, or minWindow if memory is short.
+	maxWindow = 16
+	minWindow = 1
+
+	// The last replica is dropped from an upload if it delays the others by
+	// maxLag at once, or has taken twice as long as they have, plus lagAllowance.
+	// For lagPenalty after that, no upload waits for it.
+	maxLag       = 250 * time.Millisecond
+	lagAllowance = 100 * time.Millisecond
+	lagPenalty   = 5 * time.Second
+)
+
+var (
+	errLagging = errors.New("dropped from the upload for lagging")
+	errAborted = errors.New("the upload was aborted")
+	// ErrTimeout is the outcome of an upload that waited too long for a second replica.
+	ErrTimeout = rpc.Errorf(rpc.Unavailable, "fewer than two replicas made progress for %v", replicaTimeout)
+)
+
+// Timeout is how long to wait for the outcome of StartUpload. Only hung disks delay it that long.
+const Timeout = replicaTimeout
+
+// fanout sends one streamed upload to all replicas, at the pace of the second fastest.
+type fanout struct {
+	*upload
+	buffers *bufferpool.Pool
+	source  io.Reader
+	sinks   []*sink
+	// progress is signaled when a sink has room for a chunk, or has ended.
+	progress chan struct{}
+	outcome  chan error
+
+	hasher   xxh3.Hasher
+	info     storage.FileInfo
+	isAtEnd  bool
+	deadline *time.Timer
+}
+
+// Upload saves the content of source, in bounded memory. No replica stores it
+// unless source ends with io.EOF; any other error of source is returned.
+func (r *Replicator) Upload(ctx context.Context, target Target, source io.Reader) (storage.FileInfo, error) {
+	if err := r.buffers.Reserve(writerMemory, bufferpool.ShareStream); err != nil {
+		return storage.FileInfo{}, err
+	}
+	defer r.buffers.Unreserve(writerMemory)
+	f := &fanout{
+		upload: r.newUpload(target), buffers: r.buffers, source: source, info: storage.FileInfo{Attributes: target.Attributes},
+		progress: make(chan struct{}, 1), outcome: make(chan error, 1), deadline: time.NewTimer(replicaTimeout),
+	}
+	defer f.deadline.Stop()
+	f.done = func(err error) { f.outcome <- err }
+	for index := range f.voters {
+		f.sinks = append(f.sinks, f.startSink(index))
+	}
+	err := f.run()
+	for _, s := range f.sinks {
+		s.finish(err)
+	}
+	if errors.Is(err, errNoQuorum) {
+		err = f.explainFailure(ctx, f.digestRemainder)
+	}
+	return f.info, err
+}
+
+func (f *fanout) run() error {
+	for !f.isAtEnd {
+		chunk, err := f.readChunk()
+		if err == nil && len(chunk.Bytes) > lengthSize {
+			err = f.distribute(chunk)
+		}
+		if chunk.Release(); err != nil {
+			return err
+		}
+	}
+	f.size = f.info.Size
+	for _, s := range f.sinks {
+		s.endContent(f.info.Digest)
+	}
+	f.deadline.Reset(replicaTimeout)
+	select {
+	case err := <-f.outcome:
+		return err
+	case <-f.deadline.C:
+		return ErrTimeout
+	}
+}
+
+// readChunk returns a content frame, even with an error.
+func (f *fanout) readChunk() (*bufferpool.Buffer, error) {
+	chunk := f.buffers.Get(lengthSize + chunkSize)
+	count, err := ReadUntilFull(f.source, chunk.Bytes[lengthSize:])
+	chunk.Bytes = chunk.Bytes[:lengthSize+count]
+	binary.LittleEndian.PutUint32(chunk.Bytes, uint32(count))
+	content := chunk.Bytes[lengthSize:]
+	_, _ = f.hasher.Write(content) // Never fails.
+	f.info.Size += int64(count)
+	f.info.Checksum = crc32.Update(f.info.Checksum, castagnoli, content)
+	if err == io.EOF {
+		f.info.Digest, f.isAtEnd, err = f.hasher.Sum128().Bytes(), true, nil
+	}
+	return chunk, err
+}
+
+// ReadUntilFull is like io.ReadFull, but returns the source's error unchanged, so
+// that the end of the content (io.EOF) differs from a truncation.
+func ReadUntilFull(source io.Reader, buffer []byte) (total int, err error) {
+	for total < len(buffer) && err == nil {
+		var count int
+		count, err = source.Read(buffer[total:])
+		total += count
+	}
+	return total, err
+}
+
+func (f *fanout) digestRemainder() (storage.Digest, error) {
+	for !f.isAtEnd {
+		chunk, err := f.readChunk()
+		if chunk.Release(); err != nil {
+			return storage.Digest{}, err
+		}
+	}
+	return f.info.Digest, nil
+}
+
+// distribute queues chunk for every sink that has not ended, and drops a last sink that lags.
+func (f *fanout) distribute(chunk *bufferpool.Buffer) error {
+	window := minWindow
+	if f.buffers.HasRoom(bufferpool.ShareOptional) {
+		window = maxWindow
+	}
+	f.deadline.Reset(replicaTimeout)
+	waiting := slices.Clone(f.sinks)
+	acceptedCount, hasQuorum := 0, false
+	var slowestAccepted time.Duration
+	for {
+		waiting = slices.DeleteFunc(waiting, func(s *sink) bool {
+			isAccepted, hasEnded := s.offer(chunk, window)
+			if isAccepted {
+				acceptedCount++
+				slowestAccepted = max(slowestAccepted, s.getBusyTime())
+			}
+			return isAccepted || hasEnded
+		})
+		if len(waiting) == 0 && acceptedCount >= quorum {
+			return nil
+		}
+		if acceptedCount >= quorum && !hasQuorum {
+			hasQuorum = true
+			f.deadline.Reset(min(waiting[0].getLagLimit(), 2*slowestAccepted+lagAllowance-waiting[0].getBusyTime()))
+		}
+		select {
+		case <-f.progress:
+		case err := <-f.outcome:
+			return err
+		case <-f.deadline.C:
+			if !hasQuorum {
+				return ErrTimeout
+			}
+			for _, s := range waiting {
+				s.dropAsLagging()
+			}
+			return nil
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	// noticeDelay is how long outcomes are collected for one Notify. A read that
+	// overtakes its notice costs a lookup.
+	noticeDelay = 5 * time.Millisecond
+	// A peer that missed files is told so every missedInterval, until it answers
+	// or maxMissedAttempts have failed. It also finds them by itself, later.
+	missedInterval    = 500 * time.Millisecond
+	maxMissedAttempts = 600
+)
+
+// peer is another volume server.
+type peer struct {
+	replicator *Replicator
+	client     *rpc.Client
+	// laggingUntil is the Unix time in nanoseconds until which no stream waits for the peer.
+	laggingUntil atomic.Int64
+
+	mutex       sync.Mutex
+	notice      *protocol.NotifyRequest // nil while none is scheduled.
+	missed      map[uint32]struct{}     // Volumes; nil while no attempt is scheduled.
+	idleStreams []*stream
+}
+
+func (r *Replicator) getPeer(address string) *peer {
+	found, isKnown := r.peers.Load(address)
+	if !isKnown {
+		found, _ = r.peers.LoadOrStore(address, &peer{replicator: r, client: r.clients.Client(address)})
+	}
+	return found.(*peer)
+}
+
+func (p *peer) queueSaved(file, incarnation uint64, isNamed bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.notice == nil {
+		time.AfterFunc(noticeDelay, p.sendNotice)
+	}
+	if p.notice == nil || p.notice.Incarnation != incarnation {
+		p.notice = &protocol.NotifyRequest{Incarnation: incarnation}
+	}
+	if isNamed {
+		p.notice.NamedFiles = append(p.notice.NamedFiles, file)
+	} else {
+		p.notice.UnnamedFiles = append(p.notice.UnnamedFiles, file)
+	}
+}
+
+func (p *peer) sendNotice() {
+	p.mutex.Lock()
+	notice := p.notice
+	p.notice = nil
+	p.mutex.Unlock()
+	protocol.Notify.Send(p.client, notice)
+}
+
+func (p *peer) queueMissed(volumes ...uint32) { p.scheduleMissed(volumes, 1) }
+
+func (p *peer) scheduleMissed(volumes []uint32, attempt int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.missed == nil {
+		p.missed = map[uint32]struct{}{}
+		time.AfterFunc(missedInterval, func() { p.sendMissed(attempt) })
+	}
+	for _, volume := range volumes {
+		p.missed[volume] = struct{}{}
+	}
+}
+
+func (p *peer) sendMissed(attempt int) {
+	p.mutex.Lock()
+	volumes := slices.Collect(maps.Keys(p.missed))
+	p.missed = nil
+	p.mutex.Unlock()
+	protocol.Notify.Start(p.client, &protocol.NotifyRequest{MissedVolumes: volumes}, func(_ *protocol.Empty, err error) {
+		if err != nil && attempt < maxMissedAttempts && p.replicator.ctx.Err() == nil {
+			p.scheduleMissed(volumes, attempt+1)
+		}
+	})
+}
+
+func (r *Replicator) handleNotify(request *protocol.NotifyRequest, responder rpc.Responder[protocol.Empty]) {
+	markSaved := func(files []uint64, isNamed bool) {
+		for _, file := range files {
+			volume, key := protocol.UnpackFile(file)
+			if local := r.manager.Get(volume); local != nil {
+				local.MarkSaved(key, isNamed)
+			}
+		}
+	}
+	if request.Incarnation == r.incarnation {
+		markSaved(request.NamedFiles, true)
+		markSaved(request.UnnamedFiles, false)
+	}
+	for _, volume := range request.MissedVolumes {
+		if local := r.manager.Get(volume); local != nil {
+			local.SetRepairHint()
+		}
+	}
+	responder.Reply(&protocol.Empty{}, nil)
+}

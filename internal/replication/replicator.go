@@ -1,0 +1,186 @@
+// Package replication saves uploads. The replica that receives an upload is its
+// coordinator: it sends the content to the other replicas, collects their votes,
+// and commits the file once two have fsynced it.
+//
+// A replica votes for one content per key, ever, and any two pairs of three
+// replicas overlap. So at most one content is committed for a key, without a
+// lock or a leader, and any replica may coordinate a retry at any time.
+package replication
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replica"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+// Config holds what a Replicator needs.
+type Config struct {
+	Manager *replica.Manager
+	Buffers *bufferpool.Pool
+	Metrics prometheus.Registerer
+	RPC     *rpc.Server
+	Peers   *rpc.Pool
+}
+
+// Replicator coordinates this server's uploads, and votes on those of other servers.
+type Replicator struct {
+	manager *replica.Manager
+	buffers *bufferpool.Pool
+	clients *rpc.Pool
+	// incarnation identifies this process in its votes.
+	incarnation  uint64
+	peers        sync.Map // Address to *peer.
+	missedCopies prometheus.Counter
+
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// New returns a Replicator, and registers its procedures.
+func New(config Config) *Replicator {
+	r := &Replicator{
+		manager: config.Manager, buffers: config.Buffers, clients: config.Peers, incarnation: rand.Uint64(),
+		missedCopies: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "smalti_volume_missed_copies_total",
+			Help: "Copies of saved uploads that a replica did not confirm, and must fetch later.",
+		}),
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	protocol.Replicate.HandleInline(config.RPC, r.handleReplicate)
+	protocol.Notify.HandleInline(config.RPC, r.handleNotify)
+	protocol.ReplicateStream.Handle(config.RPC, r.serveStream)
+	return r
+}
+
+// Close ends the background work and the streams to other servers.
+func (r *Replicator) Close() { r.cancel() }
+
+// Target is the file that an upload writes.
+type Target struct {
+	Replica *replica.Replica
+	Key     uint32
+	storage.Attributes
+}
+
+func (t *Target) encode(member *protocol.Replica) *protocol.ReplicateRequest {
+	return &protocol.ReplicateRequest{
+		Volume: t.Replica.Volume().Id, Replica: member.Id, Key: t.Key,
+		Name: t.Name, ContentType: t.ContentType, ModifiedAtUnix: t.ModifiedAt,
+	}
+}
+
+func decodeTarget(local *replica.Replica, request *protocol.ReplicateRequest) Target {
+	return Target{Replica: local, Key: request.Key, Attributes: storage.Attributes{
+		Name: request.Name, ContentType: request.ContentType, ModifiedAt: request.ModifiedAtUnix,
+	}}
+}
+
+func (t *Target) describeUpload(digest storage.Digest) storage.Upload {
+	return storage.Upload{Key: t.Key, Attributes: t.Attributes, Mode: t.Replica.GetUploadMode(t.Key), ExpectedDigest: digest}
+}
+
+// ballot is one replica's answer to an upload. err says why the vote is UNKNOWN.
+type ballot struct {
+	vote        protocol.Vote
+	incarnation uint64
+	err         error
+}
+
+// makeBallot returns this server's vote, given the result of storing the content.
+func (r *Replicator) makeBallot(storeErr error) ballot {
+	result := ballot{incarnation: r.incarnation}
+	switch {
+	case storeErr == nil:
+		result.vote = protocol.Vote_VOTE_STORED
+	case errors.Is(storeErr, storage.ErrConflict):
+		result.vote = protocol.Vote_VOTE_CONFLICT
+	case errors.Is(storeErr, storage.ErrDeleted):
+		result.vote = protocol.Vote_VOTE_DELETED
+	case errors.Is(storeErr, storage.ErrNoSpace):
+		result.vote = protocol.Vote_VOTE_NO_SPACE
+	case errors.Is(storeErr, storage.ErrNotFound):
+		result.vote = protocol.Vote_VOTE_CLOSED
+	default:
+		result.err = storeErr
+	}
+	return result
+}
+
+func (b ballot) encode() *protocol.ReplicateResponse {
+	response := &protocol.ReplicateResponse{Vote: b.vote, Incarnation: b.incarnation}
+	if b.err != nil {
+		response.Error = b.err.Error()
+	}
+	return response
+}
+
+func decodeBallot(response *protocol.ReplicateResponse, err error) ballot {
+	if response.GetError() != "" {
+		err = errors.New(response.Error)
+	}
+	return ballot{vote: response.GetVote(), incarnation: response.GetIncarnation(), err: err}
+}
+
+// startVote stores content in the local replica. content must not change until done is called.
+func (r *Replicator) startVote(target *Target, digest storage.Digest, content []byte, done func(ballot)) {
+	if target.Replica.IsDeleted(target.Key) {
+		done(r.makeBallot(storage.ErrDeleted))
+		return
+	}
+	target.Replica.Store().StartAppend(target.describeUpload(digest), content, func(_ storage.FileInfo, err error) {
+		done(r.makeBallot(err))
+	})
+}
+
+var errWrongReplica = errors.New("the server does not have the replica that the upload names")
+
+func (r *Replicator) resolveReplica(ctx context.Context, request *protocol.ReplicateRequest) (*replica.Replica, error) {
+	local, err := r.manager.Resolve(ctx, request.Volume)
+	if err == nil && local.ID() != request.Replica {
+		return nil, errWrongReplica
+	}
+	return local, err
+}
+
+func (r *Replicator) handleReplicate(request *protocol.ReplicateRequest, responder rpc.Responder[protocol.ReplicateResponse]) {
+	reservedBytes := len(request.Content) + RequestOverhead
+	if len(request.Digest) != len(storage.Digest{}) {
+		responder.Reply(nil, rpc.Errorf(rpc.InvalidArgument, "digest has %d bytes", len(request.Digest)))
+		return
+	}
+	if err := r.buffers.Reserve(reservedBytes, bufferpool.ShareRequest); err != nil {
+		responder.Reply(nil, err)
+		return
+	}
+	reply := func(result ballot) {
+		r.buffers.Unreserve(reservedBytes)
+		responder.Reply(result.encode(), nil)
+	}
+	if local := r.manager.Get(request.Volume); local != nil && local.ID() == request.Replica {
+		target := decodeTarget(local, request)
+		r.startVote(&target, storage.Digest(request.Digest), request.Content, reply)
+		return
+	}
+	go func() {
+		local, err := r.resolveReplica(responder.Context(), request)
+		if err != nil {
+			reply(ballot{err: err})
+			return
+		}
+		target := decodeTarget(local, request)
+		r.startVote(&target, storage.Digest(request.Digest), request.Content, reply)
+	}()
+}
+
+// RequestOverhead is the memory that a request is charged besides its content.
+const RequestOverhead = 2 << 10

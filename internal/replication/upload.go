@@ -1,0 +1,262 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strings"
+	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+// quorum is the number of replicas that fsync a file before it is committed.
+const quorum = 2
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+var (
+	errDeleted  = rpc.Errorf(rpc.Gone, "the file is deleted, and its id cannot be used again")
+	errConflict = rpc.Errorf(rpc.Conflict, "the file id already has other content, and files are immutable")
+	errSealed   = rpc.Errorf(rpc.Sealed, "the volume is sealed: assign a new file id")
+	// errNoQuorum is not returned to clients; explainFailure replaces it.
+	errNoQuorum = errors.New("too few replicas stored the content")
+)
+
+type phase uint8
+
+const (
+	phaseVoting phase = iota
+	phaseCommitting
+	phaseSaved
+	phaseFailed
+)
+
+// upload is the coordinator's state of one upload. It is driven by callbacks from
+// the goroutines that deliver votes and the commit, and has none of its own.
+type upload struct {
+	replicator *Replicator
+	Target
+	// size is set before the first vote for the content.
+	size int64
+	// done is called once, with nil if the file is saved.
+	done func(error)
+
+	mutex  sync.Mutex
+	phase  phase
+	voters []voter
+}
+
+type voter struct {
+	member *protocol.Replica
+	peer   *peer // nil for the local replica.
+	ballot
+	hasVoted bool
+	isNamed  bool // As a holder, by the commit.
+}
+
+func (r *Replicator) newUpload(target Target) *upload {
+	members := target.Replica.Volume().Replicas
+	u := &upload{replicator: r, Target: target, voters: make([]voter, len(members))}
+	for index, member := range members {
+		u.voters[index].member = member
+		if member.Id != target.Replica.ID() {
+			u.voters[index].peer = r.getPeer(member.Location.GetAddress())
+		}
+	}
+	return u
+}
+
+// StartUpload saves content of at most protocol.MaxInlineSize bytes, without
+// blocking. It calls release when it no longer needs content, and done with the
+// outcome, in either order. Neither may block.
+func (r *Replicator) StartUpload(target Target, content []byte, release func(), done func(storage.FileInfo, error)) {
+	info := storage.FileInfo{
+		Attributes: target.Attributes, Size: int64(len(content)),
+		Checksum: crc32.Checksum(content, castagnoli), Digest: storage.ComputeDigest(content),
+	}
+	u := r.newUpload(target)
+	u.size = info.Size
+	u.done = func(err error) {
+		if !errors.Is(err, errNoQuorum) {
+			done(info, err)
+			return
+		}
+		go func() {
+			done(info, u.explainFailure(r.ctx, func() (storage.Digest, error) { return info.Digest, nil }))
+		}()
+	}
+	localIndex := 0
+	for index := range u.voters {
+		peer := u.voters[index].peer
+		if peer == nil {
+			localIndex = index
+			continue
+		}
+		request := target.encode(u.voters[index].member)
+		request.Digest, request.Content = info.Digest[:], content
+		protocol.Replicate.Start(peer.client, request, func(response *protocol.ReplicateResponse, err error) {
+			u.recordVote(index, decodeBallot(response, err))
+		})
+	}
+	r.startVote(&u.Target, info.Digest, content, func(result ballot) {
+		release()
+		u.recordVote(localIndex, result)
+	})
+}
+
+// recordVote is called once for each voter.
+func (u *upload) recordVote(index int, result ballot) {
+	u.mutex.Lock()
+	u.voters[index].ballot, u.voters[index].hasVoted = result, true
+	if u.phase != phaseVoting {
+		if u.phase == phaseSaved {
+			u.notify(&u.voters[index])
+		}
+		u.mutex.Unlock()
+		return
+	}
+	storedCount, awaitedCount := u.countVotes(protocol.Vote_VOTE_STORED)
+	var failure error
+	switch {
+	case storedCount == quorum:
+		u.phase = phaseCommitting
+		holders := u.nameHolders()
+		u.mutex.Unlock()
+		u.Replica.StartCommit(u.Key, holders, u.size, u.finishCommit)
+		return
+	case result.vote == protocol.Vote_VOTE_DELETED:
+		u.phase, failure = phaseFailed, errDeleted
+	case storedCount+awaitedCount < quorum:
+		u.phase, failure = phaseFailed, errNoQuorum
+	}
+	u.mutex.Unlock()
+	if failure != nil {
+		u.done(failure)
+	}
+}
+
+func (u *upload) countVotes(vote protocol.Vote) (voteCount, awaitedCount int) {
+	for index := range u.voters {
+		if !u.voters[index].hasVoted {
+			awaitedCount++
+		} else if u.voters[index].vote == vote {
+			voteCount++
+		}
+	}
+	return voteCount, awaitedCount
+}
+
+func (u *upload) nameHolders() (holders [quorum]uint32) {
+	named := holders[:0]
+	for index := range u.voters {
+		if v := &u.voters[index]; v.vote == protocol.Vote_VOTE_STORED {
+			v.isNamed, named = true, append(named, v.member.Id)
+		}
+	}
+	return holders
+}
+
+func (u *upload) finishCommit(state protocol.FileState, err error) {
+	switch {
+	case err != nil:
+	case state == protocol.FileState_FILE_STATE_DELETED:
+		err = errDeleted
+	case state != protocol.FileState_FILE_STATE_SAVED:
+		err = errSealed
+	}
+	u.mutex.Lock()
+	u.phase = phaseFailed
+	if err == nil {
+		u.phase = phaseSaved
+		for index := range u.voters {
+			if u.voters[index].hasVoted {
+				u.notify(&u.voters[index])
+			}
+		}
+	}
+	u.mutex.Unlock()
+	u.done(err)
+}
+
+// notify tells a replica that has voted that the file is saved.
+func (u *upload) notify(v *voter) {
+	volume := u.Replica.Volume().Id
+	switch isStored := v.vote == protocol.Vote_VOTE_STORED; {
+	case isStored && v.peer == nil:
+		u.Replica.MarkSaved(u.Key, v.isNamed)
+	case isStored:
+		v.peer.queueSaved(protocol.PackFile(volume, u.Key), v.incarnation, v.isNamed)
+	case v.peer == nil:
+		u.replicator.missedCopies.Inc()
+		u.Replica.SetRepairHint()
+	default:
+		u.replicator.missedCopies.Inc()
+		v.peer.queueMissed(volume)
+	}
+}
+
+// explainFailure returns the outcome of an upload without a quorum. That is
+// success if it repeats a saved file, whose holders may be away or replaced.
+func (u *upload) explainFailure(ctx context.Context, getDigest func() (storage.Digest, error)) error {
+	record, err := u.Replica.LookupFile(u.Key)
+	switch {
+	case err != nil:
+		return err
+	case record.State == protocol.FileState_FILE_STATE_DELETED:
+		return errDeleted
+	case record.State != protocol.FileState_FILE_STATE_SAVED:
+		return u.describeVotes()
+	}
+	digest, err := getDigest()
+	if err != nil {
+		return err
+	}
+	saved, err := u.Replica.FindSavedDigest(ctx, u.Key, record)
+	if err == nil && saved != digest {
+		return errConflict
+	}
+	return err
+}
+
+// describeVotes returns why the replicas did not store a file that is not saved.
+func (u *upload) describeVotes() error {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	count := func(vote protocol.Vote) int {
+		voteCount, _ := u.countVotes(vote)
+		return voteCount
+	}
+	var causes []string
+	for index := range u.voters {
+		if v := &u.voters[index]; v.err != nil {
+			causes = append(causes, fmt.Sprintf("%s: %v", v.member.Location.GetAddress(), v.err))
+		} else if v.hasVoted {
+			causes = append(causes, v.member.Location.GetAddress()+": "+voteDescriptions[v.vote])
+		}
+	}
+	detail := strings.Join(causes, "; ")
+	switch {
+	case count(protocol.Vote_VOTE_CONFLICT) >= quorum:
+		return errConflict
+	case count(protocol.Vote_VOTE_NO_SPACE) >= quorum:
+		return rpc.Errorf(rpc.NoSpace, "no space for two copies (%s)", detail)
+	case u.Replica.Volume().State >= protocol.VolumeState_VOLUME_STATE_SEALING:
+		return errSealed
+	case count(protocol.Vote_VOTE_CLOSED)+count(protocol.Vote_VOTE_NO_SPACE) > 0:
+		// A retry would get the same vote from that replica.
+		return rpc.Errorf(rpc.Sealed, "the volume is sealed for this key: assign a new file id (%s)", detail)
+	default:
+		return rpc.Errorf(rpc.Unavailable, "fewer than two replicas stored the content (%s)", detail)
+	}
+}
+
+var voteDescriptions = map[protocol.Vote]string{
+	protocol.Vote_VOTE_STORED:   "stored",
+	protocol.Vote_VOTE_CONFLICT: "has other content",
+	protocol.Vote_VOTE_NO_SPACE: "no space left on the disk",
+	protocol.Vote_VOTE_CLOSED:   "sealed or restarted after the assign",
+}

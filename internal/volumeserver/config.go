@@ -1,0 +1,60 @@
+package volumeserver
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+const (
+	// DefaultMaxFileSize is the default of Config.MaxFileSize.
+	DefaultMaxFileSize = 16 << 30
+	// DefaultMemoryLimit is the default of Config.MemoryLimit.
+	DefaultMemoryLimit = 512 << 20
+	// DefaultClientTimeout is the default of Config.ClientTimeout.
+	DefaultClientTimeout = 30 * time.Second
+)
+
+// Config describes a volume server. The zero value of an optional field selects its default.
+type Config struct {
+	// ClusterID is stored on every disk. A disk of another cluster is refused.
+	ClusterID string
+	// Address is the host:port at which other nodes reach this server.
+	Address string
+	// PublicAddress is the host:port for clients. Optional; the default is Address.
+	PublicAddress string
+	// Rack and Host are the failure domain. Optional.
+	Rack, Host string
+	// MetadataAddresses are the host:port of the metadata nodes.
+	MetadataAddresses []string
+	// Directories has one data directory for each disk.
+	Directories []string
+	// DiskCapacity limits the bytes stored in each directory. Optional; the default is the file system's space.
+	DiskCapacity uint64
+	// MaxFileSize is the largest content in bytes. A larger upload gets 413. Optional.
+	MaxFileSize int64
+	// MemoryLimit bounds the bytes of content in memory. Requests past it get 503. Optional.
+	MemoryLimit int64
+	// ClientTimeout ends an HTTP transfer that makes no progress for this long,
+	// or an upload that falls this far behind 1 KiB per second. Optional.
+	ClientTimeout time.Duration
+	// FileSystem is replaced by tests. Optional; the default is vfs.OS.
+	FileSystem vfs.FS
+}
+
+func (c *Config) validate() error {
+	switch {
+	case len(c.Directories) == 0:
+		return errors.New("a volume server needs at least one data directory")
+	case len(c.MetadataAddresses) == 0:
+		return errors.New("a volume server needs the address of at least one metadata node")
+	case c.MaxFileSize < 0 || c.MaxFileSize > storage.MaxFileSize:
+		return fmt.Errorf("the maximum file size %d is not between 1 and %d bytes", c.MaxFileSize, int64(storage.MaxFileSize))
+	case c.MemoryLimit < 0:
+		return fmt.Errorf("the memory limit %d is negative", c.MemoryLimit)
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package volumeserver
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replica"
+	"github.com/mosaic-lens/smalti/internal/replication"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+// readMemory is what a read of a small file is charged: a goroutine and a storage buffer.
+const readMemory = 32 << 10
+
+func (s *Server) registerProcedures(server *rpc.Server) {
+	protocol.Put.HandleInline(server, s.handlePut)
+	protocol.Get.HandleInline(server, s.handleGet)
+	protocol.Remove.Handle(server, s.handleRemove)
+}
+
+func decodeID(encoded *protocol.FileID) (fileid.ID, error) {
+	id, err := encoded.Decode()
+	if err != nil {
+		return id, rpc.Errorf(rpc.InvalidArgument, "malformed file id: %v", err)
+	}
+	return id, nil
+}
+
+func encodeInfo(info *storage.FileInfo) *protocol.FileInfo {
+	return &protocol.FileInfo{
+		Size: uint64(info.Size), Checksum: info.Checksum,
+		Name: info.Name, ContentType: info.ContentType, ModifiedAtUnix: info.ModifiedAt,
+	}
+}
+
+// handlePut starts the upload on the connection's goroutine, unless it must wait to learn of the volume.
+func (s *Server) handlePut(request *protocol.PutRequest, responder rpc.Responder[protocol.FileInfo]) {
+	startTime := time.Now()
+	reply := func(info storage.FileInfo, err error) {
+		s.metrics.uploads.observe(startTime, info.Size, err)
+		responder.Reply(encodeInfo(&info), err)
+	}
+	reservedBytes := len(request.Content) + replication.RequestOverhead
+	if err := s.buffers.Reserve(reservedBytes, bufferpool.ShareRequest); err != nil {
+		reply(storage.FileInfo{}, err)
+		return
+	}
+	release := func() { s.buffers.Unreserve(reservedBytes) }
+	start := func() {
+		target, err := s.admitPut(responder.Context(), request)
+		if err != nil {
+			release()
+			reply(storage.FileInfo{}, err)
+			return
+		}
+		s.replicator.StartUpload(target, request.Content, release, reply)
+	}
+	if s.manager.Get(request.Id.GetVolume()) != nil {
+		start()
+	} else {
+		go start()
+	}
+}
+
+func (s *Server) admitPut(ctx context.Context, request *protocol.PutRequest) (target replication.Target, err error) {
+	id, err := decodeID(request.Id)
+	if err != nil {
+		return target, err
+	}
+	if len(request.Content) > protocol.MaxInlineSize {
+		return target, rpc.Errorf(rpc.TooLarge, "content of %d bytes exceeds the limit of %d for one call: use HTTP", len(request.Content), protocol.MaxInlineSize)
+	}
+	if err := s.checkSize(int64(len(request.Content))); err != nil {
+		return target, err
+	}
+	local, err := s.admitUpload(ctx, id, request.Token)
+	if err != nil {
+		return target, err
+	}
+	local.BeginUpload()
+	local.EndUpload() // The content is here, so the upload ends while the heartbeats still report it.
+	return makeTarget(local, id, request.Name, request.ContentType)
+}
+
+func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder[protocol.GetResponse]) {
+	startTime := time.Now()
+	reply := func(response *protocol.GetResponse, err error) {
+		s.metrics.reads.observe(startTime, int64(len(response.GetContent())), err)
+		responder.Reply(response, err)
+	}
+	if err := s.buffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
+		reply(nil, err)
+		return
+	}
+	go func() {
+		defer s.buffers.Unreserve(readMemory)
+		var file *replica.File
+		id, err := decodeID(request.Id)
+		if err == nil {
+			file, err = s.openFile(responder.Context(), id)
+		}
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		defer file.Close()
+		content, err := readInline(responder.Context(), file, request)
+		reply(&protocol.GetResponse{Info: encodeInfo(&file.Info), Content: content}, err)
+	}()
+}
+
+// readInline returns the requested range, or nothing if that is too long for a frame.
+// The bytes are valid until the file is closed.
+func readInline(ctx context.Context, file *replica.File, request *protocol.GetRequest) ([]byte, error) {
+	size := uint64(file.Info.Size)
+	offset := min(request.Offset, size)
+	length := min(request.Length, size-offset)
+	if length == 0 || length > protocol.MaxInlineSize {
+		return nil, nil
+	}
+	prefix, err := file.Next(ctx, int64(offset), int64(length))
+	if err != nil || uint64(len(prefix)) == length {
+		return prefix, err
+	}
+	content := bytes.NewBuffer(append(make([]byte, 0, length), prefix...))
+	err = file.WriteRange(ctx, content, int64(offset)+int64(len(prefix)), int64(length)-int64(len(prefix)))
+	return content.Bytes(), err
+}
+
+func (s *Server) handleRemove(ctx context.Context, request *protocol.FileID) (*protocol.RemoveResponse, error) {
+	startTime := time.Now()
+	var size int64
+	id, err := decodeID(request)
+	if err == nil {
+		size, err = s.deleteFile(ctx, id)
+	}
+	s.metrics.deletes.observe(startTime, size, err)
+	return &protocol.RemoveResponse{Size: uint64(size)}, err
+}

@@ -1,0 +1,119 @@
+// Package volumeserver serves the files of one volume server, over HTTP and RPC.
+package volumeserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/node"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replica"
+	"github.com/mosaic-lens/smalti/internal/replication"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+// Server is a volume server. It implements node.Service.
+type Server struct {
+	config     Config
+	auth       *auth.Authority
+	disks      []*storage.Disk
+	buffers    *bufferpool.Pool
+	manager    *replica.Manager
+	replicator *replication.Replicator
+	submit     http.Handler
+	metrics    *metrics
+}
+
+// New opens the disks, and registers the server's procedures.
+func New(config Config, environment node.Environment) (*Server, error) {
+	config.PublicAddress = cmp.Or(config.PublicAddress, config.Address)
+	config.MaxFileSize = cmp.Or(config.MaxFileSize, DefaultMaxFileSize)
+	config.MemoryLimit = cmp.Or(config.MemoryLimit, DefaultMemoryLimit)
+	config.ClientTimeout = cmp.Or(config.ClientTimeout, DefaultClientTimeout)
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	s := &Server{config: config, auth: environment.Auth, buffers: bufferpool.New(config.MemoryLimit)}
+	if err := s.openDisks(environment); err != nil {
+		return nil, errors.Join(err, s.closeDisks())
+	}
+	s.metrics = newMetrics(environment.Metrics, s.buffers)
+	s.manager = replica.NewManager(replica.Config{
+		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress},
+		Rack:     config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses, Disks: s.disks,
+		Logger: environment.Logger, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
+	})
+	s.replicator = replication.New(replication.Config{
+		Manager: s.manager, Buffers: s.buffers, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
+	})
+	s.submit = &httpapi.SubmitHandler{Auth: environment.Auth, Client: environment.HTTP, Assign: s.assign}
+	s.registerProcedures(environment.RPC)
+	return s, nil
+}
+
+func (s *Server) openDisks(environment node.Environment) error {
+	storageMetrics := storage.NewMetrics(environment.Metrics)
+	directories := map[uint64]string{}
+	for _, directory := range s.config.Directories {
+		disk, err := storage.OpenDisk(storage.Options{
+			FS: s.config.FileSystem, Directory: directory, ClusterID: s.config.ClusterID,
+			CapacityBytes: int64(s.config.DiskCapacity), Logger: environment.Logger, Metrics: storageMetrics,
+		})
+		if err != nil {
+			return err
+		}
+		s.disks = append(s.disks, disk)
+		if original, isCopy := directories[disk.ID()]; isCopy {
+			return fmt.Errorf("directories %s and %s are copies of one disk", original, directory)
+		}
+		directories[disk.ID()] = directory
+	}
+	return nil
+}
+
+func (s *Server) closeDisks() (err error) {
+	for _, disk := range s.disks {
+		err = errors.Join(err, disk.Close())
+	}
+	return err
+}
+
+// Run registers the server and maintains its replicas until ctx ends. It then closes the disks.
+func (s *Server) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.manager.Run(ctx) })
+	err := group.Wait()
+	s.replicator.Close()
+	return errors.Join(err, s.closeDisks())
+}
+
+// CheckReady returns nil if the server has a working disk and reaches a majority of the metadata nodes.
+func (s *Server) CheckReady(ctx context.Context) error { return s.manager.CheckReady(ctx) }
+
+// Drain steers new assigns to other servers. The server keeps serving.
+func (s *Server) Drain(ctx context.Context) { s.manager.Leave(ctx) }
+
+func (s *Server) assign(ctx context.Context) (httpapi.Assignment, error) {
+	run, err := s.manager.Assign(ctx)
+	if err != nil {
+		return httpapi.Assignment{}, err
+	}
+	id := fileid.ID{Volume: run.Volume, BaseKey: run.FirstKey, BatchCount: 1, MAC: run.Macs[0]}
+	assignment := httpapi.Assignment{FileID: id.String()}
+	if len(run.Tokens) > 0 {
+		assignment.Token = run.Tokens[0]
+	}
+	for _, location := range run.Locations {
+		assignment.Replicas = append(assignment.Replicas, httpapi.Location{URL: location.Address, PublicURL: location.PublicAddress})
+	}
+	return assignment, nil
+}
