@@ -65,6 +65,7 @@ type Controller struct {
 	sweep   *sweep
 	// drainCount is the number of volumes that stopped being writable since the last round.
 	drainCount atomic.Int64
+	outOfSpace atomic.Bool
 
 	// Only Run's goroutine uses the remaining fields.
 	roundCount     int
@@ -137,6 +138,10 @@ func (c *Controller) Run(ctx context.Context) error {
 	}
 }
 
+// IsOutOfSpace reports whether, in the last round, every volume was full and the
+// disks had no room for another, whether or not their servers were reachable.
+func (c *Controller) IsOutOfSpace() bool { return c.outOfSpace.Load() }
+
 func (c *Controller) newPlanner() *scheduler.Planner {
 	return scheduler.NewPlanner(c.config.Policy, c.state, c.health.getHealth, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 }
@@ -153,6 +158,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	}
 	c.settings = settings
 	planner := c.newPlanner()
+	c.outOfSpace.Store(planner.IsOutOfSpace())
 	creations := planner.PlanCreations(c.predictDemand())
 	c.enqueueEvacuations(planner)
 	changes, completeReplicas := c.planVolumes(planner, now)

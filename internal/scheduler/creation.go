@@ -88,10 +88,23 @@ func (p *Planner) hasTooManyIdleDisks() bool {
 	return idleCount > eligibleCount/idleDiskDivisor
 }
 
-// chooseCopyset extends disks with disks of the given health, as far as it can.
-// It prefers the fewest writable volumes, then the lowest utilization.
+// IsOutOfSpace reports whether space is the only reason that no volume is
+// writable: none could be created even if every server were reachable.
+func (p *Planner) IsOutOfSpace() bool {
+	canPlace := func(isEligible func(*disk) bool) bool {
+		return len(p.extendCopyset(nil, isEligible)) == metadata.ReplicaCount
+	}
+	return len(p.writable) == 0 && !canPlace((*disk).canTakeVolume) && canPlace((*disk).isInService)
+}
+
+// chooseCopyset extends disks with disks of the given health that have room.
 func (p *Planner) chooseCopyset(disks []*disk, health Health) []*disk {
-	isEligible := func(d *disk) bool { return d.health == health && d.canTakeVolume() }
+	return p.extendCopyset(disks, func(d *disk) bool { return d.health == health && d.canTakeVolume() })
+}
+
+// extendCopyset adds as many eligible disks as it can, up to a full replica set.
+// It prefers the fewest writable volumes, then the lowest utilization.
+func (p *Planner) extendCopyset(disks []*disk, isEligible func(*disk) bool) []*disk {
 	getLoad := func(d *disk) float64 { return float64(d.writableCount) + d.getUtilization() }
 	for len(disks) < metadata.ReplicaCount {
 		chosen := p.chooseDisk(p.disks, disks, isEligible, getLoad)
