@@ -1,0 +1,119 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/client"
+)
+
+// startStore serves the HTTP API from a map, with the named defect.
+func startStore(t *testing.T, defect string) client.Config {
+	var files sync.Map
+	var nextKey atomic.Int64
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /dir/assign", func(writer http.ResponseWriter, request *http.Request) {
+		count := nextKey.Add(1)
+		key := count
+		if defect == "repeats keys" && count > 30 {
+			key = 1
+		}
+		_, _ = fmt.Fprintf(writer, `{"fid":"1,%06x%018x","url":%q}`, key, count, request.Host)
+	})
+	mux.HandleFunc("PUT /{id}", func(writer http.ResponseWriter, request *http.Request) {
+		content, _ := io.ReadAll(request.Body)
+		_, _ = fmt.Fprintf(writer, `{"size":%d}`, len(content))
+		switch defect {
+		case "corrupts files":
+			content[len(content)-1]++
+		case "truncates files":
+			content = content[:len(content)-1]
+		case "loses files":
+			return
+		}
+		files.Store(request.PathValue("id"), content)
+	})
+	mux.HandleFunc("GET /{id}", func(writer http.ResponseWriter, request *http.Request) {
+		if content, found := files.Load(request.PathValue("id")); found {
+			_, _ = writer.Write(content.([]byte))
+		} else {
+			http.NotFound(writer, request)
+		}
+	})
+	mux.HandleFunc("DELETE /{id}", func(writer http.ResponseWriter, request *http.Request) {
+		if defect != "ignores deletes" {
+			files.Delete(request.PathValue("id"))
+		}
+		_, _ = io.WriteString(writer, "{}")
+	})
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return client.Config{Addresses: []string{server.Listener.Addr().String()}}
+}
+
+func TestEachDefectOfAStoreIsReported(t *testing.T) {
+	for defect, expected := range map[string]string{
+		"none":            "",
+		"repeats keys":    "assigned twice",
+		"corrupts files":  "content differs",
+		"truncates files": "content ends",
+		"loses files":     "is missing",
+		"ignores deletes": "deleted file",
+	} {
+		t.Run(defect, func(t *testing.T) {
+			command := Command{
+				Protocol: "http", Rate: 1000, Concurrency: 8, Preload: 20, ReadBack: true, Seed: 1, RangeSize: 1,
+				Duration: 200 * time.Millisecond, Timeout: time.Minute, Interval: time.Second,
+			}
+			require.NoError(t, command.Mix.UnmarshalText([]byte("Upload=2, read ,delete")))
+			require.NoError(t, command.Sizes.UnmarshalText([]byte("1-20 KiB")))
+			err := command.Execute(t.Context(), startStore(t, defect), io.Discard)
+			if expected == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, expected)
+			}
+		})
+	}
+}
+
+func TestFailuresRankAsInfiniteLatency(t *testing.T) {
+	recorder := newRecorder(time.Now(), time.Second)
+	for index := range 1000 {
+		next := sample{operation: Upload, offset: time.Duration(index) * time.Millisecond, latency: time.Millisecond}
+		if index >= 500 && index < 505 {
+			next.err = io.EOF
+		}
+		recorder.add([]sample{next})
+	}
+	report := recorder.buildReport(0, time.Second)
+	result := report.Results[0]
+	require.EqualValues(t, 1, result.P99)
+	require.True(t, math.IsInf(float64(result.P999), 1))
+	require.EqualValues(t, 5, result.LongestGap)
+	require.ErrorContains(t, report.Check(), "5 operations failed")
+}
+
+func TestZipfFavorsLowIndexes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for exponent, expectedShare := range map[float64]float64{0: 0.01, 1: math.Log(11) / math.Log(1001), 2: 0.91} {
+		const drawCount = 20000
+		hitCount := 0
+		for range drawCount {
+			if drawZipf(random, exponent, 1000) < 10 {
+				hitCount++
+			}
+		}
+		require.InDelta(t, expectedShare, float64(hitCount)/drawCount, 0.01, "exponent %g", exponent)
+	}
+}
