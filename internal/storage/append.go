@@ -71,6 +71,16 @@ func (r *Replica) Delete(keys []uint32) error {
 	return r.committer.runBarrier(func() {})
 }
 
+// Discard turns the files of keys into garbage, and frees the keys. It is for
+// uploads that can no longer be committed. After a crash, the files may reappear.
+func (r *Replica) Discard(keys []uint32) error {
+	requests := make([]*request, len(keys))
+	for i, key := range keys {
+		requests[i] = &request{operation: operationDiscard, key: key}
+	}
+	return r.committer.commitAll(requests)
+}
+
 func waitForResult(start func(done func(FileInfo, error))) (info FileInfo, err error) {
 	finished := make(chan struct{})
 	start(func(resultInfo FileInfo, resultErr error) {

@@ -39,6 +39,9 @@ func (b Bitmap) Subtract(other Bitmap) Bitmap {
 	return difference
 }
 
+// Intersect returns a new set of the keys that are also in other.
+func (b Bitmap) Intersect(other Bitmap) Bitmap { return b.Subtract(b.Subtract(other)) }
+
 // Keys yields the keys in increasing order.
 func (b Bitmap) Keys() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {

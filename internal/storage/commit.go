@@ -17,6 +17,8 @@ const (
 	operationMove
 	// operationCopy appends a record that changes no entry.
 	operationCopy
+	// operationDiscard frees a key without a record.
+	operationDiscard
 	// operationBarrier completes when all earlier requests are durable.
 	operationBarrier
 )
@@ -27,7 +29,7 @@ type request struct {
 	mode        Mode
 	header      header
 	payload     []byte
-	key         uint32   // of operationMove
+	key         uint32   // of operationMove and operationDiscard
 	source      location // of operationMove
 	queuedBytes int64
 
@@ -106,6 +108,25 @@ func (c *committer) enqueue(add func()) bool {
 		c.exited.Go(c.run)
 	}
 	return true
+}
+
+// commitAll submits requests together, and returns the first of their errors.
+func (c *committer) commitAll(requests []*request) error {
+	var pending sync.WaitGroup
+	var firstErr error
+	pending.Add(len(requests))
+	done := func(_ FileInfo, err error) {
+		firstErr = cmp.Or(firstErr, err)
+		pending.Done()
+	}
+	for _, q := range requests {
+		q.done = done
+	}
+	if !c.enqueue(func() { c.queue = append(c.queue, requests...) }) {
+		return ErrClosed
+	}
+	pending.Wait()
+	return firstErr
 }
 
 // runBarrier waits until all earlier requests are durable, and calls action on
@@ -221,6 +242,12 @@ func (c *committer) stage(b *batch, q *request) error {
 		return c.stageStore(b, q)
 	case operationMove:
 		return c.stageMove(b, q)
+	case operationDiscard:
+		staged, err := c.findChange(b, q.key)
+		if err == nil && staged.next.state == stateStored {
+			b.changes[q.key] = change{previous: staged.previous}
+		}
+		return err
 	case operationCopy:
 		b.needsSync = true
 		return c.stageRecord(b, q.header, q.payload, forMaintenance)

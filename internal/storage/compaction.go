@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"syscall"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
@@ -293,24 +292,6 @@ func (c *compaction) commitMoves(ctx context.Context) error {
 		return err
 	}
 	return c.replica.committer.commitAll(c.moves)
-}
-
-func (c *committer) commitAll(requests []*request) error {
-	var pending sync.WaitGroup
-	var firstErr error
-	pending.Add(len(requests))
-	done := func(_ FileInfo, err error) {
-		firstErr = cmp.Or(firstErr, err)
-		pending.Done()
-	}
-	for _, q := range requests {
-		q.done = done
-	}
-	if !c.enqueue(func() { c.queue = append(c.queue, requests...) }) {
-		return ErrClosed
-	}
-	pending.Wait()
-	return firstErr
 }
 
 func (c *compaction) discardMoves() {

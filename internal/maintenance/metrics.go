@@ -1,0 +1,37 @@
+package maintenance
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	missingFiles       prometheus.Gauge
+	repairFailures     prometheus.Counter
+	abandonedFiles     prometheus.Counter
+	scrubbedBytes      prometheus.Counter
+	scrubErrors        prometheus.Counter
+	scrubPasses        prometheus.Counter
+	compactions        prometheus.Counter
+	compactionFailures prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		missingFiles: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "smalti_maintenance_missing_files",
+			Help: "Saved files that this server should have an intact copy of, and does not.",
+		}),
+		repairFailures:     newCounter("smalti_maintenance_repair_failures_total", "Attempts to reconcile a replica that failed and will be repeated."),
+		abandonedFiles:     newCounter("smalti_maintenance_abandoned_files_total", "Copies discarded because their volume was sealed without them."),
+		scrubbedBytes:      newCounter("smalti_maintenance_scrubbed_bytes_total", "Content bytes verified by the scrub."),
+		scrubErrors:        newCounter("smalti_maintenance_scrub_errors_total", "Corrupt copies found by the scrub."),
+		scrubPasses:        newCounter("smalti_maintenance_scrub_passes_total", "Completed scrubs of a whole disk."),
+		compactions:        newCounter("smalti_maintenance_compactions_total", "Completed compactions."),
+		compactionFailures: newCounter("smalti_maintenance_compaction_failures_total", "Compactions that were given up after an error."),
+	}
+}

@@ -1,0 +1,220 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+const (
+	// A server compares at most this many replicas with the metadata, which
+	// bounds its load on the metadata nodes after a restart.
+	checksPerSecond  = 200
+	checkConcurrency = 4
+
+	// An unsealed replica is polled, because it cannot know what it has missed.
+	activeInterval = 5 * time.Second
+	idleInterval   = 15 * time.Second
+	// suspectInterval is long enough for a third copy in flight to arrive and be reported.
+	suspectInterval = 1500 * time.Millisecond
+
+	minRetryDelay = 500 * time.Millisecond
+	maxRetryDelay = 10 * time.Second
+
+	repairPageLength = 256
+)
+
+// reconciliation is the state of a task's comparisons with the metadata.
+type reconciliation struct {
+	// Guarded by Service.mutex.
+	isRunning    bool
+	due          time.Time // zero if a sealed replica is complete
+	lastEnd      time.Time
+	sawSeal      bool
+	corrupt      []uint32 // found by the scrub
+	missingCount int
+
+	// These belong to the run in progress.
+	suspects       storage.Bitmap // not held in the previous run
+	committedCount int
+	retryDelay     time.Duration
+}
+
+// request moves the next run forward to the given time.
+func (r *reconciliation) request(due time.Time) {
+	if r.due.IsZero() || due.Before(r.due) {
+		r.due = due
+	}
+}
+
+// scheduleReconciliation starts a run if one is due, and otherwise returns when one is.
+func (s *Service) scheduleReconciliation(t *task, now time.Time) time.Time {
+	r := &t.reconciliation
+	if r.isRunning {
+		return time.Time{}
+	}
+	if t.replica.TakeRepairHint() {
+		r.request(r.lastEnd.Add(suspectInterval)) // in the past before the first run
+	}
+	if !r.sawSeal && isSealed(t.replica.Volume()) {
+		r.sawSeal = true
+		r.request(now)
+	}
+	if r.due.IsZero() || r.due.After(now) {
+		return r.due
+	}
+	corrupt := r.corrupt
+	r.isRunning, r.due, r.corrupt = true, time.Time{}, nil
+	s.workers.Go(func() {
+		interval, err := s.reconcile(t, corrupt)
+		if err != nil {
+			r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
+			interval = r.retryDelay
+			s.reportFailure(t, "repair failed", err, s.metrics.repairFailures.Inc)
+		} else {
+			r.retryDelay = 0
+		}
+		s.update(func() {
+			if r.isRunning, r.lastEnd = false, time.Now(); interval > 0 {
+				r.request(r.lastEnd.Add(interval))
+			}
+		})
+	})
+	return time.Time{}
+}
+
+func (s *Service) reportFailure(t *task, message string, err error, count func()) {
+	if t.ctx.Err() == nil && !errors.Is(err, storage.ErrClosed) {
+		count()
+		s.logger.Warn(message, "volume", t.replica.Store().ID().Volume, "error", err)
+	}
+}
+
+func isSealed(volume *protocol.Volume) bool {
+	return volume.GetState() == protocol.VolumeState_VOLUME_STATE_SEALED
+}
+
+// difference is how a replica differs from the metadata.
+type difference struct {
+	isSealed bool
+	// live are the committed files that are not deleted.
+	live storage.Bitmap
+	// absent are the live files without a local copy.
+	absent storage.Bitmap
+	// unheld adds those whose copy the metadata does not know to be the committed content.
+	unheld         storage.Bitmap
+	committedCount int
+}
+
+// reconcile fetches and reports what the replica lacks. It returns when to run
+// again, or zero if the replica is complete for good.
+func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
+	r := &t.reconciliation
+	defer func() { s.update(func() { r.corrupt = append(r.corrupt, corrupt...) }) }()
+	d, err := s.compare(t.ctx, t)
+	if err != nil {
+		return 0, err
+	}
+	needed, interval := d.unheld, time.Duration(0)
+	if !d.isSealed {
+		// The third copy of a recent upload is usually on its way.
+		needed = d.unheld.Intersect(r.suspects)
+		switch {
+		case d.absent.Subtract(needed).Count() > 0:
+			interval = suspectInterval
+		case d.committedCount != r.committedCount || d.unheld.Count() > 0:
+			interval = activeInterval
+		default:
+			interval = idleInterval
+		}
+		r.suspects, r.committedCount = d.unheld, d.committedCount
+	} else {
+		r.suspects = nil
+	}
+	corrupt = slices.DeleteFunc(corrupt, func(key uint32) bool { return !d.live.Contains(key) })
+	missingCount := d.absent.Intersect(needed).Count() + len(corrupt)
+	reduceMissing := func(repairedCount int) {
+		missingCount -= repairedCount
+		t.replica.SetMissingCount(uint32(missingCount))
+		s.update(func() { r.missingCount = missingCount })
+	}
+	reduceMissing(0)
+
+	// A file that cannot be repaired does not hold up the others.
+	corrupt = slices.DeleteFunc(corrupt, func(key uint32) bool {
+		repairErr := t.replica.RepairCorrupt(t.ctx, key, t.limits.repairRate.wait)
+		if err = cmp.Or(err, repairErr); repairErr == nil {
+			reduceMissing(1)
+		}
+		return repairErr == nil
+	})
+	for page := range slices.Chunk(slices.Collect(needed.Keys()), repairPageLength) {
+		absentCount := countContained(d.absent, page)
+		repairErr := t.repairPage(page, absentCount)
+		if err = cmp.Or(err, repairErr); repairErr == nil {
+			reduceMissing(absentCount)
+		} else if t.ctx.Err() != nil || errors.Is(repairErr, storage.ErrNoSpace) {
+			break
+		}
+	}
+	return interval, err
+}
+
+// repairPage holds a slot for one page only, so that the copy of a whole volume
+// takes turns with small repairs.
+func (t *task) repairPage(keys []uint32, absentCount int) error {
+	return t.limits.repairSlots.run(t.ctx, func() error {
+		if err := t.limits.repairRate.wait(t.ctx, absentCount*fileCost); err != nil {
+			return err
+		}
+		return t.replica.Repair(t.ctx, keys, t.limits.repairRate.wait)
+	})
+}
+
+func countContained(set storage.Bitmap, keys []uint32) (count int) {
+	for _, key := range keys {
+		if set.Contains(key) {
+			count++
+		}
+	}
+	return count
+}
+
+// compare returns what the replica lacks, and turns what it has in excess into
+// garbage: deleted files and, once the seal is final, files never committed.
+func (s *Service) compare(ctx context.Context, t *task) (d difference, err error) {
+	err = s.checkSlots.run(ctx, func() error {
+		if err := s.checkRate.wait(ctx, 1); err != nil {
+			return err
+		}
+		states, err := t.replica.LoadStates(ctx)
+		if err != nil {
+			return err
+		}
+		store := t.replica.Store()
+		stored, tombstones, err := store.ListKeys()
+		if err != nil {
+			return err
+		}
+		committed, deleted := storage.Bitmap(states.Committed), storage.Bitmap(states.Deleted)
+		d = difference{isSealed: isSealed(states.Volume), live: committed.Subtract(deleted), committedCount: committed.Count()}
+		d.absent, d.unheld = d.live.Subtract(stored), d.live.Subtract(stored.Intersect(states.Held))
+
+		if keys := slices.Collect(deleted.Subtract(tombstones).Keys()); len(keys) > 0 {
+			if err := store.Delete(keys); err != nil {
+				return err
+			}
+		}
+		if abandoned := slices.Collect(stored.Subtract(committed).Subtract(deleted).Keys()); d.isSealed && len(abandoned) > 0 {
+			s.metrics.abandonedFiles.Add(float64(len(abandoned)))
+			return store.Discard(abandoned)
+		}
+		return nil
+	})
+	return d, err
+}
