@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -134,7 +135,7 @@ func (f *fixture) saveFiles(first, end uint32) {
 }
 
 func (f *fixture) changeVolume(change func(*protocol.Volume)) {
-	volume := f.Volume().CloneVT()
+	volume := proto.CloneOf(f.Volume())
 	change(volume)
 	f.volume.Store(volume)
 	f.changed <- struct{}{}

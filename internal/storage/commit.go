@@ -226,7 +226,7 @@ func (c *committer) stageTombstones(b *batch, keys []uint32) {
 		if err != nil || key > MaxKey || staged.next.state == stateDeleted {
 			return true
 		}
-		b.changes[key] = change{previous: staged.previous, next: entry{state: stateDeleted}}
+		b.changes[key] = change{previous: staged.previous, next: staged.next.toTombstone()}
 		return false
 	})
 	for part := range slices.Chunk(keys, maxTombstonesPerRecord) {
@@ -285,7 +285,7 @@ func (c *committer) stageStore(b *batch, q *request) error {
 
 func (c *committer) stageMove(b *batch, q *request) error {
 	staged, err := c.findChange(b, q.key)
-	if err != nil || staged.record != nil || staged.next.location != q.source {
+	if err != nil || staged.record != nil || staged.next.state != stateStored || staged.next.location != q.source {
 		return err // the file was deleted or replaced meanwhile
 	}
 	if q.header == nil {

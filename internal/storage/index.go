@@ -53,6 +53,12 @@ func makeStoredEntry(h header, at location) entry {
 	return entry{at, uint32(h.recordLength()), uint16(h.chunkCount()), stateStored}
 }
 
+// toTombstone keeps the location, from which Stat describes a deleted file.
+func (e entry) toTombstone() entry {
+	e.state = stateDeleted
+	return e
+}
+
 // getStoredBytes returns the length of the file's record and chunks.
 func (e entry) getStoredBytes() int64 {
 	return int64(e.recordLength) + int64(e.chunkCount)*chunkRecordSize

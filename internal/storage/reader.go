@@ -96,13 +96,30 @@ func (r *Replica) Open(key uint32) (*Reader, error) {
 }
 
 // Stat returns the description of the file of key, without reading its content.
+// With ErrDeleted it also returns the description, until compaction drops the file.
 func (r *Replica) Stat(key uint32) (FileInfo, error) {
 	file, err := r.openRecord(key, 0)
+	if errors.Is(err, ErrDeleted) {
+		return r.describeDeletedFile(key), err
+	}
 	if err != nil {
 		return FileInfo{}, r.describeReadError(key, err)
 	}
 	defer file.release()
 	return file.header.getFileInfo(), nil
+}
+
+func (r *Replica) describeDeletedFile(key uint32) FileInfo {
+	e, err := r.findEntry(key)
+	if err != nil {
+		return FileInfo{}
+	}
+	file, err := r.readFileRecord(key, e, headerPrefetchLength)
+	if err != nil {
+		return FileInfo{}
+	}
+	defer file.release()
+	return file.header.getFileInfo()
 }
 
 // openRecord reads the current record of key; whole, if it has at most wholeLength bytes.

@@ -193,6 +193,9 @@ func (r *Replica) replayEntry(key uint32, next entry) error {
 	if err != nil || previous.state == stateDeleted {
 		return err
 	}
+	if next.state == stateDeleted {
+		next = previous.toTombstone()
+	}
 	r.setEntryLocked(key, previous, next)
 	if len(r.recentEntries)%checkpointEntryCount != 0 {
 		return nil

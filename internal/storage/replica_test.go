@@ -100,6 +100,9 @@ func TestKeyHoldsOneContent(t *testing.T) {
 		require.ErrorIs(t, appendFile(mode, second), ErrDeleted)
 	}
 	requireReadError(t, r, 5, ErrDeleted)
+	info, err = r.Stat(1)
+	require.ErrorIs(t, err, ErrDeleted)
+	require.EqualValues(t, len(second), info.Size)
 	stored, deleted, err := r.ListKeys()
 	require.NoError(t, err)
 	require.Zero(t, stored.Count())
