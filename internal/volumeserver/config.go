@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/maintenance"
 	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
@@ -41,6 +42,8 @@ type Config struct {
 	// ClientTimeout ends an HTTP transfer that makes no progress for this long,
 	// or an upload that falls this far behind 1 KiB per second. Optional.
 	ClientTimeout time.Duration
+	// Maintenance limits repair, compaction and scrub. Optional.
+	Maintenance maintenance.Config
 	// FileSystem is replaced by tests. Optional; the default is vfs.OS.
 	FileSystem vfs.FS
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/maintenance"
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replica"
@@ -23,14 +24,15 @@ import (
 
 // Server is a volume server. It implements node.Service.
 type Server struct {
-	config     Config
-	auth       *auth.Authority
-	disks      []*storage.Disk
-	buffers    *bufferpool.Pool
-	manager    *replica.Manager
-	replicator *replication.Replicator
-	submit     http.Handler
-	metrics    *metrics
+	config      Config
+	auth        *auth.Authority
+	disks       []*storage.Disk
+	buffers     *bufferpool.Pool
+	manager     *replica.Manager
+	replicator  *replication.Replicator
+	maintenance *maintenance.Service
+	submit      http.Handler
+	metrics     *metrics
 }
 
 // New opens the disks, and registers the server's procedures.
@@ -55,6 +57,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.replicator = replication.New(replication.Config{
 		Manager: s.manager, Buffers: s.buffers, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
 	})
+	s.maintenance = maintenance.New(s.manager, config.Maintenance, environment.Logger, environment.Metrics)
 	s.submit = &httpapi.SubmitHandler{Auth: environment.Auth, Client: environment.HTTP, Assign: s.assign}
 	s.registerProcedures(environment.RPC)
 	return s, nil
@@ -91,6 +94,7 @@ func (s *Server) closeDisks() (err error) {
 func (s *Server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.manager.Run(ctx) })
+	group.Go(func() error { return s.maintenance.Run(ctx) })
 	err := group.Wait()
 	s.replicator.Close()
 	return errors.Join(err, s.closeDisks())
