@@ -1,0 +1,147 @@
+package changefeed
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/metaserver/internal/statetest"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
+)
+
+const (
+	testWindow = 10
+	startIndex = 5
+)
+
+// newTestFeed returns a feed at startIndex with four servers, and volume 1 on the first three.
+func newTestFeed() *Feed {
+	feed := New(metadata.New(testWindow))
+	for server := uint32(1); server <= 4; server++ {
+		applyOrdered(feed, uint64(server), statetest.NewRegistration(server, "first"))
+	}
+	applyOrdered(feed, startIndex, statetest.NewCreation(1, 1<<20, 1, 2, 3))
+	feed.Advance(startIndex)
+	return feed
+}
+
+func applyOrdered(feed *Feed, slot uint64, body metadata.Body) {
+	feed.ApplyOrdered(slot, replog.ProcessID{}, metadata.Encode(body))
+}
+
+func encodeDelete(volume uint32, keys ...uint32) []byte {
+	files := new(metadata.DeleteFiles)
+	for _, key := range keys {
+		files.Add(volume, key)
+	}
+	return metadata.Encode(files)
+}
+
+func changeVolume(feed *Feed, slot uint64, change *metadata.VolumeChange) {
+	change.Volume, change.Epoch = 1, feed.Volume(1).Epoch
+	applyOrdered(feed, slot, statetest.NewChange(change))
+}
+
+func addReplica(feed *Feed, slot uint64) {
+	changeVolume(feed, slot, &metadata.VolumeChange{Action: metadata.VolumeChange_ADD_REPLICA, Replica: 1, Target: statetest.NewPlacement(4)})
+}
+
+func TestTombstoneIsRepeatedUntilTheCursorCoversIt(t *testing.T) {
+	feed := newTestFeed()
+	feed.ApplyCommutative(9, encodeDelete(1, 90))
+	feed.ApplyCommutative(7, encodeDelete(1, 70))
+	feed.Advance(7)
+	response := feed.Read(1, startIndex, nil)
+	require.Equal(t, []uint64{protocol.PackFile(1, 70), protocol.PackFile(1, 90)}, response.Tombstones)
+	require.EqualValues(t, 7, response.Cursor)
+	require.Equal(t, []uint64{protocol.PackFile(1, 90)}, feed.Read(1, 7, nil).Tombstones)
+	require.Empty(t, feed.Read(4, startIndex, nil).Tombstones)
+}
+
+func TestTombstoneReachesAReplicaThatALowerSlotAddsLater(t *testing.T) {
+	feed := newTestFeed()
+	feed.ApplyCommutative(8, encodeDelete(1, 80))
+	feed.ApplyCommutative(9, encodeDelete(2, 90))
+	addReplica(feed, 6)
+	applyOrdered(feed, 7, statetest.NewCreation(2, 1<<20, 2, 3, 4))
+	feed.Advance(9)
+	require.Equal(t, []uint64{protocol.PackFile(1, 80), protocol.PackFile(2, 90)}, feed.Read(4, 7, nil).Tombstones)
+}
+
+func TestAdditionWaitsForTheCursorAndRemovalDoesNot(t *testing.T) {
+	feed := newTestFeed()
+	addReplica(feed, 6)
+	require.Empty(t, feed.Read(4, startIndex, nil).Volumes)
+	feed.Advance(6)
+	require.Len(t, feed.Read(4, startIndex, nil).Volumes, 1)
+
+	// The removed server no longer gets the volume's deletes, so it must learn why.
+	changeVolume(feed, 7, &metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: 4})
+	response := feed.Read(4, 6, []replog.Conflict{{Key: protocol.PackFile(1, 80), Slot: 8}})
+	require.Empty(t, response.PendingDeletes)
+	require.Len(t, response.Volumes[0].Replicas, metadata.ReplicaCount)
+}
+
+func TestPendingDeletesAreFilteredByServer(t *testing.T) {
+	feed := newTestFeed()
+	conflicts := []replog.Conflict{{Key: protocol.PackFile(1, 70), Slot: 7}, {Key: metadata.VolumeConflictKey(1), Slot: 8}}
+	require.Equal(t, []uint64{protocol.PackFile(1, 70)}, feed.Read(1, startIndex, conflicts).PendingDeletes)
+	require.Empty(t, feed.Read(4, startIndex, conflicts).PendingDeletes)
+}
+
+// Another node has told server 4 of slots 6 and 7, which give it two replicas.
+func TestLaggingNodeListsTheDeletesOfReplicasThatItDoesNotKnow(t *testing.T) {
+	feed := newTestFeed()
+	feed.ApplyCommutative(10, encodeDelete(1, 100))
+	response := feed.Read(4, 7, []replog.Conflict{
+		{Key: protocol.PackFile(1, 80), Slot: 8}, {Key: metadata.VolumeConflictKey(1), Slot: 6}, {Key: protocol.PackFile(2, 90), Slot: 9},
+	})
+	require.EqualValues(t, 7, response.Cursor)
+	require.ElementsMatch(t, []uint64{protocol.PackFile(1, 80), protocol.PackFile(2, 90), protocol.PackFile(1, 100)}, response.PendingDeletes)
+}
+
+func TestCursorBelowTheTrimmedChangesIsReset(t *testing.T) {
+	feed := newTestFeed()
+	keys := make([]uint32, 4096)
+	slot := uint64(startIndex)
+	for feed.queues[1].trimmedSlot <= startIndex {
+		for index := range keys {
+			keys[index] = uint32(slot)*4096 + uint32(index)
+		}
+		slot++
+		feed.ApplyCommutative(slot, encodeDelete(1, keys...))
+		feed.Advance(slot)
+	}
+	require.LessOrEqual(t, len(feed.queues[1].changes), totalChangeLimit/3)
+	require.True(t, feed.Read(1, startIndex, nil).Reset_)
+	require.Len(t, feed.Read(1, slot-1, nil).Tombstones, len(keys))
+	require.False(t, feed.Read(4, startIndex, nil).Reset_, "a server without changes has lost none")
+}
+
+type recordMap map[uint64][]byte
+
+func (m recordMap) Put(key uint64, value []byte) error {
+	m[key] = append([]byte(nil), value...)
+	return nil
+}
+
+func (m recordMap) Delete(key uint64) error {
+	delete(m, key)
+	return nil
+}
+
+func TestSnapshotResetsOlderCursorsAndKeepsLaterTombstones(t *testing.T) {
+	records := make(recordMap)
+	require.NoError(t, newTestFeed().CaptureChanges().WriteTo(records))
+	feed := New(metadata.New(testWindow))
+	restorer := feed.NewRestorer()
+	for key, value := range records {
+		require.NoError(t, restorer.Put(key, value))
+	}
+	restorer.Install(startIndex, maps.All(map[uint64][]byte{9: encodeDelete(1, 90)}))
+	require.True(t, feed.Read(1, startIndex-1, nil).Reset_)
+	require.Equal(t, []uint64{protocol.PackFile(1, 90)}, feed.Read(1, startIndex, nil).Tombstones)
+}

@@ -1,0 +1,256 @@
+package keypool
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/metaserver/internal/statetest"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
+)
+
+const (
+	testServerCount = 12
+	testFileSize    = 4 << 10
+	testNodeCount   = 5
+)
+
+// testCluster has one state in place of the log, and runs in virtual time.
+type testCluster struct {
+	t     *testing.T
+	state *metadata.State
+	pools []*Pool
+
+	mutex       sync.Mutex
+	slot        uint64
+	isStalled   bool
+	unreachable map[uint32]bool
+	fullDisks   map[uint32]bool
+	// Only the test's goroutine uses these.
+	assigned   map[uint64]bool
+	fileCounts map[uint32]uint32
+}
+
+func runWithCluster(t *testing.T, test func(c *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &testCluster{
+			t: t, state: metadata.New(1 << 10), unreachable: map[uint32]bool{}, fullDisks: map[uint32]bool{},
+			assigned: map[uint64]bool{}, fileCounts: map[uint32]uint32{},
+		}
+		for server := range uint32(testServerCount) {
+			c.apply(metadata.Encode(statetest.NewRegistration(server+1, "first")))
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer cancel()
+		for range testNodeCount {
+			pool := New(Config{
+				State: c.state, Log: c, IsReachable: c.isReachable, NodeCount: testNodeCount,
+				EncodeLocations: func([]*protocol.Location) []byte { return nil },
+			})
+			c.pools = append(c.pools, pool)
+			group.Go(func() { _ = pool.Run(ctx) })
+		}
+		test(c)
+	})
+}
+
+func (c *testCluster) apply(command []byte) any {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.slot++
+	return c.state.ApplyOrdered(c.slot, replog.ProcessID{}, command)
+}
+
+func (c *testCluster) StartProposal(proposal replog.Proposal, done func(replog.Result, error)) {
+	c.mutex.Lock()
+	isStalled := c.isStalled
+	c.mutex.Unlock()
+	if isStalled {
+		time.AfterFunc(replog.RequestTimeout, func() { done(replog.Result{}, replog.ErrUnavailable) })
+	} else {
+		time.AfterFunc(3*time.Millisecond, func() { done(replog.Result{Value: c.apply(proposal.Command)}, nil) })
+	}
+}
+
+func (c *testCluster) isReachable(server uint32) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.unreachable[server]
+}
+
+// update changes a condition, and waits until the pools have reacted.
+func (c *testCluster) update(change func()) {
+	c.mutex.Lock()
+	change()
+	c.mutex.Unlock()
+	c.sendHeartbeats()
+	time.Sleep(3 * maxRefreshInterval)
+}
+
+// createVolumes places volume v on the three servers from 3(v-1)+1 on, modulo their number.
+func (c *testCluster) createVolumes(count int, sizeLimitBytes uint64) {
+	for range count {
+		id := c.state.NextVolumeID()
+		first := 3*(id-1)%testServerCount + 1
+		c.apply(metadata.Encode(statetest.NewCreation(id, sizeLimitBytes, first, first+1, first+2)))
+	}
+}
+
+// sendHeartbeats reports the writable volumes, drains the full ones, and returns their number.
+func (c *testCluster) sendHeartbeats() (drainCount int) {
+	command := new(metadata.Heartbeats)
+	for server := uint32(1); server <= testServerCount; server++ {
+		disk := &protocol.DiskStatus{Disk: uint64(server), FreeBytes: 1 << 40}
+		if c.fullDisks[server] {
+			disk.FreeBytes = 0
+		}
+		command.Heartbeats = append(command.Heartbeats, &protocol.HeartbeatRequest{
+			Server: server, Sequence: c.state.LastHeartbeat(server).GetSequence() + 1, Disks: []*protocol.DiskStatus{disk},
+		})
+	}
+	for _, volume := range c.state.WritableVolumes() {
+		status := &protocol.ReplicaStatus{Volume: volume.ID, Replica: 1, FileCount: c.fileCounts[volume.ID]}
+		status.SizeBytes = uint64(status.FileCount) * testFileSize
+		heartbeat := command.Heartbeats[volume.Replicas[0].Server-1]
+		heartbeat.Replicas = append(heartbeat.Replicas, status)
+		if status.SizeBytes >= volume.SizeLimitBytes {
+			c.apply(metadata.Encode(statetest.NewChange(&metadata.VolumeChange{Action: metadata.VolumeChange_DRAIN, Volume: volume.ID, Epoch: volume.Epoch})))
+			drainCount++
+		}
+	}
+	c.apply(metadata.Encode(command))
+	return drainCount
+}
+
+// runUploads assigns and commits files through random pools. It returns the
+// number of files per volume, and of assigns that found no key.
+func (c *testCluster) runUploads(filesPerSecond int, duration time.Duration) (fileCounts map[uint32]int, missCount int) {
+	fileCounts = make(map[uint32]int)
+	random := rand.New(rand.NewPCG(1, 2))
+	for range duration / time.Millisecond {
+		commit := new(metadata.CommitFiles)
+		for range filesPerSecond / 1000 {
+			runs := c.pools[random.IntN(testNodeCount)].Take(nil, 1, 1)
+			if len(runs) == 0 {
+				missCount++
+				continue
+			}
+			volume, key := runs[0].Volume, runs[0].FirstKey
+			if c.assigned[protocol.PackFile(volume, key)] {
+				c.t.Fatalf("key %d of volume %d was assigned twice", key, volume)
+			}
+			c.assigned[protocol.PackFile(volume, key)] = true
+			c.fileCounts[volume]++
+			fileCounts[volume]++
+			commit.Add(volume, key, 1, 2)
+		}
+		c.apply(metadata.Encode(commit))
+		time.Sleep(time.Millisecond)
+	}
+	return fileCounts, missCount
+}
+
+func TestAssignsContinueWhileTheTotalOrderIsStalled(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.createVolumes(8, 30<<30)
+		c.update(func() {})
+		_, missCount := c.runUploads(40_000, 3*time.Second)
+		require.Zero(t, missCount, "while the rate grew from zero")
+		c.update(func() { c.isStalled = true })
+		_, missCount = c.runUploads(40_000, 2*time.Second)
+		require.Zero(t, missCount, "during the stall")
+	})
+}
+
+func TestAllNodesUseTheSameFewVolumes(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.createVolumes(40, 30<<30)
+		c.update(func() {})
+		fileCounts, _ := c.runUploads(1000, 2*time.Second)
+		require.Len(t, fileCounts, minActiveCount)
+	})
+}
+
+func TestTinyVolumesAreFilledDenselyToAboutTheirSize(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		const filesPerVolume = 64
+		c.createVolumes(300, filesPerVolume*testFileSize)
+		c.update(func() {})
+		for range 30 {
+			_, missCount := c.runUploads(10_000, 300*time.Millisecond)
+			require.Zero(t, missCount)
+			c.createVolumes(c.sendHeartbeats(), filesPerVolume*testFileSize)
+		}
+		var largestCount, highestKey uint32
+		for file := range c.assigned {
+			volume, key := protocol.UnpackFile(file)
+			largestCount, highestKey = max(largestCount, c.fileCounts[volume]), max(highestKey, key)
+		}
+		t.Logf("largest volume: %d files; highest key: %d", largestCount, highestKey)
+		require.LessOrEqual(t, largestCount, uint32(2*filesPerVolume))
+		require.Less(t, highestKey, uint32(16*filesPerVolume))
+	})
+}
+
+func TestVolumesAreRankedByTheirReplicas(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.createVolumes(4, 30<<30)
+		listUsedVolumes := func() (ids []uint32) {
+			fileCounts, missCount := c.runUploads(1000, 100*time.Millisecond)
+			require.Zero(t, missCount)
+			for id := range fileCounts {
+				ids = append(ids, id)
+			}
+			return ids
+		}
+		c.update(func() { c.unreachable[1], c.fullDisks[4] = true, true })
+		require.ElementsMatch(t, []uint32{3, 4}, listUsedVolumes())
+		c.update(func() { c.unreachable[7], c.unreachable[8], c.fullDisks[10], c.fullDisks[11] = true, true, true, true })
+		require.ElementsMatch(t, []uint32{1, 2}, listUsedVolumes())
+		require.NotContains(t, []string{"server-1", "server-4"}, c.pools[0].Take(nil, 1, 1)[0].Locations[0].Address)
+		c.update(func() {
+			for server := range uint32(testServerCount) {
+				c.unreachable[server+1] = true
+			}
+		})
+		require.Subset(t, []uint32{1, 2, 3}, listUsedVolumes(), "volume 4 has two full disks")
+	})
+}
+
+func TestKeysBelowARestartedServersFloorAreDiscarded(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.createVolumes(1, 30<<30)
+		c.update(func() {})
+		c.apply(metadata.Encode(statetest.NewRegistration(2, "second")))
+		floor := c.state.Volume(1).KeyFloor()
+		require.Positive(t, floor)
+		require.Empty(t, c.pools[0].Take(nil, 1, 1))
+		c.update(func() {})
+		require.GreaterOrEqual(t, c.pools[0].Take(nil, 1, 1)[0].FirstKey, floor)
+	})
+}
+
+func TestBatchLargerThanAVolumeIsAssigned(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.createVolumes(100, 16*testFileSize)
+		c.update(func() {})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for assignCount := 0; assignCount < 100; {
+			if len(c.pools[0].Take(nil, 1, 255)) > 0 {
+				assignCount++
+			} else {
+				require.NoError(t, c.pools[0].Wait(ctx))
+			}
+		}
+	})
+}
