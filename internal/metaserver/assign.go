@@ -46,6 +46,9 @@ func (s *Server) waitForKeys(ctx context.Context, deadline time.Time, idCount, b
 		if runs := s.keys.Take(nil, idCount, batchCount); len(runs) > 0 {
 			return runs, nil
 		}
+		if s.controller.IsOutOfSpace() && !s.keys.HasUsableVolume() {
+			return nil, rpc.Errorf(rpc.NoSpace, "no space: fewer than three volume servers have room for a new volume")
+		}
 	}
 	return nil, rpc.Errorf(rpc.Unavailable, "no volume is writable yet")
 }

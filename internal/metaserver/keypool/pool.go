@@ -55,6 +55,7 @@ type Pool struct {
 	// takenCount and largestBatch describe the calls since the last refresh.
 	takenCount, largestBatch int
 	heldCount                int
+	hasUsableVolume          bool
 	// refreshed is closed and replaced by each refresh.
 	refreshed chan struct{}
 }
@@ -162,6 +163,13 @@ func (p *Pool) Wait(ctx context.Context) error {
 	case <-ctx.Done():
 		return ErrNoKeys
 	}
+}
+
+// HasUsableVolume reports whether a writable volume had disk space at the last refresh.
+func (p *Pool) HasUsableVolume() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.hasUsableVolume
 }
 
 // CountKeys returns the number of keys that the pool holds.

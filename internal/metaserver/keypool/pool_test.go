@@ -243,7 +243,7 @@ func TestBatchLargerThanAVolumeIsAssigned(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		c.createVolumes(100, 16*testFileSize)
 		c.update(func() {})
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
 		defer cancel()
 		for assignCount := 0; assignCount < 100; {
 			if len(c.pools[0].Take(nil, 1, 255)) > 0 {

@@ -80,7 +80,7 @@ func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
 }
 
 func (p *Pool) rebuildSources(candidates []candidate) {
-	p.sources, p.heldCount = p.sources[:0], 0
+	p.sources, p.heldCount, p.hasUsableVolume = p.sources[:0], 0, len(candidates) > 0
 	for index := range candidates {
 		c := &candidates[index]
 		holding := p.holdings[c.ID]
