@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	basePort     = 10000
+	startTimeout = 2 * time.Minute
+)
+
+// node is an entry of the cluster.json that "smalti dev" writes.
+type node struct {
+	Role        string   `json:"role"`
+	HTTPAddress string   `json:"http_address"`
+	PID         int      `json:"pid"`
+	Command     []string `json:"command"`
+}
+
+// cluster is a running system of either kind.
+type cluster struct {
+	directory string
+	// addresses lists the metadata nodes, with the victim of the faults first.
+	addresses []string
+	victim    node
+	serverIDs []int // Process ids.
+	children  []*exec.Cmd
+}
+
+func (c *cluster) startProcess(environment []string, arguments ...string) (int, error) {
+	log, err := os.Create(filepath.Join(c.directory, fmt.Sprintf("%d.log", len(c.children))))
+	if err != nil {
+		return 0, err
+	}
+	defer log.Close()
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), environment...), log, log
+	if err := command.Start(); err != nil {
+		return 0, err
+	}
+	c.children = append(c.children, command)
+	c.serverIDs = append(c.serverIDs, command.Process.Pid)
+	return command.Process.Pid, nil
+}
+
+func (c *cluster) restartVictim() (err error) {
+	c.victim.PID, err = c.startProcess(nil, c.victim.Command...)
+	return err
+}
+
+// stop waits until the disk is idle, so that one run does not slow the next.
+func (c *cluster) stop() error {
+	for _, id := range c.serverIDs {
+		_ = syscall.Kill(id, syscall.SIGKILL) // A fault may have ended it.
+	}
+	for _, child := range c.children {
+		_ = child.Wait() // Reports the signal.
+	}
+	time.Sleep(200 * time.Millisecond) // Lets the children of "smalti dev" exit.
+	defer syscall.Sync()
+	return os.RemoveAll(c.directory)
+}
+
+// getCPUTime sums the user and system time of the servers that are running.
+func (c *cluster) getCPUTime() time.Duration {
+	seconds := 0.0
+	for _, id := range c.serverIDs {
+		if process, err := procfs.NewProc(id); err == nil {
+			if stat, err := process.Stat(); err == nil {
+				seconds += stat.CPUTime()
+			}
+		}
+	}
+	return time.Duration(seconds * float64(time.Second))
+}
+
+func waitUntil(ctx context.Context, check func() error) error {
+	deadline := time.Now().Add(startTimeout)
+	for {
+		err := check()
+		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (c *cluster) startSmalti(ctx context.Context, binary string, volumeServerCount int) error {
+	_, err := c.startProcess(nil, binary, "dev", "--distinct-addresses", "--dir", c.directory,
+		"--base-port", strconv.Itoa(basePort), "--volume-servers", strconv.Itoa(volumeServerCount))
+	if err != nil {
+		return err
+	}
+	var description struct{ Nodes []node }
+	err = waitUntil(ctx, func() error {
+		text, err := os.ReadFile(filepath.Join(c.directory, "cluster.json"))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(text, &description)
+	})
+	if err != nil {
+		return err
+	}
+	c.victim = description.Nodes[0]
+	for _, n := range description.Nodes {
+		c.serverIDs = append(c.serverIDs, n.PID)
+		if n.Role == "metadata" {
+			c.addresses = append(c.addresses, n.HTTPAddress)
+		}
+	}
+	return nil
+}

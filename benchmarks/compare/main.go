@@ -1,0 +1,143 @@
+// Compare measures Smalti and SeaweedFS side by side, with one load generator.
+// Every run has a new cluster, and the systems alternate.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/bench"
+)
+
+type command struct {
+	Scenarios *regexp.Regexp `arg:"" default:"." help:"Pattern of the scenarios to run."`
+	Protocols []string       `default:"client,http,seaweedfs" help:"The values of 'smalti bench --protocol' to run."`
+	Runs      int            `default:"3"`
+	Duration  time.Duration  `default:"20s" help:"Length of a run, unless its scenario sets one."`
+	Extra     string         `help:"More flags for 'smalti bench', which override the scenario's."`
+	Smalti    string         `default:"bin/smalti" type:"path"`
+	Weed      string         `default:"weed"`
+	Output    string         `default:"dist/compare" help:"Directory for the reports and timelines."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var c command
+	kong.Parse(&c).FatalIfErrorf(c.run(ctx))
+}
+
+func (c *command) run(ctx context.Context) error {
+	if err := os.MkdirAll(c.Output, 0o755); err != nil {
+		return err
+	}
+	for _, s := range scenarios {
+		if !c.Scenarios.MatchString(s.name) {
+			continue
+		}
+		for run := range c.Runs {
+			for _, protocol := range s.protocols {
+				if !slices.Contains(c.Protocols, protocol) {
+					continue
+				}
+				name := fmt.Sprintf("%s.%s.%d", s.name, protocol, run+1)
+				if err := c.measure(ctx, s, protocol, name); err != nil {
+					return fmt.Errorf("%s: %w", name, err)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (c *command) measure(ctx context.Context, s scenario, protocol, name string) (err error) {
+	var load bench.Command
+	flags := fmt.Sprintf("--protocol %s --duration %v %s %s", protocol, c.Duration, s.flags, c.Extra)
+	if _, err := kong.Must(&load).Parse(strings.Fields(flags)); err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "smalti-compare-")
+	if err != nil {
+		return err
+	}
+	target := &cluster{directory: directory}
+	defer func() { err = errors.Join(err, target.stop()) }()
+	if protocol == "seaweedfs" {
+		err = target.startSeaweedFS(ctx, c.Weed, s.volumeServerCount)
+	} else {
+		err = target.startSmalti(ctx, c.Smalti, s.volumeServerCount)
+	}
+	if err != nil {
+		return err
+	}
+
+	var cpuTime time.Duration
+	observed := make(chan error, 1)
+	report, err := load.Measure(ctx, client.Config{Addresses: target.addresses}, func() {
+		end := time.After(load.Duration)
+		before := target.getCPUTime()
+		err := injectFaults(target, s.faults)
+		<-end
+		cpuTime = target.getCPUTime() - before
+		observed <- err
+	})
+	if err = errors.Join(err, ctx.Err()); err != nil {
+		return err
+	}
+	if err := <-observed; err != nil {
+		return err
+	}
+	printReport(name, s, report, cpuTime)
+	return writeReport(filepath.Join(c.Output, name), report)
+}
+
+// printReport prints the first operation of the mix; the others only if they failed.
+func printReport(name string, s scenario, report *bench.Report, cpuTime time.Duration) {
+	if err := report.Check(); err != nil {
+		fmt.Printf("%s: %.200v\n", name, err)
+	}
+	if len(report.Results) == 0 {
+		return
+	}
+	r := report.Results[0]
+	fmt.Printf("%s %.0f/s %.0fMB/s p50=%.1f p99=%.1f p99.9=%.1f gap=%.0f", name, r.PerSecond, r.MegabytesPerSecond, r.P50, r.P99, r.P999, r.LongestGap)
+	if len(s.faults) == 0 {
+		fmt.Printf(" cpu=%.1fus", float64(cpuTime.Microseconds())/float64(r.Succeeded))
+	}
+	for _, interval := range r.Timeline {
+		for _, f := range s.faults {
+			if f.at.Seconds() == interval.Second {
+				fmt.Printf(" %s=%.1f", f.name, interval.P999)
+			}
+		}
+	}
+	fmt.Println()
+}
+
+// writeReport writes the whole report, and the first timeline in gnuplot's format.
+func writeReport(path string, report *bench.Report) error {
+	encoded, err := json.Marshal(report)
+	if err != nil {
+		return err
+	}
+	timeline := []byte("# second p50 p99.9 failed\n")
+	for _, result := range report.Results[:min(1, len(report.Results))] {
+		for _, i := range result.Timeline {
+			timeline = fmt.Appendf(timeline, "%g %g %g %d\n", i.Second, min(i.P50, 1e9), min(i.P999, 1e9), i.Failed)
+		}
+	}
+	return errors.Join(os.WriteFile(path+".json", encoded, 0o644), os.WriteFile(path+".dat", timeline, 0o644))
+}

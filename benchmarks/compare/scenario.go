@@ -1,0 +1,96 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+)
+
+type scenario struct {
+	name              string
+	volumeServerCount int
+	protocols         []string
+	// flags are those of "smalti bench".
+	flags  string
+	faults []fault
+}
+
+// fault is an event at one metadata node: the leader, if the system has one.
+// The report gives the p99.9 of the interval that starts with it.
+type fault struct {
+	name   string
+	at     time.Duration
+	inject func(*cluster) error
+}
+
+var (
+	everyProtocol = []string{"client", "http", "seaweedfs"}
+	onlyClient    = []string{"client"}
+)
+
+const peakLoad = "--mix upload=20,read=20,delete=1 --rate 82000 --concurrency 16384 --sizes 512B-16KiB --warmup 3s"
+
+var scenarios = []scenario{
+	{"peak", 48, onlyClient, peakLoad + " --read-back", nil},
+	{"peak-faults", 48, onlyClient, peakLoad + " --duration 21s --interval 3s --read-back", []fault{
+		{"none", 0, func(*cluster) error { return nil }},
+		{"pause", 3 * time.Second, pauseNode},
+		{"kill", 9 * time.Second, killNode},
+		{"restart", 12 * time.Second, (*cluster).restartVictim},
+		{"cut", 15 * time.Second, isolateNode},
+		{"heal", 18 * time.Second, func(*cluster) error { return runNFT("delete table ip smalti_compare") }},
+	}},
+	{"failover", 12, everyProtocol, "--rate 4000 --duration 30s --interval 250ms --timeout 5s", []fault{{"kill", 5 * time.Second, killNode}}},
+	{"upload-4k", 12, everyProtocol, "--sizes 4KiB --concurrency 1024", nil},
+	{"upload-64k", 12, everyProtocol, "--sizes 64KiB --concurrency 128", nil},
+	{"upload-1m", 12, everyProtocol, "--sizes 1MiB --concurrency 48", nil},
+	{"upload-1g", 12, everyProtocol, "--sizes 1GiB --concurrency 2 --warmup 0s --timeout 2m", nil},
+	{"read-4k", 12, everyProtocol, "--mix read --sizes 4KiB --preload 50000 --concurrency 512", nil},
+	{"read-64k", 12, everyProtocol, "--mix read --sizes 64KiB --preload 10000", nil},
+	{"read-1m", 12, everyProtocol, "--mix read --sizes 1MiB --preload 1000 --concurrency 48", nil},
+	{"read-range", 12, everyProtocol, "--mix range --sizes 64MiB --preload 16 --concurrency 48 --timeout 1m", nil},
+	{"assign", 12, everyProtocol[1:], "--mix assign --concurrency 512", nil},
+	{"assign", 12, onlyClient, "--mix assign --concurrency 8192", nil},
+	{"lookup", 12, everyProtocol, "--mix lookup --concurrency 512", nil},
+	{"delete", 12, everyProtocol, "--mix delete --sizes 128B --preload 400000 --warmup 0s --duration 2s", nil},
+}
+
+func injectFaults(target *cluster, faults []fault) error {
+	start := time.Now()
+	for _, f := range faults {
+		time.Sleep(time.Until(start.Add(f.at)))
+		if err := f.inject(target); err != nil {
+			return fmt.Errorf("inject %s: %w", f.name, err)
+		}
+	}
+	return nil
+}
+
+func killNode(target *cluster) error { return syscall.Kill(target.victim.PID, syscall.SIGKILL) }
+
+func pauseNode(target *cluster) error {
+	if err := syscall.Kill(target.victim.PID, syscall.SIGSTOP); err != nil {
+		return err
+	}
+	time.Sleep(2 * time.Second)
+	return syscall.Kill(target.victim.PID, syscall.SIGCONT)
+}
+
+// isolateNode needs the private network namespace in which "make compare" runs.
+func isolateNode(target *cluster) error {
+	host, _, _ := strings.Cut(target.victim.HTTPAddress, ":")
+	return runNFT(fmt.Sprintf(`table ip smalti_compare {
+		chain input { type filter hook input priority 0; ip saddr %[1]s drop; ip daddr %[1]s drop; }
+	}`, host))
+}
+
+func runNFT(script string) error {
+	command := exec.Command("nft", "--file", "-")
+	command.Stdin = strings.NewReader(script + "\n")
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("nft: %w: %s", err, output)
+	}
+	return nil
+}
