@@ -1,0 +1,200 @@
+package main
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+// Layout are the flags that describe the disks.
+type Layout struct {
+	Disks    int `default:"48" help:"Directories that each stand for the disk of a server."`
+	Replicas int `default:"1" help:"Replicas in use on each disk."`
+	Size     int `default:"4096" help:"Bytes per file."`
+	Workers  int `default:"1024" help:"Concurrent operations of a closed loop."`
+}
+
+// store is a set of open disks. File i has key i/n in replica i%n of its n replicas.
+type store struct {
+	disks    []*storage.Disk
+	replicas []*storage.Replica
+	// content has the content of every file, each at its own offset.
+	content   []byte
+	size      int
+	fileCount atomic.Int64
+}
+
+const contentOffsetCount = 1 << 20
+
+func (l *Layout) openStore(directory string) (*store, error) {
+	s := &store{content: make([]byte, l.Size+contentOffsetCount), size: l.Size}
+	rand.Read(s.content)
+	for i := range l.Disks {
+		disk, err := storage.OpenDisk(storage.Options{Directory: filepath.Join(directory, strconv.Itoa(i))})
+		if err != nil {
+			return nil, err
+		}
+		s.disks = append(s.disks, disk)
+		for volume := range uint32(l.Replicas) {
+			replica, err := disk.CreateReplica(storage.ReplicaID{Volume: volume})
+			if err != nil {
+				return nil, err
+			}
+			s.replicas = append(s.replicas, replica)
+		}
+	}
+	mathrand.Shuffle(len(s.replicas), func(i, j int) { s.replicas[i], s.replicas[j] = s.replicas[j], s.replicas[i] })
+	return s, nil
+}
+
+func (s *store) close() error {
+	var group errgroup.Group
+	for _, disk := range s.disks {
+		group.Go(disk.Close)
+	}
+	return group.Wait()
+}
+
+func (s *store) locateFile(index int64) (replica *storage.Replica, key uint32, content []byte) {
+	count := int64(len(s.replicas))
+	return s.replicas[index%count], uint32(index / count), s.content[index*61%contentOffsetCount:][:s.size]
+}
+
+func (s *store) storeNextFile(int) (int, error) {
+	replica, key, content := s.locateFile(s.fileCount.Add(1) - 1)
+	if len(content) <= 64<<10 {
+		_, err := replica.Append(storage.Upload{Key: key}, content)
+		return len(content), err
+	}
+	writer := replica.NewWriter()
+	defer writer.Close()
+	if _, err := writer.Write(content); err != nil {
+		return 0, err
+	}
+	_, err := writer.Commit(storage.Upload{Key: key})
+	return len(content), err
+}
+
+func (s *store) verifyRandomFile(int) (int, error) {
+	index := mathrand.Int64N(s.fileCount.Load())
+	replica, key, expected := s.locateFile(index)
+	reader, err := replica.Open(key)
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	for offset := 0; offset < len(expected); {
+		content, err := reader.Next(int64(offset), int64(len(expected)))
+		if err != nil || len(content) == 0 || !bytes.HasPrefix(expected[offset:], content) {
+			return 0, errors.Join(fmt.Errorf("file %d differs after offset %d", index, offset), err)
+		}
+		offset += len(content)
+	}
+	return len(expected), nil
+}
+
+type appendCommand struct {
+	Layout
+	Rate int `help:"Files per second in an open loop; the default is a closed loop."`
+}
+
+func (c *appendCommand) Run(common *Common) error {
+	s, err := c.openStore(common.Directory)
+	if err != nil {
+		return err
+	}
+	var m *measurement
+	if c.Rate == 0 {
+		m = runClosedLoop(common.Duration, c.Workers, s.storeNextFile)
+	} else {
+		m = c.runOpenLoop(s, common.Duration)
+	}
+	err = m.report(fmt.Sprintf("%dx%d %dK", c.Disks, c.Replicas, c.Size>>10))
+	for range min(100, 1+(64<<20)/max(c.Size, 1)) {
+		if err == nil {
+			_, err = s.verifyRandomFile(0)
+		}
+	}
+	return errors.Join(err, s.close())
+}
+
+// runOpenLoop measures each append from the time at which it was due.
+func (c *appendCommand) runOpenLoop(s *store, duration time.Duration) *measurement {
+	const senderCount = 8
+	m := startMeasurement()
+	s.fileCount.Store(int64(float64(c.Rate) * duration.Seconds()))
+	var pending sync.WaitGroup
+	for sender := range int64(senderCount) {
+		pending.Go(func() {
+			for index := sender; index < s.fileCount.Load(); index += senderCount {
+				due := m.start.Add(time.Duration(index) * time.Second / time.Duration(c.Rate))
+				time.Sleep(time.Until(due))
+				replica, key, content := s.locateFile(index)
+				pending.Add(1)
+				replica.StartAppend(storage.Upload{Key: key}, content, func(_ storage.FileInfo, err error) {
+					m.record(due, len(content), err)
+					pending.Done()
+				})
+			}
+		})
+	}
+	pending.Wait()
+	return m
+}
+
+type readCommand struct {
+	Layout
+	Fill    time.Duration `default:"5s" help:"How long to store files first."`
+	Readers int           `default:"128" help:"Concurrent reads."`
+}
+
+// Run compares cold reads of files with O_DIRECT reads of as many bytes from the same segments.
+func (c *readCommand) Run(common *Common) error {
+	s, err := c.openStore(common.Directory)
+	if err != nil {
+		return err
+	}
+	if err := runClosedLoop(c.Fill, c.Workers, s.storeNextFile).report("fill"); err != nil {
+		return err
+	}
+	paths, err := filepath.Glob(filepath.Join(common.Directory, "*", "*.data"))
+	if err != nil {
+		return err
+	}
+	unix.Sync()
+	var files []*os.File
+	for _, path := range paths {
+		file, err := os.OpenFile(path, unix.O_DIRECT, 0)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		files = append(files, file)
+		if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+			return err
+		}
+	}
+	output, err := allocateAligned(c.Readers * c.Size)
+	if err != nil {
+		return err
+	}
+	filesPerSegment := s.fileCount.Load() / int64(len(files))
+	rawErr := runClosedLoop(common.Duration, c.Readers, func(worker int) (int, error) {
+		return files[mathrand.IntN(len(files))].ReadAt(output[worker*c.Size:][:c.Size], mathrand.Int64N(filesPerSegment)*int64(c.Size))
+	}).report(fmt.Sprintf("direct read %dK", c.Size>>10))
+	err = runClosedLoop(common.Duration, c.Readers, s.verifyRandomFile).report(fmt.Sprintf("cold read %dK", c.Size>>10))
+	return errors.Join(rawErr, err, s.close())
+}
