@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/config"
 	"github.com/mosaic-lens/smalti/internal/vfs"
@@ -29,13 +30,15 @@ const (
 // Layout is the shape of a cluster. It is stored in the cluster's directory, so a flag that a later run
 // omits keeps its value. The zero value of a field means that the flag was omitted.
 type Layout struct {
-	MetadataNodes     int         `json:"metadata_nodes" placeholder:"5" help:"Number of metadata nodes."`
-	VolumeServers     int         `json:"volume_servers" placeholder:"6" help:"Number of volume servers."`
-	Racks             int         `json:"racks" placeholder:"N" help:"Number of racks to spread the volume servers over. Default: no racks."`
-	VolumeSize        config.Size `json:"volume_size" placeholder:"SIZE" help:"Size at which a volume stops taking uploads, such as 64MiB. Default: 1/64 of the disk size, at most 1GiB."`
-	DiskSize          config.Size `json:"disk_size" placeholder:"SIZE" help:"Capacity of each volume server. Default: the file system's free space."`
-	BasePort          int         `json:"base_port" placeholder:"9333" help:"Port of the first metadata node. Volume servers start 67 ports higher."`
-	DistinctAddresses *bool       `json:"distinct_addresses" help:"Give each node its own loopback address, so that a firewall rule can cut any link (Linux)."`
+	MetadataNodes     int           `json:"metadata_nodes" placeholder:"5" help:"Number of metadata nodes."`
+	VolumeServers     int           `json:"volume_servers" placeholder:"6" help:"Number of volume servers."`
+	Racks             int           `json:"racks" placeholder:"N" help:"Number of racks to spread the volume servers over. Default: no racks."`
+	VolumeSize        config.Size   `json:"volume_size" placeholder:"SIZE" help:"Size at which a volume stops taking uploads, such as 64MiB. Default: 1/64 of the disk size, at most 1GiB."`
+	DiskSize          config.Size   `json:"disk_size" placeholder:"SIZE" help:"Capacity of each volume server. Default: the file system's free space."`
+	BasePort          int           `json:"base_port" placeholder:"9333" help:"Port of the first metadata node. Volume servers start 67 ports higher."`
+	DistinctAddresses *bool         `json:"distinct_addresses" help:"Give each node its own loopback address, so that a firewall rule can cut any link (Linux)."`
+	RepairGracePeriod time.Duration `json:"repair_grace_period" placeholder:"DURATION" help:"As for the metadata command."`
+	GarbageThreshold  float64       `json:"garbage_threshold" placeholder:"FRACTION" help:"As for the metadata command."`
 
 	ClusterID string `json:"cluster_id" kong:"-"`
 }
@@ -73,6 +76,8 @@ func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, e
 		DiskSize:          cmp.Or(flags.DiskSize, stored.DiskSize),
 		BasePort:          cmp.Or(flags.BasePort, stored.BasePort),
 		DistinctAddresses: cmp.Or(flags.DistinctAddresses, stored.DistinctAddresses),
+		RepairGracePeriod: cmp.Or(flags.RepairGracePeriod, stored.RepairGracePeriod),
+		GarbageThreshold:  cmp.Or(flags.GarbageThreshold, stored.GarbageThreshold),
 		ClusterID:         stored.ClusterID,
 	}
 	if !isNew && layout.MetadataNodes != stored.MetadataNodes {
@@ -135,7 +140,14 @@ func (l Layout) planNodes(executable, directory string, volumeSize config.Size) 
 	coreCount := runtime.GOMAXPROCS(0)
 	countThreads := func(processCount int) int { return max((coreCount+processCount-1)/processCount, 2) }
 	for i, address := range addresses {
-		metadata = append(metadata, newNode("metadata", i, address, countThreads(l.MetadataNodes), "--volume-size", volumeSize.String()))
+		arguments := []string{"--volume-size", volumeSize.String()}
+		if l.RepairGracePeriod != 0 {
+			arguments = append(arguments, "--repair-grace-period="+l.RepairGracePeriod.String())
+		}
+		if l.GarbageThreshold != 0 {
+			arguments = append(arguments, fmt.Sprint("--garbage-threshold=", l.GarbageThreshold))
+		}
+		metadata = append(metadata, newNode("metadata", i, address, countThreads(l.MetadataNodes), arguments...))
 	}
 	const sharedHeadroomMiB = 2048
 	headroom := config.Size(min(max(sharedHeadroomMiB/l.VolumeServers, 4), 32)) << 20
