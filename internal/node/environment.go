@@ -17,6 +17,8 @@ import (
 type Environment struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// Gatherer reads the metrics that Metrics has registered.
+	Gatherer prometheus.Gatherer
 	// RPC receives the calls of nodes and clients. A Service registers its handlers in its constructor.
 	RPC *rpc.Server
 	// Peers dials other nodes, with this node's source address and certificate.

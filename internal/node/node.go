@@ -53,12 +53,13 @@ func (n *Node) Run(ctx context.Context) error {
 	registry := n.newRegistry(listener)
 	source, clientTLS := getSourceAddress(listener), n.credentials.newClientTLS()
 	environment := Environment{
-		Logger:  n.Logger,
-		Metrics: registry,
-		RPC:     rpc.NewServer(n.Config.ClusterID, n.credentials.authorizeConnection),
-		Peers:   rpc.NewPool(rpc.Dialer{ClusterID: n.Config.ClusterID, TLS: clientTLS, LocalAddress: source}),
-		HTTP:    newHTTPClient(source, clientTLS),
-		Auth:    &n.credentials.authority,
+		Logger:   n.Logger,
+		Metrics:  registry,
+		Gatherer: registry,
+		RPC:      rpc.NewServer(n.Config.ClusterID, n.credentials.authorizeConnection),
+		Peers:    rpc.NewPool(rpc.Dialer{ClusterID: n.Config.ClusterID, TLS: clientTLS, LocalAddress: source}),
+		HTTP:     newHTTPClient(source, clientTLS),
+		Auth:     &n.credentials.authority,
 	}
 	defer environment.HTTP.CloseIdleConnections()
 	defer environment.Peers.Close()

@@ -1,0 +1,90 @@
+// Smalti is an object store whose metadata runs on a leaderless replicated log.
+// This one binary runs every kind of node, and is the client and the administration tool.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/mosaic-lens/smalti/internal/bench"
+	"github.com/mosaic-lens/smalti/internal/cli"
+	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/devcluster"
+	"github.com/mosaic-lens/smalti/internal/setup"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+type commands struct {
+	Dev      devcluster.Command `cmd:"" group:"Run" help:"Start a whole cluster on this machine."`
+	Metadata metadataCommand    `cmd:"" group:"Run" help:"Run a metadata node."`
+	Volume   volumeCommand      `cmd:"" group:"Run" help:"Run a volume server."`
+
+	Put  cli.PutCommand    `cmd:"" group:"Files" help:"Save files or directories."`
+	Get  cli.GetCommand    `cmd:"" group:"Files" help:"Read a file."`
+	Rm   cli.RemoveCommand `cmd:"" group:"Files" help:"Delete files."`
+	Stat cli.StatCommand   `cmd:"" group:"Files" help:"Describe a file."`
+
+	Status cli.StatusCommand `cmd:"" group:"Operate" help:"Show the health of the cluster."`
+	Admin  cli.AdminCommand  `cmd:"" group:"Operate" help:"Move, drain, rebalance and compact."`
+	Bench  benchCommand      `cmd:"" group:"Operate" help:"Generate load and verify every answer."`
+
+	Init      setup.InitCommand      `cmd:"" group:"Set up" help:"Generate the keys, certificates and config files of a cluster."`
+	Bootstrap bootstrapCommand       `cmd:"" group:"Set up" help:"Initialize a founding metadata node of a new cluster."`
+	Token     setup.TokenCommand     `cmd:"" group:"Set up" help:"Issue a token."`
+	RotateKey setup.RotateKeyCommand `cmd:"" group:"Set up" help:"Replace the key that signs tokens."`
+
+	Version     versionCommand   `cmd:"" help:"Print the version."`
+	VersionFlag kong.VersionFlag `name:"version" hidden:"" env:"-"`
+}
+
+type benchCommand struct {
+	bench.Command
+	config.Connection
+}
+
+func (c *benchCommand) Run(ctx context.Context) error {
+	clientConfig, err := cli.NewClientConfig(&c.Connection)
+	if err != nil {
+		return err
+	}
+	return c.Execute(ctx, clientConfig, os.Stdout)
+}
+
+type versionCommand struct{}
+
+func (versionCommand) Run(ctx *kong.Context) error {
+	fmt.Println(ctx.Model.Vars()["version"])
+	return nil
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	parser := kong.Must(&commands{},
+		kong.Name("smalti"),
+		kong.Description("An object store whose metadata runs on a leaderless replicated log."),
+		kong.Vars{"version": "smalti " + version.Get()},
+		kong.DefaultEnvars("SMALTI"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	arguments := os.Args[1:]
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	command, err := parser.Parse(arguments)
+	if err != nil {
+		parser.Errorf("%s (see --help)", err)
+		os.Exit(cli.ExitUsage)
+	}
+	if err := command.Run(); err != nil {
+		parser.Errorf("%s", strings.ReplaceAll(err.Error(), "smalti: ", "")) // The client library has the same prefix.
+		os.Exit(cli.GetExitCode(err))
+	}
+}

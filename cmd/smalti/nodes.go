@@ -1,0 +1,138 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/metaserver"
+	"github.com/mosaic-lens/smalti/internal/node"
+	"github.com/mosaic-lens/smalti/internal/statuspage"
+	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/internal/volumeserver"
+)
+
+type metadataFlags struct {
+	node.Config
+	DataDir           string        `required:"" type:"path" placeholder:"DIR" help:"Directory for the log and the snapshots."`
+	VolumeSize        config.Size   `default:"30GiB" help:"Size at which a volume stops taking uploads."`
+	RepairGracePeriod time.Duration `default:"5m" help:"How long a volume server may be unreachable before its replicas are replaced."`
+	GarbageThreshold  float64       `default:"0.25" help:"Fraction of a replica that must be garbage before it is compacted."`
+}
+
+func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
+	if err := f.Normalize(config.DefaultMetadataPort); err != nil {
+		return metaserver.Config{}, err
+	}
+	index := slices.Index(f.Metadata, f.Address)
+	switch {
+	case index < 0:
+		return metaserver.Config{}, fmt.Errorf("--address %s is not in --metadata %v", f.Address, f.Metadata)
+	case !(f.GarbageThreshold > 0 && f.GarbageThreshold <= 1):
+		return metaserver.Config{}, fmt.Errorf("--garbage-threshold is %v, expected a fraction above 0 and up to 1", f.GarbageThreshold)
+	case f.VolumeSize == 0 || f.RepairGracePeriod <= 0:
+		return metaserver.Config{}, fmt.Errorf("--volume-size is %s and --repair-grace-period is %s, but both must be positive", f.VolumeSize, f.RepairGracePeriod)
+	}
+	return metaserver.Config{
+		ClusterID: f.ClusterID, Directory: f.DataDir, Addresses: f.Metadata, NodeIndex: index, Version: version.Get(),
+		VolumeSizeBytes: uint64(f.VolumeSize), RepairGracePeriod: f.RepairGracePeriod, GarbageThreshold: f.GarbageThreshold,
+	}, nil
+}
+
+type bootstrapCommand struct {
+	Flags metadataFlags `embed:""`
+}
+
+func (*bootstrapCommand) Help() string {
+	return `Run it once for each metadata node of a new cluster, with the flags of "smalti metadata". Never run it for a node of an existing cluster: a replacement starts on an empty directory and recovers from its peers.
+
+Example:
+
+    smalti bootstrap --config /etc/smalti/metadata.toml`
+}
+
+func (c *bootstrapCommand) Run() error {
+	serverConfig, err := c.Flags.newServerConfig()
+	if err != nil {
+		return err
+	}
+	return metaserver.Bootstrap(serverConfig)
+}
+
+type metadataCommand struct {
+	Flags metadataFlags `embed:""`
+}
+
+func (*metadataCommand) Help() string {
+	return `SIGTERM shuts the node down gracefully. SIGHUP reloads its certificates and token keys.
+
+Example:
+
+    smalti metadata --config /etc/smalti/metadata.toml`
+}
+
+func (c *metadataCommand) Run(ctx context.Context) error {
+	serverConfig, err := c.Flags.newServerConfig()
+	if err != nil {
+		return err
+	}
+	return runNode(ctx, &c.Flags.Config, func(environment node.Environment) (node.Service, error) {
+		server, err := metaserver.New(serverConfig, environment)
+		return statuspage.Wrap(server, serverConfig.ClusterID, environment), err
+	})
+}
+
+type volumeCommand struct {
+	node.Config
+	DataDir       []string    `required:"" type:"path" placeholder:"DIR" help:"Data directories, one for each disk."`
+	DiskSize      config.Size `placeholder:"SIZE" help:"Capacity of each data directory. Default: the file system's free space."`
+	PublicAddress string      `placeholder:"HOST[:PORT]" help:"Address for browsers, returned as publicUrl. Default: --address."`
+	Rack          string      `help:"Rack of this server. Replicas are placed in different racks."`
+	Host          string      `help:"Machine of this server, the failure domain when there are no racks. Default: the host of --address."`
+	MaxFileSize   config.Size `default:"16GiB" help:"Largest file. A larger upload gets 413."`
+	MemoryLimit   config.Size `default:"256MiB" help:"Limit on file content in memory. Requests past it get 503."`
+}
+
+func (*volumeCommand) Help() string {
+	return `SIGTERM shuts the server down gracefully. SIGHUP reloads its certificates and token keys.
+
+Example:
+
+    smalti volume --config /etc/smalti/volume.toml --data-dir /mnt/disk1,/mnt/disk2`
+}
+
+func (c *volumeCommand) Run(ctx context.Context) error {
+	if err := c.Normalize(config.DefaultVolumePort); err != nil {
+		return err
+	}
+	host, port, _ := net.SplitHostPort(c.Address)
+	portNumber, _ := strconv.Atoi(port)
+	publicAddress, err := config.ParseAddress(cmp.Or(c.PublicAddress, c.Address), portNumber)
+	if err != nil {
+		return fmt.Errorf("--public-address: %w", err)
+	}
+	serverConfig := volumeserver.Config{
+		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host),
+		MetadataAddresses: c.Metadata, Directories: c.DataDir,
+		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(c.MemoryLimit),
+	}
+	return runNode(ctx, &c.Config, func(environment node.Environment) (node.Service, error) {
+		return volumeserver.New(serverConfig, environment)
+	})
+}
+
+func runNode(ctx context.Context, nodeConfig *node.Config, newService func(node.Environment) (node.Service, error)) error {
+	nodeConfig.TuneRuntime()
+	reload := make(chan os.Signal, 1)
+	signal.Notify(reload, syscall.SIGHUP)
+	process := &node.Node{Config: nodeConfig, Logger: nodeConfig.NewLogger(), NewService: newService, Reload: reload}
+	return process.Run(ctx)
+}

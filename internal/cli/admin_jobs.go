@@ -1,0 +1,231 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/schollz/progressbar/v3"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// jobFlags are the flags of the commands that move replicas.
+type jobFlags struct {
+	DryRun bool `env:"-" help:"Print the plan and change nothing."`
+	NoWait bool `env:"-" help:"Return when the operation has started."`
+}
+
+// progress is the state of an operation. It is complete when remainingCount is 0.
+type progress struct {
+	remainingCount int
+	description    string
+}
+
+// followPlan prints a plan and, unless the flags say otherwise, waits until it is carried out.
+func (s *adminSession) followPlan(ctx context.Context, flags jobFlags, plan *protocol.Plan, getProgress func() (progress, error)) error {
+	err := s.printResult(plan, func() error {
+		t := newTable()
+		if len(plan.Moves) > 0 {
+			t.addRow("VOLUME", "FROM", "TO", "SIZE")
+		}
+		for _, move := range plan.Moves {
+			t.addRow(move.Volume, move.Source, move.Target, humanize.IBytes(move.SizeBytes))
+		}
+		t.addRow(fmt.Sprintf("Replicas to move: %d (%s).", plan.MoveCount, humanize.IBytes(plan.TotalBytes)))
+		return t.Flush()
+	})
+	switch {
+	case err != nil:
+		return err
+	case plan.UnplaceableCount > 0:
+		return fmt.Errorf("no disk in a free failure domain has space for %d of the replicas; they stay until one has", plan.UnplaceableCount)
+	case flags.DryRun || flags.NoWait:
+		return nil
+	}
+	return s.waitForCompletion(ctx, getProgress)
+}
+
+func (s *adminSession) waitForCompletion(ctx context.Context, getProgress func() (progress, error)) error {
+	var bar *progressbar.ProgressBar
+	for lastAnswer := time.Now(); ; {
+		current, err := getProgress()
+		switch {
+		case err != nil && (!rpc.CodeOf(err).IsNodeSpecific() || time.Since(lastAnswer) > outageTimeout):
+			return err
+		case err != nil:
+		case current.remainingCount == 0:
+			return s.printCompletion(bar)
+		default:
+			if lastAnswer = time.Now(); bar == nil {
+				bar = newProgressBar(int64(current.remainingCount))
+			}
+			bar.Describe(current.description)
+			_ = bar.Set(max(bar.GetMax()-current.remainingCount, 0)) // The value is in range.
+		}
+		select {
+		case <-ctx.Done():
+			return errors.New("interrupted; the jobs that have started continue in the cluster")
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+func (s *adminSession) printCompletion(bar *progressbar.ProgressBar) error {
+	if bar != nil {
+		_ = bar.Finish()
+	}
+	if s.isJSON {
+		return nil
+	}
+	_, err := fmt.Println("Done.")
+	return err
+}
+
+func isServerNamed(name string, id uint32, address string) bool {
+	return name == address || name == strconv.FormatUint(uint64(id), 10)
+}
+
+func describeRepair(status *protocol.ClusterStatus) string {
+	if status.RepairPaused {
+		return "repair is paused"
+	}
+	return fmt.Sprintf("%d moves running", status.MoveCount)
+}
+
+type moveCommand struct {
+	Volume    uint32 `arg:"" help:"Volume id."`
+	Source    string `arg:"" help:"Server that has the replica."`
+	Target    string `arg:"" optional:"" help:"Server that gets it. Default: the best one."`
+	Immediate bool   `env:"-" help:"Seal the volume without waiting for its assigned ids to expire."`
+	jobFlags
+}
+
+func (c *moveCommand) Run(ctx context.Context, s *adminSession) error {
+	plan, err := callProcedure(ctx, s.session, protocol.MoveReplica, &protocol.MoveReplicaRequest{
+		Volume: c.Volume, Source: c.Source, Target: c.Target, Immediate: c.Immediate, DryRun: c.DryRun,
+	})
+	if err != nil {
+		return err
+	}
+	return s.followPlan(ctx, c.jobFlags, plan, func() (progress, error) {
+		volumes, err := s.listVolumes(ctx, &protocol.ListVolumeDetailsRequest{Volume: c.Volume})
+		if rpc.CodeOf(err) == rpc.NotFound || err == nil && len(volumes) == 0 {
+			return progress{}, nil // The volume had no live file, and was dropped.
+		} else if err != nil {
+			return progress{}, err
+		}
+		findReplica := func(address string) int {
+			return slices.IndexFunc(volumes[0].Replicas, func(r *protocol.ReplicaDetail) bool { return r.Address == address })
+		}
+		source, target := findReplica(plan.Moves[0].Source), findReplica(plan.Moves[0].Target)
+		switch {
+		case source < 0:
+			return progress{}, nil
+		case target < 0:
+			return progress{}, rpc.Errorf(rpc.Conflict, "the move was rolled back: %s no longer has a replica", plan.Moves[0].Target)
+		}
+		// The last step is the removal of the source, after the seal is final.
+		return progress{int(volumes[0].Replicas[target].MissingFileCount) + 1, "copying files"}, nil
+	})
+}
+
+type drainCommand struct {
+	Server string `arg:"" help:"Id or address."`
+	Disk   uint64 `env:"-" placeholder:"ID" help:"Only this disk, as listed by the disks command."`
+	Cancel bool   `env:"-" help:"End the drain, so that the server gets new replicas again."`
+	jobFlags
+}
+
+func (c *drainCommand) Run(ctx context.Context, s *adminSession) error {
+	plan, err := callProcedure(ctx, s.session, protocol.DrainServer, &protocol.DrainServerRequest{
+		Server: c.Server, Disk: c.Disk, Cancel: c.Cancel, DryRun: c.DryRun,
+	})
+	if err != nil {
+		return err
+	}
+	c.NoWait = c.NoWait || c.Cancel
+	return s.followPlan(ctx, c.jobFlags, plan, func() (progress, error) {
+		status, err := s.getClusterStatus(ctx)
+		if err != nil {
+			return progress{}, err
+		}
+		index := slices.IndexFunc(status.Servers, func(server *protocol.ServerStatus) bool {
+			return isServerNamed(c.Server, server.Id, server.Location.GetAddress())
+		})
+		if index < 0 {
+			return progress{}, rpc.Errorf(rpc.NotFound, "server %s is not listed", c.Server)
+		}
+		server, current := status.Servers[index], progress{description: describeRepair(status)}
+		for _, disk := range server.Disks {
+			if c.Disk != 0 && disk.Id != c.Disk || disk.ReplicaCount == 0 {
+				continue
+			}
+			if !server.Draining && !disk.Draining {
+				return progress{}, rpc.Errorf(rpc.Conflict, "the drain of server %s was canceled", c.Server)
+			}
+			current.remainingCount += int(disk.ReplicaCount)
+		}
+		return current, nil
+	})
+}
+
+type rebalanceCommand struct {
+	Cancel bool `env:"-" help:"Start no more moves."`
+	jobFlags
+}
+
+func (c *rebalanceCommand) Run(ctx context.Context, s *adminSession) error {
+	plan, err := callProcedure(ctx, s.session, protocol.Rebalance, &protocol.RebalanceRequest{Cancel: c.Cancel, DryRun: c.DryRun})
+	if err != nil {
+		return err
+	}
+	c.NoWait = c.NoWait || c.Cancel
+	return s.followPlan(ctx, c.jobFlags, plan, func() (progress, error) {
+		status, err := s.getClusterStatus(ctx)
+		if err != nil || !status.Rebalancing {
+			return progress{}, err
+		}
+		rest, err := callProcedure(ctx, s.session, protocol.Rebalance, &protocol.RebalanceRequest{DryRun: true})
+		return progress{max(int(rest.GetMoveCount()+status.MoveCount), 1), describeRepair(status)}, err
+	})
+}
+
+type compactCommand struct {
+	Volume     uint32  `arg:"" optional:"" help:"Only this volume."`
+	MinGarbage float64 `env:"-" default:"0.01" help:"Fraction of a replica that must be garbage."`
+	DryRun     bool    `env:"-" help:"Print the plan and change nothing."`
+}
+
+func (c *compactCommand) Run(ctx context.Context, s *adminSession) error {
+	request := &protocol.CompactRequest{Volume: c.Volume, MinGarbageRatio: c.MinGarbage, DryRun: true}
+	plan, err := callProcedure(ctx, s.session, protocol.Compact, request)
+	if err != nil {
+		return err
+	}
+	err = s.printResult(plan, func() error {
+		t := newTable()
+		if len(plan.Compactions) > 0 {
+			t.addRow("VOLUME", "SERVER", "SIZE", "GARBAGE")
+		}
+		for _, job := range plan.Compactions {
+			t.addRow(job.Volume, job.Server, humanize.IBytes(job.SizeBytes), humanize.IBytes(job.GarbageBytes))
+		}
+		t.addRow(fmt.Sprintf("Replicas to compact: %d (%s of garbage).", plan.RemainingCount, humanize.IBytes(plan.GarbageBytes)))
+		return t.Flush()
+	})
+	if err != nil || c.DryRun {
+		return err
+	}
+	request.DryRun = false
+	// Each call starts as many compactions as the limits per disk allow.
+	return s.waitForCompletion(ctx, func() (progress, error) {
+		rest, err := callProcedure(ctx, s.session, protocol.Compact, request)
+		return progress{int(rest.GetRemainingCount()), humanize.IBytes(rest.GetGarbageBytes()) + " of garbage"}, err
+	})
+}

@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	callTimeout  = 30 * time.Second
+	pollInterval = 250 * time.Millisecond
+	// outageTimeout is how long a command that waits for an operation tolerates an unavailable cluster.
+	outageTimeout = time.Minute
+)
+
+// session calls the metadata nodes. It stays with one node while that node answers,
+// so a status read reflects the session's earlier calls.
+type session struct {
+	pool      *rpc.Pool
+	dialer    rpc.Dialer
+	addresses []string
+	current   int
+}
+
+// openSession learns all metadata nodes from the ones that flags lists.
+func openSession(ctx context.Context, flags *config.Connection) (*session, error) {
+	addresses, token, tlsConfig, err := flags.Resolve()
+	if err != nil {
+		return nil, err
+	}
+	s := &session{dialer: rpc.Dialer{Token: token, TLS: tlsConfig}, addresses: addresses}
+	s.pool = rpc.NewPool(s.dialer)
+	response, err := callProcedure(ctx, s, protocol.Members, &protocol.Empty{})
+	if err != nil {
+		s.pool.Close()
+		return nil, err
+	}
+	s.addresses, s.current = append([]string{addresses[s.current]}, response.Members...), 0
+	return s, nil
+}
+
+// tryNodes calls attempt for one node after another, while the error is specific to the node.
+func (s *session) tryNodes(ctx context.Context, attempt func(ctx context.Context, address string) error) (err error) {
+	for range s.addresses {
+		attemptCtx, cancel := context.WithTimeout(ctx, callTimeout)
+		err = attempt(attemptCtx, s.addresses[s.current])
+		cancel()
+		if !rpc.CodeOf(err).IsNodeSpecific() || ctx.Err() != nil {
+			break
+		}
+		s.current = (s.current + 1) % len(s.addresses)
+	}
+	return err
+}
+
+func callProcedure[Request, Response any](
+	ctx context.Context, s *session, procedure rpc.Procedure[Request, Response], request *Request,
+) (response *Response, err error) {
+	err = s.tryNodes(ctx, func(ctx context.Context, address string) error {
+		response, err = procedure.Call(ctx, s.pool.Client(address), request)
+		return err
+	})
+	return response, err
+}

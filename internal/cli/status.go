@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/statuspage"
+)
+
+const overviewTimeout = 3 * time.Second
+
+// StatusCommand is "smalti status".
+type StatusCommand struct {
+	Check bool `env:"-" help:"Exit with 1 if the cluster has a problem."`
+	JSON  bool `help:"Print JSON."`
+	config.Connection
+}
+
+// Help returns the details for --help.
+func (*StatusCommand) Help() string {
+	return `It works without a majority, and then shows the view of the node that answered.
+
+Examples:
+
+    smalti status
+    until smalti status --check > /dev/null; do sleep 1; done`
+}
+
+// Run prints the overview.
+func (c *StatusCommand) Run(ctx context.Context) error {
+	s, err := openSession(ctx, &c.Connection)
+	if err != nil {
+		return err
+	}
+	defer s.pool.Close()
+	scheme := "http://"
+	if s.dialer.TLS != nil {
+		scheme = "https://"
+	}
+	httpClient := &http.Client{Timeout: overviewTimeout, Transport: &http.Transport{TLSClientConfig: s.dialer.TLS}}
+	var overview statuspage.Overview
+	err = s.tryNodes(ctx, func(ctx context.Context, address string) error {
+		return statuspage.FetchJSON(ctx, httpClient, scheme+address+statuspage.OverviewPath, s.dialer.Token, &overview)
+	})
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = printJSON(overview)
+	} else {
+		err = printOverview(overview)
+	}
+	if err == nil && c.Check && len(overview.Problems) > 0 {
+		return errors.New(overview.Problems[0])
+	}
+	return err
+}
+
+func printOverview(overview statuspage.Overview) error {
+	health := "healthy"
+	if len(overview.Problems) > 0 {
+		health = "NOT HEALTHY"
+	}
+	fmt.Printf("Cluster %s is %s, as seen from %s\n", quoteText(overview.ClusterID), health, overview.Address)
+	for _, problem := range overview.Problems {
+		fmt.Println("  !", quoteText(problem))
+	}
+	storage := overview.Storage.ClusterStatus
+	fmt.Printf("\nFiles    %s in %s of replicas, of which %s is garbage\n",
+		humanize.Comma(int64(storage.LiveFileCount)), humanize.IBytes(storage.StoredBytes), humanize.IBytes(storage.GarbageBytes))
+	fmt.Printf("Volumes  %d writable, %d draining, %d sealed; failure domain: %s\n",
+		storage.WritableVolumeCount, storage.DrainingVolumeCount, storage.SealedVolumeCount, storage.FailureDomain)
+	fmt.Printf("Running  %d moves, %d compactions; %d copies to repair\n\n", storage.MoveCount, storage.CompactionCount, storage.MissingCopyCount)
+
+	t := newTable("LANE", "METADATA NODE", "STATE", "APPLIED", "WAL", "VERSION")
+	for _, node := range overview.Metadata {
+		if report := node.Report; report == nil {
+			t.addRow(node.Index, node.Address, "unreachable", "-", "-", "-")
+		} else {
+			t.addRow(node.Index, node.Address, describeNode(node), report.AppliedIndex, humanize.IBytes(uint64(report.WALBytes)), report.Version)
+		}
+	}
+	t.addRow()
+	t.addRow("ID", "VOLUME SERVER", "STATE", "RACK", "DISKS", "REPLICAS", "FREE", "CAPACITY")
+	slices.SortStableFunc(storage.Servers, func(a, b *protocol.ServerStatus) int { return cmp.Compare(a.Rack, b.Rack) })
+	for _, server := range storage.Servers {
+		var total protocol.DiskDetail
+		diskCount := 0
+		for _, disk := range server.Disks {
+			total.ReplicaCount += disk.ReplicaCount
+			if !disk.Missing {
+				diskCount++
+				total.FreeBytes += disk.FreeBytes
+				total.CapacityBytes += disk.CapacityBytes
+			}
+		}
+		t.addRow(server.Id, server.Location.GetAddress(), describeServer(server), cmp.Or(server.Rack, "-"), diskCount,
+			total.ReplicaCount, humanize.IBytes(total.FreeBytes), humanize.IBytes(total.CapacityBytes))
+	}
+	return t.Flush()
+}
+
+func describeNode(node statuspage.MetadataNode) string {
+	switch {
+	case node.Report.NotReady != "":
+		return "not ready"
+	case node.Revoked:
+		return "lane revoked"
+	default:
+		return "ready"
+	}
+}
+
+func describeServer(server *protocol.ServerStatus) string {
+	switch {
+	case !server.Reachable:
+		return "unreachable"
+	case server.Draining:
+		return "draining"
+	default:
+		return "ready"
+	}
+}

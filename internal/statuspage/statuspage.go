@@ -1,0 +1,152 @@
+// Package statuspage adds the status page, and the overview that it displays, to a metadata node.
+package statuspage
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/node"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+const (
+	reportPath = "/cluster/node"
+	// A node without a majority must still report in time, so its readiness check ends earlier.
+	reportTimeout    = 700 * time.Millisecond
+	readinessTimeout = 400 * time.Millisecond
+	maxErrorSize     = 4 << 10
+)
+
+//go:embed assets
+var assets embed.FS
+
+// MetadataService is what the page needs of a metadata node.
+type MetadataService interface {
+	node.Service
+	GetLogStatus() replog.Status
+	GetClusterStatus() *protocol.ClusterStatus
+}
+
+type service struct {
+	MetadataService
+	clusterID   string
+	environment node.Environment
+}
+
+// Wrap returns metadata with the page at "/".
+func Wrap(metadata MetadataService, clusterID string, environment node.Environment) node.Service {
+	return &service{MetadataService: metadata, clusterID: clusterID, environment: environment}
+}
+
+func (s *service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch r.URL.Path {
+	case "/", "/status.css", "/status.js":
+		if httpapi.RequireMethod(w, r, http.MethodGet, http.MethodHead) {
+			// The assets hold no data, so they need no token.
+			w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+			w.Header().Set("Cache-Control", "no-cache")
+			http.ServeFileFS(w, r, assets, "assets"+r.URL.Path)
+		}
+	case OverviewPath, reportPath:
+		if err := s.environment.Auth.Authorize(r, auth.ScopeMonitor); err != nil {
+			httpapi.WriteError(w, err)
+		} else if r.URL.Path == reportPath {
+			httpapi.WriteJSON(w, r, http.StatusOK, s.buildReport(r.Context()))
+		} else {
+			httpapi.WriteJSON(w, r, http.StatusOK, s.buildOverview(r))
+		}
+	default:
+		s.MetadataService.ServeHTTP(w, r)
+	}
+}
+
+func (s *service) buildOverview(r *http.Request) Overview {
+	ctx, cancel := context.WithTimeout(r.Context(), reportTimeout)
+	defer cancel()
+	status, scheme, token := s.GetLogStatus(), httpapi.GetScheme(r), auth.GetToken(r)
+	overview := Overview{ClusterID: s.clusterID, Metadata: make([]MetadataNode, len(status.Members))}
+	var group sync.WaitGroup
+	for i, member := range status.Members {
+		entry := &overview.Metadata[i]
+		entry.MemberStatus = member
+		if member.Index == status.NodeIndex {
+			overview.Address = member.Address
+			group.Go(func() { entry.Report = s.buildReport(ctx) })
+			continue
+		}
+		group.Go(func() {
+			var report NodeReport
+			if FetchJSON(ctx, s.environment.HTTP, scheme+"://"+member.Address+reportPath, token, &report) == nil {
+				entry.Report = &report
+			}
+		})
+	}
+	group.Wait()
+	overview.Storage = Storage{s.GetClusterStatus()}
+	overview.Problems = findProblems(overview.Metadata, overview.Storage.ClusterStatus)
+	return overview
+}
+
+func (s *service) buildReport(ctx context.Context) *NodeReport {
+	status := s.GetLogStatus()
+	report := &NodeReport{
+		Version: version.Get(), AppliedIndex: status.AppliedIndex, WALBytes: status.WALBytes,
+		Counters: make(map[string]float64), UnixMilli: time.Now().UnixMilli(),
+	}
+	families, _ := s.environment.Gatherer.Gather() // After an error, the other families are still valid.
+	for _, family := range families {
+		switch name := strings.TrimPrefix(family.GetName(), "smalti_metadata_"); name {
+		case "assigns_total", "commits_total", "deletes_total", "lookups_total":
+			report.Counters[strings.TrimSuffix(name, "_total")] = family.Metric[0].GetCounter().GetValue()
+		case "commit_duration_seconds":
+			histogram := family.Metric[0].GetHistogram()
+			report.CommitCount = histogram.GetSampleCount()
+			for _, bucket := range histogram.GetBucket() {
+				report.CommitLatency = append(report.CommitLatency, Bucket{bucket.GetUpperBound(), bucket.GetCumulativeCount()})
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	if err := s.CheckReady(ctx); err != nil {
+		report.NotReady = err.Error()
+	}
+	return report
+}
+
+// FetchJSON decodes the reply to GET url into result. Its errors have an rpc.Code.
+func FetchJSON(ctx context.Context, client *http.Client, url, token string, result any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return rpc.Errorf(rpc.Unavailable, "%w", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		reply := httpapi.ErrorReply{Error: response.Status}
+		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorSize)).Decode(&reply) // Another server's body leaves the status.
+		return rpc.Errorf(rpc.Code(response.StatusCode), "%s: %s", request.Host, reply.Error)
+	}
+	if err := json.NewDecoder(response.Body).Decode(result); err != nil {
+		return fmt.Errorf("decode the reply of %s: %w", request.Host, err)
+	}
+	return nil
+}
