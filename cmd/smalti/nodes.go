@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/maintenance"
 	"github.com/mosaic-lens/smalti/internal/metaserver"
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/statuspage"
@@ -92,13 +93,16 @@ func (c *metadataCommand) Run(ctx context.Context) error {
 
 type volumeCommand struct {
 	node.Config
-	DataDir       []string    `required:"" type:"path" placeholder:"DIR" help:"Data directories, one for each disk."`
-	DiskSize      config.Size `placeholder:"SIZE" help:"Capacity of each data directory. Default: the file system's free space."`
-	PublicAddress string      `placeholder:"HOST[:PORT]" help:"Address for browsers, returned as publicUrl. Default: --address."`
-	Rack          string      `help:"Rack of this server. Replicas are placed in different racks."`
-	Host          string      `help:"Machine of this server, the failure domain when there are no racks. Default: the host of --address."`
-	MaxFileSize   config.Size `default:"16GiB" help:"Largest file. A larger upload gets 413."`
-	MemoryLimit   config.Size `default:"256MiB" help:"Limit on file content in memory. Requests past it get 503."`
+	DataDir        []string    `required:"" type:"path" placeholder:"DIR" help:"Data directories, one for each disk."`
+	DiskSize       config.Size `placeholder:"SIZE" help:"Capacity of each data directory. Default: the file system's free space."`
+	PublicAddress  string      `placeholder:"HOST[:PORT]" help:"Address for browsers, returned as publicUrl. Default: --address."`
+	Rack           string      `help:"Rack of this server. Replicas are placed in different racks."`
+	Host           string      `help:"Machine of this server, the failure domain when there are no racks. Default: the host of --address."`
+	MaxFileSize    config.Size `default:"16GiB" help:"Largest file. A larger upload gets 413."`
+	MemoryLimit    config.Size `default:"256MiB" help:"Limit on file content in memory. Requests past it get 503."`
+	RepairRate     config.Size `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
+	CompactionRate config.Size `default:"32MiB" help:"Bytes per second and disk that compaction may copy."`
+	ScrubRate      config.Size `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
 }
 
 func (*volumeCommand) Help() string {
@@ -123,6 +127,7 @@ func (c *volumeCommand) Run(ctx context.Context) error {
 		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host),
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
 		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(c.MemoryLimit),
+		Maintenance: maintenance.Config{RepairRate: int64(c.RepairRate), CompactionRate: int64(c.CompactionRate), ScrubRate: int64(c.ScrubRate)},
 	}
 	return runNode(ctx, &c.Config, func(environment node.Environment) (node.Service, error) {
 		return volumeserver.New(serverConfig, environment)
