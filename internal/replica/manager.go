@@ -99,6 +99,10 @@ func NewManager(config Config) *Manager {
 func (m *Manager) Run(ctx context.Context) error {
 	defer m.cancel()
 	if m.retryUntilDone(ctx, "register", m.register) && m.retryUntilDone(ctx, "list volumes", m.loadVolumes) {
+		for _, replica := range m.ListReplicas() {
+			// The disk may have been rolled back, so no replica counts as intact until it is compared.
+			replica.SetMissingCount(1)
+		}
 		close(m.started)
 		m.config.Logger.Info("registered", "server", m.feed.getServer(), "replica_count", len(m.ListReplicas()))
 		m.runHeartbeats(ctx)
