@@ -153,7 +153,7 @@ func (c *Controller) rebalance(ctx context.Context, request *protocol.RebalanceR
 	if !request.Cancel {
 		moves, _ := c.newUnlimitedPlanner().PlanRebalance()
 		for _, move := range moves {
-			if volume := c.state.Volume(move.Volume); volume != nil && volume.Epoch == move.Epoch {
+			if volume := c.state.Volume(move.Volume); volume != nil && volume.FindReplica(move.Replica) != nil {
 				c.addMove(plan, volume.ID, volume.FindReplica(move.Replica).Server, move.Target.Server, move.SizeBytes)
 			}
 		}

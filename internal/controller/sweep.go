@@ -71,10 +71,8 @@ func (s *sweep) addToTotals(status metadata.VolumeStatus, isAvailable func(metad
 		s.partial.storedBytes += report.SizeBytes
 		s.partial.garbageBytes += report.GarbageBytes
 		s.partial.missingCopyCount += uint64(report.MissingCount)
-		// A report from before a restart says nothing about a disk that was rolled back.
-		isCurrent := report.Version.Registration >= s.state.Server(replica.Server).Registration
 		isCopying := replica.Replaces != 0 && s.state.CountUnheldFiles(status.ID, replica.ID) > 0
-		if status.LiveCount == 0 || isCurrent && report.MissingCount == 0 && !isCopying {
+		if status.LiveCount == 0 || report.ConfirmsAllFiles(s.state.Server(replica.Server)) && !isCopying {
 			upToDateCount++
 		}
 	}

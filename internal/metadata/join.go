@@ -60,6 +60,12 @@ type ReplicaReport struct {
 	Uploading               bool
 }
 
+// ConfirmsAllFiles reports whether the current process of server has reported
+// that the replica lacks no file. An earlier report may predate a rollback of the disk.
+func (r *ReplicaReport) ConfirmsAllFiles(server *Server) bool {
+	return r.Version.Registration >= server.Registration && r.MissingCount == 0
+}
+
 // join applies a commutative command.
 func (c *contents) join(command *Command) {
 	switch kind := command.Kind.(type) {

@@ -137,5 +137,6 @@ func (t transition) finalize(withdrawal *Withdrawal) {
 	case Withdrawal_DROP:
 		// The entry itself is left intact for readers and snapshots that still refer to it.
 		t.volumes.delete(entry.id)
+		t.liveFileCount.Add(-int64(entry.liveCount))
 	}
 }

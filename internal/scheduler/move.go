@@ -45,10 +45,10 @@ func (v *volumePlanner) planMoves() {
 }
 
 // isIntact reports whether a replica is available and has every live file, both
-// by the metadata and by its own latest report.
+// by the metadata and by its own report.
 func (v *volumePlanner) isIntact(replicaIndex int) bool {
 	status := &v.Statuses[replicaIndex]
-	return status.Complete && status.Version != (metadata.Version{}) && status.MissingCount == 0 && v.isAvailable(replicaIndex)
+	return status.Complete && v.isAvailable(replicaIndex) && status.ConfirmsAllFiles(v.getDisk(v.Replicas[replicaIndex]).server)
 }
 
 func (v *volumePlanner) countIntactReplicas(excludedReplica uint32) (replicaCount int) {
@@ -64,7 +64,8 @@ func (v *volumePlanner) countIntactReplicas(excludedReplica uint32) (replicaCoun
 // Otherwise replica id may have copied the last surviving copy of one.
 func (v *volumePlanner) isRedundant(id uint32) bool {
 	for index, replica := range v.Replicas {
-		if replica.ID != id && v.isAvailable(index) && v.Statuses[index].MissingCount == 0 && v.state.CountUnheldFiles(v.ID, replica.ID) == 0 {
+		if replica.ID != id && v.isAvailable(index) && v.Statuses[index].ConfirmsAllFiles(v.getDisk(replica).server) &&
+			v.state.CountUnheldFiles(v.ID, replica.ID) == 0 {
 			return true
 		}
 	}

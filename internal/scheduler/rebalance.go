@@ -40,7 +40,8 @@ func (p *Planner) PlanRebalance() (changes []*metadata.VolumeChange, balanced bo
 		return d.getSettledUtilization() >= mean || !p.unlimited && !d.arrivals.admits(0, largeCopiesPerDisk, smallJobBytesPerDisk)
 	}
 	targets = slices.DeleteFunc(targets, isSaturated)
-	moved := make(map[uint32]bool)
+	// moved has the volumes as they will be after the changes so far.
+	moved := make(map[uint32]metadata.VolumeStatus)
 	for _, source := range disks {
 		isDone := func() bool { return len(targets) == 0 || source.getSettledUtilization() <= mean*(1+imbalanceTolerance) }
 		if isDone() {
@@ -48,11 +49,12 @@ func (p *Planner) PlanRebalance() (changes []*metadata.VolumeChange, balanced bo
 		}
 		volumes, _ := p.state.ListServerVolumes(source.server.ID, 0, math.MaxInt)
 		for index := 0; index < len(volumes) && !isDone(); index++ {
-			if moved[volumes[index].ID] {
-				continue
+			status, found := moved[volumes[index].ID]
+			if !found {
+				status, found = p.state.GetVolumeStatus(volumes[index].ID)
 			}
-			if change := p.planBalancingMove(volumes[index], source, targets); change != nil {
-				changes, moved[change.Volume] = append(changes, change), true
+			if v := (&volumePlanner{Planner: p, VolumeStatus: status}); found && v.startBalancingMove(source, targets) {
+				changes, moved[v.ID] = append(changes, v.Changes[0]), predictMove(status, v.Changes[0])
 				targets = slices.DeleteFunc(targets, isSaturated)
 			}
 		}
@@ -60,24 +62,26 @@ func (p *Planner) PlanRebalance() (changes []*metadata.VolumeChange, balanced bo
 	return changes, p.moveCount == 0 && len(disks) > 0
 }
 
-// planBalancingMove returns the change that moves a volume off source, or nil.
-func (p *Planner) planBalancingMove(volume *metadata.Volume, source *disk, targets []*disk) *metadata.VolumeChange {
-	if volume.State == metadata.Writable || len(volume.Replicas) > metadata.ReplicaCount {
-		return nil
-	}
-	status, found := p.state.GetVolumeStatus(volume.ID)
-	index := slices.IndexFunc(volume.Replicas, func(replica metadata.Replica) bool { return replica.Disk == source.ID })
-	if !found || status.Epoch != volume.Epoch || index < 0 || status.LiveCount == 0 {
-		return nil
-	}
-	v := &volumePlanner{Planner: p, VolumeStatus: status}
+// startBalancingMove adds the change that moves the volume off source, if that helps.
+func (v *volumePlanner) startBalancingMove(source *disk, targets []*disk) (started bool) {
+	index := slices.IndexFunc(v.Replicas, func(replica metadata.Replica) bool { return replica.Disk == source.ID })
 	sizeBytes := v.getMoveSize()
+	if v.State == metadata.Writable || v.LiveCount == 0 || sizeBytes == 0 || index < 0 || v.isMoving(v.Replicas[index]) {
+		return false
+	}
 	sourceUtilization := float64(subtractOrZero(source.getSettledBytes(), sizeBytes)) / float64(source.CapacityBytes)
-	staysBelowSource := func(d *disk) bool {
+	return v.startMove(v.Replicas[index], targets, func(d *disk) bool {
 		return float64(d.getSettledBytes()+sizeBytes)/float64(d.CapacityBytes) <= sourceUtilization
-	}
-	if sizeBytes == 0 || !v.startMove(volume.Replicas[index], targets, staysBelowSource) {
-		return nil
-	}
-	return v.Changes[0]
+	})
+}
+
+// predictMove returns status as it will be after move is applied.
+func predictMove(status metadata.VolumeStatus, move *metadata.VolumeChange) metadata.VolumeStatus {
+	volume := *status.Volume
+	volume.Replicas = append(slices.Clip(volume.Replicas),
+		metadata.Replica{ID: volume.NextReplica, Server: move.Target.Server, Disk: move.Target.Disk, Replaces: move.Replica})
+	volume.Epoch++
+	volume.NextReplica++
+	status.Volume, status.Statuses = &volume, append(status.Statuses, metadata.ReplicaStatus{})
+	return status
 }

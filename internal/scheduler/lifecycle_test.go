@@ -1,0 +1,118 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+func TestSealWaitsForAssignsAndUploads(t *testing.T) {
+	f := newFixture(t, 3)
+	volume := f.CreateVolume(volumeSize, 1, 2, 3)
+	f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 1, SizeBytes: volumeSize})
+	require.Equal(t, []string{"DRAIN"}, f.settle(volume))
+	require.Empty(t, f.step(volume, Ages{State: DefaultAssignLifetime}))
+
+	expired := Ages{State: 2 * DefaultAssignLifetime}
+	f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 2, Uploading: true})
+	require.Empty(t, f.step(volume, expired))
+	f.health[2] = Unreachable
+	require.Equal(t, []string{"SEAL"}, f.step(volume, expired))
+}
+
+func TestAbandonedUploadsAreRemovedWithTheirVolume(t *testing.T) {
+	f := newFixture(t, 3)
+	volume := f.CreateVolume(volumeSize, 1, 2, 3)
+	require.Empty(t, f.step(volume, Ages{State: maxWritableAge}), "an unused volume stays")
+	f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 1, SizeBytes: 100, FileCount: 1})
+	require.Equal(t, []string{"DRAIN"}, f.step(volume, Ages{State: maxWritableAge}))
+	require.Equal(t, []string{"SEAL", "RESERVE"}, f.step(volume, Ages{State: time.Hour}))
+	require.Empty(t, f.settle(volume), "a commit can arrive until the seal is final")
+	f.Finalize()
+	require.Equal(t, []string{"DROP"}, f.settle(volume))
+}
+
+func TestVolumeIsDroppedWithItsLastFile(t *testing.T) {
+	f := newFixture(t, 3)
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	f.Delete(volume, 0)
+	require.Empty(t, f.settle(volume))
+	f.Delete(volume, 1)
+	f.Apply(&metadata.ConfigureCluster{CompactionPaused: new(true)})
+	require.Empty(t, f.settle(volume))
+	f.Apply(&metadata.ConfigureCluster{CompactionPaused: new(false)})
+	require.Equal(t, []string{"DROP"}, f.settle(volume))
+}
+
+func (f *fixture) finishCompaction(volume uint32, sizeBytes, garbageBytes uint64) {
+	current := f.Volume(volume)
+	f.Report(&protocol.ReplicaStatus{
+		Volume: volume, Replica: current.CompactingReplica, SizeBytes: sizeBytes, GarbageBytes: garbageBytes,
+		FinishedCompactionGrant: current.CompactionGrant,
+	})
+}
+
+func TestReplicasAreCompactedOneAtATime(t *testing.T) {
+	f := newFixture(t, 3)
+	volume := f.addSealedVolume(1000, 1, 2, 3)
+	f.ReportSize(volume, 1000, 249)
+	require.Empty(t, f.settle(volume))
+	f.ReportSize(volume, 1000, 250)
+	for replica := range uint32(metadata.ReplicaCount) {
+		require.Equal(t, []string{"START_COMPACTION"}, f.settle(volume))
+		require.Equal(t, replica+1, f.Volume(volume).CompactingReplica)
+		f.finishCompaction(volume, 750, 0)
+	}
+	require.Equal(t, []string{"RESERVE", "FINISH_COMPACTION"}, f.settle(volume))
+	require.EqualValues(t, 750, f.Server(1).Disks[0].ReservedBytes)
+}
+
+func TestWritableVolumeIsCompactedUnlessPaused(t *testing.T) {
+	f := newFixture(t, 3)
+	volume := f.CreateVolume(volumeSize, 1, 2, 3)
+	f.ReportSize(volume, 1000, 800)
+	f.Apply(&metadata.ConfigureCluster{CompactionPaused: new(true)})
+	require.Empty(t, f.settle(volume))
+	f.Apply(&metadata.ConfigureCluster{CompactionPaused: new(false)})
+	require.Equal(t, []string{"START_COMPACTION"}, f.settle(volume))
+	require.Equal(t, metadata.Writable, f.Volume(volume).State)
+}
+
+func TestDeadReplicaLosesItsCompactionGrant(t *testing.T) {
+	f := newFixture(t, 3)
+	volume := f.addSealedVolume(1000, 1, 2, 3)
+	f.ReportSize(volume, 1000, 500)
+	f.settle(volume)
+	f.health[1] = Unreachable
+	require.Equal(t, []string{"START_COMPACTION"}, f.settle(volume))
+	require.EqualValues(t, 2, f.Volume(volume).CompactingReplica)
+}
+
+func TestFailedCompactionIsRetriedLaterAndLast(t *testing.T) {
+	f := newFixture(t, 3)
+	volume := f.addSealedVolume(1000, 1, 2, 3)
+	f.ReportSize(volume, 1000, 500)
+	f.settle(volume)
+	f.finishCompaction(volume, 1000, 500)
+	require.Empty(t, f.settle(volume))
+	require.Equal(t, []string{"START_COMPACTION"}, f.step(volume, Ages{CompactionGrant: failedCompactionDelay}))
+	require.EqualValues(t, 2, f.Volume(volume).CompactingReplica)
+}
+
+func TestFullDiskCompactsEarlierAndOneVolumeAtATime(t *testing.T) {
+	f := newFixture(t, 3)
+	first, second := f.addSealedVolume(1000, 1, 2, 3), f.addSealedVolume(1000, 1, 2, 3)
+	for _, volume := range []uint32{first, second} {
+		f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 1, SizeBytes: 1000, GarbageBytes: 100})
+		require.Empty(t, f.settle(volume))
+	}
+	f.reportFreeBytes(1, 0)
+	require.Equal(t, []string{"START_COMPACTION"}, f.settle(first))
+	require.Empty(t, f.settle(second))
+	f.reportFreeBytes(1, 4000)
+	require.Equal(t, []string{"START_COMPACTION"}, f.settle(second))
+}

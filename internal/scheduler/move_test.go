@@ -1,0 +1,175 @@
+package scheduler
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+func TestDeadReplicaIsReplaced(t *testing.T) {
+	f := newFixture(t, 4)
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	f.health[1] = Unreachable
+	require.Empty(t, f.settle(volume))
+	f.health[1] = Dead
+	f.Apply(&metadata.ConfigureCluster{RepairPaused: new(true)})
+	require.Empty(t, f.settle(volume))
+	f.Apply(&metadata.ConfigureCluster{RepairPaused: new(false)})
+	require.Equal(t, []string{"ADD_REPLICA"}, f.settle(volume))
+
+	f.Hold(volume, 4, 0)
+	f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 4})
+	require.Empty(t, f.settle(volume), "the target lacks file 1")
+	f.Delete(volume, 1)
+	require.Equal(t, []string{"REMOVE_REPLICA"}, f.settle(volume))
+	require.Equal(t, []uint32{2, 3, 4}, f.ListServers(volume))
+}
+
+func TestWipedServerOfThreeGetsItsVolumesBack(t *testing.T) {
+	f := newFixture(t, 3)
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	f.Restart(1, true)
+	require.Equal(t, []string{"ADD_REPLICA"}, f.settle(volume))
+	f.copyFiles(volume, 4)
+	require.Equal(t, []string{"REMOVE_REPLICA"}, f.settle(volume))
+	require.Equal(t, []uint32{2, 3, 1}, f.ListServers(volume))
+	require.Len(t, f.Server(1).Disks, 1)
+}
+
+// Both holders of a file are lost before the third replica has reported its copy.
+func TestLastKnownHoldersAreNotRemoved(t *testing.T) {
+	f := newFixture(t, 5)
+	volume := f.CreateVolume(volumeSize, 1, 2, 3)
+	key := f.Save(volume, 1)[0]
+	f.ReportSize(volume, volumeSize, 0)
+	f.Seal(volume)
+	f.health[1], f.health[2] = Dead, Dead
+	require.Equal(t, []string{"ADD_REPLICA", "ADD_REPLICA"}, f.settle(volume))
+	f.ReportSize(volume, volumeSize, 0)
+	require.Empty(t, f.settle(volume))
+	require.Equal(t, metadata.Saved, f.FileState(volume, key))
+
+	f.Hold(volume, 4, key)
+	require.Empty(t, f.settle(volume), "one intact replica is too few")
+	f.Hold(volume, 3, key)
+	f.Hold(volume, 5, key)
+	require.Equal(t, []string{"REMOVE_REPLICA", "REMOVE_REPLICA"}, f.settle(volume))
+}
+
+func TestSourceStaysWhileTheTargetReportsMissingFiles(t *testing.T) {
+	f := newFixture(t, 4)
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	target := f.StartMove(volume, 1, 4)
+	f.Hold(volume, target, 0, 1)
+	f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: target, MissingCount: 1})
+	require.NotContains(t, f.settle(volume), "REMOVE_REPLICA")
+}
+
+// What a replica reported before a restart may have been rolled back with its disk.
+func TestSourceStaysUntilARestartedTargetHasReported(t *testing.T) {
+	f := newFixture(t, 4)
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	target := f.StartMove(volume, 1, 4)
+	f.copyFiles(volume, target)
+	f.Restart(4, false)
+	require.NotContains(t, f.settle(volume), "REMOVE_REPLICA")
+	f.copyFiles(volume, target)
+	require.Equal(t, []string{"REMOVE_REPLICA"}, f.settle(volume))
+}
+
+func TestMoveToADeadTargetIsRolledBack(t *testing.T) {
+	f := newFixture(t, 5)
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	f.StartMove(volume, 1, 4)
+	f.health[1], f.health[4] = Dead, Dead
+	require.Equal(t, []string{"RESERVE", "REMOVE_REPLICA", "ADD_REPLICA"}, f.settle(volume))
+	require.Equal(t, []uint32{1, 2, 3, 5}, f.ListServers(volume))
+}
+
+func TestDeadTargetWithTheOnlyCopyIsKept(t *testing.T) {
+	f := newFixture(t, 4)
+	volume := f.CreateVolume(volumeSize, 1, 2, 3)
+	key := f.Save(volume, 1)[0]
+	f.Hold(volume, f.StartMove(volume, 1, 4), key)
+	f.health[1], f.health[2], f.health[4] = Dead, Dead, Dead
+	require.Empty(t, f.settle(volume))
+}
+
+func TestReplacementStaysInItsRack(t *testing.T) {
+	f := newFixture(t, 0)
+	for index := range 9 {
+		f.AddServer(fmt.Sprint(index%3), "", diskSize)
+	}
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	f.health[1], f.health[4], f.health[7] = Dead, Dead, Dead
+	require.Empty(t, f.settle(volume))
+	f.health[7] = Reachable
+	f.settle(volume)
+	require.Equal(t, []uint32{1, 2, 3, 7}, f.ListServers(volume))
+}
+
+func TestVolumeIsSpreadOverRacksThatAreAdded(t *testing.T) {
+	f := newFixture(t, 0)
+	for range 3 {
+		f.AddServer("a", "", diskSize)
+	}
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	f.AddServer("b", "", diskSize)
+	f.AddServer("c", "", diskSize)
+	require.Equal(t, []string{"ADD_REPLICA", "ADD_REPLICA"}, f.settle(volume))
+	f.copyFiles(volume, 4)
+	f.copyFiles(volume, 5)
+	require.Equal(t, []string{"REMOVE_REPLICA", "REMOVE_REPLICA"}, f.settle(volume))
+	require.Equal(t, 3, f.countRacks(f.Volume(volume)))
+}
+
+func TestCopiesPerDiskAreLimitedBySize(t *testing.T) {
+	for sizeBytes, expectedCount := range map[uint64]int{gibibyte: largeCopiesPerDisk, 1 << 20: smallJobsPerDisk} {
+		f := newFixture(t, 4)
+		for range 100 {
+			f.addSealedVolume(sizeBytes, 1, 2, 3)
+		}
+		f.health[1] = Dead
+		for volume := range uint32(100) {
+			f.step(volume+1, Ages{})
+		}
+		require.Equal(t, expectedCount, f.countReplicas(4))
+	}
+}
+
+func TestRebalanceEvensOutUtilization(t *testing.T) {
+	f := newFixture(t, 3)
+	for range 60 {
+		f.addSealedVolume(10*gibibyte, 1, 2, 3)
+	}
+	f.AddServers(2, diskSize)
+	f.AddServer("", "", diskSize/2)
+	dryRun := f.newPlanner()
+	dryRun.IgnoreJobLimits()
+	predicted, _ := dryRun.PlanRebalance()
+
+	moveCount := 0
+	for {
+		moves, balanced := f.newPlanner().PlanRebalance()
+		if balanced {
+			break
+		}
+		require.NotEmpty(t, moves)
+		require.LessOrEqual(t, len(moves), 3*largeCopiesPerDisk)
+		f.applyChanges(moves)
+		for _, move := range moves {
+			f.copyFiles(move.Volume, f.Volume(move.Volume).NextReplica-1)
+			f.settle(move.Volume)
+		}
+		moveCount += len(moves)
+	}
+	for _, server := range f.Servers() {
+		require.InDelta(t, 1800.0/5500, float64(server.Disks[0].ReservedBytes)/float64(server.Disks[0].CapacityBytes), 0.04)
+	}
+	require.Equal(t, f.countReplicas(4)+f.countReplicas(5)+f.countReplicas(6), moveCount, "no replica moves twice")
+	require.InEpsilon(t, moveCount, len(predicted), 0.3)
+}
