@@ -213,7 +213,7 @@ func (c *Controller) compact(ctx context.Context, request *protocol.CompactReque
 		}
 	}
 	// The caller's next request repeats the grants that fail.
-	c.proposeChanges(ctx, grants, false)
+	c.proposeChanges(ctx, planner.NewCommand(grants), false)
 	return response, nil
 }
 
@@ -236,7 +236,7 @@ func (c *Controller) changeVolume(ctx context.Context, id uint32, awaitFinality 
 		if planErr != nil {
 			return planErr
 		}
-		results := c.proposeChanges(ctx, changes, awaitFinality)
+		results := c.proposeChanges(ctx, &metadata.ChangeVolumes{Changes: changes}, awaitFinality)
 		index := slices.IndexFunc(results, func(result error) bool { return result != nil })
 		if index < 0 {
 			return nil

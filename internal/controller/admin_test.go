@@ -96,6 +96,7 @@ func TestRebalanceFillsNewServersAndEnds(t *testing.T) {
 	require.True(t, s.getStatus().Rebalancing)
 	s.runFor(10 * time.Second)
 	require.False(t, s.getStatus().Rebalancing)
+	require.InDelta(t, plan.MoveCount, s.countAddedReplicas(), 10)
 	for server := uint32(1); server <= 6; server++ {
 		held := slices.DeleteFunc(slices.Clone(volumes), func(volume uint32) bool { return !slices.Contains(s.ListServers(volume), server) })
 		require.InDelta(t, 20, len(held), 3, fmt.Sprint("server ", server))

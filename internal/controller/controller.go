@@ -174,7 +174,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	group.Go(func() { c.reportComplete(ctx, completeReplicas, now) })
 	// Replacements exist before the volumes that they replace are drained.
 	c.createVolumes(ctx, creations)
-	c.changeVolumes(ctx, changes, now)
+	c.changeVolumes(ctx, planner, changes, now)
 	if balanced {
 		// On failure the setting stays, and a later round tries again.
 		_, _ = c.log.Propose(ctx, metadata.NewProposal(&metadata.ConfigureCluster{Rebalancing: new(false)}))
@@ -251,9 +251,9 @@ func (c *Controller) createVolumes(ctx context.Context, command *metadata.Create
 }
 
 // changeVolumes proposes changes, and plans the volumes of the failed ones again later.
-func (c *Controller) changeVolumes(ctx context.Context, changes []*metadata.VolumeChange, now time.Time) {
+func (c *Controller) changeVolumes(ctx context.Context, planner *scheduler.Planner, changes []*metadata.VolumeChange, now time.Time) {
 	for batch := range slices.Chunk(changes, maxChangesPerCommand) {
-		for index, err := range c.proposeChanges(ctx, batch, false) {
+		for index, err := range c.proposeChanges(ctx, planner.NewCommand(batch), false) {
 			if err != nil {
 				c.queue.addAt(batch[index].Volume, now.Add(roundPeriod))
 			}
@@ -262,11 +262,12 @@ func (c *Controller) changeVolumes(ctx context.Context, changes []*metadata.Volu
 }
 
 // proposeChanges returns one error for each change.
-func (c *Controller) proposeChanges(ctx context.Context, changes []*metadata.VolumeChange, awaitFinality bool) []error {
+func (c *Controller) proposeChanges(ctx context.Context, command *metadata.ChangeVolumes, awaitFinality bool) []error {
+	changes := command.Changes
 	if len(changes) == 0 {
 		return nil
 	}
-	proposal := metadata.NewProposal(&metadata.ChangeVolumes{Changes: changes})
+	proposal := metadata.NewProposal(command)
 	proposal.Background, proposal.AwaitFinality = true, awaitFinality
 	result, err := c.log.Propose(ctx, proposal)
 	if err != nil {

@@ -1053,10 +1053,14 @@ func (x *KeyRequest) GetKeyLimit() uint32 {
 // ChangeVolumes applies its changes one by one. Its result is a []error with
 // one element per change.
 type ChangeVolumes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       []*VolumeChange        `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*VolumeChange        `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// If set, a compare-and-swap for every ADD_REPLICA on the number of moves ever
+	// started. Racing nodes move different volumes, so their epochs do not conflict,
+	// and together they would overfill the emptiest disk.
+	ExpectedStartedMoveCount *uint64 `protobuf:"varint,2,opt,name=expected_started_move_count,json=expectedStartedMoveCount,proto3,oneof" json:"expected_started_move_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ChangeVolumes) Reset() {
@@ -1094,6 +1098,13 @@ func (x *ChangeVolumes) GetChanges() []*VolumeChange {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *ChangeVolumes) GetExpectedStartedMoveCount() uint64 {
+	if x != nil && x.ExpectedStartedMoveCount != nil {
+		return *x.ExpectedStartedMoveCount
+	}
+	return 0
 }
 
 // VolumeChange is a compare-and-swap on the epoch, which it increments.
@@ -1314,9 +1325,11 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"KeyRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1b\n" +
-	"\tkey_limit\x18\x03 \x01(\rR\bkeyLimit\"H\n" +
+	"\tkey_limit\x18\x03 \x01(\rR\bkeyLimit\"\xac\x01\n" +
 	"\rChangeVolumes\x127\n" +
-	"\achanges\x18\x01 \x03(\v2\x1d.smalti.metadata.VolumeChangeR\achanges\"\x88\x03\n" +
+	"\achanges\x18\x01 \x03(\v2\x1d.smalti.metadata.VolumeChangeR\achanges\x12B\n" +
+	"\x1bexpected_started_move_count\x18\x02 \x01(\x04H\x00R\x18expectedStartedMoveCount\x88\x01\x01B\x1e\n" +
+	"\x1c_expected_started_move_count\"\x88\x03\n" +
 	"\fVolumeChange\x12<\n" +
 	"\x06action\x18\x01 \x01(\x0e2$.smalti.metadata.VolumeChange.ActionR\x06action\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\rR\x06volume\x12\x14\n" +
@@ -1426,6 +1439,7 @@ func file_internal_metadata_command_proto_init() {
 		(*Command_ChangeVolumes)(nil),
 		(*Command_ConfigureCluster)(nil),
 	}
+	file_internal_metadata_command_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_metadata_command_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

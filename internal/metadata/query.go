@@ -18,6 +18,9 @@ func (s *State) OrderedVersion() uint64 { return s.orderedVersion.Load() }
 // NextVolumeID returns the id that the next created volume gets.
 func (s *State) NextVolumeID() uint32 { return s.current.Load().nextVolume.Load() }
 
+// StartedMoveCount returns the number of replicas that were ever added to existing volumes.
+func (s *State) StartedMoveCount() uint64 { return s.current.Load().startedMoveCount.Load() }
+
 // Settings returns the cluster-wide switches.
 func (s *State) Settings() Settings { return *s.current.Load().settings.Load() }
 

@@ -86,6 +86,7 @@ func (r *restorer) putCluster(value []byte) error {
 		return fmt.Errorf("format version is %d, but this binary reads version %d", record.FormatVersion, snapshotFormatVersion)
 	}
 	r.nextVolume.Store(record.NextVolume)
+	r.startedMoveCount.Store(record.StartedMoveCount)
 	r.nextServer, r.withdrawals = record.NextServer, record.Withdrawals
 	r.settings.Store(&Settings{
 		CompactionPaused: record.CompactionPaused, RepairPaused: record.RepairPaused, Rebalancing: record.Rebalancing,

@@ -104,7 +104,7 @@ func (c *contents) encodeCluster() *ClusterRecord {
 	return &ClusterRecord{
 		FormatVersion: snapshotFormatVersion, NextVolume: c.nextVolume.Load(), NextServer: c.nextServer,
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
-		Withdrawals: slices.Clone(c.withdrawals),
+		Withdrawals: slices.Clone(c.withdrawals), StartedMoveCount: c.startedMoveCount.Load(),
 	}
 }
 

@@ -82,6 +82,7 @@ type ClusterRecord struct {
 	RepairPaused     bool                   `protobuf:"varint,5,opt,name=repair_paused,json=repairPaused,proto3" json:"repair_paused,omitempty"`
 	Rebalancing      bool                   `protobuf:"varint,6,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
 	Withdrawals      []*Withdrawal          `protobuf:"bytes,7,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	StartedMoveCount uint64                 `protobuf:"varint,8,opt,name=started_move_count,json=startedMoveCount,proto3" json:"started_move_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -163,6 +164,13 @@ func (x *ClusterRecord) GetWithdrawals() []*Withdrawal {
 		return x.Withdrawals
 	}
 	return nil
+}
+
+func (x *ClusterRecord) GetStartedMoveCount() uint64 {
+	if x != nil {
+		return x.StartedMoveCount
+	}
+	return 0
 }
 
 // Withdrawal is an ordered change that is not yet final.
@@ -861,7 +869,7 @@ var File_internal_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	" internal/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a internal/protocol/metadata.proto\"\xab\x02\n" +
+	" internal/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a internal/protocol/metadata.proto\"\xd9\x02\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -871,7 +879,8 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\x11compaction_paused\x18\x04 \x01(\bR\x10compactionPaused\x12#\n" +
 	"\rrepair_paused\x18\x05 \x01(\bR\frepairPaused\x12 \n" +
 	"\vrebalancing\x18\x06 \x01(\bR\vrebalancing\x12=\n" +
-	"\vwithdrawals\x18\a \x03(\v2\x1b.smalti.metadata.WithdrawalR\vwithdrawals\"\xc3\x01\n" +
+	"\vwithdrawals\x18\a \x03(\v2\x1b.smalti.metadata.WithdrawalR\vwithdrawals\x12,\n" +
+	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\"\xc3\x01\n" +
 	"\n" +
 	"Withdrawal\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .smalti.metadata.Withdrawal.KindR\x04kind\x12\x1d\n" +

@@ -52,6 +52,11 @@ func (m *ClusterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartedMoveCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedMoveCount))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Withdrawals) > 0 {
 		for iNdEx := len(m.Withdrawals) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Withdrawals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -773,6 +778,9 @@ func (m *ClusterRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.StartedMoveCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartedMoveCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1223,6 +1231,25 @@ func (m *ClusterRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedMoveCount", wireType)
+			}
+			m.StartedMoveCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartedMoveCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3025,6 +3052,25 @@ func (m *ClusterRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedMoveCount", wireType)
+			}
+			m.StartedMoveCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartedMoveCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,11 +42,12 @@ type Observer struct {
 
 // contents is everything that a snapshot replaces.
 type contents struct {
-	index      atomic.Uint64
-	nextVolume atomic.Uint32
-	settings   atomic.Pointer[Settings]
-	volumes    table[volumeEntry]
-	servers    table[serverEntry]
+	index            atomic.Uint64
+	nextVolume       atomic.Uint32
+	startedMoveCount atomic.Uint64
+	settings         atomic.Pointer[Settings]
+	volumes          table[volumeEntry]
+	servers          table[serverEntry]
 
 	volumeCounts  [Sealed + 1]atomic.Int64 // by state
 	liveFileCount atomic.Int64

@@ -86,9 +86,19 @@ func (t transition) grantKeyRanges(command *GrantKeyRanges) []KeyRange {
 
 func (t transition) changeVolumes(command *ChangeVolumes) []error {
 	results := make([]error, len(command.Changes))
+	expected := command.ExpectedStartedMoveCount
+	mayStartMoves := expected == nil || *expected == t.startedMoveCount.Load()
+	var startedCount uint64
 	for index, change := range command.Changes {
-		results[index] = t.changeVolume(change)
+		isMove := change.Action == VolumeChange_ADD_REPLICA
+		if isMove && !mayStartMoves {
+			results[index] = ErrConflict
+		} else if results[index] = t.changeVolume(change); isMove && results[index] == nil {
+			startedCount++
+		}
 	}
+	// A reader that sees the new count also sees all the moves.
+	t.startedMoveCount.Add(startedCount)
 	return results
 }
 

@@ -24,7 +24,7 @@ func (v *volumePlanner) planMoves() {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: replica.Replaces})
 			return
 		}
-		if v.getDisk(replica).isEvacuated() && v.isRedundant(replica.ID) {
+		if v.isTargetUnusable(replica) && v.isRedundant(replica.ID) {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: replica.ID})
 			return
 		}
@@ -42,6 +42,13 @@ func (v *volumePlanner) planMoves() {
 		// The volumes with the fewest copies ask most often, and so get the next free disk.
 		v.revisitAfter(retryDelay >> (metadata.ReplicaCount - min(v.CountAvailableReplicas(v.Volume), metadata.ReplicaCount)))
 	}
+}
+
+// isTargetUnusable reports whether a move cannot complete. A server opens one
+// replica of a volume, so that includes a missing disk's return beside its replacement.
+func (v *volumePlanner) isTargetUnusable(target metadata.Replica) bool {
+	source := *v.FindReplica(target.Replaces)
+	return v.getDisk(target).isEvacuated() || source.Server == target.Server && v.getDisk(source).isAvailable()
 }
 
 // isIntact reports whether a replica is available and has every live file, both

@@ -40,6 +40,34 @@ func TestWipedServerOfThreeGetsItsVolumesBack(t *testing.T) {
 	require.Len(t, f.Server(1).Disks, 1)
 }
 
+func TestReplacementIsRolledBackWhenTheDiskReturns(t *testing.T) {
+	f := newFixture(t, 3)
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	server := f.Restart(1, true)
+	f.settle(volume)
+	f.Register(&protocol.RegisterRequest{Location: server.Location, ProcessId: []byte("remounted"), Disks: []*protocol.DiskStatus{
+		{Disk: server.Disks[0].ID, CapacityBytes: diskSize}, {Disk: server.Disks[1].ID, CapacityBytes: diskSize},
+	}})
+	require.Equal(t, []string{"REMOVE_REPLICA"}, f.settle(volume))
+	require.Equal(t, []uint32{1, 2, 3}, f.ListServers(volume))
+}
+
+func TestRacingMovesToTheEmptiestDiskStartOnce(t *testing.T) {
+	f := newFixture(t, 4)
+	var commands []*metadata.ChangeVolumes
+	for range 5 {
+		status, _ := f.GetVolumeStatus(f.addSealedVolume(volumeSize, 1, 2, 3))
+		planner := f.newPlanner()
+		move, err := planner.PlanMove(status, status.Replicas[0], 0)
+		require.NoError(t, err)
+		commands = append(commands, planner.NewCommand([]*metadata.VolumeChange{move}))
+	}
+	for _, command := range commands {
+		f.Apply(command)
+	}
+	require.Equal(t, 1, f.countReplicas(4))
+}
+
 // Both holders of a file are lost before the third replica has reported its copy.
 func TestLastKnownHoldersAreNotRemoved(t *testing.T) {
 	f := newFixture(t, 5)

@@ -46,9 +46,10 @@ type Planner struct {
 	disks     []*disk // shuffled, which breaks ties
 	disksByID map[uint64]*disk
 	level     domainLevel
-	// nextVolume is read before the rest, so that creations planned from an
-	// older view always fail their compare-and-swap.
-	nextVolume uint32
+	// The two counters are read before the rest, so that placements planned from
+	// an older view always fail their compare-and-swap.
+	nextVolume       uint32
+	startedMoveCount uint64
 	// writable lists the volumes that stay writable after this round.
 	writable  []metadata.VolumeStatus
 	moveCount int
@@ -98,7 +99,10 @@ func newAbsentDisk() *disk {
 
 // NewPlanner returns a planner for the current state. config must be resolved.
 func NewPlanner(config Config, state *metadata.State, getHealth func(server uint32) Health, random *rand.Rand) *Planner {
-	p := &Planner{config: config, state: state, nextVolume: state.NextVolumeID(), settings: state.Settings()}
+	p := &Planner{
+		config: config, state: state, settings: state.Settings(),
+		nextVolume: state.NextVolumeID(), startedMoveCount: state.StartedMoveCount(),
+	}
 	p.addDisks(getHealth)
 	random.Shuffle(len(p.disks), func(i, j int) { p.disks[i], p.disks[j] = p.disks[j], p.disks[i] })
 	p.level = numberDomains(p.disks)
@@ -180,6 +184,12 @@ func (p *Planner) addJobs(status metadata.VolumeStatus) {
 			d.promisedBytes += subtractOrZero(replica.ReservedBytes, sizeBytes)
 		}
 	}
+}
+
+// NewCommand returns the command for changes of this round. Its moves fail if
+// another node has started any since the round began.
+func (p *Planner) NewCommand(changes []*metadata.VolumeChange) *metadata.ChangeVolumes {
+	return &metadata.ChangeVolumes{Changes: changes, ExpectedStartedMoveCount: new(p.startedMoveCount)}
 }
 
 // IgnoreJobLimits makes the planner start any number of jobs on a disk. It is
