@@ -50,6 +50,16 @@ func TestCommandLineOverridesEnvironmentOverridesFile(t *testing.T) {
 	require.Equal(t, []any{3, "environment", time.Second}, []any{flags.Count, flags.ClusterID, flags.Timeout})
 }
 
+func TestFileInEnvironmentIsIgnoredByOtherCommands(t *testing.T) {
+	t.Setenv("TEST_CONFIG", writeConfig(t, "count = 1"))
+	var commands struct {
+		Node    testFlags `cmd:""`
+		Version struct{}  `cmd:""`
+	}
+	_, err := kong.Must(&commands, kong.DefaultEnvars("TEST")).Parse([]string{"version"})
+	require.NoError(t, err)
+}
+
 func TestFileErrorsNameTheCause(t *testing.T) {
 	for content, expected := range map[string]string{
 		"volume-sise = 1":                    `unknown key "volume-sise"`,

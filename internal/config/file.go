@@ -25,7 +25,8 @@ type File string
 // BeforeResolve is the kong hook that loads the file.
 func (File) BeforeResolve(ctx *kong.Context, trace *kong.Path) error {
 	path := string(ctx.FlagValue(trace.Flag).(File))
-	if path == "" {
+	// When the path is in the environment, kong also calls the hooks of the commands that were not selected.
+	if path == "" || !slices.Contains(ctx.Flags(), trace.Flag) {
 		return nil
 	}
 	flags := slices.DeleteFunc(ctx.Flags(), func(flag *kong.Flag) bool { return flag == trace.Flag || flag.Name == "help" })

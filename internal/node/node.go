@@ -23,7 +23,7 @@ import (
 const (
 	maxHeaderBytes = 16 << 10
 	headerTimeout  = 10 * time.Second
-	idleTimeout    = 2 * time.Minute
+	idleTimeout    = 30 * time.Second
 )
 
 // Node is one process of a cluster.
@@ -57,7 +57,7 @@ func (n *Node) Run(ctx context.Context) error {
 		Metrics:  registry,
 		Gatherer: registry,
 		RPC:      rpc.NewServer(n.Config.ClusterID, n.credentials.authorizeConnection),
-		Peers:    rpc.NewPool(rpc.Dialer{ClusterID: n.Config.ClusterID, TLS: clientTLS, LocalAddress: source}),
+		Peers:    rpc.NewPool(rpc.Dialer{ClusterID: n.Config.ClusterID, TLS: clientTLS, LocalAddress: source, Control: configureOutgoingSocket}),
 		HTTP:     newHTTPClient(source, clientTLS),
 		Auth:     &n.credentials.authority,
 	}

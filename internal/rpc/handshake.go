@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 )
 
@@ -37,6 +38,8 @@ type Dialer struct {
 	TLS *tls.Config
 	// LocalAddress, if not nil, is the source address of connections.
 	LocalAddress net.Addr
+	// Control, if not nil, sets the options of a socket before it connects.
+	Control func(network, address string, socket syscall.RawConn) error
 }
 
 type handshakeError struct {
@@ -46,7 +49,7 @@ type handshakeError struct {
 // dial connects to address and upgrades the connection: to frames or, if stream
 // is not empty, to the byte stream of that name.
 func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, LocalAddr: d.LocalAddress}
+	dialer := net.Dialer{Timeout: connectTimeout, LocalAddr: d.LocalAddress, Control: d.Control}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, Errorf(Unavailable, "%w", err)

@@ -108,14 +108,14 @@ func TestErrorKeepsItsCodeAndText(t *testing.T) {
 
 func TestRolesAndClusterAreChecked(t *testing.T) {
 	_, address := startServer(t, handleEcho)
-	for dialer, expected := range map[Dialer]Code{
+	for dialer, expected := range map[*Dialer]Code{
 		{}:                                      Unauthenticated,
 		{Token: "wrong"}:                        Unauthenticated,
 		{Token: "client"}:                       PermissionDenied,
 		{Token: "node", ClusterID: "cluster-b"}: Unavailable,
 		{Token: "node", ClusterID: "cluster-a"}: 0,
 	} {
-		client := newPool(t, dialer).Client(address)
+		client := newPool(t, *dialer).Client(address)
 		_, err := nodeOnly.Call(t.Context(), client, newBytes(""))
 		require.Equal(t, expected, CodeOf(err), "%+v: %v", dialer, err)
 		conn, err := copyStream.Open(t.Context(), client)
