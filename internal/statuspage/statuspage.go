@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path"
 	"strings"
 	"sync"
 	"time"
@@ -57,7 +58,7 @@ func (s *service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			// The assets hold no data, so they need no token.
 			w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
 			w.Header().Set("Cache-Control", "no-cache")
-			http.ServeFileFS(w, r, assets, "assets"+r.URL.Path)
+			http.ServeFileFS(w, r, assets, path.Join("assets", r.URL.Path))
 		}
 	case OverviewPath, reportPath:
 		if err := s.environment.Auth.Authorize(r, auth.ScopeMonitor); err != nil {

@@ -132,6 +132,7 @@ func TestSecuredCluster(t *testing.T) {
 func (c *securedCluster) testEndpoints(t *testing.T) {
 	file, metadata, volume := c.assignID(t, ""), c.metadata[1], c.volumes[1]
 	c.requireStatus(t, http.StatusCreated, http.MethodPut, file.URL+"/"+file.FID, file.Auth)
+	require.Contains(t, c.requireStatus(t, http.StatusOK, http.MethodGet, metadata+"/", ""), "<title>Smalti status")
 	var foreign auth.Authority
 	foreign.SetKeys([]*auth.Key{auth.GenerateKey()})
 
