@@ -1,0 +1,181 @@
+package metadatascale
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// These values are those of a real volume server.
+const (
+	heartbeatInterval  = 300 * time.Millisecond
+	maxHeartbeatLength = 512
+	checksPerSecond    = 200
+	callTimeout        = time.Second
+)
+
+const (
+	rackCount     = 10
+	diskSizeBytes = 1 << 50
+)
+
+// simulatedServer is a volume server without files. It registers, lists its
+// volumes, follows its change feed, sends heartbeats and reports, and after a
+// listing reads the bitmaps of every replica, all over its own connections.
+type simulatedServer struct {
+	id   uint32
+	size size
+	// isCurrent is set while the metadata has every replica status of this server,
+	// and the server has every volume change that it was told of.
+	isCurrent atomic.Bool
+	// checkCount is the number of running passes over the bitmaps of all replicas.
+	checkCount atomic.Int32
+
+	registration *protocol.RegisterResponse
+	sequence     uint64
+	cursor       uint64
+	needsListing bool
+	replicas     map[uint32]uint32 // by volume
+	digest       uint64
+	unreported   []uint32
+	unchecked    []uint32
+	// hasWrongDigest makes the metadata nodes ask for a full report.
+	hasWrongDigest bool
+}
+
+func newRegistration(server uint32) *protocol.RegisterRequest {
+	return &protocol.RegisterRequest{
+		// The .invalid domain never resolves, and metadata nodes do not dial volume servers.
+		Location: &protocol.Location{Address: fmt.Sprintf("volume-%d.invalid:9400", server)},
+		Rack:     fmt.Sprint("rack-", (server-1)%rackCount), ProcessId: []byte(rand.Text()), Disks: describeDisks(server),
+	}
+}
+
+func describeDisks(server uint32) []*protocol.DiskStatus {
+	return []*protocol.DiskStatus{{Disk: uint64(server), CapacityBytes: diskSizeBytes, FreeBytes: diskSizeBytes / 2}}
+}
+
+// run sends heartbeats until ctx ends. A later call continues the same process.
+func (s *simulatedServer) run(ctx context.Context, group *rpc.Group) {
+	defer s.isCurrent.Store(false)
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	for ctx.Err() == nil {
+		next := time.After(heartbeatInterval)
+		err := s.exchange(ctx, group)
+		if volumes := s.unchecked; len(volumes) > 0 {
+			s.unchecked = nil
+			s.checkCount.Add(1)
+			checks.Go(func() { s.checkReplicas(ctx, group, volumes) })
+		}
+		s.isCurrent.Store(err == nil && !s.needsListing && len(s.unreported) == 0 && !s.hasWrongDigest)
+		select {
+		case <-next:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func call[Request, Response any](ctx context.Context, group *rpc.Group, procedure rpc.Procedure[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return procedure.CallAny(ctx, group, request)
+}
+
+func (s *simulatedServer) exchange(ctx context.Context, group *rpc.Group) (err error) {
+	if s.registration == nil {
+		if s.registration, err = call(ctx, group, protocol.Register, newRegistration(s.id)); err != nil {
+			return err
+		}
+		s.cursor, s.needsListing, s.replicas = s.registration.Registration, true, make(map[uint32]uint32)
+	}
+	if s.needsListing {
+		if err := s.listVolumes(ctx, group); err != nil {
+			return err
+		}
+	}
+	return s.sendHeartbeat(ctx, group)
+}
+
+func (s *simulatedServer) listVolumes(ctx context.Context, group *rpc.Group) error {
+	request := &protocol.ListVolumesRequest{Server: s.id, MinIndex: s.cursor}
+	var volumes []*protocol.Volume
+	for more := true; more; {
+		page, err := call(ctx, group, protocol.ListVolumes, request)
+		if err != nil {
+			return err
+		}
+		if volumes, more = append(volumes, page.Volumes...), page.More; more {
+			request.AfterVolume = volumes[len(volumes)-1].Id
+		}
+	}
+	s.addVolumes(volumes)
+	s.needsListing, s.unchecked = false, slices.Collect(maps.Keys(s.replicas))
+	return nil
+}
+
+// addVolumes opens new replicas. The tests retire none.
+func (s *simulatedServer) addVolumes(volumes []*protocol.Volume) {
+	for _, volume := range volumes {
+		for _, replica := range volume.Replicas {
+			if replica.Server == s.id && s.replicas[volume.Id] == 0 {
+				s.replicas[volume.Id] = replica.Id
+				s.digest ^= protocol.HashReplica(volume.Id, replica.Id)
+				s.unreported = append(s.unreported, volume.Id)
+			}
+		}
+	}
+}
+
+func (s *simulatedServer) sendHeartbeat(ctx context.Context, group *rpc.Group) error {
+	s.sequence++
+	request := &protocol.HeartbeatRequest{
+		Server: s.id, Registration: s.registration.Registration, Sequence: s.sequence,
+		Disks: describeDisks(s.id), Cursor: s.cursor, ReplicaDigest: s.digest,
+	}
+	if s.hasWrongDigest {
+		request.ReplicaDigest++
+	}
+	for _, volume := range s.unreported[:min(len(s.unreported), maxHeartbeatLength)] {
+		status := &protocol.ReplicaStatus{Volume: volume, Replica: s.replicas[volume]}
+		if volume <= s.size.volumeCount {
+			status.SizeBytes, status.FileCount = s.size.getVolumeBytes(), s.size.filesPerVolume/4*3
+		}
+		request.Replicas = append(request.Replicas, status)
+	}
+	response, err := call(ctx, group, protocol.Heartbeat, request)
+	if err != nil {
+		return err
+	}
+	s.unreported = s.unreported[len(request.Replicas):]
+	if response.ReportAll && len(s.unreported) == 0 {
+		s.hasWrongDigest = false
+		for volume := range s.replicas {
+			s.unreported = append(s.unreported, volume)
+		}
+	}
+	s.cursor, s.needsListing = max(s.cursor, response.Changes.Cursor), response.Changes.Reset_
+	s.addVolumes(response.Changes.Volumes)
+	return nil
+}
+
+// checkReplicas reads the bitmaps that a real server compares with its disk.
+func (s *simulatedServer) checkReplicas(ctx context.Context, group *rpc.Group, volumes []uint32) {
+	limiter := rate.NewLimiter(checksPerSecond, 1)
+	for len(volumes) > 0 && limiter.Wait(ctx) == nil {
+		if _, err := call(ctx, group, protocol.GetFileStates, &protocol.GetFileStatesRequest{Volume: volumes[0], Replica: 1}); err == nil {
+			volumes = volumes[1:]
+		}
+	}
+	s.checkCount.Add(-1)
+}
