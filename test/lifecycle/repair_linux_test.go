@@ -1,0 +1,158 @@
+package lifecycle
+
+import (
+	"bytes"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/test/cluster"
+	"github.com/mosaic-lens/smalti/test/faults"
+	"github.com/mosaic-lens/smalti/test/workload"
+)
+
+// corruptCopy alters a stopped server's copy of a file at an offset.
+func corruptCopy(t *testing.T, node *cluster.Node, target file, offset int) {
+	t.Helper()
+	for path := range listFiles(node, "*.data") {
+		segment, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if index := bytes.Index(segment, target.makeContent()[offset:][:32]); index >= 0 {
+			segment[index] ^= 0xff
+			require.NoError(t, os.WriteFile(path, segment, 0o600))
+			return
+		}
+	}
+	t.Fatalf("%s has no copy of %s", node.Name(), target.id)
+}
+
+func TestCorruptCopiesAreRepaired(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.Options{VolumeSize: "64MiB"})
+	files := slices.Concat(f.upload(2, 2000), f.upload(1, 5<<20))
+	small, neverRead, large := files[0], files[1], files[2]
+	node := f.VolumeServers[0]
+	f.waitForCopies(f.VolumeServers, files, 2.5)
+	cluster.Stop(node)
+	corruptCopy(t, node, small, 1000)
+	corruptCopy(t, node, neverRead, 1000)
+	corruptCopy(t, node, large, 3_000_000)
+	cluster.Restart(node)
+
+	status, body, err := get(node, large.id, "2999990-3000009")
+	require.NoError(t, err)
+	require.Equal(t, http.StatusPartialContent, status)
+	require.Equal(t, large.makeContent()[2999990:3000010], body)
+	f.requireFiles(node, []file{small, large}, nil)
+	f.waitUntil("the scrub has found the unread file, and all three are repaired", func() bool {
+		return f.getMetric(node, "smalti_maintenance_scrub_errors_total") >= 1 && f.getMetric(node, "smalti_maintenance_scrub_passes_total") >= 1 &&
+			f.getMetric(node, "smalti_storage_appended_files_total") >= 3
+	})
+	require.GreaterOrEqual(t, f.getMetric(node, "smalti_storage_corrupt_reads_total"), 3.0)
+	f.requireOwnCopies(node, files, nil)
+}
+
+func TestReplicaCatchesUpWithoutReads(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.Options{})
+	node := f.VolumeServers[0]
+	files := f.upload(50, 5000)
+	cluster.Stop(node)
+	node.BackUpDisk()
+	cluster.Restart(node)
+	files = append(files, f.upload(50, 5000)...)
+	f.waitForCopies(f.VolumeServers, files, 1.5)
+
+	cluster.Stop(node)
+	node.RollBackDisk()
+	files = slices.Concat(files, f.upload(selectSize(200, 20_000), 5000), f.upload(1, 3<<20))
+	cluster.Restart(node)
+	f.waitUntil("the server has fetched what it lost and what it missed", func() bool {
+		return f.getMetric(node, "smalti_storage_appended_files_total") >= float64(len(files)-50) && f.getMetric(node, "smalti_maintenance_missing_files") == 0
+	})
+	f.requireOwnCopies(node, files, nil)
+}
+
+func TestServerStartsOnDamagedFiles(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.Options{})
+	node := f.VolumeServers[0]
+	crash := prepareCrashes(node, 512<<20)
+	run := faults.StartRun(t, f.Cluster, workload.Config{Rate: selectSize(100, 2000)})
+	rewrite := func(path string, change func([]byte) []byte) error {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return os.WriteFile(path, change(content), 0o600)
+	}
+	for _, damage := range []struct {
+		pattern string
+		apply   func(path string) error
+	}{
+		{"*.data", func(path string) error {
+			return rewrite(path, func(log []byte) []byte { return append(log, log[:min(len(log), 70)]...) })
+		}},
+		{"*.index", func(path string) error {
+			return rewrite(path, func(index []byte) []byte { return index[:len(index)/32*16+7] })
+		}},
+		{"*.index", os.Remove},
+	} {
+		run.WaitForUploads(selectSize[int64](50, 30_000))
+		fault := run.BeginFault("damage", node)
+		if len(listFiles(node, damage.pattern)) == 0 {
+			cluster.Stop(node) // writes the indexes
+			cluster.Restart(node)
+		}
+		crash()
+		require.NotEmpty(t, listFiles(node, damage.pattern))
+		for path := range listFiles(node, damage.pattern) {
+			require.NoError(t, damage.apply(path))
+		}
+		cluster.Launch(node)
+		fault.End()
+	}
+	f.waitUntil("the server stores new files", func() bool { return f.getMetric(node, "smalti_storage_appended_files_total") > 0 })
+	run.Finish()
+}
+
+func TestMoveSurvivesTheCrashOfEachParticipant(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.Options{VolumeServerCount: 4, Environment: []string{"SMALTI_REPAIR_RATE=2MiB"}})
+	run := faults.StartRun(t, f.Cluster, workload.Config{Rate: selectSize(100, 1000)})
+	for _, victimRole := range slices.Repeat([]string{"source", "destination", "metadata"}, selectSize(1, 5)) {
+		run.WaitForUploads(selectSize[int64](50, 2000))
+		var anchor file // keeps its volume from being dropped
+		var replicas []string
+		lookUpReplicas := func() bool {
+			locations, err := f.client.Lookup(t.Context(), anchor.id)
+			replicas = nil
+			for _, location := range locations {
+				replicas = append(replicas, location.Address)
+			}
+			return err == nil && len(replicas) == 3
+		}
+		f.waitUntil("a writable volume has three replicas", func() bool {
+			anchor = f.upload(1, 1<<20)[0]
+			return lookUpReplicas()
+		})
+		source := f.FindNode(replicas[0])
+		destination := f.VolumeServers[slices.IndexFunc(f.VolumeServers, func(node *cluster.Node) bool { return !slices.Contains(replicas, node.Address) })]
+		victim := map[string]*cluster.Node{"source": source, "destination": destination, "metadata": f.MetadataNodes[0]}[victimRole]
+
+		f.RunCommand("admin", "move", anchor.getVolume(), source.Address, destination.Address, "--immediate", "--no-wait", "--metadata", f.MetadataNodes[0].Address)
+		f.waitUntil("the copy has started", func() bool { return len(listFiles(destination, anchor.getVolume()+"-*.data")) > 0 })
+		fault := run.BeginFault("kill "+victimRole, victim)
+		cluster.Kill(victim)
+		cluster.Launch(victim)
+		fault.End()
+		f.waitUntil("volume "+strconv.Quote(anchor.getVolume())+" has moved", func() bool {
+			return lookUpReplicas() && slices.Contains(replicas, destination.Address) && !slices.Contains(replicas, source.Address)
+		})
+		f.waitUntil("the source has erased its replica", func() bool { return len(listFiles(source, anchor.getVolume()+"-*")) == 0 })
+		f.requireFiles(destination, []file{anchor}, nil)
+	}
+	run.Finish()
+}

@@ -1,0 +1,86 @@
+package lifecycle
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+// getProcessBytes returns a field of /proc/PID/status, such as VmRSS.
+func getProcessBytes(t *testing.T, node *cluster.Node, field string) int64 {
+	t.Helper()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
+	require.NoError(t, err)
+	_, rest, _ := strings.Cut(string(status), field+":")
+	kibibytes, err := strconv.ParseInt(strings.Fields(rest)[0], 10, 64)
+	require.NoError(t, err)
+	return kibibytes << 10
+}
+
+func evictFiles(t *testing.T, node *cluster.Node) {
+	t.Helper()
+	for path := range listFiles(node, "*") {
+		stored, err := os.Open(path)
+		require.NoError(t, err)
+		require.NoError(t, stored.Sync())
+		require.NoError(t, unix.Fadvise(int(stored.Fd()), 0, 0, unix.FADV_DONTNEED))
+		require.NoError(t, stored.Close())
+	}
+}
+
+// The scaled-down form is TestMemoryAndStartupDoNotGrowWithFiles in package storage.
+func TestTenMillionFilesOnOneServer(t *testing.T) {
+	if !isFullSize() {
+		t.Skip("needs SMALTI_TEST_FULL_SIZE=1")
+	}
+	// A file takes 100 bytes with its header and index entry, so 7,000 fill a volume.
+	f := startFixture(t, cluster.Options{VolumeSize: "700KB", DiskSize: "4GiB"})
+	node := f.VolumeServers[0]
+	samples := f.upload(100, 28)
+	var fileCount float64
+	var fileCounts, residentBytes []float64
+	for _, expectedCount := range []float64{1e6, 10e6} {
+		for start := f.getMetric(node, "smalti_storage_appended_files_total"); ; {
+			f.RunCommand("bench", "--sizes", "28B", "--concurrency", "2048", "--duration", "3s", "--warmup", "0s")
+			if added := f.getMetric(node, "smalti_storage_appended_files_total") - start; fileCount+added >= expectedCount {
+				fileCount += added
+				break
+			}
+		}
+		t.Logf("%.0f files in %d volumes: %d MiB resident after the load; a metadata node has %d MiB", fileCount, len(listFiles(node, "*.data")),
+			getProcessBytes(t, node, "VmRSS")>>20, getProcessBytes(t, f.MetadataNodes[0], "VmRSS")>>20)
+		for _, stop := range []struct {
+			signal string
+			send   func(...*cluster.Node)
+		}{{"SIGKILL", cluster.Kill}, {"SIGTERM", cluster.Stop}} {
+			stop.send(node)
+			f.requireFiles(f.VolumeServers[1], samples, nil)
+			evictFiles(t, node)
+			start := time.Now()
+			cluster.Launch(node)
+			f.waitUntil("the server serves a file", func() bool {
+				status, _, _ := get(node, samples[0].id, "")
+				return status == http.StatusOK
+			})
+			startupTime := time.Since(start)
+			time.Sleep(20 * time.Second) // it loads the bitmaps of every volume, and starts a scrub
+			steady, peak := getProcessBytes(t, node, "VmRSS"), getProcessBytes(t, node, "VmHWM")
+			t.Logf("after %s: serves in %v; %d MiB resident, peak %d MiB", stop.signal, startupTime.Round(time.Millisecond), steady>>20, peak>>20)
+			require.Less(t, startupTime, 10*time.Second)
+			require.LessOrEqual(t, peak, 2*steady)
+		}
+		fileCounts, residentBytes = append(fileCounts, fileCount), append(residentBytes, float64(getProcessBytes(t, node, "VmRSS")))
+	}
+	bytesPerFile := (residentBytes[1] - residentBytes[0]) / (fileCounts[1] - fileCounts[0])
+	t.Logf("resident memory grows by %.2f bytes per file", bytesPerFile)
+	require.Less(t, bytesPerFile, 4.0)
+}
