@@ -28,9 +28,9 @@ type Share int64
 // The shares.
 const (
 	// ShareOptional is for buffering that only makes a transfer faster.
-	ShareOptional Share = 50
+	ShareOptional Share = 40
 	// ShareStream is for transfers that a slow client can prolong.
-	ShareStream Share = 80
+	ShareStream Share = 70
 	// ShareRequest is for requests that end within a few round trips.
 	ShareRequest Share = 100
 )

@@ -98,7 +98,8 @@ func (m *Manager) reloadVolumes(ctx context.Context, cursor uint64) error {
 		request.MinIndex = max(request.MinIndex, page.GetIndex())
 		return page.GetMore(), err
 	}
-	for more, err := true, error(nil); more; {
+	for more := true; more; {
+		var err error
 		if more, err = listPage(); err != nil {
 			return err
 		}

@@ -3,11 +3,13 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
@@ -15,6 +17,8 @@ const (
 	heartbeatInterval = 300 * time.Millisecond
 	// minHeartbeatGap limits the heartbeats that are sent early.
 	minHeartbeatGap = 50 * time.Millisecond
+	// minHeartbeatHedgeDelay allows for the time that metadata nodes collect heartbeats.
+	minHeartbeatHedgeDelay = 120 * time.Millisecond
 	// maxHeartbeatLength is the number of replicas in one heartbeat.
 	maxHeartbeatLength = 512
 	// uploadLinger is how long a replica reports an upload after it has ended.
@@ -29,6 +33,7 @@ type heartbeatState struct {
 	wake      chan struct{}
 	isLeaving atomic.Bool
 
+	hedger              rpc.Hedger
 	registration        uint64
 	registeredDiskCount int
 	sequence            uint64
@@ -148,7 +153,11 @@ func (m *Manager) sendHeartbeat(ctx context.Context) error {
 	// One attempt: the next heartbeat is the retry, and has newer values.
 	callCtx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
-	response, err := protocol.Heartbeat.CallAny(callCtx, m.metadata, request)
+	response, err := protocol.Heartbeat.CallHedged(callCtx, &state.hedger, m.metadata.Clients(), request)
+	if code := rpc.CodeOf(err); code == rpc.Conflict || code == rpc.NotFound {
+		// A delayed call of an earlier process at this address has superseded the registration.
+		return errors.Join(err, m.register(ctx))
+	}
 	if err != nil {
 		return err
 	}

@@ -80,7 +80,7 @@ func NewManager(config Config) *Manager {
 		processID:  make([]byte, 16),
 		started:    make(chan struct{}),
 		changed:    make(chan struct{}, 1),
-		heartbeats: heartbeatState{wake: make(chan struct{}, 1)},
+		heartbeats: heartbeatState{wake: make(chan struct{}, 1), hedger: rpc.Hedger{MinDelay: minHeartbeatHedgeDelay}},
 		copyHedger: rpc.Hedger{MinDelay: minCopyHedgeDelay},
 		replicas:   map[uint32]*Replica{},
 		unopened:   map[uint32]*protocol.Volume{},

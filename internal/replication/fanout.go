@@ -115,7 +115,7 @@ func (f *fanout) readChunk() (*bufferpool.Buffer, error) {
 	_, _ = f.hasher.Write(content) // Never fails.
 	f.info.Size += int64(count)
 	f.info.Checksum = crc32.Update(f.info.Checksum, castagnoli, content)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		f.info.Digest, f.isAtEnd, err = f.hasher.Sum128().Bytes(), true, nil
 	}
 	return chunk, err
@@ -149,37 +149,42 @@ func (f *fanout) distribute(chunk *bufferpool.Buffer) error {
 		window = maxWindow
 	}
 	f.deadline.Reset(replicaTimeout)
-	waiting := slices.Clone(f.sinks)
-	acceptedCount, hasQuorum := 0, false
-	var slowestAccepted time.Duration
+	waiting, accepted := slices.Clone(f.sinks), make([]*sink, 0, len(f.sinks))
+	var lagTimer <-chan time.Time
+	isProbing := false
 	for {
 		waiting = slices.DeleteFunc(waiting, func(s *sink) bool {
 			isAccepted, hasEnded := s.offer(chunk, window)
 			if isAccepted {
-				acceptedCount++
-				slowestAccepted = max(slowestAccepted, s.getBusyTime())
+				accepted = append(accepted, s)
 			}
 			return isAccepted || hasEnded
 		})
-		if len(waiting) == 0 && acceptedCount >= quorum {
+		switch {
+		case len(accepted) < quorum:
+		case len(waiting) == 0:
 			return nil
-		}
-		if acceptedCount >= quorum && !hasQuorum {
-			hasQuorum = true
-			f.deadline.Reset(min(waiting[0].getLagLimit(), 2*slowestAccepted+lagAllowance-waiting[0].getBusyTime()))
-		}
-		select {
-		case <-f.progress:
-		case err := <-f.outcome:
-			return err
-		case <-f.deadline.C:
-			if !hasQuorum {
-				return ErrTimeout
-			}
+		case lagTimer == nil:
+			busyTime := max(accepted[0].getBusyTime(), accepted[1].getBusyTime())
+			lagTimer = time.After(min(waiting[0].getLagLimit(), 2*busyTime+lagAllowance-waiting[0].getBusyTime()))
+		case isProbing && accepted[0].hasAnsweredProbe() && accepted[1].hasAnsweredProbe():
 			for _, s := range waiting {
 				s.dropAsLagging()
 			}
 			return nil
+		}
+		select {
+		case <-f.progress:
+		case <-lagTimer:
+			// A paused replica looks fast until its socket buffers are full, so the
+			// other two must show that they are really waiting for this one.
+			isProbing = true
+			accepted[0].sendProbe()
+			accepted[1].sendProbe()
+		case err := <-f.outcome:
+			return err
+		case <-f.deadline.C:
+			return ErrTimeout
 		}
 	}
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,8 @@ type sink struct {
 	digest storage.Digest
 	// busyTime is the sum of the times that the replica took to accept chunks.
 	busyTime atomic.Int64
+	// isProbing is set until the replica has answered the last probe.
+	isProbing atomic.Bool
 	// hasSentAll is set once the sink holds no more chunks.
 	hasSentAll atomic.Bool
 
@@ -32,7 +35,7 @@ type sink struct {
 }
 
 func (f *fanout) startSink(voterIndex int) *sink {
-	s := &sink{fanout: f, peer: f.voters[voterIndex].peer, chunks: make(chan *bufferpool.Buffer, maxWindow)}
+	s := &sink{fanout: f, peer: f.voters[voterIndex].peer, chunks: make(chan *bufferpool.Buffer, maxWindow+1)}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	go func() {
 		var result ballot
@@ -69,6 +72,20 @@ func (s *sink) offer(chunk *bufferpool.Buffer, window int) (isAccepted, hasEnded
 	s.chunks <- chunk
 	return true, false
 }
+
+// sendProbe queues a frame that the replica answers once it has processed all earlier ones.
+func (s *sink) sendProbe() {
+	if s.isProbing.CompareAndSwap(false, true) {
+		probe := s.fanout.buffers.Get(lengthSize)
+		binary.LittleEndian.PutUint32(probe.Bytes, probeLength)
+		s.offer(probe, maxWindow+1)
+		probe.Release()
+	}
+}
+
+func (s *sink) hasAnsweredProbe() bool { return !s.isProbing.Load() && s.ctx.Err() == nil }
+
+func isProbe(frame []byte) bool { return binary.LittleEndian.Uint32(frame) == probeLength }
 
 func (s *sink) endContent(digest storage.Digest) {
 	s.digest = digest
@@ -146,6 +163,10 @@ func (s *sink) forEachFrame(write func(frame []byte) error) (storage.Digest, err
 		startTime := time.Now()
 		err := write(chunk.Bytes)
 		s.busyTime.Add(int64(time.Since(startTime)))
+		if err == nil && isProbe(chunk.Bytes) {
+			s.isProbing.Store(false)
+			s.signalProgress()
+		}
 		if chunk.Release(); err != nil {
 			return storage.Digest{}, err
 		}
@@ -165,22 +186,12 @@ func (s *sink) writeRemote(voterIndex int) ballot {
 		return ballot{err: err}
 	}
 	stopClosing := context.AfterFunc(s.ctx, stream.close)
-	write := func(frame []byte) error {
-		if len(stream.ballots) > 0 {
-			return errAborted // The replica has voted early.
-		}
-		if err := stream.conn.SetWriteDeadline(time.Now().Add(replicaTimeout)); err != nil {
-			return err
-		}
-		_, err := stream.conn.Write(frame)
-		return err
-	}
 	var digest storage.Digest
-	if err = write(encodeFrame(s.fanout.encode(s.fanout.voters[voterIndex].member))); err == nil {
-		digest, err = s.forEachFrame(write)
+	if err = stream.writeFrame(encodeFrame(s.fanout.encode(s.fanout.voters[voterIndex].member))); err == nil {
+		digest, err = s.forEachFrame(stream.writeFrame)
 	}
 	if err == nil {
-		err = write(appendFrame(appendFrame(nil, nil), digest[:]))
+		err = stream.writeFrame(appendFrame(appendFrame(nil, nil), digest[:]))
 	}
 	if err == nil {
 		err = stream.conn.SetReadDeadline(time.Now().Add(replicaTimeout))
@@ -188,7 +199,7 @@ func (s *sink) writeRemote(voterIndex int) ballot {
 	if err != nil {
 		stream.close()
 	}
-	result := <-stream.ballots
+	result := stream.readBallot()
 	if stopClosing() && result.vote == protocol.Vote_VOTE_STORED {
 		s.peer.returnStream(stream)
 	} else {

@@ -3,8 +3,10 @@ package replication
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"time"
@@ -23,8 +25,10 @@ import (
 //
 // The replica answers early if it cannot store the content; the coordinator
 // then closes the stream. Closing it before the digest aborts the upload.
+// Between content frames, the length probeLength is a probe, which the replica echoes.
 const (
-	lengthSize = 4
+	lengthSize  = 4
+	probeLength = math.MaxUint32
 	// maxMessageSize bounds the frames other than content.
 	maxMessageSize = 16 << 10
 
@@ -56,10 +60,16 @@ func readLength(conn net.Conn) (uint32, error) {
 	return binary.LittleEndian.Uint32(raw[:]), err
 }
 
+// errProbe is what readMessage returns for the echo of a probe.
+var errProbe = errors.New("unexpected probe")
+
 func readMessage(conn net.Conn, message rpc.Message) error {
 	length, err := readLength(conn)
 	if err != nil {
 		return err
+	}
+	if length == probeLength {
+		return errProbe
 	}
 	if length > maxMessageSize {
 		return fmt.Errorf("message of %d bytes exceeds the limit of %d", length, maxMessageSize)
@@ -77,6 +87,9 @@ type stream struct {
 	conn net.Conn
 	// ballots ends with the error that closed the stream.
 	ballots chan ballot
+	echoes  chan struct{}
+	// earlyBallot is the one that writeFrame took from ballots.
+	earlyBallot *ballot
 }
 
 // takeStream returns an idle stream to the peer, or a new one.
@@ -93,7 +106,7 @@ func (p *peer) takeStream(ctx context.Context) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &stream{conn: conn, ballots: make(chan ballot, 2)}
+	opened := &stream{conn: conn, ballots: make(chan ballot, 2), echoes: make(chan struct{}, 1)}
 	go p.readBallots(opened)
 	return opened, nil
 }
@@ -113,6 +126,10 @@ func (p *peer) readBallots(s *stream) {
 	for {
 		var response protocol.ReplicateResponse
 		err := readMessage(s.conn, &response)
+		if errors.Is(err, errProbe) {
+			s.echoes <- struct{}{}
+			continue
+		}
 		if err != nil {
 			s.close()
 			p.mutex.Lock()
@@ -123,6 +140,34 @@ func (p *peer) readBallots(s *stream) {
 			return
 		}
 	}
+}
+
+// writeFrame fails if the replica has voted early. For a probe, it waits for the echo.
+func (s *stream) writeFrame(frame []byte) error {
+	if len(s.ballots) > 0 {
+		return errAborted
+	}
+	if err := s.conn.SetWriteDeadline(time.Now().Add(replicaTimeout)); err != nil {
+		return err
+	}
+	if _, err := s.conn.Write(frame); err != nil || !isProbe(frame) {
+		return err
+	}
+	select {
+	case <-s.echoes:
+		return nil
+	case early := <-s.ballots:
+		s.earlyBallot = &early
+		return errAborted
+	}
+}
+
+// readBallot waits for the replica's vote, or for the stream to close.
+func (s *stream) readBallot() ballot {
+	if s.earlyBallot != nil {
+		return *s.earlyBallot
+	}
+	return <-s.ballots
 }
 
 func (s *stream) close() { _ = s.conn.Close() }
@@ -209,17 +254,25 @@ func (c *contentReader) Read(buffer []byte) (count int, err error) {
 		count, err = c.conn.Read(buffer[:min(len(buffer), int(c.remainingBytes))])
 		c.remainingBytes -= uint32(count)
 	}
-	if err != nil {
-		return count, fmt.Errorf("read the coordinator's stream: %v", err) // Not %w: io.EOF here is a truncation.
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
 	}
-	return count, nil
+	return count, err
 }
 
 func (c *contentReader) startFrame() (err error) {
-	if err := c.conn.SetReadDeadline(time.Now().Add(coordinatorTimeout)); err != nil {
-		return err
+	for {
+		if err := c.conn.SetReadDeadline(time.Now().Add(coordinatorTimeout)); err != nil {
+			return err
+		}
+		if c.remainingBytes, err = readLength(c.conn); err != nil || c.remainingBytes != probeLength {
+			break
+		}
+		if _, err := c.conn.Write(binary.LittleEndian.AppendUint32(nil, probeLength)); err != nil {
+			return err
+		}
 	}
-	if c.remainingBytes, err = readLength(c.conn); err != nil || c.remainingBytes > 0 {
+	if err != nil || c.remainingBytes > 0 {
 		return err
 	}
 	var frame [lengthSize + len(c.digest)]byte

@@ -2,6 +2,7 @@ package volumeserver
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -106,7 +107,7 @@ func (s *Server) bufferContent(content io.Reader, sizeHint int64) (buffer *buffe
 		count, err := replication.ReadUntilFull(content, buffer.Bytes[length:])
 		length += count
 		if err != nil || length == largestSize {
-			if buffer.Bytes = buffer.Bytes[:length]; err == io.EOF {
+			if buffer.Bytes = buffer.Bytes[:length]; errors.Is(err, io.EOF) {
 				return buffer, length < largestSize, nil
 			}
 			return buffer, false, err

@@ -1,0 +1,218 @@
+package volumeserver
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+// corrupt flips a byte of the stored content, at an offset that is not near a record boundary.
+func (s *testServer) corrupt(content []byte, offset int) {
+	t := s.cluster.t
+	names, err := s.disk.ReadDir("/disk")
+	require.NoError(t, err)
+	for _, name := range names {
+		stored, err := vfs.ReadFile(s.disk, "/disk/"+name)
+		require.NoError(t, err)
+		if position := bytes.Index(stored, content[offset:offset+32]); position >= 0 {
+			file, err := s.disk.OpenFile("/disk/"+name, 0)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte{^stored[position]}, int64(position))
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+			return
+		}
+	}
+	t.Fatal("the disk does not have the content")
+}
+
+func (s *testServer) hasIntactCopy(id fileid.ID, size int) bool {
+	reader, err := s.getStore().Open(id.Key())
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	_, err = reader.WriteRange(io.Discard, 0, int64(size))
+	return err == nil
+}
+
+func TestCorruptCopyIsServedFromAnotherReplicaAndRepaired(t *testing.T) {
+	forEachSize(t, func(t *testing.T, size int) {
+		c := startCluster(t)
+		content := makeContent(1, size)
+		id := c.save(content)
+		c.a.corrupt(content, size*3/4)
+		c.b.corrupt(content, size*3/4)
+		c.a.get(id).expectContent(content)
+		c.waitUntil("the repair", func() bool { return c.a.hasIntactCopy(id, size) })
+	})
+}
+
+func TestCorruptBytesAreNeverReturned(t *testing.T) {
+	c := startCluster(t)
+	content := makeContent(1, largeSize)
+	id := c.save(content)
+	for _, server := range c.replicas {
+		server.corrupt(content, 1<<20+1000)
+	}
+	require.Equal(t, content[:100], c.a.get(id, "Range", "bytes=0-99").expect(http.StatusPartialContent, "").body)
+	c.a.get(id, "Range", "bytes=1049000-").expect(http.StatusServiceUnavailable, "intact copy")
+
+	response, err := c.http.Get("http://" + c.a.address + "/" + id.String())
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.True(t, bytes.HasPrefix(content, body))
+}
+
+func TestPausedThirdReplicaCatchesUp(t *testing.T) {
+	c := startCluster(t)
+	c.save(makeContent(0, protocol.MaxInlineSize+1)) // Opens the connections.
+	c.metadata.update(func() { c.metadata.showsCommitted = true })
+	resume := c.c.pause()
+	contents := map[fileid.ID][]byte{}
+	// The largest exceeds the window and the socket buffers.
+	for index, size := range []int{14 << 20, smallSize, largeSize} {
+		id, content := c.assign(), makeContent(byte(index), size)
+		c.a.put(id, content).expect(http.StatusCreated, "")
+		contents[id] = content
+	}
+	c.waitUntil("released memory", func() bool { return c.a.buffers.GetUsedBytes() == 0 })
+	resume()
+	for id, content := range contents {
+		c.waitForHolders(id, 3)
+		require.True(t, c.c.hasCopy(id, content))
+	}
+}
+
+func TestUploadNeedsTwoReplicas(t *testing.T) {
+	forEachSize(t, func(t *testing.T, size int) {
+		c := startCluster(t)
+		id, content := c.assign(), makeContent(1, min(size, protocol.MaxInlineSize+1))
+		c.c.stop()
+		c.a.put(c.assign(), content).expect(http.StatusCreated, "")
+		c.b.stop()
+		c.a.put(id, content).expect(http.StatusServiceUnavailable, "fewer than two replicas")
+		c.a.get(id).expect(http.StatusNotFound, "never saved")
+	})
+}
+
+func TestFullDisks(t *testing.T) {
+	c := startCluster(t)
+	content := makeContent(1, smallSize*10)
+	saved := c.save(content)
+	fill := func(server *testServer) {
+		server.disk.SetHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+	}
+	fill(c.a)
+	c.a.put(c.assign(), content).expect(http.StatusCreated, "")
+	fill(c.b)
+	c.a.put(c.assign(), content).expect(http.StatusInsufficientStorage, "no space")
+	c.a.get(saved).expectContent(content)
+	c.a.delete(saved).expect(http.StatusAccepted, "")
+}
+
+func TestFailedDiskLeavesTheOtherInService(t *testing.T) {
+	c := startCluster(t, func(config *Config) { config.Directories = []string{"/disk", "/second"} })
+	content := makeContent(1, smallSize)
+	id := c.save(content)
+	c.a.disk.SetHook(func(operation vfs.Operation, name string) error {
+		if operation == vfs.OperationSync && strings.HasPrefix(name, "/disk") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.a.put(c.assign(), content).expect(http.StatusCreated, "")
+	c.waitUntil("a registration with one disk", func() (isRegistered bool) {
+		c.metadata.update(func() { isRegistered = len(c.metadata.servers[0].Disks) == 1 })
+		return isRegistered
+	})
+	c.a.get(id).expect(http.StatusTemporaryRedirect, "")
+	c.a.send(http.MethodGet, "status", nil).expect(http.StatusOK, "input/output error")
+
+	c.metadata.update(func() {
+		c.metadata.setState(sealing)
+		c.metadata.removeReplica(c.a.address)
+		c.metadata.addReplica(c.a.address)
+	})
+	c.a.synchronize()
+	c.a.get(id).expectContent(content)
+	c.waitUntil("a copy on the second disk", func() bool { return c.a.hasCopy(id, content) })
+	require.Equal(t, c.a.disks[1], c.a.getStore().Disk())
+}
+
+func TestStalledUploaderTimesOut(t *testing.T) {
+	forEachSize(t, func(t *testing.T, size int) {
+		c := startCluster(t, func(config *Config) { config.ClientTimeout = 200 * time.Millisecond })
+		id := c.assign()
+		c.a.beginPut(id, size, makeContent(1, size-100)).readResponse().expect(http.StatusBadRequest, "stalled")
+		c.requireNothingStored(id)
+		for _, server := range c.replicas {
+			c.waitUntil("released memory", func() bool { return server.buffers.GetUsedBytes() == 0 })
+		}
+	})
+}
+
+func TestStalledStreamsLeaveMemoryForSmallRequests(t *testing.T) {
+	const limit = 16 << 20
+	c := startCluster(t, func(config *Config) { config.MemoryLimit = limit })
+	content := makeContent(1, smallSize)
+	for range 20 {
+		c.a.beginPut(c.assign(), largeSize, nil)
+	}
+	c.waitUntil("the streams' share", func() bool { return c.a.buffers.GetUsedBytes() >= limit*7/10 })
+	c.a.beginPut(c.assign(), largeSize, nil).readResponse().expect(http.StatusServiceUnavailable, "overloaded")
+	id := c.assign()
+	c.a.put(id, content).expect(http.StatusCreated, "")
+	c.a.get(id).expectContent(content)
+}
+
+func TestOverloadIsRefusedWithinTheMemoryLimit(t *testing.T) {
+	const limit, size = 1 << 20, 100 << 10
+	c := startCluster(t, func(config *Config) { config.MemoryLimit = limit })
+	gate := make(chan struct{})
+	for _, server := range c.replicas {
+		server.disk.SetHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationSync {
+				<-gate
+			}
+			return nil
+		})
+	}
+	var outcomes []<-chan error
+	for range 40 {
+		outcomes = append(outcomes, c.a.startPut(c.assign(), makeContent(1, size)))
+	}
+	refusal := <-outcomes[39]
+	usedBytes := c.a.buffers.GetUsedBytes()
+	close(gate)
+	require.ErrorContains(t, refusal, "overloaded")
+	require.Less(t, usedBytes, int64(limit+2*size))
+	require.NoError(t, <-outcomes[0])
+}
+
+func TestDrainAnnouncesLeavingAndKeepsServing(t *testing.T) {
+	c := startCluster(t)
+	c.a.Drain(t.Context())
+	c.waitUntil("a leaving heartbeat", func() (isLeaving bool) {
+		c.metadata.update(func() { isLeaving = c.metadata.heartbeats[1].GetLeaving() })
+		return isLeaving
+	})
+	c.a.put(c.assign(), nil).expect(http.StatusCreated, "")
+}
