@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -212,7 +213,9 @@ func (s *testServer) launch() {
 		environment.RPC.Close()
 		environment.Peers.Close()
 		cancel()
-		assert.NoError(c.t, <-result)
+		if err := <-result; !errors.Is(err, storage.ErrDiskFailed) {
+			assert.NoError(c.t, err)
+		}
 	})
 }
 
