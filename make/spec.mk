@@ -1,0 +1,3 @@
+.PHONY: spec
+spec: ## Check the protocol models exhaustively (needs spin and a C compiler)
+	spec/check.sh
