@@ -3,6 +3,8 @@ package storage
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // Buffer capacities are a power of two plus bufferSlack, so that a payload of
@@ -14,6 +16,9 @@ const (
 )
 
 var bufferPools [bufferClassCount]sync.Pool
+
+func alignDown(offset int64) int64 { return offset &^ (vfs.PageSize - 1) }
+func alignUp(offset int64) int64   { return alignDown(offset + vfs.PageSize - 1) }
 
 // buffer is a pooled byte slice.
 type buffer struct {

@@ -58,24 +58,20 @@ func (r *Replica) runScheduledCheckpoint() {
 func (r *Replica) checkpoint() error {
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
-	isRunning := r.committer.isRunning()
-	r.mutex.RLock()
-	isCurrent := !isRunning && len(r.recentEntries) == 0 && r.bytesSinceCheckpoint == 0
-	r.mutex.RUnlock()
-	if isCurrent {
-		return nil
+	r.mutex.Lock()
+	if r.closed || len(r.recentEntries) == 0 && r.bytesSinceCheckpoint == 0 {
+		r.mutex.Unlock()
+		return r.checkOpen()
 	}
-	var next checkpoint
-	err := r.committer.runBarrier(func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		next = checkpoint{logLocation: r.committer.logEnd, totals: r.totals}
-		r.checkpointEntries, r.recentEntries, r.bytesSinceCheckpoint = r.recentEntries, nil, 0
-	})
-	if err != nil {
-		return err
+	next := checkpoint{logLocation: r.logEnd, totals: r.totals}
+	r.checkpointEntries, r.recentEntries, r.bytesSinceCheckpoint = r.recentEntries, nil, 0
+	r.mutex.Unlock()
+
+	// Tombstones and journaled records have not been synced in the log.
+	err := r.syncLog()
+	if err == nil {
+		err = r.writeIndex(r.checkpointEntries, next)
 	}
-	err = r.writeIndex(r.checkpointEntries, next)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err != nil && r.checkpointEntries != nil {

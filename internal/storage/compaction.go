@@ -88,15 +88,6 @@ func (c *compaction) run(ctx context.Context) error {
 	return r.removeSegmentsBefore(c.firstSegment)
 }
 
-func (r *Replica) checkOpen() error {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	if r.closed {
-		return ErrClosed
-	}
-	return nil
-}
-
 // startSegment directs appends to an empty segment.
 func (c *compaction) startSegment() error {
 	r := c.replica
@@ -121,7 +112,7 @@ func (c *compaction) startSegment() error {
 			defer r.mutex.Unlock()
 			r.segments = append(r.segments, next)
 			r.tail = makeLocation(next.number, 0)
-			r.committer.logEnd = r.tail
+			r.logEnd = r.tail
 		})
 	}
 	if err != nil {
@@ -270,7 +261,10 @@ func (c *compaction) moveChunks(ctx context.Context, h header) error {
 		}
 		h.setChunk(index, at)
 	}
-	return nil
+	if h.chunkCount() == 0 {
+		return nil
+	}
+	return c.replica.syncLog()
 }
 
 func (c *compaction) moveChunk(source location, index int) (location, error) {
@@ -377,10 +371,9 @@ func (c *compaction) listExtents(files []liveFile) ([]extent, error) {
 
 // punchBetween frees the whole pages of a segment that no extent touches.
 func punchBetween(file vfs.File, segment uint32, size int64, extents []extent) error {
-	const pageMask = 4096 - 1
 	var start int64
 	punchUntil := func(end int64) error {
-		if first, last := (start+pageMask)&^pageMask, end&^pageMask; first < last {
+		if first, last := alignUp(start), alignDown(end); first < last {
 			return file.PunchHole(first, last-first)
 		}
 		return nil
@@ -393,5 +386,5 @@ func punchBetween(file vfs.File, segment uint32, size int64, extents []extent) e
 			start = live.end.offset()
 		}
 	}
-	return punchUntil(size + pageMask)
+	return punchUntil(alignUp(size))
 }

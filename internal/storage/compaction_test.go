@@ -61,9 +61,9 @@ func TestCompactionFreesDeletedFiles(t *testing.T) {
 	}))
 	require.GreaterOrEqual(t, throttledBytes, 200*2000)
 	require.Equal(t, Stats{SizeBytes: before.SizeBytes - before.GarbageBytes + 1000*entrySize, FileCount: 200}, r.GetStats())
-	require.Less(t, getUsedBytes(memory), int64(200*2000*1.1))
 
 	require.NoError(t, r.Disk().Close())
+	require.Less(t, getUsedBytes(memory), int64(200*2000*1.1))
 	require.NoError(t, memory.Remove(testIndexPath))
 	r = openReplica(t, memory)
 	requireFiles(t, r, files)

@@ -41,8 +41,13 @@ type Options struct {
 	CapacityBytes int64
 	// MaxOpenFiles defaults to 1024.
 	MaxOpenFiles int
-	Logger       *slog.Logger
-	Metrics      *Metrics
+	// DisableJournal syncs every batch in its own replica. That writes small
+	// files once instead of twice, which matters on flash with little write
+	// endurance. It is off because it multiplies the syncs, and so the latency,
+	// by the number of replicas being written (journal/group-commit.md).
+	DisableJournal bool
+	Logger         *slog.Logger
+	Metrics        *Metrics
 	// OnFailure is called once, on its own goroutine, when a failed write or
 	// sync takes the disk out of service.
 	OnFailure func(*Disk, error)
@@ -56,6 +61,7 @@ type Disk struct {
 	lock     io.Closer
 	files    fileCache
 	space    spaceAccount
+	journal  journal
 
 	failure         atomic.Pointer[error]
 	queuedBytes     atomic.Int64
@@ -65,7 +71,7 @@ type Disk struct {
 	// serves every replica that was created before it.
 	createdCount       atomic.Int64
 	directoryMutex     sync.Mutex
-	syncedCreatedCount int64
+	syncedCreatedCount atomic.Int64
 
 	mutex    sync.Mutex
 	replicas map[ReplicaID]*Replica // nil once the disk is closed
@@ -88,6 +94,7 @@ func OpenDisk(options Options) (*Disk, error) {
 		checkpointSlots: make(chan struct{}, checkpointConcurrency),
 		replicas:        map[ReplicaID]*Replica{},
 	}
+	d.journal.disk = d
 	d.options.OnFailure = nil // a failure during recovery is returned instead
 	if err := d.load(); err != nil {
 		for _, replica := range d.replicas {
@@ -130,6 +137,10 @@ func (d *Disk) load() (err error) {
 	if d.identity, err = loadIdentity(&d.options, len(segments) > 0); err != nil {
 		return err
 	}
+	journaled, err := d.journal.readEntries()
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.SetLimit(replicaConcurrency)
 	for id, numbers := range segments {
@@ -141,9 +152,16 @@ func (d *Disk) load() (err error) {
 			continue
 		}
 		d.replicas[id] = replica
-		group.Go(replica.recover)
+		group.Go(func() error { return replica.recover(journaled[id]) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || journaled == nil {
+		return err
+	}
+	// Recovery may have truncated a log, so the journal must be gone before the next append.
+	if err := system.Remove(filepath.Join(directory, journalFileName)); err != nil {
+		return err
+	}
+	return system.SyncDir(directory)
 }
 
 func formatSegmentName(id ReplicaID, segment uint32) string {
@@ -210,9 +228,12 @@ func (d *Disk) checkWrite(err error) error {
 
 // syncDirectory makes the names of the first createdCount files durable.
 func (d *Disk) syncDirectory(createdCount int64) error {
+	if d.isDirectorySynced(createdCount) {
+		return nil
+	}
 	d.directoryMutex.Lock()
 	defer d.directoryMutex.Unlock()
-	if err := d.Err(); err != nil || createdCount <= d.syncedCreatedCount {
+	if err := d.Err(); err != nil || d.isDirectorySynced(createdCount) {
 		return err
 	}
 	createdCount = d.createdCount.Load()
@@ -222,8 +243,12 @@ func (d *Disk) syncDirectory(createdCount int64) error {
 		}
 		return d.fail(err)
 	}
-	d.syncedCreatedCount = createdCount
+	d.syncedCreatedCount.Store(createdCount)
 	return nil
+}
+
+func (d *Disk) isDirectorySynced(createdCount int64) bool {
+	return createdCount <= d.syncedCreatedCount.Load()
 }
 
 // ListReplicas returns the replicas in no particular order.
@@ -248,7 +273,7 @@ func (d *Disk) CreateReplica(id ReplicaID) (*Replica, error) {
 	if err := replica.segments[0].create(); err != nil {
 		return nil, fmt.Errorf("create replica %v: %w", id, err)
 	}
-	replica.committer.unsyncedCreation = d.createdCount.Add(1)
+	replica.creationNumber = d.createdCount.Add(1)
 	d.replicas[id] = replica
 	return replica, nil
 }
@@ -262,11 +287,13 @@ func (d *Disk) Close() error {
 	if replicas == nil {
 		return nil
 	}
+	journalErr := d.journal.close()
 	var group errgroup.Group
 	group.SetLimit(replicaConcurrency)
 	for _, replica := range replicas {
 		group.Go(func() error {
 			defer replica.close()
+			replica.committer.stop()
 			// Without a checkpoint, the next start only reads more of the log.
 			if err := replica.checkpoint(); !errors.Is(err, ErrNoSpace) && !errors.Is(err, ErrClosed) {
 				return err
@@ -274,5 +301,5 @@ func (d *Disk) Close() error {
 			return nil
 		})
 	}
-	return errors.Join(group.Wait(), d.lock.Close())
+	return errors.Join(journalErr, group.Wait(), d.lock.Close())
 }

@@ -87,7 +87,7 @@ func TestManyReplicasNeedFewFilesAndSyncs(t *testing.T) {
 	memory := vfs.NewMemory(1)
 	system := &countingFS{FS: memory}
 	options := makeOptions(system)
-	options.MaxOpenFiles = 8
+	options.MaxOpenFiles, options.DisableJournal = 8, true
 	disk := openReplicaWith(t, options).Disk()
 	counts := map[vfs.Operation]int{}
 	memory.SetHook(func(operation vfs.Operation, _ string) error {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,7 +30,12 @@ type fileCache struct {
 type cachedFile struct {
 	disk      *Disk
 	path      string
+	flags     int
 	openMutex sync.Mutex // serializes opening and removal, which the cache's mutex must not wait for
+
+	// syncMutex serializes syncs: Linux reports a writeback error to only one caller.
+	syncMutex sync.Mutex
+	isDirty   atomic.Bool // a write has returned since the last sync began
 
 	// Guarded by the cache's mutex.
 	file      vfs.File
@@ -73,7 +79,7 @@ func (f *cachedFile) acquire(flags int) (vfs.File, error) {
 	if file, err := f.acquireIfOpen(); file != nil || err != nil {
 		return file, err
 	}
-	file, err := f.disk.options.FS.OpenFile(f.path, flags)
+	file, err := f.disk.options.FS.OpenFile(f.path, f.flags|flags)
 	if err != nil {
 		return nil, err
 	}
@@ -183,13 +189,28 @@ func (f *cachedFile) readAvailable(offset int64, output []byte) (count int, err 
 }
 
 func (f *cachedFile) writeAt(offset int64, buffers ...[]byte) error {
+	defer f.isDirty.Store(true)
 	return f.use(func(file vfs.File) error { return f.disk.checkWrite(file.WriteVectorAt(buffers, offset)) })
 }
 
-// sync must not run concurrently with itself: Linux reports a writeback error
-// to only one caller.
+// truncate durably sets the file's length.
+func (f *cachedFile) truncate(size int64) error {
+	if err := f.use(func(file vfs.File) error { return f.disk.checkWrite(file.Truncate(size)) }); err != nil {
+		return err
+	}
+	f.isDirty.Store(true)
+	return f.sync()
+}
+
+// sync makes the writes that have returned durable. Concurrent callers share system calls.
 func (f *cachedFile) sync() error {
+	f.syncMutex.Lock()
+	defer f.syncMutex.Unlock()
+	if !f.isDirty.Load() {
+		return f.disk.Err()
+	}
 	return f.use(func(file vfs.File) error {
+		f.isDirty.Store(false)
 		start := time.Now()
 		if err := file.Sync(); err != nil {
 			return f.disk.fail(err)

@@ -17,11 +17,30 @@ const (
 
 // recover brings the index up to date with the log, and cuts off a torn tail.
 // It runs before the replica is shared.
-func (r *Replica) recover() error {
-	if err := r.recoverIndex(); err != nil {
+func (r *Replica) recover(journaled []journalEntry) error {
+	err := r.redoWrites(journaled)
+	if err == nil {
+		err = r.recoverIndex()
+	}
+	if err != nil {
 		return fmt.Errorf("recover replica %v: %w", r.id, err)
 	}
 	return nil
+}
+
+// redoWrites repeats the journaled writes that the checkpoint does not cover.
+// The replay of the log then syncs them.
+func (r *Replica) redoWrites(entries []journalEntry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	c, valid, err := r.index.readCheckpoint()
+	for _, e := range entries {
+		if s, findErr := r.findSegment(e.location); err == nil && findErr == nil && (!valid || e.location >= c.logLocation) {
+			err = s.writeAt(e.location.offset(), e.records)
+		}
+	}
+	return err
 }
 
 func (r *Replica) recoverIndex() error {
@@ -35,7 +54,7 @@ func (r *Replica) recoverIndex() error {
 		r.setUsedBytes(s, min(size, allocatedSize))
 	}
 	r.tail = ends[len(ends)-1]
-	r.committer.logEnd = r.tail
+	r.logEnd = r.tail
 	start, err := r.loadCheckpoint(ends)
 	if err != nil || start == r.tail || start == 0 && len(ends) == 1 && r.tail.offset() == 0 {
 		return err
@@ -96,15 +115,11 @@ func (r *Replica) loadCheckpoint(ends []location) (location, error) {
 	if r.GetStats().SizeBytes > checkpointByteCount {
 		r.disk.options.Logger.Warn("rebuilding a missing or damaged index from the log", "replica", r.id)
 	}
-	err = r.index.use(func(file vfs.File) error { return r.disk.checkWrite(file.Truncate(0)) })
-	if errors.Is(err, fs.ErrNotExist) {
+	if err = r.index.truncate(0); errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
-	if err != nil {
-		return 0, err
-	}
 	r.disk.options.Metrics.rebuiltIndexes.Inc()
-	return 0, r.index.sync()
+	return 0, err
 }
 
 // replaySegment applies the intact records between two locations, and returns
@@ -112,11 +127,11 @@ func (r *Replica) loadCheckpoint(ends []location) (location, error) {
 func (r *Replica) replaySegment(s *segment, from, end location) (location, error) {
 	// Replay must see only what is durable. A killed process leaves dirty
 	// pages, and a failed sync leaves clean pages that were never written.
+	s.isDirty.Store(true)
 	if err := s.sync(); err != nil {
 		return 0, err
 	}
-	const pageMask = 4096 - 1
-	if err := s.use(func(file vfs.File) error { return file.EvictCache(from.offset()&^pageMask, 0) }); err != nil {
+	if err := s.use(func(file vfs.File) error { return file.EvictCache(alignDown(from.offset()), 0) }); err != nil {
 		return 0, err
 	}
 	validEnd := from
@@ -214,15 +229,11 @@ func (r *Replica) replayEntry(key uint32, next entry) error {
 func (r *Replica) truncateLog(validEnd location) error {
 	last := r.segments[len(r.segments)-1]
 	if validEnd != r.tail {
-		err := last.use(func(file vfs.File) error { return r.disk.checkWrite(file.Truncate(validEnd.offset())) })
-		if err == nil {
-			err = last.sync()
-		}
-		if err != nil {
+		if err := last.truncate(validEnd.offset()); err != nil {
 			return err
 		}
 	}
-	r.tail, r.committer.logEnd = validEnd, validEnd
+	r.tail, r.logEnd = validEnd, validEnd
 	r.setUsedBytes(last, validEnd.offset())
 	return nil
 }

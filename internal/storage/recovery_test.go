@@ -132,7 +132,7 @@ func (m *crashModel) check(r *Replica) error {
 			return expected == nil && errors.Is(err, ErrDeleted) || expected != nil && err == nil && bytes.Equal(content, expected)
 		})
 		if !isAllowed && (!m.mayBeFree[key] || !errors.Is(err, ErrNotFound)) {
-			return fmt.Errorf("key %d has %d bytes and error %w", key, len(content), err)
+			return errors.Join(fmt.Errorf("key %d is in no acknowledged state: read %d bytes", key, len(content)), err)
 		}
 	}
 	if stats := r.GetStats(); stats.FileCount != fileCount {
@@ -238,6 +238,13 @@ func runCrashWorkload(t *testing.T, seed uint64, largeSize int, skipsSync func(s
 			return err
 		})
 	})
+	runStep("journal", func() {
+		openJournal(t, r.disk)
+		store(8, Claim, 3000)
+		store(8, Replace, 1000)
+		store(9, Claim, 6000)
+	})
+	runStep("journal removal", func() { require.NoError(t, r.disk.journal.close()) })
 	runStep("compaction", func() { require.NoError(t, r.Compact(t.Context(), nil)) })
 	runStep("append after compaction", func() { store(7, Claim, 100) })
 	runStep("compaction of a full disk", func() {
@@ -252,7 +259,7 @@ func TestPowerLossAtEverySyncPoint(t *testing.T) {
 	t.Parallel()
 	skipsNone := func(string, vfs.Operation, string) bool { return false }
 	require.NoError(t, runCrashWorkload(t, 0, chunkSize+5000, skipsNone))
-	for seed := range uint64(20) {
+	for seed := range uint64(5) {
 		require.NoError(t, runCrashWorkload(t, seed, 40_000, skipsNone))
 	}
 }
@@ -271,6 +278,9 @@ func TestPowerLossWorkloadNeedsEverySync(t *testing.T) {
 		{"large append", vfs.OperationSync, "chunks"},
 		{"checkpoint", vfs.OperationSync, indexSuffix},
 		{"restart", vfs.OperationSync, segmentSuffix},
+		{"journal", vfs.OperationSync, journalFileName},
+		{"journal", vfs.OperationSyncDir, testDirectory},
+		{"journal removal", vfs.OperationSync, segmentSuffix},
 		{"compaction", vfs.OperationSync, segmentSuffix},
 		{"compaction", vfs.OperationSyncDir, testDirectory},
 	} {

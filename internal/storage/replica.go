@@ -15,6 +15,8 @@ type Replica struct {
 	salt      salt
 	index     indexFile
 	committer committer
+	// creationNumber is the Disk.createdCount of the first segment, or 0 if it was recovered.
+	creationNumber int64
 
 	// Locks are taken in the order compactionMutex, Writer.mutex, filesMutex, mutex.
 	compactionMutex sync.Mutex
@@ -26,7 +28,9 @@ type Replica struct {
 	// segments are in increasing order. Records are appended to the last one.
 	segments []*segment
 	tail     location
-	writers  map[*Writer]struct{} // those that have written a chunk
+	// logEnd follows the last record whose effect on the entries is published.
+	logEnd  location
+	writers map[*Writer]struct{} // those that have written a chunk
 	// uploadingBytes is the length of those writers' chunks.
 	uploadingBytes int64
 
@@ -58,7 +62,7 @@ func (d *Disk) newReplica(id ReplicaID, segmentNumbers []uint32) *Replica {
 		r.segments = append(r.segments, r.newSegment(number))
 		r.tail = makeLocation(number, 0)
 	}
-	r.committer.logEnd = r.tail
+	r.logEnd = r.tail
 	return r
 }
 
@@ -210,6 +214,32 @@ func (r *Replica) allocate(length int64) (*segment, location, error) {
 	r.bytesSinceCheckpoint += length
 	r.disk.options.Metrics.writtenBytes.Add(float64(length))
 	return last, at, nil
+}
+
+func (r *Replica) checkOpen() error {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if r.closed {
+		return ErrClosed
+	}
+	return nil
+}
+
+// syncLog makes all completed writes to the log durable.
+func (r *Replica) syncLog() error {
+	if err := r.disk.syncDirectory(r.creationNumber); err != nil {
+		return err
+	}
+	r.mutex.RLock()
+	segments := r.segments
+	r.mutex.RUnlock()
+	for _, s := range segments {
+		// A segment that compaction has removed meanwhile holds nothing that is needed.
+		if err := s.sync(); err != nil && (!errors.Is(err, ErrClosed) || r.checkOpen() != nil) {
+			return err
+		}
+	}
+	return nil
 }
 
 // close fails later calls, and waits for the commit and the checkpoint in progress.

@@ -137,6 +137,12 @@ func (w *Writer) Commit(upload Upload) (FileInfo, error) {
 	if w.err != nil {
 		return FileInfo{}, w.err
 	}
+	if len(w.chunks) > 0 {
+		// Chunks are durable before a record lists them, so recovery never reads them.
+		if err := w.replica.syncLog(); err != nil {
+			return FileInfo{}, err
+		}
+	}
 	fields := &headerFields{chunkCount: len(w.chunks), chunks: w.chunks, precedingChecksum: w.chunksChecksum, digest: w.Digest()}
 	info, err := waitForResult(func(done func(FileInfo, error)) {
 		w.replica.startStore(&upload, fields, w.pending.bytes, done)

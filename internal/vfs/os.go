@@ -6,12 +6,27 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // maxVectorLength is Linux's IOV_MAX.
 const maxVectorLength = 1024
+
+// Direct is the flag of OpenFile that bypasses the page cache. The offsets,
+// lengths and addresses of I/O must then be multiples of PageSize.
+const Direct = unix.O_DIRECT
+
+// PageSize is the alignment that Direct requires.
+const PageSize = 4096
+
+// AllocateAligned returns zeroed memory whose address is a multiple of PageSize.
+func AllocateAligned(length int) []byte {
+	memory := make([]byte, length+PageSize)
+	start := int(-uintptr(unsafe.Pointer(&memory[0])) % PageSize) //nolint:gosec // only the address is read
+	return memory[start : start+length : start+length]
+}
 
 // OS is the operating system's file system.
 type OS struct{}
@@ -132,7 +147,7 @@ func (f osFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 				buffers = buffers[1:]
 			}
 			if written > 0 {
-				buffers[0] = buffers[0][written:]
+				buffers = append([][]byte{buffers[0][written:]}, buffers[1:]...)
 			}
 		}
 		return nil

@@ -21,10 +21,11 @@ import (
 
 // Layout are the flags that describe the disks.
 type Layout struct {
-	Disks    int `default:"48" help:"Directories that each stand for the disk of a server."`
-	Replicas int `default:"1" help:"Replicas in use on each disk."`
-	Size     int `default:"4096" help:"Bytes per file."`
-	Workers  int `default:"1024" help:"Concurrent operations of a closed loop."`
+	Disks     int  `default:"48" help:"Directories that each stand for the disk of a server."`
+	Replicas  int  `default:"1" help:"Replicas in use on each disk."`
+	Size      int  `default:"4096" help:"Bytes per file."`
+	NoJournal bool `help:"Sync every batch in its own replica."`
+	Workers   int  `default:"1024" help:"Concurrent operations of a closed loop."`
 }
 
 // store is a set of open disks. File i has key i/n in replica i%n of its n replicas.
@@ -43,7 +44,7 @@ func (l *Layout) openStore(directory string) (*store, error) {
 	s := &store{content: make([]byte, l.Size+contentOffsetCount), size: l.Size}
 	rand.Read(s.content)
 	for i := range l.Disks {
-		disk, err := storage.OpenDisk(storage.Options{Directory: filepath.Join(directory, strconv.Itoa(i))})
+		disk, err := storage.OpenDisk(storage.Options{Directory: filepath.Join(directory, strconv.Itoa(i)), DisableJournal: l.NoJournal})
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,241 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+)
+
+type operation uint8
+
+const (
+	// operationStore appends a file record, subject to its mode.
+	operationStore operation = iota
+	// operationMove appends a file record if its key still refers to source.
+	// Without a record, it marks the key as lost under the same condition.
+	operationMove
+	// operationCopy appends a record that changes no entry.
+	operationCopy
+	// operationDiscard frees a key without a record.
+	operationDiscard
+	// operationBarrier completes when all earlier requests are durable.
+	operationBarrier
+)
+
+// request is one unit of work for a committer.
+type request struct {
+	operation   operation
+	mode        Mode
+	header      header
+	payload     []byte
+	key         uint32   // of operationMove and operationDiscard
+	source      location // of operationMove
+	queuedBytes int64
+
+	info FileInfo
+	err  error
+	done func(FileInfo, error)
+}
+
+// change is the effect of a batch on one key.
+type change struct {
+	previous entry
+	next     entry // its location is relative to the start of the batch
+	record   header
+}
+
+// batch is one group commit of a replica. It is written, made durable and
+// finished, in that order, and a replica has one at a time.
+type batch struct {
+	replica    *Replica
+	tombstones []uint32
+	requests   []*request
+
+	changes   map[uint32]change
+	headers   []header
+	buffers   [][]byte // the records
+	length    int64
+	fileCount int
+	needsSync bool
+
+	start    location
+	writeErr error
+}
+
+var batchPool = sync.Pool{New: func() any { return &batch{changes: map[uint32]change{}} }}
+
+// write decides each request, and appends the resulting records with one system call.
+func (b *batch) write() {
+	b.stageTombstones(b.tombstones)
+	for _, q := range b.requests {
+		q.err = b.stage(q)
+	}
+	if b.length == 0 {
+		return
+	}
+	var last *segment
+	if last, b.start, b.writeErr = b.replica.allocate(b.length); b.writeErr != nil {
+		return
+	}
+	at := b.start
+	for _, h := range b.headers {
+		h.bind(b.replica.salt, at)
+		at += location(h.recordLength())
+	}
+	b.writeErr = last.writeAt(b.start.offset(), b.buffers...)
+}
+
+// finish publishes the changes, completes the requests and recycles the batch.
+// syncErr is the result of making it durable.
+func (b *batch) finish(syncErr error) {
+	b.publish(b.writeErr == nil && syncErr == nil)
+	var queuedBytes int64
+	for _, q := range b.requests {
+		queuedBytes += q.queuedBytes
+	}
+	b.replica.disk.addQueuedBytes(-queuedBytes)
+	for _, q := range b.requests {
+		err := cmp.Or(syncErr, b.writeErr, q.err)
+		if q.operation == operationBarrier {
+			err = syncErr
+		}
+		if err != nil {
+			q.info = FileInfo{}
+		}
+		q.done(q.info, err)
+	}
+	clear(b.changes)
+	clear(b.requests)
+	clear(b.headers)
+	clear(b.buffers)
+	*b = batch{changes: b.changes, requests: b.requests[:0], headers: b.headers[:0], buffers: b.buffers[:0]}
+	batchPool.Put(b)
+}
+
+// publish makes the changes visible. If they are not durable, only deletes take effect.
+func (b *batch) publish(isDurable bool) {
+	r := b.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for key, staged := range b.changes {
+		if staged.record != nil {
+			staged.next.location += b.start
+		}
+		if isDurable || staged.next.state == stateDeleted {
+			r.setEntryLocked(key, staged.previous, staged.next)
+		}
+	}
+	if isDurable && b.length > 0 {
+		r.logEnd = b.start + location(b.length)
+		r.disk.options.Metrics.appendedFiles.Add(float64(b.fileCount))
+	}
+	if len(b.changes) > 0 {
+		r.scheduleCheckpointLocked()
+	}
+}
+
+// findChange returns the state of key, including earlier requests of the batch.
+func (b *batch) findChange(key uint32) (change, error) {
+	if staged, found := b.changes[key]; found {
+		return staged, nil
+	}
+	e, err := b.replica.findEntry(key)
+	return change{previous: e, next: e}, err
+}
+
+func (b *batch) stageTombstones(keys []uint32) {
+	keys = slices.DeleteFunc(keys, func(key uint32) bool {
+		staged, err := b.findChange(key)
+		if err != nil || key > MaxKey || staged.next.state == stateDeleted {
+			return true
+		}
+		b.changes[key] = change{previous: staged.previous, next: staged.next.toTombstone()}
+		return false
+	})
+	for part := range slices.Chunk(keys, maxTombstonesPerRecord) {
+		// Without space for the record, the index alone keeps the tombstones.
+		h, payload := encodeTombstones(part)
+		_ = b.stageRecord(h, payload, forMaintenance)
+	}
+}
+
+func (b *batch) stage(q *request) error {
+	switch q.operation {
+	case operationStore:
+		return b.stageStore(q)
+	case operationMove:
+		return b.stageMove(q)
+	case operationDiscard:
+		staged, err := b.findChange(q.key)
+		if err == nil && staged.next.state == stateStored {
+			b.changes[q.key] = change{previous: staged.previous}
+		}
+		return err
+	case operationCopy:
+		b.needsSync = true
+		return b.stageRecord(q.header, q.payload, forMaintenance)
+	default:
+		b.needsSync = true
+		return nil
+	}
+}
+
+func (b *batch) stageStore(q *request) error {
+	key := q.header.key()
+	staged, err := b.findChange(key)
+	if err != nil {
+		return err
+	}
+	state := staged.next.state
+	if state != stateDeleted && q.mode == Replace || state == stateFree && q.mode == Claim {
+		return b.stageFile(q, staged, forUpload)
+	}
+	if err := staged.next.checkStored(); err != nil {
+		return err
+	}
+	var stored FileInfo
+	if staged.record != nil {
+		stored = staged.record.getFileInfo()
+	} else if stored, err = b.replica.Stat(key); err != nil {
+		return err
+	}
+	if stored.Digest != q.info.Digest || stored.Size != q.info.Size {
+		return ErrConflict
+	}
+	q.info = stored
+	return nil
+}
+
+func (b *batch) stageMove(q *request) error {
+	staged, err := b.findChange(q.key)
+	if err != nil || staged.record != nil || staged.next.state != stateStored || staged.next.location != q.source {
+		return err // the file was deleted or replaced meanwhile
+	}
+	if q.header == nil {
+		b.changes[q.key] = change{previous: staged.previous, next: entry{state: stateLost}}
+		return nil
+	}
+	return b.stageFile(q, staged, forMaintenance)
+}
+
+func (b *batch) stageFile(q *request, staged change, class spaceClass) error {
+	next := makeStoredEntry(q.header, location(b.length))
+	if err := b.stageRecord(q.header, q.payload, class); err != nil {
+		return err
+	}
+	b.changes[q.header.key()] = change{previous: staged.previous, next: next, record: q.header}
+	b.fileCount++
+	b.needsSync = true
+	return nil
+}
+
+func (b *batch) stageRecord(h header, payload []byte, class spaceClass) error {
+	length := int64(h.recordLength())
+	if err := b.replica.disk.space.reserve(length, class); err != nil {
+		return err
+	}
+	b.headers = append(b.headers, h)
+	b.buffers = append(b.buffers, h, payload)
+	b.length += length
+	return nil
+}

@@ -1,0 +1,205 @@
+package storage
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// maxJournaledLength is where writing a batch twice costs the device as
+	// much as a sync of its own.
+	maxJournaledLength = 128 << 10
+	// The journal is opened when a disk has this many small batches in one
+	// period, and is removed after a period with less than half as many.
+	minJournalBatchCount = 100
+	journalPeriod        = time.Second
+	// minJournalFreeBytes keeps the journal off a disk that needs its space.
+	minJournalFreeBytes = 8 * journalSize
+)
+
+// journal makes the small batches of all replicas of a disk durable with one
+// write and one sync. The batches go to their logs too, but only as far as the
+// page cache. A sync of the journal is also cheaper than one of a log, because
+// it overwrites allocated blocks and so changes no file system metadata.
+//
+// The file is a ring of two halves. A half is reused once the logs that it has
+// entries for are synced. The file exists only while the disk is busy, and
+// whenever it has no room, batches sync their logs instead.
+type journal struct {
+	disk *Disk
+
+	mutex sync.Mutex
+	ring  *ring // nil unless batches are adopted
+	// ready are the committers of the next cycle.
+	ready   []*committer
+	running bool // of run
+	// isBusy is set from the decision to open a ring until its file is removed.
+	isBusy      bool
+	closed      bool
+	batchCount  int
+	periodStart time.Time
+	timer       *time.Timer
+
+	cycles sync.WaitGroup // run
+	tasks  sync.WaitGroup // opening and removing the ring
+}
+
+// measureForJournal returns an upper bound on the batch's journal entry, or 0 if
+// the batch must sync its log.
+func (b *batch) measureForJournal() int {
+	length := journalEntryHeaderSize + int(computeTombstoneBytes(len(b.tombstones)))
+	for _, q := range b.requests {
+		if q.operation != operationStore {
+			return 0
+		}
+		length += q.header.recordLength()
+	}
+	// Recovery does not create segments, so the segment's name must be durable.
+	if len(b.requests) == 0 || length > maxJournaledLength || !b.replica.disk.isDirectorySynced(b.replica.creationNumber) {
+		return 0
+	}
+	return length
+}
+
+// countBatch notes a batch that the journal could have taken, and opens the journal if those are frequent.
+func (j *journal) countBatch() {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.isBusy || j.closed || j.disk.options.DisableJournal {
+		return
+	}
+	if now := time.Now(); now.Sub(j.periodStart) > journalPeriod {
+		j.periodStart, j.batchCount = now, 0
+	}
+	if j.batchCount++; j.batchCount == minJournalBatchCount {
+		j.isBusy = true
+		j.tasks.Go(j.open)
+	}
+}
+
+func (j *journal) open() {
+	opened, err := createRing(j.disk)
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if err != nil {
+		// Only a lack of space passes. Otherwise the file system has no direct I/O, for example.
+		if j.isBusy = !errors.Is(err, ErrNoSpace); j.isBusy {
+			j.disk.options.Logger.Warn("continuing without a journal", "error", err)
+		}
+		return
+	}
+	j.ring, j.batchCount = opened, 0
+	j.timer = time.AfterFunc(journalPeriod, j.endPeriod)
+}
+
+// endPeriod removes the journal of a disk that is no longer busy, or nearly full.
+func (j *journal) endPeriod() {
+	hasSpace := j.disk.GetSpace().FreeBytes >= minJournalFreeBytes/2
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.closed {
+		return
+	}
+	if j.batchCount >= minJournalBatchCount/2 && hasSpace {
+		j.batchCount = 0
+		j.timer.Reset(journalPeriod)
+		return
+	}
+	retired := j.ring
+	j.ring = nil
+	j.tasks.Go(func() {
+		j.cycles.Wait()
+		err := retired.remove()
+		if err != nil {
+			j.disk.options.Logger.Warn("keeping the journal until the next start", "error", err)
+		}
+		j.mutex.Lock()
+		defer j.mutex.Unlock()
+		j.isBusy = err != nil
+	})
+}
+
+// close syncs the logs and removes the journal. Later batches sync their logs.
+func (j *journal) close() error {
+	j.mutex.Lock()
+	j.closed = true
+	j.mutex.Unlock()
+	j.tasks.Wait()
+	j.mutex.Lock()
+	retired := j.ring
+	j.ring = nil
+	j.mutex.Unlock()
+	if retired == nil {
+		return nil
+	}
+	j.timer.Stop()
+	j.cycles.Wait()
+	return retired.remove()
+}
+
+// adopt reports whether the journal's next cycle takes the committer's next batch.
+func (j *journal) adopt(c *committer) bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	current := j.ring
+	if current == nil {
+		return false
+	}
+	j.ready = append(j.ready, c)
+	if !j.running {
+		j.running = true
+		j.cycles.Go(func() { j.run(current) })
+	}
+	return true
+}
+
+// run commits cycles until no committer is ready.
+func (j *journal) run(current *ring) {
+	var committers []*committer
+	var batches []*batch
+	for {
+		current.pace()
+		j.mutex.Lock()
+		j.batchCount += len(batches)
+		committers, j.ready = j.ready, committers[:0]
+		j.running = len(committers) > 0
+		j.mutex.Unlock()
+		if len(committers) == 0 {
+			return
+		}
+		batches = batches[:0]
+		for _, c := range committers {
+			b := c.takeBatch()
+			if length := b.measureForJournal(); length == 0 || !current.makeRoom(length) {
+				go c.commitInLog(b)
+				continue
+			}
+			if b.write(); b.needsSync && b.writeErr == nil {
+				current.addEntry(b)
+			}
+			batches = append(batches, b)
+		}
+		err := current.commitFrame()
+		for _, b := range batches {
+			b.replica.committer.finishBatch(b, err)
+		}
+	}
+}
+
+// syncLogs makes the journal entries of the replicas redundant.
+func syncLogs(replicas map[*Replica]struct{}) error {
+	var group errgroup.Group
+	group.SetLimit(2)
+	for r := range replicas {
+		group.Go(func() error {
+			if err := r.syncLog(); !errors.Is(err, ErrClosed) { // a closed replica was erased
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

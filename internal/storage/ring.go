@@ -1,0 +1,200 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+// The journal file holds frames, each at a multiple of the page size.
+// Integers are little-endian.
+//
+//	frame                                    entry
+//	0  salted hash of its offset (4)          0  volume (4)
+//	4  CRC-32C from byte 8 to its end (4)     4  replica (4)
+//	8  length, without padding (4)            8  location in the log (8)
+//	12 entries                               16  length of the records (4)
+//	                                         20  records
+//
+// No range of a log is written twice, so frames need no order: recovery
+// repeats every entry of every intact frame, including those of earlier laps.
+const (
+	journalFileName        = "journal"
+	journalSize            = 8 << 20
+	journalHalfSize        = journalSize / 2
+	maxFrameLength         = 512 << 10
+	frameHeaderSize        = 12
+	journalEntryHeaderSize = 20
+)
+
+// journalEntry is a write to a log.
+type journalEntry struct {
+	location location
+	records  []byte
+}
+
+// ring is the open journal file. It belongs to journal.run.
+type ring struct {
+	disk *Disk
+	file *cachedFile
+	// frame is being filled, and will be written at offset.
+	frame  []byte
+	offset int64
+	half   int64
+	// replicas have entries in the current half.
+	replicas map[*Replica]struct{}
+
+	// otherReplicas have entries in the other half, which is in use until their logs are synced.
+	otherReplicas    map[*Replica]struct{}
+	isOtherHalfInUse atomic.Bool
+	reclaiming       sync.WaitGroup
+
+	minLatency, delay time.Duration
+	lastEnd           time.Time
+}
+
+func createRing(d *Disk) (*ring, error) {
+	if d.GetSpace().FreeBytes < minJournalFreeBytes {
+		return nil, ErrNoSpace
+	}
+	r := &ring{disk: d, file: d.newCachedFile(journalFileName), frame: vfs.AllocateAligned(maxFrameLength)[:frameHeaderSize], replicas: map[*Replica]struct{}{}}
+	r.file.flags = vfs.Direct
+	d.space.adjust(journalSize)
+	err := r.file.create()
+	if err == nil {
+		// The first lap then cannot run out of space.
+		err = r.file.use(func(file vfs.File) error { return file.Allocate(0, journalSize) })
+	}
+	if isOutOfSpace(err) {
+		err = ErrNoSpace
+	}
+	if err == nil {
+		err = d.syncDirectory(d.createdCount.Add(1))
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.remove())
+	}
+	return r, nil
+}
+
+// remove syncs the logs that have entries, and then removes the file. If the
+// file reappears after a crash, recovery only repeats writes that are durable.
+func (r *ring) remove() error {
+	r.reclaiming.Wait()
+	if err := errors.Join(syncLogs(r.otherReplicas), syncLogs(r.replicas)); err != nil {
+		r.file.close()
+		return err
+	}
+	r.disk.space.adjust(-journalSize)
+	return r.file.remove()
+}
+
+// makeRoom reports whether the frame can take an entry of the given length.
+func (r *ring) makeRoom(length int) bool {
+	frameLength := int64(len(r.frame) + length)
+	if frameLength > maxFrameLength {
+		return false
+	}
+	if r.offset+frameLength <= (r.half+1)*journalHalfSize {
+		return true
+	}
+	if len(r.frame) > frameHeaderSize || r.isOtherHalfInUse.Load() {
+		return false
+	}
+	r.half ^= 1
+	r.offset = r.half * journalHalfSize
+	r.otherReplicas, r.replicas = r.replicas, map[*Replica]struct{}{}
+	r.isOtherHalfInUse.Store(true)
+	r.reclaiming.Go(func() { r.isOtherHalfInUse.Store(syncLogs(r.otherReplicas) != nil) })
+	return true
+}
+
+// addEntry copies the records of a written batch to the frame.
+func (r *ring) addEntry(b *batch) {
+	r.frame = binary.LittleEndian.AppendUint32(r.frame, b.replica.id.Volume)
+	r.frame = binary.LittleEndian.AppendUint32(r.frame, b.replica.id.Replica)
+	r.frame = binary.LittleEndian.AppendUint64(r.frame, uint64(b.start))
+	r.frame = binary.LittleEndian.AppendUint32(r.frame, uint32(b.length))
+	for _, part := range b.buffers {
+		r.frame = append(r.frame, part...)
+	}
+	r.replicas[b.replica] = struct{}{}
+}
+
+func (d *Disk) getFrameMarker(offset int64) uint32 {
+	return salt(salt(^d.identity.Salt).hash(uint64(offset))).marker()
+}
+
+// commitFrame makes the frame durable, and starts the next one.
+func (r *ring) commitFrame() error {
+	if len(r.frame) == frameHeaderSize {
+		return nil
+	}
+	binary.LittleEndian.PutUint32(r.frame, r.disk.getFrameMarker(r.offset))
+	binary.LittleEndian.PutUint32(r.frame[8:], uint32(len(r.frame)))
+	binary.LittleEndian.PutUint32(r.frame[4:], crc32.Checksum(r.frame[8:], castagnoli))
+	padded := r.frame[:alignUp(int64(len(r.frame)))]
+	clear(padded[len(r.frame):])
+	start := time.Now()
+	err := r.file.writeAt(r.offset, padded)
+	if err == nil {
+		err = r.file.sync()
+	}
+	r.observe(start)
+	r.disk.options.Metrics.journaledBytes.Add(float64(len(padded)))
+	r.frame, r.offset = r.frame[:frameHeaderSize], r.offset+int64(len(padded))
+	return err
+}
+
+var paceFactor, _ = strconv.ParseFloat(os.Getenv("PACE"), 64)
+
+func (r *ring) observe(start time.Time) {
+	r.lastEnd = time.Now()
+	latency := r.lastEnd.Sub(start)
+	if r.minLatency == 0 || latency < r.minLatency {
+		r.minLatency = latency
+	}
+	r.delay += (min(time.Duration(float64(latency-2*r.minLatency)*paceFactor), 4*time.Millisecond) - r.delay) / 8
+}
+
+func (r *ring) pace() {
+	if delay := r.delay - time.Since(r.lastEnd); delay > 50*time.Microsecond {
+		duration := unix.NsecToTimespec(int64(delay))
+		_ = unix.Nanosleep(&duration, nil)
+	}
+}
+
+// readEntries returns the entries of the journal file by replica, or nil if there is no such file.
+func (j *journal) readEntries() (map[ReplicaID][]journalEntry, error) {
+	content, err := vfs.ReadFile(j.disk.options.FS, filepath.Join(j.disk.options.Directory, journalFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	entries := map[ReplicaID][]journalEntry{}
+	for offset := 0; offset+frameHeaderSize <= len(content); offset += vfs.PageSize {
+		frame := content[offset:]
+		length := int(binary.LittleEndian.Uint32(frame[8:]))
+		if binary.LittleEndian.Uint32(frame) != j.disk.getFrameMarker(int64(offset)) || length < frameHeaderSize || length > len(frame) ||
+			binary.LittleEndian.Uint32(frame[4:]) != crc32.Checksum(frame[8:length], castagnoli) {
+			continue
+		}
+		for rest := frame[frameHeaderSize:length]; len(rest) >= journalEntryHeaderSize; {
+			id := ReplicaID{binary.LittleEndian.Uint32(rest), binary.LittleEndian.Uint32(rest[4:])}
+			end := min(journalEntryHeaderSize+int(binary.LittleEndian.Uint32(rest[16:])), len(rest))
+			entries[id] = append(entries[id], journalEntry{location(binary.LittleEndian.Uint64(rest[8:])), rest[journalEntryHeaderSize:end]})
+			rest = rest[end:]
+		}
+	}
+	return entries, err
+}
