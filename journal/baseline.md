@@ -1,0 +1,50 @@
+# Baseline
+
+The tag `baseline` is commit `63537a2`: the first at which the README's commands, real media through all three
+interfaces, the crash test and the refusal of bad input had all been seen to work. It uses `net/http`, buffered
+per-volume appends, and no pacing of batches.
+
+The figures below were measured at `1f9cb87`, two commits earlier; the commits between add tests and change how
+replica moves start. Machine: 32 AMD EPYC vCPUs and one virtual disk, shared by all servers and the load generator.
+Each cell lists three runs.
+
+## The rate that it holds through failures
+
+`make compare ARGS="peak-faults --extra='--mix upload --sizes 4KiB --rate 40000 --warmup 1s'"`: 48 volume servers, Go client,
+open loop, every file read back. No upload failed and no answer was wrong.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Uploads/s | 40,000 | 40,000 | 40,000 |
+| p50 / p99, ms | 19.3 / 713 | 8.5 / 16.8 | 7.8 / 15.4 |
+| Longest gap, ms | 74 | 14 | 12 |
+| p99.9 of the 3 s with no fault, ms | 1,163 | 23.6 | 38.7 |
+| ... after a 2 s pause | 41.5 | 21.6 | 22.3 |
+| ... after a kill | 45.3 | 18.3 | 21.8 |
+| ... after the restart | 52.2 | 18.9 | 17.9 |
+| ... after a partition | 57.6 | 25.6 | 24.3 |
+| ... after the heal | 94.7 | 51.7 | 32.4 |
+
+In run 1 the virtual CPUs waited 199 s for the host's, against 4 s and 1 s in the others; its slow period came before
+any fault. 40,000/s is the highest rate that was tried with faults.
+
+## Closed loop
+
+12 volume servers, 3 s a run, which is too short for a sustained rate.
+
+| Operation | Per second | Server CPU, µs each |
+|---|---|---|
+| Upload 4 KiB, Go client | 64,607 / 74,094 / 73,154 | 191 / 168 / 166 |
+| Upload 4 KiB, HTTP | 42,021 / 47,417 / 46,485 | 425 / 401 / 407 |
+| Read 4 KiB, Go client | 147,166 / 148,288 / 154,655 | 111 / 113 / 111 |
+| Read 4 KiB, HTTP | 56,418 / 55,904 / 68,635 | 178 / 168 / 151 |
+| Assign, Go client | 411,975 / 460,527 / 462,861 | 1.8 / 1.7 / 1.6 |
+| Assign, HTTP | 184,958 / 201,271 / 202,031 | 79 / 75 / 75 |
+
+With 40,000 uploads, 40,000 reads and 2,000 deletes a second on 48 servers (`peak`, 4 s), upload p50 was 22.2 / 12.6 /
+14.7 ms and p99 80 / 55 / 69 ms, at about 500 µs of server CPU for an upload and a read: the machine was out of CPU.
+
+## A wrong guess
+
+We expected fsync to limit the first version, and planned the storage trade-offs first. The first limit was CPU, and
+most of it went to waking threads for batches of one or two requests.
