@@ -24,7 +24,7 @@ import (
 type metadataFlags struct {
 	node.Config
 	DataDir           string        `required:"" type:"path" placeholder:"DIR" help:"Directory for the log and the snapshots."`
-	VolumeSize        config.Size   `default:"30GiB" help:"Size at which a volume stops taking uploads."`
+	VolumeSize        config.Size   `default:"30GiB" help:"Size at which a volume stops taking uploads. It is lowered to 1/16 of its disks."`
 	RepairGracePeriod time.Duration `default:"5m" help:"How long a volume server may be unreachable before its replicas are replaced."`
 	GarbageThreshold  float64       `default:"0.25" help:"Fraction of a replica that must be garbage before it is compacted."`
 }

@@ -110,15 +110,11 @@ func (c *Command) prepareNodes(ctx context.Context) (metadata, volumes []Node, e
 	if err != nil {
 		return nil, nil, err
 	}
-	volumeSize, err := layout.chooseVolumeSize(c.Dir)
-	if err != nil {
-		return nil, nil, err
-	}
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, nil, err
 	}
-	metadata, volumes = layout.planNodes(executable, c.Dir, volumeSize)
+	metadata, volumes = layout.planNodes(executable, c.Dir)
 	// Without this check, the readiness probes could be answered by another cluster.
 	for _, node := range slices.Concat(metadata, volumes) {
 		listener, err := net.Listen("tcp", node.HTTPAddress)

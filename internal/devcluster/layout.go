@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/config"
-	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 const (
@@ -33,12 +32,13 @@ type Layout struct {
 	MetadataNodes     int           `json:"metadata_nodes" placeholder:"5" help:"Number of metadata nodes."`
 	VolumeServers     int           `json:"volume_servers" placeholder:"6" help:"Number of volume servers."`
 	Racks             int           `json:"racks" placeholder:"N" help:"Number of racks to spread the volume servers over. Default: no racks."`
-	VolumeSize        config.Size   `json:"volume_size" placeholder:"SIZE" help:"Size at which a volume stops taking uploads, such as 64MiB. Default: 1/64 of the disk size, at most 1GiB."`
+	VolumeSize        config.Size   `json:"volume_size" placeholder:"1GiB" help:"Size at which a volume stops taking uploads. Small disks lower it."`
 	DiskSize          config.Size   `json:"disk_size" placeholder:"SIZE" help:"Capacity of each volume server. Default: the file system's free space."`
 	BasePort          int           `json:"base_port" placeholder:"9333" help:"Port of the first metadata node. Volume servers start 67 ports higher."`
 	DistinctAddresses *bool         `json:"distinct_addresses" help:"Give each node its own loopback address, so that a firewall rule can cut any link (Linux)."`
 	RepairGracePeriod time.Duration `json:"repair_grace_period" placeholder:"DURATION" help:"As for the metadata command."`
 	GarbageThreshold  float64       `json:"garbage_threshold" placeholder:"FRACTION" help:"As for the metadata command."`
+	Threads           int           `json:"threads" placeholder:"N" help:"Threads of each node. Default: by the number of cores and nodes."`
 
 	ClusterID string `json:"cluster_id" kong:"-"`
 }
@@ -58,7 +58,7 @@ func (n Node) getName() string { return n.Role + "-" + strconv.Itoa(n.Index) }
 // resolveLayout fills the omitted fields of flags from the stored layout, or else from the defaults.
 func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, err error) {
 	stored := Layout{
-		MetadataNodes: 5, VolumeServers: 6, BasePort: config.DefaultMetadataPort,
+		MetadataNodes: 5, VolumeServers: 6, VolumeSize: 1 << 30, BasePort: config.DefaultMetadataPort,
 		DistinctAddresses: new(false), ClusterID: "dev-" + strings.ToLower(rand.Text()[:12]),
 	}
 	path := filepath.Join(directory, layoutFileName)
@@ -78,6 +78,7 @@ func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, e
 		DistinctAddresses: cmp.Or(flags.DistinctAddresses, stored.DistinctAddresses),
 		RepairGracePeriod: cmp.Or(flags.RepairGracePeriod, stored.RepairGracePeriod),
 		GarbageThreshold:  cmp.Or(flags.GarbageThreshold, stored.GarbageThreshold),
+		Threads:           cmp.Or(flags.Threads, stored.Threads),
 		ClusterID:         stored.ClusterID,
 	}
 	if !isNew && layout.MetadataNodes != stored.MetadataNodes {
@@ -97,31 +98,12 @@ func (l Layout) validate() error {
 		return fmt.Errorf("--racks is %d, expected a positive number", l.Racks)
 	case l.BasePort < 1 || l.VolumeServers > math.MaxUint16+1-volumePortOffset-l.BasePort:
 		return fmt.Errorf("--base-port %d with %d volume servers needs ports outside 1 to 65535", l.BasePort, l.VolumeServers)
-	case l.DiskSize != 0 && l.VolumeSize > l.DiskSize/2:
-		return fmt.Errorf("--volume-size %s is more than half of --disk-size %s, which leaves no space for compaction", l.VolumeSize, l.DiskSize)
 	}
 	return nil
 }
 
-// chooseVolumeSize returns a size at which dozens of volumes fit on a disk, however small it is.
-func (l Layout) chooseVolumeSize(directory string) (config.Size, error) {
-	if l.VolumeSize != 0 {
-		return l.VolumeSize, nil
-	}
-	diskSize := l.DiskSize
-	if diskSize == 0 {
-		space, err := vfs.OS{}.GetSpace(directory)
-		if err != nil {
-			return 0, err
-		}
-		diskSize = config.Size(space.AvailableBytes)
-	}
-	const granularity = 64 << 10
-	return min(max(diskSize/64/granularity, 1)*granularity, 1<<30), nil
-}
-
 // planNodes returns the metadata nodes, then the volume servers.
-func (l Layout) planNodes(executable, directory string, volumeSize config.Size) (metadata, volumes []Node) {
+func (l Layout) planNodes(executable, directory string) (metadata, volumes []Node) {
 	var addresses []string
 	for i := range l.MetadataNodes {
 		addresses = append(addresses, l.formatAddress(fmt.Sprintf("127.1.0.%d", i+1), i))
@@ -138,9 +120,9 @@ func (l Layout) planNodes(executable, directory string, volumeSize config.Size) 
 	// A Go process with idle threads spends CPU on waking them and on their search for work. Each tier gets
 	// enough threads to fill the machine, and each process at least two, so that a system call does not stall it.
 	coreCount := runtime.GOMAXPROCS(0)
-	countThreads := func(processCount int) int { return max((coreCount+processCount-1)/processCount, 2) }
+	countThreads := func(processCount int) int { return cmp.Or(l.Threads, max((coreCount+processCount-1)/processCount, 2)) }
 	for i, address := range addresses {
-		arguments := []string{"--volume-size", volumeSize.String()}
+		arguments := []string{"--volume-size", l.VolumeSize.String()}
 		if l.RepairGracePeriod != 0 {
 			arguments = append(arguments, "--repair-grace-period="+l.RepairGracePeriod.String())
 		}
