@@ -29,10 +29,6 @@ type handler struct {
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength != 0 {
-		// A handler that streams a long body extends this deadline as it makes progress.
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(httpapi.StallTimeout))
-	}
 	if len(h.corsOrigins) > 0 && h.applyCORS(w, r) {
 		return
 	}

@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -18,12 +16,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/version"
-)
-
-const (
-	maxHeaderBytes = 16 << 10
-	headerTimeout  = 10 * time.Second
-	idleTimeout    = 30 * time.Second
 )
 
 // Node is one process of a cluster.
@@ -80,13 +72,7 @@ func (n *Node) serve(ctx context.Context, listener net.Listener, h *handler) err
 			GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return n.credentials.serverTLS.Load(), nil },
 		})
 	}
-	server := &http.Server{
-		Handler:           h,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
-	}
+	server := n.newHTTPServer(h)
 	defer server.Close()
 	serviceCtx, stopService := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopService()
@@ -122,7 +108,7 @@ func (n *Node) serve(ctx context.Context, listener net.Listener, h *handler) err
 }
 
 // drain steers new requests to other nodes, and waits for those in progress.
-func (n *Node) drain(h *handler, server *http.Server) {
+func (n *Node) drain(h *handler, server httpServer) {
 	n.Logger.Info("shutting down")
 	ctx, cancel := context.WithTimeout(context.Background(), n.Config.ShutdownTimeout)
 	defer cancel()

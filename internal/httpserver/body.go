@@ -1,0 +1,67 @@
+package httpserver
+
+import "io"
+
+// maxDiscardedSize is the most unread input that is skipped to keep a connection.
+const maxDiscardedSize = 256 << 10
+
+// body is a request's body.
+type body struct {
+	connection *connection
+	source     io.Reader
+	// remaining is negative until the end of a chunked body.
+	remaining int64
+	// awaitsContinue means that the client sends the body only after "100 Continue".
+	awaitsContinue bool
+	err            error
+}
+
+func (b *body) Read(buffer []byte) (int, error) {
+	c := b.connection
+	if b.awaitsContinue {
+		b.awaitsContinue = false
+		b.err = c.write([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
+	}
+	switch {
+	case b.err != nil:
+		return 0, b.err
+	case b.remaining == 0:
+		return 0, io.EOF
+	case b.remaining > 0 && int64(len(buffer)) > b.remaining:
+		buffer = buffer[:b.remaining]
+	}
+	if b.remaining < 0 || c.reader.Buffered() == 0 {
+		c.readDeadline.extend(c.server.config.StallTimeout)
+	}
+	size, err := b.source.Read(buffer)
+	if b.remaining > 0 {
+		b.remaining -= int64(size)
+	} else if err == io.EOF {
+		b.remaining = 0
+	}
+	if b.remaining == 0 {
+		return size, io.EOF
+	}
+	if b.err = err; err == io.EOF {
+		b.err = io.ErrUnexpectedEOF
+	}
+	return size, b.err
+}
+
+// Close does nothing: the connection disposes of unread input after the response.
+func (b *body) Close() error { return nil }
+
+func (b *body) isComplete() bool { return b.remaining == 0 }
+
+// isDiscardable reports whether the start of the next request is known and near.
+func (b *body) isDiscardable() bool {
+	return b.err == nil && !b.awaitsContinue && 0 <= b.remaining && b.remaining <= maxDiscardedSize
+}
+
+// discard skips the unread input, and reports whether it has reached the next request.
+func (b *body) discard() bool {
+	if !b.isComplete() {
+		_, _ = io.Copy(io.Discard, b) // After an error, the body is not complete.
+	}
+	return b.isComplete()
+}

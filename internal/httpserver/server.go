@@ -1,0 +1,148 @@
+// Package httpserver serves an http.Handler over HTTP/1.1 with less work per request than net/http:
+// one goroutine per connection and none per request, reused request and header objects, deadlines that are
+// renewed about once a second, and one write for a small response. journal/http-server.md has the figures.
+//
+// A handler sees these differences from net/http:
+//   - It must not keep the request, its URL, headers or body, or the ResponseWriter. Strings may be kept.
+//   - The request's context ends with the server, not when the client disconnects.
+//   - Content-Type is never guessed, and responses have no trailers and no 1xx status.
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	acceptRetryDelay = 50 * time.Millisecond
+	// A connection that is closed while a request is on its way fails that request. So a shutdown first gives
+	// busy connections idleGracePeriod to send one more request, whose response announces the close.
+	idleGracePeriod      = 250 * time.Millisecond
+	shutdownPollInterval = 10 * time.Millisecond
+)
+
+// Config describes a server. All fields are required.
+type Config struct {
+	Handler http.Handler
+	Logger  *slog.Logger
+	// MaxHeaderBytes bounds the request line and headers. It must be at least 8 KiB.
+	MaxHeaderBytes int
+	// HeaderTimeout bounds the TLS handshake, and the time from a request's first byte to the end of its headers.
+	HeaderTimeout time.Duration
+	// IdleTimeout bounds the wait for a request.
+	IdleTimeout time.Duration
+	// StallTimeout bounds each read of a body and each write, until the handler sets a deadline of its own.
+	StallTimeout time.Duration
+}
+
+// Server has the methods of http.Server that a node uses.
+type Server struct {
+	config    Config
+	ctx       context.Context
+	cancel    context.CancelFunc
+	isClosing atomic.Bool
+
+	mu          sync.Mutex
+	listener    net.Listener
+	connections map[*connection]struct{} // Without the hijacked ones.
+}
+
+// New returns a server that is not yet listening.
+func New(config Config) *Server {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Server{config: config, ctx: ctx, cancel: cancel, connections: make(map[*connection]struct{})}
+}
+
+// Serve accepts connections until Shutdown or Close, and then returns http.ErrServerClosed.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	s.mu.Lock()
+	s.listener = listener
+	s.mu.Unlock()
+	for !s.isClosing.Load() {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.startConnection(socket)
+		case s.isClosing.Load():
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // The process is out of file descriptors or memory.
+			s.config.Logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+	return http.ErrServerClosed
+}
+
+func (s *Server) startConnection(socket net.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		_ = socket.Close()
+		return
+	}
+	c := newConnection(s, socket)
+	s.connections[c] = struct{}{}
+	go c.serve()
+}
+
+func (s *Server) removeConnection(c *connection) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.connections, c)
+}
+
+// Shutdown stops accepting connections, and waits until the requests in progress are answered or ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.closeListener()
+	graceEnd := time.Now().Add(idleGracePeriod)
+	for {
+		remainingCount := s.closeConnections(func(c *connection) bool {
+			return time.Now().After(graceEnd) && c.isClaimed.CompareAndSwap(false, true)
+		})
+		if remainingCount == 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(shutdownPollInterval):
+		}
+	}
+}
+
+// Close closes the listener and every connection that is not hijacked.
+func (s *Server) Close() error {
+	s.closeListener()
+	s.cancel()
+	s.closeConnections(func(*connection) bool { return true })
+	return nil
+}
+
+func (s *Server) closeListener() {
+	s.isClosing.Store(true)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.listener != nil {
+		_ = s.listener.Close()
+	}
+}
+
+// closeConnections returns how many connections were being served when it started.
+func (s *Server) closeConnections(shouldClose func(*connection) bool) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c := range s.connections {
+		if shouldClose(c) {
+			go c.socket.Close() // Closing a TLS connection writes to it.
+		}
+	}
+	return len(s.connections)
+}
