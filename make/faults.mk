@@ -1,3 +1,12 @@
 .PHONY: test-privileged
 test-privileged: ## Run test/ with partitions and disk faults (Linux, root, nft, ip, mkfs.ext4)
 	SMALTI_TEST_PRIVILEGED=1 go test -count=1 -timeout=30m ./test/...
+
+# The nodes' disks are images in TMPDIR; a tmpfs keeps other work off their fsyncs.
+FAULT_FLAGS ?= -duration=60m -fault-duration=10s -rate=2000 -live-bytes=500000000
+
+.PHONY: test-faults
+test-faults: ## Check every promise for an hour of random faults (as test-privileged; set FAULT_FLAGS)
+	test/cluster/build-adjustable-clock.sh bin/test/smalti-adjustable-clock
+	SMALTI_TEST_PRIVILEGED=1 SMALTI_TEST_BINARY=$(CURDIR)/bin/test/smalti-adjustable-clock \
+		go test ./test/faults -count=1 -timeout=0 -v -run=TestRandomFaults -check-delays -check-reclaim $(FAULT_FLAGS)

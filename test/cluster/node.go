@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/http"
 	"os"
@@ -133,6 +135,22 @@ func Restart(nodes ...*Node) {
 	Kill(nodes...)
 	Launch(nodes...)
 	WaitUntilReady(nodes...)
+}
+
+// MeasureDiskUsage returns the bytes allocated to the node's data directory.
+func (n *Node) MeasureDiskUsage() int64 {
+	var usedBytes int64
+	err := filepath.Walk(n.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
+		if errors.Is(err, fs.ErrNotExist) { // the node removed it during the walk
+			return nil
+		}
+		if err == nil {
+			usedBytes += info.Sys().(*syscall.Stat_t).Blocks * 512
+		}
+		return err
+	})
+	require.NoError(n.cluster.t, err)
+	return usedBytes
 }
 
 // WipeDisk empties the data directory of a stopped node.

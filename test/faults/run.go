@@ -13,6 +13,7 @@ package faults
 import (
 	"context"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -25,8 +26,11 @@ import (
 	"github.com/mosaic-lens/smalti/test/workload"
 )
 
-// progressTimeout detects a cluster that has stopped; it is no speed assertion.
-const progressTimeout = time.Minute
+// These timeouts detect a cluster that has stopped; they are no speed assertions.
+const (
+	progressTimeout = time.Minute
+	repairTimeout   = 3 * time.Minute
+)
 
 // Run is a recorded workload on a test cluster.
 type Run struct {
@@ -72,6 +76,17 @@ func (r *Run) WaitForUploads(uploadCount int64) {
 	r.t.Helper()
 	expectedCount := r.GetSavedCount() + uploadCount
 	cluster.WaitUntil(r.t, progressTimeout, "more files are saved", func() bool { return r.GetSavedCount() >= expectedCount })
+}
+
+// WaitForRepair waits until every volume has three complete replicas. Every
+// metadata node must be up.
+func (r *Run) WaitForRepair() {
+	r.t.Helper()
+	for _, node := range r.Cluster.MetadataNodes {
+		cluster.WaitUntil(r.t, repairTimeout, node.Name()+" reports no missing disk and no degraded volume", func() bool {
+			return node.ReadMetric("smalti_cluster_missing_disks") == 0 && node.ReadMetric("smalti_cluster_degraded_volumes") == 0
+		})
+	}
 }
 
 // StopLoad stops the background load and waits for its last requests.
@@ -141,10 +156,20 @@ func (f *Fault) RequireRefusals() (stop func()) {
 	return func() { f.entry.CutEnd = f.run.Recorder.Now() }
 }
 
+// ExpectRepair declares that the fault loses the disks of its nodes. If one is a
+// volume server, the fault lasts until its replicas are replaced, since the
+// loss of a second disk before then is beyond the promises.
+func (f *Fault) ExpectRepair() {
+	f.entry.CausesRepair = slices.ContainsFunc(f.nodes, func(node *cluster.Node) bool { return node.Role == cluster.RoleVolume })
+}
+
 // End waits until the fault's nodes are ready, and ends their excuse.
 func (f *Fault) End() {
 	f.run.t.Helper()
 	cluster.WaitUntilReady(f.nodes...)
+	if f.entry.CausesRepair {
+		f.run.WaitForRepair()
+	}
 	if f.entry.Outage {
 		f.run.WaitForUploads(10)
 	}

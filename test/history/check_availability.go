@@ -44,6 +44,8 @@ func (c *checker) checkAvailability() {
 			c.addViolation(UnexpectedAnswer, nil, o)
 		}
 		switch {
+		case o.Kind == Move && o.Outcome != OK:
+			c.countFailure(o)
 		case o.Kind == Move || o.Outcome == Redirected:
 		case isImpaired(o.Node, o.End, faults):
 			if isCutOff(o, faults) {
@@ -93,6 +95,10 @@ func (c *checker) checkRefusal(o *Operation) {
 	}
 }
 
+func (c *checker) countFailure(o *Operation) {
+	c.report.Failures[o.Kind.String()+": "+c.history.Details[o.Detail]]++
+}
+
 // checkDelay checks a request that the cluster had to serve. Its delay counts
 // from the start of the unbroken run of failures that precedes it in its stream.
 func (c *checker) checkDelay(o *Operation, firstFailures map[stream]*Operation) {
@@ -102,7 +108,7 @@ func (c *checker) checkDelay(o *Operation, firstFailures map[stream]*Operation) 
 		delete(firstFailures, key)
 	} else {
 		firstFailures[key] = first
-		c.report.Failures[o.Kind.String()+": "+c.history.Details[o.Detail]]++
+		c.countFailure(o)
 		if o.Node == GoClient {
 			c.addViolation(ClientFailure, nil, o)
 		}

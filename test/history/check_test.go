@@ -102,6 +102,8 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 
 		{"lookup names the source", StaleLocation, []Operation{move, op(4, 5, LookupVolume, OK).withReplicas(originalReplicas)}, nil},
 		{"lookup names the destination", "", []Operation{move, op(4, 5, LookupVolume, OK).withReplicas(movedReplicas)}, nil},
+		{"repair moves the replica back", "", []Operation{move, op(2000, 2001, LookupVolume, OK).withReplicas(originalReplicas)},
+			[]Fault{{Start: time.Second, End: 3 * time.Second, CausesRepair: true}}},
 		{"replica moves back", "", []Operation{
 			move, op(4, 5, Move, Failed).withReplicas(ReplicaSet{server4, server1}),
 			op(6, 7, LookupVolume, OK).withReplicas(originalReplicas),

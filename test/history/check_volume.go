@@ -78,13 +78,18 @@ func (c *checker) checkLocations(operations []*Operation) {
 }
 
 // checkMove checks that every answer after an acknowledged move names the
-// destination and not the source, until another move may have undone that.
+// destination and not the source, until a move or a repair may have undone that.
 func (c *checker) checkMove(move *Operation, moves, answers []*Operation) {
 	source, destination := move.Replicas[0], move.Replicas[1]
 	undoStart := getFirstStart(moves, func(o *Operation) bool {
 		mayFollow := o != move && (o.End > move.Start || !o.Outcome.IsDefinite())
 		return mayFollow && (o.Replicas[0] == destination || o.Replicas[1] == source)
 	})
+	for _, fault := range c.history.Faults {
+		if fault.CausesRepair && fault.End > move.Start {
+			undoStart = min(undoStart, fault.Start)
+		}
+	}
 	for _, o := range answers {
 		if o.Start > move.End && o.End < undoStart && (o.Replicas.contains(source) || !o.Replicas.contains(destination)) {
 			c.addViolation(StaleLocation, moves, move, o)

@@ -111,6 +111,8 @@ type Fault struct {
 	// Outage marks a fault beyond what the cluster promises to serve through.
 	// The safety promises still apply.
 	Outage bool
+	// CausesRepair marks a fault after which the cluster moves replicas by itself.
+	CausesRepair bool
 	// From CutStart to CutEnd, Nodes were certainly unable to reach a metadata
 	// majority; in an Outage, all nodes were. Both are 0 for other faults.
 	CutStart, CutEnd time.Duration

@@ -27,13 +27,14 @@ type recordCommand struct {
 	Rate      int           `default:"2000" help:"Scenarios per second, of about 3 requests each."`
 	LiveBytes int64         `default:"1073741824" help:"Stored size above which uploads are followed by deletes."`
 	Seed      uint64        `default:"1" help:"Seed of the load."`
+	Binary    string        `type:"existingfile" help:"The smalti binary. If set, the load includes moves, seals and compactions."`
 	History   string        `arg:"" help:"Path of the history to write."`
 }
 
 // Run loads the cluster, then reads every file from each of its replicas.
 func (c *recordCommand) Run() error {
 	load, err := workload.New(workload.Config{
-		MetadataAddresses: c.Metadata, VolumeAddresses: c.Volume, Seed: c.Seed, Rate: c.Rate, MaxLiveBytes: c.LiveBytes,
+		MetadataAddresses: c.Metadata, VolumeAddresses: c.Volume, Seed: c.Seed, Rate: c.Rate, MaxLiveBytes: c.LiveBytes, AdminBinary: c.Binary,
 	})
 	if err != nil {
 		return err

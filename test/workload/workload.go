@@ -42,6 +42,9 @@ type Config struct {
 	MaxLiveBytes int64
 	// MaxFileSize caps the file size; the default is 1 MiB. The mean is 5 KiB.
 	MaxFileSize int
+	// AdminBinary is the path of the smalti binary. If it is set, the load
+	// includes moves, seals and compactions.
+	AdminBinary string
 }
 
 // Workload is the load on one cluster and the record of it.
@@ -82,6 +85,9 @@ func (w *Workload) Close() error {
 func (w *Workload) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	if w.config.AdminBinary != "" {
+		running.Go(func() { w.runOperators(ctx) })
+	}
 	slots := make(chan struct{}, maxRunningScenarios)
 	limiter := rate.NewLimiter(rate.Limit(w.config.Rate), 1+w.config.Rate/100)
 	for limiter.Wait(ctx) == nil {
@@ -103,15 +109,3 @@ func (w *Workload) GetLiveBytes() int64 { return w.files.getLiveBytes() }
 
 // GetSavedCount returns the number of files whose upload was acknowledged.
 func (w *Workload) GetSavedCount() int64 { return w.files.savedCount.Load() }
-
-// PickVolume returns the volume of a random file, with a bias towards recent
-// ones, and its replicas. It returns no replicas if the lookup fails.
-func (w *Workload) PickVolume() (volume uint32, replicas []string) {
-	s := w.newScenario()
-	f := w.files.pickFile(s.random)
-	if f == nil {
-		return 0, nil
-	}
-	_, replicas = w.http.lookUp(s.pickMetadataNode(), f, history.LookupVolume)
-	return f.volume, replicas
-}

@@ -1,0 +1,208 @@
+package faults
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+// faultKind is one way to impair a fault's nodes.
+type faultKind struct {
+	name                  string
+	needsRoot, needsClock bool
+	// settleTime extends the excuse of the impaired nodes only. After packet
+	// loss, their TCP connections stay silent until the next retransmission.
+	settleTime time.Duration
+	inject     func(s *schedule, f *Fault) (heal func())
+}
+
+const retransmissionTime = time.Second
+
+// tolerableKinds are the faults that the rest of the cluster must serve through.
+var tolerableKinds = []faultKind{
+	{name: "kill", inject: (*schedule).killNodes},
+	{name: "graceful stop", inject: (*schedule).stopNodes},
+	{name: "pause", inject: (*schedule).pauseNodes},
+	{name: "crash during recovery", inject: (*schedule).crashRepeatedly},
+	{name: "empty disk", inject: (*schedule).wipeDisks},
+	{name: "old disk", inject: (*schedule).rollBackDisks},
+	{name: "clock jump", needsClock: true, inject: (*schedule).stepClocks},
+	{name: "power loss", needsRoot: true, inject: (*schedule).cutPower},
+	{name: "slow disk", needsRoot: true, inject: (*schedule).stallDisks},
+	{name: "full disk", needsRoot: true, inject: (*schedule).fillDisks},
+	{name: "full partition", needsRoot: true, settleTime: retransmissionTime, inject: (*schedule).isolateNodes},
+	{name: "partial partition", needsRoot: true, settleTime: retransmissionTime, inject: (*schedule).cutSomeLinks},
+	{name: "one-way partition", needsRoot: true, settleTime: retransmissionTime, inject: (*schedule).cutOneWay},
+	{name: "packet loss", needsRoot: true, settleTime: retransmissionTime, inject: (*schedule).losePackets},
+	{name: "packet delay", needsRoot: true, settleTime: retransmissionTime, inject: (*schedule).delayPackets},
+}
+
+// outageKinds are the faults that only have to leave every answer right.
+var outageKinds = []faultKind{
+	{name: "outage: kill all", inject: (*schedule).killNodes},
+	{name: "outage: kill a metadata majority", inject: (*schedule).killMajority},
+	{name: "outage: pause any nodes", inject: (*schedule).pauseSomeNodes},
+	{name: "outage: power loss of all", needsRoot: true, inject: (*schedule).cutPower},
+	{name: "outage: no majority side", needsRoot: true, settleTime: retransmissionTime, inject: (*schedule).splitThreeWays},
+	{name: "outage: random links", needsRoot: true, settleTime: retransmissionTime, inject: (*schedule).cutRandomLinks},
+}
+
+func (s *schedule) killNodes(f *Fault) func() {
+	cluster.Kill(f.nodes...)
+	return func() { cluster.Launch(f.nodes...) }
+}
+
+// stopNodes also takes the backups that rollBackDisks restores.
+func (s *schedule) stopNodes(f *Fault) func() {
+	cluster.Stop(f.nodes...)
+	for _, node := range f.nodes {
+		node.BackUpDisk()
+	}
+	return func() { cluster.Launch(f.nodes...) }
+}
+
+func (s *schedule) pauseNodes(f *Fault) func() {
+	cluster.Pause(f.nodes...)
+	return func() { cluster.Resume(f.nodes...) }
+}
+
+func (s *schedule) crashRepeatedly(f *Fault) func() {
+	for range 1 + s.random.IntN(3) {
+		s.killNodes(f)()
+		time.Sleep(s.pickDuration(500 * time.Millisecond))
+	}
+	return s.killNodes(f)
+}
+
+func (s *schedule) wipeDisks(f *Fault) func() { return s.replaceDisks(f, (*cluster.Node).WipeDisk) }
+
+func (s *schedule) rollBackDisks(f *Fault) func() {
+	return s.replaceDisks(f, (*cluster.Node).RollBackDisk)
+}
+
+func (s *schedule) replaceDisks(f *Fault, replace func(*cluster.Node)) func() {
+	f.ExpectRepair()
+	heal := s.killNodes(f)
+	for _, node := range f.nodes {
+		replace(node)
+		if disk := s.disks[node]; disk != nil {
+			disk.Sync()
+		}
+	}
+	return heal
+}
+
+// stepClocks moves each wall clock by a second to a year, either way, and back.
+func (s *schedule) stepClocks(f *Fault) func() {
+	offsets := []time.Duration{time.Second, time.Minute, time.Hour, 24 * time.Hour, 365 * 24 * time.Hour}
+	for _, node := range f.nodes {
+		node.SetClockOffset(offsets[s.random.IntN(len(offsets))] * time.Duration(1-2*s.random.IntN(2)))
+	}
+	return func() {
+		for _, node := range f.nodes {
+			node.SetClockOffset(0)
+		}
+	}
+}
+
+func (s *schedule) listDisks(f *Fault) []*cluster.Disk {
+	disks := make([]*cluster.Disk, len(f.nodes))
+	for i, node := range f.nodes {
+		disks[i] = s.disks[node]
+	}
+	return disks
+}
+
+func (s *schedule) cutPower(f *Fault) func() {
+	cluster.CutPower(s.listDisks(f)...)
+	return func() { cluster.Launch(f.nodes...) }
+}
+
+func (s *schedule) stallDisks(f *Fault) func() {
+	var releases []func()
+	for _, disk := range s.listDisks(f) {
+		releases = append(releases, disk.Stall(s.pickDuration(3*time.Second)))
+	}
+	return chainCalls(releases...)
+}
+
+// fillDisks restarts the metadata nodes afterwards, since one that cannot write
+// its log may exit. A volume server must keep running.
+func (s *schedule) fillDisks(f *Fault) func() {
+	var releases []func()
+	for _, node := range f.nodes {
+		releases = append(releases, s.disks[node].Fill())
+		if node.Role == cluster.RoleMetadata {
+			releases = append(releases, func() {
+				cluster.KillIfRunning(node)
+				cluster.Launch(node)
+			})
+		}
+	}
+	return chainCalls(releases...)
+}
+
+// isolateNodes leaves the nodes connected to each other and to the clients.
+func (s *schedule) isolateNodes(f *Fault) func() {
+	heal := s.network.Partition(f.nodes, s.listOthers(f.nodes))
+	return chainCalls(f.RequireRefusals(), heal)
+}
+
+func (s *schedule) cutSomeLinks(f *Fault) func() {
+	return s.network.Partition(f.nodes, s.pickOthers(f.nodes))
+}
+
+func (s *schedule) cutOneWay(f *Fault) func() {
+	sources, destinations := f.nodes, s.listOthers(f.nodes)
+	if s.random.IntN(2) == 0 {
+		sources, destinations = destinations, sources
+	}
+	heal := s.network.PartitionOneWay(sources, destinations)
+	return chainCalls(f.RequireRefusals(), heal)
+}
+
+func (s *schedule) losePackets(f *Fault) func() {
+	return s.network.LosePackets(f.nodes, s.listOthers(f.nodes), 1+s.random.IntN(40))
+}
+
+func (s *schedule) delayPackets(f *Fault) func() {
+	return s.network.DelayPackets(f.nodes, s.pickOthers(f.nodes), s.pickDuration(800*time.Millisecond))
+}
+
+func (s *schedule) killMajority(f *Fault) func() {
+	metadataNodes := s.run.Cluster.MetadataNodes
+	nodes := s.pickNodes(metadataNodes, 3+s.random.IntN(len(metadataNodes)-2))
+	cluster.Kill(nodes...)
+	return chainCalls(f.RequireRefusals(), func() { cluster.Launch(nodes...) })
+}
+
+func (s *schedule) pauseSomeNodes(*Fault) func() {
+	nodes := s.pickOthers(nil)
+	cluster.Pause(nodes...)
+	return func() { cluster.Resume(nodes...) }
+}
+
+// splitThreeWays splits the metadata nodes two, two and one.
+func (s *schedule) splitThreeWays(f *Fault) func() {
+	nodes := s.pickNodes(s.run.Cluster.MetadataNodes, 5)
+	s.network.Partition(nodes[:2], nodes[2:])
+	s.network.Partition(nodes[2:4], nodes[4:])
+	return chainCalls(f.RequireRefusals(), s.network.Heal)
+}
+
+func (s *schedule) cutRandomLinks(*Fault) func() {
+	for node := range slices.Chunk(s.run.Cluster.MetadataNodes, 1) {
+		others := s.listOthers(node)
+		s.network.PartitionOneWay(node, s.pickNodes(others, len(others)/3))
+	}
+	return s.network.Heal
+}
+
+func chainCalls(calls ...func()) func() {
+	return func() {
+		for _, call := range calls {
+			call()
+		}
+	}
+}
