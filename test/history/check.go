@@ -48,10 +48,10 @@ const (
 	// never is later than any time in a history.
 	never = time.Duration(math.MaxInt64)
 
-	maxExampleCount  = 3
+	maxExampleCount  = 20
 	maxExcerptLength = 24
 	// faultLookback is how long before a violation a fault is still shown.
-	faultLookback = 10 * time.Second
+	faultLookback = 5 * time.Second
 )
 
 // Check checks a history against every promise, in O(n log n) time.
@@ -141,9 +141,26 @@ func (c *checker) addViolation(kind ViolationKind, context []*Operation, witness
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.report.ViolationCounts[kind]++
-	if c.report.ViolationCounts[kind] <= maxExampleCount {
+	symptom := c.describeSymptom(kind, witnesses[len(witnesses)-1])
+	c.report.SymptomCounts[symptom]++
+	if c.report.SymptomCounts[symptom] == 1 && len(c.report.Examples) < maxExampleCount {
 		c.report.Examples = append(c.report.Examples, Violation{kind, c.formatExcerpt(context, witnesses)})
 	}
+}
+
+// describeSymptom groups the violations that probably have one cause.
+func (c *checker) describeSymptom(kind ViolationKind, o *Operation) string {
+	protocol := "HTTP"
+	if o.Node == GoClient {
+		protocol = "Go"
+	}
+	symptom := fmt.Sprintf("%s: %s %s %s %.60s", kind, protocol, o.Kind, o.Outcome, c.history.Details[o.Detail])
+	for i := range c.history.Faults {
+		if fault := &c.history.Faults[i]; !kind.IsSafety() && fault.Start <= o.End && o.Start <= fault.End {
+			symptom += fmt.Sprintf(" | %s %v", fault.Kind, c.history.listNodeNames(fault.Nodes))
+		}
+	}
+	return symptom
 }
 
 func (c *checker) formatExcerpt(context, witnesses []*Operation) []string {

@@ -23,8 +23,10 @@ func mayDelete(o *Operation) bool {
 	return o.Kind == Delete && (o.Outcome == OK || !o.Outcome.IsDefinite())
 }
 
+// maySave includes Gone, which is also the answer to an upload that was saved
+// and then deleted while it was in progress.
 func maySave(o *Operation) bool {
-	return o.Kind == Upload && (o.Outcome == OK || !o.Outcome.IsDefinite())
+	return o.Kind == Upload && (o.Outcome == OK || o.Outcome == Gone || !o.Outcome.IsDefinite())
 }
 
 func isAcknowledgedUpload(o *Operation) bool { return o.Kind == Upload && o.Outcome == OK }

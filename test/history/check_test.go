@@ -81,6 +81,7 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 		{"lookup after a delete", ReappearedFile, []Operation{saved, op(2, 3, Delete, OK), op(4, 5, LookupFile, OK)}, nil},
 		{"upload after a delete", ReappearedFile, []Operation{saved, op(2, 3, Delete, OK), op(4, 5, Upload, OK)}, nil},
 		{"observed delete is undone", ReappearedFile, []Operation{saved, op(2, 3, Delete, Failed), op(4, 5, Read, NotFound), op(6, 7, Read, OK)}, nil},
+		{"upload is deleted before its answer", "", []Operation{op(0, 5, Upload, Gone), op(1, 2, Read, OK), op(3, 4, Delete, OK)}, nil},
 		{"read races a delete", "", []Operation{saved, op(2, 4, Delete, OK), op(3, 5, Read, OK)}, nil},
 
 		{"corrupt read", WrongContent, []Operation{saved, op(2, 3, Read, OK).withContent(2)}, nil},

@@ -61,11 +61,13 @@ func TestFileCheckAgreesWithExhaustiveSearch(t *testing.T) {
 		operations := generateOperations(rand.New(rand.NewPCG(seed, 0)))
 		var calls []porcupine.Operation
 		for _, o := range operations {
-			end := o.End
-			if o.Outcome == Failed {
-				end = never
+			if o.Outcome != Failed {
+				calls = append(calls, porcupine.Operation{Input: o, Call: int64(o.Start), Return: int64(o.End)})
 			}
-			calls = append(calls, porcupine.Operation{Input: o, Call: int64(o.Start), Return: int64(end)})
+			if o.Outcome == Failed || o.Outcome == Gone { // it may take effect, at any time
+				o.Outcome = Failed
+				calls = append(calls, porcupine.Operation{Input: o, Call: int64(o.Start), Return: int64(never)})
+			}
 		}
 		expected := porcupine.CheckOperations(fileModel, calls)
 		report := Check(newHistory(operations, nil))

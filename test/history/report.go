@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-const maxListedFailureCount = 12
+const maxListedCount = 25
 
 // Report is the result of Check.
 type Report struct {
@@ -27,7 +27,9 @@ type Report struct {
 	LongestRefusal time.Duration
 
 	ViolationCounts map[ViolationKind]int
-	// Examples holds the first few violations found of each kind.
+	// SymptomCounts divides the violations by request, answer and fault.
+	SymptomCounts map[string]int
+	// Examples holds one violation for each of the first few symptoms.
 	Examples []Violation
 }
 
@@ -42,6 +44,7 @@ func newReport(h *History) *Report {
 		OperationCount:  len(h.Operations),
 		FaultCounts:     map[string]int{},
 		Failures:        map[string]int{},
+		SymptomCounts:   map[string]int{},
 		ViolationCounts: map[ViolationKind]int{},
 	}
 	for i := range h.Operations {
@@ -78,11 +81,12 @@ func (r *Report) String() string {
 		text.WriteString("\n")
 	}
 	writeCounts(&text, "faults", r.FaultCounts, len(r.FaultCounts))
-	writeCounts(&text, "failures on unimpaired nodes", r.Failures, maxListedFailureCount)
+	writeCounts(&text, "failures on unimpaired nodes", r.Failures, maxListedCount)
 	fmt.Fprintf(&text, "longest delay: commit %v, read %v, refusal %v (%d requests without a majority)\n",
 		r.LongestCommitDelay.Round(time.Millisecond), r.LongestReadDelay.Round(time.Millisecond),
 		r.LongestRefusal.Round(time.Millisecond), r.RefusalCount)
 	writeCounts(&text, "violations", r.ViolationCounts, len(r.ViolationCounts))
+	writeCounts(&text, "violations by symptom", r.SymptomCounts, maxListedCount)
 	for _, example := range r.Examples {
 		fmt.Fprintf(&text, "VIOLATION: %s %s\n", example.Kind, strings.Join(example.Excerpt, "\n  "))
 	}

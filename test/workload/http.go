@@ -15,6 +15,8 @@ import (
 	"github.com/mosaic-lens/smalti/test/history"
 )
 
+const submitPath = "/submit"
+
 // maxRequestsPerNode bounds the connections to a node that does not answer.
 const maxRequestsPerNode = 256
 
@@ -95,7 +97,6 @@ func (d *httpDriver) sendOnce(address string, e exchange) (outcome history.Outco
 	}
 
 	var isAllowed bool
-	var detail string
 	switch operation.Outcome, isAllowed = e.outcomes[response.StatusCode]; {
 	case response.StatusCode == http.StatusServiceUnavailable && response.Header.Get("Retry-After") != "":
 		operation.Outcome = history.Refused
@@ -109,11 +110,20 @@ func (d *httpDriver) sendOnce(address string, e exchange) (outcome history.Outco
 	if err != nil {
 		operation.Outcome, body = history.Unexpected, []byte(err.Error())
 	}
-	if operation.Outcome != history.OK {
-		detail = fmt.Sprintf("%d %.300s", response.StatusCode, bytes.TrimSpace(body))
-	}
-	d.recorder.Record(operation, detail)
+	d.recorder.Record(operation, describeAnswer(e.path, operation.Outcome, response.StatusCode, body))
 	return operation.Outcome, location
+}
+
+// describeAnswer returns an operation's detail.
+func describeAnswer(path string, outcome history.Outcome, status int, body []byte) string {
+	var detail string
+	if path == submitPath {
+		detail = submitPath + ":"
+	}
+	if outcome != history.OK {
+		detail += fmt.Sprintf("%d %.300s", status, bytes.TrimSpace(body))
+	}
+	return detail
 }
 
 func (d *httpDriver) getSlots(address string) chan struct{} {
@@ -241,7 +251,7 @@ func (d *httpDriver) submit(address string, c content) (f *file) {
 	body, header := encodeMultipart(data)
 	d.send(address, exchange{
 		operation: history.Operation{Kind: history.Upload, Content: computeDigest(data)},
-		method:    http.MethodPost, path: "/submit", header: header, body: body, outcomes: submitOutcomes,
+		method:    http.MethodPost, path: submitPath, header: header, body: body, outcomes: submitOutcomes,
 		parseSuccess: func(operation *history.Operation, _ *http.Response, body []byte) (err error) {
 			var answer struct {
 				FileID string `json:"fid"`
@@ -265,7 +275,7 @@ func recordImplicitAssign(recorder *history.Recorder, upload *history.Operation,
 	f.content, upload.Volume, upload.Key = c, f.volume, f.key
 	assign := f.newOperation(history.Assign)
 	assign.Start, assign.Node, assign.Outcome, assign.Count = upload.Start, upload.Node, history.OK, 1
-	recorder.Record(assign, "")
+	recorder.Record(assign, "implicit")
 	return f, nil
 }
 
