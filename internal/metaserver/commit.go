@@ -113,7 +113,11 @@ func (s *Server) serveCommit(ctx context.Context, request *protocol.CommitReques
 		read.round = round
 		readErrors <- err
 	})
-	err := s.proposeCommutative(ctx, replog.Proposal{Class: replog.Commutative}, func() (metadata.Body, bool) { return s.buildCommit(request) })
+	class := replog.Commutative
+	if s.config.OrderedCommits {
+		class = replog.Ordered
+	}
+	err := s.proposeCommutative(ctx, replog.Proposal{Class: class}, func() (metadata.Body, bool) { return s.buildCommit(request) })
 	if err != nil {
 		return nil, err
 	}
