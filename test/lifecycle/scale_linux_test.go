@@ -1,11 +1,8 @@
 package lifecycle
 
 import (
-	"fmt"
 	"net/http"
 	"os"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,17 +11,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
-
-// getProcessBytes returns a field of /proc/PID/status, such as VmRSS.
-func getProcessBytes(t *testing.T, node *cluster.Node, field string) int64 {
-	t.Helper()
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
-	require.NoError(t, err)
-	_, rest, _ := strings.Cut(string(status), field+":")
-	kibibytes, err := strconv.ParseInt(strings.Fields(rest)[0], 10, 64)
-	require.NoError(t, err)
-	return kibibytes << 10
-}
 
 func evictFiles(t *testing.T, node *cluster.Node) {
 	t.Helper()
@@ -57,7 +43,7 @@ func TestTenMillionFilesOnOneServer(t *testing.T) {
 			}
 		}
 		t.Logf("%.0f files in %d volumes: %d MiB resident after the load; a metadata node has %d MiB", fileCount, len(listFiles(node, "*.data")),
-			getProcessBytes(t, node, "VmRSS")>>20, getProcessBytes(t, f.MetadataNodes[0], "VmRSS")>>20)
+			node.GetMemoryBytes("VmRSS")>>20, f.MetadataNodes[0].GetMemoryBytes("VmRSS")>>20)
 		for _, stop := range []struct {
 			signal string
 			send   func(...*cluster.Node)
@@ -73,12 +59,12 @@ func TestTenMillionFilesOnOneServer(t *testing.T) {
 			})
 			startupTime := time.Since(start)
 			time.Sleep(20 * time.Second) // it loads the bitmaps of every volume, and starts a scrub
-			steady, peak := getProcessBytes(t, node, "VmRSS"), getProcessBytes(t, node, "VmHWM")
+			steady, peak := node.GetMemoryBytes("VmRSS"), node.GetMemoryBytes("VmHWM")
 			t.Logf("after %s: serves in %v; %d MiB resident, peak %d MiB", stop.signal, startupTime.Round(time.Millisecond), steady>>20, peak>>20)
 			require.Less(t, startupTime, 10*time.Second)
 			require.LessOrEqual(t, peak, 2*steady)
 		}
-		fileCounts, residentBytes = append(fileCounts, fileCount), append(residentBytes, float64(getProcessBytes(t, node, "VmRSS")))
+		fileCounts, residentBytes = append(fileCounts, fileCount), append(residentBytes, float64(node.GetMemoryBytes("VmRSS")))
 	}
 	bytesPerFile := (residentBytes[1] - residentBytes[0]) / (fileCounts[1] - fileCounts[0])
 	t.Logf("resident memory grows by %.2f bytes per file", bytesPerFile)
