@@ -16,3 +16,7 @@ fuzz-log: ## Fuzz the parsers of the write-ahead log, snapshots and their transf
 	go test ./internal/wal -run '^$$' -fuzz FuzzOpen -fuzztime $(FUZZ_TIME)
 	go test ./internal/replog/snapshot -run '^$$' -fuzz FuzzDecode -fuzztime $(FUZZ_TIME)
 	go test ./internal/replog -run '^$$' -fuzz FuzzReceive -fuzztime $(FUZZ_TIME)
+
+.PHONY: test-log-recovery
+test-log-recovery: ## Run test/logrecovery with partitions and the limits of one second (Linux, root, nft)
+	SMALTI_TEST_FULL=1 SMALTI_TEST_PRIVILEGED=1 go test -count=1 ./test/logrecovery
