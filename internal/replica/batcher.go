@@ -21,7 +21,7 @@ const (
 	maxQueueLength     = 64 << 10
 )
 
-var errNoMajority = rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes answered within %v", metadataTimeout)
+var errNoMajority = rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes answered in time")
 
 func isRetryable(err error) bool { return rpc.CodeOf(err).IsNodeSpecific() }
 
@@ -82,14 +82,19 @@ func (b *batcher[Item, Result]) start(item Item, done func(Result, error)) {
 }
 
 // call is the blocking form of start.
-func (b *batcher[Item, Result]) call(item Item) (result Result, err error) {
-	done := make(chan struct{})
-	b.start(item, func(batchResult Result, batchErr error) {
-		result, err = batchResult, batchErr
-		close(done)
-	})
-	<-done
-	return result, err
+func (b *batcher[Item, Result]) call(ctx context.Context, item Item) (Result, error) {
+	type outcome struct {
+		result Result
+		err    error
+	}
+	outcomes := make(chan outcome, 1)
+	b.start(item, func(result Result, err error) { outcomes <- outcome{result, err} })
+	select {
+	case received := <-outcomes:
+		return received.result, received.err
+	case <-ctx.Done():
+		return *new(Result), errNoMajority
+	}
 }
 
 func (b *batcher[Item, Result]) runWorker() {

@@ -50,7 +50,7 @@ func (r *Replica) Delete(ctx context.Context, key uint32) (size int64, err error
 	if r.IsDeleted(key) {
 		return size, nil
 	}
-	if _, err := r.manager.deletes.call(r.packFile(key)); err != nil {
+	if _, err := r.manager.deletes.call(ctx, r.packFile(key)); err != nil {
 		return 0, err
 	}
 	r.markDeleted([]uint32{key})
@@ -63,8 +63,8 @@ func (m *Manager) sendDeletes(ctx context.Context, files []uint64) ([]struct{}, 
 }
 
 // LookupFile returns the linearizable state of a file, within a second.
-func (r *Replica) LookupFile(key uint32) (*protocol.FileRecord, error) {
-	record, err := r.manager.lookups.call(r.packFile(key))
+func (r *Replica) LookupFile(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
+	record, err := r.manager.lookups.call(ctx, r.packFile(key))
 	if err == nil {
 		r.applyRecord(key, record)
 	}

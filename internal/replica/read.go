@@ -81,7 +81,7 @@ func (f *File) resolve(ctx context.Context, localErr error) error {
 	if r.IsDeleted(f.key) {
 		return newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
 	}
-	record, err := r.lookupSaved(f.key)
+	record, err := r.lookupSaved(ctx, f.key)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (f *File) resolve(ctx context.Context, localErr error) error {
 	remote, err := r.openRemote(ctx, f.key, record, f.local == nil)
 	if err != nil {
 		// The holders drop their copies when the file is deleted.
-		if _, lookupErr := r.lookupSaved(f.key); rpc.CodeOf(lookupErr) == rpc.NotFound {
+		if _, lookupErr := r.lookupSaved(ctx, f.key); rpc.CodeOf(lookupErr) == rpc.NotFound {
 			return lookupErr
 		}
 		return err
@@ -110,8 +110,8 @@ func (f *File) resolve(ctx context.Context, localErr error) error {
 	return nil
 }
 
-func (r *Replica) lookupSaved(key uint32) (*protocol.FileRecord, error) {
-	record, err := r.LookupFile(key)
+func (r *Replica) lookupSaved(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
+	record, err := r.LookupFile(ctx, key)
 	if err == nil && record.State != protocol.FileState_FILE_STATE_SAVED {
 		err = newNotFoundError(record.State)
 	}

@@ -33,12 +33,8 @@ const (
 var (
 	errLagging = errors.New("dropped from the upload for lagging")
 	errAborted = errors.New("the upload was aborted")
-	// ErrTimeout is the outcome of an upload that waited too long for a second replica.
-	ErrTimeout = rpc.Errorf(rpc.Unavailable, "fewer than two replicas made progress for %v", replicaTimeout)
+	errTimeout = rpc.Errorf(rpc.Unavailable, "fewer than two replicas made progress for %v", replicaTimeout)
 )
-
-// Timeout is how long to wait for the outcome of StartUpload. Only hung disks delay it that long.
-const Timeout = replicaTimeout
 
 // fanout sends one streamed upload to all replicas, at the pace of the second fastest.
 type fanout struct {
@@ -96,13 +92,8 @@ func (f *fanout) run() error {
 	for _, s := range f.sinks {
 		s.endContent(f.info.Digest)
 	}
-	f.deadline.Reset(replicaTimeout)
-	select {
-	case err := <-f.outcome:
-		return err
-	case <-f.deadline.C:
-		return ErrTimeout
-	}
+	f.startWatchdog()
+	return <-f.outcome
 }
 
 // readChunk returns a content frame, even with an error.
@@ -184,7 +175,7 @@ func (f *fanout) distribute(chunk *bufferpool.Buffer) error {
 		case err := <-f.outcome:
 			return err
 		case <-f.deadline.C:
-			return ErrTimeout
+			return errTimeout
 		}
 	}
 }

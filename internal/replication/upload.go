@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -48,6 +50,9 @@ type upload struct {
 	mutex  sync.Mutex
 	phase  phase
 	voters []voter
+	// watchdog is stopped when the voting ends.
+	watchdog       *time.Timer
+	contentEndTime time.Time
 }
 
 type voter struct {
@@ -55,7 +60,8 @@ type voter struct {
 	peer   *peer // nil for the local replica.
 	ballot
 	hasVoted bool
-	isNamed  bool // As a holder, by the commit.
+	isAlive  atomic.Bool // It answered the watchdog.
+	isNamed  bool        // As a holder, by the commit.
 }
 
 func (r *Replicator) newUpload(target Target) *upload {
@@ -89,6 +95,7 @@ func (r *Replicator) StartUpload(target Target, content []byte, release func(), 
 			done(info, u.explainFailure(r.ctx, func() (storage.Digest, error) { return info.Digest, nil }))
 		}()
 	}
+	u.startWatchdog()
 	localIndex := 0
 	for index := range u.voters {
 		peer := u.voters[index].peer
@@ -108,34 +115,44 @@ func (r *Replicator) StartUpload(target Target, content []byte, release func(), 
 	})
 }
 
-// recordVote is called once for each voter.
+// recordVote counts a replica's first ballot. While the voting lasts, a vote for the content also replaces the watchdog's.
 func (u *upload) recordVote(index int, result ballot) {
 	u.mutex.Lock()
-	u.voters[index].ballot, u.voters[index].hasVoted = result, true
+	v := &u.voters[index]
+	if v.hasVoted && (u.phase != phaseVoting || result.vote != protocol.Vote_VOTE_STORED) {
+		u.mutex.Unlock()
+		return
+	}
+	v.ballot, v.hasVoted = result, true
 	if u.phase != phaseVoting {
 		if u.phase == phaseSaved {
-			u.notify(&u.voters[index])
+			u.notify(v)
 		}
 		u.mutex.Unlock()
 		return
 	}
 	storedCount, awaitedCount := u.countVotes(protocol.Vote_VOTE_STORED)
+	var holders [quorum]uint32
 	var failure error
 	switch {
 	case storedCount == quorum:
-		u.phase = phaseCommitting
-		holders := u.nameHolders()
-		u.mutex.Unlock()
-		u.Replica.StartCommit(u.Key, holders, u.size, u.finishCommit)
-		return
+		u.phase, holders = phaseCommitting, u.nameHolders()
 	case result.vote == protocol.Vote_VOTE_DELETED:
 		u.phase, failure = phaseFailed, errDeleted
 	case storedCount+awaitedCount < quorum:
 		u.phase, failure = phaseFailed, errNoQuorum
+	default:
+		u.mutex.Unlock()
+		return
+	}
+	if u.watchdog != nil {
+		u.watchdog.Stop()
 	}
 	u.mutex.Unlock()
 	if failure != nil {
 		u.done(failure)
+	} else {
+		u.Replica.StartCommit(u.Key, holders, u.size, u.finishCommit)
 	}
 }
 
@@ -202,7 +219,13 @@ func (u *upload) notify(v *voter) {
 // explainFailure returns the outcome of an upload without a quorum. That is
 // success if it repeats a saved file, whose holders may be away or replaced.
 func (u *upload) explainFailure(ctx context.Context, getDigest func() (storage.Digest, error)) error {
-	record, err := u.Replica.LookupFile(u.Key)
+	timeout := answerTime
+	if !u.contentEndTime.IsZero() {
+		timeout = max(answerTime-time.Since(u.contentEndTime), answerTime-silenceTime)
+	}
+	lookupCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	record, err := u.Replica.LookupFile(lookupCtx, u.Key)
 	switch {
 	case err != nil:
 		return err

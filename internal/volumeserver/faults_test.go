@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -214,5 +215,30 @@ func TestDrainAnnouncesLeavingAndKeepsServing(t *testing.T) {
 		c.metadata.update(func() { isLeaving = c.metadata.heartbeats[1].GetLeaving() })
 		return isLeaving
 	})
+	c.a.put(c.assign(), nil).expect(http.StatusCreated, "")
+}
+
+func TestUploadDoesNotWaitForSilentReplicas(t *testing.T) {
+	forEachSize(t, func(t *testing.T, size int) {
+		c := startCluster(t)
+		c.save(makeContent(1, size))
+		contested := c.assign()
+		c.b.plant(contested, []byte("other"))
+		c.c.pause()
+		c.a.put(contested, makeContent(1, size)).expect(http.StatusServiceUnavailable, "no answer for 750ms")
+	})
+}
+
+func TestUploadWaitsForSlowDisks(t *testing.T) {
+	c := startCluster(t)
+	for _, server := range c.replicas {
+		delay := sync.OnceFunc(func() { time.Sleep(time.Second) })
+		server.disk.SetHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationSync {
+				delay()
+			}
+			return nil
+		})
+	}
 	c.a.put(c.assign(), nil).expect(http.StatusCreated, "")
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
@@ -83,14 +82,8 @@ func (s *Server) saveContent(r *fileRequest, target replication.Target, content 
 	}
 	outcomes := make(chan outcome, 1)
 	s.replicator.StartUpload(target, buffer.Bytes, buffer.Release, func(info storage.FileInfo, err error) { outcomes <- outcome{info, err} })
-	timer := time.NewTimer(replication.Timeout)
-	defer timer.Stop()
-	select {
-	case result := <-outcomes:
-		return result.info, result.err
-	case <-timer.C:
-		return storage.FileInfo{}, replication.ErrTimeout
-	}
+	result := <-outcomes
+	return result.info, result.err
 }
 
 // bufferContent reads the content, or more than MaxInlineSize bytes of it. It
