@@ -150,7 +150,7 @@ func (disksCommand) Run(ctx context.Context, s *adminSession) error {
 				} else if disk.Draining && server.Reachable {
 					state = "draining"
 				}
-				t.addRow(server.Location.GetAddress(), disk.Id, state, disk.ReplicaCount,
+				t.addRow(server.Location.GetAddress(), fmt.Sprintf("0x%016x", disk.Id), state, disk.ReplicaCount,
 					humanize.IBytes(disk.ReservedBytes), humanize.IBytes(disk.FreeBytes), humanize.IBytes(disk.CapacityBytes))
 			}
 		}

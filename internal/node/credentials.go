@@ -1,22 +1,27 @@
 package node
 
 import (
+	"bufio"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
-// credentials are the node's token keys and TLS configurations. A reload affects later connections only.
+// credentials are the node's token keys and TLS configurations. A reload also closes the RPC connections
+// whose tokens it revokes.
 type credentials struct {
 	authority auth.Authority
 	// serverTLS is nil in a cluster without credentials. Its first certificate is the node's.
 	serverTLS atomic.Pointer[tls.Config]
+	// tokenConnections maps each net.Conn that a token has authorized to that token.
+	tokenConnections sync.Map
 }
 
 // load reads the files that c names. If one is invalid, it changes nothing.
@@ -56,7 +61,43 @@ func (s *credentials) load(c *Config) error {
 		ClientCAs:  authorities,
 		NextProtos: []string{"http/1.1"},
 	})
+	for conn, token := range s.tokenConnections.Range {
+		s.closeIfRevoked(conn.(net.Conn), token.(string))
+	}
 	return nil
+}
+
+func (s *credentials) closeIfRevoked(conn net.Conn, token string) {
+	if _, _, err := s.authority.InspectToken(token); err != nil {
+		go conn.Close() // Closing a TLS connection writes to it.
+	}
+}
+
+// trackConnections wraps the handler that upgrades RPC connections and serves them until they close.
+func (s *credentials) trackConnections(upgrade http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if token := auth.GetToken(r); token != "" && s.authority.Enabled() {
+			tracker := &hijackTracker{ResponseWriter: w, credentials: s, token: token}
+			defer func() { s.tokenConnections.Delete(tracker.conn) }()
+			w = tracker
+		}
+		upgrade.ServeHTTP(w, r)
+	})
+}
+
+type hijackTracker struct {
+	http.ResponseWriter
+	credentials *credentials
+	token       string
+	conn        net.Conn
+}
+
+func (t *hijackTracker) Hijack() (conn net.Conn, buffers *bufio.ReadWriter, err error) {
+	if t.conn, buffers, err = http.NewResponseController(t.ResponseWriter).Hijack(); err == nil {
+		t.credentials.tokenConnections.Store(t.conn, t.token)
+		t.credentials.closeIfRevoked(t.conn, t.token) // A reload may have run since the authorization.
+	}
+	return t.conn, buffers, err
 }
 
 // newClientTLS returns the configuration for dialing nodes, or nil in a cluster without credentials.

@@ -61,7 +61,8 @@ func (n *Node) Run(ctx context.Context) error {
 		return err
 	}
 	return n.serve(ctx, listener, &handler{
-		service: service, environment: environment, corsOrigins: n.Config.CORSOrigins,
+		service: service, authority: environment.Auth, corsOrigins: n.Config.CORSOrigins,
+		upgrade: n.credentials.trackConnections(environment.RPC),
 		metrics: promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}),
 	})
 }

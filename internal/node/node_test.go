@@ -229,7 +229,14 @@ func TestKeyRotationOverlaps(t *testing.T) {
 		n.reload <- syscall.SIGHUP // It is received after the first reload has finished.
 	}
 	rotateKey := func(step string) error { return (&setup.RotateKeyCommand{Directory: directory, Step: step}).Run() }
-	oldToken := readToken(t, directory, auth.ScopeMonitor)
+	oldToken := readToken(t, directory, auth.ScopeAPI)
+	pool := rpc.NewPool(rpc.Dialer{TLS: newClientTLS(t, config), Token: oldToken})
+	defer pool.Close()
+	callOnOldConnection := func() error {
+		_, err := testProcedures[rpc.RoleClient].Call(t.Context(), pool.Client(config.Address), new(rpc.Bytes))
+		return err
+	}
+	require.NoError(t, callOnOldConnection())
 
 	require.ErrorContains(t, rotateKey("retire"), `the next step`)
 	require.NoError(t, rotateKey("add"))
@@ -240,8 +247,10 @@ func TestKeyRotationOverlaps(t *testing.T) {
 	require.Equal(t, http.StatusOK, n.getStatus(t, "/metrics", newToken), "a node that has not reloaded yet accepts the new key")
 	reload()
 	require.Equal(t, http.StatusOK, n.getStatus(t, "/metrics", oldToken))
+	require.NoError(t, callOnOldConnection())
 	require.NoError(t, rotateKey("retire"))
 	reload()
+	require.Eventually(t, func() bool { return rpc.CodeOf(callOnOldConnection()) == rpc.Unauthenticated }, waitTimeout, pollInterval)
 	require.Equal(t, http.StatusUnauthorized, n.getStatus(t, "/metrics", oldToken))
 
 	require.NoError(t, os.WriteFile(config.TokenKeyFile, nil, 0o600))
@@ -297,7 +306,16 @@ func TestConnectionLimit(t *testing.T) {
 }
 
 func TestShutdownFinishesRequestsInProgress(t *testing.T) {
-	n := startNode(t, newTestConfig(t))
+	for name, isStandard := range map[string]bool{"httpserver": false, "net/http": true} {
+		t.Run(name, func(t *testing.T) {
+			config := newTestConfig(t)
+			config.StandardHTTP = isStandard
+			checkShutdown(t, startNode(t, config))
+		})
+	}
+}
+
+func checkShutdown(t *testing.T, n *testNode) {
 	body, bodyWriter := io.Pipe()
 	replies := make(chan string, 1)
 	go func() {

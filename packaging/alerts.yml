@@ -1,0 +1,82 @@
+# Prometheus alert rules for Smalti. They expect the scrape jobs smalti-metadata and smalti-volume of one
+# cluster, as in docs/monitoring.md. The runbook annotations are sections of docs/runbooks.md.
+groups:
+  - name: smalti-availability
+    rules:
+      - alert: SmaltiNoMajority
+        expr: absent(smalti_log_has_quorum == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: No metadata node reaches a majority, runbook: Lost majority}
+      - alert: SmaltiMetadataNodeDown
+        expr: up{job="smalti-metadata"} == 0 or smalti_log_voting == 0 or smalti_log_has_quorum == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not vote", runbook: Replace a metadata node's disk}
+      - alert: SmaltiNoSpareMetadataNode
+        expr: count(smalti_log_voting == 1) <= floor(count(up{job="smalti-metadata"}) / 2) + 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: The loss of one more metadata node stops the cluster, runbook: Replace a metadata node's disk}
+      - alert: SmaltiSlowCommits
+        expr: histogram_quantile(0.99, sum by (le) (rate(smalti_volume_commit_call_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Commit p99 is {{ $value | humanizeDuration }}"}
+      - alert: SmaltiLaneFlapping
+        expr: increase(smalti_log_rejoins_total[15m]) > 20
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps losing its lane: check its disk and network"}
+      - alert: SmaltiRequestsFailing
+        expr: sum(rate(smalti_volume_request_failures_total{status=~"5.."}[5m])) > 0.01 * sum(rate(smalti_volume_request_seconds_count[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: Over 1% of the requests to volume servers fail}
+      - alert: SmaltiOverloaded
+        expr: increase(smalti_log_rejections_total[5m]) > 0 or increase(smalti_connections_refused_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} refuses work because a limit is reached"}
+      - alert: SmaltiCertificateExpiring
+        expr: smalti_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A certificate of {{ $labels.instance }} expires within 30 days", runbook: Renew certificates and tokens}
+
+  - name: smalti-durability
+    rules:
+      - alert: SmaltiDegradedVolumes
+        expr: min(smalti_cluster_degraded_volumes) > 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} volumes lack a complete third replica", runbook: Replace a volume server}
+      - alert: SmaltiVolumeServersUnreachable
+        expr: min(smalti_cluster_unreachable_servers) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} volume servers are unreachable", runbook: Replace a volume server}
+      - alert: SmaltiDiskFailed
+        expr: smalti_storage_failed_disks > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has taken a disk out of service", runbook: Replace a volume server's disk}
+      - alert: SmaltiCorruptionFound
+        expr: increase(smalti_maintenance_scrub_errors_total[1h]) > 0 or increase(smalti_storage_corrupt_reads_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} found corrupt copies", runbook: Replace a volume server's disk}
+
+  - name: smalti-capacity
+    rules:
+      - alert: SmaltiLowSpace
+        expr: max(smalti_cluster_free_bytes) < 0.15 * max(smalti_cluster_capacity_bytes)
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: Less than 15% of the capacity is free, runbook: Disks are full}
+      - alert: SmaltiNoWritableVolume
+        expr: max(smalti_cluster_writable_volumes) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: No volume takes uploads, runbook: Disks are full}
+      - alert: SmaltiGarbageAccumulating
+        expr: max(smalti_cluster_garbage_bytes) > 0.35 * max(smalti_cluster_stored_bytes)
+        for: 6h
+        labels: {severity: ticket}
+        annotations: {summary: Compaction is paused or does not keep up, runbook: Disks are full}

@@ -1,0 +1,18 @@
+name: smalti
+version: ${VERSION}
+arch: ${GOARCH}
+section: net
+maintainer: The Smalti Authors
+description: Object store whose metadata runs on a leaderless replicated log
+homepage: https://github.com/mosaic-lens/smalti
+license: Apache-2.0
+depends: [passwd]
+contents:
+  - {src: dist/smalti, dst: /usr/bin/smalti}
+  - {src: packaging/*.service, dst: /lib/systemd/system/}
+  - {src: packaging/alerts.yml, dst: /usr/share/smalti/alerts.yml}
+  - {src: docs/*.md, dst: /usr/share/doc/smalti/}
+  - {src: LICENSE, dst: /usr/share/doc/smalti/copyright}
+scripts:
+  postinstall: packaging/postinst
+  preremove: packaging/prerm
