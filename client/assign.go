@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
@@ -54,63 +56,82 @@ type destination struct {
 	expiresAt time.Time
 }
 
-// assignQueue turns concurrent assigns into one call. Callers join the next
-// batch while the previous one is in flight.
+// assignQueue turns concurrent assigns into one call. Callers wait in it while
+// the previous call is in flight.
 type assignQueue struct {
 	mutex     sync.Mutex
-	next      *assignBatch
+	waiters   []chan assignResult
 	isRunning bool
+	// length is that of waiters, for reading without the mutex.
+	length atomic.Int32
 }
 
-type assignBatch struct {
-	count int
-	done  chan struct{}
-	// After done: the callers beyond len(targets) get err.
-	targets []target
-	err     error
+const assignOverflowLength = 64
+
+// assignQueues lets light traffic share one call. Heavy traffic overflows into
+// more queues, because one goroutine wakes only a few hundred thousand callers a second.
+type assignQueues [16]assignQueue
+
+func (q *assignQueues) lockQueue() *assignQueue {
+	queue := &q[0]
+	if queue.length.Load() >= assignOverflowLength {
+		queue = &q[1+rand.IntN(len(q)-1)]
+	}
+	queue.mutex.Lock()
+	return queue
 }
+
+type assignResult struct {
+	target target
+	err    error
+}
+
+// Each caller has its own channel: thousands that select on one contend for its lock.
+var assignChannels = sync.Pool{New: func() any { return make(chan assignResult, 1) }}
 
 func (c *Client) assign(ctx context.Context) (target, error) {
-	queue := &c.assigns
-	queue.mutex.Lock()
-	if queue.next == nil {
-		queue.next = &assignBatch{done: make(chan struct{})}
-	}
-	batch := queue.next
-	index := batch.count
-	batch.count++
+	results := assignChannels.Get().(chan assignResult)
+	queue := c.assigns.lockQueue()
+	queue.waiters = append(queue.waiters, results)
+	queue.length.Add(1)
 	if !queue.isRunning {
 		queue.isRunning = true
-		go c.runAssignBatches()
+		go c.runAssignBatches(queue)
 	}
 	queue.mutex.Unlock()
 
 	select {
-	case <-batch.done:
+	case result := <-results:
+		assignChannels.Put(results)
+		return result.target, result.err
 	case <-ctx.Done():
 		return target{}, ctx.Err()
 	}
-	if index >= len(batch.targets) {
-		return target{}, batch.err
-	}
-	return batch.targets[index], nil
 }
 
-func (c *Client) runAssignBatches() {
-	queue := &c.assigns
+func (c *Client) runAssignBatches(queue *assignQueue) {
+	var waiters []chan assignResult
+	var targets []target
 	for {
 		queue.mutex.Lock()
-		batch := queue.next
-		queue.next, queue.isRunning = nil, batch != nil
+		waiters, queue.waiters = queue.waiters, waiters[:0]
+		queue.length.Store(0)
+		queue.isRunning = len(waiters) > 0
 		queue.mutex.Unlock()
-		if batch == nil {
+		if len(waiters) == 0 {
 			return
 		}
-		batch.targets = make([]target, 0, batch.count)
-		for len(batch.targets) < batch.count && batch.err == nil {
-			batch.targets, batch.err = c.appendTargets(batch.targets, min(batch.count-len(batch.targets), maxIDsPerCall))
+		var err error
+		for targets = targets[:0]; len(targets) < len(waiters) && err == nil; {
+			targets, err = c.appendTargets(targets, min(len(waiters)-len(targets), maxIDsPerCall))
 		}
-		close(batch.done)
+		for index, results := range waiters {
+			if index < len(targets) {
+				results <- assignResult{target: targets[index]}
+			} else {
+				results <- assignResult{err: err}
+			}
+		}
 	}
 }
 

@@ -90,7 +90,7 @@ type Client struct {
 	http     *http.Transport
 	scheme   string
 
-	assigns   assignQueue
+	assigns   assignQueues
 	locations locationCache
 	abandoned abandonedSet
 
