@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// heartbeatBatchInterval limits heartbeats to 50 slots per second and node,
+	// heartbeatBatchInterval limits heartbeats to 20 slots per second and node,
 	// whatever the number of servers and their retry rate.
-	heartbeatBatchInterval = 20 * time.Millisecond
+	heartbeatBatchInterval = 50 * time.Millisecond
 	// maxStatusesPerBatch bounds the time for which a batch occupies the log's goroutine.
-	maxStatusesPerBatch = 2048
+	maxStatusesPerBatch = 4096
 )
 
 func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRequest) (*protocol.RegisterResponse, error) {
@@ -132,11 +132,13 @@ func (s *Server) runHeartbeats(ctx context.Context) error {
 			return nil
 		case <-s.heartbeats.nonzero:
 		}
-		nextTime := time.Now().Add(heartbeatBatchInterval)
+		// Nodes that propose at the same instant share fsyncs and need no skips.
+		// Clock skew only loses that saving.
+		now := time.Now()
+		time.Sleep(now.Truncate(heartbeatBatchInterval).Add(heartbeatBatchInterval).Sub(now))
 		if calls := s.heartbeats.takeBatch(); len(calls) > 0 {
 			s.commitHeartbeats(ctx, calls)
 		}
-		time.Sleep(time.Until(nextTime))
 	}
 }
 
