@@ -1,8 +1,10 @@
 package metaserver
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
@@ -11,140 +13,52 @@ import (
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
-// These limits keep a command below replog.MaxCommandSize.
-const (
-	maxFilesPerRequest = 1 << 14
-	maxReportSize      = 512 << 10
-)
+// commitCall is one Commit in progress. Its proposal runs in parallel with a read
+// round, which finds any delete that was acknowledged before the call and must win.
+// The usual call is answered from the log's callbacks, without a goroutine.
+type commitCall struct {
+	linearizableRead
+	request   *protocol.CommitRequest
+	responder rpc.Responder[protocol.CommitResponse]
 
-// errNothingToPropose ends a proposal whose items were all left out.
-var errNothingToPropose = errors.New("no item needs a command")
-
-// commandBuilder returns a commutative command of the items that pass validation
-// against local state, or nil if there are none. isBehind reports an item that
-// names a volume, key or replica which this node does not know yet.
-type commandBuilder func() (body metadata.Body, isBehind bool)
-
-// proposeValidated builds a command when the log gives it a slot, as the window
-// rule requires, and returns once it is chosen.
-func (s *Server) proposeValidated(ctx context.Context, template replog.Proposal, build commandBuilder) (isBehind bool, err error) {
-	// The log may still validate after ctx has ended, so the outcome is passed with the result.
-	type outcome struct {
-		isBehind bool
-		err      error
-	}
-	outcomes := make(chan outcome, 1)
-	var wasBehind bool
-	template.Validate = func() ([]byte, error) {
-		var body metadata.Body
-		if body, wasBehind = build(); body == nil {
-			return nil, errNothingToPropose
-		}
-		return metadata.Encode(body), nil
-	}
-	s.log.StartProposal(template, func(_ replog.Result, err error) { outcomes <- outcome{wasBehind, err} })
-	select {
-	case result := <-outcomes:
-		if errors.Is(result.err, errNothingToPropose) {
-			return result.isBehind, nil
-		}
-		return result.isBehind, result.err
-	case <-ctx.Done():
-		return false, ctx.Err()
-	}
+	pendingCount         atomic.Int32
+	readErr, proposalErr error
+	isBehind             bool
 }
 
-// proposeCommutative is proposeValidated with one more attempt after catching
-// up, if an item was unknown. An item that is still unknown does not exist.
-func (s *Server) proposeCommutative(ctx context.Context, template replog.Proposal, build commandBuilder) error {
-	deadline := time.Now().Add(requestTimeout)
-	isBehind, err := s.proposeValidated(ctx, template, build)
-	if err != nil || !isBehind {
-		return err
+func (s *Server) serveCommit(request *protocol.CommitRequest, responder rpc.Responder[protocol.CommitResponse]) {
+	if err := checkCommitRequest(request); err != nil {
+		responder.Reply(nil, err)
+		return
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	read, err := s.runReadRound(ctx)
-	if err == nil {
-		err = read.waitForAll(ctx)
-	}
-	if err == nil {
-		isBehind, err = s.proposeValidated(ctx, template, build)
-	}
-	if err == nil && isBehind {
-		return rpc.Errorf(rpc.InvalidArgument, "the request names a volume, key or replica that was never issued")
-	}
-	return err
+	call := &commitCall{request: request, responder: responder}
+	call.server, call.deadline = s, time.Now().Add(requestTimeout)
+	call.pendingCount.Store(2)
+	s.startValidated(s.commitTemplate, call.buildCommand, func(isBehind bool, err error) {
+		call.isBehind, call.proposalErr = isBehind, err
+		call.finishStep()
+	})
+	s.log.StartRead(func(round *replog.ReadRound, err error) {
+		call.round, call.readErr = round, err
+		call.finishStep()
+	})
 }
 
-func isUnknown(err error) bool {
-	return err != nil && (errors.Is(err, metadata.ErrUnknownVolume) ||
-		errors.Is(err, metadata.ErrKeyNotGranted) || errors.Is(err, metadata.ErrUnknownReplica))
-}
-
-func checkFileCount(fileCount int) error {
-	if fileCount > maxFilesPerRequest {
-		return rpc.Errorf(rpc.TooLarge, "request has %d files, above the limit of %d", fileCount, maxFilesPerRequest)
-	}
-	return nil
-}
-
-func checkReportSize(report rpc.Message) error {
-	if size := report.SizeVT(); size > maxReportSize {
-		return rpc.Errorf(rpc.TooLarge, "report has %d bytes, above the limit of %d", size, maxReportSize)
-	}
-	return nil
-}
-
-// serveCommit runs a read round in parallel with the proposal. The round finds
-// any delete that was acknowledged before the call, which must win.
-func (s *Server) serveCommit(ctx context.Context, request *protocol.CommitRequest) (*protocol.CommitResponse, error) {
-	startTime, fileCount := time.Now(), len(request.Files)
+func checkCommitRequest(request *protocol.CommitRequest) error {
+	fileCount := len(request.Files)
 	if len(request.FirstHolders) != fileCount || len(request.SecondHolders) != fileCount {
-		return nil, rpc.Errorf(rpc.InvalidArgument, "commit has %d files, but %d first and %d second holders",
+		return rpc.Errorf(rpc.InvalidArgument, "commit has %d files, but %d first and %d second holders",
 			fileCount, len(request.FirstHolders), len(request.SecondHolders))
 	}
-	if err := checkFileCount(fileCount); err != nil {
-		return nil, err
-	}
-	read := linearizableRead{server: s, deadline: startTime.Add(requestTimeout)}
-	readErrors := make(chan error, 1)
-	s.log.StartRead(func(round *replog.ReadRound, err error) {
-		read.round = round
-		readErrors <- err
-	})
-	class := replog.Commutative
-	if s.config.OrderedCommits {
-		class = replog.Ordered
-	}
-	err := s.proposeCommutative(ctx, replog.Proposal{Class: class}, func() (metadata.Body, bool) { return s.buildCommit(request) })
-	if err != nil {
-		return nil, err
-	}
-	if err := <-readErrors; err != nil {
-		return nil, err
-	}
-	response := &protocol.CommitResponse{States: make([]protocol.FileState, fileCount)}
-	for index, file := range request.Files {
-		volume, key := protocol.UnpackFile(file)
-		if response.States[index], err = read.getFileState(ctx, volume, key); err != nil {
-			return nil, err
-		}
-		if response.States[index] == metadata.NotSaved {
-			response.States[index] = protocol.FileState_FILE_STATE_SEALED
-		}
-	}
-	s.metrics.commits.Add(float64(fileCount))
-	s.metrics.commitSeconds.Observe(time.Since(startTime).Seconds())
-	return response, nil
+	return checkFileCount(fileCount)
 }
 
-func (s *Server) buildCommit(request *protocol.CommitRequest) (body metadata.Body, isBehind bool) {
+func (c *commitCall) buildCommand() (body metadata.Body, isBehind bool) {
 	files := new(metadata.CommitFiles)
-	for index, file := range request.Files {
+	for index, file := range c.request.Files {
 		volume, key := protocol.UnpackFile(file)
-		firstHolder, secondHolder := request.FirstHolders[index], request.SecondHolders[index]
-		err := s.state.CheckCommit(volume, key, firstHolder, secondHolder)
+		firstHolder, secondHolder := c.request.FirstHolders[index], c.request.SecondHolders[index]
+		err := c.server.state.CheckCommit(volume, key, firstHolder, secondHolder)
 		if err == nil {
 			files.Add(volume, key, firstHolder, secondHolder)
 			body = files
@@ -154,32 +68,49 @@ func (s *Server) buildCommit(request *protocol.CommitRequest) (body metadata.Bod
 	return body, isBehind
 }
 
-func (s *Server) serveDelete(ctx context.Context, request *protocol.DeleteRequest) (*protocol.Empty, error) {
-	if err := checkFileCount(len(request.Files)); err != nil {
-		return nil, err
+func (c *commitCall) finishStep() {
+	switch {
+	case c.pendingCount.Add(-1) > 0:
+	case c.proposalErr != nil || c.readErr != nil:
+		c.reply(nil, cmp.Or(c.proposalErr, c.readErr))
+	case c.isBehind || slices.ContainsFunc(c.request.Files, c.needsWait):
+		go func() { c.reply(c.waitForStates(c.responder.Context())) }()
+	default:
+		c.reply(slices.Repeat([]protocol.FileState{metadata.Saved}, len(c.request.Files)), nil)
 	}
-	err := s.proposeCommutative(ctx, replog.Proposal{Class: replog.Commutative}, func() (body metadata.Body, isBehind bool) {
-		files := new(metadata.DeleteFiles)
-		for _, file := range request.Files {
-			volume, key := protocol.UnpackFile(file)
-			// An applied tombstone is chosen, so every later read round finds it.
-			if s.state.FileState(volume, key) == metadata.Deleted {
-				continue
-			}
-			err := s.state.CheckDelete(volume, key)
-			if err == nil {
-				files.Add(volume, key)
-				body = files
-			}
-			isBehind = isBehind || isUnknown(err)
+}
+
+func (c *commitCall) needsWait(file uint64) bool {
+	return c.round.FindConflictSlot(file) != 0 || c.server.state.FileState(protocol.UnpackFile(file)) != metadata.Saved
+}
+
+func (c *commitCall) waitForStates(ctx context.Context) (states []protocol.FileState, err error) {
+	if c.isBehind {
+		if err := c.server.proposeAfterCatchUp(ctx, c.deadline, c.server.commitTemplate, c.buildCommand); err != nil {
+			return nil, err
 		}
-		return body, isBehind
-	})
-	if err != nil {
-		return nil, err
 	}
-	s.metrics.deletes.Add(float64(len(request.Files)))
-	return new(protocol.Empty), nil
+	for _, file := range c.request.Files {
+		volume, key := protocol.UnpackFile(file)
+		state, err := c.getFileState(ctx, volume, key)
+		if err != nil {
+			return nil, err
+		}
+		// Validation left it out: its volume is sealed, or a holder was removed since.
+		if state == metadata.NotSaved {
+			state = protocol.FileState_FILE_STATE_SEALED
+		}
+		states = append(states, state)
+	}
+	return states, nil
+}
+
+func (c *commitCall) reply(states []protocol.FileState, err error) {
+	c.responder.Reply(&protocol.CommitResponse{States: states}, err)
+	if err == nil {
+		c.server.metrics.commits.Add(float64(len(states)))
+		c.server.metrics.commitSeconds.Observe((requestTimeout - time.Until(c.deadline)).Seconds())
+	}
 }
 
 func (s *Server) serveReportHeld(ctx context.Context, request *protocol.ReportHeldRequest) (*protocol.Empty, error) {

@@ -40,10 +40,12 @@ type Server struct {
 	keys       *keypool.Pool
 	controller *controller.Controller
 
-	heartbeats    *heartbeatQueue
-	reports       *reportBudget
-	bulkReads     chan struct{}
-	submitHandler *httpapi.SubmitHandler
+	// commitTemplate has the class of commit proposals.
+	commitTemplate replog.Proposal
+	heartbeats     *heartbeatQueue
+	reports        *reportBudget
+	bulkReads      chan struct{}
+	submitHandler  *httpapi.SubmitHandler
 }
 
 var _ node.Service = (*Server)(nil)
@@ -59,6 +61,9 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s := &Server{
 		config: config, policy: policy, environment: environment, state: metadata.New(replog.DefaultWindow),
 		heartbeats: newHeartbeatQueue(), reports: newReportBudget(), bulkReads: make(chan struct{}, maxBulkReadCount),
+	}
+	if !config.OrderedCommits {
+		s.commitTemplate.Class = replog.Commutative
 	}
 	s.feed, s.liveness = changefeed.New(s.state), liveness.NewTracker(s.state)
 
@@ -89,9 +94,9 @@ func (s *Server) registerProcedures() {
 	protocol.Members.Handle(server, s.serveMembers)
 	protocol.Register.Handle(server, s.serveRegister)
 	protocol.Heartbeat.HandleInline(server, s.serveHeartbeat)
-	protocol.Sync.Handle(server, s.serveSync)
+	protocol.Sync.HandleInline(server, s.serveSync)
 	protocol.ListVolumes.Handle(server, s.serveListVolumes)
-	protocol.Commit.Handle(server, s.serveCommit)
+	protocol.Commit.HandleInline(server, s.serveCommit)
 	protocol.Delete.Handle(server, s.serveDelete)
 	protocol.ReportHeld.Handle(server, s.serveReportHeld)
 	protocol.LookupFiles.Handle(server, s.serveLookupFiles)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -16,14 +17,16 @@ const (
 	maxBulkReadCount = 4
 )
 
-func (s *Server) serveSync(ctx context.Context, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
-	read, err := s.runReadRound(ctx)
-	if err != nil {
-		return nil, err
-	}
-	response := s.feed.Read(request.Server, request.Cursor, read.round.Conflicts)
-	s.metrics.syncs.Inc()
-	return response, nil
+// serveSync answers from the log's goroutine: the work is less than a wake-up costs.
+func (s *Server) serveSync(request *protocol.SyncRequest, responder rpc.Responder[protocol.SyncResponse]) {
+	s.log.StartRead(func(round *replog.ReadRound, err error) {
+		if err != nil {
+			responder.Reply(nil, err)
+			return
+		}
+		responder.Reply(s.feed.Read(request.Server, request.Cursor, round.Conflicts), nil)
+		s.metrics.syncs.Inc()
+	})
 }
 
 func (s *Server) serveListVolumes(ctx context.Context, request *protocol.ListVolumesRequest) (*protocol.ListVolumesResponse, error) {
