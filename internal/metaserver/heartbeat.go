@@ -45,6 +45,7 @@ type heartbeatCall struct {
 	request     *protocol.HeartbeatRequest
 	responder   rpc.Responder[protocol.HeartbeatResponse]
 	arrivalTime time.Time
+	isDeferred  bool
 }
 
 func newHeartbeatQueue() *heartbeatQueue {
@@ -73,8 +74,9 @@ func (q *heartbeatQueue) signal() {
 	}
 }
 
-// takeBatch removes the oldest heartbeat, then the smallest ones up to
-// maxStatusesPerBatch. Full reports thus progress without delaying liveness.
+// takeBatch removes all heartbeats. The oldest one keeps its statuses, and then the
+// smallest ones up to maxStatusesPerBatch. If the others waited instead, they
+// would time out and be sent to every node again, and no report would complete.
 func (q *heartbeatQueue) takeBatch() []heartbeatCall {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -82,17 +84,14 @@ func (q *heartbeatQueue) takeBatch() []heartbeatCall {
 		return nil
 	}
 	calls := slices.SortedFunc(maps.Values(q.calls), func(a, b heartbeatCall) int { return a.arrivalTime.Compare(b.arrivalTime) })
+	clear(q.calls)
 	slices.SortStableFunc(calls[1:], func(a, b heartbeatCall) int { return len(a.request.Replicas) - len(b.request.Replicas) })
 	statusCount := 0
-	for position, call := range calls[1:] {
+	for position := 1; position < len(calls); position++ {
+		call := &calls[position]
 		if statusCount += len(call.request.Replicas); statusCount > maxStatusesPerBatch {
-			calls = calls[:position+1]
-			q.signal()
-			break
+			call.request.Replicas, call.isDeferred = nil, true
 		}
-	}
-	for _, call := range calls {
-		delete(q.calls, call.request.Server)
 	}
 	return calls
 }
@@ -102,7 +101,7 @@ func (s *Server) serveHeartbeat(request *protocol.HeartbeatRequest, responder rp
 		responder.Reply(nil, err)
 		return
 	}
-	if superseded, found := s.heartbeats.add(heartbeatCall{request, responder, time.Now()}); found {
+	if superseded, found := s.heartbeats.add(heartbeatCall{request: request, responder: responder, arrivalTime: time.Now()}); found {
 		superseded.responder.Reply(nil, rpc.Errorf(rpc.Unavailable, "heartbeat %d was replaced by a newer one", superseded.request.Sequence))
 	}
 }
@@ -162,7 +161,7 @@ func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
 		changes := s.feed.Read(call.request.Server, call.request.Cursor, nil)
 		call.responder.Reply(&protocol.HeartbeatResponse{
 			Changes: changes, Members: members, CompactionPaused: settings.CompactionPaused,
-			ReportAll: s.requestsFullReport(call.request, changes),
+			ReportAll: s.requestsFullReport(call.request, changes), StatusesDeferred: call.isDeferred,
 		}, nil)
 	}
 }

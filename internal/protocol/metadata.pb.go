@@ -1358,6 +1358,9 @@ type HeartbeatResponse struct {
 	Members []string `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	// An operator has paused compaction.
 	CompactionPaused bool `protobuf:"varint,4,opt,name=compaction_paused,json=compactionPaused,proto3" json:"compaction_paused,omitempty"`
+	// The node was over its budget, and committed the heartbeat without its replica
+	// statuses. The server sends them again.
+	StatusesDeferred bool `protobuf:"varint,5,opt,name=statuses_deferred,json=statusesDeferred,proto3" json:"statuses_deferred,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1416,6 +1419,13 @@ func (x *HeartbeatResponse) GetMembers() []string {
 func (x *HeartbeatResponse) GetCompactionPaused() bool {
 	if x != nil {
 		return x.CompactionPaused
+	}
+	return false
+}
+
+func (x *HeartbeatResponse) GetStatusesDeferred() bool {
+	if x != nil {
+		return x.StatusesDeferred
 	}
 	return false
 }
@@ -2223,13 +2233,14 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"file_count\x18\x05 \x01(\rR\tfileCount\x12\x1c\n" +
 	"\tuploading\x18\x06 \x01(\bR\tuploading\x12:\n" +
 	"\x19finished_compaction_grant\x18\a \x01(\x04R\x17finishedCompactionGrant\x12#\n" +
-	"\rmissing_count\x18\b \x01(\rR\fmissingCount\"\xb2\x01\n" +
+	"\rmissing_count\x18\b \x01(\rR\fmissingCount\"\xdf\x01\n" +
 	"\x11HeartbeatResponse\x127\n" +
 	"\achanges\x18\x01 \x01(\v2\x1d.smalti.protocol.SyncResponseR\achanges\x12\x1d\n" +
 	"\n" +
 	"report_all\x18\x02 \x01(\bR\treportAll\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\tR\amembers\x12+\n" +
-	"\x11compaction_paused\x18\x04 \x01(\bR\x10compactionPaused\"\x87\x01\n" +
+	"\x11compaction_paused\x18\x04 \x01(\bR\x10compactionPaused\x12+\n" +
+	"\x11statuses_deferred\x18\x05 \x01(\bR\x10statusesDeferred\"\x87\x01\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\x12#\n" +
 	"\rfirst_holders\x18\x02 \x03(\rR\ffirstHolders\x12%\n" +

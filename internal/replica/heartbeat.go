@@ -167,7 +167,7 @@ func (m *Manager) sendHeartbeat(ctx context.Context) error {
 		}
 	}
 	for _, replica := range changed {
-		replica.heartbeat.isReported = true
+		replica.heartbeat.isReported = !response.StatusesDeferred
 	}
 	m.metadata.SetAddresses(response.Members)
 	if m.compactionPaused.Swap(response.CompactionPaused) != response.CompactionPaused {
