@@ -2,6 +2,7 @@ package metaserver
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
@@ -16,7 +17,7 @@ const maxIDsPerAssign = 4096
 // assign appends to runs between 1 and idCount new ids, and returns when they expire.
 //
 // The keys were granted long before, so uniqueness does not need the read round.
-// It is there so that a node without a majority refuses, as for any other write.
+// The round makes a node without a majority refuse, and keeps the locations current.
 func (s *Server) assign(ctx context.Context, runs []keypool.Run, idCount, batchCount uint32) ([]keypool.Run, time.Time, error) {
 	if batchCount > fileid.MaxBatchCount {
 		return nil, time.Time{}, rpc.Errorf(rpc.InvalidArgument, "count %d exceeds the limit of %d", batchCount, fileid.MaxBatchCount)
@@ -25,10 +26,9 @@ func (s *Server) assign(ctx context.Context, runs []keypool.Run, idCount, batchC
 	if err != nil {
 		return nil, time.Time{}, err
 	}
-	if runs = s.keys.Take(runs, idCount, batchCount); len(runs) == 0 {
-		if runs, err = s.waitForKeys(ctx, read.deadline, idCount, batchCount); err != nil {
-			return nil, time.Time{}, err
-		}
+	runs, err = read.takeCurrentKeys(ctx, runs, idCount, batchCount)
+	if err != nil {
+		return nil, time.Time{}, err
 	}
 	assignedCount := uint32(0)
 	for _, run := range runs {
@@ -38,12 +38,28 @@ func (s *Server) assign(ctx context.Context, runs []keypool.Run, idCount, batchC
 	return runs, read.deadline.Add(s.policy.AssignLifetime - requestTimeout), nil
 }
 
-func (s *Server) waitForKeys(ctx context.Context, deadline time.Time, idCount, batchCount uint32) ([]keypool.Run, error) {
+// takeCurrentKeys returns no locations that predate an acknowledged move.
+func (r linearizableRead) takeCurrentKeys(ctx context.Context, runs []keypool.Run, idCount, batchCount uint32) ([]keypool.Run, error) {
+	runs, err := r.server.takeKeys(ctx, r.deadline, runs, idCount, batchCount)
+	if !slices.ContainsFunc(runs, func(run keypool.Run) bool { return r.mayChangeReplicas(run.Volume) }) {
+		return runs, err
+	}
+	if err := r.waitForAll(ctx); err != nil {
+		return nil, err
+	}
+	// The pool skips a volume whose epoch has changed.
+	return r.server.takeKeys(ctx, r.deadline, runs[:0], idCount, batchCount)
+}
+
+func (s *Server) takeKeys(ctx context.Context, deadline time.Time, runs []keypool.Run, idCount, batchCount uint32) ([]keypool.Run, error) {
+	if runs = s.keys.Take(runs, idCount, batchCount); len(runs) > 0 {
+		return runs, nil
+	}
 	s.metrics.assignWaits.Inc()
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for s.keys.Wait(ctx) == nil {
-		if runs := s.keys.Take(nil, idCount, batchCount); len(runs) > 0 {
+		if runs = s.keys.Take(runs, idCount, batchCount); len(runs) > 0 {
 			return runs, nil
 		}
 		if s.controller.IsOutOfSpace() && !s.keys.HasUsableVolume() {

@@ -48,6 +48,11 @@ func (r linearizableRead) waitForAll(ctx context.Context) error {
 	return r.waitForSlots(ctx, r.round.Slots)
 }
 
+// mayChangeReplicas reports whether the round found a command on the volume's replica set.
+func (r linearizableRead) mayChangeReplicas(volume uint32) bool {
+	return r.round.FindConflictSlot(metadata.VolumeConflictKey(volume)) != 0
+}
+
 // getVolume returns a volume with its current replica set, or
 // metadata.ErrVolumeDropped, or an error for the caller.
 func (r linearizableRead) getVolume(ctx context.Context, id uint32) (*metadata.Volume, error) {

@@ -1,0 +1,28 @@
+package metaserver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// The round reports a change of every volume in a slot that the node never
+// applies, as a node sees it that reaches a majority but lags behind a move.
+func TestAssignDoesNotReturnAVolumeWithAnUnappliedMove(t *testing.T) {
+	c := startTestCluster(t, 3)
+	node := c.nodes[0]
+	const slot = 1 << 40
+	round := &replog.ReadRound{Slots: []uint64{slot}}
+	for id := range uint32(1000) {
+		round.Conflicts = append(round.Conflicts, replog.Conflict{Key: metadata.VolumeConflictKey(id), Slot: slot})
+	}
+	read := linearizableRead{node.Server, round, time.Now().Add(requestTimeout)}
+	_, err := read.takeCurrentKeys(t.Context(), nil, 1, 1)
+	require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
+	require.ErrorContains(t, err, "pending slots")
+}
