@@ -5,6 +5,8 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,17 +25,24 @@ import (
 type recordCommand struct {
 	Metadata  []string      `required:"" help:"HTTP addresses of all metadata nodes."`
 	Volume    []string      `required:"" help:"HTTP addresses of all volume servers."`
+	CAFile    string        `name:"ca-file" type:"existingfile" env:"SMALTI_CA_FILE" help:"Certificate authority of the cluster. Enables TLS."`
+	Token     string        `env:"SMALTI_TOKEN" help:"A token with the api scope, or with admin for --binary."`
 	Duration  time.Duration `default:"20m" help:"How long to load the cluster; SIGINT ends the load early."`
 	Rate      int           `default:"2000" help:"Scenarios per second, of about 3 requests each."`
 	LiveBytes int64         `default:"1073741824" help:"Stored size above which uploads are followed by deletes."`
 	Seed      uint64        `default:"1" help:"Seed of the load."`
-	Binary    string        `type:"existingfile" help:"The smalti binary. If set, the load includes moves, seals and compactions."`
+	Binary    string        `type:"existingfile" help:"The smalti binary. If set, the load includes moves, seals and compactions, with the credentials in the environment."`
 	History   string        `arg:"" help:"Path of the history to write."`
 }
 
 // Run loads the cluster, then reads every file from each of its replicas.
 func (c *recordCommand) Run() error {
+	tlsConfig, err := c.loadTLSConfig()
+	if err != nil {
+		return err
+	}
 	load, err := workload.New(workload.Config{
+		TLS: tlsConfig, Token: c.Token,
 		MetadataAddresses: c.Metadata, VolumeAddresses: c.Volume, Seed: c.Seed, Rate: c.Rate, MaxLiveBytes: c.LiveBytes, AdminBinary: c.Binary,
 	})
 	if err != nil {
@@ -47,20 +56,36 @@ func (c *recordCommand) Run() error {
 	return errors.Join(load.Audit(), load.Recorder.Snapshot().Save(c.History), load.Close())
 }
 
+func (c *recordCommand) loadTLSConfig() (*tls.Config, error) {
+	if c.CAFile == "" {
+		return nil, nil
+	}
+	certificate, err := os.ReadFile(c.CAFile)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(certificate) {
+		return nil, fmt.Errorf("--ca-file %s holds no PEM certificate", c.CAFile)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
+
 type checkCommand struct {
 	History string `arg:"" type:"existingfile" help:"A history that record wrote."`
-	Faults  string `type:"existingfile" help:"JSON array of {kind, start, end, addresses, outage, cut_start, cut_end}, with Unix times. Without it, only safety is checked."`
+	Faults  string `type:"existingfile" help:"JSON array of {kind, start, end, addresses, outage, causes_repair, cut_start, cut_end}, with Unix times. Without it, only safety is checked."`
 }
 
 // externalFault is a history.Fault with Unix times and node addresses.
 type externalFault struct {
-	Kind      string   `json:"kind"`
-	Start     float64  `json:"start"`
-	End       float64  `json:"end"`
-	Addresses []string `json:"addresses"`
-	Outage    bool     `json:"outage"`
-	CutStart  float64  `json:"cut_start"`
-	CutEnd    float64  `json:"cut_end"`
+	Kind         string   `json:"kind"`
+	Start        float64  `json:"start"`
+	End          float64  `json:"end"`
+	Addresses    []string `json:"addresses"`
+	Outage       bool     `json:"outage"`
+	CausesRepair bool     `json:"causes_repair"`
+	CutStart     float64  `json:"cut_start"`
+	CutEnd       float64  `json:"cut_end"`
 }
 
 // Run prints the report, and fails if it has violations.
@@ -98,7 +123,7 @@ func addFaults(recorded *history.History, path string) error {
 	}
 	for _, f := range faults {
 		fault := history.Fault{
-			Kind: f.Kind, Outage: f.Outage, Start: convertTime(f.Start), End: convertTime(f.End),
+			Kind: f.Kind, Outage: f.Outage, CausesRepair: f.CausesRepair, Start: convertTime(f.Start), End: convertTime(f.End),
 			CutStart: convertTime(f.CutStart), CutEnd: convertTime(f.CutEnd),
 		}
 		for _, address := range f.Addresses {
@@ -113,10 +138,26 @@ func addFaults(recorded *history.History, path string) error {
 	return nil
 }
 
+type printCommand struct {
+	History string        `arg:"" type:"existingfile" help:"A history that record or a failed test wrote."`
+	From    time.Duration `help:"Start of the period, from the start of the history."`
+	To      time.Duration `default:"1000h" help:"End of the period."`
+}
+
+// Run prints the period's faults and operations.
+func (c *printCommand) Run() error {
+	recorded, err := history.Load(c.History)
+	if err != nil {
+		return err
+	}
+	return recorded.Print(os.Stdout, c.From, c.To)
+}
+
 func main() {
 	var commands struct {
 		Record recordCommand `cmd:"" help:"Load a cluster and record its answers."`
 		Check  checkCommand  `cmd:"" help:"Check a history against the promises."`
+		Print  printCommand  `cmd:"" help:"Print a history as text."`
 	}
 	parsed := kong.Parse(&commands)
 	parsed.FatalIfErrorf(parsed.Run())

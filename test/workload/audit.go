@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	auditConcurrency = 32
+	minAuditConcurrency = 16
 	// A saved file that a healthy cluster cannot serve for auditTimeout counts
 	// as lost, whatever error the cluster gives.
 	auditTimeout       = 30 * time.Second
@@ -21,17 +21,11 @@ const (
 // Audit reads every file that the workload ever sent, deleted or not, from each
 // of its replicas. Every node must be up. The answers go to the history; Audit
 // itself fails only if some replica gives no definite answer.
-func (w *Workload) Audit() error { return w.AuditFrom(0) }
-
-// GetFileCount returns the number of files sent so far, for AuditFrom.
-func (w *Workload) GetFileCount() int { return len(w.files.listFiles()) }
-
-// AuditFrom is Audit without the first firstIndex files.
-func (w *Workload) AuditFrom(firstIndex int) error {
+func (w *Workload) Audit() error {
 	group, ctx := errgroup.WithContext(context.Background())
-	group.SetLimit(auditConcurrency)
+	group.SetLimit(w.getAuditConcurrency())
 	refreshed := map[uint32]bool{}
-	for _, f := range w.files.listFiles()[firstIndex:] {
+	for _, f := range w.files.listFiles() {
 		if ctx.Err() != nil {
 			break
 		}
@@ -44,6 +38,9 @@ func (w *Workload) AuditFrom(firstIndex int) error {
 	}
 	return group.Wait()
 }
+
+// getAuditConcurrency grows with the rate, as the number of files does.
+func (w *Workload) getAuditConcurrency() int { return minAuditConcurrency + w.config.Rate/25 }
 
 func (s *scenario) auditFile(f *file) error {
 	deadline := time.Now().Add(auditTimeout)
@@ -62,7 +59,7 @@ func (s *scenario) auditFile(f *file) error {
 func (w *Workload) DeleteFiles(liveBytes int64) error {
 	deadline := time.Now().Add(10 * auditTimeout)
 	var group errgroup.Group
-	for range auditConcurrency {
+	for range w.getAuditConcurrency() {
 		group.Go(func() error {
 			for w.GetLiveBytes() > liveBytes {
 				if time.Now().After(deadline) {

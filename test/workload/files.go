@@ -12,10 +12,12 @@ import (
 
 // file is a file id and the content that the workload sends to it.
 type file struct {
-	id      string
-	volume  uint32
-	key     uint64
-	content content
+	id     string
+	volume uint32
+	key    uint64
+	// uploadToken is empty in a cluster without credentials.
+	uploadToken string
+	content     content
 	// rival is other content that races for the same id; its size is 0 if
 	// there is none, and otherwise that of content.
 	rival content

@@ -17,8 +17,8 @@ type goClientDriver struct {
 	client   *client.Client
 }
 
-func newGoClientDriver(addresses []string, recorder *history.Recorder) (*goClientDriver, error) {
-	store, err := client.New(client.Config{Addresses: addresses})
+func newGoClientDriver(config Config, recorder *history.Recorder) (*goClientDriver, error) {
+	store, err := client.New(client.Config{Addresses: config.MetadataAddresses, TLS: config.TLS, Token: config.Token})
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,8 @@ func classifyError(err error) history.Outcome {
 		return history.OK
 	case errors.Is(err, client.ErrNotFound):
 		return history.NotFound
-	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrNoSpace), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrNoSpace), errors.Is(err, client.ErrUnauthorized),
+		errors.Is(err, context.DeadlineExceeded):
 		return history.Failed
 	default:
 		return history.Unexpected

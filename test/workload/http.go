@@ -2,10 +2,12 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"mime/multipart"
 	"net/http"
 	"net/url"
@@ -28,6 +30,7 @@ var (
 	uploadOutcomes = map[int]history.Outcome{
 		http.StatusCreated: history.OK, http.StatusConflict: history.Conflict, http.StatusGone: history.Gone,
 		http.StatusInsufficientStorage: history.Failed, http.StatusTemporaryRedirect: history.Redirected,
+		http.StatusUnauthorized: history.Failed, // the upload token has expired
 	}
 	readOutcomes = map[int]history.Outcome{
 		http.StatusOK: history.OK, http.StatusPartialContent: history.OK, http.StatusNotModified: history.OK,
@@ -43,13 +46,19 @@ var (
 type httpDriver struct {
 	recorder *history.Recorder
 	client   *http.Client
+	scheme   string
+	token    string
 	slots    sync.Map // node address to chan struct{}
 }
 
-func newHTTPDriver(recorder *history.Recorder) *httpDriver {
-	return &httpDriver{recorder: recorder, client: &http.Client{
+func newHTTPDriver(config Config, recorder *history.Recorder) *httpDriver {
+	scheme := "http://"
+	if config.TLS != nil {
+		scheme = "https://"
+	}
+	return &httpDriver{recorder: recorder, scheme: scheme, token: config.Token, client: &http.Client{
 		Timeout:       requestTimeout,
-		Transport:     &http.Transport{MaxIdleConnsPerHost: maxRequestsPerNode, DisableCompression: true},
+		Transport:     &http.Transport{MaxIdleConnsPerHost: maxRequestsPerNode, DisableCompression: true, TLSClientConfig: config.TLS},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 }
@@ -60,6 +69,7 @@ type exchange struct {
 	method    string
 	path      string
 	header    http.Header
+	token     string // overrides the driver's
 	body      []byte
 	outcomes  map[int]history.Outcome
 	// parseSuccess completes the operation from a successful answer.
@@ -135,11 +145,14 @@ func (d *httpDriver) getSlots(address string) chan struct{} {
 }
 
 func (d *httpDriver) roundTrip(address string, e exchange) (*http.Response, []byte, error) {
-	request, err := http.NewRequest(e.method, "http://"+address+e.path, bytes.NewReader(e.body))
+	request, err := http.NewRequest(e.method, d.scheme+address+e.path, bytes.NewReader(e.body))
 	if err != nil {
 		return nil, nil, err
 	}
-	request.Header = e.header.Clone()
+	maps.Copy(request.Header, e.header)
+	if token := cmp.Or(e.token, d.token); token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
 	response, err := d.client.Do(request)
 	if err != nil {
 		return nil, nil, errors.Unwrap(err) // drops the URL
@@ -174,6 +187,7 @@ func (d *httpDriver) assign(address string, count int) (files []*file, replicas 
 			var answer struct {
 				FileID   string     `json:"fid"`
 				URL      string     `json:"url"`
+				Token    string     `json:"auth"`
 				Count    int        `json:"count"`
 				Replicas []location `json:"replicas"`
 			}
@@ -185,6 +199,9 @@ func (d *httpDriver) assign(address string, count int) (files []*file, replicas 
 			}
 			if files, err = parseBatch(answer.FileID, count); err != nil {
 				return err
+			}
+			for _, f := range files {
+				f.uploadToken = answer.Token
 			}
 			operation.Volume, operation.Key, operation.Count = files[0].volume, files[0].key, uint16(count)
 			replicas, operation.Replicas, err = d.describeReplicas(append(answer.Replicas, location{answer.URL}))
@@ -237,7 +254,7 @@ func (d *httpDriver) lookUp(address string, f *file, kind history.Kind) (outcome
 
 func (d *httpDriver) upload(address string, f *file, c content, useMultipart bool) history.Outcome {
 	e := exchange{operation: f.newOperation(history.Upload), method: http.MethodPut, path: "/" + f.id, body: c.generateBytes(), outcomes: uploadOutcomes}
-	e.operation.Content = computeDigest(e.body)
+	e.operation.Content, e.token = computeDigest(e.body), f.uploadToken
 	if useMultipart {
 		e.method = http.MethodPost
 		e.body, e.header = encodeMultipart(e.body)

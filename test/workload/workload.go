@@ -9,6 +9,7 @@ package workload
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -32,6 +33,10 @@ const (
 type Config struct {
 	// The HTTP addresses (host:port) of the nodes.
 	MetadataAddresses, VolumeAddresses []string
+	// TLS and Token are the credentials of a cluster that has them. The token
+	// needs the api scope.
+	TLS   *tls.Config
+	Token string
 	// Seed fixes each scenario's choices, though not their interleaving.
 	Seed uint64
 	// Rate is the number of scenarios per second, of about 3 requests each.
@@ -43,7 +48,8 @@ type Config struct {
 	// MaxFileSize caps the file size; the default is 1 MiB. The mean is 5 KiB.
 	MaxFileSize int
 	// AdminBinary is the path of the smalti binary. If it is set, the load
-	// includes moves, seals and compactions.
+	// includes moves, seals and compactions; the binary takes its credentials
+	// from the environment.
 	AdminBinary string
 }
 
@@ -68,11 +74,11 @@ func New(config Config) (*Workload, error) {
 	config.MaxLiveBytes = cmp.Or(config.MaxLiveBytes, 256<<20)
 	config.MaxFileSize = cmp.Or(config.MaxFileSize, 1<<20)
 	recorder := history.NewRecorder()
-	goClient, err := newGoClientDriver(config.MetadataAddresses, recorder)
+	goClient, err := newGoClientDriver(config, recorder)
 	if err != nil {
 		return nil, err
 	}
-	return &Workload{Recorder: recorder, config: config, files: newFileTable(), http: newHTTPDriver(recorder), goClient: goClient}, nil
+	return &Workload{Recorder: recorder, config: config, files: newFileTable(), http: newHTTPDriver(config, recorder), goClient: goClient}, nil
 }
 
 // Close releases the workload's connections.
