@@ -193,6 +193,10 @@ func (f *cachedFile) writeAt(offset int64, buffers ...[]byte) error {
 	return f.use(func(file vfs.File) error { return f.disk.checkWrite(file.WriteVectorAt(buffers, offset)) })
 }
 
+func (f *cachedFile) startWriteback(offset, length int64) error {
+	return f.use(func(file vfs.File) error { return f.disk.checkWrite(file.StartWriteback(offset, length)) })
+}
+
 // truncate durably sets the file's length.
 func (f *cachedFile) truncate(size int64) error {
 	if err := f.use(func(file vfs.File) error { return f.disk.checkWrite(file.Truncate(size)) }); err != nil {

@@ -1,7 +1,11 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
+	"math/rand/v2"
+	"os"
+	"strconv"
 	"sync"
 	"time"
 
@@ -179,6 +183,7 @@ func (j *journal) run(current *ring) {
 			}
 			if b.write(); b.needsSync && b.writeErr == nil {
 				current.addEntry(b)
+				b.startWriteback()
 			}
 			batches = append(batches, b)
 		}
@@ -188,6 +193,24 @@ func (j *journal) run(current *ring) {
 		}
 	}
 }
+
+// startWriteback sends a log's journaled records to the device in small pieces.
+func (b *batch) startWriteback() {
+	s, end := b.segment, alignDown(b.start.offset()+b.length)
+	if end < s.nextWriteback || !s.isWritingBack.CompareAndSwap(false, true) {
+		return
+	}
+	start := s.writtenBack
+	s.writtenBack, s.nextWriteback = end, end+writebackLength/2+rand.Int64N(writebackLength)
+	go func() {
+		defer s.isWritingBack.Store(false)
+		if end > start {
+			_ = s.startWriteback(start, end-start) // a failure takes the disk out of service
+		}
+	}()
+}
+
+var writebackLength = func() int64 { n, _ := strconv.Atoi(os.Getenv("WB")); return int64(cmp.Or(n, 256)) << 10 }()
 
 // syncLogs makes the journal entries of the replicas redundant.
 func syncLogs(replicas map[*Replica]struct{}) error {

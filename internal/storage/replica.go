@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -52,6 +53,9 @@ type segment struct {
 	number uint32
 	// usedBytes is its length minus punched holes. Guarded by Replica.mutex.
 	usedBytes int64
+	// writtenBack and nextWriteback are offsets that belong to the batch in progress.
+	writtenBack, nextWriteback int64
+	isWritingBack              atomic.Bool
 }
 
 func (d *Disk) newReplica(id ReplicaID, segmentNumbers []uint32) *Replica {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -70,6 +71,7 @@ func createRing(d *Disk) (*ring, error) {
 	}
 	r := &ring{disk: d, file: d.newCachedFile(journalFileName), frame: vfs.AllocateAligned(maxFrameLength)[:frameHeaderSize], replicas: map[*Replica]struct{}{}}
 	r.file.flags = vfs.Direct
+	r.offset = alignDown(rand.Int64N(journalHalfSize))
 	d.space.adjust(journalSize)
 	err := r.file.create()
 	if err == nil {

@@ -9,8 +9,6 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // initialWriterBufferSize keeps a slow upload small until it has sent this much.
@@ -197,7 +195,5 @@ func (r *Replica) appendChunk(h header, payload []byte, class spaceClass) (locat
 		return 0, err
 	}
 	// Otherwise the next small append would wait for all chunks to be written.
-	return at, last.use(func(file vfs.File) error {
-		return r.disk.checkWrite(file.StartWriteback(at.offset(), chunkRecordSize))
-	})
+	return at, last.startWriteback(at.offset(), chunkRecordSize)
 }

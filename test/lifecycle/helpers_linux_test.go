@@ -27,7 +27,7 @@ import (
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
-const waitTimeout = 2 * time.Minute
+const waitTimeout = time.Minute
 
 var httpClient = &http.Client{
 	Transport:     &http.Transport{MaxIdleConnsPerHost: 64},
@@ -81,7 +81,13 @@ func startFixture(t *testing.T, options cluster.Options) *fixture {
 	c := cluster.Start(t, options)
 	store, err := client.New(client.Config{Addresses: cluster.ListAddresses(c.MetadataNodes)})
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = store.Close() })
+	t.Cleanup(func() {
+		_ = store.Close()
+		if t.Failed() {
+			volumes, _ := c.NewCommand("admin", "volumes").CombinedOutput()
+			t.Logf("%.5000s", volumes)
+		}
+	})
 	return &fixture{c, t, store}
 }
 
@@ -243,6 +249,11 @@ func sumSizes(files []file) (totalBytes int64) {
 func (f *fixture) waitForCopies(nodes []*cluster.Node, live []file, maxRatio float64) {
 	f.t.Helper()
 	for _, node := range nodes {
+		defer func() {
+			if f.t.Failed() {
+				f.t.Logf("%s has %v", node.Name(), listFiles(node, "*"))
+			}
+		}()
 		f.waitUntil(fmt.Sprintf("%s stores 1 to %g times %d live bytes", node.Name(), maxRatio, sumSizes(live)), func() bool {
 			ratio := float64(measureFiles(node, "*")) / float64(sumSizes(live))
 			return ratio >= 1 && ratio <= maxRatio && !isCompacting(node)
