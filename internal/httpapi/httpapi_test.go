@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -51,6 +52,10 @@ func TestUnsupportedParametersAreRefusedByName(t *testing.T) {
 // startReplica answers with status after it has read the body.
 func startReplica(t *testing.T, status int) Location {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/healthz" {
+			WriteJSON(w, r, http.StatusOK, struct{}{})
+			return
+		}
 		size, err := io.Copy(io.Discard, r.Body)
 		if err != nil || status != http.StatusCreated {
 			WriteErrorStatus(w, status, "refused")
@@ -67,6 +72,10 @@ func TestSubmit(t *testing.T) {
 	stopped := httptest.NewServer(nil)
 	stopped.Close()
 	down := Location{URL: stopped.Listener.Addr().String()}
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // It never accepts, as in a paused process.
+	require.NoError(t, err)
+	defer listener.Close()
+	paused := Location{URL: listener.Addr().String()}
 	const small, large = 100, 3 * maxReplayedSize
 
 	for name, test := range map[string]struct {
@@ -75,14 +84,16 @@ func TestSubmit(t *testing.T) {
 		assignments    [][]Location
 		expectedStatus int
 	}{
-		"small body is sent again":          {small, false, [][]Location{{down, sealed, working}}, http.StatusCreated},
-		"sealed volume gets a new id":       {small, false, [][]Location{{sealed}, {working}}, http.StatusCreated},
-		"large body skips a dead replica":   {large, false, [][]Location{{down, working}}, http.StatusCreated},
-		"large body is never sent in part":  {large, false, [][]Location{{sealed, working}}, http.StatusServiceUnavailable},
-		"refusal reaches the client":        {small, false, [][]Location{{full, working}}, http.StatusInsufficientStorage},
-		"every replica fails":               {small, false, [][]Location{{down}, {sealed}}, http.StatusServiceUnavailable},
-		"truncated small body is not saved": {small, true, nil, http.StatusBadRequest},
-		"truncated large body is not saved": {large, true, [][]Location{{working}}, http.StatusBadRequest},
+		"small body is sent again":           {small, false, [][]Location{{down, sealed, working}}, http.StatusCreated},
+		"small body passes a paused replica": {small, false, [][]Location{{paused, working}}, http.StatusCreated},
+		"large body skips a paused replica":  {large, false, [][]Location{{paused, working}}, http.StatusCreated},
+		"sealed volume gets a new id":        {small, false, [][]Location{{sealed}, {working}}, http.StatusCreated},
+		"large body skips a dead replica":    {large, false, [][]Location{{down, working}}, http.StatusCreated},
+		"large body is never sent in part":   {large, false, [][]Location{{sealed, working}}, http.StatusServiceUnavailable},
+		"refusal reaches the client":         {small, false, [][]Location{{full, working}}, http.StatusInsufficientStorage},
+		"every replica fails":                {small, false, [][]Location{{down}, {sealed}}, http.StatusServiceUnavailable},
+		"truncated small body is not saved":  {small, true, nil, http.StatusBadRequest},
+		"truncated large body is not saved":  {large, true, [][]Location{{working}}, http.StatusBadRequest},
 	} {
 		t.Run(name, func(t *testing.T) {
 			assignCount := 0

@@ -3,13 +3,10 @@ package httpapi
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,11 +19,14 @@ const (
 	maxReplayedSize = 1 << 20
 	// maxSubmitCount bounds the memory of those buffers.
 	maxSubmitCount = 1024
-	// replayTimeout bounds an attempt with a buffered body, so that a paused replica does not block the submit.
-	replayTimeout = 5 * time.Second
+	// hedgeDelay is how long a replica may be silent before the next one is tried too.
+	hedgeDelay = 100 * time.Millisecond
+	// hedgeTimeout bounds the wait for any replica of a file id.
+	hedgeTimeout = 5 * time.Second
 	// maxAssignCount is how many file ids a submit tries.
 	maxAssignCount = 2
-	maxReplySize   = 64 << 10
+	// sealedMarker is in the text of a 503 after which no replica accepts the file id.
+	sealedMarker = "assign a new"
 )
 
 // Location is the address of a replica, as host:port.
@@ -57,10 +57,9 @@ type SubmitHandler struct {
 }
 
 type uploadReply struct {
-	Name  string `json:"name"`
-	Size  int64  `json:"size"`
-	ETag  string `json:"eTag"`
-	Error string `json:"error"`
+	Name string `json:"name"`
+	Size int64  `json:"size"`
+	ETag string `json:"eTag"`
 }
 
 type submitReply struct {
@@ -75,160 +74,146 @@ func (h *SubmitHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !RequireMethod(w, r, http.MethodPost) {
 		return
 	}
-	defer h.activeCount.Add(-1)
-	if h.activeCount.Add(1) > maxSubmitCount {
-		WriteError(w, rpc.Errorf(rpc.Unavailable, "overloaded: %d submits are in progress", maxSubmitCount))
-		return
-	}
-	body, err := h.acceptRequest(w, r)
+	reply, err := h.submitFile(w, r)
 	if err != nil {
 		WriteError(w, err)
 		return
 	}
-	var failure error
-	for range maxAssignCount {
-		assignment, err := h.Assign(r.Context())
-		if err != nil {
-			WriteError(w, err)
-			return
-		}
-		for _, replica := range assignment.Replicas {
-			status, reply, err := h.forwardUpload(r, body, assignment, replica.URL)
-			switch {
-			case body.readErr != nil:
-				WriteError(w, rpc.Errorf(rpc.InvalidArgument, "truncated body: %v", body.readErr))
-				return
-			case err != nil:
-				failure = err
-			case status == http.StatusCreated:
-				WriteJSON(w, r, status, submitReply{
-					ETag: reply.ETag, FileID: assignment.FileID, FileName: reply.Name,
-					FileURL: replica.PublicURL + "/" + assignment.FileID, Size: reply.Size,
-				})
-				return
-			case status == http.StatusServiceUnavailable:
-				failure = errors.New(reply.Error)
-			default:
-				WriteErrorStatus(w, status, reply.Error)
-				return
-			}
-			if body.isConsumed {
-				WriteError(w, rpc.Errorf(rpc.Unavailable, "upload to %s failed: %v", replica.URL, failure))
-				return
-			}
-		}
-	}
-	WriteError(w, rpc.Errorf(rpc.Unavailable, "upload failed at every replica: %v", failure))
+	WriteJSON(w, r, http.StatusCreated, reply)
 }
 
-func (h *SubmitHandler) acceptRequest(w http.ResponseWriter, r *http.Request) (*submitBody, error) {
-	if err := h.Auth.Authorize(r, auth.ScopeAPI); err != nil {
-		return nil, err
-	}
-	if _, err := ParseQuery(r); err != nil {
-		return nil, err
-	}
-	source := &stallLimitedReader{body: r.Body, controller: http.NewResponseController(w)}
-	prefix, err := io.ReadAll(io.LimitReader(source, maxReplayedSize+1))
-	if err != nil {
-		return nil, rpc.Errorf(rpc.InvalidArgument, "truncated body: %v", err)
-	}
-	body := &submitBody{prefix: prefix}
-	if len(prefix) > maxReplayedSize {
-		body.remainder = source
-	}
-	return body, nil
-}
-
-// submitBody can be sent again until an attempt has read past prefix.
-type submitBody struct {
-	prefix    []byte
-	remainder io.Reader // nil if prefix is the whole body
-
-	isConsumed bool
-	readErr    error
+// submission is what the attempts of one submit share. A hedged attempt may outlive the handler, so it
+// holds no part of the request except remainder, which only one attempt at a time reads.
+type submission struct {
+	client *http.Client
+	scheme string
+	header http.Header
+	size   int64
+	prefix []byte
+	// remainder is nil if prefix is the whole body.
+	remainder *streamedBody
 }
 
 // forwardedHeaders describe the content. So do SeaweedFS's "Seaweed-" headers.
 var forwardedHeaders = []string{"Content-Type", "Content-Md5", "Content-Encoding", "Content-Disposition"}
 
-func (h *SubmitHandler) forwardUpload(r *http.Request, body *submitBody, assignment Assignment, address string) (int, uploadReply, error) {
-	ctx := r.Context()
-	var reader io.Reader = bytes.NewReader(body.prefix)
-	if body.remainder == nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, replayTimeout)
-		defer cancel()
-	} else {
-		remainder := &remainderReader{body: body}
-		defer remainder.detach()
-		reader = io.MultiReader(reader, remainder)
+func (h *SubmitHandler) submitFile(w http.ResponseWriter, r *http.Request) (reply submitReply, err error) {
+	if err := h.Auth.Authorize(r, auth.ScopeAPI); err != nil {
+		return reply, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, GetScheme(r)+"://"+address+"/"+assignment.FileID, reader)
-	if err != nil {
-		return 0, uploadReply{}, err
+	if _, err := ParseQuery(r); err != nil {
+		return reply, err
 	}
-	if body.remainder != nil {
-		request.ContentLength = r.ContentLength
+	defer h.activeCount.Add(-1)
+	if h.activeCount.Add(1) > maxSubmitCount {
+		return reply, rpc.Errorf(rpc.Unavailable, "overloaded: %d submits are in progress", maxSubmitCount)
 	}
+	s := &submission{client: h.Client, scheme: GetScheme(r), header: make(http.Header), size: r.ContentLength}
 	for name, values := range r.Header {
 		if slices.Contains(forwardedHeaders, name) || strings.HasPrefix(name, "Seaweed-") {
-			request.Header[name] = slices.Clone(values)
+			s.header[name] = slices.Clone(values)
 		}
 	}
-	if assignment.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+assignment.Token)
+	body := &streamedBody{source: r.Body, controller: http.NewResponseController(w)}
+	if s.prefix, err = io.ReadAll(io.LimitReader(body, maxReplayedSize+1)); err != nil {
+		return reply, err
 	}
-	response, err := h.Client.Do(request)
+	upload := s.uploadBuffered
+	if len(s.prefix) > maxReplayedSize {
+		s.remainder, upload = body, s.uploadStreamed
+	}
+	for range maxAssignCount {
+		var assignment Assignment
+		if assignment, err = h.Assign(r.Context()); err != nil {
+			return reply, err
+		}
+		if reply, err = upload(r.Context(), assignment); !isRetryable(err) || body.isConsumed {
+			break
+		}
+	}
+	return reply, err
+}
+
+func isRetryable(err error) bool { return rpc.CodeOf(err).IsNodeSpecific() }
+
+// uploadBuffered may send the body to several replicas, which is safe: they save the same content once.
+func (s *submission) uploadBuffered(ctx context.Context, assignment Assignment) (submitReply, error) {
+	return hedgeReplicas(ctx, assignment.Replicas, func(ctx context.Context, replica Location) (submitReply, error) {
+		return s.forwardUpload(ctx, assignment, replica, bytes.NewReader(s.prefix))
+	})
+}
+
+// uploadStreamed can send the body only once, so it first finds a replica that answers.
+func (s *submission) uploadStreamed(ctx context.Context, assignment Assignment) (submitReply, error) {
+	replica, err := hedgeReplicas(ctx, assignment.Replicas, func(ctx context.Context, replica Location) (Location, error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.scheme+"://"+replica.URL+"/healthz", nil)
+		if err != nil {
+			return replica, err
+		}
+		return replica, ExchangeJSON(s.client, request, "", new(struct{}))
+	})
 	if err != nil {
-		return 0, uploadReply{}, err
+		return submitReply{}, err
 	}
-	defer response.Body.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reader := &attemptReader{body: s.remainder, watchdog: time.AfterFunc(StallTimeout, cancel)}
+	reply, err := s.forwardUpload(ctx, assignment, replica, io.MultiReader(bytes.NewReader(s.prefix), reader))
+	reader.detach()
+	if readErr := s.remainder.err; err != nil && readErr != nil && readErr != io.EOF {
+		return reply, readErr
+	}
+	return reply, err
+}
+
+func (s *submission) forwardUpload(ctx context.Context, assignment Assignment, replica Location, body io.Reader) (submitReply, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.scheme+"://"+replica.URL+"/"+assignment.FileID, body)
+	if err != nil {
+		return submitReply{}, err
+	}
+	request.Header = s.header.Clone()
+	if s.remainder != nil {
+		request.ContentLength = s.size
+	}
 	var reply uploadReply
-	err = json.NewDecoder(io.LimitReader(response.Body, maxReplySize)).Decode(&reply)
-	return response.StatusCode, reply, err
+	err = ExchangeJSON(s.client, request, assignment.Token, &reply)
+	return submitReply{
+		ETag: reply.ETag, FileID: assignment.FileID, FileName: reply.Name, FileURL: replica.PublicURL + "/" + assignment.FileID, Size: reply.Size,
+	}, err
 }
 
-// remainderReader gives one attempt access to the client's body. http.Transport may still read after
-// Do has returned, and such a read must not take bytes from the next attempt or outlive the handler.
-type remainderReader struct {
-	mu   sync.Mutex
-	body *submitBody // nil once detached
-}
-
-func (r *remainderReader) Read(buffer []byte) (int, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.body == nil {
-		return 0, io.ErrClosedPipe
+// hedgeReplicas starts attempt for the next replica whenever hedgeDelay passes or an attempt fails in a way
+// that another replica might not. It returns the first other outcome.
+func hedgeReplicas[T any](ctx context.Context, replicas []Location, attempt func(context.Context, Location) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, hedgeTimeout)
+	defer cancel()
+	type outcome struct {
+		value T
+		err   error
 	}
-	r.body.isConsumed = true
-	size, err := r.body.remainder.Read(buffer)
-	if err != nil && err != io.EOF {
-		r.body.readErr = err
+	outcomes := make(chan outcome, len(replicas))
+	last := outcome{err: rpc.Errorf(rpc.Unavailable, "the assign returned no replica")}
+	for startedCount, failedCount := 0, 0; failedCount < len(replicas); {
+		var hedge <-chan time.Time
+		if startedCount < len(replicas) {
+			replica := replicas[startedCount]
+			go func() {
+				value, err := attempt(ctx, replica)
+				outcomes <- outcome{value, err}
+			}()
+			startedCount, hedge = startedCount+1, time.After(hedgeDelay)
+		}
+		select {
+		case last = <-outcomes:
+			if !isRetryable(last.err) {
+				return last.value, last.err
+			}
+			failedCount++
+			if strings.Contains(last.err.Error(), sealedMarker) {
+				return last.value, last.err
+			}
+		case <-hedge:
+		}
 	}
-	return size, err
-}
-
-func (r *remainderReader) detach() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.body = nil
-}
-
-// stallLimitedReader lets a body take any time, as long as it makes progress.
-type stallLimitedReader struct {
-	body       io.Reader
-	controller *http.ResponseController
-	hasEnded   bool
-}
-
-func (r *stallLimitedReader) Read(buffer []byte) (int, error) {
-	if r.hasEnded {
-		return 0, io.EOF
-	}
-	_ = r.controller.SetReadDeadline(time.Now().Add(StallTimeout)) // A closed connection fails the read too.
-	size, err := r.body.Read(buffer)
-	r.hasEnded = err == io.EOF
-	return size, err
+	return last.value, last.err
 }

@@ -4,9 +4,6 @@ package statuspage
 import (
 	"context"
 	"embed"
-	"encoding/json"
-	"fmt"
-	"io"
 	"net/http"
 	"path"
 	"strings"
@@ -18,7 +15,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
-	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
@@ -27,7 +23,6 @@ const (
 	// A node without a majority must still report in time, so its readiness check ends earlier.
 	reportTimeout    = 700 * time.Millisecond
 	readinessTimeout = 400 * time.Millisecond
-	maxErrorSize     = 4 << 10
 )
 
 //go:embed assets
@@ -133,21 +128,5 @@ func FetchJSON(ctx context.Context, client *http.Client, url, token string, resu
 	if err != nil {
 		return err
 	}
-	if token != "" {
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return rpc.Errorf(rpc.Unavailable, "%w", err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		reply := httpapi.ErrorReply{Error: response.Status}
-		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorSize)).Decode(&reply) // Another server's body leaves the status.
-		return rpc.Errorf(rpc.Code(response.StatusCode), "%s: %s", request.Host, reply.Error)
-	}
-	if err := json.NewDecoder(response.Body).Decode(result); err != nil {
-		return fmt.Errorf("decode the reply of %s: %w", request.Host, err)
-	}
-	return nil
+	return httpapi.ExchangeJSON(client, request, token, result)
 }

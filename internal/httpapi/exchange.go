@@ -1,0 +1,37 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const maxErrorSize = 4 << 10
+
+// ExchangeJSON sends request to a node, with token if that is not empty, and decodes a successful reply into
+// result. The rpc.Code of its error is the reply's status, or Unavailable if there is no complete reply.
+func ExchangeJSON(client *http.Client, request *http.Request, token string, result any) error {
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return rpc.Errorf(rpc.Unavailable, "%w", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode < http.StatusMultipleChoices {
+		if err := json.NewDecoder(response.Body).Decode(result); err != nil {
+			return rpc.Errorf(rpc.Unavailable, "decode the reply of %s: %w", request.Host, err)
+		}
+		return nil
+	}
+	reply := ErrorReply{Error: response.Status}
+	_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorSize)).Decode(&reply) // Another server's body leaves the status.
+	code := rpc.Code(response.StatusCode)
+	if response.StatusCode < http.StatusBadRequest {
+		code = rpc.Unavailable // A redirect: the node no longer has the replica.
+	}
+	return rpc.Errorf(code, "%s: %s", request.Host, reply.Error)
+}
