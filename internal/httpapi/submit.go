@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -160,7 +161,7 @@ func (s *submission) uploadStreamed(ctx context.Context, assignment Assignment) 
 	reader := &attemptReader{body: s.remainder, watchdog: time.AfterFunc(StallTimeout, cancel)}
 	reply, err := s.forwardUpload(ctx, assignment, replica, io.MultiReader(bytes.NewReader(s.prefix), reader))
 	reader.detach()
-	if readErr := s.remainder.err; err != nil && readErr != nil && readErr != io.EOF {
+	if readErr := s.remainder.err; err != nil && readErr != nil && !errors.Is(readErr, io.EOF) {
 		return reply, readErr
 	}
 	return reply, err

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -23,7 +24,7 @@ func (b *streamedBody) Read(buffer []byte) (size int, _ error) {
 		return 0, b.err
 	}
 	_ = b.controller.SetReadDeadline(time.Now().Add(StallTimeout)) // A closed connection fails the read too.
-	if size, b.err = b.source.Read(buffer); b.err != nil && b.err != io.EOF {
+	if size, b.err = b.source.Read(buffer); b.err != nil && !errors.Is(b.err, io.EOF) {
 		b.err = rpc.Errorf(rpc.InvalidArgument, "truncated body: %w", b.err)
 	}
 	return size, b.err

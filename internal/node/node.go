@@ -95,8 +95,8 @@ func (n *Node) serve(ctx context.Context, listener net.Listener, h *handler) err
 			return err
 		case err := <-serverResult:
 			stopService()
-			<-serviceResult
-			return fmt.Errorf("accept connections: %w", err)
+			serviceErr := <-serviceResult
+			return errors.Join(fmt.Errorf("accept connections: %w", err), serviceErr)
 		case <-ctx.Done():
 			n.drain(h, server)
 			stopService()
