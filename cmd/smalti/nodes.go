@@ -101,7 +101,7 @@ type volumeCommand struct {
 	Rack           string      `help:"Rack of this server. Replicas are placed in different racks."`
 	Host           string      `help:"Machine of this server, the failure domain when there are no racks. Default: the host of --address."`
 	MaxFileSize    config.Size `default:"16GiB" help:"Largest file. A larger upload gets 413."`
-	MemoryLimit    config.Size `default:"256MiB" help:"Limit on file content in memory. Requests past it get 503."`
+	MemoryLimit    config.Size `default:"512MiB" help:"Limit on file content in memory. Requests past it get 503."`
 	RepairRate     config.Size `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
 	CompactionRate config.Size `default:"32MiB" help:"Bytes per second and disk that compaction may copy."`
 	ScrubRate      config.Size `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
