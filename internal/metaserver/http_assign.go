@@ -20,7 +20,7 @@ import (
 // assignment is one new file id.
 type assignment struct {
 	id        fileid.ID
-	target    *keypool.Target
+	route     *keypool.Route
 	token     string
 	expiresAt time.Time
 }
@@ -33,7 +33,7 @@ func (s *Server) assignOne(ctx context.Context, batchCount uint32) (assignment, 
 	}
 	run := runs[0]
 	return assignment{
-		id: run.Signer.Sign(run.FirstKey, uint8(batchCount)), target: run.Target, expiresAt: expiresAt,
+		id: run.Signer.Sign(run.FirstKey, uint8(batchCount)), route: run.Route, expiresAt: expiresAt,
 		token: s.environment.Auth.IssueUploadToken(run.Volume, run.FirstKey, expiresAt),
 	}, nil
 }
@@ -43,7 +43,7 @@ func (s *Server) assignForSubmit(ctx context.Context) (httpapi.Assignment, error
 	if err != nil {
 		return httpapi.Assignment{}, err
 	}
-	return httpapi.Assignment{FileID: assigned.id.String(), Token: assigned.token, Replicas: convertLocations(assigned.target.Locations)}, nil
+	return httpapi.Assignment{FileID: assigned.id.String(), Token: assigned.token, Replicas: convertLocations(assigned.route.Locations)}, nil
 }
 
 var replyBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -102,7 +102,7 @@ func (a assignment) appendJSON(buffer []byte) []byte {
 		buffer = append(append(append(buffer, `,"auth":"`...), a.token...), '"')
 	}
 	// The object of the locations continues this one.
-	return append(append(append(buffer, ','), a.target.EncodedLocations[1:]...), '\n')
+	return append(append(append(buffer, ','), a.route.EncodedLocations[1:]...), '\n')
 }
 
 // encodeLocations returns the part of an assign reply that is the same for a whole volume.

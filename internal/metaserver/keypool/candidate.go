@@ -61,7 +61,6 @@ func (p *Pool) listCandidates() []candidate {
 		}
 	}
 	slices.SortStableFunc(usable, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
-	preferDisjointVolumes(usable)
 	return usable
 }
 
@@ -115,44 +114,25 @@ func (p *Pool) hasSpace(replica metadata.Replica, sizeBytes uint64) bool {
 	})
 }
 
-// preferDisjointVolumes moves to the front those healthy candidates that share no
-// server with an earlier one. The order depends on replicated state alone, so all
-// nodes activate the same volumes, and a server has as few of them as possible.
-func preferDisjointVolumes(candidates []candidate) {
-	usedServers := make(map[uint32]bool)
-	disjointCount := 0
-	for position, c := range candidates {
-		if c.rank != rankHealthy {
-			break
-		}
-		if slices.ContainsFunc(c.Replicas, func(replica metadata.Replica) bool { return usedServers[replica.Server] }) {
-			continue
-		}
-		for _, replica := range c.Replicas {
-			usedServers[replica.Server] = true
-		}
-		copy(candidates[disjointCount+1:position+1], candidates[disjointCount:position])
-		candidates[disjointCount] = c
-		disjointCount++
-	}
-}
-
 // updateTarget returns the target of c, which is previous if nothing changed.
 func (p *Pool) updateTarget(previous *Target, c *candidate) *Target {
 	if previous != nil && previous.epoch == c.Epoch && previous.available == c.available {
 		return previous
 	}
-	target := &Target{Volume: c.ID, Signer: fileid.NewSigner(c.ID, c.Secret[:]), epoch: c.Epoch, available: c.available}
-	// The first replica coordinates the uploads. One per volume batches best, and
-	// the rotation by volume id spreads that work over the servers.
-	for _, expected := range []bool{true, false} {
-		for offset := range c.Replicas {
-			index := (int(c.ID) + offset) % len(c.Replicas)
-			if isAvailable := c.available&(1<<index) != 0; isAvailable == expected {
-				target.Locations = append(target.Locations, p.config.State.Server(c.Replicas[index].Server).Location)
-			}
+	var available, unavailable []*protocol.Location
+	for offset := range c.Replicas {
+		// The rotation by volume id spreads the coordinators over the servers.
+		index := (int(c.ID) + offset) % len(c.Replicas)
+		if location := p.config.State.Server(c.Replicas[index].Server).Location; c.available&(1<<index) != 0 {
+			available = append(available, location)
+		} else {
+			unavailable = append(unavailable, location)
 		}
 	}
-	target.EncodedLocations = p.config.EncodeLocations(target.Locations)
+	target := &Target{Volume: c.ID, Signer: fileid.NewSigner(c.ID, c.Secret[:]), epoch: c.Epoch, available: c.available}
+	for first := range max(1, len(available)) {
+		locations := slices.Concat(available[first:], available[:first], unavailable)
+		target.routes = append(target.routes, Route{locations, p.config.EncodeLocations(locations)})
+	}
 	return target
 }

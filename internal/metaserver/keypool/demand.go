@@ -16,6 +16,10 @@ const (
 	filesPerSecondPerVolume = 2500
 	bytesPerSecondPerVolume = 32 << 20
 	minActiveCount          = 2
+	// Below lightLoadFilesPerSecond, few uploads would share an fsync anyway. They are
+	// spread over more volumes, because they may be large and their reads may be many.
+	lightLoadFilesPerSecond = 500
+	lightLoadActiveCount    = 16
 
 	// initialFileSize is assumed until a heartbeat has reported files.
 	initialFileSize  = 16 << 10
@@ -26,8 +30,11 @@ const (
 
 // demand estimates the traffic that a node will see in the next seconds.
 type demand struct {
-	updateTime    time.Time
-	keysPerSecond float64
+	updateTime time.Time
+	// keysPerSecond are assigned by this node, and commitsPerSecond by all nodes.
+	keysPerSecond, commitsPerSecond float64
+	// committedCounts has the count of each writable volume at the last update.
+	committedCounts map[uint32]uint32
 	// fileSize is the mean size of the files in writable volumes.
 	fileSize   float64
 	batchCount int
@@ -38,13 +45,28 @@ func newDemand() demand {
 	return demand{updateTime: time.Now(), fileSize: initialFileSize, batchCount: 1}
 }
 
-func (d *demand) recordAssigns(now time.Time, keyCount, largestBatch int) {
+func (d *demand) recordTraffic(now time.Time, keyCount, largestBatch int, commitCount int) {
 	decay := math.Exp(-now.Sub(d.updateTime).Seconds() / rateTimeConstant.Seconds())
 	d.keysPerSecond = d.keysPerSecond*decay + float64(keyCount)/rateTimeConstant.Seconds()
+	d.commitsPerSecond = d.commitsPerSecond*decay + float64(commitCount)/rateTimeConstant.Seconds()
 	d.updateTime = now
 	if largestBatch >= d.batchCount || now.Sub(d.batchTime) > batchRetention {
 		d.batchCount, d.batchTime = max(1, largestBatch), now
 	}
+}
+
+// countNewCommits returns the number of files that were committed since the last call.
+func (d *demand) countNewCommits(candidates []candidate) (commitCount int) {
+	counts := make(map[uint32]uint32, len(candidates))
+	for index := range candidates {
+		c := &candidates[index]
+		if previous, found := d.committedCounts[c.ID]; found {
+			commitCount += max(0, int(c.CommittedCount)-int(previous))
+		}
+		counts[c.ID] = c.CommittedCount
+	}
+	d.committedCounts = counts
+	return commitCount
 }
 
 // recordFiles updates the mean file size. A small sample moves it only in part.
@@ -61,10 +83,12 @@ func (d *demand) getTargetCount() int {
 	return min(maxHeldCount, max(minHeldCount, int(d.keysPerSecond*prefetchDuration.Seconds())))
 }
 
-// getActiveCount returns the number of volumes to rotate over, on the assumption
-// that each of nodeCount nodes sees the same traffic.
-func (d *demand) getActiveCount(nodeCount int) int {
-	filesPerSecond := d.keysPerSecond * float64(nodeCount)
-	volumeCount := max(filesPerSecond/filesPerSecondPerVolume, filesPerSecond*d.fileSize/bytesPerSecondPerVolume)
-	return max(minActiveCount, int(math.Ceil(volumeCount)))
+// getActiveCount returns the number of volumes to rotate over.
+func (d *demand) getActiveCount() int {
+	filesPerSecond := max(d.keysPerSecond, d.commitsPerSecond)
+	volumeCount := int(math.Ceil(max(filesPerSecond/filesPerSecondPerVolume, filesPerSecond*d.fileSize/bytesPerSecondPerVolume)))
+	if filesPerSecond < lightLoadFilesPerSecond {
+		return max(lightLoadActiveCount, volumeCount)
+	}
+	return max(minActiveCount, volumeCount)
 }

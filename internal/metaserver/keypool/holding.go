@@ -14,13 +14,19 @@ const maxRangeCount = 64
 type Target struct {
 	Volume uint32
 	Signer fileid.Signer
-	// Locations lists the replicas, the available ones first.
+
+	// routes has one element for each replica that may coordinate uploads.
+	routes    []Route
+	epoch     uint64
+	available uint8
+}
+
+// Route is an order of a volume's replicas, the available ones first. Clients
+// upload to the first, which coordinates the others.
+type Route struct {
 	Locations []*protocol.Location
 	// EncodedLocations is the result of Config.EncodeLocations.
 	EncodedLocations []byte
-
-	epoch     uint64
-	available uint8
 }
 
 // keyRange is the keys from first up to, but excluding, end.
@@ -30,6 +36,8 @@ type keyRange struct{ first, end uint32 }
 type holding struct {
 	target *Target
 	ranges []keyRange
+	// routeIndex selects one of target.routes, modulo their number.
+	routeIndex int
 }
 
 func (h *holding) add(added keyRange) {

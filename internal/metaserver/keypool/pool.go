@@ -30,7 +30,7 @@ type Config struct {
 	State       *metadata.State
 	Log         Log
 	IsReachable func(server uint32) bool
-	// EncodeLocations runs once for each Target, so that replies need not repeat the work.
+	// EncodeLocations runs once for each Route, so that replies need not repeat the work.
 	EncodeLocations func([]*protocol.Location) []byte
 	// NodeCount is the number of metadata nodes, each of which has a pool.
 	NodeCount int
@@ -52,6 +52,9 @@ type Pool struct {
 	sources     []source
 	activeCount int
 	rotation    int
+	// isSaturated is set when the load exceeds one active volume per disk. One
+	// coordinator per volume batches best, but then all replicas take turns.
+	isSaturated bool
 	// takenCount and largestBatch describe the calls since the last refresh.
 	takenCount, largestBatch int
 	heldCount                int
@@ -70,6 +73,7 @@ type source struct {
 // Run is IDCount consecutive ids of one volume.
 type Run struct {
 	*Target
+	*Route
 	FirstKey, IDCount uint32
 }
 
@@ -129,7 +133,10 @@ func (p *Pool) takeFromSource(position int, idCount, batchCount uint32) (run Run
 	// A new epoch may be a drain, a move or a key floor; the next refresh decides.
 	current := p.config.State.Volume(source.target.Volume)
 	if current != nil && current.Epoch == source.target.epoch {
-		run.Target = source.target
+		if p.isSaturated {
+			source.routeIndex++
+		}
+		run.Target, run.Route = source.target, &source.target.routes[source.routeIndex%len(source.target.routes)]
 		run.FirstKey, run.IDCount = source.take(min(idCount, maxRunLength), batchCount, source.keyLimit)
 		if source.hasKeyBelow(source.keyLimit) {
 			return run, false

@@ -175,7 +175,10 @@ func TestAllNodesUseTheSameFewVolumes(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		c.createVolumes(40, 30<<30)
 		c.update(func() {})
-		fileCounts, _ := c.runUploads(1000, 2*time.Second)
+		fileCounts, _ := c.runUploads(1000, 100*time.Millisecond)
+		require.Len(t, fileCounts, testServerCount/metadata.ReplicaCount, "a light load uses every disk")
+		c.runUploads(3000, time.Second)
+		fileCounts, _ = c.runUploads(3000, time.Second)
 		require.Len(t, fileCounts, minActiveCount)
 	})
 }

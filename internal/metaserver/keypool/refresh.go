@@ -56,12 +56,16 @@ func (p *Pool) proposeGrant(requests []*metadata.KeyRequest) {
 // refresh adds granted, rebuilds the sources, and returns the keys that are missing.
 func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
 	candidates := p.listCandidates()
+	commitCount := p.demand.countNewCommits(candidates)
+	desiredCount, copysetCount := p.demand.getActiveCount(), countCopysets(candidates)
+	activeCount := max(1, min(desiredCount, copysetCount))
+	spreadCandidates(p.config.State, candidates, max(activeCount, lightLoadActiveCount)+standbyCount)
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.demand.recordAssigns(time.Now(), p.takenCount, p.largestBatch)
+	p.demand.recordTraffic(time.Now(), p.takenCount, p.largestBatch, commitCount)
 	p.takenCount, p.largestBatch = 0, 0
-	p.activeCount = p.demand.getActiveCount(p.config.NodeCount)
+	p.activeCount, p.isSaturated = activeCount, desiredCount > copysetCount
 	for _, keys := range granted {
 		if p.holdings[keys.Volume] == nil {
 			p.holdings[keys.Volume] = new(holding)
