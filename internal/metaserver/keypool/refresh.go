@@ -57,15 +57,13 @@ func (p *Pool) proposeGrant(requests []*metadata.KeyRequest) {
 func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
 	candidates := p.listCandidates()
 	commitCount := p.demand.countNewCommits(candidates)
-	desiredCount, copysetCount := p.demand.getActiveCount(), countCopysets(candidates)
-	activeCount := max(1, min(desiredCount, copysetCount))
-	spreadCandidates(p.config.State, candidates, max(activeCount, lightLoadActiveCount)+standbyCount)
+	activeCount, isSaturated := spreadCandidates(p.config.State, candidates, p.demand.getActiveCount())
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.demand.recordTraffic(time.Now(), p.takenCount, p.largestBatch, commitCount)
 	p.takenCount, p.largestBatch = 0, 0
-	p.activeCount, p.isSaturated = activeCount, desiredCount > copysetCount
+	p.activeCount, p.isSaturated = max(1, activeCount), isSaturated
 	for _, keys := range granted {
 		if p.holdings[keys.Volume] == nil {
 			p.holdings[keys.Volume] = new(holding)

@@ -7,43 +7,61 @@ import (
 	"github.com/mosaic-lens/smalti/internal/metadata"
 )
 
-// hostLimits are the passes of spreadCandidates: the number of chosen volumes
-// that a host may have in each.
-var hostLimits = []int{1, 2, 3, 4, 6, 8, math.MaxInt}
-
-// spreadCandidates moves to the front up to count healthy candidates that share
-// no disk and as few hosts as possible. The order depends on replicated state
-// alone, and a larger count only extends it, so all nodes prefer the same volumes.
-func spreadCandidates(state *metadata.State, candidates []candidate, count int) {
-	usedDisks, hostLoads := make(map[uint64]bool), make(map[string]int)
-	chosenCount := 0
-	for _, hostLimit := range hostLimits {
-		isTaken := func(replica metadata.Replica) bool {
-			return usedDisks[replica.Disk] || hostLoads[state.Server(replica.Server).Host] >= hostLimit
-		}
-		for position := chosenCount; position < len(candidates) && chosenCount < count; position++ {
-			if candidates[position].rank != rankHealthy || slices.ContainsFunc(candidates[position].Replicas, isTaken) {
-				continue
-			}
-			chosen := candidates[position]
-			for _, replica := range chosen.Replicas {
-				usedDisks[replica.Disk] = true
-				hostLoads[state.Server(replica.Server).Host]++
-			}
-			copy(candidates[chosenCount+1:position+1], candidates[chosenCount:position])
-			candidates[chosenCount] = chosen
-			chosenCount++
-		}
-	}
+// spreader chooses the active volumes by moving them to the front of candidates.
+// Its order depends on replicated state alone, and a larger count only extends
+// it, so all nodes prefer the same volumes.
+type spreader struct {
+	state       *metadata.State
+	candidates  []candidate
+	chosenCount int
+	diskLoads   map[uint64]int
+	hostLoads   map[string]int
 }
 
-// countCopysets returns the number of volumes that give each disk of the best-ranked candidates one replica.
-func countCopysets(candidates []candidate) int {
-	disks := make(map[uint64]bool)
-	for index := 0; index < len(candidates) && candidates[index].rank == candidates[0].rank; index++ {
-		for _, replica := range candidates[index].Replicas {
-			disks[replica.Disk] = true
+// maxDiskLoad is the number of active volumes on a disk that an even load may take.
+const maxDiskLoad = 3
+
+// spreadCandidates activates desiredCount volumes on distinct disks and on as
+// many hosts as possible. If there are too few, the cluster is saturated, and it
+// activates the set that leaves the least load on the busiest disk.
+func spreadCandidates(state *metadata.State, candidates []candidate, desiredCount int) (activeCount int, isSaturated bool) {
+	s := spreader{state: state, candidates: candidates, diskLoads: make(map[uint64]int), hostLoads: make(map[string]int)}
+	for _, hostLimit := range []int{1, 2, 3, 4, 6, 8, math.MaxInt} {
+		s.choose(desiredCount+standbyCount, 1, hostLimit)
+	}
+	if s.chosenCount >= desiredCount {
+		return desiredCount, false
+	}
+	activeCount, diskLoad := s.chosenCount, 1
+	for diskLimit := 2; diskLimit <= maxDiskLoad; diskLimit++ {
+		s.choose(desiredCount, diskLimit, math.MaxInt)
+		// Each additional volume on a disk costs fsyncs, so it must gain over a tenth.
+		if 10*s.chosenCount*diskLoad > 11*activeCount*diskLimit {
+			activeCount, diskLoad = s.chosenCount, diskLimit
 		}
 	}
-	return (len(disks) + metadata.ReplicaCount - 1) / metadata.ReplicaCount
+	return activeCount, true
+}
+
+// choose adds best-ranked candidates, up to count in all, within the limits of volumes per disk and host.
+func (s *spreader) choose(count, diskLimit, hostLimit int) {
+	isLoaded := func(replica metadata.Replica) bool {
+		return s.diskLoads[replica.Disk] >= diskLimit || s.hostLoads[s.state.Server(replica.Server).Host] >= hostLimit
+	}
+	for position := s.chosenCount; position < len(s.candidates) && s.chosenCount < count; position++ {
+		if s.candidates[position].rank != s.candidates[0].rank {
+			return
+		}
+		if slices.ContainsFunc(s.candidates[position].Replicas, isLoaded) {
+			continue
+		}
+		chosen := s.candidates[position]
+		for _, replica := range chosen.Replicas {
+			s.diskLoads[replica.Disk]++
+			s.hostLoads[s.state.Server(replica.Server).Host]++
+		}
+		copy(s.candidates[s.chosenCount+1:position+1], s.candidates[s.chosenCount:position])
+		s.candidates[s.chosenCount] = chosen
+		s.chosenCount++
+	}
 }

@@ -1,0 +1,47 @@
+package keypool
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/metaserver/internal/statetest"
+	"github.com/mosaic-lens/smalti/internal/replog"
+)
+
+func TestSpreadCandidates(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		copysets     [][]uint32
+		desiredCount int
+		expected     []uint32
+	}{
+		"distinct hosts come first":  {[][]uint32{{1, 2, 3}, {11, 12, 13}, {4, 5, 6}}, 2, []uint32{1, 3}},
+		"then distinct disks":        {[][]uint32{{1, 2, 3}, {1, 4, 5}, {11, 12, 13}}, 2, []uint32{1, 3}},
+		"no disk gets a double load": {[][]uint32{{1, 2, 3}, {1, 2, 3}, {4, 5, 6}, {7, 8, 9}}, 100, []uint32{1, 3, 4}},
+		"unless that uses more disks": {
+			[][]uint32{{1, 2, 3}, {4, 1, 2}, {3, 4, 1}, {2, 3, 4}}, 100, []uint32{1, 2, 3, 4},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := metadata.New(1)
+			for server := uint32(1); server <= 13; server++ {
+				registration := statetest.NewRegistration(server, "first")
+				registration.Request.Host = string(rune('a' + server%10))
+				state.ApplyOrdered(uint64(server), replog.ProcessID{}, metadata.Encode(registration))
+			}
+			var candidates []candidate
+			for _, servers := range testCase.copysets {
+				id := state.NextVolumeID()
+				state.ApplyOrdered(100, replog.ProcessID{}, metadata.Encode(statetest.NewCreation(id, 1<<20, servers...)))
+				candidates = append(candidates, candidate{VolumeStatus: metadata.VolumeStatus{Volume: state.Volume(id)}})
+			}
+			activeCount, _ := spreadCandidates(state, candidates, testCase.desiredCount)
+			var active []uint32
+			for _, c := range candidates[:activeCount] {
+				active = append(active, c.ID)
+			}
+			require.Equal(t, testCase.expected, active)
+		})
+	}
+}
