@@ -54,6 +54,11 @@ func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, er
 	if err != nil {
 		return nil, Errorf(Unavailable, "%w", err)
 	}
+	if stream == "" {
+		// Calls on a closed connection have failed. Without this, the kernel would
+		// still deliver them, seconds late, when a partition heals.
+		_ = socket.(*net.TCPConn).SetLinger(0)
+	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
