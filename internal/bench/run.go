@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +18,8 @@ import (
 const (
 	closedLoopConcurrency = 256
 	openLoopConcurrency   = 4096
+	// gcPercent keeps the generator's garbage collector out of the measured latency.
+	gcPercent = 800
 )
 
 // errNoFile skips an operation that has no file to act on.
@@ -44,6 +46,7 @@ func (c *Command) Measure(ctx context.Context, config client.Config, onStart fun
 		return nil, err
 	}
 	defer store.Close()
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	r := &run{Command: c, driver: store, seed: cmp.Or(c.Seed, rand.Uint64()), ids: idSet{suffixLength: suffixLength}}
 	if c.Mix.needsFiles() {
 		err := r.forEach(ctx, c.Preload, func(ctx context.Context, index int) error {
@@ -89,68 +92,6 @@ func (r *run) forEach(ctx context.Context, count int, visit func(context.Context
 		})
 	}
 	return group.Wait()
-}
-
-func (r *run) generateLoad(ctx context.Context) {
-	concurrency := closedLoopConcurrency
-	getSendTime := func() (time.Time, bool) { return time.Now(), ctx.Err() == nil }
-	if r.Rate > 0 {
-		concurrency = openLoopConcurrency
-		sendTimes := make(chan time.Time, 1<<16)
-		go r.schedule(ctx, sendTimes)
-		getSendTime = func() (time.Time, bool) {
-			sendTime, ok := <-sendTimes
-			return sendTime, ok
-		}
-	}
-	var workers sync.WaitGroup
-	for index := range cmp.Or(r.Concurrency, concurrency) {
-		workers.Go(func() { r.work(rand.New(rand.NewPCG(r.seed, uint64(index))), getSendTime) })
-	}
-	workers.Wait()
-}
-
-// schedule emits every send time of the run, even if the workers fall behind.
-func (r *run) schedule(ctx context.Context, sendTimes chan<- time.Time) {
-	defer close(sendTimes)
-	first := r.recorder.start.Add(-r.Warmup)
-	for index := 0.0; !errors.Is(ctx.Err(), context.Canceled); index++ {
-		offset := time.Duration(index * float64(time.Second) / float64(r.Rate))
-		if offset >= r.Warmup+r.Duration {
-			return
-		}
-		time.Sleep(time.Until(first.Add(offset)))
-		sendTimes <- first.Add(offset)
-	}
-}
-
-// sharedDeadlineSlack is how long a worker reuses a context. A timer for each
-// operation would cost more than an assign does.
-const sharedDeadlineSlack = 100 * time.Millisecond
-
-func (r *run) work(random *rand.Rand, getSendTime func() (time.Time, bool)) {
-	samples := make([]sample, 0, 256)
-	ctx, cancel := context.Background(), func() {}
-	for sendTime, ok := getSendTime(); ok; sendTime, ok = getSendTime() {
-		if deadline, _ := ctx.Deadline(); deadline.Before(sendTime.Add(r.Timeout)) {
-			cancel()
-			ctx, cancel = context.WithDeadline(context.Background(), sendTime.Add(r.Timeout+sharedDeadlineSlack))
-		}
-		result := sample{operation: r.Mix.draw(random), offset: sendTime.Sub(r.recorder.start), err: ctx.Err()}
-		if result.err == nil {
-			result.size, result.err = r.perform(ctx, result.operation, random)
-		}
-		if errors.Is(result.err, errNoFile) {
-			continue
-		}
-		result.latency = time.Since(sendTime)
-		if samples = append(samples, result); len(samples) == cap(samples) {
-			r.recorder.add(samples)
-			samples = samples[:0]
-		}
-	}
-	cancel()
-	r.recorder.add(samples)
 }
 
 // perform runs and verifies one operation, and returns the bytes of content that it moved.
