@@ -75,8 +75,8 @@ func (q *heartbeatQueue) signal() {
 }
 
 // takeBatch removes all heartbeats. The oldest one keeps its statuses, and then the
-// smallest ones up to maxStatusesPerBatch. If the others waited instead, they
-// would time out and be sent to every node again, and no report would complete.
+// smallest ones up to maxStatusesPerBatch. If the others waited instead, their
+// servers could look unreachable, and would hedge the heartbeat to more nodes.
 func (q *heartbeatQueue) takeBatch() []heartbeatCall {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
