@@ -81,7 +81,7 @@ func (c *commitCall) finishStep() {
 }
 
 func (c *commitCall) needsWait(file uint64) bool {
-	return c.round.FindConflictSlot(file) != 0 || c.server.state.FileState(protocol.UnpackFile(file)) != metadata.Saved
+	return !c.isSavedAndSettled(protocol.UnpackFile(file))
 }
 
 func (c *commitCall) waitForStates(ctx context.Context) (states []protocol.FileState, err error) {

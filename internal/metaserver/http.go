@@ -57,7 +57,7 @@ func (s *Server) serveHTTPLookup(w http.ResponseWriter, r *http.Request) error {
 	volumeText := strings.TrimSpace(parameters.Get("volumeId"))
 	if fileText := strings.TrimSpace(parameters.Get("fileId")); fileText != "" {
 		volumeText, _, _ = strings.Cut(fileText, ",")
-		response, err = s.serveLookup(r.Context(), &protocol.LookupRequest{FileId: fileText})
+		response, err = s.lookUp(r.Context(), &protocol.LookupRequest{FileId: fileText})
 	} else {
 		volumeText, _, _ = strings.Cut(volumeText, ",")
 		response, err = s.lookUpVolumeText(r.Context(), volumeText)
@@ -79,7 +79,7 @@ func (s *Server) lookUpVolumeText(ctx context.Context, text string) (*protocol.L
 	if err != nil {
 		return nil, rpc.Errorf(rpc.NotFound, "expected the parameter fileId, or a decimal volumeId instead of %.64q", text)
 	}
-	response, err := s.lookUpVolume(ctx, uint32(id))
+	response, err := s.lookUp(ctx, &protocol.LookupRequest{Volume: uint32(id)})
 	if response.GetDropped() {
 		return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found: it was dropped after its last file was deleted", id)
 	}
@@ -106,7 +106,7 @@ func (s *Server) serveRedirect(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	response, err := s.lookUpVolume(r.Context(), id.Volume)
+	response, err := s.lookUp(r.Context(), &protocol.LookupRequest{Volume: id.Volume})
 	switch {
 	case err != nil:
 		return err

@@ -3,60 +3,92 @@ package metaserver
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
-func (s *Server) serveLookup(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+// lookup is the lookup of a volume or, if isFile is set, of a saved file.
+type lookup struct {
+	fileid.ID
+	isFile bool
+	// isVerified is set if the id's MAC is known to be right.
+	isVerified bool
+}
+
+func (s *Server) parseLookup(request *protocol.LookupRequest) (lookup, error) {
 	if request.FileId == "" {
-		return s.lookUpVolume(ctx, request.Volume)
+		return lookup{ID: fileid.ID{Volume: request.Volume}}, nil
 	}
 	id, err := fileid.Parse(request.FileId)
 	if err != nil {
-		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
+		return lookup{}, rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
-	return s.lookUpFile(ctx, id)
+	return lookup{ID: id, isFile: true, isVerified: verifyID(s.state.Volume(id.Volume), id)}, nil
 }
 
-func (s *Server) lookUpVolume(ctx context.Context, id uint32) (*protocol.LookupResponse, error) {
-	s.metrics.lookups.Inc()
-	read, err := s.runReadRound(ctx)
-	if err != nil {
-		return nil, err
-	}
-	volume, err := read.getVolume(ctx, id)
-	if errors.Is(err, metadata.ErrVolumeDropped) {
-		return &protocol.LookupResponse{Dropped: true}, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return s.listLocations(volume)
+func verifyID(volume *metadata.Volume, id fileid.ID) bool {
+	return volume != nil && fileid.NewSigner(volume.ID, volume.Secret[:]).Verify(id)
 }
 
-func (s *Server) lookUpFile(ctx context.Context, id fileid.ID) (*protocol.LookupResponse, error) {
-	s.metrics.lookups.Inc()
-	read, err := s.runReadRound(ctx)
+// serveLookup answers from the log's callback unless the lookup may have to wait.
+func (s *Server) serveLookup(request *protocol.LookupRequest, responder rpc.Responder[protocol.LookupResponse]) {
+	l, err := s.parseLookup(request)
 	if err != nil {
-		return nil, err
+		responder.Reply(nil, err)
+		return
 	}
-	volume, err := read.getVolume(ctx, id.Volume)
-	if err != nil && !errors.Is(err, metadata.ErrVolumeDropped) {
-		return nil, err
-	}
-	// One message for all causes, so that a forged id reveals nothing about its key.
-	state := metadata.NotSaved
-	if volume != nil && fileid.NewSigner(volume.ID, volume.Secret[:]).Verify(id) {
-		if state, err = read.getFileState(ctx, id.Volume, id.Key()); err != nil {
-			return nil, err
+	deadline := time.Now().Add(requestTimeout)
+	s.log.StartRead(func(round *replog.ReadRound, err error) {
+		switch read := (linearizableRead{s, round, deadline}); {
+		case err != nil:
+			responder.Reply(nil, err)
+		case read.isVolumeSettled(l.Volume) && (!l.isFile || l.isVerified && read.isSavedAndSettled(l.Volume, l.Key())):
+			responder.Reply(read.finishLookup(responder.Context(), l))
+		default:
+			go func() { responder.Reply(read.finishLookup(responder.Context(), l)) }()
 		}
+	})
+}
+
+// lookUp is the blocking form of serveLookup.
+func (s *Server) lookUp(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	l, err := s.parseLookup(request)
+	if err != nil {
+		return nil, err
 	}
-	if state != metadata.Saved {
-		return nil, rpc.Errorf(rpc.NotFound, "file %s not found: it was deleted, was never saved, or its id was never issued", id)
+	read, err := s.runReadRound(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return s.listLocations(volume)
+	return read.finishLookup(ctx, l)
+}
+
+func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol.LookupResponse, error) {
+	r.server.metrics.lookups.Inc()
+	volume, err := r.getVolume(ctx, l.Volume)
+	switch {
+	case err != nil && !errors.Is(err, metadata.ErrVolumeDropped):
+		return nil, err
+	case l.isFile:
+		state := metadata.NotSaved
+		if volume != nil && (l.isVerified || verifyID(volume, l.ID)) {
+			if state, err = r.getFileState(ctx, l.Volume, l.Key()); err != nil {
+				return nil, err
+			}
+		}
+		// One message for all causes, so that a forged id reveals nothing about its key.
+		if state != metadata.Saved {
+			return nil, rpc.Errorf(rpc.NotFound, "file %s not found: it was deleted, was never saved, or its id was never issued", l.ID)
+		}
+	case volume == nil:
+		return &protocol.LookupResponse{Dropped: true}, nil
+	}
+	return r.server.listLocations(volume)
 }
 
 // listLocations returns the servers that have the volume, reachable ones first.

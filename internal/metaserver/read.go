@@ -53,6 +53,16 @@ func (r linearizableRead) mayChangeReplicas(volume uint32) bool {
 	return r.round.FindConflictSlot(metadata.VolumeConflictKey(volume)) != 0
 }
 
+// isVolumeSettled reports that getVolume would not wait.
+func (r linearizableRead) isVolumeSettled(id uint32) bool {
+	return id < r.server.state.NextVolumeID() && !r.mayChangeReplicas(id)
+}
+
+// isSavedAndSettled reports that getFileState would return Saved without waiting.
+func (r linearizableRead) isSavedAndSettled(volume, key uint32) bool {
+	return r.round.FindConflictSlot(protocol.PackFile(volume, key)) == 0 && r.server.state.FileState(volume, key) == metadata.Saved
+}
+
 // getVolume returns a volume with its current replica set, or
 // metadata.ErrVolumeDropped, or an error for the caller.
 func (r linearizableRead) getVolume(ctx context.Context, id uint32) (*metadata.Volume, error) {

@@ -90,7 +90,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 func (s *Server) registerProcedures() {
 	server := s.environment.RPC
 	protocol.Assign.Handle(server, s.serveAssign)
-	protocol.Lookup.Handle(server, s.serveLookup)
+	protocol.Lookup.HandleInline(server, s.serveLookup)
 	protocol.Members.Handle(server, s.serveMembers)
 	protocol.Register.Handle(server, s.serveRegister)
 	protocol.Heartbeat.HandleInline(server, s.serveHeartbeat)

@@ -64,10 +64,13 @@ func TestEveryNodeSeesAcknowledgedWrites(t *testing.T) {
 
 		require.Equal(t, metadata.Saved, c.commitFile(third, id))
 		require.Equal(t, http.StatusOK, c.send(first, http.MethodGet, path).Status)
+		require.Len(t, call(c, third, protocol.Lookup, &protocol.LookupRequest{FileId: id.String()}).Locations, 3)
 		record := call(c, second, protocol.LookupFiles, &protocol.LookupFilesRequest{Files: packFile(id)}).Records[0]
 		require.Len(t, record.Holders, 2)
 
 		call(c, first, protocol.Delete, &protocol.DeleteRequest{Files: packFile(id)})
+		_, err := protocol.Lookup.Call(t.Context(), c.nodes[third].client, &protocol.LookupRequest{FileId: id.String()})
+		require.Contains(t, []rpc.Code{rpc.NotFound, rpc.Unavailable}, rpc.CodeOf(err))
 		changes := call(c, second, protocol.Sync, &protocol.SyncRequest{Server: 1, Cursor: cursor})
 		require.Contains(t, append(changes.Tombstones, changes.PendingDeletes...), packFile(id)[0])
 		require.Equal(t, http.StatusNotFound, c.send(third, http.MethodGet, path).Status)
