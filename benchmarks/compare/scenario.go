@@ -42,6 +42,7 @@ var scenarios = []scenario{
 		{"cut", 15 * time.Second, isolateNode},
 		{"heal", 18 * time.Second, func(*cluster) error { return runNFT("delete table ip smalti_compare") }},
 	}},
+	{"servers-600", 600, onlyClient, "--rate 40000 --concurrency 16384 --sizes 512B-16KiB --warmup 3s --read-back", nil},
 	{"failover", 12, everyProtocol, "--rate 4000 --duration 30s --interval 250ms --timeout 5s", []fault{{"kill", 5 * time.Second, killNode}}},
 	{"upload-4k", 12, everyProtocol, "--sizes 4KiB --concurrency 1024", nil},
 	{"upload-64k", 12, everyProtocol, "--sizes 64KiB --concurrency 128", nil},
