@@ -73,7 +73,7 @@ func (c *Client) send(request *http.Request, replica *rpc.Client, expectedStatus
 	watchdog := time.AfterFunc(pingInterval, func() {
 		for ctx.Err() == nil {
 			if err := replica.Probe(ctx, pingTimeout); err != nil && canCancel() {
-				cancel(fmt.Errorf("the server stopped answering: %v", err))
+				cancel(fmt.Errorf("the server stopped answering: %s", err.Error()))
 			}
 			time.Sleep(pingInterval)
 		}

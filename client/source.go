@@ -75,15 +75,19 @@ type sourceReader struct {
 func (r *sourceReader) Read(buffer []byte) (int, error) {
 	count, err := r.readNext(buffer)
 	r.offset += int64(count)
-	if err == io.EOF && r.offset < r.source.head.Size() {
+	// An error that only wraps io.EOF is a truncation, not the end of the content.
+	if err == io.EOF { //nolint:errorlint // See above.
+		if r.offset >= r.source.head.Size() {
+			return count, io.EOF
+		}
 		err = io.ErrUnexpectedEOF
 	}
-	if err != nil && err != io.EOF {
-		failure := &sourceError{err}
-		r.failure.Store(failure)
-		return count, failure
+	if err == nil {
+		return count, nil
 	}
-	return count, err
+	failure := &sourceError{err}
+	r.failure.Store(failure)
+	return count, failure
 }
 
 func (r *sourceReader) readNext(buffer []byte) (int, error) {

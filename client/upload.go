@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"sync"
 
@@ -70,7 +72,7 @@ func (c *Client) Put(ctx context.Context, assignment Assignment, content io.Read
 		return FileInfo{}, exportError("put "+assignment.ID, err)
 	}
 	var info FileInfo
-	var finalError error
+	var finalError error // Of an attempt that cannot be repeated.
 	err = c.callReplicas(ctx, id, func(replicas []*rpc.Client) (err error) {
 		info, err = c.put(ctx, target{id, assignment.Token, &destination{replicas: replicas}}, body, attributes)
 		if !body.isRepeatable() {
@@ -78,12 +80,10 @@ func (c *Client) Put(ctx context.Context, assignment Assignment, content io.Read
 		}
 		return err
 	})
-	if err == errVolumeDropped { //nolint:errorlint // The sentinel is never wrapped here.
-		err = rpc.Errorf(rpc.Gone, "%v", err)
-	} else if err == nil {
-		err = finalError
+	if errors.Is(err, errVolumeDropped) {
+		err = rpc.Errorf(rpc.Gone, "%s", err.Error())
 	}
-	return info, exportError("put "+assignment.ID, err)
+	return info, exportError("put "+assignment.ID, cmp.Or(err, finalError))
 }
 
 var inlineBuffers = sync.Pool{New: func() any { return new([]byte) }}
