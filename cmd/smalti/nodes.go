@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"syscall"
@@ -20,6 +21,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/volumeserver"
 )
+
+const metadataGCPercent = 50
 
 type metadataFlags struct {
 	node.Config
@@ -87,6 +90,10 @@ func (c *metadataCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Most of a large heap is bitmaps, which a collection does not scan. Collecting
+	// twice as often is cheap, and saves 750 MiB at 4 billion files.
+	debug.SetGCPercent(metadataGCPercent)
+	c.Flags.GCHeadroom *= 100 / metadataGCPercent
 	return runNode(ctx, &c.Flags.Config, func(environment node.Environment) (node.Service, error) {
 		server, err := metaserver.New(serverConfig, environment)
 		return statuspage.Wrap(server, serverConfig.ClusterID, environment), err

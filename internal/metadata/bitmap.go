@@ -25,6 +25,8 @@ const (
 // collector does not scan the contents.
 type bitmap struct {
 	blocks []block
+	// isShared is set if another bitmap may refer to blocks, which are then read-only.
+	isShared bool
 }
 
 type block struct {
@@ -65,8 +67,11 @@ func (b *bitmap) contains(key uint32) bool {
 
 // addWord joins word into the set and returns the bits that were not set before.
 func (b *bitmap) addWord(wordIndex uint32, word uint64) (added uint64) {
-	if word == 0 {
+	if added = word &^ b.getWord(wordIndex); added == 0 {
 		return 0
+	}
+	if b.isShared {
+		*b = bitmap{blocks: slices.Clone(b.blocks)}
 	}
 	position, found := b.findBlock(wordIndex / wordsPerBlock)
 	if !found {
@@ -76,10 +81,16 @@ func (b *bitmap) addWord(wordIndex uint32, word uint64) (added uint64) {
 		}
 		b.blocks = slices.Insert(b.blocks, position, block{index: wordIndex / wordsPerBlock})
 	}
-	stored := &b.blocks[position].words[wordIndex%wordsPerBlock]
-	added = word &^ *stored
-	*stored |= word
+	b.blocks[position].words[wordIndex%wordsPerBlock] |= added
 	return added
+}
+
+// shareIfEqual makes b use the memory of other until either of them changes.
+func (b *bitmap) shareIfEqual(other *bitmap) {
+	if slices.Equal(b.blocks, other.blocks) {
+		other.isShared = true
+		*b = *other
+	}
 }
 
 // allWords yields the index and the bits of each nonzero word, in key order.

@@ -43,6 +43,18 @@ func TestBitmapCostsNothingForUnusedKeys(t *testing.T) {
 	require.Equal(t, 1, cap(set.blocks))
 }
 
+func TestSharedBitmapsChangeIndependently(t *testing.T) {
+	var first, second bitmap
+	first.addWord(0, 1)
+	second.addWord(0, 1)
+	second.shareIfEqual(&first)
+	require.Same(t, &first.blocks[0], &second.blocks[0])
+	first.addWord(0, 2)
+	second.addWord(0, 4)
+	second.shareIfEqual(&first)
+	require.Equal(t, []uint64{3, 5}, []uint64{first.getWord(0), second.getWord(0)})
+}
+
 func TestDecodeBitmapRejectsBadBlocks(t *testing.T) {
 	var set bitmap
 	set.addWord(0, 1)

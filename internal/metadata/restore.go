@@ -127,6 +127,13 @@ func (r *restorer) putVolume(id uint32, value []byte) error {
 	if err := entry.decodeCommutativeState(&record); err != nil {
 		return err
 	}
+	// Both states are in memory until Install, and most of their bitmaps are equal.
+	if current := r.state.current.Load().volumes.get(id); current != nil {
+		current.mutex.Lock()
+		entry.committed.shareIfEqual(&current.committed)
+		entry.deleted.shareIfEqual(&current.deleted)
+		current.mutex.Unlock()
+	}
 	if record.Ordered != nil {
 		volume, err := decodeOrderedVolume(id, record.Ordered)
 		if err != nil {
