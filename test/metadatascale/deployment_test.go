@@ -55,11 +55,16 @@ func startDeployment(t *testing.T, size size) *deployment {
 		size.serverCount, size.volumeCount, uint64(size.volumeCount)*uint64(size.filesPerVolume), time.Since(start).Seconds())
 
 	cluster.Restart(d.nodes...)
+	start = time.Now()
 	d.restartServers()
 	d.connectServers()
 	t.Cleanup(func() { d.disconnectServers() })
 	d.waitUntilCurrent()
-	d.waitUntilChecked()
+	t.Logf("cold start: servers current after %.1f s", time.Since(start).Seconds())
+	// A reconnection ends the reading of bitmaps, which a steady state does not have.
+	d.disconnectServers()
+	d.connectServers()
+	d.waitUntilCurrent()
 	d.verifyLoadedFiles()
 	return d
 }
@@ -74,7 +79,7 @@ func (d *deployment) newPool() *rpc.Pool {
 func (d *deployment) restartServers() {
 	d.servers = nil
 	for id := range d.size.serverCount {
-		d.servers = append(d.servers, &simulatedServer{id: id + 1, size: d.size})
+		d.servers = append(d.servers, &simulatedServer{id: id + 1, size: d.size, identity: newRegistration(id + 1)})
 	}
 }
 
@@ -104,12 +109,6 @@ func (d *deployment) connectServers() {
 func (d *deployment) waitUntilCurrent() {
 	cluster.WaitUntil(d.t, waitTimeout, "all servers are current", func() bool {
 		return !slices.ContainsFunc(d.servers, func(server *simulatedServer) bool { return !server.isCurrent.Load() })
-	})
-}
-
-func (d *deployment) waitUntilChecked() {
-	cluster.WaitUntil(d.t, waitTimeout, "all servers have read their bitmaps", func() bool {
-		return !slices.ContainsFunc(d.servers, func(server *simulatedServer) bool { return server.checkCount.Load() > 0 })
 	})
 }
 

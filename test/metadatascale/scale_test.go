@@ -14,6 +14,7 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,6 +32,7 @@ var (
 	assignRate     = flag.Int("assign-rate", 200, "assign calls per second")
 	idsPerAssign   = flag.Uint("ids-per-assign", 1, "ids in each assign call and in its commit")
 	steadyDuration = flag.Duration("steady", 2*time.Second, "duration of the load without faults")
+	checkRate      = flag.Int("check-rate", 200, "bitmaps that a server reads per second after it has listed its volumes")
 	stormCount     = flag.Int("storms", 1, "number of reconnect storms")
 )
 
@@ -69,11 +71,7 @@ func (d *deployment) measureSteadyLoad() {
 	d.t.Logf("assign: %v", load.assigns.getDistribution(start, load.end))
 	d.t.Logf("commit: %v", load.commits.getDistribution(start, load.end))
 	d.t.Logf("lookup: %v", load.lookups.getDistribution(start, load.end))
-	var bySecond []string
-	for second := start; load.end.Sub(second) >= time.Second; second = second.Add(time.Second) {
-		bySecond = append(bySecond, fmt.Sprintf("%.0f", load.commits.getDistribution(second, second.Add(time.Second)).getMilliseconds(0.999)))
-	}
-	d.t.Logf("commit p99.9 by second, ms: %v", bySecond)
+	d.t.Logf("commit p99.9 by second, ms: %.0f", load.commits.listBySecond(start, load.end, 0.999))
 	getRate := func(name string) float64 { return (after[name] - before[name]) / load.end.Sub(start).Seconds() }
 	d.t.Logf("one node: %.1f cores, %.0f snapshots, live heap %.0f MiB, snapshot %.0f MiB",
 		getRate("process_cpu_seconds_total"), after["smalti_log_snapshots_total"]-before["smalti_log_snapshots_total"],
@@ -113,12 +111,18 @@ func (d *deployment) runStorm(index int) {
 	healTime := time.Now()
 	cluster.Resume(away...)
 	d.connectServers()
+	var nodesTime time.Duration
+	var readiness sync.WaitGroup
+	readiness.Go(func() {
+		for (!away[0].IsReady() || !away[1].IsReady()) && time.Since(healTime) < waitTimeout {
+			time.Sleep(50 * time.Millisecond)
+		}
+		nodesTime = time.Since(healTime)
+	})
 	d.waitUntilCurrent()
 	serversTime := time.Since(healTime)
-	cluster.WaitUntilReady(away...)
-	nodesTime := time.Since(healTime)
+	readiness.Wait()
 	d.verifyTopology()
-	d.waitUntilChecked()
 	load.stop()
 
 	require.NoError(d.t, load.verify())
@@ -133,6 +137,7 @@ func (d *deployment) runStorm(index int) {
 	assigns := load.assigns.getDistribution(healTime, load.end)
 	d.t.Logf("storm %d %s: servers %.1f s, nodes %.1f s, WAL %.0f MiB, assign %v",
 		index+1, variant, serversTime.Seconds(), nodesTime.Seconds(), walBytes/mebibyte, assigns)
+	d.t.Logf("assign p99 by second, ms: %.0f", load.assigns.listBySecond(healTime, load.end, 0.99))
 	if assigns.countFailures() > 0 {
 		d.t.Errorf("assigns failed after the heal; the first error of the storm was: %v", load.assigns.firstError)
 	}

@@ -20,7 +20,6 @@ import (
 const (
 	heartbeatInterval  = 300 * time.Millisecond
 	maxHeartbeatLength = 512
-	checksPerSecond    = 200
 	callTimeout        = time.Second
 )
 
@@ -33,13 +32,12 @@ const (
 // volumes, follows its change feed, sends heartbeats and reports, and after a
 // listing reads the bitmaps of every replica, all over its own connections.
 type simulatedServer struct {
-	id   uint32
-	size size
+	id       uint32
+	size     size
+	identity *protocol.RegisterRequest
 	// isCurrent is set while the metadata has every replica status of this server,
 	// and the server has every volume change that it was told of.
 	isCurrent atomic.Bool
-	// checkCount is the number of running passes over the bitmaps of all replicas.
-	checkCount atomic.Int32
 
 	registration *protocol.RegisterResponse
 	sequence     uint64
@@ -75,7 +73,6 @@ func (s *simulatedServer) run(ctx context.Context, group *rpc.Group) {
 		err := s.exchange(ctx, group)
 		if volumes := s.unchecked; len(volumes) > 0 {
 			s.unchecked = nil
-			s.checkCount.Add(1)
 			checks.Go(func() { s.checkReplicas(ctx, group, volumes) })
 		}
 		s.isCurrent.Store(err == nil && !s.needsListing && len(s.unreported) == 0 && !s.hasWrongDigest)
@@ -94,7 +91,7 @@ func call[Request, Response any](ctx context.Context, group *rpc.Group, procedur
 
 func (s *simulatedServer) exchange(ctx context.Context, group *rpc.Group) (err error) {
 	if s.registration == nil {
-		if s.registration, err = call(ctx, group, protocol.Register, newRegistration(s.id)); err != nil {
+		if s.registration, err = call(ctx, group, protocol.Register, s.identity); err != nil {
 			return err
 		}
 		s.cursor, s.needsListing, s.replicas = s.registration.Registration, true, make(map[uint32]uint32)
@@ -157,7 +154,9 @@ func (s *simulatedServer) sendHeartbeat(ctx context.Context, group *rpc.Group) e
 	if err != nil {
 		return err
 	}
-	s.unreported = s.unreported[len(request.Replicas):]
+	if !response.StatusesDeferred {
+		s.unreported = s.unreported[len(request.Replicas):]
+	}
 	if response.ReportAll && len(s.unreported) == 0 {
 		s.hasWrongDigest = false
 		for volume := range s.replicas {
@@ -171,11 +170,10 @@ func (s *simulatedServer) sendHeartbeat(ctx context.Context, group *rpc.Group) e
 
 // checkReplicas reads the bitmaps that a real server compares with its disk.
 func (s *simulatedServer) checkReplicas(ctx context.Context, group *rpc.Group, volumes []uint32) {
-	limiter := rate.NewLimiter(checksPerSecond, 1)
+	limiter := rate.NewLimiter(rate.Limit(*checkRate), 1)
 	for len(volumes) > 0 && limiter.Wait(ctx) == nil {
 		if _, err := call(ctx, group, protocol.GetFileStates, &protocol.GetFileStatesRequest{Volume: volumes[0], Replica: 1}); err == nil {
 			volumes = volumes[1:]
 		}
 	}
-	s.checkCount.Add(-1)
 }

@@ -30,10 +30,12 @@ type latencies struct {
 	firstError error
 }
 
+// sample has no pointer, so that millions of them add nothing to a collection.
 type sample struct {
-	scheduled time.Time
-	latency   time.Duration
+	scheduled, latency time.Duration
 }
+
+var processStart = time.Now()
 
 func (l *latencies) record(scheduled time.Time, err error) {
 	latency := time.Since(scheduled)
@@ -44,7 +46,7 @@ func (l *latencies) record(scheduled time.Time, err error) {
 			l.firstError = err
 		}
 	}
-	l.samples = append(l.samples, sample{scheduled, latency})
+	l.samples = append(l.samples, sample{scheduled.Sub(processStart), latency})
 }
 
 // distribution is a sorted list of latencies.
@@ -54,13 +56,22 @@ type distribution []time.Duration
 func (l *latencies) getDistribution(start, end time.Time) (sorted distribution) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	startOffset, endOffset := start.Sub(processStart), end.Sub(processStart)
 	for _, sample := range l.samples {
-		if !sample.scheduled.Before(start) && sample.scheduled.Before(end) {
+		if sample.scheduled >= startOffset && sample.scheduled < endOffset {
 			sorted = append(sorted, sample.latency)
 		}
 	}
 	slices.Sort(sorted)
 	return sorted
+}
+
+// listBySecond returns a quantile of each whole second, in milliseconds.
+func (l *latencies) listBySecond(start, end time.Time, quantile float64) (milliseconds []float64) {
+	for ; end.Sub(start) >= time.Second; start = start.Add(time.Second) {
+		milliseconds = append(milliseconds, l.getDistribution(start, start.Add(time.Second)).getMilliseconds(quantile))
+	}
+	return milliseconds
 }
 
 func (d distribution) countFailures() int {
@@ -102,7 +113,11 @@ type traffic struct {
 }
 
 func (d *deployment) startTraffic(assignCallsPerSecond int, idsPerAssign uint32) *traffic {
-	load := &traffic{size: d.size, idsPerAssign: idsPerAssign, start: time.Now()}
+	load := &traffic{size: d.size, idsPerAssign: idsPerAssign}
+	// Growing these while calls wait for their locks would show as latency.
+	callCount := assignCallsPerSecond * int((*steadyDuration + time.Minute).Seconds())
+	load.assigns.samples, load.commits.samples = make([]sample, 0, callCount), make([]sample, 0, callCount)
+	load.assigned, load.start = make([]uint64, 0, callCount*int(idsPerAssign)), time.Now()
 	pool := d.newPool()
 	for range trafficGroupCount {
 		load.groups = append(load.groups, rpc.NewGroup(pool, d.addresses))
