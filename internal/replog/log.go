@@ -68,7 +68,7 @@ type Log struct {
 	node *Node // belongs to the goroutine of Run
 	*transport
 	inbox     inbox
-	jobs      sync.WaitGroup
+	jobs      sync.WaitGroup // disk jobs and log records
 	metrics   *metrics
 	startTime time.Time
 
@@ -92,6 +92,7 @@ func (m publishingMachine) Advance(index uint64) uint64 {
 func Open(config Config, machine StateMachine) (*Log, error) {
 	nodeConfig := config.newNodeConfig()
 	l := &Log{inbox: inbox{wake: make(chan struct{}, 1)}, metrics: newMetrics()}
+	nodeConfig.Logger = newAsyncLogger(nodeConfig.Logger, &l.jobs)
 	var err error
 	if l.node, err = OpenNode(nodeConfig, publishingMachine{machine, &l.appliedIndex}, driver{l}, 0); err != nil {
 		return nil, err

@@ -133,7 +133,7 @@ func TestValidate(t *testing.T) {
 	}
 	require.ErrorIs(t, propose(nil, errInvalid), errInvalid)
 	require.ErrorContains(t, propose(encodeCommand(replacement, MaxCommandSize), nil), "above the limit")
-	require.NoError(t, propose(encodeCommand(replacement, MaxCommandSize-16), nil))
+	require.NoError(t, propose(encodeCommand(replacement, 0), nil))
 	cluster.requireState([]uint64{replacement})
 	require.False(t, cluster[0].machine.contains(original))
 }

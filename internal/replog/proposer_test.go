@@ -56,6 +56,16 @@ func TestBatchTakesForegroundFirstAndBoundsBackground(t *testing.T) {
 	require.Equal(t, []uint64{9, 0, 1}, batch.ConflictKeys)
 }
 
+func TestLargestCommandFitsAfterOthers(t *testing.T) {
+	node := openIsolatedNode(t)
+	for _, paddingSize := range []int{fullBatchBytes - 20, MaxCommandSize - 16} {
+		node.Propose(Proposal{Command: encodeCommand(1, paddingSize)}, func(Result, error) {})
+	}
+	batch, requests := node.proposer.assembleBatch(node.machine)
+	require.Len(t, requests, 2)
+	require.LessOrEqual(t, batch.Size(), consensus.MaxBatchBytes)
+}
+
 func TestBatchThatLostItsSlotIsValidatedAgain(t *testing.T) {
 	for _, isUnknown := range []bool{false, true} {
 		node := openIsolatedNode(t)

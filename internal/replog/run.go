@@ -8,6 +8,10 @@ import (
 	"time"
 )
 
+// stallThreshold is the lateness of the log's goroutine that is worth a warning. If the goroutine
+// was not busy meanwhile, the whole process was paused or starved.
+const stallThreshold = 250 * time.Millisecond
+
 // inputs is what has arrived for the node since its last Flush.
 type inputs struct {
 	proposals []request
@@ -97,7 +101,7 @@ func (l *Log) runLoop(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var pending inputs
-	var timerDeadline, nextStatusTime time.Duration
+	var timerDeadline, wakeDeadline, nextStatusTime, busyTime time.Duration
 	for {
 		select {
 		case <-ctx.Done():
@@ -108,6 +112,9 @@ func (l *Log) runLoop(ctx context.Context) error {
 		}
 		l.inbox.swap(&pending)
 		now := time.Since(l.startTime)
+		if lateness := now - wakeDeadline; lateness > stallThreshold {
+			l.config.Logger.Warn("log was stalled", "duration", lateness, "busy", busyTime)
+		}
 		l.node.SetTime(now)
 		for _, job := range pending.jobs {
 			l.node.Complete(job)
@@ -126,10 +133,11 @@ func (l *Log) runLoop(ctx context.Context) error {
 		} else {
 			deadline = min(deadline, nextStatusTime)
 		}
+		wakeDeadline, busyTime = max(deadline, now), time.Since(l.startTime)-now
 		// A timer that fires early costs one Flush, which is less than resetting it every time.
 		if deadline < timerDeadline {
 			timerDeadline = deadline
-			timer.Reset(deadline - time.Since(l.startTime))
+			timer.Reset(deadline - now - busyTime)
 		}
 	}
 }

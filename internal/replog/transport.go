@@ -2,6 +2,7 @@ package replog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -36,6 +37,7 @@ type receivedMessage struct {
 	sender    []byte // an encoded Sender
 	consensus consensus.Message
 	transfer  *TransferMessage // nil for a consensus message
+	err       error            // of decoding
 }
 
 type member struct {
@@ -83,10 +85,7 @@ func (d driver) SendTransfer(peer int, message *TransferMessage) {
 
 func (t *transport) receive(data []byte, isTransfer bool) {
 	message, err := decodeMessage(data, isTransfer)
-	if err != nil {
-		t.warnInvalidMessage(err)
-		return
-	}
+	message.err = err
 	if t.inboxBytes.Add(int64(message.size)) > maxInboxBytes || push(t.inbox, &t.inbox.messages, message) != nil {
 		t.inboxBytes.Add(-int64(message.size))
 	}
@@ -109,18 +108,22 @@ func decodeMessage(data []byte, isTransfer bool) (message receivedMessage, err e
 
 func (t *transport) deliverMessage(node *Node, message *receivedMessage, now time.Duration) {
 	t.inboxBytes.Add(-int64(message.size))
+	if err := t.dispatchMessage(node, message, now); err != nil {
+		t.warnings.Do(func() { t.config.Logger.Warn("dropped a log message", "error", err) })
+	}
+}
+
+func (t *transport) dispatchMessage(node *Node, message *receivedMessage, now time.Duration) error {
 	peer, err := t.identifySender(message.sender, now)
 	switch {
-	case err != nil:
+	case err != nil || message.err != nil:
+		return cmp.Or(err, message.err) // A newer format explains a failure to decode.
 	case message.transfer != nil:
-		err = node.ReceiveTransfer(peer, message.transfer)
+		return node.ReceiveTransfer(peer, message.transfer)
 	case int(message.consensus.From) != peer:
-		err = fmt.Errorf("node %d sent a message in the name of node %d", peer, message.consensus.From)
+		return fmt.Errorf("node %d sent a message in the name of node %d", peer, message.consensus.From)
 	default:
-		err = node.Receive(message.consensus)
-	}
-	if err != nil {
-		t.warnInvalidMessage(err)
+		return node.Receive(message.consensus)
 	}
 }
 
@@ -128,7 +131,7 @@ func (t *transport) deliverMessage(node *Node, message *receivedMessage, now tim
 // member's previous one is silent, which is how a node is replaced with no change to its peers.
 func (t *transport) identifySender(encoded []byte, now time.Duration) (int, error) {
 	for index := range t.members {
-		if member := &t.members[index]; bytes.Equal(member.sender, encoded) {
+		if member := &t.members[index]; member.sender != nil && bytes.Equal(member.sender, encoded) {
 			member.lastContact = now
 			return index, nil
 		}
@@ -150,8 +153,4 @@ func (t *transport) identifySender(encoded []byte, now time.Duration) (int, erro
 	}
 	member.client, member.sender, member.lastContact = t.pool.Client(sender.Address), bytes.Clone(encoded), now
 	return index, nil
-}
-
-func (t *transport) warnInvalidMessage(err error) {
-	t.warnings.Do(func() { t.config.Logger.Warn("dropped a log message", "error", err) })
 }
