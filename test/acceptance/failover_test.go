@@ -77,13 +77,18 @@ func TestMinorityRefusesWritesWithinOneSecond(t *testing.T) {
 	})
 }
 
-// sendRequest returns the response with its body closed.
-func sendRequest(t *testing.T, method, url, body string) *http.Response {
+// answer is a response without its body.
+type answer struct {
+	StatusCode int
+	Header     http.Header
+}
+
+func sendRequest(t *testing.T, method, url, body string) answer {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
 	require.NoError(t, err)
 	response, err := (&http.Client{Timeout: time.Minute}).Do(request)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
-	return response
+	return answer{response.StatusCode, response.Header}
 }

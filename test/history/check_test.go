@@ -34,8 +34,8 @@ func newHistory(operations []Operation, faults []Fault) *History {
 }
 
 // newOperation returns an operation on file 1/1, with times in milliseconds.
-func newOperation(start, end time.Duration, kind Kind, outcome Outcome) Operation {
-	o := Operation{Start: start * time.Millisecond, End: end * time.Millisecond, Kind: kind, Outcome: outcome, Volume: 1, Key: 1, Node: server1}
+func newOperation(start, end int, kind Kind, outcome Outcome) Operation {
+	o := Operation{Start: time.Duration(start) * time.Millisecond, End: time.Duration(end) * time.Millisecond, Kind: kind, Outcome: outcome, Volume: 1, Key: 1, Node: server1}
 	switch {
 	case kind == Assign || kind == LookupFile || kind == LookupVolume:
 		o.Node, o.Count = metadata1, 1
@@ -166,7 +166,7 @@ func BenchmarkCheck(b *testing.B) {
 	var operations []Operation
 	for key := range uint64(1_000_000) {
 		for i, kind := range kinds {
-			start := time.Duration(key) + time.Duration(i)*1000
+			start := int(key) + i*1000
 			o := newOperation(start, start+1, kind, OK).withKeys(key, 1)
 			o.Volume = uint32(key%1000 + 1)
 			operations = append(operations, o)

@@ -100,7 +100,7 @@ func (d *httpDriver) sendOnce(address string, e exchange) (outcome history.Outco
 
 	operation := e.operation
 	operation.Node, operation.Start = d.recorder.IdentifyNode(address), d.recorder.Now()
-	response, body, err := d.roundTrip(address, e)
+	response, body, err := d.roundTrip(address, e) //nolint:bodyclose // roundTrip has closed it
 	if err != nil {
 		d.recorder.Record(operation, "error "+err.Error())
 		return history.Failed, nil
