@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -162,6 +164,32 @@ func (n *Node) WipeDisk() {
 	for _, entry := range entries {
 		require.NoError(t, os.RemoveAll(filepath.Join(n.DataDirectory, entry.Name())))
 	}
+}
+
+// CorruptDisk inverts one byte of a random file of a stopped node, and returns
+// its position. It avoids trailing zeros, which are preallocated space.
+func (n *Node) CorruptDisk(random *rand.Rand) (path string, offset int) {
+	t := n.cluster.t
+	require.Nil(t, n.process, "%s must be stopped before its disk is changed", n.Name())
+	var paths []string
+	require.NoError(t, filepath.Walk(n.DataDirectory, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			paths = append(paths, path)
+		}
+		return err
+	}))
+	for _, index := range random.Perm(len(paths)) {
+		content, err := os.ReadFile(paths[index])
+		require.NoError(t, err)
+		if size := len(bytes.TrimRight(content, "\x00")); size > 0 {
+			offset = random.IntN(size)
+			content[offset] ^= 0xff
+			require.NoError(t, os.WriteFile(paths[index], content, 0))
+			return paths[index], offset
+		}
+	}
+	t.Fatalf("%s has no data to corrupt", n.DataDirectory)
+	return "", 0
 }
 
 // BackUpDisk copies the data directory of a stopped node, replacing the node's

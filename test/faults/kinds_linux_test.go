@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ var tolerableKinds = []faultKind{
 	{name: "crash during recovery", inject: (*schedule).crashRepeatedly},
 	{name: "empty disk", inject: (*schedule).wipeDisks},
 	{name: "old disk", inject: (*schedule).rollBackDisks},
+	{name: "corrupt disk", inject: (*schedule).corruptDisks},
 	{name: "clock jump", needsClock: true, inject: (*schedule).stepClocks},
 	{name: "power loss", needsRoot: true, inject: (*schedule).cutPower},
 	{name: "slow disk", needsRoot: true, inject: (*schedule).stallDisks},
@@ -79,6 +81,17 @@ func (s *schedule) wipeDisks(f *Fault) func() { return s.replaceDisks(f, (*clust
 
 func (s *schedule) rollBackDisks(f *Fault) func() {
 	return s.replaceDisks(f, (*cluster.Node).RollBackDisk)
+}
+
+func (s *schedule) corruptDisks(f *Fault) func() {
+	// The number of draws depends on the files, and must not shift the schedule.
+	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	return s.replaceDisks(f, func(node *cluster.Node) {
+		for range 1 + random.IntN(4) {
+			path, offset := node.CorruptDisk(random)
+			s.run.t.Logf("corrupted byte %d of %s", offset, path)
+		}
+	})
 }
 
 func (s *schedule) replaceDisks(f *Fault, replace func(*cluster.Node)) func() {

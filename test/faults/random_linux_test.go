@@ -22,6 +22,7 @@ var (
 	faultDurationFlag = flag.Duration("fault-duration", 2*time.Second, "longest duration of one fault")
 	rateFlag          = flag.Int("rate", 200, "scenarios per second, of about 3 requests each")
 	liveBytesFlag     = flag.Int64("live-bytes", 64<<20, "stored size above which uploads are followed by deletes")
+	graceFlag         = flag.Duration("repair-grace-period", 5*time.Minute, "passed to smalti dev; below -fault-duration, servers are replaced and then return")
 	kindsFlag         = flag.String("kinds", "", "regular expression that selects kinds of fault by name")
 	reclaimFlag       = flag.Bool("check-reclaim", false, "end by deleting 80% of the data and waiting for its space")
 	delaysFlag        = flag.Bool("check-delays", false, "also fail on late answers; needs a machine that is not overloaded")
@@ -46,6 +47,7 @@ func TestRandomFaults(t *testing.T) {
 	t.Logf("seed %d", seed)
 	c := cluster.Start(t, cluster.Options{
 		VolumeServerCount: volumeServerCount, VolumeSize: "4MiB", DistinctAddresses: cluster.IsInNamespaces(),
+		ExtraArguments: []string{"--repair-grace-period", graceFlag.String()},
 	})
 	s := newSchedule(t, c, seed)
 	s.run = StartRun(t, c, workload.Config{Seed: seed, Rate: *rateFlag, MaxLiveBytes: *liveBytesFlag, AdminBinary: cluster.BuildBinary(t)})
@@ -92,6 +94,7 @@ func newSchedule(t *testing.T, c *cluster.Cluster, seed uint64) *schedule {
 	s := &schedule{
 		random:           rand.New(rand.NewPCG(seed, 0)),
 		maxFaultDuration: *faultDurationFlag,
+		repairsEagerly:   *graceFlag < 2**faultDurationFlag,
 		tolerableKinds:   selectKinds(t, c, tolerableKinds),
 		outageKinds:      selectKinds(t, c, outageKinds),
 		disks:            map[*cluster.Node]*cluster.Disk{},

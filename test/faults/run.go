@@ -82,6 +82,7 @@ func (r *Run) WaitForUploads(uploadCount int64) {
 // metadata node must be up.
 func (r *Run) WaitForRepair() {
 	r.t.Helper()
+	cluster.WaitUntilReady(r.Cluster.MetadataNodes...)
 	for _, node := range r.Cluster.MetadataNodes {
 		cluster.WaitUntil(r.t, repairTimeout, node.Name()+" reports no missing disk and no degraded volume", func() bool {
 			return node.ReadMetric("smalti_cluster_missing_disks") == 0 && node.ReadMetric("smalti_cluster_degraded_volumes") == 0

@@ -23,9 +23,11 @@ const (
 
 // schedule injects random faults into a Run.
 type schedule struct {
-	run                         *Run
-	random                      *rand.Rand
-	maxFaultDuration            time.Duration
+	run              *Run
+	random           *rand.Rand
+	maxFaultDuration time.Duration
+	// repairsEagerly is set if a fault can outlast the repair grace period.
+	repairsEagerly              bool
 	tolerableKinds, outageKinds []faultKind
 
 	// Without private namespaces there is no network and there are no disks,
@@ -57,6 +59,7 @@ func (s *schedule) runOutage() {
 	duration := s.pickDuration(s.maxFaultDuration)
 	s.logFault(kind, nil, duration)
 	fault := s.run.BeginOutage(kind.name)
+	s.allowRepair(fault)
 	heal := kind.inject(s, fault)
 	time.Sleep(duration)
 	heal()
@@ -82,6 +85,7 @@ func (s *schedule) runTolerableFaults() {
 			event{start, func() {
 				s.logFault(kind, nodes, duration)
 				fault = s.run.BeginFault(kind.name, nodes...)
+				s.allowRepair(fault)
 				heal = kind.inject(s, fault)
 			}},
 			event{start + duration, func() { heal() }},
@@ -99,6 +103,12 @@ func (s *schedule) runTolerableFaults() {
 	}
 	for _, fault := range healed {
 		fault.End()
+	}
+}
+
+func (s *schedule) allowRepair(fault *Fault) {
+	if s.repairsEagerly {
+		fault.ExpectRepair()
 	}
 }
 

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // checkVolume checks the operations on one volume and on its files.
@@ -63,18 +64,31 @@ func (c *checker) checkLocations(operations []*Operation) {
 		}
 	}
 
-	// Repair and moves replace one replica at a time. An answer that shares no
-	// server with the one before it describes another volume.
+	// An answer that shares no server with the one before it describes another
+	// volume, unless moves or a repair can have replaced every replica.
 	if len(moves) > 1 {
 		return
 	}
 	slices.SortFunc(answers, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) })
 	for i := 1; i < len(answers); i++ {
-		if !slices.ContainsFunc(answers[i].Replicas[:], answers[i-1].Replicas.contains) {
-			c.addViolation(ReusedVolumeID, nil, answers[i-1], answers[i])
+		previous, o := answers[i-1], answers[i]
+		if !slices.ContainsFunc(o.Replicas[:], previous.Replicas.contains) && o.End < c.getRepairStart(previous.Start) {
+			c.addViolation(ReusedVolumeID, nil, previous, o)
 			return
 		}
 	}
+}
+
+// getRepairStart returns the start of the first repair that had not ended at
+// the given time, or never.
+func (c *checker) getRepairStart(after time.Duration) time.Duration {
+	start := never
+	for _, fault := range c.history.Faults {
+		if fault.CausesRepair && fault.End > after {
+			start = min(start, fault.Start)
+		}
+	}
+	return start
 }
 
 // checkMove checks that every answer after an acknowledged move names the
@@ -85,11 +99,7 @@ func (c *checker) checkMove(move *Operation, moves, answers []*Operation) {
 		mayFollow := o != move && (o.End > move.Start || !o.Outcome.IsDefinite())
 		return mayFollow && (o.Replicas[0] == destination || o.Replicas[1] == source)
 	})
-	for _, fault := range c.history.Faults {
-		if fault.CausesRepair && fault.End > move.Start {
-			undoStart = min(undoStart, fault.Start)
-		}
-	}
+	undoStart = min(undoStart, c.getRepairStart(move.Start))
 	for _, o := range answers {
 		if o.Start > move.End && o.End < undoStart && (o.Replicas.contains(source) || !o.Replicas.contains(destination)) {
 			c.addViolation(StaleLocation, moves, move, o)

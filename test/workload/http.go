@@ -168,7 +168,10 @@ type location struct {
 
 // describeReplicas returns the addresses of locations and their ReplicaSet.
 func (d *httpDriver) describeReplicas(locations []location) (addresses []string, set history.ReplicaSet, err error) {
-	if len(locations) == 0 || len(locations) > len(set) {
+	if len(locations) == 0 {
+		return nil, set, errors.New("the answer has no locations")
+	}
+	if len(locations) > len(set) {
 		return nil, set, fmt.Errorf("the answer has %d locations", len(locations))
 	}
 	for i, location := range locations {
