@@ -46,6 +46,9 @@ type Limits struct {
 	// RetentionBytes more were logged.
 	RetentionTime  time.Duration
 	RetentionBytes int64
+	// BacklogBytes is how much a node logs while it downloads a snapshot, before it stops voting
+	// until the download ends.
+	BacklogBytes int64
 	// ChunkBytes is the size of a snapshot chunk, and TransferRate limits a download, in bytes per second.
 	ChunkBytes   int
 	TransferRate int64
@@ -62,6 +65,7 @@ func (l Limits) withDefaults() Limits {
 		SnapshotInterval:  cmp.Or(l.SnapshotInterval, 5*time.Second),
 		RetentionTime:     cmp.Or(l.RetentionTime, 30*time.Second),
 		RetentionBytes:    cmp.Or(l.RetentionBytes, 128<<20),
+		BacklogBytes:      cmp.Or(l.BacklogBytes, 512<<20),
 		ChunkBytes:        cmp.Or(l.ChunkBytes, 512<<10),
 		TransferRate:      cmp.Or(l.TransferRate, 200<<20),
 		TransferTimeout:   cmp.Or(l.TransferTimeout, 500*time.Millisecond),

@@ -89,7 +89,13 @@ func (n *Node) SetTime(now time.Duration) {
 }
 
 // Receive handles a peer's message, and keeps it. An error means that the message was invalid.
-func (n *Node) Receive(message consensus.Message) error { return n.core.Receive(message) }
+func (n *Node) Receive(message consensus.Message) error {
+	// The log cannot be truncated during a download, so only silence bounds it if that is very slow.
+	if n.download != nil && n.snapshots.measureGrowth() > n.config.Limits.BacklogBytes {
+		return nil
+	}
+	return n.core.Receive(message)
+}
 
 // Complete reports that job.Run has returned. A failed job stops the node.
 func (n *Node) Complete(job *Job) {

@@ -157,6 +157,21 @@ func TestDownloadResumesAfterRestart(t *testing.T) {
 	require.Less(t, int64(status.Counters.DownloadBytes), status.SnapshotBytes-400_000)
 }
 
+func TestLogStaysBoundedDuringSlowDownload(t *testing.T) {
+	limits := smallLimits
+	limits.TransferRate, limits.BacklogBytes = 1, 100_000
+	cluster, keys := startLaggingCluster(t, limits)
+	lagging := cluster[2]
+	lagging.start()
+	waitUntil(t, "the download starts", func() bool { return lagging.getStatus().Counters.DownloadBytes > 0 })
+	keys = append(keys, cluster[:2].commitMany(200, 10_000)...)
+	require.Less(t, lagging.Status().WALBytes, int64(1_000_000))
+	lagging.crash()
+	lagging.config.Limits.TransferRate = 0
+	lagging.start()
+	cluster.requireState(keys)
+}
+
 func TestDownloadLeavesFailedPeer(t *testing.T) {
 	for name, fail := range map[string]func(*testNode){
 		"crashed": (*testNode).crash,

@@ -45,9 +45,14 @@ func (n *Node) startStoreJob(run func() error, done func()) {
 	})
 }
 
+// measureGrowth returns the bytes by which the log has grown since the last capture, in memory or on disk.
+func (s *snapshots) measureGrowth() int64 {
+	return max(s.loggedBytes-s.lastCapture.loggedBytes, s.writtenBytes-s.lastCapture.writtenBytes)
+}
+
 func (n *Node) isSnapshotDue() bool {
 	s, limits := &n.snapshots, &n.config.Limits
-	growth := max(s.loggedBytes-s.lastCapture.loggedBytes, s.writtenBytes-s.lastCapture.writtenBytes)
+	growth := s.measureGrowth()
 	return growth >= limits.RetentionBytes/2 ||
 		growth >= limits.SnapshotBytes && n.now-s.lastCapture.time >= limits.SnapshotInterval
 }
