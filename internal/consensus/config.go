@@ -62,8 +62,8 @@ func (c Config) validate() error {
 	return nil
 }
 
-// limits bounds the queues and replies of a Core, in bytes. Each may be exceeded
-// by one entry.
+// limits bounds the queues and replies of a Core. A limit in bytes may be
+// exceeded by one entry.
 type limits struct {
 	inflightBytes  int // proposed in one lane and not yet chosen
 	unwrittenBytes int // stored and waiting for TakeWrite
@@ -71,6 +71,7 @@ type limits struct {
 	promiseBytes   int
 	recoveryBytes  int
 	readBytes      int // conflict keys of one read reply
+	readEntryCount int // entries that one read reply covers
 }
 
 var defaultLimits = limits{
@@ -80,6 +81,7 @@ var defaultLimits = limits{
 	promiseBytes:   4 << 20,
 	recoveryBytes:  8 << 20,
 	readBytes:      1 << 20,
+	readEntryCount: 512,
 }
 
 // timing holds the timer intervals, all derived from Config.RevocationTimeout.

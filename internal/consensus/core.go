@@ -35,6 +35,7 @@ type Core struct {
 
 	advanceTarget  Slot          // see AdvanceTo
 	frontierJumpAt time.Duration // when the frontier last moved by a large step
+	frontierMarks  []frontierMark
 
 	proposals        []Slot        // own batches without an outcome, ascending
 	unappliedOrdered []ChosenBatch // output as chosen and not yet as ordered, ascending

@@ -33,7 +33,7 @@ func (c *Core) learnCommitted(lane *lane) {
 // fetch is under way. A lost fetch is repeated after the next such hint.
 func (c *Core) fetchIfBehind(lane *lane, peer NodeID, end Slot) {
 	if end > lane.firstUnchosen && peer != c.self && c.now >= lane.nextFetchAt && !c.isBacklogged() {
-		lane.nextFetchAt = c.now + c.timing.timeout
+		lane.nextFetchAt = c.now + c.timing.step
 		c.send(peer, fetch{lane.firstUnchosen})
 	}
 }
@@ -65,7 +65,11 @@ func (c *Core) handleFetchReply(from NodeID, reply fetchReply) {
 	c.learnCommitted(lane)
 
 	lane.nextFetchAt = c.now
-	c.fetchIfBehind(lane, from, max(reply.firstUnchosen, lane.lastCommit.end))
+	if lane.firstUnchosen < reply.firstUnchosen {
+		// The next reply will be large, so it gets more time.
+		lane.nextFetchAt += c.timing.timeout
+		c.send(from, fetch{lane.firstUnchosen})
+	}
 }
 
 // deliverChosen outputs the batches that were learned since the last call.

@@ -20,7 +20,7 @@ func TestRandomFaults(t *testing.T) {
 			limits := defaultLimits
 			if seed%2 == 1 {
 				limits.inflightBytes, limits.unwrittenBytes, limits.transferBytes = 800, 3000, 200
-				limits.promiseBytes, limits.recoveryBytes, limits.readBytes = 100, 1000, 100
+				limits.promiseBytes, limits.recoveryBytes, limits.readBytes, limits.readEntryCount = 100, 1000, 100, 12
 			}
 			run := randomRun{testCluster: newSeededCluster(t, []int{5, 3, 5, 7, 5, 3, 1}[seed%7], seed, limits)}
 			run.injectFaults()

@@ -59,23 +59,32 @@ func (c *Core) handleReadRequest(from NodeID, request readRequest) {
 	c.send(from, c.buildReadReply(request))
 }
 
+// buildReadReply answers with a barrier if the asker is far behind. It finds that
+// out without a scan: a healed link can deliver thousands of old requests at once.
 func (c *Core) buildReadReply(request readRequest) readReply {
-	reply := readReply{id: request.id}
-	size := 0
+	tooLarge := readReply{id: request.id, barrier: c.frontier}
+	entryCount := 0
+	for index, lane := range c.lanes {
+		entryCount += len(lane.log.entries) - lane.log.search(request.starts[index])
+	}
+	if entryCount > c.limits.readEntryCount {
+		return tooLarge
+	}
+
+	reply, size := readReply{id: request.id}, 0
 	for index, lane := range c.lanes {
 		if request.starts[index] <= c.truncated {
 			reply.barrier = c.truncated
 		}
 		for entry := range lane.log.scan(request.starts[index]) {
-			batch := PendingBatch{Slot: entry.First}
 			if entry.Batch != nil {
-				batch.ConflictKeys = entry.Batch.ConflictKeys
-				reply.pending = append(reply.pending, batch)
-			}
-			if size += batch.size(); size > c.limits.readBytes {
-				return readReply{id: request.id, barrier: c.frontier}
+				batch := PendingBatch{entry.First, entry.Batch.ConflictKeys}
+				reply.pending, size = append(reply.pending, batch), size+batch.size()
 			}
 		}
+	}
+	if size > c.limits.readBytes {
+		return tooLarge
 	}
 	return reply
 }
