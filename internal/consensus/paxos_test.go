@@ -207,6 +207,7 @@ func TestPrepareLeavesTruncatedSlotsAlone(t *testing.T) {
 	})
 	c.forcePrepare(2, 0)
 	c.commitOrdered(1, "z")
+	c.commitOrdered(1, "one that needs a skip in lane 0")
 	require.NotZero(t, acceptCount)
 	c.nodes[2].refusesSnapshots = false
 	c.runUntil("node 2 has a snapshot", func() bool { return c.nodes[2].core.applied >= truncated })

@@ -177,21 +177,31 @@ func (w *workload) deleteFile(p *process, file object) {
 		func(replog.Result) { complete(effect{kind: effectDelete}) })
 }
 
-// lookUpFile answers "deleted" from local state, "saved" after a read round, and
-// "never saved" only after all the slots that the round reported.
 func (w *workload) lookUpFile(p *process, file object) {
-	complete := w.history.invoke(file, effectNone)
-	answer := func() { complete(readFile(p, file)) }
-	if p.machine.FileState(file.volume, file.key) == metadata.Deleted {
-		answer()
+	answerLookup(p, file, w.history.invoke(file, effectNone))
+}
+
+// answerLookup answers "deleted" from local state, and "never saved" after all the
+// slots that a read round reports. "Saved" needs a round that started after the
+// commit was applied, because a commit can overtake a delete that preceded it.
+func answerLookup(p *process, file object, complete func(effect)) {
+	before := readFile(p, file)
+	if before.kind == effectNone || before.observed == stateDeleted {
+		complete(before)
 		return
 	}
 	p.read([]uint64{protocol.PackFile(file.volume, file.key)}, func(round *replog.ReadRound) {
-		if p.machine.FileState(file.volume, file.key) == metadata.NotSaved {
-			p.waitForSlots(round.Slots, answer)
-		} else {
-			answer()
+		if before.observed == stateSaved {
+			complete(readFile(p, file))
+			return
 		}
+		p.waitForSlots(round.Slots, func() {
+			if after := readFile(p, file); after == before {
+				complete(after)
+			} else {
+				answerLookup(p, file, complete)
+			}
+		})
 	})
 }
 
