@@ -57,6 +57,9 @@ func (c *commitCall) buildCommand() (body metadata.Body, isBehind bool) {
 	files := new(metadata.CommitFiles)
 	for index, file := range c.request.Files {
 		volume, key := protocol.UnpackFile(file)
+		if c.server.state.FileState(volume, key) == metadata.Deleted {
+			continue
+		}
 		firstHolder, secondHolder := c.request.FirstHolders[index], c.request.SecondHolders[index]
 		err := c.server.state.CheckCommit(volume, key, firstHolder, secondHolder)
 		if err == nil {

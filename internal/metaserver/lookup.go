@@ -16,8 +16,8 @@ import (
 type lookup struct {
 	fileid.ID
 	isFile bool
-	// isVerified is set if the id's MAC is known to be right.
-	isVerified bool
+	// These were true before the read round started.
+	wasVerified, wasSaved bool
 }
 
 func (s *Server) parseLookup(request *protocol.LookupRequest) (lookup, error) {
@@ -28,7 +28,10 @@ func (s *Server) parseLookup(request *protocol.LookupRequest) (lookup, error) {
 	if err != nil {
 		return lookup{}, rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
-	return lookup{ID: id, isFile: true, isVerified: verifyID(s.state.Volume(id.Volume), id)}, nil
+	return lookup{
+		ID: id, isFile: true, wasVerified: verifyID(s.state.Volume(id.Volume), id),
+		wasSaved: s.state.FileState(id.Volume, id.Key()) == metadata.Saved,
+	}, nil
 }
 
 func verifyID(volume *metadata.Volume, id fileid.ID) bool {
@@ -47,7 +50,7 @@ func (s *Server) serveLookup(request *protocol.LookupRequest, responder rpc.Resp
 		switch read := (linearizableRead{s, round, deadline}); {
 		case err != nil:
 			responder.Reply(nil, err)
-		case read.isVolumeSettled(l.Volume) && (!l.isFile || l.isVerified && read.isSavedAndSettled(l.Volume, l.Key())):
+		case read.isVolumeSettled(l.Volume) && (!l.isFile || l.wasVerified && l.wasSaved && read.isSavedAndSettled(l.Volume, l.Key())):
 			responder.Reply(read.finishLookup(responder.Context(), l))
 		default:
 			go func() { responder.Reply(read.finishLookup(responder.Context(), l)) }()
@@ -76,8 +79,13 @@ func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol
 		return nil, err
 	case l.isFile:
 		state := metadata.NotSaved
-		if volume != nil && (l.isVerified || verifyID(volume, l.ID)) {
-			if state, err = r.getFileState(ctx, l.Volume, l.Key()); err != nil {
+		if volume != nil && (l.wasVerified || verifyID(volume, l.ID)) {
+			state, err = r.getFileState(ctx, l.Volume, l.Key())
+			if err == nil && state == metadata.Saved && !l.wasSaved {
+				err = r.waitForEarlierDeletes(ctx, protocol.PackFile(l.Volume, l.Key()))
+				state = r.server.state.FileState(l.Volume, l.Key())
+			}
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -115,22 +123,35 @@ func (s *Server) listLocations(volume *metadata.Volume) (*protocol.LookupRespons
 }
 
 func (s *Server) serveLookupFiles(ctx context.Context, request *protocol.LookupFilesRequest) (*protocol.LookupFilesResponse, error) {
+	earlierStates := make([]protocol.FileState, len(request.Files))
+	for index, file := range request.Files {
+		earlierStates[index] = s.state.FileState(protocol.UnpackFile(file))
+	}
 	read, err := s.runReadRound(ctx)
 	if err != nil {
 		return nil, err
 	}
-	response := &protocol.LookupFilesResponse{Records: make([]*protocol.FileRecord, len(request.Files))}
-	for index, file := range request.Files {
-		volume, key := protocol.UnpackFile(file)
-		// Holders and pinned digests have no conflict key, so only a tombstone saves the wait.
-		if s.state.FileState(volume, key) != metadata.Deleted {
-			if err := read.waitForAll(ctx); err != nil {
-				return nil, err
-			}
-		}
-		response.Records[index] = s.state.LookUpFile(volume, key)
+	// Holders and pinned digests have no conflict key.
+	if err := read.waitForAll(ctx); err != nil {
+		return nil, err
 	}
-	return response, nil
+	records := make([]*protocol.FileRecord, len(request.Files))
+	var newlySaved []uint64
+	for index, file := range request.Files {
+		records[index] = s.state.LookUpFile(protocol.UnpackFile(file))
+		if records[index].State == metadata.Saved && earlierStates[index] != metadata.Saved {
+			newlySaved = append(newlySaved, file)
+		}
+	}
+	if err := read.waitForEarlierDeletes(ctx, newlySaved...); err != nil {
+		return nil, err
+	}
+	for index, file := range request.Files {
+		if len(newlySaved) > 0 && s.state.FileState(protocol.UnpackFile(file)) == metadata.Deleted {
+			records[index] = &protocol.FileRecord{State: metadata.Deleted}
+		}
+	}
+	return &protocol.LookupFilesResponse{Records: records}, nil
 }
 
 func (s *Server) serveGetFileStates(ctx context.Context, request *protocol.GetFileStatesRequest) (*protocol.GetFileStatesResponse, error) {

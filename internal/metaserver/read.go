@@ -93,3 +93,19 @@ func (r linearizableRead) getFileState(ctx context.Context, volume, key uint32) 
 	err := r.waitForSlots(ctx, slots)
 	return r.server.state.FileState(volume, key), err
 }
+
+// waitForEarlierDeletes runs a second round for files whose commit was applied
+// during the first. Such a commit may follow a delete that was acknowledged
+// after the first round, in which case the file was saved in no order of events.
+func (r linearizableRead) waitForEarlierDeletes(ctx context.Context, files ...uint64) error {
+	if len(files) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, r.deadline)
+	defer cancel()
+	second, err := r.server.runReadRound(ctx)
+	if err != nil {
+		return err
+	}
+	return second.waitForSlots(ctx, second.round.ListConflictSlots(files...))
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -25,4 +26,19 @@ func TestAssignDoesNotReturnAVolumeWithAnUnappliedMove(t *testing.T) {
 	_, err := read.takeCurrentKeys(t.Context(), nil, 1, 1)
 	require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
 	require.ErrorContains(t, err, "pending slots")
+}
+
+// The lookup's round has ended before a delete and then a commit, of which this
+// node has applied only the commit. It must not answer from that round alone.
+func TestLookupRepeatsItsRoundForAFileThatBecameSaved(t *testing.T) {
+	c := startTestCluster(t, 3)
+	node, id := c.nodes[0], c.assignFile(0)
+	l, err := node.parseLookup(&protocol.LookupRequest{FileId: id.String()})
+	require.NoError(t, err)
+	require.Equal(t, metadata.Saved, c.commitFile(0, id))
+	c.nodes[1].stop()
+	c.nodes[2].stop()
+	read := linearizableRead{node.Server, new(replog.ReadRound), time.Now().Add(requestTimeout)}
+	_, err = read.finishLookup(t.Context(), l)
+	require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
 }
