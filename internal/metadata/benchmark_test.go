@@ -1,0 +1,57 @@
+package metadata_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/metadata/metadatatest"
+)
+
+const benchmarkVolumeCount = 16
+
+func newBenchmarkCluster(b *testing.B) *metadatatest.Cluster {
+	c := metadatatest.New(b)
+	c.AddServers(3, diskSize)
+	for range benchmarkVolumeCount {
+		c.Grant(c.CreateVolume(1, 1, 2, 3), fileid.KeyLimit)
+	}
+	return c
+}
+
+// BenchmarkCommitFile is the cost of one upload to the state machine of its
+// proposer, in batches of 16 files that share no word: validate, encode and apply.
+func BenchmarkCommitFile(b *testing.B) {
+	c := newBenchmarkCluster(b)
+	commandBytes := 0
+	b.ResetTimer()
+	for batch := range b.N/benchmarkVolumeCount + 1 {
+		command, key := new(metadata.CommitFiles), uint32(batch%fileid.KeyLimit)
+		for volume := uint32(1); volume <= benchmarkVolumeCount; volume++ {
+			if err := c.CheckCommit(volume, key, 1, 2); err != nil {
+				b.Fatal(err)
+			}
+			command.Add(volume, key, 1, 2)
+		}
+		encoded := metadata.Encode(command)
+		c.ApplyCommutative(1, encoded)
+		commandBytes += len(encoded)
+	}
+	b.ReportMetric(float64(commandBytes)/float64(b.N), "log-bytes/op")
+}
+
+func BenchmarkFileState(b *testing.B) {
+	const keyCount = 13_334
+	c := newBenchmarkCluster(b)
+	command := new(metadata.CommitFiles)
+	for file := range uint32(benchmarkVolumeCount * keyCount) {
+		command.Add(1+file/keyCount, file%keyCount, 1, 2)
+	}
+	c.Apply(command)
+	for b.Loop() {
+		if state := c.FileState(1+rand.Uint32N(benchmarkVolumeCount), rand.Uint32N(keyCount)); state != metadata.Saved {
+			b.Fatal(state)
+		}
+	}
+}
