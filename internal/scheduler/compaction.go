@@ -12,6 +12,9 @@ const (
 	failedCompactionDelay = 3 * time.Second
 	// fullDiskThresholdDivisor lowers the garbage threshold where no new volume fits.
 	fullDiskThresholdDivisor = 5
+	// minGarbageDuringUploads keeps a new volume from being compacted for a few
+	// duplicates of hedged uploads, which are most of it for a moment.
+	minGarbageDuringUploads = 1 << 20
 )
 
 // HasGarbage reports whether at least minRatio of a replica is garbage.
@@ -70,7 +73,7 @@ func (v *volumePlanner) grantCompaction(threshold float64) (granted bool) {
 	chosen := -1
 	for index, replica := range v.Replicas {
 		d, report := v.getDisk(replica), v.Statuses[index].ReplicaReport
-		if !HasGarbage(report, threshold) || !d.isAvailable() {
+		if !HasGarbage(report, threshold) || !d.isAvailable() || report.Uploading && report.GarbageBytes < minGarbageDuringUploads {
 			continue
 		}
 		// Compactions that run together need space for all their copies.

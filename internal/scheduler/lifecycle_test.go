@@ -82,6 +82,16 @@ func TestWritableVolumeIsCompactedUnlessPaused(t *testing.T) {
 	require.Equal(t, metadata.Writable, f.Volume(volume).State)
 }
 
+func TestLittleGarbageWaitsForTheEndOfUploads(t *testing.T) {
+	f := newFixture(t, 3)
+	status := &protocol.ReplicaStatus{Volume: f.CreateVolume(volumeSize, 1, 2, 3), Replica: 1, SizeBytes: 8000, GarbageBytes: 4000, Uploading: true}
+	f.Report(status)
+	require.Empty(t, f.settle(status.Volume))
+	status.Uploading = false
+	f.Report(status)
+	require.Equal(t, []string{"START_COMPACTION"}, f.settle(status.Volume))
+}
+
 func TestDeadReplicaLosesItsCompactionGrant(t *testing.T) {
 	f := newFixture(t, 3)
 	volume := f.addSealedVolume(1000, 1, 2, 3)
