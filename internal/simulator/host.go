@@ -26,7 +26,7 @@ type host struct {
 	isDiskDamaged bool
 	// failureMode is how the host crashes when an injected disk error stops its process.
 	failureMode vfs.CrashMode
-	isRepaired bool
+	isRepaired  bool
 }
 
 // startAll bootstraps the cluster.
