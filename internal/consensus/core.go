@@ -265,7 +265,7 @@ func (c *Core) TakeOutput() *Output {
 // dispatchLoopback handles the payloads that this node has sent to itself,
 // including those that handling them adds.
 func (c *Core) dispatchLoopback() {
-	for index := 0; index < len(c.outbox[c.self]); index++ {
+	for index := 0; index < len(c.outbox[c.self]); index++ { //nolint:intrange // the queue grows
 		c.dispatch(c.self, c.outbox[c.self][index])
 	}
 	clear(c.outbox[c.self])

@@ -45,9 +45,9 @@ func setLinks(outbound, inbound link) func(*host) {
 func listDelayScenarios() []delayScenario {
 	flap := func(period time.Duration, stop func(*host)) func(*host) {
 		return func(h *host) {
-			for cycle := range 900 * time.Millisecond / period {
-				h.schedule(cycle*period, func() { stop(h) })
-				h.schedule(cycle*period+period/2, h.repair)
+			for start := time.Duration(0); start+period < time.Second; start += period {
+				h.schedule(start, func() { stop(h) })
+				h.schedule(start+period/2, h.repair)
 			}
 		}
 	}

@@ -44,7 +44,7 @@ func newFaultInjector(s *simulation) *faultInjector {
 	f := &faultInjector{
 		simulation:  s,
 		probability: pick(s.random, 0.03, 0.08, 0.2),
-		maxDuration: pick[time.Duration](s.random, 10, 30, 100) * s.requestInterval,
+		maxDuration: time.Duration(pick(s.random, 10, 30, 100)) * s.requestInterval,
 	}
 	for len(f.faults) == 0 {
 		f.faults = slices.DeleteFunc(slices.Clone(allFaults), func(fault) bool { return s.drawChance(0.6) })

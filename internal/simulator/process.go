@@ -29,7 +29,7 @@ type process struct {
 	wakeTime         time.Duration // of the earliest pending timer event
 }
 
-func (p *process) isAlive() bool { return p.host.process == p }
+func (p *process) isAlive() bool { return p.process == p }
 
 func (p *process) isSocketFull() bool { return len(p.pausedInputs) >= maxPausedInputs }
 

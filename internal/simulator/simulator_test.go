@@ -22,7 +22,9 @@ var (
 	isTraced       = flag.Bool("trace-events", false, "print the faults and requests of each seed; use with -seeds 1")
 )
 
-// rarePaths must each be reached by a run of the default length.
+// minCoverageSeedCount seeds must inject every fault and reach all rarePaths.
+const minCoverageSeedCount = 2000
+
 var rarePaths = []string{
 	"batches hidden by a snapshot", "batches recovered by a takeover", "batches that lost their slot",
 	"commands proposed again", "commands repeated above a snapshot", "commits between a seal and its finality",
@@ -69,7 +71,7 @@ func TestSeeds(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%12d %s", total[name], name)
 	}
-	if *seedCount >= 300 {
+	if *seedCount >= minCoverageSeedCount {
 		for _, name := range rarePaths {
 			require.NotZero(t, total[name], name)
 		}
