@@ -57,7 +57,8 @@ func TestReadSeesCommandAcknowledgedElsewhere(t *testing.T) {
 
 func TestCommutativeCommandsAndTheirReadsDoNotWaitForRevocation(t *testing.T) {
 	cluster := startCluster(t, 5, Limits{RevocationTimeout: testTimeout / 2})
-	cluster.commitMany(5, 0)
+	// A slot of the crashed node that its peers do not know as chosen would need the revocation.
+	cluster.requireState(cluster.commitMany(5, 0))
 	cluster[4].crash()
 	var key uint64
 	for i := range 40 {
