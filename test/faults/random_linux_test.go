@@ -77,6 +77,7 @@ func requireSpaceIsReclaimed(t *testing.T, run *Run) {
 	var usedBytes int64
 	defer func() {
 		t.Logf("%v after the deletes: %d live bytes take %d on disk; the limit is %d", time.Since(start).Round(time.Second), run.GetLiveBytes(), usedBytes, limit)
+		t.Logf("%s", run.Cluster.RunCommand("status"))
 	}()
 	cluster.WaitUntil(t, repairTimeout, "the space of deleted files is reclaimed", func() bool {
 		time.Sleep(time.Second)

@@ -104,6 +104,6 @@ func writeCounts[Name ~string](text *strings.Builder, title string, counts map[N
 	}
 	fmt.Fprintf(text, "%s: %d\n", title, total)
 	for _, name := range names[:min(len(names), maxCount)] {
-		fmt.Fprintf(text, "  %7d %s\n", counts[name], name)
+		fmt.Fprintf(text, "  %7d %.160s\n", counts[name], strings.ReplaceAll(string(name), "\n", " "))
 	}
 }

@@ -49,13 +49,21 @@ func (f *file) identifyContent(data []byte, part byteRange) uint64 {
 	if part.length == 0 {
 		return computeDigest(data)
 	}
+	var digests []uint64
 	for _, candidate := range []content{f.content, f.rival} {
 		whole := candidate.generateBytes()
 		if len(whole) >= part.offset+part.length && bytes.Equal(data, whole[part.offset:][:part.length]) {
-			return computeDigest(whole)
+			digests = append(digests, computeDigest(whole))
 		}
 	}
-	return computeDigest(append(data, "corrupt"...))
+	switch len(digests) {
+	case 0:
+		return computeDigest(append(data, "corrupt"...))
+	case 1:
+		return digests[0]
+	default: // a short range can be the same in both, and is then right for either
+		return 0
+	}
 }
 
 // identifySize is identifyContent for an answer that has only a size.
