@@ -73,14 +73,16 @@ type Service struct {
 
 	// mutex guards the maps, and the scheduling fields of the tasks.
 	mutex sync.Mutex
+	round uint64 // counts the calls of schedule
 	tasks map[Replica]*task
 	disks map[*storage.Disk]*diskLimits
 }
 
 // task is the maintenance state of one replica.
 type task struct {
-	replica Replica
-	limits  *diskLimits
+	replica     Replica
+	limits      *diskLimits
+	listedRound uint64
 	// ctx ends when the replica is retired.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -139,23 +141,26 @@ func (s *Service) schedule(ctx context.Context) time.Time {
 	next := now.Add(time.Hour)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previous := s.tasks
-	s.tasks = make(map[Replica]*task, len(replicas))
+	s.round++
 	missingCount := 0
 	for _, replica := range replicas {
-		t := previous[replica]
-		if delete(previous, replica); t == nil {
+		t := s.tasks[replica]
+		if t == nil {
 			t = s.newTask(ctx, replica, now)
+			s.tasks[replica] = t
 		}
-		s.tasks[replica] = t
+		t.listedRound = s.round
 		s.scheduleCompaction(t)
 		if due := s.scheduleReconciliation(t, now); !due.IsZero() && due.Before(next) {
 			next = due
 		}
 		missingCount += t.reconciliation.missingCount
 	}
-	for _, retired := range previous {
-		retired.cancel()
+	for replica, t := range s.tasks {
+		if t.listedRound != s.round {
+			t.cancel()
+			delete(s.tasks, replica)
+		}
 	}
 	s.metrics.missingFiles.Set(float64(missingCount))
 	return next

@@ -74,7 +74,7 @@ func (b *batch) write() {
 	if b.length == 0 {
 		return
 	}
-	if b.segment, b.start, b.writeErr = b.replica.allocate(b.length); b.writeErr != nil {
+	if b.segment, b.start, b.writeErr = b.replica.allocate(kindFile, b.length); b.writeErr != nil {
 		return
 	}
 	at := b.start
@@ -82,7 +82,7 @@ func (b *batch) write() {
 		h.bind(b.replica.salt, at)
 		at += location(h.recordLength())
 	}
-	b.writeErr = b.segment.writeAt(b.start.offset(), b.buffers...)
+	b.writeErr = b.segment.records.writeAt(b.start.offset(), b.buffers...)
 }
 
 // finish publishes the changes, completes the requests and recycles the batch.

@@ -8,8 +8,6 @@ import (
 	"maps"
 	"slices"
 	"syscall"
-
-	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // Compaction commits this much at a time, which bounds its memory and what an
@@ -94,15 +92,16 @@ func (c *compaction) startSegment() error {
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
 	r.mutex.RLock()
-	tail, segmentCount := r.tail, len(r.segments)
+	tail := r.tail
+	isEmpty := len(r.segments) > 1 && tail.offset() == 0 && r.segments[len(r.segments)-1].chunksEnd == 0
 	r.mutex.RUnlock()
-	if err := r.checkOpen(); err != nil || tail.offset() == 0 && segmentCount > 1 {
+	if err := r.checkOpen(); err != nil || isEmpty {
 		c.firstSegment = tail.segment() // left by an attempt that moved nothing
 		return err
 	}
 	c.firstSegment = tail.segment() + 1
 	next := r.newSegment(c.firstSegment)
-	if err := next.create(); err != nil {
+	if err := next.records.create(); err != nil {
 		return err
 	}
 	err := r.disk.syncDirectory(r.disk.createdCount.Add(1))
@@ -116,7 +115,7 @@ func (c *compaction) startSegment() error {
 		})
 	}
 	if err != nil {
-		return errors.Join(err, next.remove())
+		return errors.Join(err, next.records.remove())
 	}
 	return nil
 }
@@ -130,7 +129,7 @@ func (c *compaction) moveOpenWriters(ctx context.Context) error {
 	r.mutex.RUnlock()
 	for _, w := range writers {
 		for c.moveWriterChunk(w) {
-			if err := c.pace(ctx, chunkRecordSize); err != nil {
+			if err := c.pace(ctx, chunkSize); err != nil {
 				return err
 			}
 		}
@@ -149,7 +148,7 @@ func (c *compaction) moveWriterChunk(w *Writer) bool {
 	if w.err != nil || index < 0 {
 		return false
 	}
-	w.chunks[index], w.err = c.moveChunk(w.chunks[index], index)
+	w.chunks[index], w.err = c.moveChunk(w.chunks[index])
 	return true
 }
 
@@ -167,7 +166,7 @@ func (c *compaction) listOldFiles() (files []liveFile, tombstones []uint32, err 
 	err = c.replica.scanEntries(func(key uint32, e entry) {
 		if e.state == stateDeleted {
 			tombstones = append(tombstones, key)
-		} else if c.isOld(e.location) || e.chunkCount > 0 && e.location < c.chunksMovedAt {
+		} else if c.isOld(e.location) || e.chunkPageCount > 0 && e.location < c.chunksMovedAt {
 			files = append(files, liveFile{key, e})
 		}
 	})
@@ -252,10 +251,10 @@ func (c *compaction) moveChunks(ctx context.Context, h header) error {
 		if !c.isOld(h.getChunk(index)) {
 			continue
 		}
-		if err := c.pace(ctx, chunkRecordSize); err != nil {
+		if err := c.pace(ctx, h.getChunkLength(index)); err != nil {
 			return err
 		}
-		at, err := c.moveChunk(h.getChunk(index), index)
+		at, err := c.moveChunk(h.getChunk(index))
 		if err != nil && !isUnrecoverable(err) {
 			return err
 		}
@@ -264,19 +263,21 @@ func (c *compaction) moveChunks(ctx context.Context, h header) error {
 	if h.chunkCount() == 0 {
 		return nil
 	}
-	return c.replica.syncLog()
+	return c.replica.syncChunks()
 }
 
-func (c *compaction) moveChunk(source location, index int) (location, error) {
-	rec, err := c.replica.readChunkRecord(source, index, chunkRecordSize)
+func (c *compaction) moveChunk(source location) (location, error) {
+	rec, err := c.replica.readRecord(kindChunk, source, maxChunkHeaderSize)
 	if err != nil {
 		return 0, err
 	}
 	defer rec.release()
-	if len(rec.prefetched) != chunkSize {
-		return 0, fmt.Errorf("%w: the chunk at %v is truncated", ErrCorrupt, source)
+	chunk := getChunkBuffer()
+	defer chunk.release()
+	if err := c.replica.readPayload(&rec, 0, chunk.getPayload()[:rec.header.payloadLength()]); err != nil {
+		return 0, err
 	}
-	return c.replica.appendChunk(rec.header, rec.prefetched, forMaintenance)
+	return c.replica.appendChunk(rec.header, chunk, forMaintenance)
 }
 
 // commitMoves submits the collected requests and waits until they are durable.
@@ -306,85 +307,4 @@ func (c *compaction) copyTombstones(keys []uint32) error {
 		copies = append(copies, &request{operation: operationCopy, header: h, payload: payload})
 	}
 	return c.replica.committer.commitAll(copies)
-}
-
-// extent is a range of the log.
-type extent struct{ start, end location }
-
-// punchGarbage frees every range of the old segments that is not part of files.
-func (c *compaction) punchGarbage(files []liveFile) error {
-	r := c.replica
-	// The holes take tombstone records with them, so the index must have those.
-	if err := r.checkpoint(); err != nil && !errors.Is(err, ErrNoSpace) {
-		return err
-	}
-	extents, err := c.listExtents(files)
-	if err != nil {
-		return err
-	}
-	r.filesMutex.Lock()
-	defer r.filesMutex.Unlock()
-	for _, s := range r.segments {
-		if s.number >= c.firstSegment {
-			break
-		}
-		size, _, err := s.measure()
-		if err == nil {
-			err = s.use(func(file vfs.File) error { return punchBetween(file, s.number, size, extents) })
-		}
-		if err != nil {
-			return err
-		}
-		_, allocatedSize, err := s.measure()
-		if err != nil {
-			return err
-		}
-		r.setUsedBytes(s, min(size, allocatedSize))
-	}
-	return nil
-}
-
-// listExtents returns the ranges that files occupy, in log order.
-func (c *compaction) listExtents(files []liveFile) ([]extent, error) {
-	var extents []extent
-	for _, file := range files {
-		at := file.entry.location
-		extents = append(extents, extent{at, at + location(file.entry.recordLength)})
-		if file.entry.chunkCount == 0 {
-			continue
-		}
-		rec, err := c.replica.readFileRecord(file.key, file.entry, headerPrefetchLength)
-		if isUnrecoverable(err) {
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		for index := range rec.header.chunkCount() {
-			extents = append(extents, extent{rec.header.getChunk(index), rec.header.getChunk(index) + chunkRecordSize})
-		}
-		rec.release()
-	}
-	slices.SortFunc(extents, func(a, b extent) int { return cmp.Compare(a.start, b.start) })
-	return extents, nil
-}
-
-// punchBetween frees the whole pages of a segment that no extent touches.
-func punchBetween(file vfs.File, segment uint32, size int64, extents []extent) error {
-	var start int64
-	punchUntil := func(end int64) error {
-		if first, last := alignUp(start), alignDown(end); first < last {
-			return file.PunchHole(first, last-first)
-		}
-		return nil
-	}
-	for _, live := range extents {
-		if live.start.segment() == segment {
-			if err := punchUntil(live.start.offset()); err != nil {
-				return err
-			}
-			start = live.end.offset()
-		}
-	}
-	return punchUntil(alignUp(size))
 }

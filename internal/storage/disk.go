@@ -26,6 +26,7 @@ const (
 	replicaConcurrency = 16
 
 	segmentSuffix = ".data"
+	chunksSuffix  = ".chunks"
 	indexSuffix   = ".index"
 )
 
@@ -46,8 +47,13 @@ type Options struct {
 	// endurance. It is off because it multiplies the syncs, and so the latency,
 	// by the number of replicas being written (journal/group-commit.md).
 	DisableJournal bool
-	Logger         *slog.Logger
-	Metrics        *Metrics
+	// CacheLargeFiles writes large files through the page cache, so that their
+	// first read needs no I/O. It is off because direct writes take less CPU
+	// and leave the cache to files that are read (journal/direct-io.md). Turn it
+	// on if most large files are read within minutes of their upload.
+	CacheLargeFiles bool
+	Logger          *slog.Logger
+	Metrics         *Metrics
 	// OnFailure is called once, on its own goroutine, when a failed write or
 	// sync takes the disk out of service.
 	OnFailure func(*Disk, error)
@@ -146,7 +152,7 @@ func (d *Disk) load() (err error) {
 	for id, numbers := range segments {
 		numbers = slices.DeleteFunc(numbers, func(number uint32) bool { return number == 0 })
 		slices.Sort(numbers)
-		replica := d.newReplica(id, numbers)
+		replica := d.newReplica(id, slices.Compact(numbers))
 		if len(numbers) == 0 {
 			group.Go(replica.index.remove) // left by an interrupted Erase
 			continue
@@ -164,8 +170,8 @@ func (d *Disk) load() (err error) {
 	return system.SyncDir(directory)
 }
 
-func formatSegmentName(id ReplicaID, segment uint32) string {
-	return id.String() + "." + strconv.FormatUint(uint64(segment), 10) + segmentSuffix
+func formatSegmentName(id ReplicaID, segment uint32, suffix string) string {
+	return id.String() + "." + strconv.FormatUint(uint64(segment), 10) + suffix
 }
 
 // parseFileName recognizes the files of replicas. An index has segment number 0.
@@ -175,7 +181,7 @@ func parseFileName(name string) (id ReplicaID, segment uint32, ok bool) {
 		return id, 0, err == nil && name == id.String()+indexSuffix
 	}
 	_, err := fmt.Sscanf(name, "%d-%d.%d", &id.Volume, &id.Replica, &segment)
-	return id, segment, err == nil && name == formatSegmentName(id, segment)
+	return id, segment, err == nil && (name == formatSegmentName(id, segment, segmentSuffix) || name == formatSegmentName(id, segment, chunksSuffix))
 }
 
 // ID returns the random number that was drawn when the directory was last empty.
@@ -270,7 +276,7 @@ func (d *Disk) CreateReplica(id ReplicaID) (*Replica, error) {
 		return replica, nil
 	}
 	replica := d.newReplica(id, []uint32{1})
-	if err := replica.segments[0].create(); err != nil {
+	if err := replica.segments[0].records.create(); err != nil {
 		return nil, fmt.Errorf("create replica %v: %w", id, err)
 	}
 	replica.creationNumber = d.createdCount.Add(1)

@@ -28,7 +28,8 @@ func TestOpenDiskChecksIdentity(t *testing.T) {
 	require.ErrorContains(t, err, `belongs to cluster "test", not to "other"`)
 
 	for replacement, message := range map[[2]string]string{
-		{`"format_version":1`, `"format_version":2`}: "format version 2 is newer",
+		{`"format_version":2`, `"format_version":3`}: "format version 3 is newer",
+		{`"format_version":2`, `"format_version":1`}: "format version 1 is older",
 		{`"salt":"`, `"salt":"-`}:                    "disk.json is invalid",
 		{`"test"`, `"tesu"`}:                         "disk.json is invalid",
 	} {

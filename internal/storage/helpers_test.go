@@ -16,6 +16,7 @@ import (
 const (
 	testDirectory   = "/disk"
 	testSegmentPath = "/disk/7-2.1.data"
+	testChunksPath  = "/disk/7-2.1.chunks"
 	testIndexPath   = "/disk/7-2.index"
 )
 
@@ -56,7 +57,7 @@ func makeContent(seed uint32, size int) []byte {
 }
 
 func storeFile(r *Replica, upload Upload, content []byte) (FileInfo, error) {
-	if len(content) <= MaxAppendSize {
+	if len(content) <= maxUnchunkedLength {
 		return r.Append(upload, content)
 	}
 	w := r.NewWriter()
@@ -125,10 +126,10 @@ func editFile(t testing.TB, system vfs.FS, path string, edit func(content []byte
 	require.NoError(t, file.Sync())
 }
 
-// flipByte corrupts the first segment at a distance from the first occurrence of pattern.
-func flipByte(t testing.TB, system vfs.FS, pattern []byte, distance int) {
+// flipByte corrupts a file at a distance from the first occurrence of pattern.
+func flipByte(t testing.TB, system vfs.FS, path string, pattern []byte, distance int) {
 	t.Helper()
-	editFile(t, system, testSegmentPath, func(content []byte) []byte {
+	editFile(t, system, path, func(content []byte) []byte {
 		index := bytes.Index(content, pattern)
 		require.GreaterOrEqual(t, index, 0)
 		content[index+distance] ^= 1

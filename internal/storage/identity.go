@@ -15,7 +15,7 @@ import (
 
 const (
 	// formatVersion covers every file of a disk.
-	formatVersion    = 1
+	formatVersion    = 2
 	identityFileName = "disk.json"
 	lockFileName     = "lock"
 )
@@ -52,6 +52,8 @@ func loadIdentity(options *Options, hasReplicas bool) (identity, error) {
 	switch {
 	case id.FormatVersion > formatVersion:
 		return id, fmt.Errorf("format version %d is newer than %d, which this program supports", id.FormatVersion, formatVersion)
+	case id.FormatVersion > 0 && id.FormatVersion < formatVersion:
+		return id, fmt.Errorf("format version %d is older than %d, which this program supports", id.FormatVersion, formatVersion)
 	case err != nil || id.Checksum != id.computeChecksum():
 		return id, fmt.Errorf("%w: %s is invalid; empty the directory to use it as a new disk", ErrCorrupt, identityFileName)
 	case id.ClusterID != options.ClusterID:

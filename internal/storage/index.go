@@ -19,9 +19,9 @@ import (
 //
 //	checkpoint                        entry (all zeros for a free key)
 //	 0  salted hash of the rest (8)    0  location (8)
-//	 8  log location (8)               8  record length (3)
-//	16  entry count (8)               11  state (1)
-//	24  live bytes (8)                12  chunk count (2)
+//	 8  log location (8)               8  record length (22 bits)
+//	16  entry count (8)                   state (2 bits)
+//	24  live bytes (8)                    pages of chunks (24 bits)
 //	32  file count (8)                14  salted hash of the key and the rest (2)
 //	40  tombstone count (8)
 const (
@@ -43,14 +43,14 @@ const (
 
 // entry is what a key holds.
 type entry struct {
-	location     location
-	recordLength uint32
-	chunkCount   uint16
-	state        entryState
+	location       location
+	recordLength   uint32
+	chunkPageCount uint32
+	state          entryState
 }
 
 func makeStoredEntry(h header, at location) entry {
-	return entry{at, uint32(h.recordLength()), uint16(h.chunkCount()), stateStored}
+	return entry{at, uint32(h.recordLength()), uint32(computeChunkSpace(h.precedingLength()) / vfs.PageSize), stateStored}
 }
 
 // toTombstone keeps the location, from which Stat describes a deleted file.
@@ -61,7 +61,7 @@ func (e entry) toTombstone() entry {
 
 // getStoredBytes returns the length of the file's record and chunks.
 func (e entry) getStoredBytes() int64 {
-	return int64(e.recordLength) + int64(e.chunkCount)*chunkRecordSize
+	return int64(e.recordLength) + int64(e.chunkPageCount)*vfs.PageSize
 }
 
 // checkStored returns the reason why the key has no readable file, if any.
@@ -85,9 +85,10 @@ func hashEntry(s salt, key uint32, encoded []byte) uint16 {
 func appendEntry(output []byte, s salt, key uint32, e entry) []byte {
 	start := len(output)
 	output = binary.LittleEndian.AppendUint64(output, uint64(e.location))
-	output = binary.LittleEndian.AppendUint32(output, e.recordLength|uint32(e.state)<<24)
-	output = binary.LittleEndian.AppendUint16(output, e.chunkCount)
-	return binary.LittleEndian.AppendUint16(output, hashEntry(s, key, output[start:start+entrySize-2]))
+	fields := uint64(e.recordLength) | uint64(e.state)<<22 | uint64(e.chunkPageCount)<<24
+	output = binary.LittleEndian.AppendUint64(output, fields)
+	binary.LittleEndian.PutUint16(output[start+14:], hashEntry(s, key, output[start:]))
+	return output
 }
 
 func decodeEntry(encoded []byte, s salt, key uint32) entry {
@@ -97,11 +98,12 @@ func decodeEntry(encoded []byte, s salt, key uint32) entry {
 	if binary.LittleEndian.Uint16(encoded[14:]) != hashEntry(s, key, encoded) {
 		return entry{state: stateLost}
 	}
+	fields := binary.LittleEndian.Uint64(encoded[8:])
 	return entry{
-		location:     location(binary.LittleEndian.Uint64(encoded)),
-		recordLength: binary.LittleEndian.Uint32(encoded[8:]) & (1<<24 - 1),
-		state:        entryState(encoded[11]),
-		chunkCount:   binary.LittleEndian.Uint16(encoded[12:]),
+		location:       location(binary.LittleEndian.Uint64(encoded)),
+		recordLength:   uint32(fields & (1<<22 - 1)),
+		state:          entryState(fields >> 22 & 3),
+		chunkPageCount: uint32(fields >> 24 & (1<<24 - 1)),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -89,7 +90,7 @@ func (j *journal) open() {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if err != nil {
-		// Only a lack of space passes. Otherwise the file system has no direct I/O, for example.
+		// Only after a lack of space is it tried again.
 		if j.isBusy = !errors.Is(err, ErrNoSpace); j.isBusy {
 			j.disk.options.Logger.Warn("continuing without a journal", "error", err)
 		}
@@ -194,18 +195,26 @@ func (j *journal) run(current *ring) {
 	}
 }
 
-// startWriteback sends a log's journaled records to the device in small pieces.
+// writeback sends the journaled records of a segment to the device in small
+// pieces. Left to the sync that reclaims half of the ring, they would arrive as
+// one burst, which every other sync on the device waits for.
+type writeback struct {
+	// These offsets belong to the batch in progress.
+	startedUntil, nextStart int64
+	isRunning               atomic.Bool
+}
+
 func (b *batch) startWriteback() {
-	s, end := b.segment, alignDown(b.start.offset()+b.length)
-	if end < s.nextWriteback || !s.isWritingBack.CompareAndSwap(false, true) {
+	file, w, end := &b.segment.records, &b.segment.writeback, alignDown(b.start.offset()+b.length)
+	if end < w.nextStart || !w.isRunning.CompareAndSwap(false, true) {
 		return
 	}
-	start := s.writtenBack
-	s.writtenBack, s.nextWriteback = end, end+writebackLength/2+rand.Int64N(writebackLength)
-	go func() {
-		defer s.isWritingBack.Store(false)
+	start := w.startedUntil
+	w.startedUntil, w.nextStart = end, end+writebackLength/2+rand.Int64N(writebackLength)
+	go func() { // the kernel throttles writeback, and the journal must not wait
+		defer w.isRunning.Store(false)
 		if end > start {
-			_ = s.startWriteback(start, end-start) // a failure takes the disk out of service
+			_ = file.startWriteback(start, end-start) // a failure takes the disk out of service
 		}
 	}()
 }

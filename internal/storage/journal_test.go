@@ -24,6 +24,7 @@ func openJournal(t *testing.T, d *Disk) {
 	d.journal.open()
 	require.NotNil(t, d.journal.ring)
 	d.journal.timer.Stop()
+	d.journal.ring.offset = 0
 }
 
 func hasJournal(system vfs.FS) bool {
@@ -146,7 +147,7 @@ func TestJournalOutlivesAFailedLogSync(t *testing.T) {
 	require.NoError(t, checkFile(openReplica(t, memory), 1, content))
 }
 
-func TestAppendsContinueWithoutDirectIO(t *testing.T) {
+func TestAppendsContinueIfTheJournalCannotBeCreated(t *testing.T) {
 	memory := vfs.NewMemory(1)
 	var attemptCount atomic.Int64
 	memory.SetHook(func(operation vfs.Operation, name string) error {

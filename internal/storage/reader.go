@@ -29,15 +29,15 @@ func (rec *record) release() {
 	*rec = record{}
 }
 
-// readRecord reads and verifies the header at a location. It reads at least
-// prefetchLength bytes, if the segment has them.
-func (r *Replica) readRecord(at location, prefetchLength int) (record, error) {
+// readRecord reads and verifies the header at a location in the file for kind.
+// It reads at least prefetchLength bytes, if that file has them.
+func (r *Replica) readRecord(kind recordKind, at location, prefetchLength int) (record, error) {
 	s, err := r.findSegment(at)
 	if err != nil {
 		return record{}, err
 	}
 	data := getBuffer(max(prefetchLength, fixedHeaderSize))
-	count, err := s.readAvailable(at.offset(), data.bytes)
+	count, err := s.getFile(kind).readAvailable(at.offset(), data.bytes)
 	length, ok := header(data.bytes[:count]).parseLength(r.salt)
 	switch {
 	case err != nil:
@@ -45,7 +45,7 @@ func (r *Replica) readRecord(at location, prefetchLength int) (record, error) {
 		return record{at, data.bytes[:length], data.bytes[length:count], data}, nil
 	case ok && length > count && count == len(data.bytes):
 		data.release()
-		return r.readRecord(at, length)
+		return r.readRecord(kind, at, length)
 	default:
 		err = fmt.Errorf("%w: invalid record header at %v", ErrCorrupt, at)
 	}
@@ -53,9 +53,18 @@ func (r *Replica) readRecord(at location, prefetchLength int) (record, error) {
 	return record{}, err
 }
 
+// readPayload fills output from an offset in the payload of rec.
+func (r *Replica) readPayload(rec *record, offset int, output []byte) error {
+	s, err := r.findSegment(rec.location)
+	if err != nil {
+		return err
+	}
+	return s.getFile(rec.header.kind()).readAt(rec.location.offset()+int64(len(rec.header)+offset), output)
+}
+
 // readFileRecord reads the file record of key at the location in e.
 func (r *Replica) readFileRecord(key uint32, e entry, prefetchLength int) (record, error) {
-	rec, err := r.readRecord(e.location, min(prefetchLength, int(e.recordLength)))
+	rec, err := r.readRecord(kindFile, e.location, min(prefetchLength, int(e.recordLength)))
 	if err == nil && (rec.header.kind() != kindFile || rec.header.key() != key) {
 		rec.release()
 		return record{}, fmt.Errorf("%w: the record at %v belongs to another key", ErrCorrupt, e.location)
@@ -63,12 +72,13 @@ func (r *Replica) readFileRecord(key uint32, e entry, prefetchLength int) (recor
 	return rec, err
 }
 
-// readChunkRecord reads the chunk record with the given index in its file.
-func (r *Replica) readChunkRecord(at location, index, prefetchLength int) (record, error) {
-	rec, err := r.readRecord(at, prefetchLength)
-	if err == nil && (rec.header.kind() != kindChunk || rec.header.chunkCount() != index || rec.header.payloadLength() != chunkSize) {
+// readChunkHeader reads the header of one of the chunks that file lists.
+func (r *Replica) readChunkHeader(file header, index int) (record, error) {
+	rec, err := r.readRecord(kindChunk, file.getChunk(index), maxChunkHeaderSize)
+	if h := rec.header; err == nil && (h.kind() != kindChunk || h.uploadID() != file.uploadID() ||
+		h.precedingLength() != int64(index)*chunkSize || h.payloadLength() != file.getChunkLength(index)) {
 		rec.release()
-		return record{}, fmt.Errorf("%w: the record at %v is not chunk %d", ErrCorrupt, at, index)
+		return record{}, fmt.Errorf("%w: the record at %v is not chunk %d of this file", ErrCorrupt, file.getChunk(index), index)
 	}
 	return rec, err
 }
@@ -137,8 +147,8 @@ func (r *Replica) openRecord(key uint32, wholeLength int) (record, error) {
 		if e == failed {
 			return record{}, readErr
 		}
-		prefetchLength := headerPrefetchLength + int(e.chunkCount)*locationSize
-		if e.chunkCount == 0 && int(e.recordLength) <= wholeLength {
+		prefetchLength := headerPrefetchLength + countChunks(e.getStoredBytes())*locationSize
+		if e.chunkPageCount == 0 && int(e.recordLength) <= wholeLength {
 			prefetchLength = wholeLength
 		}
 		var file record
@@ -194,6 +204,7 @@ func (f *Reader) followMove(readErr error) error {
 		err = ErrConflict
 	default:
 		f.file, current = current, f.file
+		f.chunk.release()
 	}
 	current.release()
 	return err
@@ -201,23 +212,23 @@ func (f *Reader) followMove(readErr error) error {
 
 func (f *Reader) readRange(offset, length int64) ([]byte, error) {
 	source := &f.file
-	index := min(int(offset/chunkSize), f.file.header.chunkCount())
-	if index < f.file.header.chunkCount() {
+	if offset < f.file.header.precedingLength() {
+		index := int(offset / chunkSize)
 		if at := f.file.header.getChunk(index); f.chunk.header == nil || f.chunk.location != at {
 			f.chunk.release()
 			var err error
-			if f.chunk, err = f.replica.readChunkRecord(at, index, chunkHeaderSize); err != nil {
+			if f.chunk, err = f.replica.readChunkHeader(f.file.header, index); err != nil {
 				return nil, err
 			}
 		}
 		source = &f.chunk
 	}
-	start := int(offset - int64(index)*chunkSize)
+	start := int(offset - source.header.precedingLength())
 	firstBlock := start / blockSize
 	blocksStart := firstBlock * blockSize
 	end := min(start+int(min(length, maxReadLength)), blocksStart+maxReadLength, source.header.payloadLength())
 	blocksEnd := min(countBlocks(end)*blockSize, source.header.payloadLength())
-	blocks, err := f.readPayload(source, blocksStart, blocksEnd)
+	blocks, err := f.getPayload(source, blocksStart, blocksEnd)
 	if err != nil {
 		return nil, err
 	}
@@ -227,17 +238,13 @@ func (f *Reader) readRange(offset, length int64) ([]byte, error) {
 	return blocks[start-blocksStart : end-blocksStart], nil
 }
 
-func (f *Reader) readPayload(source *record, start, end int) ([]byte, error) {
+func (f *Reader) getPayload(source *record, start, end int) ([]byte, error) {
 	if end <= len(source.prefetched) {
 		return source.prefetched[start:end], nil
 	}
-	s, err := f.replica.findSegment(source.location)
-	if err != nil {
-		return nil, err
-	}
 	f.window.release()
 	f.window = getBuffer(end - start)
-	return f.window.bytes, s.readAt(source.location.offset()+int64(len(source.header)+start), f.window.bytes)
+	return f.window.bytes, f.replica.readPayload(source, start, f.window.bytes)
 }
 
 // ReadAt implements io.ReaderAt, except that calls must not be concurrent.

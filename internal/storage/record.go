@@ -13,16 +13,16 @@ import (
 //	 0  marker (4)             constant per replica; lets a scan resynchronize
 //	 4  header checksum (4)    CRC-32C from byte 8 to the payload, XOR hash(location)
 //	 8  kind (1)
-//	 9  reserved (1)
-//	10  chunk count (2)        chunks of this file that precede the payload
-//	12  key (4)
-//	16  payload length (4)
-//	20  preceding checksum (4) CRC-32C of the content in those chunks
-//	24  name length (2)
-//	26  content type length (2)
-//	28  modification time (8)
-//	36  digest (16)
-//	52  name, content type
+//	 9  preceding length (7)   content of this file, in chunks, before the payload
+//	16  key (4)
+//	20  payload length (4)
+//	24  preceding checksum (4) CRC-32C of that content
+//	28  upload id (4)          random; ties chunks to their file record
+//	32  name length (2)
+//	34  content type length (2)
+//	36  modification time (8)
+//	44  digest (16)
+//	60  name, content type
 //	    chunk locations (8 each; file records only)
 //	    block checksums (4 each)
 //	    payload
@@ -32,17 +32,15 @@ import (
 // any run of blocks is verified from the checksums at its two ends. The header
 // checksum binds them to the volume, the replica, the key and the block number.
 const (
-	fixedHeaderSize = 52
+	fixedHeaderSize = 60
 	locationSize    = 8
 	checksumSize    = 4
 	keySize         = 4
 
 	blockSize = 16 << 10
-	// chunkSize is the payload of a chunk record, and the limit for any payload.
-	chunkSize       = 1 << 20
-	maxChunkCount   = MaxFileSize / chunkSize
-	chunkHeaderSize = fixedHeaderSize + chunkSize/blockSize*checksumSize
-	chunkRecordSize = chunkHeaderSize + chunkSize
+	// chunkSize is the payload of all but the last chunk of a file, and the limit for any payload.
+	chunkSize          = 1 << 20
+	maxChunkHeaderSize = fixedHeaderSize + chunkSize/blockSize*checksumSize
 
 	maxTombstonesPerRecord = chunkSize / keySize
 )
@@ -61,8 +59,9 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// location is a segment number (24 bits) and a byte offset (40 bits). Locations
-// order records by age. Segments are numbered from 1, so 0 refers to no record.
+// location is a segment number (24 bits) and a byte offset (40 bits) in its
+// record file or chunk file. Locations order records by age. Segments are
+// numbered from 1, so 0 refers to no record.
 type location uint64
 
 const (
@@ -99,7 +98,8 @@ type header []byte
 type headerFields struct {
 	kind              recordKind
 	key               uint32
-	chunkCount        int
+	uploadID          uint32
+	precedingLength   int64
 	precedingChecksum uint32
 	attributes        Attributes
 	digest            Digest
@@ -108,20 +108,22 @@ type headerFields struct {
 
 func countBlocks(length int) int { return (length + blockSize - 1) / blockSize }
 
+func countChunks(length int64) int { return int((length + chunkSize - 1) / chunkSize) }
+
 // encodeHeader checksums payload and returns a header that is not yet bound to a location.
 func encodeHeader(fields *headerFields, payload []byte) header {
 	name, contentType := fields.attributes.Name, fields.attributes.ContentType
 	h := make([]byte, fixedHeaderSize, fixedHeaderSize+len(name)+len(contentType)+
 		len(fields.chunks)*locationSize+countBlocks(len(payload))*checksumSize)
-	h[8] = byte(fields.kind)
-	binary.LittleEndian.PutUint16(h[10:], uint16(fields.chunkCount))
-	binary.LittleEndian.PutUint32(h[12:], fields.key)
-	binary.LittleEndian.PutUint32(h[16:], uint32(len(payload)))
-	binary.LittleEndian.PutUint32(h[20:], fields.precedingChecksum)
-	binary.LittleEndian.PutUint16(h[24:], uint16(len(name)))
-	binary.LittleEndian.PutUint16(h[26:], uint16(len(contentType)))
-	binary.LittleEndian.PutUint64(h[28:], uint64(fields.attributes.ModifiedAt))
-	copy(h[36:], fields.digest[:])
+	binary.LittleEndian.PutUint64(h[8:], uint64(fields.kind)|uint64(fields.precedingLength)<<8)
+	binary.LittleEndian.PutUint32(h[16:], fields.key)
+	binary.LittleEndian.PutUint32(h[20:], uint32(len(payload)))
+	binary.LittleEndian.PutUint32(h[24:], fields.precedingChecksum)
+	binary.LittleEndian.PutUint32(h[28:], fields.uploadID)
+	binary.LittleEndian.PutUint16(h[32:], uint16(len(name)))
+	binary.LittleEndian.PutUint16(h[34:], uint16(len(contentType)))
+	binary.LittleEndian.PutUint64(h[36:], uint64(fields.attributes.ModifiedAt))
+	copy(h[44:], fields.digest[:])
 	h = append(append(h, name...), contentType...)
 	for _, chunk := range fields.chunks {
 		h = binary.LittleEndian.AppendUint64(h, uint64(chunk))
@@ -135,19 +137,21 @@ func encodeHeader(fields *headerFields, payload []byte) header {
 }
 
 func (h header) kind() recordKind       { return recordKind(h[8]) }
-func (h header) chunkCount() int        { return int(binary.LittleEndian.Uint16(h[10:])) }
-func (h header) key() uint32            { return binary.LittleEndian.Uint32(h[12:]) }
-func (h header) payloadLength() int     { return int(binary.LittleEndian.Uint32(h[16:])) }
-func (h header) nameLength() int        { return int(binary.LittleEndian.Uint16(h[24:])) }
-func (h header) contentTypeLength() int { return int(binary.LittleEndian.Uint16(h[26:])) }
-func (h header) digest() Digest         { return Digest(h[36:fixedHeaderSize]) }
+func (h header) precedingLength() int64 { return int64(binary.LittleEndian.Uint64(h[8:]) >> 8) }
+func (h header) key() uint32            { return binary.LittleEndian.Uint32(h[16:]) }
+func (h header) payloadLength() int     { return int(binary.LittleEndian.Uint32(h[20:])) }
+func (h header) uploadID() uint32       { return binary.LittleEndian.Uint32(h[28:]) }
+func (h header) nameLength() int        { return int(binary.LittleEndian.Uint16(h[32:])) }
+func (h header) contentTypeLength() int { return int(binary.LittleEndian.Uint16(h[34:])) }
+func (h header) digest() Digest         { return Digest(h[44:fixedHeaderSize]) }
+func (h header) chunkCount() int        { return countChunks(h.precedingLength()) }
 func (h header) recordLength() int      { return len(h) + h.payloadLength() }
 
 // parseLength returns the length of the header whose fixed part starts h, or
 // false if those bytes cannot start a record of this replica.
 func (h header) parseLength(s salt) (int, bool) {
 	if len(h) < fixedHeaderSize || binary.LittleEndian.Uint32(h) != s.marker() || h.key() > MaxKey ||
-		h.payloadLength() > chunkSize || h.chunkCount() > maxChunkCount ||
+		h.payloadLength() > chunkSize || h.precedingLength() > MaxFileSize ||
 		max(h.nameLength(), h.contentTypeLength()) > MaxAttributeLength {
 		return 0, false
 	}
@@ -180,6 +184,10 @@ func (h header) getChunk(index int) location {
 	return location(binary.LittleEndian.Uint64(h[h.locationsOffset()+index*locationSize:]))
 }
 
+func (h header) getChunkLength(index int) int {
+	return int(min(h.precedingLength()-int64(index)*chunkSize, chunkSize))
+}
+
 func (h header) setChunk(index int, at location) {
 	binary.LittleEndian.PutUint64(h[h.locationsOffset()+index*locationSize:], uint64(at))
 }
@@ -187,7 +195,7 @@ func (h header) setChunk(index int, at location) {
 // getChecksumBefore returns the CRC-32C of the content before a block of the payload.
 func (h header) getChecksumBefore(block int) uint32 {
 	if block == 0 {
-		return binary.LittleEndian.Uint32(h[20:])
+		return binary.LittleEndian.Uint32(h[24:])
 	}
 	return binary.LittleEndian.Uint32(h[len(h)-(countBlocks(h.payloadLength())-block+1)*checksumSize:])
 }
@@ -204,7 +212,7 @@ func (h header) verifyBlocks(firstBlock int, data []byte) bool {
 }
 
 func (h header) getFileSize() int64 {
-	return int64(h.chunkCount())*chunkSize + int64(h.payloadLength())
+	return h.precedingLength() + int64(h.payloadLength())
 }
 
 func (h header) getFileInfo() FileInfo {
@@ -213,7 +221,7 @@ func (h header) getFileInfo() FileInfo {
 		Attributes: Attributes{
 			Name:        text[:h.nameLength()],
 			ContentType: text[h.nameLength():],
-			ModifiedAt:  int64(binary.LittleEndian.Uint64(h[28:])),
+			ModifiedAt:  int64(binary.LittleEndian.Uint64(h[36:])),
 		},
 		Size:     h.getFileSize(),
 		Checksum: h.getFinalChecksum(),

@@ -37,7 +37,7 @@ func (r *Replica) redoWrites(entries []journalEntry) error {
 	c, valid, err := r.index.readCheckpoint()
 	for _, e := range entries {
 		if s, findErr := r.findSegment(e.location); err == nil && findErr == nil && (!valid || e.location >= c.logLocation) {
-			err = s.writeAt(e.location.offset(), e.records)
+			err = s.records.writeAt(e.location.offset(), e.records)
 		}
 	}
 	return err
@@ -46,13 +46,18 @@ func (r *Replica) redoWrites(entries []journalEntry) error {
 func (r *Replica) recoverIndex() error {
 	ends := make([]location, len(r.segments))
 	for i, s := range r.segments {
-		size, allocatedSize, err := s.measure()
-		if err != nil {
+		// A crash can leave the chunk file of a segment without its record file.
+		if err := s.records.create(); err != nil {
 			return err
 		}
-		ends[i] = makeLocation(s.number, size)
-		r.setUsedBytes(s, min(size, allocatedSize))
+		recordsSize, recordsErr := r.measureFile(&s.records)
+		chunksSize, chunksErr := r.measureFile(&s.chunks)
+		if err := errors.Join(recordsErr, chunksErr); err != nil {
+			return err
+		}
+		ends[i], s.chunksEnd = makeLocation(s.number, recordsSize), alignUp(chunksSize)
 	}
+	r.creationNumber = r.disk.createdCount.Add(1)
 	r.tail = ends[len(ends)-1]
 	r.logEnd = r.tail
 	start, err := r.loadCheckpoint(ends)
@@ -63,7 +68,7 @@ func (r *Replica) recoverIndex() error {
 	validEnd := start
 	for i, s := range r.segments {
 		if from := max(start, makeLocation(s.number, 0)); from <= ends[i] {
-			if validEnd, err = r.replaySegment(s, from, ends[i]); err != nil {
+			if validEnd, err = r.replayRecords(&s.records, from, ends[i]); err != nil {
 				return err
 			}
 		}
@@ -83,16 +88,6 @@ func (r *Replica) recoverIndex() error {
 	}
 	r.recentEntries = nil
 	return err
-}
-
-func (s *segment) measure() (size, allocatedSize int64, err error) {
-	err = s.use(func(file vfs.File) (err error) {
-		if size, err = file.Size(); err == nil {
-			allocatedSize, err = file.AllocatedSize()
-		}
-		return err
-	})
-	return size, allocatedSize, err
 }
 
 // loadCheckpoint returns the location from which the log must be replayed. If
@@ -122,9 +117,9 @@ func (r *Replica) loadCheckpoint(ends []location) (location, error) {
 	return 0, err
 }
 
-// replaySegment applies the intact records between two locations, and returns
-// the end of the last one that is not a chunk.
-func (r *Replica) replaySegment(s *segment, from, end location) (location, error) {
+// replayRecords applies the intact records between two locations, and returns
+// the end of the last one.
+func (r *Replica) replayRecords(s *segmentFile, from, end location) (location, error) {
 	// Replay must see only what is durable. A killed process leaves dirty
 	// pages, and a failed sync leaves clean pages that were never written.
 	s.isDirty.Store(true)
@@ -136,7 +131,7 @@ func (r *Replica) replaySegment(s *segment, from, end location) (location, error
 	}
 	validEnd := from
 	for at := from; at < end; {
-		rec, err := r.readRecord(at, replayPrefetchLength)
+		rec, err := r.readRecord(kindFile, at, replayPrefetchLength)
 		if errors.Is(err, ErrCorrupt) {
 			if at, err = r.findMarker(s, at+1, end); err == nil {
 				continue
@@ -146,7 +141,7 @@ func (r *Replica) replaySegment(s *segment, from, end location) (location, error
 			return 0, err
 		}
 		at += location(rec.header.recordLength())
-		applied, err := r.replayRecord(s, &rec)
+		applied, err := r.replayRecord(&rec)
 		rec.release()
 		if err != nil {
 			return 0, err
@@ -159,7 +154,7 @@ func (r *Replica) replaySegment(s *segment, from, end location) (location, error
 }
 
 // findMarker returns the first location from which a record could start, or end.
-func (r *Replica) findMarker(s *segment, from, end location) (location, error) {
+func (r *Replica) findMarker(s *segmentFile, from, end location) (location, error) {
 	marker := binary.LittleEndian.AppendUint32(nil, r.salt.marker())
 	window := getBuffer(markerSearchLength)
 	defer window.release()
@@ -175,18 +170,15 @@ func (r *Replica) findMarker(s *segment, from, end location) (location, error) {
 	return end, nil
 }
 
-// replayRecord applies a record unless it is a chunk or its payload is torn.
-func (r *Replica) replayRecord(s *segment, rec *record) (applied bool, err error) {
+// replayRecord applies a record unless its payload is torn.
+func (r *Replica) replayRecord(rec *record) (applied bool, err error) {
 	h := rec.header
-	if h.kind() == kindChunk {
-		return false, nil
-	}
 	payload := rec.prefetched[:min(len(rec.prefetched), h.payloadLength())]
 	if len(payload) < h.payloadLength() {
 		data := getBuffer(h.payloadLength())
 		defer data.release()
 		payload = data.bytes
-		err = s.readAt(rec.location.offset()+int64(len(h)), payload)
+		err = r.readPayload(rec, 0, payload)
 	}
 	if errors.Is(err, ErrCorrupt) || err == nil && !h.verifyBlocks(0, payload) {
 		return false, nil
@@ -224,10 +216,9 @@ func (r *Replica) replayEntry(key uint32, next entry) error {
 	return err
 }
 
-// truncateLog durably removes what follows validEnd in the last segment: torn
-// records, and chunks of uploads that were never committed.
+// truncateLog durably removes the torn records that follow validEnd.
 func (r *Replica) truncateLog(validEnd location) error {
-	last := r.segments[len(r.segments)-1]
+	last := &r.segments[len(r.segments)-1].records
 	if validEnd != r.tail {
 		if err := last.truncate(validEnd.offset()); err != nil {
 			return err

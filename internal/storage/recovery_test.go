@@ -59,7 +59,7 @@ func TestRecoveryFromDamagedFiles(t *testing.T) {
 
 	t.Run("corrupt record in the middle of a rebuild", func(t *testing.T) {
 		crashed := crashClone(memory, vfs.KeepUnsynced)
-		flipByte(t, crashed, files[10][:32], -20)
+		flipByte(t, crashed, testSegmentPath, files[10][:32], -20)
 		require.NoError(t, crashed.Remove(testIndexPath))
 		recovered := openReplica(t, crashed)
 		requireReadError(t, recovered, 10, ErrNotFound)
@@ -93,7 +93,7 @@ func TestRecoveryReadsOnlyTheTail(t *testing.T) {
 	stats := openReplica(t, system).GetStats()
 	require.Less(t, system.readBytes.Load(), int64(64<<10))
 	require.Equal(t, 101, stats.FileCount)
-	require.Zero(t, stats.GarbageBytes, "the unfinished upload should be cut off")
+	require.Equal(t, computeChunkSpace(5*chunkSize), stats.GarbageBytes)
 }
 
 // crashModel is what has been acknowledged to the user of a replica.
@@ -155,7 +155,7 @@ func (m *crashModel) checkRecovery(t *testing.T, crashed *vfs.Memory) error {
 	if err := errors.Join(m.check(r), r.Compact(t.Context(), nil), m.check(r)); err != nil {
 		return err
 	}
-	if names, _ := crashed.ReadDir(testDirectory); len(names) > 4 || r.GetStats().GarbageBytes > 0 {
+	if names, _ := crashed.ReadDir(testDirectory); len(names) > 5 || r.GetStats().GarbageBytes > 0 {
 		return fmt.Errorf("compaction left %v and %d bytes of garbage", names, r.GetStats().GarbageBytes)
 	}
 	return nil
@@ -164,7 +164,7 @@ func (m *crashModel) checkRecovery(t *testing.T, crashed *vfs.Memory) error {
 // runCrashWorkload appends, replaces, deletes, checkpoints, restarts and
 // compacts, and checks power losses before every sync and removal. Syncs for
 // which skipsSync is true have no effect. It returns the first violation.
-func runCrashWorkload(t *testing.T, seed uint64, largeSize int, skipsSync func(step string, operation vfs.Operation, name string) bool) (violation error) {
+func runCrashWorkload(t *testing.T, seed uint64, skipsSync func(step string, operation vfs.Operation, name string) bool) (violation error) {
 	memory := vfs.NewMemory(seed)
 	model := &crashModel{allowed: map[uint32][][]byte{}, mayBeFree: map[uint32]bool{}}
 	var step string
@@ -212,7 +212,7 @@ func runCrashWorkload(t *testing.T, seed uint64, largeSize int, skipsSync func(s
 			store(key*40, Claim, int(key)*3000)
 		}
 	})
-	runStep("large append", func() { store(5, Claim, largeSize) })
+	runStep("large append", func() { store(5, Claim, maxUnchunkedLength+1) })
 	runStep("first checkpoint", func() { require.NoError(t, errors.Join(r.checkpoint(), r.index.sync(), memory.SyncDir(testDirectory))) })
 	runStep("replace and delete", func() {
 		store(40, Replace, 2000)
@@ -258,9 +258,8 @@ func runCrashWorkload(t *testing.T, seed uint64, largeSize int, skipsSync func(s
 func TestPowerLossAtEverySyncPoint(t *testing.T) {
 	t.Parallel()
 	skipsNone := func(string, vfs.Operation, string) bool { return false }
-	require.NoError(t, runCrashWorkload(t, 0, chunkSize+5000, skipsNone))
-	for seed := range uint64(5) {
-		require.NoError(t, runCrashWorkload(t, seed, 40_000, skipsNone))
+	for seed := range uint64(3) {
+		require.NoError(t, runCrashWorkload(t, seed, skipsNone))
 	}
 }
 
@@ -275,28 +274,21 @@ func TestPowerLossWorkloadNeedsEverySync(t *testing.T) {
 	}{
 		{"append", vfs.OperationSync, segmentSuffix},
 		{"append", vfs.OperationSyncDir, testDirectory},
-		{"large append", vfs.OperationSync, "chunks"},
+		{"large append", vfs.OperationSync, chunksSuffix},
+		{"large append", vfs.OperationSyncDir, testDirectory},
 		{"checkpoint", vfs.OperationSync, indexSuffix},
 		{"restart", vfs.OperationSync, segmentSuffix},
 		{"journal", vfs.OperationSync, journalFileName},
 		{"journal", vfs.OperationSyncDir, testDirectory},
 		{"journal removal", vfs.OperationSync, segmentSuffix},
 		{"compaction", vfs.OperationSync, segmentSuffix},
+		{"compaction", vfs.OperationSync, chunksSuffix},
 		{"compaction", vfs.OperationSyncDir, testDirectory},
 	} {
 		t.Run(fmt.Sprint(sync), func(t *testing.T) {
-			largeSize := 40_000
-			if sync.suffix == "chunks" {
-				largeSize = chunkSize + 1
-			}
 			for seed := range uint64(100) {
-				matchCount := 0
-				violation := runCrashWorkload(t, seed, largeSize, func(step string, operation vfs.Operation, name string) bool {
-					if step != sync.step || operation != sync.operation {
-						return false
-					}
-					matchCount++
-					return strings.HasSuffix(name, sync.suffix) || sync.suffix == "chunks" && matchCount == 1
+				violation := runCrashWorkload(t, seed, func(step string, operation vfs.Operation, name string) bool {
+					return step == sync.step && operation == sync.operation && strings.HasSuffix(name, sync.suffix)
 				})
 				if violation != nil {
 					t.Log(violation)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -16,7 +15,7 @@ type Replica struct {
 	salt      salt
 	index     indexFile
 	committer committer
-	// creationNumber is the Disk.createdCount of the first segment, or 0 if it was recovered.
+	// creationNumber is the Disk.createdCount of the first segment's record file.
 	creationNumber int64
 
 	// Locks are taken in the order compactionMutex, Writer.mutex, filesMutex, mutex.
@@ -32,7 +31,7 @@ type Replica struct {
 	// logEnd follows the last record whose effect on the entries is published.
 	logEnd  location
 	writers map[*Writer]struct{} // those that have written a chunk
-	// uploadingBytes is the length of those writers' chunks.
+	// uploadingBytes is the space of those writers' chunks.
 	uploadingBytes int64
 
 	// A key's entry is in recentEntries, else in checkpointEntries while a
@@ -47,17 +46,6 @@ type Replica struct {
 	checkpointIsDue      bool
 }
 
-// segment is one file of a replica's log.
-type segment struct {
-	*cachedFile
-	number uint32
-	// usedBytes is its length minus punched holes. Guarded by Replica.mutex.
-	usedBytes int64
-	// writtenBack and nextWriteback are offsets that belong to the batch in progress.
-	writtenBack, nextWriteback int64
-	isWritingBack              atomic.Bool
-}
-
 func (d *Disk) newReplica(id ReplicaID, segmentNumbers []uint32) *Replica {
 	r := &Replica{disk: d, id: id, salt: salt(salt(d.identity.Salt).hash(uint64(id.Volume)<<32 | uint64(id.Replica)))}
 	r.index = indexFile{d.newCachedFile(id.String() + indexSuffix), r.salt}
@@ -68,10 +56,6 @@ func (d *Disk) newReplica(id ReplicaID, segmentNumbers []uint32) *Replica {
 	}
 	r.logEnd = r.tail
 	return r
-}
-
-func (r *Replica) newSegment(number uint32) *segment {
-	return &segment{cachedFile: r.disk.newCachedFile(formatSegmentName(r.id, number)), number: number}
 }
 
 // ID returns the replica's id.
@@ -95,7 +79,7 @@ func (r *Replica) GetStats() Stats {
 	defer r.mutex.RUnlock()
 	var logBytes int64
 	for _, s := range r.segments {
-		logBytes += s.usedBytes
+		logBytes += s.records.usedBytes + s.chunks.usedBytes
 	}
 	neededBytes := r.totals.liveBytes + r.uploadingBytes + computeTombstoneBytes(r.totals.tombstoneCount)
 	return Stats{
@@ -183,65 +167,11 @@ func (r *Replica) setEntryLocked(key uint32, previous, next entry) {
 	r.totals.replaceEntry(previous, next)
 }
 
-func (r *Replica) findSegment(at location) (*segment, error) {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	for _, s := range r.segments {
-		if s.number == at.segment() {
-			return s, nil
-		}
-	}
-	if r.closed {
-		return nil, ErrClosed
-	}
-	return nil, fmt.Errorf("%w: segment %d does not exist", ErrCorrupt, at.segment())
-}
-
-// allocate returns a range at the end of the log, for which the caller has
-// reserved space. Ranges are written concurrently and are never reused.
-func (r *Replica) allocate(length int64) (*segment, location, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	var err error
-	if r.closed {
-		err = ErrClosed
-	} else if r.tail.offset()+length > maxSegmentSize {
-		err = fmt.Errorf("%w: replica %v would exceed %d bytes", ErrNoSpace, r.id, int64(maxSegmentSize))
-	}
-	if err != nil {
-		r.disk.space.adjust(-length)
-		return nil, 0, err
-	}
-	last, at := r.segments[len(r.segments)-1], r.tail
-	r.tail += location(length)
-	last.usedBytes += length
-	r.bytesSinceCheckpoint += length
-	r.disk.options.Metrics.writtenBytes.Add(float64(length))
-	return last, at, nil
-}
-
 func (r *Replica) checkOpen() error {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	if r.closed {
 		return ErrClosed
-	}
-	return nil
-}
-
-// syncLog makes all completed writes to the log durable.
-func (r *Replica) syncLog() error {
-	if err := r.disk.syncDirectory(r.creationNumber); err != nil {
-		return err
-	}
-	r.mutex.RLock()
-	segments := r.segments
-	r.mutex.RUnlock()
-	for _, s := range segments {
-		// A segment that compaction has removed meanwhile holds nothing that is needed.
-		if err := s.sync(); err != nil && (!errors.Is(err, ErrClosed) || r.checkOpen() != nil) {
-			return err
-		}
 	}
 	return nil
 }
@@ -284,28 +214,6 @@ func (r *Replica) Erase() error {
 	defer r.disk.mutex.Unlock()
 	delete(r.disk.replicas, r.id)
 	return nil
-}
-
-// removeSegmentsBefore requires filesMutex.
-func (r *Replica) removeSegmentsBefore(number uint32) error {
-	for len(r.segments) > 0 && r.segments[0].number < number {
-		oldest := r.segments[0]
-		if err := oldest.remove(); err != nil {
-			return err
-		}
-		r.setUsedBytes(oldest, 0)
-		r.mutex.Lock()
-		r.segments = r.segments[1:]
-		r.mutex.Unlock()
-	}
-	return nil
-}
-
-func (r *Replica) setUsedBytes(s *segment, usedBytes int64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.disk.space.adjust(usedBytes - s.usedBytes)
-	s.usedBytes = usedBytes
 }
 
 func (r *Replica) setEntryCount(entryCount int64) {

@@ -21,8 +21,8 @@ func TestFilesOfEverySizeRoundTrip(t *testing.T) {
 	options := makeOptions(vfs.OS{})
 	options.Directory = t.TempDir()
 	r := openReplicaWith(t, options)
-	sizes := []int{0, 1, blockSize - 1, blockSize, blockSize + 1, 64 << 10, maxReadLength + 1,
-		chunkSize - 1, chunkSize, chunkSize + 1, 2 * chunkSize, 3*chunkSize + 12345}
+	sizes := []int{0, 1, blockSize - 1, blockSize, blockSize + 1, 64 << 10, maxUnchunkedLength, maxUnchunkedLength + 1,
+		chunkSize - 1, chunkSize, chunkSize + 1, 2 * chunkSize, 2*chunkSize + 600_000, 3*chunkSize + 12345}
 	attributes := Attributes{Name: strings.Repeat("é", 2000), ContentType: "image/jpeg", ModifiedAt: 1_800_000_000}
 	checkFiles := func() {
 		random := rand.New(rand.NewPCG(1, 1))
@@ -120,7 +120,7 @@ func TestLimitsAreEnforced(t *testing.T) {
 	require.ErrorIs(t, err, ErrTooLarge)
 	w := r.NewWriter()
 	defer w.Close()
-	w.size = MaxFileSize - chunkSize
+	w.chunksLength = MaxFileSize - chunkSize
 	_, err = w.Write(make([]byte, chunkSize+1))
 	require.ErrorIs(t, err, ErrTooLarge)
 	_, err = w.Commit(Upload{})
@@ -218,7 +218,7 @@ func TestStalledUploadBlocksNobody(t *testing.T) {
 	require.NoError(t, err)
 	requireFiles(t, r, map[uint32][]byte{1: content, 2: content})
 	require.NoError(t, losing.Close())
-	require.EqualValues(t, 2*chunkRecordSize, r.GetStats().GarbageBytes)
+	require.EqualValues(t, computeChunkSpace(2*chunkSize)+computeChunkSpace(chunkSize-1), r.GetStats().GarbageBytes)
 }
 
 // countingFS counts the reads of the files that it opens.
@@ -278,9 +278,9 @@ func TestCorruptBytesAreNeverReturned(t *testing.T) {
 	memory := vfs.NewMemory(1)
 	r := openReplica(t, memory)
 	small, large, badHeader := mustStore(t, r, 1, 1000), mustStore(t, r, 2, 3*chunkSize), mustStore(t, r, 3, 1000)
-	flipByte(t, memory, small[:32], 500)
-	flipByte(t, memory, large[chunkSize+blockSize:][:32], 0)
-	flipByte(t, memory, badHeader[:32], -10)
+	flipByte(t, memory, testSegmentPath, small[:32], 500)
+	flipByte(t, memory, testChunksPath, large[chunkSize+blockSize:][:32], 0)
+	flipByte(t, memory, testSegmentPath, badHeader[:32], -10)
 
 	for range 2 {
 		for key := uint32(1); key <= 3; key++ {
@@ -306,6 +306,17 @@ func TestCorruptBytesAreNeverReturned(t *testing.T) {
 	}
 	requireFiles(t, r, files)
 	require.Equal(t, 3, r.GetStats().FileCount)
+}
+
+func TestChunkOfAnotherFileIsRejected(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	r := openReplica(t, memory)
+	mustStore(t, r, 1, chunkSize)
+	require.NoError(t, r.Disk().Close())
+	require.NoError(t, memory.Remove(testChunksPath))
+	r = openReplica(t, memory)
+	require.NoError(t, checkFile(r, 2, mustStore(t, r, 2, chunkSize))) // at the location of the lost chunk
+	requireReadError(t, r, 1, ErrCorrupt)
 }
 
 func TestIndexEntryForAnotherFileIsRejected(t *testing.T) {

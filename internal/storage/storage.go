@@ -3,13 +3,14 @@
 //
 // A Disk is a directory of replicas. A Replica is an append-only log of
 // checksummed records, plus a dense index from key to record that can be
-// rebuilt from the log. The log is one segment file, or more while a
-// compaction is unfinished. docs/formats/volume.md describes the bytes.
+// rebuilt from the log. The log is one segment, or more while a compaction
+// is unfinished. A busy disk also has a journal, which makes small appends to
+// all its logs durable together. docs/formats/volume.md describes the bytes.
 //
 // Three invariants carry the design:
 //
-//   - One goroutine per replica decides what each key holds (commit.go). A file
-//     becomes visible only after the fdatasync that covers all of its bytes.
+//   - One batch at a time decides what the keys of a replica hold (commit.go).
+//     A file becomes visible only when all of its bytes are durable.
 //   - A record is valid only at the location that it was written for, and of
 //     two records for a key the later one wins. Any other bytes are ignored,
 //     so a torn write, a hole or an abandoned upload needs no repair.

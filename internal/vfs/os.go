@@ -34,6 +34,9 @@ type OS struct{}
 // OpenFile implements FS.
 func (OS) OpenFile(name string, flags int) (File, error) {
 	file, err := os.OpenFile(name, flags|os.O_RDWR, 0o600)
+	if flags&Direct != 0 && errors.Is(err, unix.EINVAL) { // the file system has no direct I/O
+		file, err = os.OpenFile(name, flags&^Direct|os.O_RDWR, 0o600)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ type Layout struct {
 	Replicas  int  `default:"1" help:"Replicas in use on each disk."`
 	Size      int  `default:"4096" help:"Bytes per file."`
 	NoJournal bool `help:"Sync every batch in its own replica."`
+	Cache     bool `help:"Write large files through the page cache."`
 	Workers   int  `default:"1024" help:"Concurrent operations of a closed loop."`
 }
 
@@ -44,7 +45,7 @@ func (l *Layout) openStore(directory string) (*store, error) {
 	s := &store{content: make([]byte, l.Size+contentOffsetCount), size: l.Size}
 	rand.Read(s.content)
 	for i := range l.Disks {
-		disk, err := storage.OpenDisk(storage.Options{Directory: filepath.Join(directory, strconv.Itoa(i)), DisableJournal: l.NoJournal})
+		disk, err := storage.OpenDisk(storage.Options{Directory: filepath.Join(directory, strconv.Itoa(i)), DisableJournal: l.NoJournal, CacheLargeFiles: l.Cache})
 		if err != nil {
 			return nil, err
 		}
@@ -171,7 +172,7 @@ func (c *readCommand) Run(common *Common) error {
 	if err := runClosedLoop(c.Fill, c.Workers, s.storeNextFile).report("fill"); err != nil {
 		return err
 	}
-	paths, err := filepath.Glob(filepath.Join(common.Directory, "*", "*.data"))
+	paths, err := filepath.Glob(filepath.Join(common.Directory, "*", map[bool]string{false: "*.data", true: "*.chunks"}[c.Size > 256<<10]))
 	if err != nil {
 		return err
 	}

@@ -19,8 +19,14 @@ func TestDeletedSpaceIsReclaimed(t *testing.T) {
 	live, deleted := f.deletePercent(files, 80)
 	start := time.Now()
 	f.waitForCopies(f.VolumeServers, live, 1.5)
-	t.Logf("%v after the last delete, a server stores %.2f times the live bytes", time.Since(start).Round(time.Millisecond),
-		float64(measureFiles(f.VolumeServers[0], "*"))/float64(sumSizes(live)))
+	for _, node := range f.VolumeServers {
+		var ratio float64
+		f.waitUntil("all files of a server take at most 1.5 times the live bytes", func() bool {
+			ratio = float64(measureFiles(node, "*")) / float64(sumSizes(live))
+			return ratio <= 1.5
+		})
+		t.Logf("%v after the last delete, %s stores %.2f times the live bytes", time.Since(start).Round(time.Millisecond), node.Name(), ratio)
+	}
 	for _, node := range f.VolumeServers {
 		f.requireFiles(node, live, deleted)
 	}
@@ -115,7 +121,7 @@ func TestCrashesDuringCompaction(t *testing.T) {
 	var live, deleted []file
 	for round := range selectSize(2, 50) {
 		live = slices.Concat(live, f.upload(200, 10_000), f.upload(1, 1_200_000))
-		f.waitUntil("the server has every file", func() bool { return measureFiles(node, "*.data") >= sumSizes(live) })
+		f.waitUntil("the server has every file", func() bool { return measureFiles(node, segmentPattern) >= sumSizes(live) })
 		var justDeleted []file
 		live, justDeleted = f.deletePercent(live, 30)
 		deleted = append(deleted, justDeleted...)

@@ -27,7 +27,10 @@ import (
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
-const waitTimeout = time.Minute
+const (
+	waitTimeout = time.Minute
+	segmentPattern = "*-*.*.*"
+)
 
 var httpClient = &http.Client{
 	Transport:     &http.Transport{MaxIdleConnsPerHost: 64},
@@ -81,13 +84,7 @@ func startFixture(t *testing.T, options cluster.Options) *fixture {
 	c := cluster.Start(t, options)
 	store, err := client.New(client.Config{Addresses: cluster.ListAddresses(c.MetadataNodes)})
 	require.NoError(t, err)
-	t.Cleanup(func() {
-		_ = store.Close()
-		if t.Failed() {
-			volumes, _ := c.NewCommand("admin", "volumes").CombinedOutput()
-			t.Logf("%.5000s", volumes)
-		}
-	})
+	t.Cleanup(func() { _ = store.Close() })
 	return &fixture{c, t, store}
 }
 
@@ -244,8 +241,8 @@ func sumSizes(files []file) (totalBytes int64) {
 	return totalBytes
 }
 
-// waitForCopies waits until the servers store about the bytes of the live
-// files: at least those, and at most maxRatio times as much.
+// waitForCopies waits until the segments of each server have about the bytes of
+// the live files: at least those, and at most maxRatio times as much.
 func (f *fixture) waitForCopies(nodes []*cluster.Node, live []file, maxRatio float64) {
 	f.t.Helper()
 	for _, node := range nodes {
@@ -255,7 +252,7 @@ func (f *fixture) waitForCopies(nodes []*cluster.Node, live []file, maxRatio flo
 			}
 		}()
 		f.waitUntil(fmt.Sprintf("%s stores 1 to %g times %d live bytes", node.Name(), maxRatio, sumSizes(live)), func() bool {
-			ratio := float64(measureFiles(node, "*")) / float64(sumSizes(live))
+			ratio := float64(measureFiles(node, segmentPattern)) / float64(sumSizes(live))
 			return ratio >= 1 && ratio <= maxRatio && !isCompacting(node)
 		})
 	}

@@ -18,7 +18,7 @@ import (
 // corruptCopy alters a stopped server's copy of a file at an offset.
 func corruptCopy(t *testing.T, node *cluster.Node, target file, offset int) {
 	t.Helper()
-	for path := range listFiles(node, "*.data") {
+	for path := range listFiles(node, segmentPattern) {
 		segment, err := os.ReadFile(path)
 		require.NoError(t, err)
 		if index := bytes.Index(segment, target.makeContent()[offset:][:32]); index >= 0 {

@@ -33,7 +33,7 @@ func TestTenMillionFilesOnOneServer(t *testing.T) {
 	node := f.VolumeServers[0]
 	samples := f.upload(100, 28)
 	var fileCount float64
-	var fileCounts, residentBytes []float64
+	var fileCounts, residentBytes, heapBytes []float64
 	for _, expectedCount := range []float64{1e6, 10e6} {
 		for start := f.getMetric(node, "smalti_storage_appended_files_total"); ; {
 			f.RunCommand("bench", "--sizes", "28B", "--concurrency", "2048", "--duration", "3s", "--warmup", "0s")
@@ -65,8 +65,16 @@ func TestTenMillionFilesOnOneServer(t *testing.T) {
 			require.LessOrEqual(t, peak, 2*steady)
 		}
 		fileCounts, residentBytes = append(fileCounts, fileCount), append(residentBytes, float64(node.GetMemoryBytes("VmRSS")))
+		for range 2 { // the second collection empties the buffer pools
+			_, _, err := get(node, "debug/pprof/heap?gc=1", "")
+			require.NoError(t, err)
+		}
+		heapBytes = append(heapBytes, f.getMetric(node, "go_memstats_heap_alloc_bytes"))
 	}
-	bytesPerFile := (residentBytes[1] - residentBytes[0]) / (fileCounts[1] - fileCounts[0])
-	t.Logf("resident memory grows by %.2f bytes per file", bytesPerFile)
-	require.Less(t, bytesPerFile, 4.0)
+	// Resident memory also has up to --gc-headroom of garbage, whatever the file count.
+	addedCount := fileCounts[1] - fileCounts[0]
+	heapPerFile, residentPerFile := (heapBytes[1]-heapBytes[0])/addedCount, (residentBytes[1]-residentBytes[0])/addedCount
+	t.Logf("per file, the live heap grows by %.2f bytes and resident memory by %.2f", heapPerFile, residentPerFile)
+	require.Less(t, heapPerFile, 4.0)
+	require.Less(t, residentPerFile, 20.0)
 }

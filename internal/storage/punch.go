@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+// extent is a range of a segment's record file or chunk file.
+type extent struct {
+	start  location
+	length int64
+}
+
+// punchGarbage frees every range of the old segments that is not part of files.
+func (c *compaction) punchGarbage(files []liveFile) error {
+	r := c.replica
+	// The holes take tombstone records with them, so the index must have those.
+	if err := r.checkpoint(); err != nil && !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	records, chunks, err := r.listExtents(files)
+	if err != nil {
+		return err
+	}
+	r.filesMutex.Lock()
+	defer r.filesMutex.Unlock()
+	for _, s := range r.segments {
+		if s.number >= c.firstSegment {
+			break
+		}
+		if err := errors.Join(r.punchBetween(&s.records, s.number, records), r.punchBetween(&s.chunks, s.number, chunks)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listExtents returns the ranges that files occupy, in log order. files are in that order.
+func (r *Replica) listExtents(files []liveFile) (records, chunks []extent, err error) {
+	for _, file := range files {
+		records = append(records, extent{file.entry.location, int64(file.entry.recordLength)})
+		if file.entry.chunkPageCount == 0 {
+			continue
+		}
+		rec, err := r.readFileRecord(file.key, file.entry, headerPrefetchLength)
+		if isUnrecoverable(err) {
+			continue
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		for index := range rec.header.chunkCount() {
+			firstPage := rec.header.getChunk(index) &^ (vfs.PageSize - 1)
+			chunks = append(chunks, extent{firstPage, computeChunkSpace(int64(rec.header.getChunkLength(index)))})
+		}
+		rec.release()
+	}
+	slices.SortFunc(chunks, func(a, b extent) int { return cmp.Compare(a.start, b.start) })
+	return records, chunks, nil
+}
+
+// punchBetween frees the whole pages of a segment's file that no extent touches.
+func (r *Replica) punchBetween(f *segmentFile, segment uint32, extents []extent) error {
+	size, err := r.measureFile(f)
+	var start int64
+	punchUntil := func(end int64) {
+		if first, last := alignUp(start), alignDown(min(end, alignUp(size))); err == nil && first < last {
+			err = f.use(func(file vfs.File) error { return file.PunchHole(first, last-first) })
+		}
+	}
+	for _, live := range extents {
+		if live.start.segment() == segment {
+			punchUntil(live.start.offset())
+			start = max(start, live.start.offset()+live.length)
+		}
+	}
+	punchUntil(maxSegmentSize)
+	_, measureErr := r.measureFile(f)
+	return errors.Join(err, measureErr)
+}
