@@ -81,9 +81,12 @@ func TestWipedNodeDoesNotVoteUntilItHasTheVotesOfOthers(t *testing.T) {
 	require.Nil(t, read.result)
 	require.False(t, c.nodes[3].core.Status().HasQuorum)
 
+	// Node 2 returns just long enough for the recovery, so only node 1 can have x.
+	c.drop(matchAll[prepare])
 	c.restart(2)
 	c.waitUntilVoting(1)
 	c.crash(2)
+	c.drop()
 	c.waitUntilChosen(3, proposal.slot)
 	require.True(t, c.nodes[3].delivered[proposal.slot])
 }

@@ -23,6 +23,7 @@ var allFaults = []fault{
 	{"partition", (*faultInjector).partition},
 	{"one-way partition", (*faultInjector).cutOneWay},
 	{"partial partition", (*faultInjector).cutRandomLinks},
+	{"failure during a takeover", (*faultInjector).interruptTakeovers},
 	{"slow network", (*faultInjector).delayLinks},
 	{"loss, duplication and reordering", (*faultInjector).degradeLinks},
 	{"wiped disk", (*faultInjector).wipeDisk},
@@ -61,7 +62,7 @@ func (f *faultInjector) injectFault() {
 }
 
 // stop leaves the current faults in place for good.
-func (f *faultInjector) stop() { f.isStopped = true }
+func (f *faultInjector) stop() { f.isStopped, f.onTakeover = true, nil }
 
 // scheduleUndo ends a fault after a random time.
 func (f *faultInjector) scheduleUndo(undo func()) {
@@ -176,6 +177,37 @@ func (f *faultInjector) cutOneWay(h *host) bool {
 
 func (f *faultInjector) cutRandomLinks(*host) bool {
 	return f.setLinks(link{isCut: true}, func(int, int) bool { return f.drawChance(0.3) })
+}
+
+// interruptTakeovers isolates h, and then each of the next few nodes that win a
+// lane, a moment after it does. That leaves values of several ballots in the same
+// slots, which independent faults seldom do.
+func (f *faultInjector) interruptTakeovers(h *host) bool {
+	f.onTakeover = nil
+	for _, other := range f.hosts {
+		if p := other.process; p != nil {
+			p.observeStatus(p.node.Status().Consensus) // earlier takeovers do not count
+		}
+	}
+	f.isolateBriefly(h)
+	remainingCount := 1 + f.random.IntN(4)
+	f.onTakeover = func(winner *host) {
+		if remainingCount--; remainingCount == 0 {
+			f.onTakeover = nil
+		}
+		f.isolateBriefly(winner)
+	}
+	return true
+}
+
+// isolateBriefly cuts some links from h at once, and all its links within one commit.
+func (f *faultInjector) isolateBriefly(h *host) {
+	f.setLinks(link{isCut: true}, func(from, to int) bool { return from == h.index && f.drawChance(0.4) })
+	f.schedule(f.drawBelow(2*(f.networkDelay+f.diskLatency)), func() {
+		if !f.isStopped {
+			f.setLinks(link{isCut: true}, func(from, to int) bool { return from == h.index || to == h.index })
+		}
+	})
 }
 
 func (f *faultInjector) delayLinks(h *host) bool {

@@ -43,7 +43,7 @@ func (n *network) transmit(from, to int, receive func(*process)) {
 		return
 	}
 	deliver := func() {
-		if p := n.hosts[to].process; p != nil && !p.isSocketFull() {
+		if p := n.hosts[to].process; p != nil && !p.isSocketFull() && !n.links[from][to].isCut {
 			p.handleInput(func() { receive(p) })
 		}
 	}

@@ -27,6 +27,7 @@ type process struct {
 
 	isFlushScheduled bool
 	wakeTime         time.Duration // of the earliest pending timer event
+	takeoverCount    uint64
 }
 
 func (p *process) isAlive() bool { return p.process == p }
@@ -72,9 +73,21 @@ func (p *process) flush() {
 		p.wakeTime = wakeTime
 		p.scheduleInput(wakeTime-p.now, func() {})
 	}
-	if p.isDiskDamaged {
-		status := p.node.Status().Consensus
-		p.isDiskDamaged = status.Phase != consensus.PhaseVoting || status.Lanes[p.index].Disk.Position == 0
+	if p.isDiskDamaged || p.onTakeover != nil {
+		p.observeStatus(p.node.Status().Consensus)
+	}
+}
+
+// observeStatus informs the fault injector.
+func (p *process) observeStatus(status consensus.Status) {
+	if status.Phase == consensus.PhaseVoting && status.Lanes[p.index].Disk.Position > 0 {
+		p.isDiskDamaged = false
+	}
+	if count := status.Counters.Revocations + status.Counters.Rejoins; count > p.takeoverCount {
+		p.takeoverCount = count
+		if p.onTakeover != nil {
+			p.onTakeover(p.host)
+		}
 	}
 }
 

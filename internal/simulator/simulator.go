@@ -61,6 +61,8 @@ type simulation struct {
 	history  history
 	workload workload
 	backup   *diskBackup
+	// onTakeover, if not nil, is called when a node has completed a Prepare.
+	onTakeover func(*host)
 }
 
 // violation is the panic that ends a run when a check fails.
