@@ -1,0 +1,56 @@
+# Key prefetch and the choice of volume
+
+## Problem
+
+An assign must not wait for the total order, so a node holds granted keys. Three goals conflict:
+
+- Enough keys to outlast a stalled order: seconds of traffic, 120,000 keys at 40,000 uploads/s.
+- A 256 KiB volume holds 64 files of 4 KiB. Prefetched keys must not overfill it or leave its bitmaps sparse.
+- Uploads should go to few volumes, so that one fsync and one commit cover many, but must not overload any disk.
+
+## How many keys, and on which volume
+
+| Option | Outcome |
+|---|---|
+| A fixed range per volume | Rejected on paper. 1,024 keys from each of five nodes overfill a 256 KiB volume 80 times. |
+| Only keys that are expected to fit; wait for new volumes otherwise | Rejected on paper. Assigns that are never uploaded would reserve every disk with volumes that never fill. |
+| Each node holds a fifth of each volume's free space | Rejected on paper. Idle nodes keep four fifths, so one busy client fills a volume only geometrically. |
+| **Prefer keys that fit, and overcommit if they cover less than half of the target** | Chosen. |
+
+A grant carries a key limit: the committed files plus the free bytes divided by the mean file size. Five nodes that race
+for a tiny volume therefore get its capacity once in all. Keys above the limit are a reserve, used only when no key below
+a limit is held. Unused reserve lies at the end of the key space, where it costs no bitmap word. Volumes are created from
+the observed fill rate, never from the assign rate.
+
+The target is 3 s of the node's assign rate, averaged with a time constant of 1 s. The target thus grows three times as
+fast as keys are used, and a step from idle to 40,000/s finds no empty pool in `keypool`'s virtual-time test.
+
+Measured with 256 KiB volumes and 10,000 uploads/s of 4 KiB on six real servers, 778 replicas on one of them: median
+1.00 times the limit, 99th percentile 1.7 times, largest 7.5 times. No upload failed, and two assigns on the sampled node
+waited for a grant. The virtual-time test, which starts with enough volumes, stays at 1.3 times.
+
+## Which volumes are active
+
+All nodes order the writable volumes the same way, and rotate over the first few: one for each 2,500 files/s or 32 MiB/s.
+The first version had three faults, each found under load.
+
+1. **It estimated the cluster's rate as five times the local one.** A Go client sends all its assigns to one node, which
+   then activated five times too many volumes. The rate now comes from applied commits, which all nodes see.
+2. **It kept active volumes on distinct servers, but not on distinct hosts.** With 30 servers on each of 20 four-core
+   hosts at 40,000 uploads/s and as many reads, five hosts were at 99% or more while another was 94% idle. With the set
+   spread by host first, the 99.9th percentile of an undisturbed second was 40 to 180 ms instead of 110 to 330 ms. That is
+   one run each, with other commits between them.
+3. **When saturated, it filled the set with overlapping copysets.** 12 single-server hosts gave 118,000 uploads/s where 3
+   gave 76,000: one host was at 83% and another idle. A closed loop runs at the pace of its busiest disk, so the set is now
+   the one with the most volumes per unit of load on that disk, from one to three volumes each.
+
+Below 500 files/s few uploads would share an fsync anyway, so they are spread over 16 volumes. That keeps a handful of
+videos off a single pair of copysets. Rotating the set by the clock was considered and not built: under load it wakes more
+servers for the same reads, and a burst of assigns falls within one step.
+
+## A wrong answer
+
+The history checker found an assign that started after a move was acknowledged and returned the old replicas. Its node
+reached a majority but had not applied the move, and the assign used the read round only as proof of that majority. An
+assign now looks for its volume among the round's conflicts, like a lookup. Only changes of a replica set have conflict
+keys, so uploads still never wait for a routine drain or seal.
