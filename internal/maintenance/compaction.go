@@ -57,7 +57,12 @@ func (s *Service) compact(ctx context.Context, t *task) error {
 	if before.GarbageBytes == 0 {
 		return nil // a restart has forgotten that this grant was used
 	}
-	if err := store.Compact(ctx, t.limits.compactionRate.wait); err != nil {
+	throttle := func(ctx context.Context, byteCount int) error {
+		err := t.limits.compactionRate.wait(ctx, byteCount)
+		s.metrics.compactedBytes.Add(float64(byteCount))
+		return err
+	}
+	if err := store.Compact(ctx, throttle); err != nil {
 		return err
 	}
 	s.metrics.compactions.Inc()

@@ -13,6 +13,7 @@ type metrics struct {
 	scrubErrors        prometheus.Counter
 	scrubPasses        prometheus.Counter
 	compactions        prometheus.Counter
+	compactedBytes     prometheus.Counter
 	compactionFailures prometheus.Counter
 }
 
@@ -32,6 +33,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		scrubErrors:        newCounter("smalti_maintenance_scrub_errors_total", "Corrupt copies found by the scrub."),
 		scrubPasses:        newCounter("smalti_maintenance_scrub_passes_total", "Completed scrubs of a whole disk."),
 		compactions:        newCounter("smalti_maintenance_compactions_total", "Completed compactions."),
+		compactedBytes:     newCounter("smalti_maintenance_compacted_bytes_total", "Bytes of live files that compaction has copied."),
 		compactionFailures: newCounter("smalti_maintenance_compaction_failures_total", "Compactions that were given up after an error."),
 	}
 }

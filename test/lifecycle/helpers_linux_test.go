@@ -72,11 +72,11 @@ func (f file) getVolume() string {
 // fixture is a cluster and a client. With 3 volume servers, each has every file.
 type fixture struct {
 	*cluster.Cluster
-	t      *testing.T
+	t      testing.TB
 	client *client.Client
 }
 
-func startFixture(t *testing.T, options cluster.Options) *fixture {
+func startFixture(t testing.TB, options cluster.Options) *fixture {
 	t.Helper()
 	if options.VolumeServerCount == 0 {
 		options.VolumeServerCount = 3

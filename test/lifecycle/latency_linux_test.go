@@ -1,0 +1,59 @@
+package lifecycle
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/bench"
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+// BenchmarkUploadsBesideMaintenance reports upload p99 at 8,000 uploads/s before
+// and while one kind of background work runs at its default rate, and the bytes
+// per second that this work handled. Run it with -benchtime=1x.
+func BenchmarkUploadsBesideMaintenance(b *testing.B) {
+	for _, work := range []struct {
+		name, metric string
+		start        func(*fixture)
+	}{
+		{"scrub", "smalti_maintenance_scrubbed_bytes_total", func(*fixture) {}},
+		{"compaction", "smalti_maintenance_compacted_bytes_total", func(f *fixture) { f.RunCommand("admin", "resume", "compaction") }},
+		{"repair", "fetched_bytes_total", func(f *fixture) {
+			for _, node := range f.VolumeServers[:3] {
+				f.RunCommand("admin", "drain", node.Address, "--immediate", "--no-wait")
+			}
+		}},
+	} {
+		b.Run(work.name, func(b *testing.B) {
+			options := cluster.Options{VolumeServerCount: 12, VolumeSize: "64MiB", DiskSize: "8GiB"}
+			if work.name != "scrub" {
+				options.Environment = []string{"SMALTI_SCRUB_RATE=1B"}
+			}
+			f := startFixture(b, options)
+			f.RunCommand("admin", "pause", "compaction")
+			f.deletePercent(f.upload(6000, 200_000), 30)
+			sumMetric := func() (total float64) {
+				for _, node := range f.VolumeServers {
+					total += f.getMetric(node, work.metric)
+				}
+				return total
+			}
+			measure := func(phase string) {
+				start, before := time.Now(), sumMetric()
+				var report bench.Report
+				require.NoError(b, json.Unmarshal(f.RunCommand("bench", "--rate", "8000", "--warmup", "1s", "--duration", "3s", "--json"), &report))
+				b.ReportMetric(float64(report.Results[0].P99), phase+"-p99-ms")
+				b.ReportMetric((sumMetric()-before)/time.Since(start).Seconds()/1e6, phase+"-MB/s")
+			}
+			measure("before")
+			before := sumMetric()
+			work.start(f)
+			f.waitUntil("the background work has started", func() bool { return sumMetric() > before })
+			measure("during")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
