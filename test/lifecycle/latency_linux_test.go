@@ -21,7 +21,7 @@ func BenchmarkUploadsBesideMaintenance(b *testing.B) {
 	}{
 		{"scrub", "smalti_maintenance_scrubbed_bytes_total", func(*fixture) {}},
 		{"compaction", "smalti_maintenance_compacted_bytes_total", func(f *fixture) { f.RunCommand("admin", "resume", "compaction") }},
-		{"repair", "fetched_bytes_total", func(f *fixture) {
+		{"repair", "smalti_volume_fetched_bytes_total", func(f *fixture) {
 			for _, node := range f.VolumeServers[:3] {
 				f.RunCommand("admin", "drain", node.Address, "--immediate", "--no-wait")
 			}
