@@ -14,8 +14,8 @@ import (
 
 // volumeEntry is all state of one volume id.
 type volumeEntry struct {
-	id    uint32
-	dirty bool // used only by the goroutine that applies commands
+	id         uint32
+	dirtyParts recordParts // used only by the goroutine that applies commands
 	// ordered is nil before the creation is applied, and after the drop.
 	ordered atomic.Pointer[Volume]
 
@@ -87,7 +87,7 @@ func (c *contents) join(command *Command) {
 func (c *contents) commitFiles(files *CommitFiles) {
 	liveCount := 0
 	for index, word := range files.Words {
-		entry, wordIndex := c.touchVolume(files.Volumes[index]), files.WordIndexes[index]
+		entry, wordIndex := c.touchVolume(files.Volumes[index], filesPart), files.WordIndexes[index]
 		entry.mutex.Lock()
 		entry.ensureReplica(files.FirstHolders[index]).addHeld(wordIndex, word)
 		entry.ensureReplica(files.SecondHolders[index]).addHeld(wordIndex, word)
@@ -104,7 +104,7 @@ func (c *contents) commitFiles(files *CommitFiles) {
 func (c *contents) deleteFiles(files *DeleteFiles) {
 	liveCount := 0
 	for index, word := range files.Words {
-		entry, wordIndex := c.touchVolume(files.Volumes[index]), files.WordIndexes[index]
+		entry, wordIndex := c.touchVolume(files.Volumes[index], filesPart), files.WordIndexes[index]
 		entry.mutex.Lock()
 		removedLiveCount := bits.OnesCount64(entry.deleted.addWord(wordIndex, word) & entry.committed.getWord(wordIndex))
 		entry.liveCount -= uint32(removedLiveCount)
@@ -116,7 +116,7 @@ func (c *contents) deleteFiles(files *DeleteFiles) {
 
 func (c *contents) reportHeld(report *ReportHeld) {
 	for _, held := range report.Replicas {
-		entry := c.touchVolume(held.Volume)
+		entry := c.touchVolume(held.Volume, filesPart)
 		entry.mutex.Lock()
 		replica := entry.ensureReplica(held.Replica)
 		for _, key := range held.Keys {
@@ -128,7 +128,7 @@ func (c *contents) reportHeld(report *ReportHeld) {
 		entry.mutex.Unlock()
 	}
 	for _, name := range report.CompleteReplicas {
-		entry := c.touchVolume(name.Volume)
+		entry := c.touchVolume(name.Volume, filesPart)
 		entry.mutex.Lock()
 		replica := entry.ensureReplica(name.Replica)
 		replica.complete, replica.held = true, bitmap{}
@@ -144,7 +144,7 @@ func (c *contents) joinHeartbeat(heartbeat *protocol.HeartbeatRequest) {
 	// Each replica has its own version: an older heartbeat may carry a change
 	// that a newer one does not repeat.
 	for _, status := range heartbeat.Replicas {
-		entry := c.touchVolume(status.Volume)
+		entry := c.touchVolume(status.Volume, volumePart)
 		entry.mutex.Lock()
 		if replica := entry.ensureReplica(status.Replica); version.isAfter(replica.report.Version) {
 			replica.report = ReplicaReport{

@@ -33,6 +33,8 @@ func (r *restorer) Put(key uint64, value []byte) (err error) {
 		err = r.putServer(id, value)
 	case volumeRecordKind:
 		err = r.putVolume(id, value)
+	case filesRecordKind:
+		err = r.putFiles(id, value)
 	default:
 		err = fmt.Errorf("unknown record kind %d", key>>32)
 	}
@@ -118,32 +120,47 @@ func (r *restorer) putServer(id uint32, value []byte) error {
 }
 
 func (r *restorer) putVolume(id uint32, value []byte) error {
-	// The record aliases value, which saves a copy of each bitmap.
 	var record VolumeRecord
 	if err := record.UnmarshalVTUnsafe(value); err != nil {
 		return err
 	}
-	entry := &volumeEntry{id: id}
-	if err := entry.decodeCommutativeState(&record); err != nil {
-		return err
-	}
-	// Both states are in memory until Install, and most of their bitmaps are equal.
-	if current := r.state.current.Load().volumes.get(id); current != nil {
-		current.mutex.Lock()
-		entry.committed.shareIfEqual(&current.committed)
-		entry.deleted.shareIfEqual(&current.deleted)
-		current.mutex.Unlock()
-	}
-	if record.Ordered != nil {
-		volume, err := decodeOrderedVolume(id, record.Ordered)
-		if err != nil {
-			return err
+	entry := r.ensureVolume(id)
+	for _, report := range record.Reports {
+		entry.ensureReplica(report.Replica).report = ReplicaReport{
+			Version: Version{report.Registration, report.Sequence}, SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
+			FinishedCompactionGrant: report.FinishedCompactionGrant,
+			FileCount:               report.FileCount, MissingCount: report.MissingCount, Uploading: report.Uploading,
 		}
+	}
+	if record.Ordered == nil {
+		return nil
+	}
+	volume, err := decodeOrderedVolume(id, record.Ordered)
+	if err == nil {
 		entry.ordered.Store(volume)
 		r.indexVolume(volume)
 	}
+	return err
+}
+
+func (r *restorer) putFiles(id uint32, value []byte) error {
+	// The record aliases value, which saves a copy of each bitmap.
+	var record FilesRecord
+	if err := record.UnmarshalVTUnsafe(value); err != nil {
+		return err
+	}
+	entry := r.ensureVolume(id)
+	if err := entry.decodeFiles(&record); err != nil {
+		return err
+	}
 	r.liveFileCount.Add(int64(entry.liveCount))
-	r.volumes.set(id, entry)
+	// Both states are in memory until Install, and most of their bitmaps are equal.
+	if current := r.state.current.Load().volumes.get(id); current != nil {
+		current.mutex.Lock()
+		defer current.mutex.Unlock()
+		entry.committed.shareIfEqual(&current.committed)
+		entry.deleted.shareIfEqual(&current.deleted)
+	}
 	return nil
 }
 
@@ -182,7 +199,7 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 	return volume, nil
 }
 
-func (e *volumeEntry) decodeCommutativeState(record *VolumeRecord) (err error) {
+func (e *volumeEntry) decodeFiles(record *FilesRecord) (err error) {
 	if e.committed, err = decodeBitmap(record.Committed); err != nil {
 		return fmt.Errorf("committed: %w", err)
 	}
@@ -193,17 +210,12 @@ func (e *volumeEntry) decodeCommutativeState(record *VolumeRecord) (err error) {
 		e.committedCount += uint32(bits.OnesCount64(word))
 		e.liveCount += uint32(bits.OnesCount64(word &^ e.deleted.getWord(wordIndex)))
 	}
-	for _, data := range record.Replicas {
-		replica := e.ensureReplica(data.Id)
-		if replica.held, err = decodeBitmap(data.Held); err != nil {
-			return fmt.Errorf("held by replica %d: %w", data.Id, err)
+	for _, held := range record.Held {
+		replica := e.ensureReplica(held.Replica)
+		if replica.held, err = decodeBitmap(held.Keys); err != nil {
+			return fmt.Errorf("held by replica %d: %w", held.Replica, err)
 		}
-		replica.complete = data.Complete
-		replica.report = ReplicaReport{
-			Version: Version{data.Registration, data.Sequence}, SizeBytes: data.SizeBytes, GarbageBytes: data.GarbageBytes,
-			FinishedCompactionGrant: data.FinishedCompactionGrant,
-			FileCount:               data.FileCount, MissingCount: data.MissingCount, Uploading: data.Uploading,
-		}
+		replica.complete = held.Complete
 	}
 	for _, pinned := range record.PinnedDigests {
 		e.pinDigest(&protocol.PinnedDigest{Key: pinned.Key, Digest: slices.Clone(pinned.Digest)})

@@ -7,13 +7,23 @@ import (
 )
 
 // snapshotFormatVersion changes when an older binary must not read the records.
-const snapshotFormatVersion = 1
+const snapshotFormatVersion = 2
 
 // The key of a snapshot record is kind<<32 | id.
 const (
 	clusterRecordKind = iota
 	serverRecordKind
 	volumeRecordKind
+	filesRecordKind
+)
+
+// recordParts is a set of the two records of a volume.
+type recordParts uint8
+
+const (
+	volumePart recordParts = 1 << iota
+	filesPart
+	allParts = volumePart | filesPart
 )
 
 func getRecordKey(kind uint64, id uint32) uint64 { return kind<<32 | uint64(id) }
@@ -35,6 +45,7 @@ type capturedServer struct {
 type capturedVolume struct {
 	entry     *volumeEntry
 	ordered   *Volume
+	parts     recordParts
 	discarded bool
 }
 
@@ -48,14 +59,14 @@ func (s *State) CaptureChanges() replog.Changes {
 		captured.servers = append(captured.servers, capturedServer{entry, entry.ordered.Load()})
 	}
 	for index, entry := range c.dirtyVolumes {
-		entry.dirty = false
-		captured.volumes[index] = capturedVolume{entry, entry.ordered.Load(), c.volumes.get(entry.id) == nil}
+		captured.volumes[index] = capturedVolume{entry, entry.ordered.Load(), entry.dirtyParts, c.volumes.get(entry.id) == nil}
+		entry.dirtyParts = 0
 	}
 	c.dirtyServers, c.dirtyVolumes = nil, nil
 	return captured
 }
 
-// WriteAll writes every record in key order, without affecting CaptureChanges.
+// WriteAll writes every record in a fixed order, without affecting CaptureChanges.
 // Two states are equal if they write the same records. No command may be
 // applied during the call.
 func (s *State) WriteAll(writer replog.RecordWriter) error {
@@ -65,7 +76,7 @@ func (s *State) WriteAll(writer replog.RecordWriter) error {
 		captured.servers = append(captured.servers, capturedServer{entry, entry.ordered.Load()})
 	}
 	for _, entry := range c.volumes.all() {
-		captured.volumes = append(captured.volumes, capturedVolume{entry: entry, ordered: entry.ordered.Load()})
+		captured.volumes = append(captured.volumes, capturedVolume{entry: entry, ordered: entry.ordered.Load(), parts: allParts})
 	}
 	return captured.WriteTo(writer)
 }
@@ -90,13 +101,22 @@ func (c *changes) WriteTo(writer replog.RecordWriter) error {
 }
 
 func (v capturedVolume) writeTo(writer replog.RecordWriter) error {
-	key := getRecordKey(volumeRecordKind, v.entry.id)
-	if v.discarded {
-		return writer.Delete(key)
+	// An empty record is deleted, so that a missing and an empty one need not be told apart.
+	write := func(kind uint64, record interface{ MarshalVT() ([]byte, error) }) error {
+		if value := mustMarshal(record); len(value) > 0 && !v.discarded {
+			return writer.Put(getRecordKey(kind, v.entry.id), value)
+		}
+		return writer.Delete(getRecordKey(kind, v.entry.id))
 	}
-	record := v.entry.encodeCommutativeState()
-	record.Ordered = encodeOrderedVolume(v.ordered)
-	return writer.Put(key, mustMarshal(record))
+	if v.parts&volumePart != 0 {
+		if err := write(volumeRecordKind, &VolumeRecord{Ordered: encodeOrderedVolume(v.ordered), Reports: v.entry.encodeReports()}); err != nil {
+			return err
+		}
+	}
+	if v.parts&filesPart != 0 {
+		return write(filesRecordKind, v.entry.encodeFiles())
+	}
+	return nil
 }
 
 func (c *contents) encodeCluster() *ClusterRecord {
@@ -141,18 +161,29 @@ func encodeOrderedVolume(volume *Volume) *OrderedVolumeRecord {
 	return record
 }
 
-func (e *volumeEntry) encodeCommutativeState() *VolumeRecord {
+func (e *volumeEntry) encodeReports() (records []*ReportRecord) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	record := &VolumeRecord{Committed: e.committed.encode(), Deleted: e.deleted.encode(), PinnedDigests: e.listPinnedDigests()}
 	for index := range e.replicas {
-		replica, report := &e.replicas[index], &e.replicas[index].report
-		record.Replicas = append(record.Replicas, &ReplicaDataRecord{
-			Id: replica.id, Held: replica.held.encode(), Complete: replica.complete,
-			Registration: report.Version.Registration, Sequence: report.Version.Sequence,
-			SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes, FileCount: report.FileCount,
-			MissingCount: report.MissingCount, Uploading: report.Uploading, FinishedCompactionGrant: report.FinishedCompactionGrant,
-		})
+		if report := &e.replicas[index].report; report.Version != (Version{}) {
+			records = append(records, &ReportRecord{
+				Replica: e.replicas[index].id, Registration: report.Version.Registration, Sequence: report.Version.Sequence,
+				SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes, FileCount: report.FileCount,
+				MissingCount: report.MissingCount, Uploading: report.Uploading, FinishedCompactionGrant: report.FinishedCompactionGrant,
+			})
+		}
+	}
+	return records
+}
+
+func (e *volumeEntry) encodeFiles() *FilesRecord {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	record := &FilesRecord{Committed: e.committed.encode(), Deleted: e.deleted.encode(), PinnedDigests: e.listPinnedDigests()}
+	for index := range e.replicas {
+		if replica := &e.replicas[index]; replica.complete || len(replica.held.blocks) > 0 {
+			record.Held = append(record.Held, &HeldRecord{Replica: replica.id, Keys: replica.held.encode(), Complete: replica.complete})
+		}
 	}
 	return record
 }

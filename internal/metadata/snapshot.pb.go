@@ -474,12 +474,9 @@ func (x *DiskRecord) GetDraining() bool {
 // VolumeRecord has no ordered part before the volume's creation is applied, and
 // between its drop and the finality of the drop.
 type VolumeRecord struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Ordered       *OrderedVolumeRecord     `protobuf:"bytes,1,opt,name=ordered,proto3" json:"ordered,omitempty"`
-	Committed     []byte                   `protobuf:"bytes,2,opt,name=committed,proto3" json:"committed,omitempty"`
-	Deleted       []byte                   `protobuf:"bytes,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Replicas      []*ReplicaDataRecord     `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	PinnedDigests []*protocol.PinnedDigest `protobuf:"bytes,5,rep,name=pinned_digests,json=pinnedDigests,proto3" json:"pinned_digests,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ordered       *OrderedVolumeRecord   `protobuf:"bytes,1,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Reports       []*ReportRecord        `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,28 +518,77 @@ func (x *VolumeRecord) GetOrdered() *OrderedVolumeRecord {
 	return nil
 }
 
-func (x *VolumeRecord) GetCommitted() []byte {
+func (x *VolumeRecord) GetReports() []*ReportRecord {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+// FilesRecord is separate from the VolumeRecord and about 15 times as large, so
+// that a full report from every server does not rewrite the bitmaps.
+type FilesRecord struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Committed     []byte                   `protobuf:"bytes,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	Deleted       []byte                   `protobuf:"bytes,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Held          []*HeldRecord            `protobuf:"bytes,3,rep,name=held,proto3" json:"held,omitempty"`
+	PinnedDigests []*protocol.PinnedDigest `protobuf:"bytes,4,rep,name=pinned_digests,json=pinnedDigests,proto3" json:"pinned_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilesRecord) Reset() {
+	*x = FilesRecord{}
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilesRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilesRecord) ProtoMessage() {}
+
+func (x *FilesRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilesRecord.ProtoReflect.Descriptor instead.
+func (*FilesRecord) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FilesRecord) GetCommitted() []byte {
 	if x != nil {
 		return x.Committed
 	}
 	return nil
 }
 
-func (x *VolumeRecord) GetDeleted() []byte {
+func (x *FilesRecord) GetDeleted() []byte {
 	if x != nil {
 		return x.Deleted
 	}
 	return nil
 }
 
-func (x *VolumeRecord) GetReplicas() []*ReplicaDataRecord {
+func (x *FilesRecord) GetHeld() []*HeldRecord {
 	if x != nil {
-		return x.Replicas
+		return x.Held
 	}
 	return nil
 }
 
-func (x *VolumeRecord) GetPinnedDigests() []*protocol.PinnedDigest {
+func (x *FilesRecord) GetPinnedDigests() []*protocol.PinnedDigest {
 	if x != nil {
 		return x.PinnedDigests
 	}
@@ -566,7 +612,7 @@ type OrderedVolumeRecord struct {
 
 func (x *OrderedVolumeRecord) Reset() {
 	*x = OrderedVolumeRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +624,7 @@ func (x *OrderedVolumeRecord) String() string {
 func (*OrderedVolumeRecord) ProtoMessage() {}
 
 func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +637,7 @@ func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedVolumeRecord.ProtoReflect.Descriptor instead.
 func (*OrderedVolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OrderedVolumeRecord) GetEpoch() uint64 {
@@ -671,7 +717,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +729,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +742,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaRecord) GetId() uint32 {
@@ -741,38 +787,30 @@ func (x *ReplicaRecord) GetReservedBytes() uint64 {
 	return 0
 }
 
-type ReplicaDataRecord struct {
-	state                   protoimpl.MessageState `protogen:"open.v1"`
-	Id                      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Held                    []byte                 `protobuf:"bytes,2,opt,name=held,proto3" json:"held,omitempty"`
-	Complete                bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
-	Registration            uint64                 `protobuf:"varint,4,opt,name=registration,proto3" json:"registration,omitempty"`
-	Sequence                uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	SizeBytes               uint64                 `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	GarbageBytes            uint64                 `protobuf:"varint,7,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
-	FileCount               uint32                 `protobuf:"varint,8,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	MissingCount            uint32                 `protobuf:"varint,9,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
-	Uploading               bool                   `protobuf:"varint,10,opt,name=uploading,proto3" json:"uploading,omitempty"`
-	FinishedCompactionGrant uint64                 `protobuf:"varint,11,opt,name=finished_compaction_grant,json=finishedCompactionGrant,proto3" json:"finished_compaction_grant,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+type HeldRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Keys          []byte                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	Complete      bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReplicaDataRecord) Reset() {
-	*x = ReplicaDataRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
+func (x *HeldRecord) Reset() {
+	*x = HeldRecord{}
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReplicaDataRecord) String() string {
+func (x *HeldRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReplicaDataRecord) ProtoMessage() {}
+func (*HeldRecord) ProtoMessage() {}
 
-func (x *ReplicaDataRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
+func (x *HeldRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,82 +821,134 @@ func (x *ReplicaDataRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReplicaDataRecord.ProtoReflect.Descriptor instead.
-func (*ReplicaDataRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{8}
+// Deprecated: Use HeldRecord.ProtoReflect.Descriptor instead.
+func (*HeldRecord) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *ReplicaDataRecord) GetId() uint32 {
+func (x *HeldRecord) GetReplica() uint32 {
 	if x != nil {
-		return x.Id
+		return x.Replica
 	}
 	return 0
 }
 
-func (x *ReplicaDataRecord) GetHeld() []byte {
+func (x *HeldRecord) GetKeys() []byte {
 	if x != nil {
-		return x.Held
+		return x.Keys
 	}
 	return nil
 }
 
-func (x *ReplicaDataRecord) GetComplete() bool {
+func (x *HeldRecord) GetComplete() bool {
 	if x != nil {
 		return x.Complete
 	}
 	return false
 }
 
-func (x *ReplicaDataRecord) GetRegistration() uint64 {
+type ReportRecord struct {
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Replica                 uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Registration            uint64                 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
+	Sequence                uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	SizeBytes               uint64                 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	GarbageBytes            uint64                 `protobuf:"varint,5,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	FileCount               uint32                 `protobuf:"varint,6,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	MissingCount            uint32                 `protobuf:"varint,7,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	Uploading               bool                   `protobuf:"varint,8,opt,name=uploading,proto3" json:"uploading,omitempty"`
+	FinishedCompactionGrant uint64                 `protobuf:"varint,9,opt,name=finished_compaction_grant,json=finishedCompactionGrant,proto3" json:"finished_compaction_grant,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *ReportRecord) Reset() {
+	*x = ReportRecord{}
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRecord) ProtoMessage() {}
+
+func (x *ReportRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRecord.ProtoReflect.Descriptor instead.
+func (*ReportRecord) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReportRecord) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *ReportRecord) GetRegistration() uint64 {
 	if x != nil {
 		return x.Registration
 	}
 	return 0
 }
 
-func (x *ReplicaDataRecord) GetSequence() uint64 {
+func (x *ReportRecord) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
 	return 0
 }
 
-func (x *ReplicaDataRecord) GetSizeBytes() uint64 {
+func (x *ReportRecord) GetSizeBytes() uint64 {
 	if x != nil {
 		return x.SizeBytes
 	}
 	return 0
 }
 
-func (x *ReplicaDataRecord) GetGarbageBytes() uint64 {
+func (x *ReportRecord) GetGarbageBytes() uint64 {
 	if x != nil {
 		return x.GarbageBytes
 	}
 	return 0
 }
 
-func (x *ReplicaDataRecord) GetFileCount() uint32 {
+func (x *ReportRecord) GetFileCount() uint32 {
 	if x != nil {
 		return x.FileCount
 	}
 	return 0
 }
 
-func (x *ReplicaDataRecord) GetMissingCount() uint32 {
+func (x *ReportRecord) GetMissingCount() uint32 {
 	if x != nil {
 		return x.MissingCount
 	}
 	return 0
 }
 
-func (x *ReplicaDataRecord) GetUploading() bool {
+func (x *ReportRecord) GetUploading() bool {
 	if x != nil {
 		return x.Uploading
 	}
 	return false
 }
 
-func (x *ReplicaDataRecord) GetFinishedCompactionGrant() uint64 {
+func (x *ReportRecord) GetFinishedCompactionGrant() uint64 {
 	if x != nil {
 		return x.FinishedCompactionGrant
 	}
@@ -911,13 +1001,15 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x18\n" +
 	"\amissing\x18\x03 \x01(\bR\amissing\x12\x1a\n" +
-	"\bdraining\x18\x04 \x01(\bR\bdraining\"\x8c\x02\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\"\x87\x01\n" +
 	"\fVolumeRecord\x12>\n" +
-	"\aordered\x18\x01 \x01(\v2$.smalti.metadata.OrderedVolumeRecordR\aordered\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\fR\tcommitted\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\fR\adeleted\x12>\n" +
-	"\breplicas\x18\x04 \x03(\v2\".smalti.metadata.ReplicaDataRecordR\breplicas\x12D\n" +
-	"\x0epinned_digests\x18\x05 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"\xf5\x02\n" +
+	"\aordered\x18\x01 \x01(\v2$.smalti.metadata.OrderedVolumeRecordR\aordered\x127\n" +
+	"\areports\x18\x02 \x03(\v2\x1d.smalti.metadata.ReportRecordR\areports\"\xbc\x01\n" +
+	"\vFilesRecord\x12\x1c\n" +
+	"\tcommitted\x18\x01 \x01(\fR\tcommitted\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\fR\adeleted\x12/\n" +
+	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
+	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"\xf5\x02\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -934,22 +1026,24 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12\x1b\n" +
 	"\tkey_floor\x18\x04 \x01(\rR\bkeyFloor\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\rR\breplaces\x12%\n" +
-	"\x0ereserved_bytes\x18\x06 \x01(\x04R\rreservedBytes\"\xf5\x02\n" +
-	"\x11ReplicaDataRecord\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
-	"\x04held\x18\x02 \x01(\fR\x04held\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\"\n" +
-	"\fregistration\x18\x04 \x01(\x04R\fregistration\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1d\n" +
+	"\x0ereserved_bytes\x18\x06 \x01(\x04R\rreservedBytes\"V\n" +
 	"\n" +
-	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12#\n" +
-	"\rgarbage_bytes\x18\a \x01(\x04R\fgarbageBytes\x12\x1d\n" +
+	"HeldRecord\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
+	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xca\x02\n" +
+	"\fReportRecord\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12\"\n" +
+	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"file_count\x18\b \x01(\rR\tfileCount\x12#\n" +
-	"\rmissing_count\x18\t \x01(\rR\fmissingCount\x12\x1c\n" +
-	"\tuploading\x18\n" +
-	" \x01(\bR\tuploading\x12:\n" +
-	"\x19finished_compaction_grant\x18\v \x01(\x04R\x17finishedCompactionGrantB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12#\n" +
+	"\rgarbage_bytes\x18\x05 \x01(\x04R\fgarbageBytes\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x06 \x01(\rR\tfileCount\x12#\n" +
+	"\rmissing_count\x18\a \x01(\rR\fmissingCount\x12\x1c\n" +
+	"\tuploading\x18\b \x01(\bR\tuploading\x12:\n" +
+	"\x19finished_compaction_grant\x18\t \x01(\x04R\x17finishedCompactionGrantB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_snapshot_proto_rawDescOnce sync.Once
@@ -964,7 +1058,7 @@ func file_internal_metadata_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_metadata_snapshot_proto_goTypes = []any{
 	(Withdrawal_Kind)(0),              // 0: smalti.metadata.Withdrawal.Kind
 	(*ClusterRecord)(nil),             // 1: smalti.metadata.ClusterRecord
@@ -973,29 +1067,32 @@ var file_internal_metadata_snapshot_proto_goTypes = []any{
 	(*OrderedServerRecord)(nil),       // 4: smalti.metadata.OrderedServerRecord
 	(*DiskRecord)(nil),                // 5: smalti.metadata.DiskRecord
 	(*VolumeRecord)(nil),              // 6: smalti.metadata.VolumeRecord
-	(*OrderedVolumeRecord)(nil),       // 7: smalti.metadata.OrderedVolumeRecord
-	(*ReplicaRecord)(nil),             // 8: smalti.metadata.ReplicaRecord
-	(*ReplicaDataRecord)(nil),         // 9: smalti.metadata.ReplicaDataRecord
-	(*protocol.HeartbeatRequest)(nil), // 10: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 11: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 12: smalti.protocol.VolumeState
+	(*FilesRecord)(nil),               // 7: smalti.metadata.FilesRecord
+	(*OrderedVolumeRecord)(nil),       // 8: smalti.metadata.OrderedVolumeRecord
+	(*ReplicaRecord)(nil),             // 9: smalti.metadata.ReplicaRecord
+	(*HeldRecord)(nil),                // 10: smalti.metadata.HeldRecord
+	(*ReportRecord)(nil),              // 11: smalti.metadata.ReportRecord
+	(*protocol.HeartbeatRequest)(nil), // 12: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 13: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 14: smalti.protocol.VolumeState
 }
 var file_internal_metadata_snapshot_proto_depIdxs = []int32{
 	2,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
 	0,  // 1: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
 	4,  // 2: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	10, // 3: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	12, // 3: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
 	5,  // 4: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	7,  // 5: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	9,  // 6: smalti.metadata.VolumeRecord.replicas:type_name -> smalti.metadata.ReplicaDataRecord
-	11, // 7: smalti.metadata.VolumeRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	12, // 8: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	8,  // 9: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 5: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	11, // 6: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	10, // 7: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	13, // 8: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	14, // 9: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	9,  // 10: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_snapshot_proto_init() }
@@ -1009,7 +1106,7 @@ func file_internal_metadata_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_snapshot_proto_rawDesc), len(file_internal_metadata_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

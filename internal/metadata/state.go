@@ -171,16 +171,21 @@ func (s *State) notifyJoined(slot uint64, command *Command) {
 }
 
 // touchVolume returns the entry of a volume, created if necessary, and includes
-// it in the next snapshot.
-func (c *contents) touchVolume(id uint32) *volumeEntry {
+// parts of it in the next snapshot.
+func (c *contents) touchVolume(id uint32, parts recordParts) *volumeEntry {
+	entry := c.ensureVolume(id)
+	if entry.dirtyParts == 0 {
+		c.dirtyVolumes = append(c.dirtyVolumes, entry)
+	}
+	entry.dirtyParts |= parts
+	return entry
+}
+
+func (c *contents) ensureVolume(id uint32) *volumeEntry {
 	entry := c.volumes.get(id)
 	if entry == nil {
 		entry = &volumeEntry{id: id}
 		c.volumes.set(id, entry)
-	}
-	if !entry.dirty {
-		entry.dirty = true
-		c.dirtyVolumes = append(c.dirtyVolumes, entry)
 	}
 	return entry
 }

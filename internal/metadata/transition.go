@@ -25,7 +25,7 @@ func (t transition) publishVolume(previous, current *Volume) {
 		id = current.ID
 		t.volumeCounts[current.State].Add(1)
 	}
-	t.touchVolume(id).ordered.Store(current)
+	t.touchVolume(id, volumePart).ordered.Store(current)
 	if previous == nil {
 		t.nextVolume.Store(id + 1)
 	}
@@ -121,7 +121,7 @@ func (t transition) withdraw(kind Withdrawal_Kind, volume, replica uint32) {
 }
 
 func (t transition) finalize(withdrawal *Withdrawal) {
-	entry := t.touchVolume(withdrawal.Volume)
+	entry := t.touchVolume(withdrawal.Volume, allParts)
 	switch withdrawal.Kind {
 	case Withdrawal_SEAL:
 		previous := entry.ordered.Load()
