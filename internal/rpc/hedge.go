@@ -106,7 +106,8 @@ func orderAttempts(clients []*Client) (ordered []*Client, initialCount int) {
 
 // CallHedged calls the first responsive client, then the next whenever the
 // hedger's delay passes or a call fails with a node-specific code. It returns
-// the first other outcome, or an error once every client has failed. The
+// the first other outcome, or an error once every client has failed. After
+// Misdirected the list is stale, so it waits only briefly for the rest. The
 // procedure must be safe to execute more than once.
 func (p Procedure[Request, Response]) CallHedged(
 	ctx context.Context, hedger *Hedger, clients []*Client, request *Request,
@@ -162,6 +163,9 @@ func (p Procedure[Request, Response]) CallHedged(
 				lastError = result.err
 			}
 		case <-timer.C:
+			if startedCount == len(clients) && CodeOf(lastError) == Misdirected {
+				return nil, lastError
+			}
 		case <-ctx.Done():
 			if lastError != nil {
 				return nil, Errorf(Unavailable, "call %s: %w (last error: %v)", p.name, ctx.Err(), lastError)
@@ -171,6 +175,9 @@ func (p Procedure[Request, Response]) CallHedged(
 		if startedCount < len(clients) {
 			startNext()
 			timer.Reset(delay)
+		}
+		if startedCount == len(clients) && CodeOf(lastError) == Misdirected {
+			timer.Reset(maxHedgeDelay)
 		}
 	}
 	return nil, lastError

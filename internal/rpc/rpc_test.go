@@ -212,6 +212,16 @@ func TestHedgedCallReturnsAFinalErrorAndSkipsOthers(t *testing.T) {
 	require.Equal(t, Misdirected, CodeOf(err))
 }
 
+func TestHedgedCallReportsAStaleListWithoutWaitingForAStalledNode(t *testing.T) {
+	_, stalled := startServer(t, handleNever)
+	_, moved := startServer(t, func(context.Context, *Bytes) (*Bytes, error) { return nil, Errorf(Misdirected, "moved") })
+	pool := newPool(t, Dialer{})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := echo.CallHedged(ctx, new(Hedger), []*Client{pool.Client(stalled), pool.Client(moved)}, newBytes(""))
+	require.Equal(t, Misdirected, CodeOf(err))
+}
+
 func FuzzReadFrame(f *testing.F) {
 	const maxSize = 1 << 10
 	f.Add(appendFrame(nil, header{tag: 1, callID: 2}, newBytes("abc"), 3))
