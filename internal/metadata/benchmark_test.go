@@ -7,6 +7,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/metadata/metadatatest"
+	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
 const benchmarkVolumeCount = 16
@@ -53,5 +54,34 @@ func BenchmarkFileState(b *testing.B) {
 		if state := c.FileState(1+rand.Uint32N(benchmarkVolumeCount), rand.Uint32N(keyCount)); state != metadata.Saved {
 			b.Fatal(state)
 		}
+	}
+}
+
+// BenchmarkFullReport is the cost of one replica status when 600 servers report
+// 300,000 volumes. The goroutine that applies it also answers read rounds.
+func BenchmarkFullReport(b *testing.B) {
+	const volumeCount, pageLength = 300_000, 512
+	state := metadata.New(metadatatest.Window)
+	heartbeat := &protocol.HeartbeatRequest{Server: 1}
+	for range pageLength {
+		heartbeat.Replicas = append(heartbeat.Replicas, new(protocol.ReplicaStatus))
+	}
+	newPage := func() []byte {
+		heartbeat.Sequence++
+		for _, status := range heartbeat.Replicas {
+			status.Volume, status.Replica, status.SizeBytes = 1+rand.Uint32N(volumeCount), 1+rand.Uint32N(3), 30<<30
+		}
+		return metadata.Encode(&metadata.Heartbeats{Heartbeats: []*protocol.HeartbeatRequest{heartbeat}})
+	}
+	for range 4 * volumeCount / pageLength {
+		state.ApplyCommutative(1, newPage())
+	}
+	pages := make([][]byte, b.N/pageLength+1)
+	for index := range pages {
+		pages[index] = newPage()
+	}
+	b.ResetTimer()
+	for _, page := range pages {
+		state.ApplyCommutative(1, page)
 	}
 }

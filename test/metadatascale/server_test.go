@@ -18,9 +18,11 @@ import (
 
 // These values are those of a real volume server.
 const (
-	heartbeatInterval  = 300 * time.Millisecond
-	maxHeartbeatLength = 512
-	callTimeout        = time.Second
+	heartbeatInterval   = 300 * time.Millisecond
+	maxHeartbeatLength  = 512
+	bulkHedgeDelay      = 500 * time.Millisecond
+	heartbeatHedgeDelay = 120 * time.Millisecond
+	callTimeout         = time.Second
 )
 
 const (
@@ -89,6 +91,15 @@ func call[Request, Response any](ctx context.Context, group *rpc.Group, procedur
 	return procedure.CallAny(ctx, group, request)
 }
 
+// callHedged is call with a lower bound on the delay before it is hedged.
+func callHedged[Request, Response any](
+	ctx context.Context, group *rpc.Group, hedgeDelay time.Duration, procedure rpc.Procedure[Request, Response], request *Request,
+) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return procedure.CallHedged(ctx, &rpc.Hedger{MinDelay: hedgeDelay}, group.Clients(), request)
+}
+
 func (s *simulatedServer) exchange(ctx context.Context, group *rpc.Group) (err error) {
 	if s.registration == nil {
 		if s.registration, err = call(ctx, group, protocol.Register, s.identity); err != nil {
@@ -108,7 +119,7 @@ func (s *simulatedServer) listVolumes(ctx context.Context, group *rpc.Group) err
 	request := &protocol.ListVolumesRequest{Server: s.id, MinIndex: s.cursor}
 	var volumes []*protocol.Volume
 	for more := true; more; {
-		page, err := call(ctx, group, protocol.ListVolumes, request)
+		page, err := callHedged(ctx, group, bulkHedgeDelay, protocol.ListVolumes, request)
 		if err != nil {
 			return err
 		}
@@ -150,7 +161,7 @@ func (s *simulatedServer) sendHeartbeat(ctx context.Context, group *rpc.Group) e
 		}
 		request.Replicas = append(request.Replicas, status)
 	}
-	response, err := call(ctx, group, protocol.Heartbeat, request)
+	response, err := callHedged(ctx, group, heartbeatHedgeDelay, protocol.Heartbeat, request)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,47 @@
+# Scheduling without a coordinator
+
+## Problem
+
+Something has to create volumes, replace replicas and grant compactions. An elected scheduler would bring back the pause
+that the log was built to remove, and with volumes that fill hundreds of times a second, a pause in creation stops uploads.
+
+## Decision
+
+All five nodes run the same rules on their own state, 50 ms apart. The rules read state, never events; events only say
+which volumes to look at, and a slow sweep covers the rest. A lease in the log was the alternative. It needs a timeout,
+and the commands would have to be safe under races anyway, so it was not built.
+
+## What failed
+
+**A compare-and-swap per volume is not enough.** Creation was guarded by the volume counter from the start, but moves only
+by the volume's epoch. In a test in which five planners run at the same instant, they picked different volumes for the
+same emptiest disk. No epoch conflicted, the disk was overfilled, and the next round moved the volumes back: a rebalance
+that needs 60 moves had made 195 to 307 after ten seconds and was not converging, in about a third of the runs. Moves
+now also compare a cluster-wide count of started moves, and 40 of 40 runs end near 60.
+
+**A dry run that moved one replica per volume** predicted 40 moves where 60 were needed, when three servers became six.
+The planner now continues from the volume as it will be after each move.
+
+**Trusting the last report.** A move removed its source when the target's report showed no missing file. That report may
+predate a restart with a rolled-back disk. Only a report from the server's current registration counts now.
+
+**Compacting new volumes.** 150,000 uploads to 300 KiB volumes, with no delete, made one node start 53 compactions. A
+nearly empty replica passes the threshold with a few discarded records. Under 1 MiB of garbage now waits for the end of
+uploads.
+
+## Choices
+
+**Copy first, seal later.** The obvious order of a repair is seal, then add a replica. Sealing at once fails the uploads of
+ids that are already assigned, and a routine seal leaves a wiped disk unrepaired for a minute. So a replica is added while
+the volume drains. Its key floor is the key limit, which keeps it out of the two-of-three vote on contents.
+
+**Pool size.** The pool grows by the number of volumes drained in the last two seconds, which needs no estimate of file
+sizes. At 10,000 uploads a second to 300 KiB volumes, about 130 volumes filled per second. No upload failed, 90% of the
+volumes were at most 301 KiB, 99% at most 358 KiB, and the largest reached 2.4 MiB.
+
+## A wrong diagnosis
+
+In the first full-size run, a quarter of the simulated servers never became current while the nodes sat idle. It looked
+like a congestion collapse of hedged heartbeats. The cause was in the test: it drew a new process id for each retry of a
+registration, so a late duplicate superseded the one that the server had kept. The old heartbeat queue completed the same
+run once that was fixed.
