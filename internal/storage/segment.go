@@ -41,6 +41,8 @@ func (r *Replica) newSegment(number uint32) *segment {
 		chunks:      segmentFile{cachedFile: r.disk.newCachedFile(chunksName)},
 		chunkWriter: r.disk.newCachedFile(chunksName),
 	}
+	// The pages after a chunk usually belong to another file.
+	s.chunks.flags = vfs.NoReadahead
 	if !r.disk.options.CacheLargeFiles {
 		s.chunkWriter.flags = vfs.Direct
 	}

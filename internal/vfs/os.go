@@ -18,6 +18,9 @@ const maxVectorLength = 1024
 // lengths and addresses of I/O must then be multiples of PageSize.
 const Direct = unix.O_DIRECT
 
+// NoReadahead is the flag of OpenFile that limits reads of the device to what is requested.
+const NoReadahead = 1 << 30
+
 // PageSize is the alignment that Direct requires.
 const PageSize = 4096
 
@@ -33,14 +36,21 @@ type OS struct{}
 
 // OpenFile implements FS.
 func (OS) OpenFile(name string, flags int) (File, error) {
-	file, err := os.OpenFile(name, flags|os.O_RDWR, 0o600)
+	systemFlags := flags&^NoReadahead | os.O_RDWR
+	opened, err := os.OpenFile(name, systemFlags, 0o600)
 	if flags&Direct != 0 && errors.Is(err, unix.EINVAL) { // the file system has no direct I/O
-		file, err = os.OpenFile(name, flags&^Direct|os.O_RDWR, 0o600)
+		opened, err = os.OpenFile(name, systemFlags&^Direct, 0o600)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	file := osFile{opened}
+	if flags&NoReadahead != 0 {
+		if err := file.advise(0, 0, unix.FADV_RANDOM); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, nil
 }
 
 // Remove implements FS.
@@ -173,9 +183,11 @@ func (f osFile) AllocatedSize() (int64, error) {
 }
 
 func (f osFile) EvictCache(offset, length int64) error {
-	return f.call("fadvise", func(descriptor int) error {
-		return unix.Fadvise(descriptor, offset, length, unix.FADV_DONTNEED)
-	})
+	return f.advise(offset, length, unix.FADV_DONTNEED)
+}
+
+func (f osFile) advise(offset, length int64, advice int) error {
+	return f.call("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, length, advice) })
 }
 
 func (f osFile) Allocate(offset, length int64) error {

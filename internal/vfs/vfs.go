@@ -17,8 +17,8 @@ var ErrLocked = errors.New("locked by another process")
 // syscall.ENOSPC under errors.Is, as those of package os do.
 type FS interface {
 	// OpenFile opens a file for reading and writing. flags is zero or a
-	// combination of os.O_CREATE, os.O_EXCL, os.O_TRUNC and Direct. A created
-	// file is durable only after SyncDir of its directory.
+	// combination of os.O_CREATE, os.O_EXCL, os.O_TRUNC, Direct and NoReadahead.
+	// A created file is durable only after SyncDir of its directory.
 	OpenFile(name string, flags int) (File, error)
 	// Remove unlinks a file or an empty directory. Open handles stay usable.
 	Remove(name string) error

@@ -198,5 +198,8 @@ func (c *readCommand) Run(common *Common) error {
 		return files[mathrand.IntN(len(files))].ReadAt(output[worker*c.Size:][:c.Size], mathrand.Int64N(filesPerSegment)*int64(c.Size))
 	}).report(fmt.Sprintf("direct read %dK", c.Size>>10))
 	err = runClosedLoop(common.Duration, c.Readers, s.verifyRandomFile).report(fmt.Sprintf("cold read %dK", c.Size>>10))
-	return errors.Join(rawErr, err, s.close())
+	// The first files are few enough to be cached after their first read.
+	s.fileCount.Store(min(s.fileCount.Load(), max(1, int64(256<<20/c.Size))))
+	warmErr := runClosedLoop(common.Duration, c.Readers, s.verifyRandomFile).report(fmt.Sprintf("warm read %dK", c.Size>>10))
+	return errors.Join(rawErr, err, warmErr, s.close())
 }
