@@ -62,7 +62,7 @@ func (m *Manager) synchronize() (pendingDeletes []uint64, err error) {
 	for {
 		m.metrics.barriers.Inc()
 		request := &protocol.SyncRequest{Server: m.feed.getServer(), Cursor: m.feed.getCursor()}
-		changes, err := callMetadata(ctx, m, protocol.Sync, request)
+		changes, err := m.metadata.sync.call(ctx, request)
 		if err != nil {
 			return nil, err
 		}

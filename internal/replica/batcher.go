@@ -10,35 +10,10 @@ import (
 )
 
 const (
-	// metadataTimeout leaves time to answer 503 within a second.
-	metadataTimeout = 850 * time.Millisecond
-	// minAttemptTime is the least remaining time for which a request is sent again.
-	minAttemptTime = 100 * time.Millisecond
-	retryDelay     = 20 * time.Millisecond
-
 	maxBatchesInFlight = 4
 	maxBatchLength     = 4096
 	maxQueueLength     = 64 << 10
 )
-
-var errNoMajority = rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes answered in time")
-
-func isRetryable(err error) bool { return rpc.CodeOf(err).IsNodeSpecific() }
-
-// callMetadata calls any metadata node, and tries all of them again until ctx ends.
-func callMetadata[Request, Response any](
-	ctx context.Context, m *Manager, procedure rpc.Procedure[Request, Response], request *Request,
-) (*Response, error) {
-	for {
-		response, err := procedure.CallAny(ctx, m.metadata, request)
-		if !isRetryable(err) {
-			return response, err
-		}
-		if !sleep(ctx, retryDelay) {
-			return nil, rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes answered: %v", err)
-		}
-	}
-}
 
 // batcher sends the items that are added while earlier calls are in flight as one
 // call. It adds no delay of its own, and has no goroutine while it is idle.

@@ -13,8 +13,6 @@ const (
 	reportInterval = time.Second
 	// maxReportLength is the number of keys in one ReportHeld call.
 	maxReportLength = 8 << 10
-	// backgroundTimeout bounds a metadata call that no client waits for.
-	backgroundTimeout = 5 * time.Second
 )
 
 type commitItem struct {
@@ -39,7 +37,7 @@ func (m *Manager) sendCommits(ctx context.Context, items []commitItem) ([]protoc
 		request.FirstHolders[index], request.SecondHolders[index] = item.holders[0], item.holders[1]
 	}
 	startTime := time.Now()
-	response, err := callMetadata(ctx, m, protocol.Commit, request)
+	response, err := m.metadata.commit.call(ctx, request)
 	m.metrics.commitSeconds.Observe(time.Since(startTime).Seconds())
 	return response.GetStates(), err
 }
@@ -58,7 +56,7 @@ func (r *Replica) Delete(ctx context.Context, key uint32) (size int64, err error
 }
 
 func (m *Manager) sendDeletes(ctx context.Context, files []uint64) ([]struct{}, error) {
-	_, err := callMetadata(ctx, m, protocol.Delete, &protocol.DeleteRequest{Files: files})
+	_, err := m.metadata.delete.call(ctx, &protocol.DeleteRequest{Files: files})
 	return make([]struct{}, len(files)), err
 }
 
@@ -73,7 +71,7 @@ func (r *Replica) LookupFile(ctx context.Context, key uint32) (*protocol.FileRec
 
 func (m *Manager) sendLookups(ctx context.Context, files []uint64) ([]*protocol.FileRecord, error) {
 	m.metrics.lookups.Add(float64(len(files)))
-	response, err := callMetadata(ctx, m, protocol.LookupFiles, &protocol.LookupFilesRequest{Files: files})
+	response, err := m.metadata.lookupFiles.call(ctx, &protocol.LookupFilesRequest{Files: files})
 	return response.GetRecords(), err
 }
 
@@ -127,7 +125,7 @@ func (m *Manager) flushReports(ctx context.Context) {
 func (m *Manager) reportHeld(ctx context.Context, reports ...*protocol.HeldKeys) error {
 	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
 	defer cancel()
-	_, err := callMetadata(ctx, m, protocol.ReportHeld, &protocol.ReportHeldRequest{Replicas: reports})
+	_, err := m.metadata.reportHeld.call(ctx, &protocol.ReportHeldRequest{Replicas: reports})
 	return err
 }
 

@@ -91,7 +91,7 @@ func (m *Manager) reloadVolumes(ctx context.Context, cursor uint64) error {
 	request := &protocol.ListVolumesRequest{Server: m.feed.getServer(), MinIndex: cursor}
 	volumes := map[uint32]*protocol.Volume{}
 	listPage := func() (more bool, err error) {
-		page, err := callMetadata(ctx, m, protocol.ListVolumes, request)
+		page, err := m.metadata.listVolumes.call(ctx, request)
 		for _, volume := range page.GetVolumes() {
 			volumes[volume.Id], request.AfterVolume = volume, volume.Id
 		}

@@ -17,8 +17,6 @@ const (
 	heartbeatInterval = 300 * time.Millisecond
 	// minHeartbeatGap limits the heartbeats that are sent early.
 	minHeartbeatGap = 50 * time.Millisecond
-	// minHeartbeatHedgeDelay allows for the time that metadata nodes collect heartbeats.
-	minHeartbeatHedgeDelay = 120 * time.Millisecond
 	// maxHeartbeatLength is the number of replicas in one heartbeat.
 	maxHeartbeatLength = 512
 	// uploadLinger is how long a replica reports an upload after it has ended.
@@ -33,7 +31,6 @@ type heartbeatState struct {
 	wake      chan struct{}
 	isLeaving atomic.Bool
 
-	hedger              rpc.Hedger
 	registration        uint64
 	registeredDiskCount int
 	sequence            uint64
@@ -62,7 +59,7 @@ func (m *Manager) register(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
 	defer cancel()
 	disks := m.describeDisks()
-	response, err := callMetadata(ctx, m, protocol.Register, &protocol.RegisterRequest{
+	response, err := m.metadata.register.call(ctx, &protocol.RegisterRequest{
 		Location: m.config.Location, Rack: m.config.Rack, Host: m.config.Host, ProcessId: m.processID, Disks: disks,
 	})
 	if err != nil {
@@ -153,7 +150,7 @@ func (m *Manager) sendHeartbeat(ctx context.Context) error {
 	// One attempt: the next heartbeat is the retry, and has newer values.
 	callCtx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
-	response, err := protocol.Heartbeat.CallHedged(callCtx, &state.hedger, m.metadata.Clients(), request)
+	response, err := m.metadata.heartbeat.callOnce(callCtx, request)
 	if code := rpc.CodeOf(err); code == rpc.Conflict || code == rpc.NotFound {
 		// A delayed call of an earlier process at this address has superseded the registration.
 		return errors.Join(err, m.register(ctx))
@@ -169,7 +166,7 @@ func (m *Manager) sendHeartbeat(ctx context.Context) error {
 	for _, replica := range changed {
 		replica.heartbeat.isReported = !response.StatusesDeferred
 	}
-	m.metadata.SetAddresses(response.Members)
+	m.metadata.group.SetAddresses(response.Members)
 	if m.compactionPaused.Swap(response.CompactionPaused) != response.CompactionPaused {
 		signal(m.changed)
 	}

@@ -42,7 +42,7 @@ type Config struct {
 // Manager holds the replicas of one volume server.
 type Manager struct {
 	config    Config
-	metadata  *rpc.Group
+	metadata  metadataClient
 	metrics   *metrics
 	processID []byte
 
@@ -76,11 +76,11 @@ type Manager struct {
 func NewManager(config Config) *Manager {
 	m := &Manager{
 		config:     config,
-		metadata:   rpc.NewGroup(config.Peers, config.MetadataAddresses),
+		metadata:   newMetadataClient(rpc.NewGroup(config.Peers, config.MetadataAddresses)),
 		processID:  make([]byte, 16),
 		started:    make(chan struct{}),
 		changed:    make(chan struct{}, 1),
-		heartbeats: heartbeatState{wake: make(chan struct{}, 1), hedger: rpc.Hedger{MinDelay: minHeartbeatHedgeDelay}},
+		heartbeats: heartbeatState{wake: make(chan struct{}, 1)},
 		copyHedger: rpc.Hedger{MinDelay: minCopyHedgeDelay},
 		replicas:   map[uint32]*Replica{},
 		unopened:   map[uint32]*protocol.Volume{},
@@ -207,7 +207,7 @@ func (m *Manager) Resolve(ctx context.Context, volume uint32) (*Replica, error) 
 
 // locateElsewhere returns nil if this server is about to learn of a replica of the volume.
 func (m *Manager) locateElsewhere(ctx context.Context, volume uint32) error {
-	response, err := callMetadata(ctx, m, protocol.Lookup, &protocol.LookupRequest{Volume: volume})
+	response, err := m.metadata.lookup.call(ctx, &protocol.LookupRequest{Volume: volume})
 	if err != nil {
 		return err
 	}
@@ -232,7 +232,7 @@ func (m *Manager) locateElsewhere(ctx context.Context, volume uint32) error {
 func (m *Manager) Assign(ctx context.Context) (*protocol.AssignedRun, error) {
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
-	response, err := callMetadata(ctx, m, protocol.Assign, &protocol.AssignRequest{IdCount: 1, BatchCount: 1})
+	response, err := m.metadata.assign.call(ctx, &protocol.AssignRequest{IdCount: 1, BatchCount: 1})
 	if err != nil {
 		return nil, err
 	}

@@ -202,7 +202,7 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 	generation := r.generation
 	r.mutex.RUnlock()
 	request := &protocol.GetFileStatesRequest{Volume: r.volumeID, Replica: r.id, MinIndex: r.manager.feed.getCursor()}
-	states, err := callMetadata(ctx, r.manager, protocol.GetFileStates, request)
+	states, err := r.manager.metadata.getFileStates.call(ctx, request)
 	if err != nil {
 		return nil, err
 	}

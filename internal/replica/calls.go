@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	// metadataTimeout leaves time to answer 503 within a second.
+	metadataTimeout = 850 * time.Millisecond
+	// backgroundTimeout bounds a metadata call that no client waits for.
+	backgroundTimeout = 5 * time.Second
+	// minAttemptTime is the least remaining time for which a request is sent again.
+	minAttemptTime = 100 * time.Millisecond
+	retryDelay     = 20 * time.Millisecond
+)
+
+var errNoMajority = rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes answered in time")
+
+func isRetryable(err error) bool { return rpc.CodeOf(err).IsNodeSpecific() }
+
+// metadataCall is a procedure of the metadata nodes, with its own estimate of when to try another node.
+type metadataCall[Request, Response any] struct {
+	procedure rpc.Procedure[Request, Response]
+	group     *rpc.Group
+	hedger    rpc.Hedger
+}
+
+func newCall[Request, Response any](
+	group *rpc.Group, procedure rpc.Procedure[Request, Response], minHedgeDelay time.Duration,
+) *metadataCall[Request, Response] {
+	return &metadataCall[Request, Response]{procedure: procedure, group: group, hedger: rpc.Hedger{MinDelay: minHedgeDelay}}
+}
+
+// callOnce tries each node at most once.
+func (c *metadataCall[Request, Response]) callOnce(ctx context.Context, request *Request) (*Response, error) {
+	return c.procedure.CallHedged(ctx, &c.hedger, c.group.Clients(), request)
+}
+
+// call tries all nodes again until ctx ends.
+func (c *metadataCall[Request, Response]) call(ctx context.Context, request *Request) (*Response, error) {
+	for {
+		response, err := c.callOnce(ctx, request)
+		if !isRetryable(err) {
+			return response, err
+		}
+		if !sleep(ctx, retryDelay) {
+			return nil, rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes answered: %v", err)
+		}
+	}
+}
+
+// metadataClient has the calls of a volume server.
+type metadataClient struct {
+	group         *rpc.Group
+	assign        *metadataCall[protocol.AssignRequest, protocol.AssignResponse]
+	commit        *metadataCall[protocol.CommitRequest, protocol.CommitResponse]
+	delete        *metadataCall[protocol.DeleteRequest, protocol.Empty]
+	sync          *metadataCall[protocol.SyncRequest, protocol.SyncResponse]
+	lookup        *metadataCall[protocol.LookupRequest, protocol.LookupResponse]
+	lookupFiles   *metadataCall[protocol.LookupFilesRequest, protocol.LookupFilesResponse]
+	getFileStates *metadataCall[protocol.GetFileStatesRequest, protocol.GetFileStatesResponse]
+	reportHeld    *metadataCall[protocol.ReportHeldRequest, protocol.Empty]
+	heartbeat     *metadataCall[protocol.HeartbeatRequest, protocol.HeartbeatResponse]
+	register      *metadataCall[protocol.RegisterRequest, protocol.RegisterResponse]
+	listVolumes   *metadataCall[protocol.ListVolumesRequest, protocol.ListVolumesResponse]
+}
+
+// newMetadataClient hedges large and background calls late. An early hedge would
+// multiply their cost, and move the uploads away from a node that is healthy.
+func newMetadataClient(group *rpc.Group) metadataClient {
+	return metadataClient{
+		group:         group,
+		assign:        newCall(group, protocol.Assign, 0),
+		commit:        newCall(group, protocol.Commit, 0),
+		delete:        newCall(group, protocol.Delete, 0),
+		sync:          newCall(group, protocol.Sync, 0),
+		lookup:        newCall(group, protocol.Lookup, 0),
+		lookupFiles:   newCall(group, protocol.LookupFiles, 0),
+		getFileStates: newCall(group, protocol.GetFileStates, 50*time.Millisecond),
+		reportHeld:    newCall(group, protocol.ReportHeld, 120*time.Millisecond),
+		heartbeat:     newCall(group, protocol.Heartbeat, 120*time.Millisecond), // Nodes collect them for 50 ms.
+		register:      newCall(group, protocol.Register, 250*time.Millisecond),
+		listVolumes:   newCall(group, protocol.ListVolumes, 500*time.Millisecond),
+	}
+}
