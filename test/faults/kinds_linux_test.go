@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -87,10 +89,12 @@ func (s *schedule) corruptDisks(f *Fault) func() {
 	// The number of draws depends on the files, and must not shift the schedule.
 	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
 	return s.replaceDisks(f, func(node *cluster.Node) {
+		var positions []string
 		for range 1 + random.IntN(4) {
 			path, offset := node.CorruptDisk(random)
-			s.run.t.Logf("corrupted byte %d of %s", offset, path)
+			positions = append(positions, fmt.Sprintf("%s:%d", filepath.Base(path), offset))
 		}
+		s.run.t.Logf("corrupted %s at %v", node.Name(), positions)
 	})
 }
 

@@ -73,8 +73,9 @@ func (o Outcome) String() string {
 // IsDefinite reports whether the outcome states something about the store.
 func (o Outcome) IsDefinite() bool { return o >= OK }
 
-// ReplicaSet lists the servers of a volume, padded with zeros.
-type ReplicaSet [4]NodeID
+// ReplicaSet lists the servers of a volume, padded with zeros. Each of the
+// three replicas can have a second server while it is being moved.
+type ReplicaSet [6]NodeID
 
 func (s ReplicaSet) contains(node NodeID) bool { return node != 0 && slices.Contains(s[:], node) }
 

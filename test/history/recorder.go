@@ -61,8 +61,8 @@ func (r *Recorder) NameNode(address, name string) {
 	r.nodeNames[id] = name
 }
 
-// variablePattern matches the ids, addresses and sizes in an error message.
-var variablePattern = regexp.MustCompile(`\b\d+,[0-9a-f_]+|\b[0-9a-f]*\d[0-9a-f.:]*\b`)
+// variablePattern matches the times, ids, addresses and sizes in an error message.
+var variablePattern = regexp.MustCompile(`\d{4}-\d\d-\d\dT\S+Z|\b\d+,[0-9a-f_]+|\b[0-9a-f]*\d[0-9a-f.:]*\b`)
 
 // Record adds an operation that ends now. detail describes an error, and is
 // stored without the numbers that follow its first word.

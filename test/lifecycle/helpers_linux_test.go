@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	waitTimeout = time.Minute
+	waitTimeout    = time.Minute
 	segmentPattern = "*-*.*.*"
 )
 
