@@ -121,14 +121,16 @@ func TestSlowMajorityRevokesNothing(t *testing.T) {
 }
 
 // The owner needs its own slow disk for a quorum, and hears of each revocation at
-// once. If it rejoined at once, neither Prepare would ever finish.
+// once. The other disks are slow enough that revocations are too far apart for its
+// backoff. If it rejoined at once, neither Prepare would ever finish.
 func TestSlowOwnerLetsRevokerFinish(t *testing.T) {
 	c := newTestCluster(t, 3)
-	c.nodes[1].writeLatency = 2 * time.Second
+	c.nodes[0].writeLatency, c.nodes[2].writeLatency = 30*time.Millisecond, 30*time.Millisecond
+	c.nodes[1].writeLatency = time.Minute
 	c.drop(func(from, to NodeID, _ payload) bool { return from+to == 3 })
 	c.run(time.Second)
 	for index := range 20 {
-		require.Less(t, c.commitOrdered(0, fmt.Sprint(index)), maxOrderedLatency)
+		require.Less(t, c.commitOrdered(0, fmt.Sprint(index)), time.Second)
 		c.run(200 * time.Millisecond)
 	}
 }
