@@ -45,7 +45,8 @@ type heartbeatCall struct {
 	request     *protocol.HeartbeatRequest
 	responder   rpc.Responder[protocol.HeartbeatResponse]
 	arrivalTime time.Time
-	isDeferred  bool
+	// deferredCount is the number of statuses that were removed from request.
+	deferredCount int
 }
 
 func newHeartbeatQueue() *heartbeatQueue {
@@ -90,7 +91,7 @@ func (q *heartbeatQueue) takeBatch() []heartbeatCall {
 	for position := 1; position < len(calls); position++ {
 		call := &calls[position]
 		if statusCount += len(call.request.Replicas); statusCount > maxStatusesPerBatch {
-			call.request.Replicas, call.isDeferred = nil, true
+			call.request.Replicas, call.deferredCount = nil, len(call.request.Replicas)
 		}
 	}
 	return calls
@@ -161,16 +162,18 @@ func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
 		changes := s.feed.Read(call.request.Server, call.request.Cursor, nil)
 		call.responder.Reply(&protocol.HeartbeatResponse{
 			Changes: changes, Members: members, CompactionPaused: settings.CompactionPaused,
-			ReportAll: s.requestsFullReport(call.request, changes), StatusesDeferred: call.isDeferred,
+			ReportAll: s.requestsFullReport(call, changes), StatusesDeferred: call.deferredCount > 0,
 		}, nil)
 	}
 }
 
-func (s *Server) requestsFullReport(request *protocol.HeartbeatRequest, changes *protocol.SyncResponse) bool {
-	server := s.state.Server(request.Server)
-	// While a change is on its way to the server, the digests are expected to differ.
-	isSuspect := server != nil && server.ReplicaDigest() != request.ReplicaDigest && len(changes.Volumes) == 0 && !changes.Reset_
-	if !s.reports.admit(time.Now(), request.Server, isSuspect, countReplicas(server)) {
+func (s *Server) requestsFullReport(call heartbeatCall, changes *protocol.SyncResponse) bool {
+	request, server := call.request, s.state.Server(call.request.Server)
+	if !s.reports.isDue(time.Now(), request.Server, reportProgress{
+		// While a change is on its way to the server, the digests are expected to differ.
+		digestDiffers: server != nil && server.ReplicaDigest() != request.ReplicaDigest && len(changes.Volumes) == 0 && !changes.Reset_,
+		statusCount:   len(request.Replicas) + call.deferredCount, replicaCount: countReplicas(server),
+	}) {
 		return false
 	}
 	s.metrics.fullReports.Inc()

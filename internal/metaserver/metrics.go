@@ -25,7 +25,7 @@ func (s *Server) registerMetrics() {
 		deletes:     newCounter("deletes", "Files in answered delete calls."),
 		syncs:       newCounter("syncs", "Sync calls answered."),
 		heartbeats:  newCounter("heartbeats", "Heartbeats committed through this node."),
-		fullReports: newCounter("full_reports", "Full replica reports requested from volume servers."),
+		fullReports: newCounter("full_reports", "Heartbeat responses that asked for a full replica report."),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "smalti_metadata_commit_duration_seconds", Help: "Duration of successful commit calls.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 13),

@@ -43,7 +43,7 @@ type Server struct {
 	// commitTemplate has the class of commit proposals.
 	commitTemplate replog.Proposal
 	heartbeats     *heartbeatQueue
-	reports        *reportBudget
+	reports        reportSchedule
 	bulkReads      chan struct{}
 	submitHandler  *httpapi.SubmitHandler
 }
@@ -60,7 +60,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	}
 	s := &Server{
 		config: config, policy: policy, environment: environment, state: metadata.New(replog.DefaultWindow),
-		heartbeats: newHeartbeatQueue(), reports: newReportBudget(), bulkReads: make(chan struct{}, maxBulkReadCount),
+		heartbeats: newHeartbeatQueue(), reports: make(reportSchedule), bulkReads: make(chan struct{}, maxBulkReadCount),
 	}
 	if !config.OrderedCommits {
 		s.commitTemplate.Class = replog.Commutative

@@ -1,0 +1,54 @@
+package metaserver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+func TestFullReportIsRequestedUntilAPageArrives(t *testing.T) {
+	schedule, start := make(reportSchedule), time.Now()
+	for _, step := range []struct {
+		elapsed       time.Duration
+		digestDiffers bool
+		statusCount   int
+		expected      bool
+	}{
+		{0, true, 0, false},
+		{900 * time.Millisecond, false, 0, false},
+		{1200 * time.Millisecond, true, 0, false},
+		{2400 * time.Millisecond, true, 0, true},
+		{2700 * time.Millisecond, true, 3, true},
+		{3 * time.Second, true, 512, false},
+		{time.Minute, true, 0, false},
+		{64 * time.Second, true, 0, true},
+	} {
+		progress := reportProgress{step.digestDiffers, step.statusCount, 1500}
+		require.Equal(t, step.expected, schedule.isDue(start.Add(step.elapsed), 1, progress), "after %v", step.elapsed)
+	}
+}
+
+func TestHeartbeatQueueKeepsTheNewestOfEachServerAndBoundsTheStatuses(t *testing.T) {
+	queue, start := newHeartbeatQueue(), time.Now()
+	add := func(server uint32, sequence uint64, statusCount int) (supersededSequence uint64) {
+		request := &protocol.HeartbeatRequest{Server: server, Sequence: sequence, Replicas: make([]*protocol.ReplicaStatus, statusCount)}
+		superseded, _ := queue.add(heartbeatCall{request: request, arrivalTime: start.Add(time.Duration(server))})
+		return superseded.request.GetSequence()
+	}
+	require.Zero(t, add(1, 6, 0))
+	require.EqualValues(t, 6, add(1, 8, 2*maxStatusesPerBatch))
+	require.EqualValues(t, 7, add(1, 7, 0))
+	add(2, 1, maxStatusesPerBatch)
+	add(3, 1, 1)
+
+	statusCounts := make(map[uint32]int)
+	for _, call := range queue.takeBatch() {
+		statusCounts[call.request.Server] = len(call.request.Replicas)
+		require.Equal(t, call.request.Server == 2, call.deferredCount > 0)
+	}
+	require.Equal(t, map[uint32]int{1: 2 * maxStatusesPerBatch, 2: 0, 3: 1}, statusCounts)
+	require.Empty(t, queue.takeBatch())
+}
