@@ -53,7 +53,10 @@ func TestUploadTokenIsBoundToFileExpiryAndKey(t *testing.T) {
 	require.ErrorContains(t, authority.VerifyUploadToken(token, 8, 9), "another file id")
 	require.ErrorContains(t, authority.VerifyUploadToken(token, 7, 10), "another file id")
 	require.ErrorContains(t, authority.VerifyUploadToken("", 7, 9), "missing token")
-	require.ErrorContains(t, authority.VerifyUploadToken(authority.IssueUploadToken(7, 9, time.Now().Add(-2*time.Second)), 7, 9), "expired")
+	oldest := time.Now().Add(-MaxClockSkew)
+	require.NoError(t, authority.VerifyUploadToken(authority.IssueUploadToken(7, 9, oldest.Add(time.Minute)), 7, 9))
+	require.ErrorContains(t, authority.VerifyUploadToken(authority.IssueUploadToken(7, 9, oldest.Add(-time.Second)), 7, 9), "expired")
+	require.ErrorContains(t, authority.VerifyToken(authority.IssueToken(ScopeAPI, time.Now().Add(-time.Second)), ScopeAPI), "expired")
 	require.ErrorContains(t, newAuthority(GenerateKey()).VerifyUploadToken(token, 7, 9), "another cluster")
 	for i := range token {
 		for _, replacement := range []string{"A", "B", "\n", ""} {

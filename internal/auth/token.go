@@ -26,6 +26,10 @@ const (
 	tokenLength  = tokenSize / 3 * 4
 )
 
+// MaxClockSkew is how long after its expiry an upload token is still accepted. It is issued for one minute
+// by one node and verified by another, so without this leeway one wrong clock would fail uploads.
+const MaxClockSkew = 5 * time.Minute
+
 type claims struct {
 	scope              Scope
 	expiresAt          int64
@@ -74,8 +78,9 @@ func (a *Authority) verify(token string, required Scope) (claims, error) {
 		volumeID:  binary.BigEndian.Uint32(raw[14:]),
 		firstKey:  binary.BigEndian.Uint32(raw[18:]),
 	}
-	if time.Now().Unix() > c.expiresAt {
-		return claims{}, rpc.Errorf(rpc.Unauthenticated, "token expired at %s", time.Unix(c.expiresAt, 0).UTC().Format(time.RFC3339))
+	now, expiry := time.Now().UTC(), time.Unix(c.expiresAt, 0).UTC()
+	if overdue := now.Sub(expiry); overdue > 0 && (c.scope != scopeUpload || overdue > MaxClockSkew) {
+		return claims{}, rpc.Errorf(rpc.Unauthenticated, "token expired at %s; this node's clock reads %s", expiry.Format(time.RFC3339), now.Format(time.RFC3339))
 	}
 	return c, nil
 }

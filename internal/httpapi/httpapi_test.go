@@ -76,6 +76,7 @@ func TestSubmit(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	paused := Location{URL: listener.Addr().String()}
+	skewed := startReplica(t, http.StatusUnauthorized)
 	const small, large = 100, 3 * maxReplayedSize
 
 	for name, test := range map[string]struct {
@@ -84,16 +85,18 @@ func TestSubmit(t *testing.T) {
 		assignments    [][]Location
 		expectedStatus int
 	}{
-		"small body is sent again":           {small, false, [][]Location{{down, sealed, working}}, http.StatusCreated},
-		"small body passes a paused replica": {small, false, [][]Location{{paused, working}}, http.StatusCreated},
-		"large body skips a paused replica":  {large, false, [][]Location{{paused, working}}, http.StatusCreated},
-		"sealed volume gets a new id":        {small, false, [][]Location{{sealed}, {working}}, http.StatusCreated},
-		"large body skips a dead replica":    {large, false, [][]Location{{down, working}}, http.StatusCreated},
-		"large body is never sent in part":   {large, false, [][]Location{{sealed, working}}, http.StatusServiceUnavailable},
-		"refusal reaches the client":         {small, false, [][]Location{{full, working}}, http.StatusInsufficientStorage},
-		"every replica fails":                {small, false, [][]Location{{down}, {sealed}}, http.StatusServiceUnavailable},
-		"truncated small body is not saved":  {small, true, nil, http.StatusBadRequest},
-		"truncated large body is not saved":  {large, true, [][]Location{{working}}, http.StatusBadRequest},
+		"small body is sent again":             {small, false, [][]Location{{down, sealed, working}}, http.StatusCreated},
+		"small body passes a paused replica":   {small, false, [][]Location{{paused, working}}, http.StatusCreated},
+		"large body skips a paused replica":    {large, false, [][]Location{{paused, working}}, http.StatusCreated},
+		"replica with a wrong clock is passed": {small, false, [][]Location{{skewed, working}}, http.StatusCreated},
+		"refused upload token is not a 401":    {large, false, [][]Location{{skewed}}, http.StatusServiceUnavailable},
+		"sealed volume gets a new id":          {small, false, [][]Location{{sealed}, {working}}, http.StatusCreated},
+		"large body skips a dead replica":      {large, false, [][]Location{{down, working}}, http.StatusCreated},
+		"large body is never sent in part":     {large, false, [][]Location{{sealed, working}}, http.StatusServiceUnavailable},
+		"refusal reaches the client":           {small, false, [][]Location{{full, working}}, http.StatusInsufficientStorage},
+		"every replica fails":                  {small, false, [][]Location{{down}, {sealed}}, http.StatusServiceUnavailable},
+		"truncated small body is not saved":    {small, true, nil, http.StatusBadRequest},
+		"truncated large body is not saved":    {large, true, [][]Location{{working}}, http.StatusBadRequest},
 	} {
 		t.Run(name, func(t *testing.T) {
 			assignCount := 0

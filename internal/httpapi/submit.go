@@ -178,6 +178,10 @@ func (s *submission) forwardUpload(ctx context.Context, assignment Assignment, r
 	}
 	var reply uploadReply
 	err = ExchangeJSON(s.client, request, assignment.Token, &reply)
+	if rpc.CodeOf(err) == rpc.Unauthenticated {
+		// The token is ours, not the caller's: the replica has a wrong clock or lacks the key.
+		err = rpc.Errorf(rpc.Unavailable, "%w", err)
+	}
 	return submitReply{
 		ETag: reply.ETag, FileID: assignment.FileID, FileName: reply.Name, FileURL: replica.PublicURL + "/" + assignment.FileID, Size: reply.Size,
 	}, err

@@ -176,7 +176,7 @@ func (c *securedCluster) testUploads(t *testing.T) {
 	target := file.URL + "/" + file.FID
 	refusals := map[string]rpc.Code{
 		"": rpc.Unauthenticated,
-		c.authority.IssueUploadToken(id.Volume, id.BaseKey, time.Now().Add(-time.Minute)): rpc.Unauthenticated,
+		c.authority.IssueUploadToken(id.Volume, id.BaseKey, time.Now().Add(-auth.MaxClockSkew-time.Second)): rpc.Unauthenticated,
 		other.Auth:                  rpc.PermissionDenied,
 		c.issueToken(auth.ScopeAPI): rpc.PermissionDenied,
 	}
