@@ -14,8 +14,7 @@ import (
 	"go.uber.org/zap"
 )
 
-// etcdClient has one connection to each node.
-type etcdClient [nodeCount]*clientv3.Client
+type etcdClient [nodeCount][connectionCount]*clientv3.Client
 
 // configureEtcd prepares a cluster with etcd's default settings.
 func (c *cluster) configureEtcd(binary string) error {
@@ -36,8 +35,10 @@ func (c *cluster) configureEtcd(binary string) error {
 			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 		}
-		if clients[node], err = clientv3.New(clientv3.Config{Endpoints: []string{clientURL}, Logger: zap.NewNop()}); err != nil {
-			return err
+		for index := range connectionCount {
+			if clients[node][index], err = clientv3.New(clientv3.Config{Endpoints: []string{clientURL}, Logger: zap.NewNop()}); err != nil {
+				return err
+			}
 		}
 	}
 	c.client, c.findLeader, c.closeClient = &clients, clients.findLeader, clients.close
@@ -50,12 +51,12 @@ func (c *cluster) configureEtcd(binary string) error {
 func (c *etcdClient) put(ctx context.Context, node int, key, version uint64) (uint64, error) {
 	var value [valueSize]byte
 	binary.LittleEndian.PutUint64(value[:], version)
-	_, err := c[node].Put(ctx, strconv.FormatUint(key, 10), string(value[:]))
+	_, err := c[node][key%connectionCount].Put(ctx, strconv.FormatUint(key, 10), string(value[:]))
 	return unknownVersion, err
 }
 
 func (c *etcdClient) get(ctx context.Context, node int, key uint64) (uint64, error) {
-	response, err := c[node].Get(ctx, strconv.FormatUint(key, 10))
+	response, err := c[node][key%connectionCount].Get(ctx, strconv.FormatUint(key, 10))
 	if err != nil || len(response.Kvs) == 0 {
 		return 0, err
 	}
@@ -63,8 +64,8 @@ func (c *etcdClient) get(ctx context.Context, node int, key uint64) (uint64, err
 }
 
 func (c *etcdClient) findLeader(ctx context.Context) (int, error) {
-	for node, client := range c {
-		status, err := client.Status(ctx, client.Endpoints()[0])
+	for node, clients := range c {
+		status, err := clients[0].Status(ctx, clients[0].Endpoints()[0])
 		if err != nil || status.Leader == status.Header.MemberId {
 			return node, err
 		}
@@ -73,7 +74,9 @@ func (c *etcdClient) findLeader(ctx context.Context) (int, error) {
 }
 
 func (c *etcdClient) close() {
-	for _, client := range c {
-		_ = client.Close()
+	for _, clients := range c {
+		for _, client := range clients {
+			_ = client.Close()
+		}
 	}
 }

@@ -18,6 +18,8 @@ const (
 	nodeCount = 5
 	keyCount  = 100_000
 	valueSize = 128
+	// connectionCount is the number of client connections to each node. A key uses one of them.
+	connectionCount = 4
 )
 
 type clusterFlags struct {

@@ -23,9 +23,9 @@ var (
 	byteOrder    = binary.LittleEndian
 )
 
-// smaltiClient has one connection to each node, and makes one call for each command.
+// smaltiClient makes one call for each command.
 type smaltiClient struct {
-	nodes     [nodeCount]*rpc.Client
+	nodes     [nodeCount][connectionCount]*rpc.Client
 	procedure rpc.Procedure[rpc.Bytes, rpc.Bytes]
 }
 
@@ -43,7 +43,15 @@ func (c *cluster) configureSmalti(system string) error {
 	if err != nil {
 		return err
 	}
-	pool := rpc.NewPool(rpc.Dialer{})
+	var pools [connectionCount]*rpc.Pool
+	for index := range pools {
+		pools[index] = rpc.NewPool(rpc.Dialer{})
+	}
+	c.closeClient = func() {
+		for _, pool := range pools {
+			pool.Close()
+		}
+	}
 	client := smaltiClient{procedure: putProcedures[replog.Ordered]}
 	if system == "commutative" {
 		client.procedure = putProcedures[replog.Commutative]
@@ -53,9 +61,11 @@ func (c *cluster) configureSmalti(system string) error {
 			return err
 		}
 		c.commands[node] = append([]string{executable, "node", c.directory, strconv.Itoa(node)}, addresses...)
-		client.nodes[node] = pool.Client(address)
+		for index, pool := range pools {
+			client.nodes[node][index] = pool.Client(address)
+		}
 	}
-	c.client, c.closeClient, c.retryTimeout = client, pool.Close, time.Second
+	c.client, c.retryTimeout = client, time.Second
 	c.findLeader = func(context.Context) (int, error) { return 0, nil } // All nodes are alike.
 	return nil
 }
@@ -64,12 +74,12 @@ func (c smaltiClient) put(ctx context.Context, node int, key, version uint64) (u
 	request := make(rpc.Bytes, 8+valueSize)
 	byteOrder.PutUint64(request, key)
 	byteOrder.PutUint64(request[8:], version)
-	return decodeVersion(c.procedure.Call(ctx, c.nodes[node], &request))
+	return decodeVersion(c.procedure.Call(ctx, c.nodes[node][key%connectionCount], &request))
 }
 
 func (c smaltiClient) get(ctx context.Context, node int, key uint64) (uint64, error) {
 	request := rpc.Bytes(byteOrder.AppendUint64(nil, key))
-	return decodeVersion(getProcedure.Call(ctx, c.nodes[node], &request))
+	return decodeVersion(getProcedure.Call(ctx, c.nodes[node][key%connectionCount], &request))
 }
 
 func decodeVersion(reply *rpc.Bytes, err error) (uint64, error) {
