@@ -95,6 +95,7 @@ type Client struct {
 	abandoned abandonedSet
 
 	putHedger, getHedger, removeHedger rpc.Hedger
+	putLimiter, getLimiter             limiter
 
 	// ctx ends at Close, and bounds the work that no caller owns.
 	ctx    context.Context

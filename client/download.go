@@ -57,9 +57,11 @@ func (c *Client) getInline(stream *rangeReader) (*File, error) {
 		Id: protocol.EncodeFileID(stream.id), Offset: uint64(stream.offset), Length: uint64(stream.end - stream.offset),
 	}
 	var response *protocol.GetResponse
-	err := c.callReplicas(stream.ctx, stream.id, func(replicas []*rpc.Client) (err error) {
-		response, err = protocol.Get.CallHedged(stream.ctx, &c.getHedger, replicas, request)
-		return err
+	err := c.callReplicas(stream.ctx, stream.id, func(replicas []*rpc.Client) error {
+		return c.getLimiter.run(stream.ctx, c.config.RetryTimeout, func() (err error) {
+			response, err = protocol.Get.CallHedged(stream.ctx, &c.getHedger, replicas, request)
+			return err
+		})
 	})
 	if err != nil {
 		return nil, err

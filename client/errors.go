@@ -64,7 +64,7 @@ func exportError(operation string, err error) error {
 // error of the caller's reader has no code, and is never transient.
 func isTransient(err error) bool {
 	coded, found := errors.AsType[*rpc.Error](err)
-	return found && coded.Code.IsNodeSpecific()
+	return found && coded.Code.IsNodeSpecific() && !errors.Is(err, errOverloaded)
 }
 
 func parseID(text string) (fileid.ID, error) {

@@ -33,7 +33,7 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 		attemptsLeft int
 	)
 	isRetryable := func(err error) bool { return (isTransient(err) || needsNewID(err)) && body.isRepeatable() }
-	err = c.retry(ctx, isRetryable, func() (err error) {
+	attempt := func() (err error) {
 		if attemptsLeft == 0 {
 			if current, err = c.assign(ctx); err != nil {
 				return err
@@ -48,11 +48,20 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 			c.abandon(current.id)
 		}
 		return err
-	})
+	}
+	err = c.retry(ctx, isRetryable, func() error { return c.limitUpload(ctx, body, attempt) })
 	if err != nil && attemptsLeft > 0 {
 		c.abandon(current.id)
 	}
 	return info, exportError("upload", err)
+}
+
+// limitUpload exempts streamed content, whose latency depends on its size.
+func (c *Client) limitUpload(ctx context.Context, body *source, attempt func() error) error {
+	if size := body.getSize(); size < 0 || size > protocol.MaxInlineSize {
+		return attempt()
+	}
+	return c.putLimiter.run(ctx, c.config.RetryTimeout, attempt)
 }
 
 func needsNewID(err error) bool {
@@ -74,7 +83,10 @@ func (c *Client) Put(ctx context.Context, assignment Assignment, content io.Read
 	var info FileInfo
 	var finalError error // Of an attempt that cannot be repeated.
 	err = c.callReplicas(ctx, id, func(replicas []*rpc.Client) (err error) {
-		info, err = c.put(ctx, target{id, assignment.Token, &destination{replicas: replicas}}, body, attributes)
+		err = c.limitUpload(ctx, body, func() (err error) {
+			info, err = c.put(ctx, target{id, assignment.Token, &destination{replicas: replicas}}, body, attributes)
+			return err
+		})
 		if !body.isRepeatable() {
 			finalError, err = err, nil
 		}

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	minConcurrency     = 128
+	initialConcurrency = 4096
+	maxConcurrency     = 16384
+	// targetQueueTime is how much latency, above twice the lowest seen, counts as
+	// congestion. It is below the longest hedge delay, past which every call is sent twice.
+	targetQueueTime = 100 * time.Millisecond
+)
+
+// errOverloaded is the cause of a call that was not sent.
+var errOverloaded = errors.New("overloaded: the cluster is too slow for the calls in progress to finish in time")
+
+// limiter keeps excess calls waiting in the client, where they cost the cluster
+// nothing. Without it, an overloaded cluster works only on calls that time out
+// before they end. The limit follows the latency, as TCP's congestion window follows loss.
+// The zero value is ready to use.
+type limiter struct {
+	mutex        sync.Mutex
+	limit        float64
+	runningCount int
+	waiters      list.List // Of *waiter, oldest first.
+
+	meanLatency, minLatency time.Duration
+	// decreasedAt excludes the calls that started under the previous limit.
+	decreasedAt time.Time
+}
+
+type waiter struct {
+	deadline time.Time // Zero if the caller has none.
+	// admission gets true if the call may start.
+	admission chan bool
+}
+
+// run calls attempt once the limit allows, unless it could then not finish before ctx ends.
+func (l *limiter) run(ctx context.Context, timeout time.Duration, attempt func() error) error {
+	if !l.acquire(ctx, timeout) {
+		if ctx.Err() != nil {
+			return rpc.Errorf(rpc.Unavailable, "%w: %w", errOverloaded, ctx.Err())
+		}
+		return errRefused
+	}
+	startTime := time.Now()
+	err := attempt()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err == nil || errors.Is(err, context.DeadlineExceeded) {
+		l.adjustLimit(startTime)
+	}
+	l.release()
+	return err
+}
+
+var errRefused = rpc.Errorf(rpc.Unavailable, "%w", errOverloaded)
+
+func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
+	deadline, _ := ctx.Deadline()
+	l.mutex.Lock()
+	if l.limit == 0 {
+		l.limit = initialConcurrency
+	}
+	if l.waiters.Len() == 0 && l.runningCount < int(l.limit) {
+		defer l.mutex.Unlock()
+		return l.admit(deadline)
+	}
+	queued := &waiter{deadline: deadline, admission: make(chan bool, 1)}
+	element := l.waiters.PushBack(queued)
+	l.mutex.Unlock()
+
+	select {
+	case isAdmitted := <-queued.admission:
+		return isAdmitted
+	case <-ctx.Done():
+	case <-time.After(timeout):
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.waiters.Remove(element); len(queued.admission) > 0 && <-queued.admission {
+		l.release()
+	}
+	return false
+}
+
+// The other methods need the mutex.
+
+// admit always starts a few calls, so that the latency estimate can recover.
+func (l *limiter) admit(deadline time.Time) bool {
+	// The cap keeps the slow calls of a passing stall from refusing the calls after it.
+	neededTime := min(2*l.meanLatency, 3*targetQueueTime)
+	if l.runningCount >= minConcurrency && !deadline.IsZero() && time.Until(deadline) < neededTime {
+		return false
+	}
+	l.runningCount++
+	return true
+}
+
+func (l *limiter) release() {
+	for l.runningCount--; l.waiters.Len() > 0 && l.runningCount < int(l.limit); {
+		oldest := l.waiters.Remove(l.waiters.Front()).(*waiter)
+		oldest.admission <- l.admit(oldest.deadline)
+	}
+}
+
+func (l *limiter) adjustLimit(startTime time.Time) {
+	latency := time.Since(startTime)
+	l.meanLatency += (latency - l.meanLatency) / 64
+	if l.minLatency == 0 || latency < l.minLatency {
+		l.minLatency = latency
+	}
+	switch isCongested := l.meanLatency > targetQueueTime+2*l.minLatency; {
+	case isCongested && startTime.After(l.decreasedAt):
+		l.limit, l.decreasedAt = max(l.limit*0.7, minConcurrency), time.Now()
+	case !isCongested && l.waiters.Len() > 0:
+		l.limit = min(l.limit+0.1, maxConcurrency)
+	}
+}
