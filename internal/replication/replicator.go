@@ -40,6 +40,7 @@ type Replicator struct {
 	// incarnation identifies this process in its votes.
 	incarnation  uint64
 	peers        sync.Map // Address to *peer.
+	admission    admission
 	missedCopies prometheus.Counter
 
 	ctx    context.Context

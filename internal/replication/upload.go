@@ -80,6 +80,11 @@ func (r *Replicator) newUpload(target Target) *upload {
 // blocking. It calls release when it no longer needs content, and done with the
 // outcome, in either order. Neither may block.
 func (r *Replicator) StartUpload(target Target, content []byte, release func(), done func(storage.FileInfo, error)) {
+	if err := r.admission.begin(); err != nil {
+		release()
+		done(storage.FileInfo{}, err)
+		return
+	}
 	info := storage.FileInfo{
 		Attributes: target.Attributes, Size: int64(len(content)),
 		Checksum: crc32.Checksum(content, castagnoli), Digest: storage.ComputeDigest(content),
@@ -87,6 +92,7 @@ func (r *Replicator) StartUpload(target Target, content []byte, release func(), 
 	u := r.newUpload(target)
 	u.size = info.Size
 	u.done = func(err error) {
+		r.admission.end(time.Since(u.contentEndTime))
 		if !errors.Is(err, errNoQuorum) {
 			done(info, err)
 			return
