@@ -30,8 +30,9 @@ type mockCluster struct {
 	nextKey   atomic.Uint32
 	files     sync.Map // Key to content.
 	deleted   sync.Map
-	// Keys below sealedBelow are refused.
-	sealedBelow uint32
+	// Keys below refusedBelow get an error with the code refusal.
+	refusedBelow uint32
+	refusal      rpc.Code
 	// The next abortCount HTTP transfers break after abortOffset bytes.
 	abortCount  atomic.Int32
 	abortOffset int64
@@ -66,8 +67,8 @@ func (m *mockCluster) register(server *rpc.Server) {
 		return &protocol.LookupResponse{Locations: m.locations, Dropped: request.Volume != 1}, nil
 	})
 	protocol.Put.Handle(server, func(_ context.Context, request *protocol.PutRequest) (*protocol.FileInfo, error) {
-		if request.Id.BaseKey < m.sealedBelow {
-			return nil, rpc.Errorf(rpc.Sealed, "sealed")
+		if request.Id.BaseKey < m.refusedBelow {
+			return nil, rpc.Errorf(m.refusal, "refused")
 		}
 		m.files.Store(request.Id.BaseKey, request.Content)
 		return &protocol.FileInfo{Size: uint64(len(request.Content))}, nil
@@ -170,15 +171,26 @@ func TestConcurrentAssignsAreDistinct(t *testing.T) {
 	callers.Wait()
 }
 
-func TestUploadReplacesAndDeletesASealedID(t *testing.T) {
+func TestUploadReplacesAndDeletesARefusedID(t *testing.T) {
+	for _, code := range []rpc.Code{rpc.Sealed, rpc.NoSpace, rpc.Unavailable, rpc.Unauthenticated} {
+		cluster, store := startMockCluster(t)
+		cluster.refusedBelow, cluster.refusal = 1, code
+		info, err := store.Upload(t.Context(), strings.NewReader("photo"), Attributes{})
+		require.NoError(t, err)
+		requireRange(t, store, info.ID, 0, -1, []byte("photo"))
+		require.NoError(t, store.Close())
+		_, isDeleted := cluster.deleted.Load(uint32(0))
+		require.True(t, isDeleted)
+	}
+}
+
+func TestUploadWithoutAUsableIDIsUnavailable(t *testing.T) {
 	cluster, store := startMockCluster(t)
-	cluster.sealedBelow = 1
-	info, err := store.Upload(t.Context(), strings.NewReader("photo"), Attributes{})
-	require.NoError(t, err)
-	requireRange(t, store, info.ID, 0, -1, []byte("photo"))
-	require.NoError(t, store.Close())
-	_, isDeleted := cluster.deleted.Load(uint32(0))
-	require.True(t, isDeleted)
+	cluster.refusedBelow, cluster.refusal = fileid.KeyLimit, rpc.Sealed
+	store.config.RetryTimeout = time.Millisecond
+	_, err := store.Upload(t.Context(), strings.NewReader("photo"), Attributes{})
+	require.ErrorIs(t, err, ErrUnavailable)
+	require.NotErrorIs(t, err, ErrSealed)
 }
 
 func TestBrokenTransfersContinueAtAnotherReplica(t *testing.T) {

@@ -43,6 +43,11 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 		if info, err = c.put(ctx, current, body, attributes); err == nil {
 			return nil
 		}
+		if rpc.CodeOf(err) == rpc.Unauthenticated {
+			// The token is new, so the clock of its issuer or of the replica is wrong.
+			c.metadata.Rotate()
+			err = rpc.Errorf(rpc.Sealed, "a new upload token was refused: %w", err)
+		}
 		if attemptsLeft--; attemptsLeft == 0 || needsNewID(err) {
 			attemptsLeft = 0
 			c.abandon(current.id)
@@ -52,6 +57,9 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 	err = c.retry(ctx, isRetryable, func() error { return c.limitUpload(ctx, body, attempt) })
 	if err != nil && attemptsLeft > 0 {
 		c.abandon(current.id)
+	}
+	if code := rpc.CodeOf(err); code == rpc.Sealed || code == rpc.Gone {
+		err = rpc.Errorf(rpc.Unavailable, "no assigned id was usable: %w", err)
 	}
 	return info, exportError("upload", err)
 }

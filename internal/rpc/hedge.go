@@ -217,6 +217,13 @@ func (g *Group) SetAddresses(addresses []string) {
 	}
 }
 
+// Rotate makes the preferred member the last.
+func (g *Group) Rotate() {
+	if current := g.clients.Load(); len(*current) > 1 {
+		g.clients.CompareAndSwap(current, new(slices.Concat((*current)[1:], (*current)[:1])))
+	}
+}
+
 // CallAny is CallHedged on the members of group.
 func (p Procedure[Request, Response]) CallAny(ctx context.Context, group *Group, request *Request) (*Response, error) {
 	hedger, found := group.hedgers.Load(p.number)
