@@ -110,7 +110,8 @@ func (s *store) verifyRandomFile(int) (int, error) {
 
 type appendCommand struct {
 	Layout
-	Rate int `help:"Files per second in an open loop; the default is a closed loop."`
+	Warmup time.Duration `default:"1500ms" help:"Load before an open loop is measured."`
+	Rate   int           `help:"Files per second in an open loop; the default is a closed loop."`
 }
 
 func (c *appendCommand) Run(common *Common) error {
@@ -122,6 +123,7 @@ func (c *appendCommand) Run(common *Common) error {
 	if c.Rate == 0 {
 		m = runClosedLoop(common.Duration, c.Workers, s.storeNextFile)
 	} else {
+		c.runOpenLoop(s, c.Warmup)
 		m = c.runOpenLoop(s, common.Duration)
 	}
 	err = m.report(fmt.Sprintf("%dx%d %dK", c.Disks, c.Replicas, c.Size>>10))
@@ -137,12 +139,13 @@ func (c *appendCommand) Run(common *Common) error {
 func (c *appendCommand) runOpenLoop(s *store, duration time.Duration) *measurement {
 	const senderCount = 8
 	m := startMeasurement()
-	s.fileCount.Store(int64(float64(c.Rate) * duration.Seconds()))
+	first := s.fileCount.Load()
+	s.fileCount.Add(int64(float64(c.Rate) * duration.Seconds()))
 	var pending sync.WaitGroup
 	for sender := range int64(senderCount) {
 		pending.Go(func() {
-			for index := sender; index < s.fileCount.Load(); index += senderCount {
-				due := m.start.Add(time.Duration(index) * time.Second / time.Duration(c.Rate))
+			for index := first + sender; index < s.fileCount.Load(); index += senderCount {
+				due := m.start.Add(time.Duration(index-first) * time.Second / time.Duration(c.Rate))
 				time.Sleep(time.Until(due))
 				replica, key, content := s.locateFile(index)
 				pending.Add(1)
