@@ -1,11 +1,8 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"math/rand/v2"
-	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +20,8 @@ const (
 	journalPeriod        = time.Second
 	// minJournalFreeBytes keeps the journal off a disk that needs its space.
 	minJournalFreeBytes = 8 * journalSize
+	// writebackLength is the mean length of a piece of writeback.
+	writebackLength = 256 << 10
 )
 
 // journal makes the small batches of all replicas of a disk durable with one
@@ -166,7 +165,6 @@ func (j *journal) run(current *ring) {
 	var committers []*committer
 	var batches []*batch
 	for {
-		current.pace()
 		j.mutex.Lock()
 		j.batchCount += len(batches)
 		committers, j.ready = j.ready, committers[:0]
@@ -218,8 +216,6 @@ func (b *batch) startWriteback() {
 		}
 	}()
 }
-
-var writebackLength = func() int64 { n, _ := strconv.Atoi(os.Getenv("WB")); return int64(cmp.Or(n, 256)) << 10 }()
 
 // syncLogs makes the journal entries of the replicas redundant.
 func syncLogs(replicas map[*Replica]struct{}) error {

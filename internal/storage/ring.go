@@ -6,14 +6,9 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
@@ -60,9 +55,6 @@ type ring struct {
 	otherReplicas    map[*Replica]struct{}
 	isOtherHalfInUse atomic.Bool
 	reclaiming       sync.WaitGroup
-
-	minLatency, delay time.Duration
-	lastEnd           time.Time
 }
 
 func createRing(d *Disk) (*ring, error) {
@@ -71,6 +63,7 @@ func createRing(d *Disk) (*ring, error) {
 	}
 	r := &ring{disk: d, file: d.newCachedFile(journalFileName), frame: vfs.AllocateAligned(maxFrameLength)[:frameHeaderSize], replicas: map[*Replica]struct{}{}}
 	r.file.flags = vfs.Direct
+	// Disks that share a device and have equal load then reclaim at different times.
 	r.offset = alignDown(rand.Int64N(journalHalfSize))
 	d.space.adjust(journalSize)
 	err := r.file.create()
@@ -148,33 +141,13 @@ func (r *ring) commitFrame() error {
 	binary.LittleEndian.PutUint32(r.frame[4:], crc32.Checksum(r.frame[8:], castagnoli))
 	padded := r.frame[:alignUp(int64(len(r.frame)))]
 	clear(padded[len(r.frame):])
-	start := time.Now()
 	err := r.file.writeAt(r.offset, padded)
 	if err == nil {
 		err = r.file.sync()
 	}
-	r.observe(start)
 	r.disk.options.Metrics.journaledBytes.Add(float64(len(padded)))
 	r.frame, r.offset = r.frame[:frameHeaderSize], r.offset+int64(len(padded))
 	return err
-}
-
-var paceFactor, _ = strconv.ParseFloat(os.Getenv("PACE"), 64)
-
-func (r *ring) observe(start time.Time) {
-	r.lastEnd = time.Now()
-	latency := r.lastEnd.Sub(start)
-	if r.minLatency == 0 || latency < r.minLatency {
-		r.minLatency = latency
-	}
-	r.delay += (min(time.Duration(float64(latency-2*r.minLatency)*paceFactor), 4*time.Millisecond) - r.delay) / 8
-}
-
-func (r *ring) pace() {
-	if delay := r.delay - time.Since(r.lastEnd); delay > 50*time.Microsecond {
-		duration := unix.NsecToTimespec(int64(delay))
-		_ = unix.Nanosleep(&duration, nil)
-	}
 }
 
 // readEntries returns the entries of the journal file by replica, or nil if there is no such file.
