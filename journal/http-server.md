@@ -13,7 +13,7 @@ request, a context and two header maps. Its 4 KiB output buffer also splits a 4 
    switch would be lost, and its adapter for `http.Handler` builds a new request each time.
 3. **`fasthttp`'s parser under our own connection loop.** This was the plan, and was dropped before it was written: the parsed
    headers must be copied into an `http.Header` anyway, and it would be a second opinion on where a request ends.
-4. **A strict parser for the common form, and `http.ReadRequest` for the rest.** Chosen. The strict parser is 55 lines. It
+4. **A strict parser for the common form, and `http.ReadRequest` for the rest.** Chosen. The strict parser is 50 lines. It
    copies the head into one string, of which the method, path and header values are substrings, so handlers may keep them.
    It declines anything that needs interpretation: escapes, repeated headers, chunks, `Expect`, HTTP/1.0. The cases that
    request smuggling exploits thus stay with the standard library.
