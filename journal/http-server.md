@@ -34,7 +34,7 @@ servers and the load generator: `make compare ARGS="--protocols http --duration 
 
 Assigns passed their goal of 204,000/s. Reads missed theirs of 208,000/s at this commit. In a profile of the read workload,
 over all server processes, the HTTP layer is about a quarter of the CPU, nearly all of it inside `read` and `write`. The Go
-scheduler's sleeping and waking is another quarter, and its monitor thread a tenth; see [system-calls.md](system-calls.md).
+scheduler's sleeping and waking is another quarter, and its monitor thread a tenth. Raw system calls, which bypass, gained nothing measurable ([rpc.md](rpc.md)).
 
 ## Wrong guesses and what they cost
 

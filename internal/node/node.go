@@ -60,14 +60,14 @@ func (n *Node) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return n.serve(ctx, listener, &handler{
+	return n.serve(ctx, listener, environment.Peers, &handler{
 		service: service, authority: environment.Auth, corsOrigins: n.Config.CORSOrigins,
 		upgrade: n.credentials.trackConnections(environment.RPC),
 		metrics: promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}),
 	})
 }
 
-func (n *Node) serve(ctx context.Context, listener net.Listener, h *handler) error {
+func (n *Node) serve(ctx context.Context, listener net.Listener, peers *rpc.Pool, h *handler) error {
 	if n.credentials.authority.Enabled() {
 		listener = tls.NewListener(listener, &tls.Config{
 			GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return n.credentials.serverTLS.Load(), nil },
@@ -80,6 +80,7 @@ func (n *Node) serve(ctx context.Context, listener net.Listener, h *handler) err
 	serviceResult, serverResult := make(chan error, 1), make(chan error, 1)
 	go func() { serviceResult <- h.service.Run(serviceCtx) }()
 	go func() { serverResult <- server.Serve(listener) }()
+	go n.diagnoseStartup(serviceCtx, h.service, peers)
 	n.Logger.Info("listening", "address", listener.Addr(), "cluster", n.Config.ClusterID,
 		"tls", n.credentials.authority.Enabled(), "version", version.Get())
 

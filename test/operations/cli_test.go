@@ -174,3 +174,23 @@ func TestNodesRefuseDisksOfAnotherCluster(t *testing.T) {
 	_, diagnostics := requireExit(t, cli.ExitFailure, c.NewCommand("dev", "--dir", c.Directory))
 	require.Contains(t, diagnostics, `another "smalti dev"`)
 }
+
+func TestNodesOfAnotherClusterAreRefused(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	for _, node := range []*cluster.Node{c.VolumeServers[0], c.MetadataNodes[4]} {
+		cluster.Kill(node)
+		node.WipeDisk()
+		log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+		require.NoError(t, err)
+		defer log.Close()
+		foreign := c.NewCommand(append(node.Command[1:], "--cluster-id", "other")...)
+		foreign.Stderr = log
+		require.NoError(t, foreign.Start())
+		t.Cleanup(func() { _ = foreign.Wait() }) // The end of the test's context kills it.
+		cluster.WaitUntil(t, waitTimeout, node.Name()+" logs the cluster id of its peers", func() bool {
+			text, err := os.ReadFile(log.Name())
+			return err == nil && bytes.Contains(text, []byte("belongs to cluster dev-"))
+		})
+	}
+}
