@@ -84,7 +84,8 @@ type Disk struct {
 }
 
 // OpenDisk locks a directory and recovers its replicas. It reads only the
-// records that were written after each replica's last checkpoint.
+// records that were written after each replica's last checkpoint. An I/O error
+// or a read-only file system is an ErrDiskFailed.
 func OpenDisk(options Options) (*Disk, error) {
 	if options.FS == nil {
 		options.FS = vfs.OS{}
@@ -103,6 +104,9 @@ func OpenDisk(options Options) (*Disk, error) {
 	d.journal.disk = d
 	d.options.OnFailure = nil // a failure during recovery is returned instead
 	if err := d.load(); err != nil {
+		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
+			err = d.fail(err)
+		}
 		for _, replica := range d.replicas {
 			replica.close()
 		}
@@ -265,7 +269,8 @@ func (d *Disk) ListReplicas() []*Replica {
 }
 
 // CreateReplica returns the replica with the given id, and creates it if
-// needed. It does not sync: an empty replica may vanish in a power loss.
+// needed. It does not sync: an empty replica may vanish in a power loss. The
+// id of an erased replica must not be used again.
 func (d *Disk) CreateReplica(id ReplicaID) (*Replica, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

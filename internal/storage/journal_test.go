@@ -120,8 +120,8 @@ func TestJournalIsReusedOnlyAfterItsLogsAreSynced(t *testing.T) {
 		stored <- err
 	}()
 	select {
-	case <-stored:
-		t.Fatal("an append completed although the ring is full and its log cannot be synced")
+	case err := <-stored:
+		t.Fatalf("an append returned %v although the ring is full and its log cannot be synced", err)
 	case <-time.After(100 * time.Millisecond):
 	}
 	isHolding.Store(false)

@@ -42,6 +42,8 @@ type Config struct {
 	// ClientTimeout ends an HTTP transfer that makes no progress for this long,
 	// or an upload that falls this far behind 1 KiB per second. Optional.
 	ClientTimeout time.Duration
+	// DisableJournal and CacheLargeFiles are those of storage.Options. Optional.
+	DisableJournal, CacheLargeFiles bool
 	// Maintenance limits repair, compaction and scrub. Optional.
 	Maintenance maintenance.Config
 	// FileSystem is replaced by tests. Optional; the default is vfs.OS.

@@ -66,11 +66,18 @@ func New(config Config, environment node.Environment) (*Server, error) {
 func (s *Server) openDisks(environment node.Environment) error {
 	storageMetrics := storage.NewMetrics(environment.Metrics)
 	directories := map[uint64]string{}
+	var failures error
 	for _, directory := range s.config.Directories {
 		disk, err := storage.OpenDisk(storage.Options{
 			FS: s.config.FileSystem, Directory: directory, ClusterID: s.config.ClusterID,
 			CapacityBytes: int64(s.config.DiskCapacity), Logger: environment.Logger, Metrics: storageMetrics,
+			DisableJournal: s.config.DisableJournal, CacheLargeFiles: s.config.CacheLargeFiles,
 		})
+		if errors.Is(err, storage.ErrDiskFailed) {
+			// The server registers without it, as when a disk fails later.
+			failures = errors.Join(failures, err)
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -79,6 +86,9 @@ func (s *Server) openDisks(environment node.Environment) error {
 			return fmt.Errorf("directories %s and %s are copies of one disk", original, directory)
 		}
 		directories[disk.ID()] = directory
+	}
+	if len(s.disks) == 0 {
+		return failures
 	}
 	return nil
 }
