@@ -7,7 +7,8 @@ import (
 
 func (c *Core) handleCommit(from NodeID, announcement commit) {
 	lane := c.getLane(announcement.end)
-	if announcement.end > lane.lastCommit.end {
+	// A new leader may choose the same slots again, so the ballot decides first.
+	if last := lane.lastCommit; cmp.Or(announcement.ballot.Compare(last.ballot), cmp.Compare(announcement.end, last.end)) > 0 {
 		lane.lastCommit = announcement
 	}
 	c.learnCommitted(lane)

@@ -140,6 +140,17 @@ func TestMissedBatchIsNotTakenForSkip(t *testing.T) {
 	c.runUntil("node 4 has fetched x", func() bool { return c.nodes[4].delivered[missed.slot] })
 }
 
+// Node 3 has the owner's Commit without its batch, and nobody can supply it. The
+// revoker chooses the same slot again, and nothing beyond it.
+func TestSlotChosenAgainIsLearned(t *testing.T) {
+	c := newTestCluster(t, 5)
+	c.drop(matchSentBy[accept](0, 1, 2), matchSentBy[commit](0, 3), matchAll[fetchReply])
+	proposal := c.propose(0, "x")
+	c.runUntil("node 3 has the commit", func() bool { return c.nodes[3].core.lanes[0].lastCommit.end > proposal.slot })
+	c.crash(0)
+	c.runUntil("node 3 has x", func() bool { return c.nodes[3].delivered[proposal.slot] })
+}
+
 func TestTakeoverResolvesEachSlot(t *testing.T) {
 	c := newTestCluster(t, 5)
 	var proposals []*testProposal

@@ -47,6 +47,8 @@ var mutations = []mutation{
 		"l == nil || l.ballot != vote.ballot", "l == nil"}}},
 	{"Commit ignores the accepted ballot", []edit{{"consensus/learner.go",
 		" || entry.Ballot != lane.lastCommit.ballot", ""}}},
+	{"Commit of a new ballot is ignored unless it covers more slots", []edit{{"consensus/learner.go",
+		"announcement.ballot.Compare(last.ballot), ", ""}}},
 	{"window check is dropped", []edit{
 		{"consensus/propose.go", "case slot > validatedIndex+c.window:", "case false:"},
 		{"replog/proposer.go", "uint64(slot) > n.appliedIndex+n.config.Window", "slot == 0"}}},
