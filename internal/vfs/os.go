@@ -14,12 +14,14 @@ import (
 // maxVectorLength is Linux's IOV_MAX.
 const maxVectorLength = 1024
 
-// Direct is the flag of OpenFile that bypasses the page cache. The offsets,
-// lengths and addresses of I/O must then be multiples of PageSize.
-const Direct = unix.O_DIRECT
-
-// NoReadahead is the flag of OpenFile that limits reads of the device to what is requested.
-const NoReadahead = 1 << 30
+// Flags of OpenFile besides those of package os. They have no effect where the system lacks the feature.
+const (
+	// Direct bypasses the page cache. The offsets, lengths and addresses of I/O
+	// must then be multiples of PageSize.
+	Direct = 1 << 29
+	// NoReadahead limits reads of the device to what is requested.
+	NoReadahead = 1 << 30
+)
 
 // PageSize is the alignment that Direct requires.
 const PageSize = 4096
@@ -36,21 +38,7 @@ type OS struct{}
 
 // OpenFile implements FS.
 func (OS) OpenFile(name string, flags int) (File, error) {
-	systemFlags := flags&^NoReadahead | os.O_RDWR
-	opened, err := os.OpenFile(name, systemFlags, 0o600)
-	if flags&Direct != 0 && errors.Is(err, unix.EINVAL) { // the file system has no direct I/O
-		opened, err = os.OpenFile(name, systemFlags&^Direct, 0o600)
-	}
-	if err != nil {
-		return nil, err
-	}
-	file := osFile{opened}
-	if flags&NoReadahead != 0 {
-		if err := file.advise(0, 0, unix.FADV_RANDOM); err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
-	}
-	return file, nil
+	return openFile(name, flags&^(Direct|NoReadahead)|os.O_RDWR, flags&Direct != 0, flags&NoReadahead != 0)
 }
 
 // Remove implements FS.
@@ -122,8 +110,8 @@ func (OS) GetSpace(directory string) (Space, error) {
 		return Space{}, &fs.PathError{Op: "statfs", Path: directory, Err: err}
 	}
 	return Space{
-		TotalBytes:     int64(status.Blocks) * status.Frsize,
-		AvailableBytes: int64(status.Bavail) * status.Frsize,
+		TotalBytes:     int64(status.Blocks) * getBlockSize(&status),
+		AvailableBytes: int64(status.Bavail) * getBlockSize(&status),
 	}, nil
 }
 
@@ -181,31 +169,3 @@ func (f osFile) AllocatedSize() (int64, error) {
 	err := f.call("fstat", func(descriptor int) error { return unix.Fstat(descriptor, &status) })
 	return status.Blocks * statBlockSize, err
 }
-
-func (f osFile) EvictCache(offset, length int64) error {
-	return f.advise(offset, length, unix.FADV_DONTNEED)
-}
-
-func (f osFile) advise(offset, length int64, advice int) error {
-	return f.call("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, length, advice) })
-}
-
-func (f osFile) Allocate(offset, length int64) error {
-	return f.call("fallocate", func(descriptor int) error {
-		return unix.Fallocate(descriptor, 0, offset, length)
-	})
-}
-
-func (f osFile) PunchHole(offset, length int64) error {
-	return f.call("fallocate", func(descriptor int) error {
-		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
-	})
-}
-
-func (f osFile) StartWriteback(offset, length int64) error {
-	return f.call("sync_file_range", func(descriptor int) error {
-		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE)
-	})
-}
-
-func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }

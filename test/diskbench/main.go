@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command diskbench measures a disk's limits, and package storage against them.
 // It writes under --directory, and removes what it wrote.
 package main

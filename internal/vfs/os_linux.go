@@ -1,0 +1,58 @@
+package vfs
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func openFile(name string, flags int, isDirect, hasNoReadahead bool) (File, error) {
+	if isDirect {
+		flags |= unix.O_DIRECT
+	}
+	opened, err := os.OpenFile(name, flags, 0o600)
+	if isDirect && errors.Is(err, unix.EINVAL) { // the file system has no direct I/O
+		opened, err = os.OpenFile(name, flags&^unix.O_DIRECT, 0o600)
+	}
+	if err != nil {
+		return nil, err
+	}
+	file := osFile{opened}
+	if hasNoReadahead {
+		if err := file.advise(0, 0, unix.FADV_RANDOM); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, nil
+}
+
+func getBlockSize(status *unix.Statfs_t) int64 { return int64(status.Frsize) } //nolint:unconvert // 32 bits on some architectures
+
+func (f osFile) EvictCache(offset, length int64) error {
+	return f.advise(offset, length, unix.FADV_DONTNEED)
+}
+
+func (f osFile) advise(offset, length int64, advice int) error {
+	return f.call("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, length, advice) })
+}
+
+func (f osFile) Allocate(offset, length int64) error {
+	return f.call("fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, 0, offset, length)
+	})
+}
+
+func (f osFile) PunchHole(offset, length int64) error {
+	return f.call("fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
+func (f osFile) StartWriteback(offset, length int64) error {
+	return f.call("sync_file_range", func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE)
+	})
+}
+
+func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
