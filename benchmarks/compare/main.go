@@ -24,7 +24,7 @@ import (
 
 type command struct {
 	Scenarios *regexp.Regexp `arg:"" default:"." help:"Pattern of the scenarios to run."`
-	Protocols []string       `default:"client,http,seaweedfs" help:"The values of 'smalti bench --protocol' to run."`
+	Protocols []string       `default:"client,client-http,http,seaweedfs" help:"The values of 'smalti bench --protocol' to run."`
 	Runs      int            `default:"3"`
 	Duration  time.Duration  `default:"20s" help:"Length of a run, unless its scenario sets one."`
 	Extra     string         `help:"More flags for 'smalti bench', which override the scenario's."`

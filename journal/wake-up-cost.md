@@ -1,0 +1,33 @@
+# What a wake-up costs
+
+## The problem
+
+At 200 uploads/s the five metadata nodes used 2.4 cores, and at 40,000/s on a saturated machine 2.0. CPU follows the
+number of batches, not of requests, and every loop in the system starts its next batch as soon as it can.
+
+A lone upload, counted from the nodes' metrics and `/proc/PID/io` at 200 uploads/s: 2 read rounds, 1.5 batches, 10.6 WAL
+fsyncs (four other lanes skip, each through a majority) and 72 writes by the metadata nodes. On this virtual machine
+that is about 150 µs of CPU for each write, of which little is our code: no Go function had 1% of the profile. The Go
+runtime's monitor thread made 46% of all context switches.
+
+## Tried
+
+Clusters of 12 servers ran at the same time on one busy machine, so that they saw the same noise. CPU seconds in 6 s.
+
+| Variant | Metadata nodes, 400 operations/s | Upload p99, ms | Metadata nodes, 8,200/s, two runs | Upload p99, ms |
+|---|---|---|---|---|
+| As committed | 17.4 | 10 | 21.6, 22.0 | 43, 31 |
+| Skip after 60 ms instead of 5 | 16.5 | 191 | 20.2, 20.8 | 64, 52 |
+| That, one read round and one batch in flight | 16.9 | 190 | 20.2, 20.6 | 45, 31 |
+
+We had guessed that the skips were most of the cost. They are about 5%, and delaying them delays whatever waits for the
+total order, so the code is unchanged.
+
+A timer slack of 400 µs, which slows the monitor thread's 20 µs sleeps, did help at equal latency: at 8,200
+operations/s the metadata nodes went from 35.5 and 36.2 to 32.5 and 33.3 CPU seconds, and the volume servers from 26.6
+and 27.4 to 22.6 and 22.7.
+
+## Not tried
+
+Read rounds and Accepts go to all four peers. Sending a read round to the two fastest, and to the others only after a
+delay, would halve its messages, at the price of that delay when a node fails.
