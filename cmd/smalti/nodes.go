@@ -102,16 +102,17 @@ func (c *metadataCommand) Run(ctx context.Context) error {
 
 type volumeCommand struct {
 	node.Config
-	DataDir        []string    `required:"" type:"path" placeholder:"DIR" help:"Data directories, one for each disk."`
-	DiskSize       config.Size `placeholder:"SIZE" help:"Capacity of each data directory. Default: the file system's free space."`
-	PublicAddress  string      `placeholder:"HOST[:PORT]" help:"Address for browsers, returned as publicUrl. Default: --address."`
-	Rack           string      `help:"Rack of this server. Replicas are placed in different racks."`
-	Host           string      `help:"Machine of this server, the failure domain when there are no racks. Default: the host of --address."`
-	MaxFileSize    config.Size `default:"16GiB" help:"Largest file. A larger upload gets 413."`
-	MemoryLimit    config.Size `default:"512MiB" help:"Limit on file content in memory. Requests past it get 503."`
-	RepairRate     config.Size `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
-	CompactionRate config.Size `default:"32MiB" help:"Bytes per second and disk that compaction may copy."`
-	ScrubRate      config.Size `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
+	DataDir        []string      `required:"" type:"path" placeholder:"DIR" help:"Data directories, one for each disk."`
+	DiskSize       config.Size   `placeholder:"SIZE" help:"Capacity of each data directory. Default: the file system's free space."`
+	PublicAddress  string        `placeholder:"HOST[:PORT]" help:"Address for browsers, returned as publicUrl. Default: --address."`
+	Rack           string        `help:"Rack of this server. Replicas are placed in different racks."`
+	Host           string        `help:"Machine of this server, the failure domain when there are no racks. Default: the host of --address."`
+	MaxFileSize    config.Size   `default:"16GiB" help:"Largest file. A larger upload gets 413."`
+	MemoryLimit    config.Size   `default:"512MiB" help:"Limit on file content in memory. Requests past it get 503."`
+	ReadLease      time.Duration `placeholder:"DURATION" help:"Serve reads for this long without asking the metadata nodes. Faster, but a server whose clock stops can serve a deleted file. Set the same value on all servers. Default: off."`
+	RepairRate     config.Size   `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
+	CompactionRate config.Size   `default:"32MiB" help:"Bytes per second and disk that compaction may copy."`
+	ScrubRate      config.Size   `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
 
 	DisableJournal  bool `help:"Write small files once instead of twice, at the cost of more fsyncs and latency."`
 	CacheLargeFiles bool `help:"Write files over 256 KiB through the page cache, at the cost of CPU."`
@@ -138,7 +139,7 @@ func (c *volumeCommand) Run(ctx context.Context) error {
 	serverConfig := volumeserver.Config{
 		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host),
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
-		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(c.MemoryLimit),
+		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(c.MemoryLimit), ReadLease: c.ReadLease,
 		DisableJournal: c.DisableJournal, CacheLargeFiles: c.CacheLargeFiles,
 		Maintenance: maintenance.Config{RepairRate: int64(c.RepairRate), CompactionRate: int64(c.CompactionRate), ScrubRate: int64(c.ScrubRate)},
 	}

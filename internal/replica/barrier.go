@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -16,6 +17,9 @@ type barrier struct {
 	done           chan struct{}
 	pendingDeletes []uint64 // Sorted.
 	err            error
+	// These serve a barrier that is a read lease.
+	startTime  time.Time
+	isRenewing atomic.Bool
 }
 
 // barrierQueue runs one barrier at a time, so the load on the metadata nodes
@@ -51,7 +55,9 @@ func (m *Manager) runBarriers() {
 		if current == nil {
 			return
 		}
+		current.startTime = time.Now()
 		current.pendingDeletes, current.err = m.synchronize()
+		m.renewLease(current)
 		close(current.done)
 	}
 }

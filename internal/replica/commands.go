@@ -45,14 +45,13 @@ func (m *Manager) sendCommits(ctx context.Context, items []commitItem) ([]protoc
 // Delete commits a tombstone. It returns the size of the file, or 0 if no copy is left.
 func (r *Replica) Delete(ctx context.Context, key uint32) (size int64, err error) {
 	size = r.findSize(ctx, key)
-	if r.IsDeleted(key) {
-		return size, nil
+	if !r.IsDeleted(key) {
+		if _, err := r.manager.deletes.call(ctx, r.packFile(key)); err != nil {
+			return 0, err
+		}
+		r.markDeleted([]uint32{key})
 	}
-	if _, err := r.manager.deletes.call(ctx, r.packFile(key)); err != nil {
-		return 0, err
-	}
-	r.markDeleted([]uint32{key})
-	return size, nil
+	return size, r.revokeLeases(key)
 }
 
 func (m *Manager) sendDeletes(ctx context.Context, files []uint64) ([]struct{}, error) {

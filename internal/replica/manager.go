@@ -32,6 +32,8 @@ type Config struct {
 	Rack, Host        string
 	MetadataAddresses []string
 	Disks             []*storage.Disk
+	// ReadLease is volumeserver.Config.ReadLease.
+	ReadLease time.Duration
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -57,6 +59,7 @@ type Manager struct {
 
 	feed       feed
 	barriers   barrierQueue
+	lease      atomic.Pointer[barrier]
 	heartbeats heartbeatState
 	commits    batcher[commitItem, protocol.FileState]
 	deletes    batcher[uint64, struct{}]
@@ -92,6 +95,7 @@ func NewManager(config Config) *Manager {
 	m.deletes.initialize(m.ctx, m.sendDeletes)
 	m.lookups.initialize(m.ctx, m.sendLookups)
 	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
+	protocol.Invalidate.HandleInline(config.RPC, m.handleInvalidate)
 	return m
 }
 

@@ -32,7 +32,7 @@ func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
 		return nil, newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
 	}
 	deadline := time.Now().Add(metadataTimeout)
-	barrier := r.manager.startBarrier()
+	barrier := r.manager.startReadBarrier()
 	loading := r.startLoading()
 	file := &File{replica: r, key: key}
 	localErr := file.openLocal() // Overlaps the barrier.

@@ -44,6 +44,13 @@ type Config struct {
 	ClientTimeout time.Duration
 	// DisableJournal and CacheLargeFiles are those of storage.Options. Optional.
 	DisableJournal, CacheLargeFiles bool
+	// ReadLease, if it is not zero, lets reads skip the metadata tier for this long
+	// after a Sync call; a delete then waits until every replica has acknowledged it
+	// or lost its lease. That gives 1.9 times the small reads. It is off because a
+	// server whose clock stops, as in a paused virtual machine, can serve a deleted
+	// file. Turn it on, with one value on all servers, only where clocks cannot
+	// stop. See journal/read-barrier.md.
+	ReadLease time.Duration
 	// Maintenance limits repair, compaction and scrub. Optional.
 	Maintenance maintenance.Config
 	// FileSystem is replaced by tests. Optional; the default is vfs.OS.

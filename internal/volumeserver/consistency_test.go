@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -360,4 +361,24 @@ func TestNothingIsAnsweredWithoutTheMetadataMajority(t *testing.T) {
 	c.a.delete(c.assign()).expect(http.StatusServiceUnavailable, "no majority")
 	c.metadata.update(func() { c.metadata.isUnavailable = false })
 	c.a.get(id).expectContent(content)
+}
+
+func TestDeleteWaitsForReadLeases(t *testing.T) {
+	const lease = time.Second
+	c := startCluster(t, func(config *Config) { config.ReadLease = lease })
+	defer c.metadata.delayCalls("Heartbeat")()
+	content := makeContent(1, smallSize)
+	first, second := c.save(content), c.save(content)
+	c.b.synchronize()
+	c.a.delete(first).expect(http.StatusAccepted, "")
+	c.b.get(first).expect(http.StatusNotFound, "deleted")
+
+	// b gets no invalidation, so the delete must outlast its lease.
+	leaseStart := time.Now()
+	c.b.synchronize()
+	c.b.pause()
+	c.a.delete(second).expect(http.StatusAccepted, "")
+	require.Greater(t, time.Since(leaseStart), lease)
+	_, err := c.b.openFile(t.Context(), second)
+	require.ErrorContains(t, err, "deleted")
 }

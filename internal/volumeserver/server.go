@@ -51,7 +51,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.metrics = newMetrics(environment.Metrics, s.buffers)
 	s.manager = replica.NewManager(replica.Config{
 		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress},
-		Rack:     config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses, Disks: s.disks,
+		Rack:     config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses, Disks: s.disks, ReadLease: config.ReadLease,
 		Logger: environment.Logger, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
 	})
 	s.replicator = replication.New(replication.Config{
