@@ -2,7 +2,7 @@ METADATA_SCALE = go test -count=1 -timeout=60m -v ./test/metadatascale -args
 
 .PHONY: test-metadata-scale
 test-metadata-scale: ## Run 600 simulated servers and 4 billion files through ten reconnect storms (32 cores, 32 GiB)
-	$(METADATA_SCALE) -servers 600 -volumes 300000 -assign-rate 40000 -steady 60s -storms 10 $(ARGS)
+	$(METADATA_SCALE) -servers 600 -volumes 300000 -assign-rate 40000 -steady 90s -storms 10 $(ARGS)
 
 .PHONY: test-metadata-headroom
 test-metadata-headroom: ## Run 2,000 simulated servers, 1,000,000 volumes and 400,000 ids/s (32 cores, 48 GiB)

@@ -27,7 +27,7 @@ func HasGarbage(report metadata.ReplicaReport, minRatio float64) bool {
 func (p *Planner) PlanCompaction(status metadata.VolumeStatus, minRatio float64) []*metadata.VolumeChange {
 	v := &volumePlanner{Planner: p, VolumeStatus: status}
 	if v.CompactingReplica == 0 {
-		v.grantCompaction(minRatio)
+		v.grantCompaction(func(report metadata.ReplicaReport) bool { return HasGarbage(report, minRatio) })
 	}
 	return v.Changes
 }
@@ -44,7 +44,9 @@ func (v *volumePlanner) planCompaction() {
 	if v.isGrantInUse(threshold) {
 		return
 	}
-	granted := !v.settings.CompactionPaused && v.grantCompaction(threshold)
+	granted := !v.settings.CompactionPaused && v.grantCompaction(func(report metadata.ReplicaReport) bool {
+		return HasGarbage(report, threshold) && (!report.Uploading || report.GarbageBytes >= minGarbageDuringUploads)
+	})
 	if !granted && v.CompactingReplica != 0 {
 		v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_FINISH_COMPACTION})
 	}
@@ -69,11 +71,11 @@ func (v *volumePlanner) isGrantInUse(threshold float64) bool {
 
 // grantCompaction chooses the replica that was compacted longest ago, so that
 // one that keeps failing does not starve the others.
-func (v *volumePlanner) grantCompaction(threshold float64) (granted bool) {
+func (v *volumePlanner) grantCompaction(isDue func(metadata.ReplicaReport) bool) (granted bool) {
 	chosen := -1
 	for index, replica := range v.Replicas {
 		d, report := v.getDisk(replica), v.Statuses[index].ReplicaReport
-		if !HasGarbage(report, threshold) || !d.isAvailable() || report.Uploading && report.GarbageBytes < minGarbageDuringUploads {
+		if !isDue(report) || !d.isAvailable() {
 			continue
 		}
 		// Compactions that run together need space for all their copies.

@@ -87,6 +87,8 @@ func TestLittleGarbageWaitsForTheEndOfUploads(t *testing.T) {
 	status := &protocol.ReplicaStatus{Volume: f.CreateVolume(volumeSize, 1, 2, 3), Replica: 1, SizeBytes: 8000, GarbageBytes: 4000, Uploading: true}
 	f.Report(status)
 	require.Empty(t, f.settle(status.Volume))
+	volume, _ := f.GetVolumeStatus(status.Volume)
+	require.Len(t, f.newPlanner().PlanCompaction(volume, 0), 1, "an operator's request does not wait")
 	status.Uploading = false
 	f.Report(status)
 	require.Equal(t, []string{"START_COMPACTION"}, f.settle(status.Volume))

@@ -2,10 +2,14 @@ package metadatascale
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"regexp"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -164,7 +168,10 @@ func (d *deployment) verifyTopology() {
 	}
 }
 
-// scrape returns the first value of each gauge and counter of a node.
+var processFieldPattern = regexp.MustCompile(`(\w+):\s*(\d+)`)
+
+// scrape returns the first value of each metric of a node; for a histogram, its
+// count. On Linux it adds the numeric fields of the process's status and io files.
 func (d *deployment) scrape(node *cluster.Node) map[string]float64 {
 	response, err := http.Get(node.URL("/metrics"))
 	require.NoError(d.t, err)
@@ -174,7 +181,14 @@ func (d *deployment) scrape(node *cluster.Node) map[string]float64 {
 	require.NoError(d.t, err)
 	values := make(map[string]float64)
 	for name, family := range families {
-		values[name] = family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue()
+		metric := family.Metric[0]
+		values[name] = metric.GetGauge().GetValue() + metric.GetCounter().GetValue() + float64(metric.GetHistogram().GetSampleCount())
+	}
+	for _, name := range []string{"status", "io"} {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", node.PID, name))
+		for _, match := range processFieldPattern.FindAllSubmatch(text, -1) {
+			values[string(match[1])], _ = strconv.ParseFloat(string(match[2]), 64)
+		}
 	}
 	return values
 }

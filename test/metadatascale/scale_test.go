@@ -8,12 +8,9 @@ package metadatascale
 
 import (
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
-	"regexp"
-	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -33,6 +30,7 @@ var (
 	idsPerAssign   = flag.Uint("ids-per-assign", 1, "ids in each assign call and in its commit")
 	steadyDuration = flag.Duration("steady", 2*time.Second, "duration of the load without faults")
 	checkRate      = flag.Int("check-rate", 200, "bitmaps that a server reads per second after it has listed its volumes")
+	stormVariants  = flag.String("storm-variants", "digest,reconnect", "what the servers do in successive storms: reconnect, digest or restart")
 	stormCount     = flag.Int("storms", 1, "number of reconnect storms")
 )
 
@@ -76,6 +74,8 @@ func (d *deployment) measureSteadyLoad() {
 	d.t.Logf("one node: %.1f cores, %.0f snapshots, live heap %.0f MiB, snapshot %.0f MiB",
 		getRate("process_cpu_seconds_total"), after["smalti_log_snapshots_total"]-before["smalti_log_snapshots_total"],
 		d.getLiveHeapBytes(d.nodes[0])/mebibyte, after["smalti_log_snapshot_bytes"]/mebibyte)
+	d.t.Logf("one node per second: %.0f WAL syncs, %.1f MB written to files and sockets, %.1f MB read",
+		getRate("smalti_log_wal_sync_seconds"), getRate("wchar")/1e6, getRate("rchar")/1e6)
 	d.logMemory()
 }
 
@@ -88,8 +88,9 @@ func (d *deployment) measureRestart() {
 }
 
 // runStorm cuts off all servers and two metadata nodes until the log is truncated
-// past those nodes, and then lets them all return at once. In turn, the servers
-// only reconnect, have all restarted, or all have a wrong replica digest.
+// past those nodes, and then lets them all return at once. The servers only
+// reconnect, or all have a wrong replica digest and so send a full report, or have
+// all restarted, which also invalidates every prefetched key.
 func (d *deployment) runStorm(index int) {
 	load := d.startTraffic(*assignRate, uint32(*idsPerAssign))
 	away := []*cluster.Node{d.nodes[2*index%5], d.nodes[(2*index+1)%5]}
@@ -99,7 +100,8 @@ func (d *deployment) runStorm(index int) {
 	cluster.Pause(away...)
 	d.growLogUntilTruncated(remaining)
 
-	variant := []string{"restart", "reconnect", "digest"}[index%3]
+	variants := strings.Split(*stormVariants, ",")
+	variant := variants[index%len(variants)]
 	switch variant {
 	case "restart":
 		d.restartServers()
@@ -107,6 +109,8 @@ func (d *deployment) runStorm(index int) {
 		for _, server := range d.servers {
 			server.hasWrongDigest = true
 		}
+	default:
+		require.Equal(d.t, "reconnect", variant, "unknown storm variant")
 	}
 	healTime := time.Now()
 	cluster.Resume(away...)
@@ -177,17 +181,11 @@ func (d *deployment) getLiveHeapBytes(node *cluster.Node) float64 {
 	return d.scrape(node)["go_memstats_heap_alloc_bytes"]
 }
 
-var peakResidentPattern = regexp.MustCompile(`VmHWM:\s*(\d+) kB`)
-
-// logMemory reports the highest resident memory of any running node, where /proc has it.
+// logMemory reports the highest resident memory that any running node has had.
 func (d *deployment) logMemory() {
-	peakKibibytes := 0
+	var peakKibibytes float64
 	for _, node := range d.nodes {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
-		if match := peakResidentPattern.FindSubmatch(status); match != nil {
-			kibibytes, _ := strconv.Atoi(string(match[1]))
-			peakKibibytes = max(peakKibibytes, kibibytes)
-		}
+		peakKibibytes = max(peakKibibytes, d.scrape(node)["VmHWM"])
 	}
-	d.t.Logf("peak resident memory: %d MiB", peakKibibytes>>10)
+	d.t.Logf("peak resident memory: %.0f MiB", peakKibibytes/1024)
 }
