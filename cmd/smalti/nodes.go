@@ -114,8 +114,8 @@ type volumeCommand struct {
 	CompactionRate config.Size   `default:"32MiB" help:"Bytes per second and disk that compaction may copy."`
 	ScrubRate      config.Size   `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
 
-	DisableJournal  bool `help:"Write small files once instead of twice, at the cost of more fsyncs and latency."`
-	CacheLargeFiles bool `help:"Write files over 256 KiB through the page cache, at the cost of CPU."`
+	DisableJournal   bool `help:"Write small files once instead of twice, at the cost of more fsyncs and latency."`
+	DirectLargeFiles bool `help:"Write files over 256 KiB past the page cache; their first read then waits for the disk."`
 }
 
 func (*volumeCommand) Help() string {
@@ -140,7 +140,7 @@ func (c *volumeCommand) Run(ctx context.Context) error {
 		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host),
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
 		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(c.MemoryLimit), ReadLease: c.ReadLease,
-		DisableJournal: c.DisableJournal, CacheLargeFiles: c.CacheLargeFiles,
+		DisableJournal: c.DisableJournal, DirectLargeFiles: c.DirectLargeFiles,
 		Maintenance: maintenance.Config{RepairRate: int64(c.RepairRate), CompactionRate: int64(c.CompactionRate), ScrubRate: int64(c.ScrubRate)},
 	}
 	return runNode(ctx, &c.Config, func(environment node.Environment) (node.Service, error) {

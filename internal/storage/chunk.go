@@ -51,8 +51,9 @@ func (r *Replica) appendChunk(h header, chunk *chunkBuffer, class spaceClass) (l
 	clear(pages[:headerOffset])
 	copy(pages[headerOffset:], h)
 	clear(pages[vfs.PageSize+h.payloadLength():])
-	if err := last.chunkWriter.writeAt(start.offset(), pages); err != nil || !r.disk.options.CacheLargeFiles {
+	if err := last.chunkWriter.writeAt(start.offset(), pages); err != nil || r.disk.options.DirectLargeFiles {
 		return at, err
 	}
+	// The device then works while the next chunk arrives, and the final sync is short.
 	return at, last.chunkWriter.startWriteback(start.offset(), length)
 }

@@ -47,13 +47,13 @@ type Options struct {
 	// endurance. It is off because it multiplies the syncs, and so the latency,
 	// by the number of replicas being written (journal/group-commit.md).
 	DisableJournal bool
-	// CacheLargeFiles writes large files through the page cache, so that their
-	// first read needs no I/O. It is off because direct writes take less CPU
-	// and leave the cache to files that are read (journal/direct-io.md). Turn it
-	// on if most large files are read within minutes of their upload.
-	CacheLargeFiles bool
-	Logger          *slog.Logger
-	Metrics         *Metrics
+	// DirectLargeFiles writes large files with direct I/O. That takes a quarter
+	// less CPU in this package, and leaves the page cache to files that are read.
+	// It is off because the first read of a new file then waits for the disk, and
+	// uploads are no faster (journal/direct-io.md). Turn it on for an archive.
+	DirectLargeFiles bool
+	Logger           *slog.Logger
+	Metrics          *Metrics
 	// OnFailure is called once, on its own goroutine, when a failed write or
 	// sync takes the disk out of service.
 	OnFailure func(*Disk, error)

@@ -18,13 +18,13 @@ import (
 )
 
 func TestFilesOfEverySizeRoundTrip(t *testing.T) {
-	t.Run("direct", func(t *testing.T) { testRoundTrips(t, false) })
-	t.Run("cached", func(t *testing.T) { testRoundTrips(t, true) })
+	t.Run("cached", func(t *testing.T) { testRoundTrips(t, false) })
+	t.Run("direct", func(t *testing.T) { testRoundTrips(t, true) })
 }
 
-func testRoundTrips(t *testing.T, cacheLargeFiles bool) {
+func testRoundTrips(t *testing.T, isDirect bool) {
 	options := makeOptions(vfs.OS{})
-	options.Directory, options.CacheLargeFiles = t.TempDir(), cacheLargeFiles
+	options.Directory, options.DirectLargeFiles = t.TempDir(), isDirect
 	r := openReplicaWith(t, options)
 	sizes := []int{0, 1, blockSize - 1, blockSize, blockSize + 1, 64 << 10, maxUnchunkedLength, maxUnchunkedLength + 1,
 		chunkSize - 1, chunkSize, chunkSize + 1, 2 * chunkSize, 2*chunkSize + 600_000, 3*chunkSize + 12345}

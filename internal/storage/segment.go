@@ -10,8 +10,8 @@ import (
 )
 
 // segment is one generation of a replica's log. Chunks have a file of their
-// own, so that their direct writes share no pages and no inode lock with the
-// buffered writes of small files.
+// own, so that small files neither wait for their writeback nor share pages with
+// their direct writes, and so that recovery need not step over them.
 type segment struct {
 	number uint32
 	// records has the file records and the tombstones.
@@ -43,7 +43,7 @@ func (r *Replica) newSegment(number uint32) *segment {
 	}
 	// The pages after a chunk usually belong to another file.
 	s.chunks.flags = vfs.NoReadahead
-	if !r.disk.options.CacheLargeFiles {
+	if r.disk.options.DirectLargeFiles {
 		s.chunkWriter.flags = vfs.Direct
 	}
 	return s

@@ -16,7 +16,7 @@ const (
 	// initialWriterBufferSize keeps a slow upload small until it has sent this much.
 	initialWriterBufferSize = 64 << 10
 	// maxUnchunkedLength is the longest end of a file that goes into its file
-	// record. A chunk saves a copy, but costs two pages and a sync.
+	// record. A chunk is written outside the group commit, but costs a page and a sync.
 	maxUnchunkedLength = 256 << 10
 )
 

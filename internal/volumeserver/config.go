@@ -42,8 +42,8 @@ type Config struct {
 	// ClientTimeout ends an HTTP transfer that makes no progress for this long,
 	// or an upload that falls this far behind 1 KiB per second. Optional.
 	ClientTimeout time.Duration
-	// DisableJournal and CacheLargeFiles are those of storage.Options. Optional.
-	DisableJournal, CacheLargeFiles bool
+	// DisableJournal and DirectLargeFiles are those of storage.Options. Optional.
+	DisableJournal, DirectLargeFiles bool
 	// ReadLease, if it is not zero, lets reads skip the metadata tier for this long
 	// after a Sync call; a delete then waits until every replica has acknowledged it
 	// or lost its lease. That gives 1.9 times the small reads. It is off because a

@@ -71,7 +71,7 @@ func (s *Server) openDisks(environment node.Environment) error {
 		disk, err := storage.OpenDisk(storage.Options{
 			FS: s.config.FileSystem, Directory: directory, ClusterID: s.config.ClusterID,
 			CapacityBytes: int64(s.config.DiskCapacity), Logger: environment.Logger, Metrics: storageMetrics,
-			DisableJournal: s.config.DisableJournal, CacheLargeFiles: s.config.CacheLargeFiles,
+			DisableJournal: s.config.DisableJournal, DirectLargeFiles: s.config.DirectLargeFiles,
 		})
 		if errors.Is(err, storage.ErrDiskFailed) {
 			// The server registers without it, as when a disk fails later.

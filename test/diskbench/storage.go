@@ -27,7 +27,7 @@ type Layout struct {
 	Replicas  int  `default:"1" help:"Replicas in use on each disk."`
 	Size      int  `default:"4096" help:"Bytes per file."`
 	NoJournal bool `help:"Sync every batch in its own replica."`
-	Cache     bool `help:"Write large files through the page cache."`
+	Direct    bool `help:"Write large files with direct I/O."`
 	Workers   int  `default:"1024" help:"Concurrent operations of a closed loop."`
 }
 
@@ -47,7 +47,7 @@ func (l *Layout) openStore(directory string) (*store, error) {
 	s := &store{content: make([]byte, l.Size+contentOffsetCount), size: l.Size}
 	rand.Read(s.content)
 	for i := range l.Disks {
-		disk, err := storage.OpenDisk(storage.Options{Directory: filepath.Join(directory, strconv.Itoa(i)), DisableJournal: l.NoJournal, CacheLargeFiles: l.Cache})
+		disk, err := storage.OpenDisk(storage.Options{Directory: filepath.Join(directory, strconv.Itoa(i)), DisableJournal: l.NoJournal, DirectLargeFiles: l.Direct})
 		if err != nil {
 			return nil, err
 		}
