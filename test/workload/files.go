@@ -76,7 +76,7 @@ func (f *file) identifySize(size int64) uint64 {
 
 // fileTable holds every file that the workload tried to upload.
 type fileTable struct {
-	savedCount atomic.Int64
+	savedCount, abandonedCount atomic.Int64
 
 	mutex     sync.Mutex
 	all       []*file // append-only, oldest first

@@ -81,7 +81,10 @@ func (s *scenario) assignFiles(count int) ([]*file, []string) {
 	return files, replicas
 }
 
-func (s *scenario) abandonAssign() { s.http.assign(s.pickMetadataNode(), 1+s.random.IntN(100)) }
+func (s *scenario) abandonAssign() {
+	files, _ := s.http.assign(s.pickMetadataNode(), 1+s.random.IntN(100))
+	s.files.abandonedCount.Add(int64(len(files)))
+}
 
 func (s *scenario) uploadOverHTTP() {
 	count := 1

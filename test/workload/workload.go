@@ -113,5 +113,8 @@ func (w *Workload) newScenario() *scenario {
 // known to be deleted.
 func (w *Workload) GetLiveBytes() int64 { return w.files.getLiveBytes() }
 
+// GetAbandonedCount returns the number of ids that were assigned and never used.
+func (w *Workload) GetAbandonedCount() int64 { return w.files.abandonedCount.Load() }
+
 // GetSavedCount returns the number of files whose upload was acknowledged.
 func (w *Workload) GetSavedCount() int64 { return w.files.savedCount.Load() }
