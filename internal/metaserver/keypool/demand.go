@@ -13,8 +13,8 @@ const (
 
 	// One more volume becomes active for each of these amounts of cluster traffic.
 	// With fewer active volumes, each fsync of a replica covers more uploads.
-	filesPerSecondPerVolume = 2500
-	bytesPerSecondPerVolume = 32 << 20
+	filesPerSecondPerVolume = 10_000
+	bytesPerSecondPerVolume = 64 << 20
 	minActiveCount          = 2
 	// Below lightLoadFilesPerSecond, few uploads would share an fsync anyway. They are
 	// spread over more volumes, because they may be large and their reads may be many.
