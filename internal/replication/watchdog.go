@@ -63,12 +63,26 @@ func (u *upload) pingVoters() {
 	}
 }
 
+// failSilentVoters also gives up on a slow disk if a replica has refused the content. The upload
+// would depend on that one disk, and the client can do better with a new id.
 func (u *upload) failSilentVoters() {
+	isRefused := u.hasRefusal()
 	for _, index := range u.listAwaited(replicaTimeout-silenceTime, u.failAllVoters) {
-		if v := &u.voters[index]; v.peer != nil && !v.isAlive.Load() {
+		if v := &u.voters[index]; isRefused || v.peer != nil && !v.isAlive.Load() {
 			u.recordVote(index, ballot{err: errSilent})
 		}
 	}
+}
+
+func (u *upload) hasRefusal() bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for index := range u.voters {
+		if vote := u.voters[index].vote; vote != protocol.Vote_VOTE_UNKNOWN && vote != protocol.Vote_VOTE_STORED {
+			return true
+		}
+	}
+	return false
 }
 
 func (u *upload) failAllVoters() {

@@ -242,3 +242,18 @@ func TestUploadWaitsForSlowDisks(t *testing.T) {
 	}
 	c.a.put(c.assign(), nil).expect(http.StatusCreated, "")
 }
+
+func TestContestedUploadDoesNotWaitForAStalledDisk(t *testing.T) {
+	c := startCluster(t)
+	id := c.assign()
+	c.b.plant(id, []byte("other"))
+	gate := make(chan struct{})
+	defer close(gate)
+	c.c.disk.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationSync {
+			<-gate
+		}
+		return nil
+	})
+	c.a.put(id, nil).expect(http.StatusServiceUnavailable, "no answer for 750ms")
+}
