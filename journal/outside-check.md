@@ -1,0 +1,74 @@
+# Checking the promises from outside
+
+The simulator covers the log, but not the servers around it, their goroutines, TCP or the kernel. The promises are about
+what a client sees, so they needed a check that sees only that. It was written from the brief and the user documentation,
+without reading the servers' code. [Testing](../docs/testing.md) describes it and has the current results.
+
+## Judging a history
+
+| Option | Result |
+|---|---|
+| Assert in the load generator | It cannot judge a request that overlaps a write, or a write with no answer. Those are the cases that matter. |
+| porcupine for each file | Exact, but a search, and popular files have thousands of overlapping reads. Not tried at full size. |
+| Compare extreme times (chosen) | A file only goes from absent to saved to deleted, so the first proof of each state decides. 10 million operations take 4.1 s on 32 cores. |
+
+porcupine stayed, as the oracle of a randomized test of the chosen check. At seed 154 it found a case that the first version
+missed: a read that overlaps both a finished delete and an upload that began after that delete.
+
+Delay first looked like plain latency. But a node that answers 503 at once for three seconds has perfect latency, so a delay
+counts from the first of an unbroken run of failures.
+
+## Injecting faults
+
+- **Power loss.** SIGKILL keeps the page cache, and so tests no fsync. Each node got an ext4 file system on a loop device,
+  which `EXT4_IOC_SHUTDOWN` stops without a flush. The same file system gives full disks, and `FIFREEZE` gives slow ones.
+- **Delay.** The kernel had no netem. nftables forwards the chosen links to a TAP device, and the test writes the frames back late.
+- **Clocks.** libfaketime does not reach a static Go binary, and a time namespace does not move the wall clock. `go build
+  -overlay` changes one line of `time.Now` instead. That build found nothing, because `smalti dev` has no tokens; real clock
+  steps on a secured cluster found bug 7 below.
+- **Noise.** On a machine with a load average of 50 to 130, a stall of one second proved nothing. Delays were judged on idle machines.
+
+## Deliberate bugs
+
+| Build | Result of a one-minute run |
+|---|---|
+| Reads skip the deletion check | 10,138 deleted files reappeared in 517,711 operations. |
+| No fsync of file data | After power losses, the audit found a saved file that no replica could serve. |
+| No fsync of the write-ahead log | After the first power loss of all nodes, the cluster never became ready again. |
+| Unchanged, same faults as the last two | No violation in 36 power losses. |
+
+The second build showed why the audit must demand an answer: the store rightly says 503, not 404, for a file whose copies
+are gone, so the history alone shows only slow reads.
+
+## Bugs found
+
+None lost a saved file, returned a deleted one or repeated an id.
+
+| | Symptom | Fault | Cause and fix |
+|---|---|---|---|
+| 1 | An assign returned a volume's old replicas 1.4 s after its move was acknowledged. | Partial or one-way partition of the assigning node | The node confirmed a majority, but answered from older state. It now waits for pending changes to that volume's replicas. |
+| 2 | A metadata node answered nothing for 1.1 to 2.8 s, a second after it had resumed service. | A healed partition | Stale read requests arrived on the old TCP connection, and the log's goroutine scanned for each one. |
+| 3 | `/submit` on a healthy node hung for up to 5 s. | One paused or isolated volume server | It forwarded to one replica. It now hedges. |
+| 4 | An isolated volume server took 3.3 s to refuse an upload. | Full partition | Its timeouts added up. It now answers within 950 ms. |
+| 5 | Two uploads with different content for one id waited 2.4 s. | The third replica paused | The tie waited for a dead connection. A silent replica is now counted out at 750 ms. |
+| 6 | The same race, or an upload that raced a delete, waited up to 5.9 s. | The third replica's disk slow | That replica still answered pings. |
+| 7 | Uploads failed with 401 across the cluster, 640 of them through the Go client in 10 s. | One clock wrong by 5 or 10 minutes | Upload tokens had no allowance for skew, and a refusal was final. They now have 5 minutes, and the client and `/submit` try other nodes. |
+| 8 | A read through the Go client took 2 s. | A paused server, after the volume had moved | The paused server was the last of the cached locations. |
+| 9 | `Upload` returned `ErrSealed`. | An outage as long as the retry timeout | It returned the last attempt's error. |
+
+One miss stays. After 80% of the data was deleted, the disks held 5.2 to 6.1 times the live bytes, against a goal of 4.5. A
+replica's index has 16 bytes for each granted key, and compaction does not shrink it. This load abandons ten ids for each
+upload, restarts discard granted keys, and volumes of 4 MiB magnify both. The cost is now documented, and the check allows
+for the abandoned ids.
+
+## False alarms
+
+Each was a mistake in the check. The first three changes were reviewed by someone other than their author.
+
+- A read returned the content of an upload that got 410. A delete was in flight, and the upload had been saved just before it.
+  410 says that the id is deleted now, not that the upload had no effect; the HTTP API now says so.
+- A read seemed to return the loser of two racing uploads. That was one answer among hundreds of right ones for the file, and
+  a range of one byte is equal in both contents one time in 256. Such a range now counts for neither.
+- The space limit above.
+- A lookup had more than four locations. Each of three replicas can be moving at once.
+- A volume's servers all changed between two lookups 65 s apart. Repair with a grace period of 2 s had replaced each.
