@@ -39,7 +39,8 @@ type Limits struct {
 	PipelineDepth int
 	// SegmentBytes is the size at which a segment of the write-ahead log is closed.
 	SegmentBytes int64
-	// A snapshot is due once SnapshotBytes were logged and SnapshotInterval has passed.
+	// A snapshot is due once SnapshotBytes were logged and SnapshotInterval has passed, or
+	// RetentionBytes were logged.
 	SnapshotBytes    int64
 	SnapshotInterval time.Duration
 	// Slots that a snapshot covers stay in memory for lagging peers for RetentionTime, or until

@@ -53,7 +53,7 @@ func (s *snapshots) measureGrowth() int64 {
 func (n *Node) isSnapshotDue() bool {
 	s, limits := &n.snapshots, &n.config.Limits
 	growth := s.measureGrowth()
-	return growth >= limits.RetentionBytes/2 ||
+	return growth >= limits.RetentionBytes ||
 		growth >= limits.SnapshotBytes && n.now-s.lastCapture.time >= limits.SnapshotInterval
 }
 

@@ -25,6 +25,9 @@ const segmentSuffix = ".wal"
 // unlike syncing an append or a write to a range that was only allocated.
 var zeros [256 << 10]byte
 
+// largeBatchSize is the size from which writing a batch twice, first as zeros, costs more than it saves.
+const largeBatchSize = 32 << 10
+
 // Writer appends to a log. It is not safe for concurrent use.
 type Writer struct {
 	fs        vfs.FS
@@ -87,7 +90,7 @@ func (w *Writer) writeFrame(batch *Batch) error {
 			return err
 		}
 	}
-	if end+frameHeaderSize > w.fileSize {
+	if end+frameHeaderSize > w.fileSize && batch.Size() < largeBatchSize {
 		// The extent grows with the segment, so that a nearly idle log stays small.
 		extent := zeros[:min(end, int64(len(zeros)))]
 		if _, err := w.file.WriteAt(extent, end); err != nil {
