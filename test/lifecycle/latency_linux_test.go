@@ -22,9 +22,11 @@ func BenchmarkUploadsBesideMaintenance(b *testing.B) {
 		{"scrub", "smalti_maintenance_scrubbed_bytes_total", func(*fixture) {}},
 		{"compaction", "smalti_maintenance_compacted_bytes_total", func(f *fixture) { f.RunCommand("admin", "resume", "compaction") }},
 		{"repair", "smalti_volume_fetched_bytes_total", func(f *fixture) {
-			for _, node := range f.VolumeServers[:3] {
-				f.RunCommand("admin", "drain", node.Address, "--immediate", "--no-wait")
+			for _, node := range f.VolumeServers[:2] {
+				cluster.Kill(node)
+				node.RollBackDisk()
 			}
+			cluster.Restart(f.VolumeServers[:2]...)
 		}},
 	} {
 		b.Run(work.name, func(b *testing.B) {
@@ -33,6 +35,13 @@ func BenchmarkUploadsBesideMaintenance(b *testing.B) {
 				options.Environment = []string{"SMALTI_SCRUB_RATE=1B"}
 			}
 			f := startFixture(b, options)
+			if work.name == "repair" {
+				for _, node := range f.VolumeServers[:2] {
+					cluster.Kill(node)
+					node.BackUpDisk()
+					cluster.Restart(node)
+				}
+			}
 			f.RunCommand("admin", "pause", "compaction")
 			f.deletePercent(f.upload(6000, 200_000), 30)
 			sumMetric := func() (total float64) {
