@@ -18,15 +18,26 @@ type spreader struct {
 	hostLoads   map[string]int
 }
 
-// maxDiskLoad is the number of active volumes on a disk that an even load may take.
-const maxDiskLoad = 3
+const (
+	// maxDiskLoad is the number of active volumes on a disk that an even load may take.
+	maxDiskLoad = 3
+	// Servers on one host share its cores, so more active volumes there only make
+	// batches smaller. Idle hosts add cores: while no host gets more than
+	// maxSpreadHostLoad replicas, hostSpreadFactor times as many volumes are active.
+	maxSpreadHostLoad = 3
+	hostSpreadFactor  = 4
+)
 
-// spreadCandidates activates desiredCount volumes on distinct disks and on as
-// many hosts as possible. If there are too few, the cluster is saturated, and it
+// spreadCandidates activates desiredCount or more volumes on distinct disks and on
+// as many hosts as possible. If there are too few, the cluster is saturated, and it
 // activates the set that leaves the least load on the busiest disk.
 func spreadCandidates(state *metadata.State, candidates []candidate, desiredCount int) (activeCount int, isSaturated bool) {
 	s := spreader{state: state, candidates: candidates, diskLoads: make(map[uint64]int), hostLoads: make(map[string]int)}
-	for _, hostLimit := range []int{1, 2, 3, 4, 6, 8, math.MaxInt} {
+	for hostLimit := 1; hostLimit <= maxSpreadHostLoad; hostLimit++ {
+		s.choose(hostSpreadFactor*desiredCount, 1, hostLimit)
+	}
+	desiredCount = max(desiredCount, s.chosenCount)
+	for _, hostLimit := range []int{maxSpreadHostLoad, 4, 6, 8, math.MaxInt} {
 		s.choose(desiredCount+standbyCount, 1, hostLimit)
 	}
 	if s.chosenCount >= desiredCount {

@@ -16,16 +16,17 @@ func TestSpreadCandidates(t *testing.T) {
 		desiredCount int
 		expected     []uint32
 	}{
-		"distinct hosts come first":  {[][]uint32{{1, 2, 3}, {11, 12, 13}, {4, 5, 6}}, 2, []uint32{1, 3}},
-		"then distinct disks":        {[][]uint32{{1, 2, 3}, {1, 4, 5}, {11, 12, 13}}, 2, []uint32{1, 3}},
-		"no disk gets a double load": {[][]uint32{{1, 2, 3}, {1, 2, 3}, {4, 5, 6}, {7, 8, 9}}, 100, []uint32{1, 3, 4}},
+		"distinct hosts come first":              {[][]uint32{{1, 2, 3}, {11, 12, 13}, {4, 5, 6}}, 2, []uint32{1, 3, 2}},
+		"a shared host gets no more than needed": {[][]uint32{{1, 11, 21}, {31, 41, 51}, {61, 71, 81}}, 2, []uint32{1, 2}},
+		"disks are distinct":                     {[][]uint32{{1, 2, 3}, {1, 4, 5}, {11, 12, 13}}, 2, []uint32{1, 3}},
+		"no disk gets a double load":             {[][]uint32{{1, 2, 3}, {1, 2, 3}, {4, 5, 6}, {7, 8, 9}}, 100, []uint32{1, 3, 4}},
 		"unless that uses more disks": {
 			[][]uint32{{1, 2, 3}, {4, 1, 2}, {3, 4, 1}, {2, 3, 4}}, 100, []uint32{1, 2, 3, 4},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			state := metadata.New(1)
-			for server := uint32(1); server <= 13; server++ {
+			for server := uint32(1); server <= 81; server++ {
 				registration := statetest.NewRegistration(server, "first")
 				registration.Request.Host = string(rune('a' + server%10))
 				state.ApplyOrdered(uint64(server), replog.ProcessID{}, metadata.Encode(registration))

@@ -13,6 +13,7 @@ import (
 func NewRegistration(server uint32, processID string) *metadata.RegisterServer {
 	return &metadata.RegisterServer{Request: &protocol.RegisterRequest{
 		Location:  &protocol.Location{Address: fmt.Sprint("server-", server)},
+		Host:      "host",
 		ProcessId: []byte(processID),
 		Disks:     []*protocol.DiskStatus{{Disk: uint64(server), CapacityBytes: 1 << 60}},
 	}}
