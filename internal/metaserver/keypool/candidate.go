@@ -3,6 +3,7 @@ package keypool
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/metadata"
@@ -36,12 +37,15 @@ type candidate struct {
 	// rank applies to the keys below keyLimit, which are expected to fill the volume.
 	rank     rank
 	keyLimit uint32
+	// abandonedCount is the number of granted keys that are not expected to bring a file.
+	abandonedCount uint32
 	// available has a bit for each replica that is reachable and has space.
 	available uint8
 }
 
-// listCandidates returns the volumes that can take uploads, best first.
-func (p *Pool) listCandidates() []candidate {
+// listCandidates returns the volumes that can take uploads, best first, and the
+// number of files that were committed since the previous call.
+func (p *Pool) listCandidates() (usable []candidate, commitCount int) {
 	state := p.config.State
 	volumes := state.WritableVolumes()
 	candidates := make([]candidate, 0, len(volumes))
@@ -54,14 +58,29 @@ func (p *Pool) listCandidates() []candidate {
 		}
 	}
 	p.demand.recordFiles(sizeBytes, fileCount)
-	usable := candidates[:0]
+	p.history, commitCount = p.history.update(time.Now(), candidates)
+	usable = candidates[:0]
 	for _, candidate := range candidates {
 		if p.rankCandidate(&candidate) {
 			usable = append(usable, candidate)
 		}
 	}
+	p.demoteExhaustedCandidates(usable)
 	slices.SortStableFunc(usable, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
-	return usable
+	return usable, commitCount
+}
+
+// demoteExhaustedCandidates keeps a volume for which this pool has and can get no
+// fitting key from taking the position of an active one.
+func (p *Pool) demoteExhaustedCandidates(candidates []candidate) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index := range candidates {
+		c := &candidates[index]
+		if c.rank == rankHealthy && c.NextKey >= c.keyLimit && p.holdings[c.ID].countKeys(c.keyLimit, 1) == 0 {
+			c.rank = rankOvercommitted
+		}
+	}
 }
 
 func countReportedFiles(status *metadata.VolumeStatus) (fileCount uint32) {
@@ -100,7 +119,7 @@ func (p *Pool) rankCandidate(c *candidate) bool {
 	// Granted keys without a commit are expected to bring a file, but no more of
 	// them than all pools hold. The rest were abandoned.
 	outstandingLimit := 2 * p.config.NodeCount * p.demand.getTargetCount()
-	settledCount := max(int(c.CommittedCount), int(c.NextKey)-outstandingLimit)
+	settledCount := max(int(c.CommittedCount+c.abandonedCount), int(c.NextKey)-outstandingLimit)
 	c.keyLimit = uint32(min(fileid.KeyLimit, float64(settledCount)+freeBytes/p.demand.fileSize+1))
 	return intactCount >= 2
 }

@@ -33,8 +33,6 @@ type demand struct {
 	updateTime time.Time
 	// keysPerSecond are assigned by this node, and commitsPerSecond by all nodes.
 	keysPerSecond, commitsPerSecond float64
-	// committedCounts has the count of each writable volume at the last update.
-	committedCounts map[uint32]uint32
 	// fileSize is the mean size of the files in writable volumes.
 	fileSize   float64
 	batchCount int
@@ -53,20 +51,6 @@ func (d *demand) recordTraffic(now time.Time, keyCount, largestBatch int, commit
 	if largestBatch >= d.batchCount || now.Sub(d.batchTime) > batchRetention {
 		d.batchCount, d.batchTime = max(1, largestBatch), now
 	}
-}
-
-// countNewCommits returns the number of files that were committed since the last call.
-func (d *demand) countNewCommits(candidates []candidate) (commitCount int) {
-	counts := make(map[uint32]uint32, len(candidates))
-	for index := range candidates {
-		c := &candidates[index]
-		if previous, found := d.committedCounts[c.ID]; found {
-			commitCount += max(0, int(c.CommittedCount)-int(previous))
-		}
-		counts[c.ID] = c.CommittedCount
-	}
-	d.committedCounts = counts
-	return commitCount
 }
 
 // recordFiles updates the mean file size. A small sample moves it only in part.

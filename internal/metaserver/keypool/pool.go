@@ -41,7 +41,8 @@ type Pool struct {
 	config Config
 	wakeUp chan struct{}
 	grants chan []metadata.KeyRange
-	// Only Run uses demand and grantPending.
+	// Only Run uses the next three fields.
+	history      history
 	demand       demand
 	grantPending bool
 

@@ -257,3 +257,20 @@ func TestBatchLargerThanAVolumeIsAssigned(t *testing.T) {
 		}
 	})
 }
+
+// The keys of the first volumes were granted to a process that has ended.
+func TestVolumesWithAbandonedKeysAreSkippedAndLaterFilled(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		const filesPerVolume = 4096
+		c.createVolumes(4, filesPerVolume*testFileSize)
+		for volume := uint32(1); volume <= 2; volume++ {
+			c.apply(metadata.Encode(&metadata.GrantKeyRanges{Requests: []*metadata.KeyRequest{{Volume: volume, Count: filesPerVolume + 1}}}))
+		}
+		c.update(func() {})
+		for range 2 * abandonDelay / time.Second {
+			c.runUploads(1000, time.Second)
+			c.createVolumes(c.sendHeartbeats()+1, filesPerVolume*testFileSize)
+		}
+		require.Greater(t, c.fileCounts[1], uint32(filesPerVolume/4))
+	})
+}

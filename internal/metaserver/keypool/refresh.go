@@ -55,8 +55,8 @@ func (p *Pool) proposeGrant(requests []*metadata.KeyRequest) {
 
 // refresh adds granted, rebuilds the sources, and returns the keys that are missing.
 func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
-	candidates := p.listCandidates()
-	commitCount := p.demand.countNewCommits(candidates)
+	p.addKeys(granted)
+	candidates, commitCount := p.listCandidates()
 	activeCount, isSaturated := spreadCandidates(p.config.State, candidates, p.demand.getActiveCount())
 
 	p.mutex.Lock()
@@ -64,12 +64,6 @@ func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
 	p.demand.recordTraffic(time.Now(), p.takenCount, p.largestBatch, commitCount)
 	p.takenCount, p.largestBatch = 0, 0
 	p.activeCount, p.isSaturated = max(1, activeCount), isSaturated
-	for _, keys := range granted {
-		if p.holdings[keys.Volume] == nil {
-			p.holdings[keys.Volume] = new(holding)
-		}
-		p.holdings[keys.Volume].add(keyRange{keys.FirstKey, keys.FirstKey + keys.Count})
-	}
 	for id, holding := range p.holdings {
 		if volume := p.config.State.Volume(id); volume == nil || volume.State != metadata.Writable || len(holding.ranges) == 0 {
 			delete(p.holdings, id)
@@ -79,6 +73,17 @@ func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
 	close(p.refreshed)
 	p.refreshed = make(chan struct{})
 	return p.planRequests(candidates)
+}
+
+func (p *Pool) addKeys(granted []metadata.KeyRange) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, keys := range granted {
+		if p.holdings[keys.Volume] == nil {
+			p.holdings[keys.Volume] = new(holding)
+		}
+		p.holdings[keys.Volume].add(keyRange{keys.FirstKey, keys.FirstKey + keys.Count})
+	}
 }
 
 func (p *Pool) rebuildSources(candidates []candidate) {
@@ -114,7 +119,7 @@ func (p *Pool) planRequests(candidates []candidate) []*metadata.KeyRequest {
 	}
 	heldCount, spreadCount := 0, 0
 	for _, c := range candidates {
-		if c.rank == candidates[0].rank {
+		if c.rank <= max(candidates[0].rank, rankOvercommitted) {
 			heldCount += p.holdings[c.ID].countKeys(fileid.KeyLimit, p.demand.batchCount)
 			spreadCount++
 		}

@@ -1,0 +1,40 @@
+package keypool
+
+import "time"
+
+// abandonDelay is the time without a grant after which a volume's uncommitted
+// keys count as abandoned: pools use their keys within prefetchDuration.
+const abandonDelay = 2 * prefetchDuration
+
+// history is what a pool remembers of each writable volume between refreshes.
+type history map[uint32]volumeHistory
+
+type volumeHistory struct {
+	committedCount, nextKey uint32
+	grantTime               time.Time
+	abandonedCount          uint32
+}
+
+// update sets the candidates' abandonedCount. It returns the next history, and the
+// number of files that were committed since the previous call.
+//
+// Without that count, a volume whose keys were lost in a restart or never
+// uploaded would get no more keys, and so would never fill and be replaced.
+func (h history) update(now time.Time, candidates []candidate) (next history, commitCount int) {
+	next = make(history, len(candidates))
+	for index := range candidates {
+		c := &candidates[index]
+		volume, found := h[c.ID]
+		if found {
+			commitCount += max(0, int(c.CommittedCount)-int(volume.committedCount))
+		}
+		if !found || c.NextKey != volume.nextKey {
+			volume.grantTime = now
+		} else if now.Sub(volume.grantTime) >= abandonDelay {
+			volume.abandonedCount = c.NextKey - min(c.NextKey, c.CommittedCount)
+		}
+		volume.committedCount, volume.nextKey, c.abandonedCount = c.CommittedCount, c.NextKey, volume.abandonedCount
+		next[c.ID] = volume
+	}
+	return next, commitCount
+}
