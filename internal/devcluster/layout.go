@@ -134,7 +134,8 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 	const sharedHeadroomMiB = 2048
 	headroom := config.Size(min(max(sharedHeadroomMiB/l.VolumeServers, 4), 32)) << 20
 	for j := range l.VolumeServers {
-		arguments := []string{"--gc-headroom", headroom.String()}
+		// With distinct addresses too, the servers share the cores of one machine.
+		arguments := []string{"--host", "localhost", "--gc-headroom", headroom.String()}
 		if l.DiskSize != 0 {
 			arguments = append(arguments, "--disk-size", l.DiskSize.String())
 		}
