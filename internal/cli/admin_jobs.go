@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -25,6 +26,8 @@ type jobFlags struct {
 type progress struct {
 	remainingCount int
 	description    string
+	// isIdle means that no move is running.
+	isIdle bool
 }
 
 // followPlan prints a plan and, unless the flags say otherwise, waits until it is carried out.
@@ -40,27 +43,33 @@ func (s *adminSession) followPlan(ctx context.Context, flags jobFlags, plan *pro
 		t.addRow(fmt.Sprintf("Replicas to move: %d (%s).", plan.MoveCount, humanize.IBytes(plan.TotalBytes)))
 		return t.Flush()
 	})
-	switch {
-	case err != nil:
+	if plan.UnplaceableCount > 0 {
+		// The plan is pessimistic: sealing a volume releases the unused part of its reservation.
+		fmt.Fprintf(os.Stderr, "No disk in a free failure domain has space for %d more replicas at present.\n", plan.UnplaceableCount)
+	}
+	if err != nil || flags.DryRun || flags.NoWait {
 		return err
-	case plan.UnplaceableCount > 0:
-		return fmt.Errorf("no disk in a free failure domain has space for %d of the replicas; they stay until one has", plan.UnplaceableCount)
-	case flags.DryRun || flags.NoWait:
-		return nil
 	}
 	return s.waitForCompletion(ctx, getProgress)
 }
 
 func (s *adminSession) waitForCompletion(ctx context.Context, getProgress func() (progress, error)) error {
 	var bar *progressbar.ProgressBar
-	for lastAnswer := time.Now(); ; {
+	previous := progress{}
+	for lastAnswer, lastActivity := time.Now(), time.Now(); ; {
 		current, err := getProgress()
+		if !current.isIdle || current.remainingCount != previous.remainingCount {
+			previous, lastActivity = current, time.Now()
+		}
 		switch {
 		case err != nil && (!rpc.CodeOf(err).IsNodeSpecific() || time.Since(lastAnswer) > outageTimeout):
 			return err
 		case err != nil:
 		case current.remainingCount == 0:
 			return s.printCompletion(bar)
+		case time.Since(lastActivity) > idleTimeout:
+			return fmt.Errorf("%d replicas have not moved for %s, because repair is paused or no disk can take them; the operation stays in effect",
+				current.remainingCount, idleTimeout)
 		default:
 			if lastAnswer = time.Now(); bar == nil {
 				bar = newProgressBar(int64(current.remainingCount))
@@ -91,11 +100,12 @@ func isServerNamed(name string, id uint32, address string) bool {
 	return name == address || name == strconv.FormatUint(uint64(id), 10)
 }
 
-func describeRepair(status *protocol.ClusterStatus) string {
+func newMoveProgress(status *protocol.ClusterStatus, remainingCount int) progress {
+	description := fmt.Sprintf("%d moves running", status.MoveCount)
 	if status.RepairPaused {
-		return "repair is paused"
+		description = "repair is paused"
 	}
-	return fmt.Sprintf("%d moves running", status.MoveCount)
+	return progress{remainingCount: remainingCount, description: description, isIdle: status.MoveCount == 0}
 }
 
 type moveCommand struct {
@@ -131,7 +141,7 @@ func (c *moveCommand) Run(ctx context.Context, s *adminSession) error {
 			return progress{}, rpc.Errorf(rpc.Conflict, "the move was rolled back: %s no longer has a replica", plan.Moves[0].Target)
 		}
 		// The last step is the removal of the source, after the seal is final.
-		return progress{int(volumes[0].Replicas[target].MissingFileCount) + 1, "copying files"}, nil
+		return progress{remainingCount: int(volumes[0].Replicas[target].MissingFileCount) + 1, description: "copying files"}, nil
 	})
 }
 
@@ -161,7 +171,7 @@ func (c *drainCommand) Run(ctx context.Context, s *adminSession) error {
 		if index < 0 {
 			return progress{}, rpc.Errorf(rpc.NotFound, "server %s is not listed", c.Server)
 		}
-		server, current := status.Servers[index], progress{description: describeRepair(status)}
+		server, current := status.Servers[index], newMoveProgress(status, 0)
 		for _, disk := range server.Disks {
 			if c.Disk != 0 && disk.Id != c.Disk || disk.ReplicaCount == 0 {
 				continue
@@ -192,7 +202,7 @@ func (c *rebalanceCommand) Run(ctx context.Context, s *adminSession) error {
 			return progress{}, err
 		}
 		rest, err := callProcedure(ctx, s.session, protocol.Rebalance, &protocol.RebalanceRequest{DryRun: true})
-		return progress{max(int(rest.GetMoveCount()+status.MoveCount), 1), describeRepair(status)}, err
+		return newMoveProgress(status, max(int(rest.GetMoveCount()+status.MoveCount), 1)), err
 	})
 }
 
@@ -226,6 +236,6 @@ func (c *compactCommand) Run(ctx context.Context, s *adminSession) error {
 	// Each call starts as many compactions as the limits per disk allow.
 	return s.waitForCompletion(ctx, func() (progress, error) {
 		rest, err := callProcedure(ctx, s.session, protocol.Compact, request)
-		return progress{int(rest.GetRemainingCount()), humanize.IBytes(rest.GetGarbageBytes()) + " of garbage"}, err
+		return progress{remainingCount: int(rest.GetRemainingCount()), description: humanize.IBytes(rest.GetGarbageBytes()) + " of garbage"}, err
 	})
 }

@@ -14,6 +14,8 @@ const (
 	pollInterval = 250 * time.Millisecond
 	// outageTimeout is how long a command that waits for an operation tolerates an unavailable cluster.
 	outageTimeout = time.Minute
+	// idleTimeout is how long it waits for a move to start. It exceeds the lifetime of assigned ids, which delays a seal.
+	idleTimeout = 3 * time.Minute
 )
 
 // session calls the metadata nodes. It stays with one node while that node answers,

@@ -44,8 +44,7 @@ func startProcess(node Node, logPath string) (*process, error) {
 	command := exec.Command(node.Command[0], node.Command[1:]...)
 	command.Stdout, command.Stderr = log, log
 	command.Env = getChildEnvironment()
-	command.SysProcAttr = newProcessAttributes()
-	if err := command.Start(); err != nil {
+	if err := startCommand(command); err != nil {
 		return nil, err
 	}
 	node.PID = command.Process.Pid

@@ -2,6 +2,6 @@
 
 package devcluster
 
-import "syscall"
+import "os/exec"
 
-func newProcessAttributes() *syscall.SysProcAttr { return nil }
+func startCommand(command *exec.Cmd) error { return command.Start() }
