@@ -7,25 +7,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
-	"github.com/mosaic-lens/smalti/internal/metaserver/internal/statetest"
+	"github.com/mosaic-lens/smalti/internal/metadata/metadatatest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
 )
 
-const (
-	testWindow = 10
-	startIndex = 5
-)
+const startIndex = 5
 
-// newTestFeed returns a feed at startIndex with four servers, and volume 1 on the first three.
-func newTestFeed() *Feed {
-	feed := New(metadata.New(testWindow))
-	for server := uint32(1); server <= 4; server++ {
-		applyOrdered(feed, uint64(server), statetest.NewRegistration(server, "first"))
-	}
-	applyOrdered(feed, startIndex, statetest.NewCreation(1, 1<<20, 1, 2, 3))
+// newTestFeed returns a feed at startIndex with four servers, and volume 1 on the
+// first three. Later commands go through the feed; cluster only builds them.
+func newTestFeed(t *testing.T) (feed *Feed, cluster *metadatatest.Cluster) {
+	cluster = metadatatest.New(t)
+	feed = New(cluster.State)
+	cluster.AddServers(4, 1<<40)
+	cluster.CreateVolume(1<<20, 1, 2, 3)
 	feed.Advance(startIndex)
-	return feed
+	return feed, cluster
 }
 
 func applyOrdered(feed *Feed, slot uint64, body metadata.Body) {
@@ -42,15 +39,15 @@ func encodeDelete(volume uint32, keys ...uint32) []byte {
 
 func changeVolume(feed *Feed, slot uint64, change *metadata.VolumeChange) {
 	change.Volume, change.Epoch = 1, feed.Volume(1).Epoch
-	applyOrdered(feed, slot, statetest.NewChange(change))
+	applyOrdered(feed, slot, &metadata.ChangeVolumes{Changes: []*metadata.VolumeChange{change}})
 }
 
-func addReplica(feed *Feed, slot uint64) {
-	changeVolume(feed, slot, &metadata.VolumeChange{Action: metadata.VolumeChange_ADD_REPLICA, Replica: 1, Target: statetest.NewPlacement(4)})
+func addReplica(feed *Feed, slot uint64, target *metadata.Placement) {
+	changeVolume(feed, slot, &metadata.VolumeChange{Action: metadata.VolumeChange_ADD_REPLICA, Replica: 1, Target: target})
 }
 
 func TestTombstoneIsRepeatedUntilTheCursorCoversIt(t *testing.T) {
-	feed := newTestFeed()
+	feed, _ := newTestFeed(t)
 	feed.ApplyCommutative(9, encodeDelete(1, 90))
 	feed.ApplyCommutative(7, encodeDelete(1, 70))
 	feed.Advance(7)
@@ -62,18 +59,18 @@ func TestTombstoneIsRepeatedUntilTheCursorCoversIt(t *testing.T) {
 }
 
 func TestTombstoneReachesAReplicaThatALowerSlotAddsLater(t *testing.T) {
-	feed := newTestFeed()
+	feed, cluster := newTestFeed(t)
 	feed.ApplyCommutative(8, encodeDelete(1, 80))
 	feed.ApplyCommutative(9, encodeDelete(2, 90))
-	addReplica(feed, 6)
-	applyOrdered(feed, 7, statetest.NewCreation(2, 1<<20, 2, 3, 4))
+	addReplica(feed, 6, cluster.Place(4))
+	applyOrdered(feed, 7, &metadata.CreateVolumes{ExpectedNextVolume: 2, Volumes: []*metadata.NewVolume{cluster.NewVolume(1<<20, 2, 3, 4)}})
 	feed.Advance(9)
 	require.Equal(t, []uint64{protocol.PackFile(1, 80), protocol.PackFile(2, 90)}, feed.Read(4, 7, nil).Tombstones)
 }
 
 func TestAdditionWaitsForTheCursorAndRemovalDoesNot(t *testing.T) {
-	feed := newTestFeed()
-	addReplica(feed, 6)
+	feed, cluster := newTestFeed(t)
+	addReplica(feed, 6, cluster.Place(4))
 	require.Empty(t, feed.Read(4, startIndex, nil).Volumes)
 	feed.Advance(6)
 	require.Len(t, feed.Read(4, startIndex, nil).Volumes, 1)
@@ -86,7 +83,7 @@ func TestAdditionWaitsForTheCursorAndRemovalDoesNot(t *testing.T) {
 }
 
 func TestPendingDeletesAreFilteredByServer(t *testing.T) {
-	feed := newTestFeed()
+	feed, _ := newTestFeed(t)
 	conflicts := []replog.Conflict{{Key: protocol.PackFile(1, 70), Slot: 7}, {Key: metadata.VolumeConflictKey(1), Slot: 8}}
 	require.Equal(t, []uint64{protocol.PackFile(1, 70)}, feed.Read(1, startIndex, conflicts).PendingDeletes)
 	require.Empty(t, feed.Read(4, startIndex, conflicts).PendingDeletes)
@@ -94,7 +91,7 @@ func TestPendingDeletesAreFilteredByServer(t *testing.T) {
 
 // Another node has told server 4 of slots 6 and 7, which give it two replicas.
 func TestLaggingNodeListsTheDeletesOfReplicasThatItDoesNotKnow(t *testing.T) {
-	feed := newTestFeed()
+	feed, _ := newTestFeed(t)
 	feed.ApplyCommutative(10, encodeDelete(1, 100))
 	response := feed.Read(4, 7, []replog.Conflict{
 		{Key: protocol.PackFile(1, 80), Slot: 8}, {Key: metadata.VolumeConflictKey(1), Slot: 6}, {Key: protocol.PackFile(2, 90), Slot: 9},
@@ -104,7 +101,7 @@ func TestLaggingNodeListsTheDeletesOfReplicasThatItDoesNotKnow(t *testing.T) {
 }
 
 func TestCursorBelowTheTrimmedChangesIsReset(t *testing.T) {
-	feed := newTestFeed()
+	feed, _ := newTestFeed(t)
 	keys := make([]uint32, 4096)
 	slot := uint64(startIndex)
 	for feed.queues[1].trimmedSlot <= startIndex {
@@ -135,8 +132,9 @@ func (m recordMap) Delete(key uint64) error {
 
 func TestSnapshotResetsOlderCursorsAndKeepsLaterTombstones(t *testing.T) {
 	records := make(recordMap)
-	require.NoError(t, newTestFeed().CaptureChanges().WriteTo(records))
-	feed := New(metadata.New(testWindow))
+	source, _ := newTestFeed(t)
+	require.NoError(t, source.CaptureChanges().WriteTo(records))
+	feed := New(metadata.New(metadatatest.Window))
 	restorer := feed.NewRestorer()
 	for key, value := range records {
 		require.NoError(t, restorer.Put(key, value))

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
-	"github.com/mosaic-lens/smalti/internal/metaserver/internal/statetest"
+	"github.com/mosaic-lens/smalti/internal/metadata/metadatatest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
 )
@@ -24,12 +24,11 @@ const (
 
 // testCluster has one state in place of the log, and runs in virtual time.
 type testCluster struct {
-	t     *testing.T
-	state *metadata.State
+	t *testing.T
+	*metadatatest.Cluster
 	pools []*Pool
 
 	mutex       sync.Mutex
-	slot        uint64
 	isStalled   bool
 	unreachable map[uint32]bool
 	fullDisks   map[uint32]bool
@@ -41,11 +40,11 @@ type testCluster struct {
 func runWithCluster(t *testing.T, test func(c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
-			t: t, state: metadata.New(1 << 10), unreachable: map[uint32]bool{}, fullDisks: map[uint32]bool{},
+			t: t, Cluster: metadatatest.New(t), unreachable: map[uint32]bool{}, fullDisks: map[uint32]bool{},
 			assigned: map[uint64]bool{}, fileCounts: map[uint32]uint32{},
 		}
-		for server := range uint32(testServerCount) {
-			c.apply(metadata.Encode(statetest.NewRegistration(server+1, "first")))
+		for range testServerCount {
+			c.AddServer("", "host", 1<<50)
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		var group sync.WaitGroup
@@ -53,7 +52,7 @@ func runWithCluster(t *testing.T, test func(c *testCluster)) {
 		defer cancel()
 		for range testNodeCount {
 			pool := New(Config{
-				State: c.state, Log: c, IsReachable: c.isReachable, NodeCount: testNodeCount,
+				State: c.State, Log: c, IsReachable: c.isReachable, NodeCount: testNodeCount,
 				EncodeLocations: func([]*protocol.Location) []byte { return nil },
 			})
 			c.pools = append(c.pools, pool)
@@ -63,13 +62,6 @@ func runWithCluster(t *testing.T, test func(c *testCluster)) {
 	})
 }
 
-func (c *testCluster) apply(command []byte) any {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.slot++
-	return c.state.ApplyOrdered(c.slot, replog.ProcessID{}, command)
-}
-
 func (c *testCluster) StartProposal(proposal replog.Proposal, done func(replog.Result, error)) {
 	c.mutex.Lock()
 	isStalled := c.isStalled
@@ -77,7 +69,7 @@ func (c *testCluster) StartProposal(proposal replog.Proposal, done func(replog.R
 	if isStalled {
 		time.AfterFunc(replog.RequestTimeout, func() { done(replog.Result{}, replog.ErrUnavailable) })
 	} else {
-		time.AfterFunc(3*time.Millisecond, func() { done(replog.Result{Value: c.apply(proposal.Command)}, nil) })
+		time.AfterFunc(3*time.Millisecond, func() { done(c.Propose(context.Background(), proposal)) })
 	}
 }
 
@@ -99,9 +91,9 @@ func (c *testCluster) update(change func()) {
 // createVolumes places volume v on the three servers from 3(v-1)+1 on, modulo their number.
 func (c *testCluster) createVolumes(count int, sizeLimitBytes uint64) {
 	for range count {
-		id := c.state.NextVolumeID()
+		id := c.NextVolumeID()
 		first := 3*(id-1)%testServerCount + 1
-		c.apply(metadata.Encode(statetest.NewCreation(id, sizeLimitBytes, first, first+1, first+2)))
+		c.CreateVolume(sizeLimitBytes, first, first+1, first+2)
 	}
 }
 
@@ -114,20 +106,20 @@ func (c *testCluster) sendHeartbeats() (drainCount int) {
 			disk.FreeBytes = 0
 		}
 		command.Heartbeats = append(command.Heartbeats, &protocol.HeartbeatRequest{
-			Server: server, Sequence: c.state.LastHeartbeat(server).GetSequence() + 1, Disks: []*protocol.DiskStatus{disk},
+			Server: server, Sequence: c.LastHeartbeat(server).GetSequence() + 1, Disks: []*protocol.DiskStatus{disk},
 		})
 	}
-	for _, volume := range c.state.WritableVolumes() {
+	for _, volume := range c.WritableVolumes() {
 		status := &protocol.ReplicaStatus{Volume: volume.ID, Replica: 1, FileCount: c.fileCounts[volume.ID]}
 		status.SizeBytes = uint64(status.FileCount) * testFileSize
 		heartbeat := command.Heartbeats[volume.Replicas[0].Server-1]
 		heartbeat.Replicas = append(heartbeat.Replicas, status)
 		if status.SizeBytes >= volume.SizeLimitBytes {
-			c.apply(metadata.Encode(statetest.NewChange(&metadata.VolumeChange{Action: metadata.VolumeChange_DRAIN, Volume: volume.ID, Epoch: volume.Epoch})))
+			c.Change(volume.ID, metadata.VolumeChange_DRAIN, 0)
 			drainCount++
 		}
 	}
-	c.apply(metadata.Encode(command))
+	c.Apply(command)
 	return drainCount
 }
 
@@ -153,7 +145,7 @@ func (c *testCluster) runUploads(filesPerSecond int, duration time.Duration) (fi
 			fileCounts[volume]++
 			commit.Add(volume, key, 1, 2)
 		}
-		c.apply(metadata.Encode(commit))
+		c.Apply(commit)
 		time.Sleep(time.Millisecond)
 	}
 	return fileCounts, missCount
@@ -219,7 +211,7 @@ func TestVolumesAreRankedByTheirReplicas(t *testing.T) {
 		require.ElementsMatch(t, []uint32{3, 4}, listUsedVolumes())
 		c.update(func() { c.unreachable[7], c.unreachable[8], c.fullDisks[10], c.fullDisks[11] = true, true, true, true })
 		require.ElementsMatch(t, []uint32{1, 2}, listUsedVolumes())
-		require.NotContains(t, []string{"server-1", "server-4"}, c.pools[0].Take(nil, 1, 1)[0].Locations[0].Address)
+		require.NotContains(t, []string{"server1:9400", "server4:9400"}, c.pools[0].Take(nil, 1, 1)[0].Locations[0].Address)
 		c.update(func() {
 			for server := range uint32(testServerCount) {
 				c.unreachable[server+1] = true
@@ -233,8 +225,8 @@ func TestKeysBelowARestartedServersFloorAreDiscarded(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		c.createVolumes(1, 30<<30)
 		c.update(func() {})
-		c.apply(metadata.Encode(statetest.NewRegistration(2, "second")))
-		floor := c.state.Volume(1).KeyFloor()
+		c.Restart(2, false)
+		floor := c.Volume(1).KeyFloor()
 		require.Positive(t, floor)
 		require.Empty(t, c.pools[0].Take(nil, 1, 1))
 		c.update(func() {})
@@ -264,7 +256,7 @@ func TestVolumesWithAbandonedKeysAreSkippedAndLaterFilled(t *testing.T) {
 		const filesPerVolume = 4096
 		c.createVolumes(4, filesPerVolume*testFileSize)
 		for volume := uint32(1); volume <= 2; volume++ {
-			c.apply(metadata.Encode(&metadata.GrantKeyRanges{Requests: []*metadata.KeyRequest{{Volume: volume, Count: filesPerVolume + 1}}}))
+			c.Grant(volume, filesPerVolume+1)
 		}
 		c.update(func() {})
 		for range 2 * abandonDelay / time.Second {

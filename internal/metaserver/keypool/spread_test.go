@@ -1,13 +1,12 @@
 package keypool
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/metadata"
-	"github.com/mosaic-lens/smalti/internal/metaserver/internal/statetest"
-	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/metadata/metadatatest"
 )
 
 func TestSpreadCandidates(t *testing.T) {
@@ -25,19 +24,16 @@ func TestSpreadCandidates(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			state := metadata.New(1)
-			for server := uint32(1); server <= 81; server++ {
-				registration := statetest.NewRegistration(server, "first")
-				registration.Request.Host = string(rune('a' + server%10))
-				state.ApplyOrdered(uint64(server), replog.ProcessID{}, metadata.Encode(registration))
+			cluster := metadatatest.New(t)
+			for server := 1; server <= 81; server++ {
+				cluster.AddServer("", fmt.Sprint("host", server%10), 1<<40)
 			}
 			var candidates []candidate
 			for _, servers := range testCase.copysets {
-				id := state.NextVolumeID()
-				state.ApplyOrdered(100, replog.ProcessID{}, metadata.Encode(statetest.NewCreation(id, 1<<20, servers...)))
-				candidates = append(candidates, candidate{VolumeStatus: metadata.VolumeStatus{Volume: state.Volume(id)}})
+				status, _ := cluster.GetVolumeStatus(cluster.CreateVolume(1<<20, servers...))
+				candidates = append(candidates, candidate{VolumeStatus: status})
 			}
-			activeCount, _ := spreadCandidates(state, candidates, testCase.desiredCount)
+			activeCount, _ := spreadCandidates(cluster.State, candidates, testCase.desiredCount)
 			var active []uint32
 			for _, c := range candidates[:activeCount] {
 				active = append(active, c.ID)
