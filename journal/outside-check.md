@@ -47,14 +47,15 @@ None lost a saved file, returned a deleted one or repeated an id.
 | | Symptom | Fault | Cause and fix |
 |---|---|---|---|
 | 1 | An assign returned a volume's old replicas 1.4 s after its move was acknowledged. | Partial or one-way partition of the assigning node | The node confirmed a majority, but answered from older state. It now waits for pending changes to that volume's replicas. |
-| 2 | A metadata node answered nothing for 1.1 to 2.8 s, a second after it had resumed service. | A healed partition | Stale read requests arrived on the old TCP connection, and the log's goroutine scanned for each one. |
+| 2 | A metadata node answered nothing for 1.1 to 2.8 s, a second after it had resumed service. | A healed partition | Stale read requests arrived on the old TCP connection, and the log's goroutine scanned for each one. A closed connection now discards its unsent calls. |
 | 3 | `/submit` on a healthy node hung for up to 5 s. | One paused or isolated volume server | It forwarded to one replica. It now hedges. |
 | 4 | An isolated volume server took 3.3 s to refuse an upload. | Full partition | Its timeouts added up. It now answers within 950 ms. |
 | 5 | Two uploads with different content for one id waited 2.4 s. | The third replica paused | The tie waited for a dead connection. A silent replica is now counted out at 750 ms. |
-| 6 | The same race, or an upload that raced a delete, waited up to 5.9 s. | The third replica's disk slow | That replica still answered pings. |
+| 6 | The same race, or an upload that raced a delete, waited up to 5.9 s. | The third replica's disk slow | That replica still answered pings. Once any replica refuses the content, a slow one is now counted out too. |
 | 7 | Uploads failed with 401 across the cluster, 640 of them through the Go client in 10 s. | One clock wrong by 5 or 10 minutes | Upload tokens had no allowance for skew, and a refusal was final. They now have 5 minutes, and the client and `/submit` try other nodes. |
-| 8 | A read through the Go client took 2 s. | A paused server, after the volume had moved | The paused server was the last of the cached locations. |
-| 9 | `Upload` returned `ErrSealed`. | An outage as long as the retry timeout | It returned the last attempt's error. |
+| 8 | A read through the Go client took 2 s. | A paused server, after the volume had moved | The paused server was the last of the cached locations. The client now refreshes them without waiting for it. |
+| 9 | `Upload` returned `ErrSealed`. | An outage as long as the retry timeout | It returned the last attempt's error, and now returns `ErrUnavailable`. |
+| 10 | A volume server did not start. | One inverted byte in `disk.json` | The disk's identity had a single copy. |
 
 One miss stays. After 80% of the data was deleted, the disks held 5.2 to 6.1 times the live bytes, against a goal of 4.5. A
 replica's index has 16 bytes for each granted key, and compaction does not shrink it. This load abandons ten ids for each

@@ -9,8 +9,9 @@ FAULT_FLAGS ?= -duration=60m -fault-duration=10s -rate=2000 -live-bytes=50000000
 test-faults: ## Check every promise for an hour of random faults (as test-privileged; set FAULT_FLAGS)
 	test/cluster/build-adjustable-clock.sh bin/test/smalti-adjustable-clock
 	SMALTI_TEST_PRIVILEGED=1 SMALTI_TEST_BINARY=$(CURDIR)/bin/test/smalti-adjustable-clock \
-		go test ./test/faults -count=1 -timeout=0 -v -run=TestRandomFaults -check-delays -check-reclaim $(FAULT_FLAGS)
+		go test ./test/faults -count=1 -timeout=0 -v -run=TestRandomFaults -seed=0 -check-delays -check-reclaim $(FAULT_FLAGS)
 
 .PHONY: test-faults-short
-test-faults-short: ## Check safety for a minute of random faults of every kind (as test-privileged)
-	$(MAKE) test-faults FAULT_FLAGS='-duration=1m -fault-duration=3s -check-delays=false'
+test-faults-short: ## Check every promise for a minute of random faults (as test-privileged)
+	go test ./test/acceptance -count=1 -check-delays
+	$(MAKE) test-faults FAULT_FLAGS='-duration=1m -fault-duration=3s'

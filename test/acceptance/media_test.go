@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,7 +63,7 @@ func runCurl(t *testing.T, arguments ...string) []byte {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("curl is not installed")
 	}
-	command := exec.CommandContext(t.Context(), "curl", append([]string{"--silent", "--show-error", "--fail", "--noproxy", "*"}, arguments...)...)
+	command := exec.CommandContext(t.Context(), "curl", append([]string{"--silent", "--show-error", "--fail", "--retry", "5", "--noproxy", "*"}, arguments...)...)
 	command.Stderr = t.Output()
 	output, err := command.Output()
 	require.NoError(t, err, "curl %q", arguments)
@@ -132,11 +133,17 @@ func (a assignment) getURL() string { return "http://" + a.Address + "/" + a.Fil
 
 func assignFile(t *testing.T, c *cluster.Cluster) assignment {
 	t.Helper()
-	response, err := http.Get(c.MetadataNodes[0].URL("/dir/assign"))
-	require.NoError(t, err)
-	defer response.Body.Close()
-	require.Equal(t, http.StatusOK, response.StatusCode)
 	var assigned assignment
-	require.NoError(t, json.NewDecoder(response.Body).Decode(&assigned))
+	cluster.WaitUntil(t, time.Minute, "an assign is not refused", func() bool {
+		response, err := http.Get(c.MetadataNodes[0].URL("/dir/assign"))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		if response.StatusCode == http.StatusServiceUnavailable {
+			return false
+		}
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		require.NoError(t, json.NewDecoder(response.Body).Decode(&assigned))
+		return true
+	})
 	return assigned
 }

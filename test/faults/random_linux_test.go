@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	seedFlag          = flag.Uint64("seed", 0, "seed of the schedule and the load; 0 draws one")
+	seedFlag          = flag.Uint64("seed", 1, "seed of the schedule and the load; 0 draws one")
 	durationFlag      = flag.Duration("duration", 8*time.Second, "how long to start new rounds of faults")
 	faultDurationFlag = flag.Duration("fault-duration", 2*time.Second, "longest duration of one fault")
 	rateFlag          = flag.Int("rate", 200, "scenarios per second, of about 3 requests each")
