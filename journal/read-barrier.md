@@ -1,0 +1,74 @@
+# Checking for deletes on every read
+
+## Problem
+
+After a delete is acknowledged, no replica may serve the file, including one that was paused or cut off and has not heard
+of it. Such a replica cannot know that from its own state. It must ask, or hold a promise that expires.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Look up each file | Rejected on paper: the metadata tier would carry the read rate. |
+| A delete waits for all three replicas | Rejected on paper: one dead server blocks deletes. |
+| Ask one other replica; a delete needs two | Rejected on paper: no better batching, and no delete with two replicas down. |
+| **A barrier: one `Sync` call for all reads that arrived before it started** | The default. Uses no clock. |
+| A lease: a `Sync` covers the next 500 ms, and a delete waits for each replica's acknowledgement or for that time | Built; the switch `read-lease`. |
+
+Measured on one otherwise idle 32-core machine with 5 metadata nodes, the servers and the load generator, in runs of 1.5
+to 3 s. CPU is that of all server processes per operation.
+
+| 4 KiB reads over HTTP, 12 servers, 512 connections | Reads/s, three runs | CPU, µs | p50, ms |
+|---|---|---|---|
+| Barrier | 174,800, 170,900, 171,600 | 98 | 2.8 |
+| Lease | 321,200, 332,500, 321,800 | 41 | 1.0 |
+
+The lease is 1.9 times as fast, and is off anyway. It survives `SIGSTOP`, because the monotonic clock keeps running. It does
+not survive a paused virtual machine whose clock stops: that server wakes with a valid lease and serves a deleted file. It
+also makes a delete wait 550 ms while a replica is unreachable, and lets one read return 404 and a later one 200 while a
+delete is in progress.
+
+## A hole found by reasoning
+
+A server that starts lists its volumes at one node, and may then `Sync` at another that lags and does not yet know that the
+server has one of them. That node would omit the volume's deletes. The list now carries its log index, and a barrier counts
+only if its answer has reached that index.
+
+## What did not make the barrier cheaper
+
+We guessed that its cost was the number of `Sync` calls, and then that it was the wait for the call in flight. Neither held.
+
+| Change, each by itself | 4 KiB reads/s over HTTP | Without it, in the same session |
+|---|---|---|
+| At most one call per 1 ms | 168,000, 153,400 | 133,200, 157,700 |
+| At most one call per 2 ms | 152,400, 157,600 | the same |
+| Rest as long as the last call took | 140,400, 133,900 | the same |
+| Two calls in flight, the second for 8 or more reads | 176,600, 172,800, 179,700 | 174,800, 170,900, 171,600 |
+| Four calls in flight | 179,500, 177,000, 181,400 | the same |
+
+The first three are within the noise of their session, and the last two gain 3% and 4% for more load on the metadata nodes.
+Growing each read goroutine's stack in one step, which a profile put at 4.5%, gained 2% through the Go client. None is in
+the code.
+
+A read waits for the rest of one call and all of the next, and each call crosses four process boundaries. On a busy machine
+that is about 2 ms, so a closed loop of 512 connections is bound by latency. In a profile of the volume servers, a third of
+the time was the Go scheduler and its monitor thread putting threads to sleep and waking them; the handler, with its disk
+read and checksum, was a quarter.
+
+## At the mixed peak, the barrier is not the cost
+
+With 48 servers, 40,000 uploads/s and as many reads, the servers use about 21 cores whatever is done to the metadata calls.
+One undisturbed run each:
+
+| Change | CPU per upload and read, µs | Upload p50, ms |
+|---|---|---|
+| None | 537 | 24 |
+| Read leases | 517 | 24 |
+| At most one `Sync` per 4 ms | 502 | 29 |
+| One commit call in flight, not four | 516 | 31 |
+| At most one commit call per 2 ms | 535 | 25 |
+
+Batches grow until the work fits, so time saved in one place goes to smaller batches elsewhere, and latency is run-queue
+delay at each hop. What helped was fewer busy processes: with 4 active volumes instead of 16, upload p50 was 15, 13 and 13
+ms against 27 and 23 (and one run at 1,210), and p99 26, 44 and 22 against 84 and 86. One coordinator per volume changed
+nothing.
