@@ -15,7 +15,7 @@ import (
 )
 
 func TestOpenDiskChecksIdentity(t *testing.T) {
-	const identityPath = testDirectory + "/" + identityFileName
+	const identityPath, copyPath = testDirectory + "/" + identityFileName, testDirectory + "/" + identityCopyName
 	memory := vfs.NewMemory(1)
 	disk := openReplica(t, memory).Disk()
 	_, err := OpenDisk(makeOptions(memory))
@@ -34,14 +34,23 @@ func TestOpenDiskChecksIdentity(t *testing.T) {
 		{`"test"`, `"tesu"`}:                         "disk.json is invalid",
 	} {
 		clone := memory.Clone()
-		editFile(t, clone, identityPath, func(content []byte) []byte {
+		damage := func(content []byte) []byte {
 			return bytes.Replace(content, []byte(replacement[0]), []byte(replacement[1]), 1)
-		})
+		}
+		for _, path := range []string{identityPath, copyPath} { // each is restored from the other
+			editFile(t, clone, path, damage)
+			restored := openReplica(t, clone).Disk()
+			require.Equal(t, disk.ID(), restored.ID())
+			require.NoError(t, restored.Close())
+		}
+		editFile(t, clone, identityPath, damage)
+		editFile(t, clone, copyPath, damage)
 		_, err = OpenDisk(makeOptions(clone))
 		require.ErrorContains(t, err, message)
 	}
 	clone := memory.Clone()
 	require.NoError(t, clone.Remove(identityPath))
+	require.NoError(t, clone.Remove(copyPath))
 	_, err = OpenDisk(makeOptions(clone))
 	require.ErrorContains(t, err, "has replicas but no disk.json")
 
@@ -135,7 +144,7 @@ func TestEraseFreesEverything(t *testing.T) {
 	require.ErrorIs(t, r.Compact(t.Context(), nil), ErrClosed)
 	names, err := memory.ReadDir(testDirectory)
 	require.NoError(t, err)
-	require.Equal(t, []string{identityFileName, lockFileName}, names)
+	require.Equal(t, []string{identityCopyName, identityFileName, lockFileName}, names)
 }
 
 func TestIdleReplicaIsCheckpointed(t *testing.T) {

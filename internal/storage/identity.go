@@ -17,6 +17,8 @@ const (
 	// formatVersion covers every file of a disk.
 	formatVersion    = 2
 	identityFileName = "disk.json"
+	// A second copy keeps one bad sector from costing the whole disk.
+	identityCopyName = "disk.copy.json"
 	lockFileName     = "lock"
 )
 
@@ -34,47 +36,80 @@ func (id identity) computeChecksum() uint32 {
 	return crc32.Checksum(fmt.Appendf(nil, "%d %s %d %d", id.FormatVersion, id.ClusterID, id.DiskID, id.Salt), castagnoli)
 }
 
-// loadIdentity reads the identity of a disk, or creates it if the disk has no replicas.
+// loadIdentity reads the identity of a disk from either copy and restores the
+// other, or creates both if the disk has neither, and no replicas.
 func loadIdentity(options *Options, hasReplicas bool) (identity, error) {
-	path := filepath.Join(options.Directory, identityFileName)
-	encoded, err := vfs.ReadFile(options.FS, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if hasReplicas {
-			return identity{}, fmt.Errorf("%w: the directory has replicas but no %s; empty it to use it as a new disk", ErrCorrupt, identityFileName)
-		}
-		return createIdentity(options, path)
-	}
-	if err != nil {
-		return identity{}, err
-	}
-	var id identity
-	err = json.Unmarshal(encoded, &id)
+	paths := []string{filepath.Join(options.Directory, identityFileName), filepath.Join(options.Directory, identityCopyName)}
+	id, err := readIdentity(options.FS, paths[0])
+	duplicate, duplicateErr := readIdentity(options.FS, paths[1])
 	switch {
-	case id.FormatVersion > formatVersion:
-		return id, fmt.Errorf("format version %d is newer than %d, which this program supports", id.FormatVersion, formatVersion)
-	case id.FormatVersion > 0 && id.FormatVersion < formatVersion:
-		return id, fmt.Errorf("format version %d is older than %d, which this program supports", id.FormatVersion, formatVersion)
-	case err != nil || id.Checksum != id.computeChecksum():
-		return id, fmt.Errorf("%w: %s is invalid; empty the directory to use it as a new disk", ErrCorrupt, identityFileName)
+	case err == nil && duplicateErr == nil:
+		paths = nil
+	case err == nil:
+		paths = paths[1:]
+	case duplicateErr == nil:
+		options.Logger.Warn("restoring the disk's identity from its copy", "error", err)
+		id, paths = duplicate, paths[:1]
+	case !errors.Is(err, fs.ErrNotExist):
+		return id, err
+	case !errors.Is(duplicateErr, fs.ErrNotExist):
+		return id, duplicateErr
+	case hasReplicas:
+		return id, fmt.Errorf("%w: the directory has replicas but no %s; empty it to use it as a new disk", ErrCorrupt, identityFileName)
+	default:
+		id = newIdentity(options.ClusterID)
+	}
+	switch {
+	case id.FormatVersion != formatVersion:
+		return id, describeVersionMismatch(id.FormatVersion)
 	case id.ClusterID != options.ClusterID:
 		return id, fmt.Errorf("the disk belongs to cluster %q, not to %q", id.ClusterID, options.ClusterID)
 	}
-	return id, nil
+	encoded, err := json.Marshal(id)
+	for _, path := range paths {
+		if err == nil {
+			err = vfs.WriteFileAtomic(options.FS, path, append(encoded, '\n'))
+		}
+	}
+	if len(paths) == 1 && isOutOfSpace(err) {
+		return id, nil // a full disk must start, and has one good copy
+	}
+	return id, err
 }
 
-func createIdentity(options *Options, path string) (identity, error) {
+func readIdentity(system vfs.FS, path string) (id identity, err error) {
+	encoded, err := vfs.ReadFile(system, path)
+	if err != nil {
+		return id, err
+	}
+	err = json.Unmarshal(encoded, &id)
+	switch {
+	case err == nil && id.Checksum == id.computeChecksum():
+		return id, nil
+	case id.FormatVersion > 0 && id.FormatVersion != formatVersion:
+		return id, describeVersionMismatch(id.FormatVersion) // it may have another checksum
+	default:
+		return id, fmt.Errorf("%w: %s is invalid; empty the directory to use it as a new disk", ErrCorrupt, filepath.Base(path))
+	}
+}
+
+func describeVersionMismatch(version int) error {
+	relation := "newer"
+	if version < formatVersion {
+		relation = "older"
+	}
+	return fmt.Errorf("format version %d is %s than %d, which this program supports", version, relation, formatVersion)
+}
+
+func newIdentity(clusterID string) identity {
 	var random [16]byte
 	rand.Read(random[:])
 	id := identity{
 		FormatVersion: formatVersion,
-		ClusterID:     options.ClusterID,
+		ClusterID:     clusterID,
 		DiskID:        max(1, binary.LittleEndian.Uint64(random[:])),
 		Salt:          binary.LittleEndian.Uint64(random[8:]),
 	}
 	id.Checksum = id.computeChecksum()
-	encoded, err := json.Marshal(id)
-	if err != nil {
-		return id, err
-	}
-	return id, vfs.WriteFileAtomic(options.FS, path, append(encoded, '\n'))
+	return id
 }

@@ -155,7 +155,7 @@ func (m *crashModel) checkRecovery(t *testing.T, crashed *vfs.Memory) error {
 	if err := errors.Join(m.check(r), r.Compact(t.Context(), nil), m.check(r)); err != nil {
 		return err
 	}
-	if names, _ := crashed.ReadDir(testDirectory); len(names) > 5 || r.GetStats().GarbageBytes > 0 {
+	if names, _ := crashed.ReadDir(testDirectory); len(names) > 6 || r.GetStats().GarbageBytes > 0 {
 		return fmt.Errorf("compaction left %v and %d bytes of garbage", names, r.GetStats().GarbageBytes)
 	}
 	return nil
