@@ -23,7 +23,7 @@ import (
 // Default rates, in bytes per second and disk.
 const (
 	DefaultRepairRate     = 32 << 20
-	DefaultCompactionRate = 32 << 20
+	DefaultCompactionRate = 12 << 20
 	DefaultScrubRate      = 8 << 20
 )
 

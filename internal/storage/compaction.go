@@ -13,7 +13,7 @@ import (
 // Compaction commits this much at a time, which bounds its memory and what an
 // upload in the same batch waits for.
 const (
-	moveBatchBytes     = 1 << 20
+	moveBatchBytes     = 256 << 10
 	moveBatchFileCount = 1024
 )
 
