@@ -11,7 +11,7 @@ upload of the same key.
 **A record is valid only at its location, and anything else is ignored.** The header checksum is salted with a per-disk secret
 and the offset. This one rule replaced three mechanisms that were planned: telling a torn tail from corruption, undoing a
 failed write, and protecting the resynchronizing scan from uploaded content that looks like a record. The price is that a
-damaged `disk.json` would make every record look torn, so that file has its own checksum and a bad one stops the start.
+damaged `disk.json` would make every record look torn, so that file has its own checksum, and a second copy.
 
 **Large files are chunks and a file record that lists them.** Rejected without building:
 
@@ -43,7 +43,16 @@ Hole punching is kept for the case in which the live files do not fit.
 
 `make test-lifecycle`, on a machine that was busy with other work.
 
-FIGURES
+| | 1.03 million files, 169 volumes | 10.16 million files, 1,381 volumes |
+|---|---|---|
+| First read after SIGKILL, cold cache | 0.60 s | 0.79 s |
+| First read after SIGTERM, cold cache | 0.11 s | 0.19 s |
+| Resident after the load | 125 MiB | 148 MiB |
+| Resident 20 s after a restart (SIGKILL, SIGTERM) | 70, 40 MiB | 82, 73 MiB |
+
+Between the two, the live heap grew by 0.76 bytes per file and resident memory by 3.78. The peak during a restart was at most
+1.09 times the steady value. After 80% of 50,100 files were deleted, each server's files were at 1.11 to 1.15 times the live
+bytes 3.4 s later, when compaction still ran at 32 MiB/s.
 
 ## Bugs and wrong guesses
 
@@ -56,10 +65,13 @@ FIGURES
 - **"Missing: 0" before the first comparison.** A restarted replica reported no missing file until maintenance had looked, and the
   scheduler took that as proof that a rolled-back disk was intact.
 - **One broken disk stopped the whole server from starting,** although a disk that failed later did not.
+- **One flipped bit in `disk.json` kept a server from starting.** The random fault test found it. Refusing was safe but needed an
+  operator, so the file now has a copy, and each is restored from the other.
 - **A dense index assumes dense keys.** With plain uploads, 50 to 100% of a volume's keys are used. A test client that abandoned
   ten ids for each upload made the indexes 31 MB beside 120 MB of live copies, and missed the limit of 1.5 times the live bytes
-  in runs of 8 minutes (5.9 times one copy, against 4.5). The cost, 16 bytes for each assigned id, is documented and not
-  fixed: a sparse index needs a table in memory or a third read.
+  in runs of 8 minutes (5.9 times one copy, against 4.5). Frequent restarts add to it, because each discards prefetched keys.
+  The cost, 16 bytes for each key, is documented and not fixed. A packed index for sealed replicas, addressed by rank in a
+  bitmap, would remove it for one more bit of memory per key.
 - **Resident memory is a poor measure of memory per file.** The first full-size run gave 7.35 bytes per file. A heap profile
   showed about 5 MB live; the rest was garbage waiting for the next collection, which does not depend on the file count. The
   test now bounds the live heap by 4 bytes per file, and resident memory by 20.

@@ -1,0 +1,36 @@
+# Repair, scrub and compaction beside uploads
+
+## The problem
+
+Background work must finish with no coordinator, survive a crash at any point, and raise upload p99 by at most 50%.
+
+## Design
+
+The service has no durable state. It subtracts bitmaps: committed minus deleted, minus what is both stored and reported, is
+what to repair. Catch-up, a move's copy and a rolled-back disk are the same case.
+
+- **Two sightings before a fetch.** In an unsealed volume the third copy of a recent upload is usually still on its way, and a
+  comparison at 2,500 uploads/s would fetch many of those a second time. A key is repaired only if two comparisons, at
+  least 1.5 s apart, both lack it.
+- **Abandoned uploads are discarded, not tombstoned.** A local tombstone would have been less code. But it would answer a late
+  upload with 410, "deleted", where the client needs "sealed: assign a new id".
+- **A repair holds its slot for 256 files at a time,** so a small catch-up does not wait for the copy of a whole volume.
+- **Compaction copies without verifying.** A corrupt block keeps its failing checksum, and the file's other blocks stay readable.
+  Dropping the file could destroy the last copy of them.
+
+## Upload p99 beside each kind of work
+
+`go test ./test/lifecycle -run '^$' -bench Beside -benchtime 1x`: 12 servers on one disk, 8,000 uploads/s of 4 KiB, 3 s before and
+3 s during the work. Three runs on the machine of [group-commit.md](group-commit.md).
+
+| Work | Its rate, all servers | p99 before, ms | p99 during, ms |
+|---|---|---|---|
+| Scrub, 8 MiB/s on each disk, of cached files | 77 to 88 MB/s | 10.8, 7.2, 8.2 | 9.6, 7.7, 7.5 |
+| Repair of two rolled-back servers, 32 MiB/s each | 63 MB/s | 8.0, 7.8, 7.3 | 9.2, 7.8, 8.5 |
+| Compaction, 32 MiB/s in batches of 1 MiB | 241 to 254 MB/s | 8.2, 8.7, 7.4 | 19.1, 19.1, 29.7 |
+
+Scrub and repair are within the limit. Compaction was not: it raised p99 2.2 to 4 times. All twelve servers compact at once, on
+one disk, and an upload to an open volume can share a batch with a MiB of moved files.
+
+The default is now 12 MiB/s in batches of 256 KiB. That setting has not been measured on an idle machine. If it still misses, the
+next suspect is the removal of old segments, since the test file system is mounted with `discard`.
