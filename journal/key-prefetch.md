@@ -31,8 +31,8 @@ waited for a grant. The virtual-time test, which starts with enough volumes, sta
 
 ## Which volumes are active
 
-All nodes order the writable volumes the same way, and rotate over the first few: one for each 2,500 files/s or 32 MiB/s.
-The first version had three faults, each found under load.
+All nodes order the writable volumes the same way, and rotate over the first few. The first version took one for each
+2,500 files/s, and had three faults, each found under load.
 
 1. **It estimated the cluster's rate as five times the local one.** A Go client sends all its assigns to one node, which
    then activated five times too many volumes. The rate now comes from applied commits, which all nodes see.
@@ -44,9 +44,42 @@ The first version had three faults, each found under load.
    gave 76,000: one host was at 83% and another idle. A closed loop runs at the pace of its busiest disk, so the set is now
    the one with the most volumes per unit of load on that disk, from one to three volumes each.
 
+### How many
+
+The load in both columns is 40,000 uploads/s with as many reads.
+
+| Active volumes | 48 servers on one 32-core machine, three runs | 600 servers on 20 four-core hosts, one run with faults |
+|---|---|---|
+| 16 | upload p50 23, 27 and 1,210 ms; p99 84, 86 and 1,330 ms | p50 31-44 ms, p99 76-103 ms |
+| 4 | p50 13, 13 and 15 ms; p99 22, 26 and 44 ms | p50 42-104 ms, p99 1,050-2,450 ms |
+
+Neither number is right for both. Servers on one machine share its cores, so more volumes only make batches smaller;
+separate hosts add cores. The rule is now one volume for each 10,000 files/s or 64 MiB/s, and up to four times as many
+while no host gets more than three active replicas. The lower right cell also contains the bug of the next section, so it
+overstates the cost of four volumes by an unknown amount; its seconds before any fault had p50 26-51 ms.
+
 Below 500 files/s few uploads would share an fsync anyway, so they are spread over 16 volumes. That keeps a handful of
 videos off a single pair of copysets. Rotating the set by the clock was considered and not built: under load it wakes more
 servers for the same reads, and a burst of assigns falls within one step.
+
+## Volumes that never filled
+
+After two metadata nodes were restarted under load, latency on separate machines climbed to 10 s, 41,735 uploads failed,
+and the cluster did not recover. The first guess was the partition that began in the same second. Per-host counters showed
+all writes on three hosts, and a series of assigns showed why.
+
+The keys that the ended processes had held still counted as outstanding. Their volumes reached the key limit without
+filling, so they got no more keys and were never drained, yet they kept their positions in the active set. Uploads fell
+through to the next volumes in id order, which had all been created on the first three hosts to register. Deletes and ids
+that clients abandon have the same effect, more slowly.
+
+Two changes fixed it: a volume for which a node can get no fitting key gives up its position, and after 6 s without a grant
+a volume's uncommitted keys count as abandoned. The same run then kept every host between 23% and 73%, with a longest
+upload of 218 ms.
+
+What remains: volumes that fill within a few prefetch periods are prefetched whole, and the load follows the keys instead
+of the chosen set. With 256 MiB volumes that filled in about 3 s, 12 hosts were loaded between 6% and 71%. With volumes
+that did not fill, those in use were between 59% and 72%. A 30 GiB volume takes minutes.
 
 ## A wrong answer
 
