@@ -27,8 +27,15 @@ type node struct {
 	Command     []string `json:"command"`
 }
 
+type clusterKind struct {
+	isSeaweedFS       bool
+	volumeServerCount int
+	hasFaults         bool
+}
+
 // cluster is a running system of either kind.
 type cluster struct {
+	kind      clusterKind
 	directory string
 	// addresses lists the metadata nodes, with the victim of the faults first.
 	addresses []string

@@ -1,5 +1,5 @@
 // Compare measures Smalti and SeaweedFS side by side, with one load generator.
-// Every run has a new cluster, and the systems alternate.
+// By default every run has a new cluster, and the systems alternate.
 package main
 
 import (
@@ -31,6 +31,9 @@ type command struct {
 	Smalti    string         `default:"bin/smalti" type:"path"`
 	Weed      string         `default:"weed"`
 	Output    string         `default:"dist/compare" help:"Directory for the reports and timelines."`
+	Reuse     bool           `help:"Keep a cluster for the next run of the same system and size. It saves SeaweedFS's start-up of 18 s."`
+
+	current *cluster
 }
 
 func main() {
@@ -40,7 +43,8 @@ func main() {
 	kong.Parse(&c).FatalIfErrorf(c.run(ctx))
 }
 
-func (c *command) run(ctx context.Context) error {
+func (c *command) run(ctx context.Context) (err error) {
+	defer func() { err = errors.Join(err, c.stopCluster()) }()
 	if err := os.MkdirAll(c.Output, 0o755); err != nil {
 		return err
 	}
@@ -63,26 +67,44 @@ func (c *command) run(ctx context.Context) error {
 	return nil
 }
 
-func (c *command) measure(ctx context.Context, s scenario, protocol, name string) (err error) {
-	var load bench.Command
-	flags := fmt.Sprintf("--protocol %s --duration %v %s %s", protocol, c.Duration, s.flags, c.Extra)
-	if _, err := kong.Must(&load).Parse(strings.Fields(flags)); err != nil {
+func (c *command) stopCluster() error {
+	if c.current == nil {
+		return nil
+	}
+	defer func() { c.current = nil }()
+	return c.current.stop()
+}
+
+func (c *command) prepareCluster(ctx context.Context, s scenario, isSeaweedFS bool) error {
+	kind := clusterKind{isSeaweedFS, s.volumeServerCount, len(s.faults) > 0}
+	if c.Reuse && c.current != nil && c.current.kind == kind && !kind.hasFaults {
+		syscall.Sync()
+		return nil
+	}
+	if err := c.stopCluster(); err != nil {
 		return err
 	}
 	directory, err := os.MkdirTemp("", "smalti-compare-")
 	if err != nil {
 		return err
 	}
-	target := &cluster{directory: directory}
-	defer func() { err = errors.Join(err, target.stop()) }()
-	if protocol == "seaweedfs" {
-		err = target.startSeaweedFS(ctx, c.Weed, s.volumeServerCount)
-	} else {
-		err = target.startSmalti(ctx, c.Smalti, s.volumeServerCount)
+	c.current = &cluster{kind: kind, directory: directory}
+	if isSeaweedFS {
+		return c.current.startSeaweedFS(ctx, c.Weed, s.volumeServerCount)
 	}
-	if err != nil {
+	return c.current.startSmalti(ctx, c.Smalti, s.volumeServerCount)
+}
+
+func (c *command) measure(ctx context.Context, s scenario, protocol, name string) error {
+	var load bench.Command
+	flags := fmt.Sprintf("--protocol %s --duration %v %s %s", protocol, c.Duration, s.flags, c.Extra)
+	if _, err := kong.Must(&load).Parse(strings.Fields(flags)); err != nil {
 		return err
 	}
+	if err := c.prepareCluster(ctx, s, protocol == "seaweedfs"); err != nil {
+		return err
+	}
+	target := c.current
 
 	var cpuTime time.Duration
 	observed := make(chan error, 1)

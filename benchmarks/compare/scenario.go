@@ -49,19 +49,20 @@ var scenarios = []scenario{
 	{"failover-peak", 48, onlyClient, peakLoad + " --duration 15s --interval 250ms", []fault{{"kill", 5 * time.Second, killNode}}},
 	{"upload-4k", 12, onlySmalti, "--sizes 4KiB --concurrency 2048", nil},
 	{"upload-4k", 12, onlySeaweedFS, "--sizes 4KiB --concurrency 256", nil}, // It is slower with more.
+	{"overload", 12, onlyClient, "--sizes 4KiB --rate 200000 --concurrency 200000 --timeout 1s --warmup 2s", nil},
 	{"upload-64k", 12, everyProtocol, "--sizes 64KiB --concurrency 128", nil},
 	{"upload-1m", 12, everyProtocol, "--sizes 1MiB --concurrency 48", nil},
 	{"upload-1g", 12, everyProtocol, "--sizes 1GiB --concurrency 2 --warmup 0s --timeout 2m", nil},
 	{"read-4k", 12, append(onlySmalti, "seaweedfs"), "--mix read --sizes 4KiB --preload 50000 --concurrency 1024", nil},
 	{"read-64k", 12, everyProtocol, "--mix read --sizes 64KiB --preload 10000", nil},
-	{"read-1m", 12, everyProtocol, "--mix read --sizes 1MiB --preload 1000 --concurrency 48", nil},
-	{"read-range", 12, everyProtocol, "--mix range --sizes 64MiB --preload 16 --concurrency 48 --timeout 1m", nil},
+	{"read-1m", 12, everyProtocol, "--mix read --sizes 1MiB --preload 1000 --concurrency 128", nil},
+	{"read-range", 12, everyProtocol, "--mix range --sizes 64MiB --preload 16 --concurrency 128 --timeout 1m", nil},
 	{"assign", 12, everyProtocol[1:], "--mix assign --concurrency 1024", nil},
 	{"assign", 12, onlyClient, "--mix assign --concurrency 8192", nil},
 	{"lookup", 12, everyProtocol, "--mix lookup --concurrency 1024", nil},
 	// Each system gets more files than it can delete in the time.
 	{"delete", 12, everyProtocol[:2], "--mix delete --sizes 128B --preload 400000 --concurrency 2048 --warmup 0s --duration 2s", nil},
-	{"delete", 12, onlySeaweedFS, "--mix delete --sizes 128B --preload 120000 --warmup 0s --duration 2s", nil},
+	{"delete", 12, onlySeaweedFS, "--mix delete --sizes 128B --preload 80000 --warmup 0s --duration 2s", nil},
 }
 
 func injectFaults(target *cluster, faults []fault) error {
