@@ -30,7 +30,7 @@ type clusterFlags struct {
 type throughputCommand struct {
 	clusterFlags
 	Systems  []string      `help:"Systems to measure." enum:"ordered,commutative,etcd" default:"ordered,commutative,etcd"`
-	Workers  []int         `help:"Numbers of outstanding commands." default:"1,64,1024,8192"`
+	Workers  []int         `help:"Numbers of outstanding commands." default:"1,2048,24576"`
 	Duration time.Duration `help:"Length of each measurement." default:"20s"`
 }
 
