@@ -49,9 +49,6 @@ get stale. Safety does not depend on it, because the replacement recovers like a
   did not carry it, so a leader counted a forgotten vote. The code had the rule and the model lacked it. It is now the variant
   `BUG_REPLY_WITHOUT_INCARNATION`, which Spin refutes in 23,735 states.
 
-The first lane model kept replies in flight and let leaders act at any time. It had not finished after four minutes. Letting
-leaders act as early as possible, which only adds deliverable messages, made it finish at 17.6 million states.
-
 ## Fuzzing
 
 Ten minutes each, with two workers, found nothing: 4.5 million inputs to the write-ahead log, 8.4 million to manifests and
