@@ -111,7 +111,7 @@ type volumeCommand struct {
 	MemoryLimit    config.Size   `default:"512MiB" help:"Limit on file content in memory. Requests past it get 503."`
 	ReadLease      time.Duration `placeholder:"DURATION" help:"Serve reads for this long without asking the metadata nodes. Faster, but a server whose clock stops can serve a deleted file. Set the same value on all servers. Default: off."`
 	RepairRate     config.Size   `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
-	CompactionRate config.Size   `default:"32MiB" help:"Bytes per second and disk that compaction may copy."`
+	CompactionRate config.Size   `default:"12MiB" help:"Bytes per second and disk that compaction may copy."`
 	ScrubRate      config.Size   `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
 
 	DisableJournal   bool `help:"Write small files once instead of twice, at the cost of more fsyncs and latency."`
