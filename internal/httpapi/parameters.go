@@ -78,6 +78,14 @@ func ParseForm(r *http.Request) (url.Values, error) {
 	return parseParameters(strings.TrimSpace(string(form)) + "&" + r.URL.RawQuery)
 }
 
+// CheckBodyLength refuses an HTTP/1.0 upload without Content-Length, whose body the server reads as empty.
+func CheckBodyLength(r *http.Request) error {
+	if !r.ProtoAtLeast(1, 1) && r.Header.Get("Content-Length") == "" {
+		return rpc.Errorf(rpc.InvalidArgument, "an %s upload needs Content-Length", r.Proto)
+	}
+	return nil
+}
+
 func parseParameters(encoded string) (url.Values, error) {
 	if encoded == "" {
 		return nil, nil

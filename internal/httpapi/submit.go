@@ -96,13 +96,16 @@ type submission struct {
 }
 
 // forwardedHeaders describe the content. So do SeaweedFS's "Seaweed-" headers.
-var forwardedHeaders = []string{"Content-Type", "Content-Md5", "Content-Encoding", "Content-Disposition"}
+var forwardedHeaders = []string{"Content-Type", "Content-Md5", "Content-Encoding", "Content-Disposition", "Content-Range"}
 
 func (h *SubmitHandler) submitFile(w http.ResponseWriter, r *http.Request) (reply submitReply, err error) {
 	if err := h.Auth.Authorize(r, auth.ScopeAPI); err != nil {
 		return reply, err
 	}
 	if _, err := ParseQuery(r); err != nil {
+		return reply, err
+	}
+	if err := CheckBodyLength(r); err != nil {
 		return reply, err
 	}
 	defer h.activeCount.Add(-1)

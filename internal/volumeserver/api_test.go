@@ -28,6 +28,7 @@ import (
 const (
 	formType    = "multipart/form-data; boundary=B"
 	formEnd     = "--B--\r\n"
+	formField   = "--B\r\nContent-Disposition: form-data; name=caption\r\n\r\na caption\r\n"
 	sampleText  = "0123456789abcdefghij"
 	sampleETag  = `"c40ad636"`
 	fileHeaders = "Content-Disposition: form-data; name=file; filename=a.jpg\r\nContent-Type: image/jpeg"
@@ -99,7 +100,6 @@ func TestAllThreeCopiesAreVerifiedWithoutLookups(t *testing.T) {
 
 func TestUploadForms(t *testing.T) {
 	c := startCluster(t)
-	field := formatPart("Content-Disposition: form-data; name=caption", "a caption")
 	for name, upload := range map[string]struct {
 		method, suffix, body string
 		headers              []string
@@ -111,7 +111,9 @@ func TestUploadForms(t *testing.T) {
 		"name in a header":    {"PUT", "", sampleText, []string{"Content-Disposition", `inline; filename="é.png"`}, "é.png", "image/png"},
 		"Content-MD5":         {"PUT", "?fsync=true", sampleText, []string{"Content-MD5", formatMD5(sampleText)}, "", "text/plain; charset=utf-8"},
 		"gzip":                {"PUT", ".txt", compress([]byte(sampleText)), []string{"Content-Encoding", "GZIP"}, "", "text/plain; charset=utf-8"},
-		"file between fields": {"POST", "", field + formatPart(fileHeaders, sampleText) + field + formEnd, []string{"Content-Type", formType}, "a.jpg", "image/jpeg"},
+		"file between fields": {"POST", "", formField + formatPart(fileHeaders, sampleText) + formField + formEnd, []string{"Content-Type", formType}, "a.jpg", "image/jpeg"},
+		"no final line break": {"POST", "", formatPart(fileHeaders, sampleText) + "--B--", []string{"Content-Type", formType}, "a.jpg", "image/jpeg"},
+		"LF line breaks":      {"POST", "", strings.ReplaceAll(formatPart(fileHeaders, sampleText), "\r", "") + "--B--", []string{"Content-Type", formType}, "a.jpg", "image/jpeg"},
 		"part without a name": {"POST", "", formatPart("Content-Disposition: form-data; name=file\r\nContent-Type: image/gif", sampleText) + formEnd, []string{"Content-Type", formType}, "", "image/gif"},
 	} {
 		id := c.assign()
@@ -152,6 +154,11 @@ func TestBadUploadsNameTheCauseAndStoreNothing(t *testing.T) {
 		{"", formEnd, []string{"Content-Type", formType}, 400, "no part"},
 		{"", file, []string{"Content-Type", formType}, 400, "truncated"},
 		{"", file + "--B", []string{"Content-Type", formType}, 400, "truncated"},
+		{"", formField + "--B\r\n" + fileHeaders, []string{"Content-Type", formType}, 400, "truncated"},
+		{"", file + "--B\r\n", []string{"Content-Type", formType}, 400, "truncated"},
+		{"", formField + formatPart("Content-Disposition: form-data; name=file", sampleText) + formEnd, []string{"Content-Type", formType}, 400, "several parts"},
+		{"", formField + formatPart("Content-Disposition: form-data; name=file; filename=a b.jpg", sampleText) + formEnd, []string{"Content-Type", formType}, 400, "several parts"},
+		{"", formatPart("Content-Disposition: form-data; name=file", large) + formField + formEnd, []string{"Content-Type", formType}, 400, "several parts"},
 		{"", file + file + formEnd, []string{"Content-Type", formType}, 400, "second file"},
 		{"", formatPart(fileHeaders+"\r\nContent-MD5: "+formatMD5("other"), sampleText) + formEnd, []string{"Content-Type", formType}, 400, "MD5"},
 		{"", formatPart(fileHeaders, large+"x") + formEnd, []string{"Content-Type", formType}, 413, "limit of 1048576 bytes"},
@@ -167,6 +174,31 @@ func TestBadUploadsNameTheCauseAndStoreNothing(t *testing.T) {
 	}
 	c.requireNothingStored(id)
 	c.b.put(id, []byte(large)).expect(http.StatusCreated, "")
+}
+
+func TestUploadThatMayBePartialIsRefused(t *testing.T) {
+	c := startCluster(t)
+	id := c.assign()
+	for _, path := range []string{id.String(), "submit"} {
+		for request, cause := range map[string]string{
+			"HTTP/1.0\r\n\r\nx": "needs Content-Length",
+			"HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n":                  "needs Content-Length",
+			"HTTP/1.1\r\nHost: test\r\nContent-Range: bytes 0-0/2\r\nContent-Length: 1\r\n\r\nx": "Content-Range is not supported",
+		} {
+			c.a.beginRequest("POST /"+path+" "+request).readResponse().expect(http.StatusBadRequest, cause)
+		}
+	}
+	c.requireNothingStored(id)
+	c.a.beginRequest("PUT /"+id.String()+" HTTP/1.0\r\nContent-Length: 0\r\n\r\n").readResponse().expect(http.StatusCreated, `"size":0`)
+}
+
+func TestUploadReplyHasTheModificationTime(t *testing.T) {
+	forEachSize(t, func(t *testing.T, size int) {
+		c := startCluster(t)
+		id := c.assign()
+		reply := c.a.put(id, makeContent(1, size)).expect(http.StatusCreated, "")
+		require.Equal(t, c.a.get(id).expect(http.StatusOK, "").Header["Last-Modified"], reply.Header["Last-Modified"])
+	})
 }
 
 func TestIDsThatWereNotAssigned(t *testing.T) {

@@ -315,12 +315,15 @@ type partialUpload struct {
 }
 
 func (s *testServer) beginPut(id fileid.ID, size int, prefix []byte) *partialUpload {
+	return s.beginRequest(fmt.Sprintf("PUT /%v HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", id, size, prefix))
+}
+
+func (s *testServer) beginRequest(prefix string) *partialUpload {
 	conn, err := net.Dial("tcp", s.address)
 	require.NoError(s.cluster.t, err)
 	s.cluster.t.Cleanup(func() { _ = conn.Close() })
 	upload := &partialUpload{s.cluster, conn.(*net.TCPConn)}
-	upload.write(fmt.Appendf(nil, "PUT /%v HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n", id, size))
-	upload.write(prefix)
+	upload.write([]byte(prefix))
 	return upload
 }
 

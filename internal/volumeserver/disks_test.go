@@ -1,7 +1,9 @@
 package volumeserver
 
 import (
+	"encoding/json"
 	"log/slog"
+	"net/http"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,14 +15,16 @@ import (
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
+func failBrokenDirectory(_ vfs.Operation, name string) error {
+	if strings.HasPrefix(name, "/broken") {
+		return syscall.EIO
+	}
+	return nil
+}
+
 func TestServerStartsWithoutABrokenDisk(t *testing.T) {
 	memory := vfs.NewMemory(1)
-	memory.SetHook(func(_ vfs.Operation, name string) error {
-		if strings.HasPrefix(name, "/broken") {
-			return syscall.EIO
-		}
-		return nil
-	})
+	memory.SetHook(failBrokenDirectory)
 	environment := node.Environment{Logger: slog.New(slog.DiscardHandler)}
 	s := &Server{config: Config{FileSystem: memory, Directories: []string{"/broken", "/working"}}}
 	require.NoError(t, s.openDisks(environment))
@@ -29,4 +33,20 @@ func TestServerStartsWithoutABrokenDisk(t *testing.T) {
 
 	s = &Server{config: Config{FileSystem: memory, Directories: []string{"/broken"}}}
 	require.ErrorIs(t, s.openDisks(environment), storage.ErrDiskFailed)
+}
+
+func TestStatusNamesTheDirectoryOfEachDisk(t *testing.T) {
+	c := startCluster(t, func(config *Config) { config.Directories = []string{"/broken", "/working"} })
+	memory := vfs.NewMemory(2)
+	memory.SetHook(failBrokenDirectory)
+	c.a.restartOn(memory)
+	var reply statusReply
+	require.NoError(t, json.Unmarshal(c.a.send(http.MethodGet, "status", nil).expect(http.StatusOK, "").body, &reply))
+	diskErrors := map[string]string{}
+	for _, disk := range reply.DiskStatuses {
+		diskErrors[disk.Directory] = disk.Error
+	}
+	require.Len(t, diskErrors, 2)
+	require.Contains(t, diskErrors["/broken"], "input/output error")
+	require.Empty(t, diskErrors["/working"])
 }

@@ -111,7 +111,7 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 		httpapi.WriteError(w, err)
 		return
 	}
-	reply := statusReply{Version: version.Get(), Volumes: []volumeStatus{}}
+	reply := statusReply{Version: version.Get(), Volumes: []volumeStatus{}, DiskStatuses: s.describeDisks()}
 	for _, local := range s.manager.ListReplicas() {
 		volume, stats := local.Volume(), local.Store().GetStats()
 		reply.Volumes = append(reply.Volumes, volumeStatus{
@@ -120,16 +120,22 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 		})
 	}
 	slices.SortFunc(reply.Volumes, func(a, b volumeStatus) int { return cmp.Compare(a.ID, b.ID) })
-	for index, disk := range s.disks {
-		space := disk.GetSpace()
-		status := diskStatus{
-			Directory: s.config.Directories[index],
-			All:       space.CapacityBytes, Used: space.CapacityBytes - space.FreeBytes, Free: space.FreeBytes,
+	httpapi.WriteJSON(w, r, http.StatusOK, reply)
+}
+
+func (s *Server) describeDisks() (statuses []diskStatus) {
+	disks := s.disks
+	for _, directory := range s.config.Directories {
+		status, err := diskStatus{Directory: directory}, s.openErrors[directory]
+		if err == nil {
+			space := disks[0].GetSpace()
+			status.All, status.Used, status.Free = space.CapacityBytes, space.CapacityBytes-space.FreeBytes, space.FreeBytes
+			err, disks = disks[0].Err(), disks[1:]
 		}
-		if err := disk.Err(); err != nil {
+		if err != nil {
 			status.Error = err.Error()
 		}
-		reply.DiskStatuses = append(reply.DiskStatuses, status)
+		statuses = append(statuses, status)
 	}
-	httpapi.WriteJSON(w, r, http.StatusOK, reply)
+	return statuses
 }

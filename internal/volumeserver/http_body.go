@@ -10,12 +10,12 @@ import (
 	"hash"
 	"io"
 	"mime"
-	"mime/multipart"
 	"net/http"
 	"os"
 	"strings"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -70,7 +70,7 @@ type contentReader struct {
 
 	server      *Server
 	body        bodyReader
-	form        *multipart.Reader // nil for a raw body.
+	form        *formReader // nil for a raw body.
 	source      io.Reader
 	size        int64
 	md5         hash.Hash // nil without Content-MD5.
@@ -80,6 +80,9 @@ type contentReader struct {
 
 // openContent reads a request up to the first byte of its file.
 func (s *Server) openContent(w http.ResponseWriter, r *fileRequest) (*contentReader, error) {
+	if err := httpapi.CheckBodyLength(r.Request); err != nil {
+		return nil, err
+	}
 	c := &contentReader{name: r.pathName, contentType: r.Header.Get("Content-Type"), knownSize: r.ContentLength, server: s}
 	c.body = bodyReader{
 		body: r.Body, controller: http.NewResponseController(w),
@@ -94,13 +97,13 @@ func (s *Server) openContent(w http.ResponseWriter, r *fileRequest) (*contentRea
 		if encoding := r.Header.Get("Content-Encoding"); encoding != "" {
 			return nil, rpc.Errorf(rpc.InvalidArgument, "Content-Encoding %q is not supported on a multipart body: set it on the file's part", encoding)
 		}
-		part, err := c.findFilePart()
+		form, err := openForm(&c.body, c.contentType)
 		if err != nil {
 			return nil, err
 		}
-		c.source, c.knownSize, c.contentType = part, -1, part.Header.Get("Content-Type")
-		c.name = cmp.Or(part.FileName(), c.name)
-		headers = append(headers, http.Header(part.Header))
+		c.form, c.source, c.knownSize, c.contentType = form, form.content, -1, form.file.Header.Get("Content-Type")
+		c.name = cmp.Or(form.file.FileName(), c.name)
+		headers = append(headers, http.Header(form.file.Header))
 	} else if disposition := r.Header.Get("Content-Disposition"); disposition != "" {
 		_, parameters, err := mime.ParseMediaType(disposition)
 		if err != nil {
@@ -126,49 +129,6 @@ func (s *Server) openContent(w http.ResponseWriter, r *fileRequest) (*contentRea
 func hasPrefixFold(text, prefix string) bool {
 	return len(text) >= len(prefix) && strings.EqualFold(text[:len(prefix)], prefix)
 }
-
-// findFilePart returns the first part with a file name or, as in SeaweedFS, a
-// first part without one if no file follows.
-func (c *contentReader) findFilePart() (*formPart, error) {
-	_, parameters, err := mime.ParseMediaType(c.contentType)
-	if err != nil || parameters["boundary"] == "" {
-		return nil, rpc.Errorf(rpc.InvalidArgument, "Content-Type %q has no multipart boundary", c.contentType)
-	}
-	c.form = multipart.NewReader(&c.body, parameters["boundary"])
-	var first *formPart
-	for {
-		part, err := c.form.NextPart()
-		switch {
-		case err == io.EOF && first != nil:
-			c.form = nil
-			return first, nil
-		case err == io.EOF:
-			return nil, rpc.Errorf(rpc.InvalidArgument, "the multipart body has no part")
-		case err != nil:
-			return nil, describeBodyError(err)
-		case part.FileName() != "":
-			return &formPart{part, part}, nil
-		case first == nil:
-			value, err := io.ReadAll(io.LimitReader(part, maxFieldSize+1))
-			if err != nil {
-				return nil, describeBodyError(err)
-			}
-			if first = (&formPart{part, bytes.NewReader(value)}); len(value) > maxFieldSize {
-				return &formPart{part, io.MultiReader(first.content, part)}, nil
-			}
-		}
-	}
-}
-
-// maxFieldSize is the longest first part without a file name that may be a form field and not the file.
-const maxFieldSize = 16 << 10
-
-type formPart struct {
-	*multipart.Part
-	content io.Reader
-}
-
-func (p *formPart) Read(buffer []byte) (int, error) { return p.content.Read(buffer) }
 
 func (c *contentReader) applyHeaders(header http.Header) error {
 	for name := range header {
@@ -219,15 +179,9 @@ func (c *contentReader) Read(buffer []byte) (count int, err error) {
 
 // checkEnd reads the rest of the request, after the content.
 func (c *contentReader) checkEnd() error {
-	for c.form != nil {
-		part, err := c.form.NextPart()
-		switch {
-		case err == io.EOF:
-			c.form = nil
-		case err != nil:
-			return describeBodyError(err)
-		case part.FileName() != "":
-			return rpc.Errorf(rpc.InvalidArgument, "the multipart body has a second file, %q: a file id holds one", part.FileName())
+	if c.form != nil {
+		if err := c.form.checkEnd(); err != nil {
+			return err
 		}
 	}
 	if c.source != &c.body {

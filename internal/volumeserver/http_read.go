@@ -46,6 +46,10 @@ func formatETag(checksum uint32) string {
 	return string(append(hex.AppendEncode(append(make([]byte, 0, 10), '"'), raw[:]), '"'))
 }
 
+func formatTime(unixSeconds int64) string {
+	return time.Unix(unixSeconds, 0).UTC().Format(http.TimeFormat)
+}
+
 func (s *Server) serveRead(w http.ResponseWriter, r *fileRequest) (int64, error) {
 	if err := s.buffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
 		return 0, err
@@ -99,7 +103,7 @@ func findContentType(ctx context.Context, file *replica.File) (string, error) {
 
 func setFileHeaders(header http.Header, r *fileRequest, file *replica.File, contentType string) {
 	values := []string{
-		contentType, formatETag(file.Info.Checksum), time.Unix(file.Info.ModifiedAt, 0).UTC().Format(http.TimeFormat),
+		contentType, formatETag(file.Info.Checksum), formatTime(file.Info.ModifiedAt),
 		formatDisposition(r, cmp.Or(r.pathName, file.Info.Name)),
 	}
 	header["Content-Type"], header["Etag"], header["Last-Modified"] = values[0:1:1], values[1:2:2], values[2:3:3]

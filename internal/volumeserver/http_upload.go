@@ -53,7 +53,7 @@ func (s *Server) serveUpload(w http.ResponseWriter, r *fileRequest) (int64, erro
 		return 0, err
 	}
 	etag := formatETag(info.Checksum)
-	w.Header()["Etag"] = []string{etag}
+	w.Header()["Etag"], w.Header()["Last-Modified"] = []string{etag}, []string{formatTime(info.ModifiedAt)}
 	reply := uploadReply{Name: info.Name, Size: info.Size, ETag: etag[1 : len(etag)-1], ContentType: info.ContentType}
 	if reply.Name == "" {
 		reply.Name = r.id.String()

@@ -27,6 +27,7 @@ type Server struct {
 	config      Config
 	auth        *auth.Authority
 	disks       []*storage.Disk
+	openErrors  map[string]error // Of the directories that are not in disks.
 	buffers     *bufferpool.Pool
 	manager     *replica.Manager
 	replicator  *replication.Replicator
@@ -66,6 +67,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 func (s *Server) openDisks(environment node.Environment) error {
 	storageMetrics := storage.NewMetrics(environment.Metrics)
 	directories := map[uint64]string{}
+	s.openErrors = map[string]error{}
 	var failures error
 	for _, directory := range s.config.Directories {
 		disk, err := storage.OpenDisk(storage.Options{
@@ -75,7 +77,7 @@ func (s *Server) openDisks(environment node.Environment) error {
 		})
 		if errors.Is(err, storage.ErrDiskFailed) {
 			// The server registers without it, as when a disk fails later.
-			failures = errors.Join(failures, err)
+			s.openErrors[directory], failures = err, errors.Join(failures, err)
 			continue
 		}
 		if err != nil {
