@@ -16,7 +16,7 @@ const (
 	operationMove
 	// operationCopy appends a record that changes no entry.
 	operationCopy
-	// operationDiscard frees a key without a record.
+	// operationDiscard frees a key without a record of it.
 	operationDiscard
 	// operationBarrier completes when all earlier requests are durable.
 	operationBarrier
@@ -169,6 +169,7 @@ func (b *batch) stage(q *request) error {
 		staged, err := b.findChange(q.key)
 		if err == nil && staged.next.state == stateStored {
 			b.changes[q.key] = change{previous: staged.previous}
+			b.ensureRecord()
 		}
 		return err
 	case operationCopy:
@@ -177,6 +178,15 @@ func (b *batch) stage(q *request) error {
 	default:
 		b.needsSync = true
 		return nil
+	}
+}
+
+// ensureRecord makes the batch extend the log, if there is space. Recovery trusts
+// the totals of a checkpoint that is at the end of the log.
+func (b *batch) ensureRecord() {
+	if b.length == 0 {
+		h, payload := encodeTombstones(nil)
+		_ = b.stageRecord(h, payload, forMaintenance)
 	}
 }
 

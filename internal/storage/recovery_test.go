@@ -329,3 +329,18 @@ func FuzzRecovery(f *testing.F) {
 		}
 	})
 }
+
+// A checkpoint syncs its entries, but not the totals that it writes after them.
+func TestDiscardedFileIsGarbageAfterAPowerLoss(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	r := openReplica(t, memory)
+	mustStore(t, r, 1, 10_000)
+	require.NoError(t, r.checkpoint())
+	require.NoError(t, memory.SyncDir(testDirectory))
+	require.NoError(t, r.Discard([]uint32{1}))
+	require.NoError(t, r.checkpoint())
+
+	recovered := openReplica(t, crashClone(memory, vfs.DropUnsynced))
+	requireReadError(t, recovered, 1, ErrNotFound)
+	require.Equal(t, r.GetStats(), recovered.GetStats())
+}
