@@ -54,7 +54,7 @@ type SubmitHandler struct {
 	// Assign returns one new file id.
 	Assign func(ctx context.Context) (Assignment, error)
 
-	activeCount atomic.Int32
+	activeCount, abandonedCount atomic.Int32
 }
 
 type uploadReply struct {
@@ -131,7 +131,11 @@ func (h *SubmitHandler) submitFile(w http.ResponseWriter, r *http.Request) (repl
 		if assignment, err = h.Assign(r.Context()); err != nil {
 			return reply, err
 		}
-		if reply, err = upload(r.Context(), assignment); !isRetryable(err) || body.isConsumed {
+		if reply, err = upload(r.Context(), assignment); !isRetryable(err) {
+			break
+		}
+		h.abandonID(s.scheme, assignment)
+		if body.isConsumed {
 			break
 		}
 	}

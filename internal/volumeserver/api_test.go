@@ -192,6 +192,21 @@ func TestUploadThatMayBePartialIsRefused(t *testing.T) {
 	c.a.beginRequest("PUT /"+id.String()+" HTTP/1.0\r\nContent-Length: 0\r\n\r\n").readResponse().expect(http.StatusCreated, `"size":0`)
 }
 
+// The commit of the first id arrives after its upload has timed out, and the client is given the second.
+func TestSubmitDeletesTheIDThatItAbandons(t *testing.T) {
+	c := startCluster(t)
+	releaseCommits := c.metadata.delayCalls("Commit")
+	defer releaseCommits()
+	submit := c.a.beginRequest("POST /submit HTTP/1.1\r\nHost: test\r\nContent-Length: 1\r\n\r\nx")
+	c.waitUntil("the second assign", func() bool { return c.metadata.getCallCount("Assign") >= 2 })
+	releaseCommits()
+	signer := fileid.NewSigner(testVolume, testSecret)
+	abandoned, saved := signer.Sign(0, 1), signer.Sign(1, 1)
+	submit.readResponse().expect(http.StatusCreated, saved.String())
+	c.waitUntil("the delete", func() bool { return c.b.manager.Get(testVolume).IsDeleted(abandoned.Key()) })
+	c.b.get(saved).expectContent([]byte("x"))
+}
+
 func TestUploadReplyHasTheModificationTime(t *testing.T) {
 	forEachSize(t, func(t *testing.T, size int) {
 		c := startCluster(t)

@@ -30,15 +30,14 @@ func openForm(body io.Reader, contentType string) (*formReader, error) {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "Content-Type %q has no multipart boundary", contentType)
 	}
 	parts := multipart.NewReader(&delimitedBody{body: body, closingDelimiter: "--" + boundary + "--"}, boundary)
-	var firstPart *multipart.Part
-	var firstValue []byte
+	var first *formReader
 	for partCount := 0; ; partCount++ {
 		part, err := parts.NextPart()
 		switch {
 		case err == io.EOF && partCount == 0:
 			return nil, rpc.Errorf(rpc.InvalidArgument, "the multipart body has no part")
 		case err == io.EOF && partCount == 1:
-			return &formReader{file: firstPart, content: bytes.NewReader(firstValue)}, nil
+			return first, nil
 		case err == io.EOF:
 			return nil, errAmbiguousForm
 		case err != nil:
@@ -46,12 +45,12 @@ func openForm(body io.Reader, contentType string) (*formReader, error) {
 		case part.FileName() != "":
 			return &formReader{parts: parts, file: part, content: part}, nil
 		case partCount == 0:
-			firstPart = part
-			if firstValue, err = io.ReadAll(io.LimitReader(part, maxFieldSize+1)); err != nil {
-				return nil, describeBodyError(err)
+			value, readErr := io.ReadAll(io.LimitReader(part, maxFieldSize+1))
+			if readErr != nil {
+				return nil, describeBodyError(readErr)
 			}
-			if len(firstValue) > maxFieldSize {
-				return &formReader{parts: parts, file: part, content: io.MultiReader(bytes.NewReader(firstValue), part)}, nil
+			if first = (&formReader{file: part, content: bytes.NewReader(value)}); len(value) > maxFieldSize {
+				return &formReader{parts: parts, file: part, content: io.MultiReader(first.content, part)}, nil
 			}
 		}
 	}
