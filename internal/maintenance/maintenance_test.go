@@ -47,6 +47,8 @@ type fixture struct {
 
 	mutex                    sync.Mutex
 	committed, deleted, held storage.Bitmap
+	// laggingStates, if set, is what LoadStates returns.
+	laggingStates atomic.Pointer[protocol.GetFileStatesResponse]
 }
 
 func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
@@ -81,6 +83,9 @@ func (f *fixture) FinishCompaction(grant uint64) { f.finishedGrant.Store(grant) 
 
 func (f *fixture) LoadStates(context.Context) (*protocol.GetFileStatesResponse, error) {
 	f.loadCount.Add(1)
+	if states := f.laggingStates.Load(); states != nil {
+		return states, nil
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return &protocol.GetFileStatesResponse{
@@ -231,6 +236,34 @@ func TestUncommittedFileIsDiscardedOnlyAfterTheSealIsFinal(t *testing.T) {
 		require.Greater(t, f.store.GetStats().GarbageBytes, int64(testFileSize))
 		_, err := f.store.Stat(3)
 		require.ErrorIs(t, err, storage.ErrNotFound)
+	})
+}
+
+// The server knows that the seal is final, but gets its bitmap from a node that
+// has applied only the seal, and not a commit that was acknowledged after it.
+func TestBitmapOfALaggingNodeDiscardsNoSavedFile(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.saveFiles(0, 2)
+		f.storeFiles(2, 4)
+		f.addKeys(&f.deleted, 0, 1)
+		f.setState(protocol.VolumeState_VOLUME_STATE_SEALING)
+		states, err := f.LoadStates(t.Context())
+		require.NoError(t, err)
+		f.laggingStates.Store(states)
+
+		f.addKeys(&f.committed, 2, 3)
+		f.setState(protocol.VolumeState_VOLUME_STATE_SEALED)
+		f.grantCompaction(3)
+		advanceTime(time.Minute)
+		require.EqualValues(t, 1, f.finishedGrant.Load())
+		require.Equal(t, 3, f.store.GetStats().FileCount, "only the deleted file may be removed")
+
+		f.laggingStates.Store(nil)
+		advanceTime(2 * idleInterval)
+		_, err = f.store.Stat(3)
+		require.ErrorIs(t, err, storage.ErrNotFound)
+		require.Equal(t, 2, f.store.GetStats().FileCount)
+		require.Zero(t, f.fetchCount.Load(), "the saved file must have kept its copy")
 	})
 }
 

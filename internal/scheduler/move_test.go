@@ -88,6 +88,29 @@ func TestLastKnownHoldersAreNotRemoved(t *testing.T) {
 	require.Equal(t, []string{"REMOVE_REPLICA", "REMOVE_REPLICA"}, f.settle(volume))
 }
 
+// The target has every file that this node knows of, but a commit in a slot after the seal is still to be applied.
+func TestSourceStaysUntilTheTargetHasACommitThatFollowsTheSeal(t *testing.T) {
+	f := newFixture(t, 4)
+	volume := f.CreateVolume(volumeSize, 1, 2, 3)
+	f.Hold(volume, 3, f.Save(volume, 2)...)
+	f.ReportSize(volume, volumeSize, 0)
+	lateKey, commit := f.Grant(volume, 1), new(metadata.CommitFiles)
+	f.Change(volume, metadata.VolumeChange_SEAL, 0)
+	target := f.StartMove(volume, 1, 4)
+	f.copyFiles(volume, target)
+	require.NotContains(t, f.settle(volume), "REMOVE_REPLICA")
+	require.Equal(t, metadata.Sealing, f.Volume(volume).State)
+
+	commit.Add(volume, lateKey, 1, 2)
+	f.Apply(commit)
+	f.Hold(volume, 3, lateKey)
+	f.Finalize()
+	require.NotContains(t, f.settle(volume), "REMOVE_REPLICA")
+	f.Hold(volume, target, lateKey)
+	require.Contains(t, f.settle(volume), "REMOVE_REPLICA")
+	require.Equal(t, []uint32{2, 3, 4}, f.ListServers(volume))
+}
+
 func TestSourceStaysWhileTheTargetReportsMissingFiles(t *testing.T) {
 	f := newFixture(t, 4)
 	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
