@@ -144,6 +144,8 @@ func TestFailedDiskLeavesTheOtherInService(t *testing.T) {
 		c.metadata.update(func() { isRegistered = len(c.metadata.servers[0].Disks) == 1 })
 		return isRegistered
 	})
+	// A disk that fails during a heartbeat keeps its replicas open until the next one.
+	c.waitUntil("a closed replica", func() bool { return c.a.manager.Get(testVolume) == nil })
 	c.a.get(id).expect(http.StatusTemporaryRedirect, "")
 	c.a.send(http.MethodGet, "status", nil).expect(http.StatusOK, "input/output error")
 
@@ -185,8 +187,10 @@ func TestStalledStreamsLeaveMemoryForSmallRequests(t *testing.T) {
 }
 
 func TestOverloadIsRefusedWithinTheMemoryLimit(t *testing.T) {
-	const limit, size = 1 << 20, 100 << 10
+	// Encoding megabytes under the race detector can delay the pings past their timeouts.
+	const limit, size = 64 << 10, 6 << 10
 	c := startCluster(t, func(config *Config) { config.MemoryLimit = limit })
+	content := makeContent(1, size)
 	gate := make(chan struct{})
 	for _, server := range c.replicas {
 		server.disk.SetHook(func(operation vfs.Operation, _ string) error {
@@ -198,7 +202,7 @@ func TestOverloadIsRefusedWithinTheMemoryLimit(t *testing.T) {
 	}
 	var outcomes []<-chan error
 	for range 40 {
-		outcomes = append(outcomes, c.a.startPut(c.assign(), makeContent(1, size)))
+		outcomes = append(outcomes, c.a.startPut(c.assign(), content))
 	}
 	refusal := <-outcomes[39]
 	usedBytes := c.a.buffers.GetUsedBytes()
