@@ -2,7 +2,7 @@ SEEDS ?= 100000
 SEED ?= 1
 
 .PHONY: simulate
-simulate: ## Run SEEDS seeds of the log simulator (100,000 take about 70 CPU minutes)
+simulate: ## Run SEEDS seeds of the log simulator (100,000 take about an hour of CPU time)
 	go test ./internal/simulator -run TestSeeds -v -timeout 0 -seeds $(SEEDS) -first-seed $(SEED)
 
 .PHONY: simulate-seed
