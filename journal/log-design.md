@@ -75,6 +75,4 @@ skip only up to half a window above its own applied index would prevent that, bu
 ordered commands until it is revoked. Clients hedge across nodes, so we kept the cost at the node that has the problem.
 
 An ordered command on an idle log costs two fsyncs in a row: the skips that it causes arrive while its own write is in progress.
-Holding that write for up to 400 µs, until the skips are there, lowered the median latency of single ordered commands from 1.94–2.01 ms
-to 1.56–1.79 ms in a trial on five processes. It is not in the code: uploads do not wait for ordered commands, and it adds a
-timer to the path of every vote.
+[log-speed.md](log-speed.md) has a trial that holds the write until they have arrived.
