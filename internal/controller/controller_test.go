@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
-	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
 func TestRacingControllersCreateEachVolumeOnce(t *testing.T) {
@@ -92,6 +91,35 @@ func TestLongPartitionMovesNoData(t *testing.T) {
 	require.Zero(t, s.countAddedReplicas())
 }
 
+// Small disks are soon reserved in full, by writable volumes that stay empty.
+func TestEmptyWritableVolumesDoNotBlockRepair(t *testing.T) {
+	for serverCount := 4; serverCount <= 6; serverCount++ {
+		s := newSimulation(t, 0)
+		s.AddServers(serverCount, 16*filesPerVolume*fileSize)
+		s.addSealedVolumes(8)
+		s.unreachable[1] = true
+		s.runFor(gracePeriod + 6*assignLifetime)
+		require.Zero(t, s.countReplicas(1), "%d servers", serverCount)
+		require.NotEmpty(t, s.WritableVolumes())
+
+		nextVolume := s.NextVolumeID()
+		s.runFor(assignLifetime)
+		require.Equal(t, nextVolume, s.NextVolumeID(), "an idle cluster of %d servers creates volumes", serverCount)
+	}
+}
+
+// Replaced servers stay registered until an operator removes them.
+func TestReplacedServersDoNotLookLikeAPartition(t *testing.T) {
+	s := newSimulation(t, 4)
+	s.addSealedVolumes(4)
+	for server := uint32(1); server <= 5; server++ {
+		s.unreachable[server] = true
+		s.runFor(gracePeriod + 4*assignLifetime)
+		require.Zero(t, s.countReplicas(server), "server %d", server)
+		s.AddServers(1, diskSize)
+	}
+}
+
 func TestNewControllersResumeUnfinishedWork(t *testing.T) {
 	s := newSimulation(t, 4)
 	volume := s.fillVolumes(1)[0]
@@ -115,7 +143,7 @@ func TestQueueKeepsTheEarliestDueTime(t *testing.T) {
 func TestOutOfSpaceIsReported(t *testing.T) {
 	s := newSimulation(t, 3)
 	require.False(t, s.controllers[0].IsOutOfSpace())
-	s.Heartbeat(&protocol.HeartbeatRequest{Server: 1, Disks: []*protocol.DiskStatus{{Disk: 1}}})
+	s.fullServer = 1
 	s.runFor(roundPeriod)
 	require.True(t, s.controllers[0].IsOutOfSpace())
 }

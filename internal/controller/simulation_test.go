@@ -35,6 +35,7 @@ type simulation struct {
 	registry    *prometheus.Registry // of the first controller
 	now         time.Time
 	unreachable map[uint32]bool
+	fullServer  uint32 // its disk was filled by another program
 	replicas    map[[2]uint32]*replicaModel
 }
 
@@ -79,12 +80,34 @@ func (s *simulation) runFor(duration time.Duration) {
 				}
 			}
 		}
+		s.reportFreeBytes()
 		var rounds sync.WaitGroup
 		for _, controller := range s.controllers {
 			rounds.Go(func() { controller.runRound(s.t.Context(), s.now) })
 		}
 		rounds.Wait()
 		s.Finalize()
+	}
+}
+
+// reportFreeBytes reports the space that the replicas leave on the disk of each reachable server.
+func (s *simulation) reportFreeBytes() {
+	for _, server := range s.Servers() {
+		disk := server.Disks[len(server.Disks)-1]
+		freeBytes := disk.CapacityBytes
+		for _, volume := range s.controllers[0].listServerVolumes(server.ID) {
+			for _, replica := range volume.Replicas {
+				if model := s.replicas[[2]uint32{volume.ID, replica.ID}]; replica.Disk == disk.ID && model != nil {
+					freeBytes -= min(freeBytes, model.reported.SizeBytes)
+				}
+			}
+		}
+		if server.ID == s.fullServer {
+			freeBytes = 0
+		}
+		if !s.unreachable[server.ID] {
+			s.Heartbeat(&protocol.HeartbeatRequest{Server: server.ID, Disks: []*protocol.DiskStatus{{Disk: disk.ID, FreeBytes: freeBytes}}})
+		}
 	}
 }
 

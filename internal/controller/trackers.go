@@ -28,11 +28,13 @@ func newHealthTracker(isReachable func(server uint32) bool, gracePeriod time.Dur
 
 // update advances the grace periods. They restart while most servers look
 // unreachable: the cause is then a partition or this node, and copying would
-// only add load when it ends.
+// only add load when it ends. An unreachable server without replicas does not
+// count, or the servers that were replaced over the years would stop all repair.
 func (h *healthTracker) update(servers []*metadata.Server, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	unreachableSince := make(map[uint32]time.Time)
+	replacedCount := 0
 	for _, server := range servers {
 		if !h.isReachable(server.ID) {
 			since, found := h.unreachableSince[server.ID]
@@ -40,9 +42,12 @@ func (h *healthTracker) update(servers []*metadata.Server, now time.Time) {
 				since = now
 			}
 			unreachableSince[server.ID] = since
+			if server.CountReplicas() == 0 {
+				replacedCount++
+			}
 		}
 	}
-	if len(unreachableSince) > len(servers)/2 {
+	if len(unreachableSince)-replacedCount > (len(servers)-replacedCount)/2 {
 		clear(unreachableSince)
 	}
 	h.now, h.unreachableSince = now, unreachableSince

@@ -888,8 +888,11 @@ type Placement struct {
 	Disk   uint64                 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The reservation fails unless it leaves this many bytes of the disk unreserved.
 	HeadroomBytes uint64 `protobuf:"varint,3,opt,name=headroom_bytes,json=headroomBytes,proto3" json:"headroom_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// This many reserved bytes count as unreserved: a move may take the space that
+	// writable volumes have not used yet.
+	OvercommitBytes uint64 `protobuf:"varint,4,opt,name=overcommit_bytes,json=overcommitBytes,proto3" json:"overcommit_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -939,6 +942,13 @@ func (x *Placement) GetDisk() uint64 {
 func (x *Placement) GetHeadroomBytes() uint64 {
 	if x != nil {
 		return x.HeadroomBytes
+	}
+	return 0
+}
+
+func (x *Placement) GetOvercommitBytes() uint64 {
+	if x != nil {
+		return x.OvercommitBytes
 	}
 	return 0
 }
@@ -1314,11 +1324,12 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\tNewVolume\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12(\n" +
 	"\x10size_limit_bytes\x18\x02 \x01(\x04R\x0esizeLimitBytes\x126\n" +
-	"\breplicas\x18\x03 \x03(\v2\x1a.smalti.metadata.PlacementR\breplicas\"^\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1a.smalti.metadata.PlacementR\breplicas\"\x89\x01\n" +
 	"\tPlacement\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12%\n" +
-	"\x0eheadroom_bytes\x18\x03 \x01(\x04R\rheadroomBytes\"I\n" +
+	"\x0eheadroom_bytes\x18\x03 \x01(\x04R\rheadroomBytes\x12)\n" +
+	"\x10overcommit_bytes\x18\x04 \x01(\x04R\x0fovercommitBytes\"I\n" +
 	"\x0eGrantKeyRanges\x127\n" +
 	"\brequests\x18\x01 \x03(\v2\x1b.smalti.metadata.KeyRequestR\brequests\"W\n" +
 	"\n" +

@@ -867,6 +867,11 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OvercommitBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OvercommitBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HeadroomBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeadroomBytes))
 		i--
@@ -1522,6 +1527,9 @@ func (m *Placement) SizeVT() (n int) {
 	}
 	if m.HeadroomBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeadroomBytes))
+	}
+	if m.OvercommitBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OvercommitBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3570,6 +3578,25 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeadroomBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OvercommitBytes", wireType)
+			}
+			m.OvercommitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OvercommitBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6128,6 +6155,25 @@ func (m *Placement) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeadroomBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OvercommitBytes", wireType)
+			}
+			m.OvercommitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OvercommitBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

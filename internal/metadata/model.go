@@ -164,6 +164,17 @@ func (s *Server) HasDisk(id uint64) bool {
 	return disk != nil && !disk.Missing
 }
 
+// CountReplicas returns the number of replicas on all disks. The receiver may be nil.
+func (s *Server) CountReplicas() (replicaCount int) {
+	if s == nil {
+		return 0
+	}
+	for _, disk := range s.Disks {
+		replicaCount += disk.ReplicaCount
+	}
+	return replicaCount
+}
+
 // ReplicaDigest returns the HeartbeatRequest.ReplicaDigest of an up-to-date server.
 func (s *Server) ReplicaDigest() (digest uint64) {
 	for _, disk := range s.Disks {

@@ -57,7 +57,8 @@ func (t transition) appendReplica(volume *Volume, target *Placement, replica Rep
 			return newInvalidError("server %d already has replica %d of volume %d", server.ID, other.ID, volume.ID)
 		}
 	}
-	if disk := server.FindDisk(target.Disk); disk.ReservedBytes+replica.ReservedBytes+target.HeadroomBytes > disk.CapacityBytes {
+	disk := server.FindDisk(target.Disk)
+	if disk.ReservedBytes+replica.ReservedBytes+target.HeadroomBytes > disk.CapacityBytes+target.OvercommitBytes {
 		return fmt.Errorf("reserve %d bytes on disk %016x of server %d: %w", replica.ReservedBytes, disk.ID, server.ID, ErrNoSpace)
 	}
 	replica.ID, replica.Server, replica.Disk = volume.NextReplica, server.ID, target.Disk

@@ -172,20 +172,10 @@ func (s *Server) requestsFullReport(call heartbeatCall, changes *protocol.SyncRe
 	if !s.reports.isDue(time.Now(), request.Server, reportProgress{
 		// While a change is on its way to the server, the digests are expected to differ.
 		digestDiffers: server != nil && server.ReplicaDigest() != request.ReplicaDigest && len(changes.Volumes) == 0 && !changes.Reset_,
-		statusCount:   len(request.Replicas) + call.deferredCount, replicaCount: countReplicas(server),
+		statusCount:   len(request.Replicas) + call.deferredCount, replicaCount: server.CountReplicas(),
 	}) {
 		return false
 	}
 	s.metrics.fullReports.Inc()
 	return true
-}
-
-func countReplicas(server *metadata.Server) (replicaCount int) {
-	if server == nil {
-		return 0
-	}
-	for _, disk := range server.Disks {
-		replicaCount += disk.ReplicaCount
-	}
-	return replicaCount
 }

@@ -95,7 +95,7 @@ func (s *Server) serveTopology(w http.ResponseWriter, r *http.Request) error {
 	for _, server := range s.state.Servers() {
 		node := dataNode{
 			URL: server.Location.Address, PublicURL: server.Location.PublicAddress,
-			Volumes: countReplicas(server), Reachable: s.liveness.IsReachable(server.ID),
+			Volumes: server.CountReplicas(), Reachable: s.liveness.IsReachable(server.ID),
 		}
 		freeCount := s.countFreeVolumes(server)
 		node.Max = uint64(node.Volumes) + freeCount

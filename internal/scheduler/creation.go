@@ -22,7 +22,7 @@ const (
 // isFull reports whether a writable volume has run out of bytes, keys or disk space.
 func (p *Planner) isFull(status metadata.VolumeStatus) bool {
 	for _, replica := range status.Replicas {
-		if d := p.getDisk(replica); d.isAvailable() && d.freeBytes < d.headroomBytes/2 {
+		if p.getDisk(replica).isNearlyFull() {
 			return true
 		}
 	}
@@ -61,7 +61,11 @@ func (p *Planner) PlanCreations(spareCount int) *metadata.CreateVolumes {
 			healthyCount++
 		} else if len(disks) == metadata.ReplicaCount-1 && usableCount < targetCount {
 			// Two replicas can save files. The third catches up when it returns.
-			disks = p.chooseCopyset(p.chooseCopyset(disks, Unreachable), Dead)
+			disks = p.chooseCopyset(disks, Unreachable)
+			// A replica on a dead server moves at once if it can, which drains the volume.
+			if usableCount == 0 || !p.hasMoveTarget(disks) {
+				disks = p.chooseCopyset(disks, Dead)
+			}
 		}
 		if len(disks) < metadata.ReplicaCount {
 			break
@@ -97,6 +101,11 @@ func (p *Planner) IsOutOfSpace() bool {
 	return len(p.writable) == 0 && !canPlace((*disk).canTakeVolume) && canPlace((*disk).isInService)
 }
 
+// hasMoveTarget reports whether an empty replica could move to a disk beside peers.
+func (p *Planner) hasMoveTarget(peers []*disk) bool {
+	return len(p.extendCopyset(peers, func(d *disk) bool { return d.canTakeMove(0) })) > len(peers)
+}
+
 // chooseCopyset extends disks with disks of the given health that have room.
 func (p *Planner) chooseCopyset(disks []*disk, health Health) []*disk {
 	return p.extendCopyset(disks, func(d *disk) bool { return d.health == health && d.canTakeVolume() })
@@ -125,6 +134,7 @@ func reserveVolume(disks []*disk) *metadata.NewVolume {
 	for _, d := range disks {
 		d.writableCount++
 		d.writableBytes += volume.SizeLimitBytes
+		d.pendingUploadBytes += volume.SizeLimitBytes
 		volume.Replicas = append(volume.Replicas, d.reserve(volume.SizeLimitBytes))
 	}
 	return volume

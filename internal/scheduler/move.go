@@ -47,8 +47,9 @@ func (v *volumePlanner) planMoves() {
 // isTargetUnusable reports whether a move cannot complete. A server opens one
 // replica of a volume, so that includes a missing disk's return beside its replacement.
 func (v *volumePlanner) isTargetUnusable(target metadata.Replica) bool {
-	source := *v.FindReplica(target.Replaces)
-	return v.getDisk(target).isEvacuated() || source.Server == target.Server && v.getDisk(source).isAvailable()
+	source, d := *v.FindReplica(target.Replaces), v.getDisk(target)
+	isOutOfSpace := d.isAvailable() && d.freeBytes < min(d.headroomBytes/2, d.pendingCopyBytes) && v.state.CountUnheldFiles(v.ID, target.ID) > 0
+	return d.isEvacuated() || isOutOfSpace || source.Server == target.Server && v.getDisk(source).isAvailable()
 }
 
 // isIntact reports whether a replica is available and has every live file, both
@@ -117,7 +118,7 @@ func (v *volumePlanner) startMove(source metadata.Replica, candidates []*disk, i
 		return false
 	}
 	isEligible := func(d *disk) bool {
-		return d.health == Reachable && d.getAvailableBytes() > sizeBytes &&
+		return d.canTakeMove(sizeBytes) &&
 			(v.unlimited || d.arrivals.admits(sizeBytes, largeCopiesPerDisk, smallJobBytesPerDisk)) &&
 			!v.hasReplicaOn(d.server) && (isAcceptable == nil || isAcceptable(d))
 	}
@@ -128,9 +129,10 @@ func (v *volumePlanner) startMove(source metadata.Replica, candidates []*disk, i
 	v.moveCount++
 	sourceDisk.departures.add(source.ReservedBytes)
 	target.arrivals.add(sizeBytes)
-	v.addChange(&metadata.VolumeChange{
-		Action: metadata.VolumeChange_ADD_REPLICA, Replica: source.ID, SizeBytes: sizeBytes, Target: target.reserve(sizeBytes),
-	})
+	target.pendingCopyBytes += sizeBytes
+	placement := target.reserve(sizeBytes)
+	placement.OvercommitBytes = target.pendingUploadBytes
+	v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_ADD_REPLICA, Replica: source.ID, SizeBytes: sizeBytes, Target: placement})
 	return true
 }
 

@@ -67,8 +67,8 @@ type disk struct {
 	// sizeLimitBytes is the size limit of the largest new volume.
 	sizeLimitBytes, headroomBytes uint64
 	freeBytes                     uint64
-	// promisedBytes are reserved for data that has not been written yet.
-	promisedBytes uint64
+	// These bytes are reserved but not written yet: by moves, and by writable volumes.
+	pendingCopyBytes, pendingUploadBytes uint64
 	// writableBytes are reserved by writable volumes.
 	writableBytes uint64
 	writableCount int
@@ -106,14 +106,15 @@ func NewPlanner(config Config, state *metadata.State, getHealth func(server uint
 	p.addDisks(getHealth)
 	random.Shuffle(len(p.disks), func(i, j int) { p.disks[i], p.disks[j] = p.disks[j], p.disks[i] })
 	p.level = numberDomains(p.disks)
-	for _, volume := range state.WritableVolumes() {
-		if status, found := state.GetVolumeStatus(volume.ID); found {
-			p.addWritableVolume(status)
-		}
-	}
+	// Jobs come first, because isFull depends on the pending copies.
 	for _, volume := range state.BusyVolumes() {
 		if status, found := state.GetVolumeStatus(volume.ID); found {
 			p.addJobs(status)
+		}
+	}
+	for _, volume := range state.WritableVolumes() {
+		if status, found := state.GetVolumeStatus(volume.ID); found {
+			p.addWritableVolume(status)
 		}
 	}
 	return p
@@ -162,7 +163,7 @@ func (p *Planner) addWritableVolume(status metadata.VolumeStatus) {
 		d.writableBytes += replica.ReservedBytes
 		if !full {
 			d.writableCount++
-			d.promisedBytes += subtractOrZero(replica.ReservedBytes, status.Statuses[index].SizeBytes)
+			d.pendingUploadBytes += subtractOrZero(replica.ReservedBytes, status.Statuses[index].SizeBytes)
 		}
 	}
 }
@@ -181,7 +182,7 @@ func (p *Planner) addJobs(status metadata.VolumeStatus) {
 		// A move that has copied everything only waits for the seal.
 		if status.State == metadata.Sealed || p.state.CountUnheldFiles(status.ID, replica.ID) > 0 {
 			d.arrivals.add(replica.ReservedBytes)
-			d.promisedBytes += subtractOrZero(replica.ReservedBytes, sizeBytes)
+			d.pendingCopyBytes += subtractOrZero(replica.ReservedBytes, sizeBytes)
 		}
 	}
 }
@@ -236,12 +237,28 @@ func (d *disk) isAvailable() bool { return d.health == Reachable && !d.Missing }
 func (d *disk) isInService() bool { return !d.Missing && !d.Draining }
 func (d *disk) isEvacuated() bool { return d.health == Dead || !d.isInService() }
 
-// getAvailableBytes returns the largest reservation that the disk can take. The
-// reported free space also counts, because other programs may use the disk and
-// a volume may outgrow its reservation.
+// getBytesAvailableForMove returns the size of the largest replica that can move
+// to the disk. Moves have priority over uploads that may never arrive: isFull
+// drains the writable volumes before they take the space of a copy. The reported
+// free space also counts, because other programs may use the disk and a volume
+// may outgrow its reservation.
+func (d *disk) getBytesAvailableForMove() uint64 {
+	unreserved := subtractOrZero(d.CapacityBytes+d.pendingUploadBytes, d.ReservedBytes)
+	return subtractOrZero(min(unreserved, subtractOrZero(d.freeBytes, d.pendingCopyBytes)), d.headroomBytes)
+}
+
+// getAvailableBytes returns the largest reservation of a new volume.
 func (d *disk) getAvailableBytes() uint64 {
-	unreserved := subtractOrZero(d.CapacityBytes, d.ReservedBytes)
-	return subtractOrZero(min(unreserved, subtractOrZero(d.freeBytes, d.promisedBytes)), d.headroomBytes)
+	return subtractOrZero(d.getBytesAvailableForMove(), d.pendingUploadBytes)
+}
+
+// isNearlyFull reports whether the disk has no space for uploads once its pending copies are written.
+func (d *disk) isNearlyFull() bool {
+	return d.isAvailable() && d.freeBytes < d.pendingCopyBytes+d.headroomBytes/2
+}
+
+func (d *disk) canTakeMove(sizeBytes uint64) bool {
+	return d.health == Reachable && d.getBytesAvailableForMove() > sizeBytes
 }
 
 // canTakeVolume reports whether a new volume of a useful size fits.
@@ -256,7 +273,6 @@ func (d *disk) getUtilization() float64 {
 // reserve charges a new replica to the disk.
 func (d *disk) reserve(sizeBytes uint64) *metadata.Placement {
 	d.ReservedBytes += sizeBytes
-	d.promisedBytes += sizeBytes
 	return &metadata.Placement{Server: d.server.ID, Disk: d.ID, HeadroomBytes: d.headroomBytes}
 }
 
