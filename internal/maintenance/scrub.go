@@ -62,15 +62,15 @@ func (s *Service) scrub(t *task) error {
 		// Damaged index entries are not listed. Reconciliation finds their files absent.
 		s.update(func() { r.request(time.Now()) })
 	}
-	unpaidBytes := fileCost
-	pay := func(byteCount int) (err error) {
-		if unpaidBytes += byteCount; unpaidBytes >= scrubStepBytes {
-			err, unpaidBytes = t.limits.scrubRate.wait(t.ctx, unpaidBytes), 0
+	unthrottledBytes := fileCost
+	throttle := func(byteCount int) (err error) {
+		if unthrottledBytes += byteCount; unthrottledBytes >= scrubStepBytes {
+			err, unthrottledBytes = t.limits.scrubRate.wait(t.ctx, unthrottledBytes), 0
 		}
 		return err
 	}
 	for key := range stored.Keys() {
-		switch err := s.verifyFile(store, key, pay); {
+		switch err := s.verifyFile(store, key, throttle); {
 		case errors.Is(err, storage.ErrCorrupt):
 			s.metrics.scrubErrors.Inc()
 			s.logger.Error("scrub found a corrupt copy", "error", err)
@@ -86,11 +86,11 @@ func (s *Service) scrub(t *task) error {
 			return err
 		}
 	}
-	return t.limits.scrubRate.wait(t.ctx, unpaidBytes)
+	return t.limits.scrubRate.wait(t.ctx, unthrottledBytes)
 }
 
-func (s *Service) verifyFile(store *storage.Replica, key uint32, pay func(byteCount int) error) error {
-	if err := pay(fileCost); err != nil {
+func (s *Service) verifyFile(store *storage.Replica, key uint32, throttle func(byteCount int) error) error {
+	if err := throttle(fileCost); err != nil {
 		return err
 	}
 	reader, err := store.Open(key)
@@ -101,7 +101,7 @@ func (s *Service) verifyFile(store *storage.Replica, key uint32, pay func(byteCo
 	for offset, size := int64(0), reader.Info().Size; offset < size; {
 		content, err := reader.Next(offset, size-offset)
 		if err == nil {
-			err = pay(len(content))
+			err = throttle(len(content))
 		}
 		if err != nil {
 			return err

@@ -42,11 +42,13 @@ type Version struct {
 	Registration, Sequence uint64
 }
 
-func getVersion(heartbeat *protocol.HeartbeatRequest) Version {
+// GetVersion returns the version of heartbeat, which may be nil.
+func GetVersion(heartbeat *protocol.HeartbeatRequest) Version {
 	return Version{heartbeat.GetRegistration(), heartbeat.GetSequence()}
 }
 
-func (v Version) isAfter(other Version) bool {
+// IsAfter reports whether v is newer than other.
+func (v Version) IsAfter(other Version) bool {
 	return cmp.Or(cmp.Compare(v.Registration, other.Registration), cmp.Compare(v.Sequence, other.Sequence)) > 0
 }
 
@@ -137,8 +139,8 @@ func (c *contents) reportHeld(report *ReportHeld) {
 }
 
 func (c *contents) joinHeartbeat(heartbeat *protocol.HeartbeatRequest) {
-	version := getVersion(heartbeat)
-	if server := c.touchServer(heartbeat.Server); version.isAfter(getVersion(server.heartbeat.Load())) {
+	version := GetVersion(heartbeat)
+	if server := c.touchServer(heartbeat.Server); version.IsAfter(GetVersion(server.heartbeat.Load())) {
 		server.heartbeat.Store(copyHeartbeat(heartbeat, nil))
 	}
 	// Each replica has its own version: an older heartbeat may carry a change
@@ -146,7 +148,7 @@ func (c *contents) joinHeartbeat(heartbeat *protocol.HeartbeatRequest) {
 	for _, status := range heartbeat.Replicas {
 		entry := c.touchVolume(status.Volume, volumePart)
 		entry.mutex.Lock()
-		if replica := entry.ensureReplica(status.Replica); version.isAfter(replica.report.Version) {
+		if replica := entry.ensureReplica(status.Replica); version.IsAfter(replica.report.Version) {
 			replica.report = ReplicaReport{
 				Version: version, SizeBytes: status.SizeBytes, GarbageBytes: status.GarbageBytes,
 				FinishedCompactionGrant: status.FinishedCompactionGrant,

@@ -10,11 +10,6 @@ import (
 // Index returns the slot up to which every command is applied.
 func (s *State) Index() uint64 { return s.current.Load().index.Load() }
 
-// OrderedVersion returns a local counter that grows whenever a volume gets a
-// new epoch, a server changes or a snapshot is installed. A cache of ordered
-// state is current if this value was read before it was built and is unchanged.
-func (s *State) OrderedVersion() uint64 { return s.orderedVersion.Load() }
-
 // NextVolumeID returns the id that the next created volume gets.
 func (s *State) NextVolumeID() uint32 { return s.current.Load().nextVolume.Load() }
 

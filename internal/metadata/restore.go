@@ -68,7 +68,6 @@ func (r *restorer) Install(index uint64, commutative iter.Seq2[uint64, []byte]) 
 	}
 	r.index.Store(index)
 	r.state.current.Store(r.contents)
-	r.state.orderedVersion.Add(1)
 	for _, observer := range r.state.observers {
 		if observer.Restored != nil {
 			observer.Restored(index)

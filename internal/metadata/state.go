@@ -15,8 +15,7 @@ type State struct {
 	window    uint64
 	observers []Observer
 	// current is replaced as a whole when a snapshot is installed.
-	current        atomic.Pointer[contents]
-	orderedVersion atomic.Uint64
+	current atomic.Pointer[contents]
 }
 
 var _ replog.StateMachine = (*State)(nil)

@@ -31,7 +31,6 @@ func (t transition) publishVolume(previous, current *Volume) {
 	}
 	t.updateDiskUsage(previous, current)
 	t.updateIndexes(id, previous, current)
-	t.state.orderedVersion.Add(1)
 	for _, observer := range t.state.observers {
 		if observer.VolumeChanged != nil {
 			observer.VolumeChanged(t.slot, previous, current)
@@ -91,7 +90,6 @@ func (t transition) updateIndexes(id uint32, previous, current *Volume) {
 
 func (t transition) publishServer(server *Server) {
 	t.touchServer(server.ID).ordered.Store(server)
-	t.state.orderedVersion.Add(1)
 	for _, observer := range t.state.observers {
 		if observer.ServerChanged != nil {
 			observer.ServerChanged(t.slot, server)

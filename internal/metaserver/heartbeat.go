@@ -1,7 +1,6 @@
 package metaserver
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -59,8 +58,7 @@ func (q *heartbeatQueue) add(call heartbeatCall) (superseded heartbeatCall, foun
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	superseded, found = q.calls[call.request.Server]
-	if found && cmp.Or(cmp.Compare(call.request.Registration, superseded.request.Registration),
-		cmp.Compare(call.request.Sequence, superseded.request.Sequence)) < 0 {
+	if found && metadata.GetVersion(superseded.request).IsAfter(metadata.GetVersion(call.request)) {
 		return call, true
 	}
 	q.calls[call.request.Server] = call

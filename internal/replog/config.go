@@ -11,7 +11,7 @@ import (
 )
 
 // DefaultWindow is the default of Config.Window: several seconds of slots at peak traffic.
-const DefaultWindow = 1 << 18
+const DefaultWindow = uint64(consensus.DefaultWindow)
 
 const formatVersion = 1
 

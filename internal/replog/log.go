@@ -105,9 +105,6 @@ func Open(config Config, machine StateMachine) (*Log, error) {
 	return l, nil
 }
 
-// ProcessID returns the id that ApplyOrdered receives with the commands of this process.
-func (l *Log) ProcessID() ProcessID { return l.node.config.Process }
-
 // AppliedIndex returns the slot up to which all slots are applied.
 func (l *Log) AppliedIndex() uint64 { return l.appliedIndex.Load() }
 
@@ -125,26 +122,6 @@ func (l *Log) StartRead(done func(*ReadRound, error)) {
 	}
 }
 
-// StartWait calls done once all slots up to index are applied, or with ErrUnavailable after
-// RequestTimeout.
-func (l *Log) StartWait(index uint64, done func(error)) {
-	l.startWait(waitRequest{index: index, done: done})
-}
-
-// StartWaitSlots is like StartWait for slots alone. A slot without ordered commands is applied as
-// soon as it is chosen, so this wait does not depend on the lanes of silent nodes.
-func (l *Log) StartWaitSlots(slots []uint64, done func(error)) {
-	l.startWait(waitRequest{index: findHighestSlot(slots), slots: slots, done: done})
-}
-
-func (l *Log) startWait(wait waitRequest) {
-	if wait.index <= l.AppliedIndex() {
-		wait.done(nil)
-	} else if err := push(&l.inbox, &l.inbox.waits, wait); err != nil {
-		wait.done(err)
-	}
-}
-
 // Propose is the blocking form of StartProposal. The end of ctx does not withdraw proposal.
 func (l *Log) Propose(ctx context.Context, proposal Proposal) (Result, error) {
 	return awaitCallback(ctx, func(done func(Result, error)) { l.StartProposal(proposal, done) })
@@ -153,12 +130,14 @@ func (l *Log) Propose(ctx context.Context, proposal Proposal) (Result, error) {
 // Read is the blocking form of StartRead.
 func (l *Log) Read(ctx context.Context) (*ReadRound, error) { return awaitCallback(ctx, l.StartRead) }
 
-// WaitApplied is the blocking form of StartWait.
+// WaitApplied returns once all slots up to index are applied, or with ErrUnavailable after
+// RequestTimeout.
 func (l *Log) WaitApplied(ctx context.Context, index uint64) error {
 	return l.wait(ctx, index, nil)
 }
 
-// WaitSlots is the blocking form of StartWaitSlots.
+// WaitSlots is like WaitApplied for slots alone. A slot without ordered commands is applied as
+// soon as it is chosen, so this wait does not depend on the lanes of silent nodes.
 func (l *Log) WaitSlots(ctx context.Context, slots []uint64) error {
 	return l.wait(ctx, findHighestSlot(slots), slots)
 }
@@ -168,7 +147,10 @@ func (l *Log) wait(ctx context.Context, index uint64, slots []uint64) error {
 		return nil
 	}
 	_, err := awaitCallback(ctx, func(done func(struct{}, error)) {
-		l.startWait(waitRequest{index: index, slots: slots, done: func(err error) { done(struct{}{}, err) }})
+		wait := waitRequest{index: index, slots: slots, done: func(err error) { done(struct{}{}, err) }}
+		if err := push(&l.inbox, &l.inbox.waits, wait); err != nil {
+			wait.done(err)
+		}
 	})
 	return err
 }

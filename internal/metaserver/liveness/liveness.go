@@ -38,8 +38,7 @@ func NewTracker(state *metadata.State) *Tracker {
 		},
 		HeartbeatApplied: func(_ uint64, heartbeat *protocol.HeartbeatRequest) {
 			// A delayed heartbeat must not undo a newer one that announced a shutdown.
-			newest := state.LastHeartbeat(heartbeat.Server)
-			if newest.GetRegistration() == heartbeat.Registration && newest.GetSequence() == heartbeat.Sequence {
+			if metadata.GetVersion(state.LastHeartbeat(heartbeat.Server)) == metadata.GetVersion(heartbeat) {
 				tracker.recordContact(heartbeat.Server, heartbeat.Leaving)
 			}
 		},
