@@ -76,15 +76,6 @@ func (a *Authority) Authorize(r *http.Request, required Scope) error {
 	return a.VerifyToken(GetToken(r), required)
 }
 
-// AuthorizeUpload returns nil if the request carries the upload token of the given assign.
-// Otherwise it returns an *rpc.Error that maps to 401 or 403.
-func (a *Authority) AuthorizeUpload(r *http.Request, volumeID, firstKey uint32) error {
-	if !a.Enabled() {
-		return nil
-	}
-	return a.VerifyUploadToken(GetToken(r), volumeID, firstKey)
-}
-
 // VerifyToken is Authorize for a token that did not arrive in an HTTP request.
 func (a *Authority) VerifyToken(token string, required Scope) error {
 	if !a.Enabled() {
@@ -106,7 +97,8 @@ func (a *Authority) InspectToken(token string) (Scope, time.Time, error) {
 	return verified.scope, time.Unix(verified.expiresAt, 0), err
 }
 
-// VerifyUploadToken is AuthorizeUpload for a token that did not arrive in an HTTP request.
+// VerifyUploadToken returns nil if token is the upload token of the given assign.
+// Otherwise it returns an *rpc.Error that maps to 401 or 403.
 func (a *Authority) VerifyUploadToken(token string, volumeID, firstKey uint32) error {
 	if !a.Enabled() {
 		return nil

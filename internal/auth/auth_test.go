@@ -25,7 +25,7 @@ func TestAuthorityWithoutKeysAllowsEverything(t *testing.T) {
 	var authority Authority
 	request := httptest.NewRequest(http.MethodPut, "/", nil)
 	require.NoError(t, authority.Authorize(request, ScopeAdmin))
-	require.NoError(t, authority.AuthorizeUpload(request, 1, 2))
+	require.NoError(t, authority.VerifyUploadToken(GetToken(request), 1, 2))
 	require.Empty(t, authority.IssueUploadToken(1, 2, time.Now()))
 }
 
