@@ -102,7 +102,7 @@ func readError(response *http.Response) error {
 	switch {
 	case response.StatusCode < http.StatusBadRequest:
 		code = rpc.Misdirected
-	case code == rpc.Unavailable && strings.Contains(reply.Error, "assign a new"):
+	case code == rpc.Unavailable && strings.Contains(reply.Error, rpc.SealedMarker):
 		code = rpc.Sealed
 	}
 	return rpc.Errorf(code, "%s", reply.Error)

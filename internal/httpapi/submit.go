@@ -26,8 +26,6 @@ const (
 	hedgeTimeout = 5 * time.Second
 	// maxAssignCount is how many file ids a submit tries.
 	maxAssignCount = 2
-	// sealedMarker is in the text of a 503 after which no replica accepts the file id.
-	sealedMarker = "assign a new"
 )
 
 // Location is the address of a replica, as host:port.
@@ -221,7 +219,7 @@ func hedgeReplicas[T any](ctx context.Context, replicas []Location, attempt func
 				return last.value, last.err
 			}
 			failedCount++
-			if strings.Contains(last.err.Error(), sealedMarker) {
+			if strings.Contains(last.err.Error(), rpc.SealedMarker) {
 				return last.value, last.err
 			}
 		case <-hedge:

@@ -23,7 +23,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 var (
 	errDeleted  = rpc.Errorf(rpc.Gone, "the file is deleted, and its id cannot be used again")
 	errConflict = rpc.Errorf(rpc.Conflict, "the file id already has other content, and files are immutable")
-	errSealed   = rpc.Errorf(rpc.Sealed, "the volume is sealed: assign a new file id")
+	errSealed   = rpc.Errorf(rpc.Sealed, "the volume is sealed: %s", rpc.SealedMarker)
 	// errNoQuorum is not returned to clients; explainFailure replaces it.
 	errNoQuorum = errors.New("too few replicas stored the content")
 )
@@ -277,7 +277,7 @@ func (u *upload) describeVotes() error {
 		return errSealed
 	case count(protocol.Vote_VOTE_CLOSED)+count(protocol.Vote_VOTE_NO_SPACE) > 0:
 		// A retry would get the same vote from that replica.
-		return rpc.Errorf(rpc.Sealed, "the volume is sealed for this key: assign a new file id (%s)", detail)
+		return rpc.Errorf(rpc.Sealed, "the volume is sealed for this key: %s (%s)", rpc.SealedMarker, detail)
 	default:
 		return rpc.Errorf(rpc.Unavailable, "fewer than two replicas stored the content (%s)", detail)
 	}

@@ -31,6 +31,9 @@ const (
 	Sealed Code = 1000
 )
 
+// SealedMarker is in the text of every Sealed error. Over HTTP, only it tells Sealed from Unavailable.
+const SealedMarker = "assign a new file id"
+
 // HTTPStatus returns the status that reports c.
 func (c Code) HTTPStatus() int {
 	if c == Sealed {
