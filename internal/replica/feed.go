@@ -10,8 +10,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
-// listTimeout bounds one listing of the server's volumes.
-const listTimeout = 10 * time.Second
+const (
+	// listTimeout bounds one listing of the server's volumes.
+	listTimeout = 10 * time.Second
+	// maxNamedVolumeCount is the number of volumes that one ListVolumes call asks for by id.
+	maxNamedVolumeCount = 256
+)
 
 // feed is the server's position in the log. Its mutex is held while changes are
 // applied, so whoever reads a cursor also sees every change up to it.
@@ -114,7 +118,7 @@ func (m *Manager) reloadVolumes(ctx context.Context, cursor uint64) error {
 			unlisted = append(unlisted, store.ID().Volume)
 		}
 	}
-	for page := range slices.Chunk(unlisted, 256) {
+	for page := range slices.Chunk(unlisted, maxNamedVolumeCount) {
 		request.AfterVolume, request.Volumes = 0, page
 		if _, err := listPage(); err != nil {
 			return err

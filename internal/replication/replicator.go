@@ -23,6 +23,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
+// RequestOverhead is the memory that a request is charged besides its content.
+const RequestOverhead = 2 << 10
+
 // Config holds what a Replicator needs.
 type Config struct {
 	Manager *replica.Manager
@@ -182,6 +185,3 @@ func (r *Replicator) handleReplicate(request *protocol.ReplicateRequest, respond
 		r.startVote(&target, storage.Digest(request.Digest), request.Content, reply)
 	}()
 }
-
-// RequestOverhead is the memory that a request is charged besides its content.
-const RequestOverhead = 2 << 10
