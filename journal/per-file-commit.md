@@ -52,4 +52,4 @@ any installation. At 50% they stood at 2.4 GiB, and peaked at 3.4 GiB through th
 `TestEveryReplayEqualsSequentialExecution` generates logs that obey the window rule, and replays them with commutative
 commands early and repeated, snapshots written late, and restarts. The result must equal execution in slot order. It found
 that the count of live files was not reduced when a volume was discarded, so a restored node disagreed with a running one.
-`FuzzRestore` ran for ten minutes (7 million inputs) without a finding.
+`FuzzRestore` ran for ten minutes on each of the two record layouts without a finding.
