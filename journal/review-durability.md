@@ -50,11 +50,17 @@ A checkpoint syncs its entries, and then writes its totals without a sync. Recov
 grown since the last durable ones. A discard wrote no record, so after a power loss the discarded files still counted as
 live, and their bytes never triggered a compaction. A discard now appends an empty record.
 
+## RPC connections had two missing bounds
+
+A connection that was not from a node could stay idle, or stop inside a frame, forever. It could also send one-way calls,
+which the limit on calls in flight does not count. The server now closes it in both cases. Nodes are exempt: their idle
+connections carry no traffic by design.
+
 ## Open
 
 - Reservations can still delay the use of new servers. Three servers that are reserved in full and two new ones cannot form
   a new volume, which needs three disks with room. If two of the old servers then fail together, no volume is usable
   until their grace period ends. With 4, 5, 6 and 9 servers that started together, three rolling restarts left at least
-  four usable volumes for every pair of failed servers.
+  four usable volumes forevery pair of failed servers.
 - By reading, without a test: an unreadable sector in an index fails every scan of it, and so the repair, scrub and
   compaction of that replica. A replica on a full disk that lacks files is not moved elsewhere.

@@ -110,7 +110,8 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, 
 }
 
 // Send sends request without asking for a response. Requests on one connection
-// arrive in order, and any of them may be lost.
+// arrive in order, and any of them may be lost. It needs RoleNode: the server
+// closes any other connection.
 func (p Procedure[Request, Response]) Send(client *Client, request *Request) {
 	client.start(p.number, any(request).(Message), nil)
 }

@@ -11,8 +11,13 @@ import (
 	"time"
 )
 
-// maxCallsInFlight bounds the unanswered calls of one connection.
-const maxCallsInFlight = 16384
+const (
+	// maxCallsInFlight bounds the unanswered calls of one connection.
+	maxCallsInFlight = 16384
+	// publicFrameTimeout is how long a connection that is not from a node may go
+	// without a complete frame. A client that waits for a response sends pings.
+	publicFrameTimeout = 2 * time.Minute
+)
 
 // Grant is the privilege of a connection.
 type Grant struct {
@@ -115,8 +120,15 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn, role Role) {
 	}
 	reader := bufio.NewReaderSize(conn, readBufferSize)
 	for peer.waitForQueueSpace() {
+		if role != RoleNode {
+			_ = conn.SetReadDeadline(time.Now().Add(publicFrameTimeout)) // On failure, the read fails too.
+		}
 		h, payload, err := readFrame(reader, maxSize)
 		if err != nil {
+			return
+		}
+		// A one-way call escapes maxCallsInFlight, and cannot be refused with a response.
+		if role != RoleNode && h.callID == 0 && h.tag != pingProcedure {
 			return
 		}
 		s.dispatch(peer, h, payload)
