@@ -18,8 +18,6 @@ import (
 const (
 	closedLoopConcurrency = 256
 	openLoopConcurrency   = 4096
-	// gcPercent keeps the generator's garbage collector out of the measured latency.
-	gcPercent = 800
 )
 
 // errNoFile skips an operation that has no file to act on.
@@ -46,7 +44,7 @@ func (c *Command) Measure(ctx context.Context, config client.Config, onStart fun
 		return nil, err
 	}
 	defer store.Close()
-	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
+	defer debug.SetGCPercent(debug.SetGCPercent(cmp.Or(c.GCPercent, 100)))
 	r := &run{Command: c, driver: store, seed: cmp.Or(c.Seed, rand.Uint64()), ids: idSet{suffixLength: suffixLength}}
 	if c.Mix.needsFiles() {
 		err := r.forEach(ctx, c.Preload, func(ctx context.Context, index int) error {
