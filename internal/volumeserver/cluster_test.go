@@ -225,11 +225,7 @@ func (s *testServer) synchronize() {
 }
 
 // copyDisk returns the synced state of the disk.
-func (s *testServer) copyDisk() *vfs.Memory {
-	copied := s.disk.Clone()
-	copied.Crash(vfs.DropUnsynced)
-	return copied
-}
+func (s *testServer) copyDisk() *vfs.Memory { return cloneAfterCrash(s.disk, vfs.DropUnsynced) }
 
 func (s *testServer) restartOn(disk *vfs.Memory) {
 	s.stop()
