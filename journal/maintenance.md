@@ -32,5 +32,14 @@ what to repair. Catch-up, a move's copy and a rolled-back disk are the same case
 Scrub and repair are within the limit. Compaction was not: it raised p99 2.2 to 4 times. All twelve servers compact at once, on
 one disk, and an upload to an open volume can share a batch with a MiB of moved files.
 
-The default is now 12 MiB/s in batches of 256 KiB. That setting has not been measured on an idle machine. If it still misses, the
-next suspect is the removal of old segments, since the test file system is mounted with `discard`.
+The default is now 12 MiB/s in batches of 256 KiB. Three runs of `BenchmarkUploadsBesideMaintenance/compaction` at commit 7f931a9,
+on an idle machine with 32 cores:
+
+| Run | Its rate, all servers | p99 before, ms | p99 during, ms | Increase |
+|---|---|---|---|---|
+| 1 | 110 MB/s | 6.59 | 8.62 | 31% |
+| 2 | 111 MB/s | 6.11 | 9.46 | 55% |
+| 3 | 87 MB/s | 8.05 | 11.80 | 47% |
+
+The median is within the limit of 50%, but one run of three is over it. The rate and the batch size changed together, so the gain
+of each is unknown. The next suspect is the removal of old segments, since the test file system is mounted with `discard`.
