@@ -186,6 +186,9 @@ func (f *moveFixture) copyFiles(skipped syncSelector) error {
 	})
 	destination.plant(f.interruptedID, f.contents[f.interruptedID.Key()])
 	destination.disk.SetHook(nil)
+	if killed == nil {
+		return errors.Join(f.violation, errors.New("an append returned without a sync"))
+	}
 	runStep("restart", killed, func() {
 		destination.restartOn(killed)
 		require.True(f.t, destination.hasCopy(f.interruptedID, f.contents[f.interruptedID.Key()]))
