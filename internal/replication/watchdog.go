@@ -15,8 +15,8 @@ const (
 	pingTime = 250 * time.Millisecond
 	// At silenceTime, those that have not answered it count as failed.
 	silenceTime = 750 * time.Millisecond
-	// answerTime bounds the lookup that explains a failure.
-	answerTime = 950 * time.Millisecond
+	// answerTime bounds the lookup that explains a failure, and leaves a busy machine time to answer within a second.
+	answerTime = 875 * time.Millisecond
 )
 
 var (
