@@ -48,3 +48,16 @@ With 40,000 uploads, 40,000 reads and 2,000 deletes a second on 48 servers (`pea
 
 We expected fsync to limit the first version, and planned the storage trade-offs first. The first limit was CPU, and
 most of it went to waking threads for batches of one or two requests.
+
+## The total since
+
+| | Baseline | `7f931a9` or `c21451b` |
+|---|---|---|
+| Mixed peak, upload p50, ms (alternating runs of 10 and 20 s) | 22.3 / 14.2 / 20.3 | 13.9 / 12.2 / 21.6 |
+| Mixed peak, upload p99, ms | 90 / 68 / 77 | 41 / 37 / 143 |
+| Server CPU for an upload and a read, µs | 509 / 499 / 478 | 447 / 466 / 407 |
+
+The host was busy during the third run on the right. The closed-loop figures of `docs/performance.md` are 1.5 times the
+baseline's for 4 KiB uploads through the Go client, 1.6 over HTTP, 1.9 and 3.6 for 4 KiB reads, and 7.4 and 1.5 for
+assigns. Those were not alternating runs, and the later ones have 2 times as many requests in flight (the Go client's
+assigns: the same), so part of that gain is the load, not the code.

@@ -30,3 +30,16 @@ To compare the two with `smalti bench` through a pause, a kill and a partition, 
 ```sh
 SMALTI_ORDERED_COMMITS=true make compare ARGS="--extra='--rate 41000' '^peak-faults'"
 ```
+
+Three alternating runs of 12 s at `7f931a9`, on an idle machine: 20,000 uploads/s and as many reads, 48 volume servers. No
+request failed. Upload latency in ms:
+
+| | Commutative | In slot order |
+|---|---|---|
+| p50 | 6.4, 6.4, 8.1 | 7.9, 7.9, 10.1 |
+| p99 | 12.3, 11.9, 16.4 | 17.9, 19.3, 34.8 |
+| p99.9 in the 3 s from a pause | 25.9, 16.8, 24.2 | 43.5, 46.8, 54.8 |
+| p99.9 in the 3 s from a kill | 22.7, 13.2, 20.2 | 43.3, 42.5, 44.8 |
+| Longest gap | 6, 6, 8 | 41, 43, 49 |
+
+Commutative commit stays the default. In slot order, every upload waits for the revocation.

@@ -36,3 +36,10 @@ last one ends, so the cluster uses whatever CPU is free, and latency is then tim
 
 Not tried: one event loop for each process on `epoll` or `io_uring`, in place of a reader and a writer goroutine for each
 connection. It would remove the second and third wake-up of each message, and is the largest gain that we can see.
+
+## A wrong guess: the spikes were the load generator's
+
+At the mixed peak, p99.9 rose from 22 ms to 75 to 170 ms for one step of 250 ms, about every 4 s. We suspected snapshots
+and checkpoints. The interval grew during a run, and the generator's GC trace showed marks of 40 to 90 ms at such
+intervals. With its collector off, the no-fault p99.9 went from 71 to 116 ms down to 28 to 54 (not alternating runs). A spike of 208 ms after
+one heal in three remains unexplained, as does one of 399 ms with the collector on.

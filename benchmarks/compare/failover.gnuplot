@@ -8,7 +8,7 @@ set logscale y
 set yrange [1:20000]
 set ytics (1, 10, 100, 1000, "failed" 10000)
 set grid
-set key center right
+set key at graph 0.66, graph 0.72
 set arrow from 5, graph 0 to 5, graph 1 nohead dashtype 2
 clamp(latency) = latency > 10000 ? 10000 : latency
 plot "failover.seaweedfs.1.dat" using 1:(clamp($3)) with steps linewidth 2 linecolor "#d55e00" title "SeaweedFS, HTTP, 4,000/s", \
