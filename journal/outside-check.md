@@ -55,9 +55,12 @@ None lost a saved file, returned a deleted one or repeated an id.
 | 7 | Uploads failed with 401 across the cluster, 640 of them through the Go client in 10 s. | One clock wrong by 5 or 10 minutes | Upload tokens had no allowance for skew, and a refusal was final. They now have 5 minutes, and the client and `/submit` try other nodes. |
 | 8 | A read through the Go client took 2 s. | A paused server, after the volume had moved | The paused server was the last of the cached locations. The client now refreshes them without waiting for it. |
 | 9 | `Upload` returned `ErrSealed`. | An outage as long as the retry timeout | It returned the last attempt's error, and now returns `ErrUnavailable`. |
-| 10 | A volume server did not start. | One inverted byte in `disk.json` | The disk's identity had a single copy. |
+| 10 | A volume server did not start. | One inverted byte in `disk.json` | The disk's identity had a single copy, and now has two. |
 
-One miss stays. After 80% of the data was deleted, the disks held 5.2 to 6.1 times the live bytes, against a goal of 4.5. A
+Two misses stay. A volume server's deadline of 950 ms leaves 50 ms for scheduling. On machines at about 85% CPU, 9 of 271,000
+refusals in eight runs took 1.002 to 1.082 s. The limit of the check was left at one second.
+
+After 80% of the data was deleted, the disks held 5.2 to 6.1 times the live bytes, against a goal of 4.5. A
 replica's index has 16 bytes for each granted key, and compaction does not shrink it. This load abandons ten ids for each
 upload, restarts discard granted keys, and volumes of 4 MiB magnify both. The cost is now documented, and the check allows
 for the abandoned ids.
