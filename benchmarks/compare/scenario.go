@@ -49,7 +49,7 @@ var scenarios = []scenario{
 	{"failover-peak", 48, onlyClient, peakLoad + " --duration 15s --interval 250ms", []fault{{"kill", 5 * time.Second, killNode}}},
 	{"upload-4k", 12, onlySmalti, "--sizes 4KiB --concurrency 2048", nil},
 	{"upload-4k", 12, onlySeaweedFS, "--sizes 4KiB --concurrency 256", nil}, // It is slower with more.
-	{"overload", 12, onlyClient, "--sizes 4KiB --rate 200000 --concurrency 200000 --timeout 1s --warmup 2s", nil},
+	{"overload", 12, onlyClient, "--sizes 4KiB --rate 200000 --concurrency 1000000 --timeout 1s --warmup 2s", nil},
 	{"upload-64k", 12, everyProtocol, "--sizes 64KiB --concurrency 128", nil},
 	{"upload-1m", 12, everyProtocol, "--sizes 1MiB --concurrency 48", nil},
 	{"upload-1g", 12, everyProtocol, "--sizes 1GiB --concurrency 2 --warmup 0s --timeout 2m", nil},
