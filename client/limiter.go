@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -14,6 +15,9 @@ const (
 	minConcurrency     = 128
 	initialConcurrency = 4096
 	maxConcurrency     = 16384
+	// maxCallerCount bounds the calls that run or wait. Further ones are refused
+	// without the mutex, for which they would otherwise starve the calls that end.
+	maxCallerCount = maxConcurrency + 4096
 	// targetQueueTime is how much latency, above twice the lowest seen, counts as
 	// congestion. It is below the longest hedge delay, past which every call is sent twice.
 	targetQueueTime = 100 * time.Millisecond
@@ -27,6 +31,8 @@ var errOverloaded = errors.New("overloaded: the cluster is too slow for the call
 // before they end. The limit follows the latency, as TCP's congestion window follows loss.
 // The zero value is ready to use.
 type limiter struct {
+	callerCount atomic.Int32
+
 	mutex        sync.Mutex
 	limit        float64
 	runningCount int
@@ -45,6 +51,10 @@ type waiter struct {
 
 // run calls attempt once the limit allows, unless it could then not finish before ctx ends.
 func (l *limiter) run(ctx context.Context, timeout time.Duration, attempt func() error) error {
+	defer l.callerCount.Add(-1)
+	if l.callerCount.Add(1) > maxCallerCount {
+		return errRefused
+	}
 	if !l.acquire(ctx, timeout) {
 		if ctx.Err() != nil {
 			return rpc.Errorf(rpc.Unavailable, "%w: %w", errOverloaded, ctx.Err())
