@@ -39,3 +39,11 @@ The Go client meets the goal; it can exceed its own peak because batches are lar
 does not. The server's refusal, the only change that affects it, is worth about 15% at most, which is within this noise. A
 refused HTTP upload still costs an assign, the reading of its request and a reply, and one that times out costs a new
 connection, all on the cores that the accepted ones need. Refusing at the assign would save part of that, and was not tried.
+
+## The limiter's own collapse
+
+The trials above ran on one core. On 32 idle cores, at 200,000 uploads/s against a peak of 108,000, the Go client saved
+163, 0 and 0 a second while most cores idled. We first blamed the load generator's limit on calls in flight; raising it
+changed nothing. With over 100,000 callers, those that waited and retried held up the limiter's mutex, which a call also
+needs to end. Callers past 20,480 are now refused by an atomic counter, and wait the longest backoff before they retry:
+80,535, 93,726 and 94,519 a second in alternating runs of 3 s. The two changes were not measured separately.
