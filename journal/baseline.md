@@ -51,7 +51,7 @@ most of it went to waking threads for batches of one or two requests.
 
 ## The total since
 
-| | Baseline | `7f931a9` or `c21451b` |
+| | Baseline | `fc6e4e6` or `49d6630` |
 |---|---|---|
 | Mixed peak, upload p50, ms (alternating runs of 10 and 20 s) | 22.3 / 14.2 / 20.3 | 13.9 / 12.2 / 21.6 |
 | Mixed peak, upload p99, ms | 90 / 68 / 77 | 41 / 37 / 143 |

@@ -31,7 +31,7 @@ To compare the two with `smalti bench` through a pause, a kill and a partition, 
 SMALTI_ORDERED_COMMITS=true make compare ARGS="--extra='--rate 41000' '^peak-faults'"
 ```
 
-Three alternating runs of 12 s at `7f931a9`, on an idle machine: 20,000 uploads/s and as many reads, 48 volume servers. No
+Three alternating runs of 12 s at `fc6e4e6`, on an idle machine: 20,000 uploads/s and as many reads, 48 volume servers. No
 request failed. Upload latency in ms:
 
 | | Commutative | In slot order |

@@ -45,7 +45,7 @@ No run found two nodes that disagreed, a lost command or a repeated id.
 
 `make simulate-mutations` compiles each bug in through an overlay, runs up to 5,000 seeds from seed 1, and then the scripted tests.
 The first failing seed is the number of seeds that it took. The numbers move with any change to the code; these are from commit
-`6419d23`.
+`ededa87`.
 
 All 22 are caught, 16 of them by the simulator.
 

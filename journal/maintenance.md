@@ -32,7 +32,7 @@ what to repair. Catch-up, a move's copy and a rolled-back disk are the same case
 Scrub and repair are within the limit. Compaction was not: it raised p99 2.2 to 4 times. All twelve servers compact at once, on
 one disk, and an upload to an open volume can share a batch with a MiB of moved files.
 
-The default is now 12 MiB/s in batches of 256 KiB. Three runs of `BenchmarkUploadsBesideMaintenance/compaction` at commit 7f931a9,
+The default is now 12 MiB/s in batches of 256 KiB. Three runs of `BenchmarkUploadsBesideMaintenance/compaction` at commit fc6e4e6,
 on an idle machine with 32 cores:
 
 | Run | Its rate, all servers | p99 before, ms | p99 during, ms | Increase |

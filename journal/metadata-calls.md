@@ -18,7 +18,7 @@ Runs of 2 s with 8,192 callers on a busy 32-core machine, so only the order is r
 The second design failed for an instructive reason: one goroutine wakes the callers in turn, so they return in turn, never
 contend, and never leave the first queue. Light traffic still shares one call in the chosen design.
 
-On a machine that ran nothing else, commit ce2f5dc, one run of 2 to 5 s each with `make compare`:
+On a machine that ran nothing else, commit cccfec8, one run of 2 to 5 s each with `make compare`:
 
 | Operation | Go client | Server CPU each | HTTP | Server CPU each |
 |---|---|---|---|---|

@@ -11,7 +11,7 @@ one core of a loaded host, and processor speeds differ between hosts. TLS and to
 | Volume | 20 | 4 | 30 servers, `--disk-size 2GiB --threads 2` |
 | Load | 3 | 8 | one `smalti bench` |
 
-Unless a section says otherwise, the figures are from commit ec7012a.
+Unless a section says otherwise, the figures are from commit 32a7937.
 
 ## Five minutes with faults
 
@@ -91,6 +91,6 @@ A batch also has a budget of replica statuses, and a heartbeat over it is commit
 report that never completed, but the cause was in the simulated servers. It stays as a bound on the wait of a heartbeat,
 with no measured gain.
 
-At commit ce2f5dc, on a machine that ran nothing else, the 600 servers took 40,000 uploads/s for 12 s with none failed
+At commit cccfec8, on a machine that ran nothing else, the 600 servers took 40,000 uploads/s for 12 s with none failed
 (`make compare ARGS=servers-600`). The p99 was 51 and 55 ms, and 1,291 ms in a run whose virtual cores waited two to four
 times as long for their host. That was with 16 active volumes; the present rule uses 4 on one machine.
