@@ -58,7 +58,8 @@ None lost a saved file, returned a deleted one or repeated an id.
 | 10 | A volume server did not start. | One inverted byte in `disk.json` | The disk's identity had a single copy, and now has two. |
 
 Two misses stay. A volume server's deadline of 950 ms leaves 50 ms for scheduling. On machines at about 85% CPU, 9 of 271,000
-refusals in eight runs took 1.002 to 1.082 s. The limit of the check was left at one second.
+refusals in eight runs took 1.002 to 1.082 s. The limit of the check was left at one second. The deadline of an
+upload was then cut by 75 ms. In the only run since, of 40 s, the longest refusal still took 962 ms, so some request keeps the old margin.
 
 After 80% of the data was deleted, the disks held 5.2 to 6.1 times the live bytes, against a goal of 4.5. A
 replica's index has 16 bytes for each granted key, and compaction does not shrink it. This load abandons ten ids for each
