@@ -19,7 +19,7 @@ The machine is that of [group-commit.md](group-commit.md).
 | `O_DIRECT` overwrite | 3,360 (2,890 to 4,010) | 190 |
 
 New data cannot be overwritten data, so the limit is about 2.3 GB/s, or 770 MB/s of uploads with three copies. It varies: a later
-session measured 1.5 to 1.8 GB/s for the direct append. The first buffered run is expensive because a virtual machine pays for
+series of runs measured 1.5 to 1.8 GB/s for the direct append. The first buffered run is expensive because a virtual machine pays for
 memory that it has never touched.
 
 ## Options
@@ -55,7 +55,7 @@ Measured with `O_DIRECT` as the default, which affects only the last two rows.
 | 1 MiB | 738 to 776 | 97% | 9.5 to 10.1 ms | 5.8 ms |
 | 1 GiB | 2.5 to 3.0 s for two at once | 93 to 113% | 3.3 to 4.1 s | Not measured |
 
-SeaweedFS's figures are from an earlier measurement on this kind of machine, not from the same session.
+SeaweedFS's figures are from an earlier measurement on this kind of machine, not from the same series of runs.
 
 - At 64 KiB, storage alone reaches 1.85 to 2.38 GB/s with 1,024 appends in flight. The cluster run has 128 uploads in flight, so its
   batches are small, and those under 128 KiB are written twice.

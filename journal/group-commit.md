@@ -43,7 +43,7 @@ scheduled time.
 | Journal without incremental writeback | 4 | 4.5, 5.7, 8.3 | 17.8, 18.7, 29.2 | 31 to 50 | 3 |
 | Journal with paced syncs | 4 | 6.3, 7.5, 8.0 | 13.3, 14.7, 17.5 | 28 to 32 | 3 |
 
-The first row and the last two were measured in other sessions on the same kind of machine, not alternately with the middle three.
+The first row and the last two were measured in other series of runs on the same kind of machine, not alternately with the middle three.
 
 With one active replica the designs are about equal. With four, the journal has a quarter of the latency. It is the default,
 because the number of volumes that a disk takes uploads for is not under the disk's control: volumes fill and are replaced,

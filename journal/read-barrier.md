@@ -38,7 +38,7 @@ only if its answer has reached that index.
 
 We guessed that its cost was the number of `Sync` calls, and then that it was the wait for the call in flight. Neither held.
 
-| Change, each by itself | 4 KiB reads/s over HTTP | Without it, in the same session |
+| Change, each by itself | 4 KiB reads/s over HTTP | Without it, in the same series of runs |
 |---|---|---|
 | At most one call per 1 ms | 168,000, 153,400 | 133,200, 157,700 |
 | At most one call per 2 ms | 152,400, 157,600 | the same |
@@ -46,7 +46,7 @@ We guessed that its cost was the number of `Sync` calls, and then that it was th
 | Two calls in flight, the second for 8 or more reads | 176,600, 172,800, 179,700 | 174,800, 170,900, 171,600 |
 | Four calls in flight | 179,500, 177,000, 181,400 | the same |
 
-The first three are within the noise of their session, and the last two gain 3% and 4% for more load on the metadata nodes.
+The first three are within the noise of their series of runs, and the last two gain 3% and 4% for more load on the metadata nodes.
 Growing each read goroutine's stack in one step, which a profile put at 4.5%, gained 2% through the Go client. None is in
 the code.
 
