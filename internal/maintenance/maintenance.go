@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
@@ -66,7 +67,7 @@ type Service struct {
 	changed            <-chan struct{}
 	isCompactionPaused func() bool
 
-	wake       chan struct{}
+	wake       async.Signal
 	checkSlots slots
 	checkRate  *limiter
 	workers    sync.WaitGroup
@@ -109,7 +110,7 @@ func New[R Replica](manager Manager[R], config Config, logger *slog.Logger, regi
 		},
 		changed:            manager.Changed(),
 		isCompactionPaused: manager.IsCompactionPaused,
-		wake:               make(chan struct{}, 1),
+		wake:               async.NewSignal(),
 		checkSlots:         make(slots, checkConcurrency),
 		checkRate:          newLimiter(checksPerSecond),
 		tasks:              map[Replica]*task{},
@@ -122,7 +123,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.workers.Wait()
 	for {
 		next := s.schedule(ctx)
-		if sleep(ctx, minScheduleGap) != nil {
+		if !async.Sleep(ctx, minScheduleGap) {
 			return nil
 		}
 		select {
@@ -184,17 +185,5 @@ func (s *Service) update(change func()) {
 	s.mutex.Lock()
 	change()
 	s.mutex.Unlock()
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	s.wake.Notify()
 }

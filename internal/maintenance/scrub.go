@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
@@ -23,7 +24,7 @@ const (
 
 // runScrubs verifies every file on the disk that limits belongs to, over and over.
 func (s *Service) runScrubs(ctx context.Context, limits *diskLimits) {
-	for pause := firstScrubDelay; sleep(ctx, pause) == nil; {
+	for pause := firstScrubDelay; async.Sleep(ctx, pause); {
 		start := time.Now()
 		for _, t := range s.listTasks(limits) {
 			if err := s.scrub(t); err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
@@ -35,9 +36,9 @@ func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRe
 
 // heartbeatQueue holds at most one heartbeat for each server.
 type heartbeatQueue struct {
-	mutex   sync.Mutex
-	calls   map[uint32]heartbeatCall
-	nonzero chan struct{}
+	mutex  sync.Mutex
+	calls  map[uint32]heartbeatCall
+	filled async.Signal
 }
 
 type heartbeatCall struct {
@@ -49,7 +50,7 @@ type heartbeatCall struct {
 }
 
 func newHeartbeatQueue() *heartbeatQueue {
-	return &heartbeatQueue{calls: make(map[uint32]heartbeatCall), nonzero: make(chan struct{}, 1)}
+	return &heartbeatQueue{calls: make(map[uint32]heartbeatCall), filled: async.NewSignal()}
 }
 
 // add keeps the newer of two heartbeats of a server, and returns the other. The
@@ -62,15 +63,8 @@ func (q *heartbeatQueue) add(call heartbeatCall) (superseded heartbeatCall, foun
 		return call, true
 	}
 	q.calls[call.request.Server] = call
-	q.signal()
+	q.filled.Notify()
 	return superseded, found
-}
-
-func (q *heartbeatQueue) signal() {
-	select {
-	case q.nonzero <- struct{}{}:
-	default:
-	}
 }
 
 // takeBatch removes all heartbeats. The oldest one keeps its statuses, and then the
@@ -128,7 +122,7 @@ func (s *Server) runHeartbeats(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-s.heartbeats.nonzero:
+		case <-s.heartbeats.filled:
 		}
 		// Nodes that propose at the same instant share fsyncs and need no skips.
 		// Clock skew only loses that saving.

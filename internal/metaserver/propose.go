@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/replog"
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -45,18 +46,7 @@ func (s *Server) startValidated(template replog.Proposal, build commandBuilder, 
 
 // proposeValidated is the blocking form of startValidated.
 func (s *Server) proposeValidated(ctx context.Context, template replog.Proposal, build commandBuilder) (isBehind bool, err error) {
-	type outcome struct {
-		isBehind bool
-		err      error
-	}
-	outcomes := make(chan outcome, 1)
-	s.startValidated(template, build, func(isBehind bool, err error) { outcomes <- outcome{isBehind, err} })
-	select {
-	case result := <-outcomes:
-		return result.isBehind, result.err
-	case <-ctx.Done():
-		return false, ctx.Err()
-	}
+	return async.Await(ctx, func(done func(bool, error)) { s.startValidated(template, build, done) })
 }
 
 // proposeCommutative is proposeValidated with a second attempt if an item was unknown.

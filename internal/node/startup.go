@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -16,12 +17,7 @@ const (
 // diagnoseStartup logs why the node is not ready, at growing intervals, until it is. The log's messages are
 // one-way, so a metadata node would otherwise never show that its peers refuse its cluster id or certificate.
 func (n *Node) diagnoseStartup(ctx context.Context, service Service, peers *rpc.Pool) {
-	for delay := firstDiagnosisDelay; ; delay = min(2*delay, maxDiagnosisDelay) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(delay):
-		}
+	for delay := firstDiagnosisDelay; async.Sleep(ctx, delay); delay = min(2*delay, maxDiagnosisDelay) {
 		checkCtx, cancel := context.WithTimeout(ctx, readinessTimeout)
 		err := service.CheckReady(checkCtx)
 		cancel()

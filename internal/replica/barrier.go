@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
@@ -76,7 +77,7 @@ func (m *Manager) synchronize() (pendingDeletes []uint64, err error) {
 			slices.Sort(changes.PendingDeletes)
 			return changes.PendingDeletes, err
 		}
-		sleep(ctx, time.Millisecond)
+		async.Sleep(ctx, time.Millisecond)
 	}
 }
 

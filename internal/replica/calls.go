@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -47,7 +48,7 @@ func (c *metadataCall[Request, Response]) call(ctx context.Context, request *Req
 		if !isRetryable(err) {
 			return response, err
 		}
-		if !sleep(ctx, retryDelay) {
+		if !async.Sleep(ctx, retryDelay) {
 			return nil, rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes answered: %v", err)
 		}
 	}

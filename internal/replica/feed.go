@@ -157,7 +157,7 @@ func (m *Manager) applyVolume(volume *protocol.Volume) {
 	if current != nil && volume.Epoch <= current.Volume().Epoch {
 		return
 	}
-	defer signal(m.changed)
+	defer m.changed.Notify()
 	volume = copyVolume(volume)
 	if current != nil && !isRetired(volume, current.id) {
 		current.volume.Store(volume)

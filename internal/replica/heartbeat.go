@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -28,7 +29,7 @@ const (
 
 // heartbeatState belongs to the goroutine of Run, except for wake and isLeaving.
 type heartbeatState struct {
-	wake      chan struct{}
+	wake      async.Signal
 	isLeaving atomic.Bool
 
 	registration        uint64
@@ -36,7 +37,7 @@ type heartbeatState struct {
 	sequence            uint64
 }
 
-func (h *heartbeatState) requestHeartbeat() { signal(h.wake) }
+func (h *heartbeatState) requestHeartbeat() { h.wake.Notify() }
 
 // replicaStatus is the comparable form of protocol.ReplicaStatus.
 type replicaStatus struct {
@@ -89,7 +90,7 @@ func (m *Manager) Leave(ctx context.Context) {
 	m.heartbeats.requestHeartbeat()
 	select {
 	case <-m.started:
-		if sleep(ctx, leaveDelay) {
+		if async.Sleep(ctx, leaveDelay) {
 			ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 			defer cancel()
 			m.flushReports(ctx)
@@ -117,7 +118,7 @@ func (m *Manager) runHeartbeats(ctx context.Context) {
 		select {
 		case <-time.After(heartbeatInterval - time.Since(startTime)):
 		case <-m.heartbeats.wake:
-			sleep(ctx, minHeartbeatGap-time.Since(startTime))
+			async.Sleep(ctx, minHeartbeatGap-time.Since(startTime))
 		case <-ctx.Done():
 		}
 	}
@@ -168,7 +169,7 @@ func (m *Manager) sendHeartbeat(ctx context.Context) error {
 	}
 	m.metadata.group.SetAddresses(response.Members)
 	if m.compactionPaused.Swap(response.CompactionPaused) != response.CompactionPaused {
-		signal(m.changed)
+		m.changed.Notify()
 	}
 	if response.Changes != nil {
 		_, err = m.applyChanges(request.Cursor, response.Changes)

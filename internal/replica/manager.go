@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -54,7 +55,7 @@ type Manager struct {
 
 	// started is closed once the replicas and their key floors are known.
 	started          chan struct{}
-	changed          chan struct{}
+	changed          async.Signal
 	compactionPaused atomic.Bool
 
 	feed       feed
@@ -82,8 +83,8 @@ func NewManager(config Config) *Manager {
 		metadata:   newMetadataClient(rpc.NewGroup(config.Peers, config.MetadataAddresses)),
 		processID:  make([]byte, 16),
 		started:    make(chan struct{}),
-		changed:    make(chan struct{}, 1),
-		heartbeats: heartbeatState{wake: make(chan struct{}, 1)},
+		changed:    async.NewSignal(),
+		heartbeats: heartbeatState{wake: async.NewSignal()},
 		copyHedger: rpc.Hedger{MinDelay: minCopyHedgeDelay},
 		replicas:   map[uint32]*Replica{},
 		unopened:   map[uint32]*protocol.Volume{},
@@ -124,7 +125,7 @@ func (m *Manager) retryUntilDone(ctx context.Context, name string, step func(con
 		if ctx.Err() == nil && attempt&(attempt-1) == 0 {
 			m.config.Logger.Warn("waiting for the metadata nodes", "step", name, "attempt", attempt, "error", err)
 		}
-		if !sleep(ctx, heartbeatInterval) {
+		if !async.Sleep(ctx, heartbeatInterval) {
 			return false
 		}
 	}
@@ -205,7 +206,7 @@ func (m *Manager) Resolve(ctx context.Context, volume uint32) (*Replica, error) 
 			return nil, err
 		}
 		// The node that serves this server's Sync calls has not applied the placement yet.
-		sleep(ctx, time.Millisecond)
+		async.Sleep(ctx, time.Millisecond)
 	}
 }
 
@@ -245,21 +246,4 @@ func (m *Manager) Assign(ctx context.Context) (*protocol.AssignedRun, error) {
 
 func (m *Manager) listWorkingDisks() []*storage.Disk {
 	return slices.DeleteFunc(slices.Clone(m.config.Disks), func(disk *storage.Disk) bool { return disk.Err() != nil })
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -57,7 +57,7 @@ func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
 func (r *Replica) isLive(key uint32, digest storage.Digest) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.isVerifiedLocked(key, digest) && !r.deleted.contains(key) && !r.isClosed.Load()
+	return r.isVerifiedLocked(key, digest) && !r.deleted.Contains(key) && !r.isClosed.Load()
 }
 
 func newNotFoundError(state protocol.FileState) error {

@@ -20,22 +20,19 @@ const (
 	maxReadRepairs = 8
 )
 
-// Throttle waits until byteCount bytes may be copied. A nil Throttle does not wait.
-type Throttle = func(ctx context.Context, byteCount int) error
-
 // Repair makes this replica a holder of those keys that are saved: it compares an
 // unverified copy with a holder's, fetches one that is missing or has other
 // content, and reports them. A file that fails does not stop the others.
-func (r *Replica) Repair(ctx context.Context, keys []uint32, throttle Throttle) error {
+func (r *Replica) Repair(ctx context.Context, keys []uint32, throttle storage.Throttle) error {
 	return r.repair(ctx, keys, false, throttle)
 }
 
 // RepairCorrupt is Repair for a copy whose content is corrupt, which it always fetches.
-func (r *Replica) RepairCorrupt(ctx context.Context, key uint32, throttle Throttle) error {
+func (r *Replica) RepairCorrupt(ctx context.Context, key uint32, throttle storage.Throttle) error {
 	return r.repair(ctx, []uint32{key}, true, throttle)
 }
 
-func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, throttle Throttle) error {
+func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, throttle storage.Throttle) error {
 	r.waitUntilLoaded(ctx) // Without the states, every copy is compared with a holder's.
 	files := make([]uint64, len(keys))
 	for index, key := range keys {
@@ -78,7 +75,7 @@ func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 }
 
 // repairFile returns nil once the local copy is durable and has the committed content.
-func (r *Replica) repairFile(ctx context.Context, key uint32, record *protocol.FileRecord, isCorrupt bool, throttle Throttle) error {
+func (r *Replica) repairFile(ctx context.Context, key uint32, record *protocol.FileRecord, isCorrupt bool, throttle storage.Throttle) error {
 	local, localErr := r.store.Stat(key)
 	source := &File{replica: r, key: key, Info: local}
 	if localErr != nil || !r.isVerified(key, local.Digest) {
@@ -119,7 +116,7 @@ func (r *Replica) pinDigest(ctx context.Context, key uint32, digest storage.Dige
 	return err
 }
 
-func (r *Replica) copyFile(ctx context.Context, source *File, mode storage.Mode, throttle Throttle) error {
+func (r *Replica) copyFile(ctx context.Context, source *File, mode storage.Mode, throttle storage.Throttle) error {
 	writer := r.store.NewWriter()
 	defer writer.Close()
 	if err := source.WriteRange(ctx, throttledWriter{ctx, writer, throttle}, 0, source.Info.Size); err != nil {
@@ -137,7 +134,7 @@ func (r *Replica) copyFile(ctx context.Context, source *File, mode storage.Mode,
 type throttledWriter struct {
 	ctx      context.Context
 	writer   io.Writer
-	throttle Throttle
+	throttle storage.Throttle
 }
 
 func (w throttledWriter) Write(content []byte) (int, error) {

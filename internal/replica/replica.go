@@ -31,10 +31,10 @@ type Replica struct {
 
 	// The sets hold facts that never change, so they only grow.
 	mutex   sync.RWMutex
-	deleted keySet
+	deleted storage.Bitmap
 	// verified has the saved files whose local copy, if there is one, has the
 	// committed content, unless it contradicts pinned.
-	verified keySet
+	verified storage.Bitmap
 	// pinned has the committed digests of files for which some replica had other content.
 	pinned map[uint32]storage.Digest
 	// isLoaded is set while the sets include a GetFileStates response and every change since.
@@ -78,7 +78,7 @@ func (r *Replica) FinishCompaction(grant uint64) {
 // SetRepairHint notes that the replica probably lacks saved files, or has not reported them.
 func (r *Replica) SetRepairHint() {
 	r.hasRepairHint.Store(true)
-	signal(r.manager.changed)
+	r.manager.changed.Notify()
 }
 
 // TakeRepairHint returns and clears the hint of SetRepairHint.
@@ -107,7 +107,7 @@ func (r *Replica) GetUploadMode(key uint32) storage.Mode {
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	if r.verified.contains(key) {
+	if r.verified.Contains(key) {
 		return storage.Confirm
 	}
 	return storage.Claim
@@ -117,7 +117,7 @@ func (r *Replica) GetUploadMode(key uint32) storage.Mode {
 func (r *Replica) IsDeleted(key uint32) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.deleted.contains(key)
+	return r.deleted.Contains(key)
 }
 
 // MarkSaved records that the content which this process confirmed for key is
@@ -132,15 +132,15 @@ func (r *Replica) MarkSaved(key uint32, isNamed bool) {
 func (r *Replica) markVerified(key uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.verified.add(key)
+	r.verified.Add(key)
 }
 
 // markDeleted takes ownership of keys.
 func (r *Replica) markDeleted(keys []uint32) {
 	r.mutex.Lock()
-	keys = slices.DeleteFunc(keys, r.deleted.contains)
+	keys = slices.DeleteFunc(keys, r.deleted.Contains)
 	for _, key := range keys {
-		r.deleted.add(key)
+		r.deleted.Add(key)
 	}
 	r.mutex.Unlock()
 	if len(keys) > 0 {
@@ -177,7 +177,7 @@ func (r *Replica) isVerified(key uint32, digest storage.Digest) bool {
 
 func (r *Replica) isVerifiedLocked(key uint32, digest storage.Digest) bool {
 	pinned, isPinned := r.pinned[key]
-	return r.isLoaded && r.verified.contains(key) && (!isPinned || pinned == digest)
+	return r.isLoaded && r.verified.Contains(key) && (!isPinned || pinned == digest)
 }
 
 // applyRecord adds the facts in the result of a lookup.
@@ -190,7 +190,7 @@ func (r *Replica) applyRecord(key uint32, record *protocol.FileRecord) {
 	defer r.mutex.Unlock()
 	r.pinLocked(key, record.PinnedDigest)
 	if slices.ContainsFunc(record.Holders, func(holder *protocol.Replica) bool { return holder.Id == r.id }) {
-		r.verified.add(key)
+		r.verified.Add(key)
 	}
 }
 
@@ -208,8 +208,8 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.deleted.addAll(states.Deleted)
-	r.verified.addAll(states.Held)
+	r.deleted.AddAll(states.Deleted)
+	r.verified.AddAll(states.Held)
 	for _, pin := range states.PinnedDigests {
 		r.pinLocked(pin.Key, pin.Digest)
 	}

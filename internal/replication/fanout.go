@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -43,7 +44,7 @@ type fanout struct {
 	source  io.Reader
 	sinks   []*sink
 	// progress is signaled when a sink has room for a chunk, or has ended.
-	progress chan struct{}
+	progress async.Signal
 	outcome  chan error
 
 	hasher   xxh3.Hasher
@@ -61,7 +62,7 @@ func (r *Replicator) Upload(ctx context.Context, target Target, source io.Reader
 	defer r.buffers.Unreserve(writerMemory)
 	f := &fanout{
 		upload: r.newUpload(target), buffers: r.buffers, source: source, info: storage.FileInfo{Attributes: target.Attributes},
-		progress: make(chan struct{}, 1), outcome: make(chan error, 1), deadline: time.NewTimer(replicaTimeout),
+		progress: async.NewSignal(), outcome: make(chan error, 1), deadline: time.NewTimer(replicaTimeout),
 	}
 	defer f.deadline.Stop()
 	f.done = func(err error) { f.outcome <- err }

@@ -49,16 +49,9 @@ func (f *fanout) startSink(voterIndex int) *sink {
 		}
 		s.stop(errAborted)
 		f.recordVote(voterIndex, result)
-		s.signalProgress()
+		s.fanout.progress.Notify()
 	}()
 	return s
-}
-
-func (s *sink) signalProgress() {
-	select {
-	case s.fanout.progress <- struct{}{}:
-	default:
-	}
 }
 
 // offer queues a reference to chunk, unless window chunks are queued.
@@ -159,13 +152,13 @@ func (s *sink) forEachFrame(write func(frame []byte) error) (storage.Digest, err
 			s.hasSentAll.Store(true)
 			return s.digest, nil
 		}
-		s.signalProgress()
+		s.fanout.progress.Notify()
 		startTime := time.Now()
 		err := write(chunk.Bytes)
 		s.busyTime.Add(int64(time.Since(startTime)))
 		if err == nil && isProbe(chunk.Bytes) {
 			s.isProbing.Store(false)
-			s.signalProgress()
+			s.fanout.progress.Notify()
 		}
 		if chunk.Release(); err != nil {
 			return storage.Digest{}, err

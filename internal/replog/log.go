@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
@@ -91,7 +92,7 @@ func (m publishingMachine) Advance(index uint64) uint64 {
 // the node from its peers. The directory stays locked until Run returns.
 func Open(config Config, machine StateMachine) (*Log, error) {
 	nodeConfig := config.newNodeConfig()
-	l := &Log{inbox: inbox{wake: make(chan struct{}, 1)}, metrics: newMetrics()}
+	l := &Log{inbox: inbox{wake: async.NewSignal()}, metrics: newMetrics()}
 	nodeConfig.Logger = newAsyncLogger(nodeConfig.Logger, &l.jobs)
 	var err error
 	if l.node, err = OpenNode(nodeConfig, publishingMachine{machine, &l.appliedIndex}, driver{l}, 0); err != nil {
@@ -124,11 +125,11 @@ func (l *Log) StartRead(done func(*ReadRound, error)) {
 
 // Propose is the blocking form of StartProposal. The end of ctx does not withdraw proposal.
 func (l *Log) Propose(ctx context.Context, proposal Proposal) (Result, error) {
-	return awaitCallback(ctx, func(done func(Result, error)) { l.StartProposal(proposal, done) })
+	return async.Await(ctx, func(done func(Result, error)) { l.StartProposal(proposal, done) })
 }
 
 // Read is the blocking form of StartRead.
-func (l *Log) Read(ctx context.Context) (*ReadRound, error) { return awaitCallback(ctx, l.StartRead) }
+func (l *Log) Read(ctx context.Context) (*ReadRound, error) { return async.Await(ctx, l.StartRead) }
 
 // WaitApplied returns once all slots up to index are applied, or with ErrUnavailable after
 // RequestTimeout.
@@ -146,27 +147,11 @@ func (l *Log) wait(ctx context.Context, index uint64, slots []uint64) error {
 	if index <= l.AppliedIndex() {
 		return nil
 	}
-	_, err := awaitCallback(ctx, func(done func(struct{}, error)) {
+	_, err := async.Await(ctx, func(done func(struct{}, error)) {
 		wait := waitRequest{index: index, slots: slots, done: func(err error) { done(struct{}{}, err) }}
 		if err := push(&l.inbox, &l.inbox.waits, wait); err != nil {
 			wait.done(err)
 		}
 	})
 	return err
-}
-
-func awaitCallback[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
-	type outcome struct {
-		value T
-		err   error
-	}
-	outcomes := make(chan outcome, 1)
-	start(func(value T, err error) { outcomes <- outcome{value, err} })
-	select {
-	case result := <-outcomes:
-		return result.value, result.err
-	case <-ctx.Done():
-		var zero T
-		return zero, ctx.Err()
-	}
 }

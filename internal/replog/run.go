@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/async"
 )
 
 // stallThreshold is the lateness of the log's goroutine that is worth a warning. If the goroutine
@@ -26,7 +28,7 @@ type inbox struct {
 	mutex sync.Mutex
 	inputs
 	isClosed bool
-	wake     chan struct{}
+	wake     async.Signal
 }
 
 // push appends input to queue, which is a field of box.
@@ -40,10 +42,7 @@ func push[T any](box *inbox, queue *[]T, input T) error {
 		return ErrOverloaded
 	}
 	if *queue = append(*queue, input); len(*queue) == 1 {
-		select {
-		case box.wake <- struct{}{}:
-		default:
-		}
+		box.wake.Notify()
 	}
 	return nil
 }

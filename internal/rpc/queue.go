@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/async"
 )
 
 const (
@@ -19,22 +21,15 @@ var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // sendQueue collects the frames of many goroutines for one write.
 type sendQueue struct {
-	filled  chan struct{} // Signaled when buffer becomes non-nil.
-	drained chan struct{} // Signaled when buffer becomes nil.
+	filled  async.Signal // Signaled when buffer becomes non-nil.
+	drained async.Signal // Signaled when buffer becomes nil.
 
 	mutex  sync.Mutex
 	buffer *[]byte
 }
 
 func newSendQueue() *sendQueue {
-	return &sendQueue{filled: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
+	return &sendQueue{filled: async.NewSignal(), drained: async.NewSignal()}
 }
 
 // push queues a frame, unless the queue holds limit bytes or more.
@@ -47,7 +42,7 @@ func (q *sendQueue) push(h header, message Message, limit int) error {
 	defer q.mutex.Unlock()
 	if q.buffer == nil {
 		q.buffer = bufferPool.Get().(*[]byte)
-		signal(q.filled)
+		q.filled.Notify()
 	} else if len(*q.buffer) >= limit {
 		return Errorf(Unavailable, "overloaded: %d bytes are waiting to be sent", len(*q.buffer))
 	}
@@ -75,7 +70,7 @@ func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
 		buffer := q.buffer
 		q.buffer = nil
 		q.mutex.Unlock()
-		signal(q.drained)
+		q.drained.Notify()
 
 		if err := conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 			return err

@@ -1,6 +1,11 @@
 package storage
 
-import "fmt"
+import (
+	"context"
+	"fmt"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+)
 
 const (
 	// maxQueuedBytes bounds the appends of a disk that wait for their sync.
@@ -22,7 +27,7 @@ func (r *Replica) StartAppend(upload Upload, content []byte, done func(FileInfo,
 
 // Append is the blocking form of StartAppend.
 func (r *Replica) Append(upload Upload, content []byte) (FileInfo, error) {
-	return waitForResult(func(done func(FileInfo, error)) { r.StartAppend(upload, content, done) })
+	return async.Await(context.Background(), func(done func(FileInfo, error)) { r.StartAppend(upload, content, done) })
 }
 
 // startStore commits a file record. fields describe the content; the rest comes from upload.
@@ -79,14 +84,4 @@ func (r *Replica) Discard(keys []uint32) error {
 		requests[i] = &request{operation: operationDiscard, key: key}
 	}
 	return r.committer.commitAll(requests)
-}
-
-func waitForResult(start func(done func(FileInfo, error))) (info FileInfo, err error) {
-	finished := make(chan struct{})
-	start(func(resultInfo FileInfo, resultErr error) {
-		info, err = resultInfo, resultErr
-		close(finished)
-	})
-	<-finished
-	return info, err
 }

@@ -15,10 +15,22 @@ func (b Bitmap) Contains(key uint32) bool {
 
 // Add inserts key.
 func (b *Bitmap) Add(key uint32) {
-	if missing := int(key/64) + 1 - len(*b); missing > 0 {
-		*b = append(*b, make([]uint64, missing)...)
-	}
+	b.grow(int(key/64) + 1)
 	(*b)[key/64] |= 1 << (key % 64)
+}
+
+// AddAll inserts the keys of other.
+func (b *Bitmap) AddAll(other Bitmap) {
+	b.grow(len(other))
+	for i, word := range other {
+		(*b)[i] |= word
+	}
+}
+
+func (b *Bitmap) grow(wordCount int) {
+	if wordCount > len(*b) {
+		*b = append(*b, make([]uint64, wordCount-len(*b))...)
+	}
 }
 
 // Count returns the number of keys.

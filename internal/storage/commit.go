@@ -2,7 +2,10 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/async"
 )
 
 // committer is the group commit of a replica. It turns all queued requests into
@@ -70,7 +73,7 @@ func (c *committer) commitAll(requests []*request) error {
 // runBarrier waits until all earlier requests are durable, and calls action
 // between two batches.
 func (c *committer) runBarrier(action func()) error {
-	_, err := waitForResult(func(done func(FileInfo, error)) {
+	_, err := async.Await(context.Background(), func(done func(FileInfo, error)) {
 		c.submit(&request{operation: operationBarrier, done: func(_ FileInfo, err error) {
 			if err == nil {
 				action()

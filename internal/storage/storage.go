@@ -122,5 +122,5 @@ func (upload *Upload) validate(digest Digest) error {
 	return nil
 }
 
-// Throttle blocks until background work may read or write byteCount more bytes.
+// Throttle blocks until background work may read or write byteCount more bytes. A nil Throttle does not block.
 type Throttle = func(ctx context.Context, byteCount int) error

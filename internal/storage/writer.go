@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -10,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/mosaic-lens/smalti/internal/async"
 )
 
 const (
@@ -151,7 +154,7 @@ func (w *Writer) Commit(upload Upload) (FileInfo, error) {
 	}
 	fields := w.describeContent(kindFile)
 	fields.chunks, fields.digest = w.chunks, w.Digest()
-	info, err := waitForResult(func(done func(FileInfo, error)) { w.replica.startStore(&upload, fields, w.pending, done) })
+	info, err := async.Await(context.Background(), func(done func(FileInfo, error)) { w.replica.startStore(&upload, fields, w.pending, done) })
 	if err == nil {
 		w.finishLocked()
 	}

@@ -2,10 +2,12 @@ package volumeserver
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
@@ -76,14 +78,9 @@ func (s *Server) saveContent(r *fileRequest, target replication.Target, content 
 		return s.replicator.Upload(r.Context(), target, io.MultiReader(bytes.NewReader(buffer.Bytes), content))
 	}
 
-	type outcome struct {
-		info storage.FileInfo
-		err  error
-	}
-	outcomes := make(chan outcome, 1)
-	s.replicator.StartUpload(target, buffer.Bytes, buffer.Release, func(info storage.FileInfo, err error) { outcomes <- outcome{info, err} })
-	result := <-outcomes
-	return result.info, result.err
+	return async.Await(context.Background(), func(done func(storage.FileInfo, error)) {
+		s.replicator.StartUpload(target, buffer.Bytes, buffer.Release, done)
+	})
 }
 
 // bufferContent reads the content, or more than MaxInlineSize bytes of it. It

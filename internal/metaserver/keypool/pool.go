@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
@@ -38,9 +39,9 @@ type Config struct {
 
 // Pool holds the granted keys of one process. It is safe for concurrent use.
 type Pool struct {
-	config Config
-	wakeUp chan struct{}
-	grants chan []metadata.KeyRange
+	config           Config
+	refreshRequested async.Signal
+	grants           chan []metadata.KeyRange
 	// Only Run uses the next three fields.
 	history      history
 	demand       demand
@@ -81,7 +82,7 @@ type Run struct {
 // New returns an empty pool.
 func New(config Config) *Pool {
 	return &Pool{
-		config: config, wakeUp: make(chan struct{}, 1), grants: make(chan []metadata.KeyRange, 1),
+		config: config, refreshRequested: async.NewSignal(), grants: make(chan []metadata.KeyRange, 1),
 		demand: newDemand(), holdings: make(map[uint32]*holding), refreshed: make(chan struct{}),
 	}
 }
@@ -96,7 +97,7 @@ func (p *Pool) Take(runs []Run, idCount, batchCount uint32) []Run {
 	for idCount > 0 {
 		run, found := p.takeRun(idCount, batchCount)
 		if !found {
-			p.requestRefresh()
+			p.refreshRequested.Notify()
 			break
 		}
 		runs = append(runs, run)
@@ -104,7 +105,7 @@ func (p *Pool) Take(runs []Run, idCount, batchCount uint32) []Run {
 		p.takenCount += int(run.IDCount * batchCount)
 	}
 	if p.takenCount > p.heldCount/8 {
-		p.requestRefresh()
+		p.refreshRequested.Notify()
 	}
 	return runs
 }
@@ -164,7 +165,7 @@ func (p *Pool) Wait(ctx context.Context) error {
 	p.mutex.Lock()
 	refreshed := p.refreshed
 	p.mutex.Unlock()
-	p.requestRefresh()
+	p.refreshRequested.Notify()
 	select {
 	case <-refreshed:
 		return nil
@@ -185,11 +186,4 @@ func (p *Pool) CountKeys() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return max(0, p.heldCount-p.takenCount)
-}
-
-func (p *Pool) requestRefresh() {
-	select {
-	case p.wakeUp <- struct{}{}:
-	default:
-	}
 }

@@ -32,7 +32,7 @@ func (p *Pool) Run(ctx context.Context) error {
 			return nil
 		case granted = <-p.grants:
 			p.grantPending = false
-		case <-p.wakeUp:
+		case <-p.refreshRequested:
 		case <-timer.C:
 		}
 		if requests := p.refresh(granted); len(requests) > 0 && !p.grantPending {
