@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -84,7 +83,7 @@ func main() {
 		os.Exit(cli.ExitUsage)
 	}
 	if err := command.Run(); err != nil {
-		parser.Errorf("%s", strings.ReplaceAll(err.Error(), "smalti: ", "")) // The client library has the same prefix.
+		parser.Errorf("%s", cli.FormatError(err))
 		os.Exit(cli.GetExitCode(err))
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cli"
 	"github.com/mosaic-lens/smalti/internal/config"
 	"github.com/mosaic-lens/smalti/internal/maintenance"
 	"github.com/mosaic-lens/smalti/internal/metaserver"
@@ -68,7 +69,7 @@ Example:
 func (c *bootstrapCommand) Run() error {
 	serverConfig, err := c.Flags.newServerConfig()
 	if err != nil {
-		return err
+		return cli.MarkUsageError(err)
 	}
 	return metaserver.Bootstrap(serverConfig)
 }
@@ -88,7 +89,7 @@ Example:
 func (c *metadataCommand) Run(ctx context.Context) error {
 	serverConfig, err := c.Flags.newServerConfig()
 	if err != nil {
-		return err
+		return cli.MarkUsageError(err)
 	}
 	// Most of a large heap is bitmaps, which a collection does not scan. Collecting
 	// twice as often is cheap, and saves 750 MiB at 4 billion files.
@@ -126,22 +127,41 @@ Example:
     smalti volume --config /etc/smalti/volume.toml --data-dir /mnt/disk1,/mnt/disk2`
 }
 
-func (c *volumeCommand) Run(ctx context.Context) error {
+func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
 	if err := c.Normalize(config.DefaultVolumePort); err != nil {
-		return err
+		return volumeserver.Config{}, err
 	}
 	host, port, _ := net.SplitHostPort(c.Address)
 	portNumber, _ := strconv.Atoi(port)
 	publicAddress, err := config.ParseAddress(cmp.Or(c.PublicAddress, c.Address), portNumber)
 	if err != nil {
-		return fmt.Errorf("--public-address: %w", err)
+		return volumeserver.Config{}, fmt.Errorf("--public-address: %w", err)
 	}
-	serverConfig := volumeserver.Config{
+	// In volumeserver.Config, zero selects the default, which is not what a 0 in a flag asks for.
+	for name, size := range map[string]config.Size{
+		"max-file-size": c.MaxFileSize, "memory-limit": c.MemoryLimit,
+		"repair-rate": c.RepairRate, "compaction-rate": c.CompactionRate, "scrub-rate": c.ScrubRate,
+	} {
+		if size == 0 {
+			return volumeserver.Config{}, fmt.Errorf("--%s is 0, expected a positive size", name)
+		}
+	}
+	if c.ReadLease < 0 {
+		return volumeserver.Config{}, fmt.Errorf("--read-lease is %s, expected 0 or a positive duration", c.ReadLease)
+	}
+	return volumeserver.Config{
 		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host),
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
 		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(c.MemoryLimit), ReadLease: c.ReadLease,
 		DisableJournal: c.DisableJournal, DirectLargeFiles: c.DirectLargeFiles,
 		Maintenance: maintenance.Config{RepairRate: int64(c.RepairRate), CompactionRate: int64(c.CompactionRate), ScrubRate: int64(c.ScrubRate)},
+	}, nil
+}
+
+func (c *volumeCommand) Run(ctx context.Context) error {
+	serverConfig, err := c.newServerConfig()
+	if err != nil {
+		return cli.MarkUsageError(err)
 	}
 	return runNode(ctx, &c.Config, func(environment node.Environment) (node.Service, error) {
 		return volumeserver.New(serverConfig, environment)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/alecthomas/kong"
@@ -20,4 +21,15 @@ func TestVolumeFlagsHaveTheDefaultsOfTheirPackages(t *testing.T) {
 	require.EqualValues(t, maintenance.DefaultScrubRate, command.ScrubRate)
 	require.EqualValues(t, volumeserver.DefaultMaxFileSize, command.MaxFileSize)
 	require.EqualValues(t, volumeserver.DefaultMemoryLimit, command.MemoryLimit)
+}
+
+func TestVolumeFlagsRefuseValuesThatWouldBeIgnored(t *testing.T) {
+	for _, argument := range []string{"--scrub-rate=0", "--memory-limit=0", "--read-lease=-1s"} {
+		var command volumeCommand
+		_, err := kong.Must(&command).Parse([]string{"--cluster-id=test", "--address=v1", "--metadata=m1", "--data-dir=/disk", argument})
+		require.NoError(t, err)
+		_, err = command.newServerConfig()
+		name, _, _ := strings.Cut(argument, "=")
+		require.ErrorContains(t, err, name)
+	}
 }

@@ -190,7 +190,10 @@ type pauseCommand struct {
 }
 
 func (c *pauseCommand) Run(ctx context.Context, s *adminSession) error {
-	return s.setPaused(ctx, c.Activity, true, "Paused %s. Jobs that are running will finish.")
+	if c.Activity == "repair" {
+		return s.setPaused(ctx, c.Activity, true, "Paused %s. Moves that are running will finish.")
+	}
+	return s.setPaused(ctx, c.Activity, true, "Paused %s.")
 }
 
 type resumeCommand pauseCommand

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -96,10 +95,6 @@ func (s *adminSession) printCompletion(bar *progressbar.ProgressBar) error {
 	return err
 }
 
-func isServerNamed(name string, id uint32, address string) bool {
-	return name == address || name == strconv.FormatUint(uint64(id), 10)
-}
-
 func newMoveProgress(status *protocol.ClusterStatus, remainingCount int) progress {
 	description := fmt.Sprintf("%d moves running", status.MoveCount)
 	if status.RepairPaused {
@@ -166,7 +161,7 @@ func (c *drainCommand) Run(ctx context.Context, s *adminSession) error {
 			return progress{}, err
 		}
 		index := slices.IndexFunc(status.Servers, func(server *protocol.ServerStatus) bool {
-			return isServerNamed(c.Server, server.Id, server.Location.GetAddress())
+			return protocol.IsServerNamed(c.Server, server.Id, server.Location)
 		})
 		if index < 0 {
 			return progress{}, rpc.Errorf(rpc.NotFound, "server %s is not listed", c.Server)

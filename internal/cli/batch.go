@@ -17,7 +17,7 @@ import (
 // reported and skipped, as cp and rm do. An error that every other item would get too stops the batch.
 func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount int, process func(context.Context, Item) error) error {
 	var (
-		mu       sync.Mutex
+		mutex    sync.Mutex
 		failures []error
 	)
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -33,8 +33,8 @@ func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount
 			if err == nil || groupCtx.Err() != nil || isFatal(err) {
 				return err
 			}
-			mu.Lock()
-			defer mu.Unlock()
+			mutex.Lock()
+			defer mutex.Unlock()
 			failures = append(failures, err)
 			return nil
 		})
@@ -47,7 +47,7 @@ func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount
 		return errors.Join(failures...)
 	}
 	for _, err := range failures {
-		fmt.Fprintln(os.Stderr, quoteText(err.Error()))
+		fmt.Fprintln(os.Stderr, quoteText(FormatError(err)))
 	}
 	if fatalErr == nil && len(failures) > 0 {
 		return fmt.Errorf("%d of %d failed, first: %w", len(failures), itemCount, failures[0])

@@ -29,18 +29,18 @@ type session struct {
 
 // openSession learns all metadata nodes from the ones that flags lists.
 func openSession(ctx context.Context, flags *config.Connection) (*session, error) {
-	addresses, token, tlsConfig, err := flags.Resolve()
+	clientConfig, err := NewClientConfig(flags)
 	if err != nil {
 		return nil, err
 	}
-	s := &session{dialer: rpc.Dialer{Token: token, TLS: tlsConfig}, addresses: addresses}
+	s := &session{dialer: rpc.Dialer{Token: clientConfig.Token, TLS: clientConfig.TLS}, addresses: clientConfig.Addresses}
 	s.pool = rpc.NewPool(s.dialer)
 	response, err := callProcedure(ctx, s, protocol.Members, &protocol.Empty{})
 	if err != nil {
 		s.pool.Close()
 		return nil, err
 	}
-	s.addresses, s.current = append([]string{addresses[s.current]}, response.Members...), 0
+	s.addresses, s.current = append([]string{s.addresses[s.current]}, response.Members...), 0
 	return s, nil
 }
 

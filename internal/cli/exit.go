@@ -1,7 +1,11 @@
 // Package cli implements the commands that work with files and operate a running cluster.
 package cli
 
-import "github.com/mosaic-lens/smalti/internal/rpc"
+import (
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
 
 // The exit codes of every command. docs/cli.md lists them.
 const (
@@ -27,3 +31,14 @@ func GetExitCode(err error) int {
 		return ExitFailure
 	}
 }
+
+// MarkUsageError gives err, which may be nil, the exit code ExitUsage.
+func MarkUsageError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return rpc.Errorf(rpc.InvalidArgument, "%w", err)
+}
+
+// FormatError returns the text of err without the client library's prefix, which is the program's name.
+func FormatError(err error) string { return strings.ReplaceAll(err.Error(), "smalti: ", "") }

@@ -4,12 +4,11 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -17,6 +16,8 @@ import (
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 const parallelDeleteCount = 512
@@ -40,10 +41,23 @@ func newFileRecord(info client.FileInfo, path string) fileRecord {
 	}
 }
 
-// extractID returns the file id in an argument or in a line of put's output. A file's URL is accepted too.
+// extractID returns the file id in an argument or in a line of put's output. Every form of a
+// file's URL is accepted too. It returns other text unchanged, for the client to refuse.
 func extractID(text string) string {
 	text, _, _ = strings.Cut(strings.TrimSpace(strings.TrimPrefix(text, "\uFEFF")), "\t")
-	return text[strings.LastIndexByte(text, '/')+1:]
+	path, _, _ := strings.Cut(text, "?")
+	if _, rest, hasScheme := strings.Cut(path, "://"); hasScheme {
+		path = rest
+	}
+	path, _ = url.PathUnescape(path) // After an error it is empty, and no id.
+	// The fileUrl of /submit has a host and no scheme.
+	_, withoutHost, _ := strings.Cut(path, "/")
+	for _, candidate := range []string{path, withoutHost} {
+		if id, _, err := httpapi.ParseFilePath(candidate); err == nil {
+			return id.String()
+		}
+	}
+	return text
 }
 
 // GetCommand is "smalti get".
@@ -68,6 +82,9 @@ Examples:
 
 // Run downloads the file.
 func (c *GetCommand) Run(ctx context.Context) error {
+	if c.Path != "" && c.Output != "" {
+		return rpc.Errorf(rpc.InvalidArgument, "the output is given twice, as %q and as --output %q", c.Path, c.Output)
+	}
 	store, err := openClient(&c.Connection)
 	if err != nil {
 		return err
@@ -93,31 +110,6 @@ func (c *GetCommand) Run(ctx context.Context) error {
 	bar := newProgressBar(max(length, 1), withBytes)
 	defer bar.Close()
 	return replaceFile(path, io.TeeReader(file, progressWriter{bar}))
-}
-
-// replaceFile leaves no partial file at path. A device, a pipe or a link is written through instead.
-func replaceFile(path string, content io.Reader) error {
-	temporaryPath, permissions := filepath.Join(filepath.Dir(path), ".smalti-"+rand.Text()), os.FileMode(0o666)
-	if status, err := os.Lstat(path); err == nil {
-		if !status.Mode().IsRegular() {
-			return writeFile(path, content, permissions)
-		}
-		permissions = status.Mode().Perm()
-	}
-	defer os.Remove(temporaryPath)
-	if err := writeFile(temporaryPath, content, permissions); err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	return os.Rename(temporaryPath, path)
-}
-
-func writeFile(path string, content io.Reader, permissions os.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, permissions)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, content)
-	return errors.Join(err, file.Close())
 }
 
 // RemoveCommand is "smalti rm".

@@ -10,7 +10,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"unicode"
 
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/sync/semaphore"
@@ -117,7 +119,7 @@ func (c *PutCommand) uploadFile(ctx context.Context, store *client.Client, path 
 			return client.FileInfo{}, err
 		}
 		defer file.Close()
-		name = cmp.Or(name, filepath.Base(path))
+		name = cmp.Or(name, sanitizeName(filepath.Base(path)))
 	}
 	status, err := file.Stat()
 	if err != nil {
@@ -131,20 +133,31 @@ func (c *PutCommand) uploadFile(ctx context.Context, store *client.Client, path 
 	return store.Upload(ctx, content, attributes)
 }
 
+// sanitizeName replaces what a file system allows in a name and the cluster does not:
+// control characters, and bytes that are not UTF-8, which strings.Map decodes as U+FFFD.
+func sanitizeName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsControl(character) {
+			return unicode.ReplacementChar
+		}
+		return character
+	}, name)
+}
+
 // progressFile reports the highest offset read, because the client reads a file again after a failure.
 type progressFile struct {
 	io.ReadSeeker
 	source io.ReaderAt
 	bar    *progressbar.ProgressBar
 
-	mu           sync.Mutex
+	mutex        sync.Mutex
 	reportedSize int64
 }
 
 func (f *progressFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	size, err := f.source.ReadAt(buffer, offset)
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	if end := offset + int64(size); end > f.reportedSize {
 		_ = f.bar.Add64(end - f.reportedSize) // It fails if the file has grown.
 		f.reportedSize = end

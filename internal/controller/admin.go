@@ -5,8 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -306,12 +304,9 @@ func (c *Controller) findVolume(id uint32) (metadata.VolumeStatus, error) {
 // findServer returns the server with the given id or address. Of several that
 // have used an address, it returns the one that registered last.
 func (c *Controller) findServer(name string) (*metadata.Server, error) {
-	name = strings.TrimSpace(name)
 	var found *metadata.Server
 	for _, server := range c.state.Servers() {
-		matches := name == strconv.FormatUint(uint64(server.ID), 10) ||
-			strings.EqualFold(name, server.Location.Address) || name != "" && strings.EqualFold(name, server.Location.PublicAddress)
-		if matches && (found == nil || server.Registration >= found.Registration) {
+		if protocol.IsServerNamed(name, server.ID, server.Location) && (found == nil || server.Registration >= found.Registration) {
 			found = server
 		}
 	}

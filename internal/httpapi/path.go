@@ -13,7 +13,7 @@ import (
 //	/17/00002a01c4f1e9a07b3d5528[.jpg]
 //	/17/00002a01c4f1e9a07b3d5528/name.jpg
 func ParseFilePath(path string) (id fileid.ID, name string, err error) {
-	text := strings.TrimPrefix(path, "/")
+	text := strings.Trim(path, "/")
 	if volume, rest, found := strings.Cut(text, "/"); found {
 		rest, name, _ = strings.Cut(rest, "/")
 		text = volume + "," + rest

@@ -33,15 +33,15 @@ func (b *streamedBody) Read(buffer []byte) (size int, _ error) {
 // attemptReader gives one attempt access to a streamedBody. http.Transport may still read after Do has
 // returned, and such a read must not take bytes from the next attempt or outlive the handler.
 type attemptReader struct {
-	mu   sync.Mutex
-	body *streamedBody // nil once detached
+	mutex sync.Mutex
+	body  *streamedBody // nil once detached
 	// watchdog cancels the attempt if the replica stops reading or does not answer.
 	watchdog *time.Timer
 }
 
 func (r *attemptReader) Read(buffer []byte) (int, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if r.body == nil {
 		return 0, io.ErrClosedPipe
 	}
@@ -52,8 +52,8 @@ func (r *attemptReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *attemptReader) detach() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.body = nil
 	r.watchdog.Stop()
 }

@@ -1,6 +1,11 @@
 package protocol
 
-import "github.com/mosaic-lens/smalti/internal/rpc"
+import (
+	"strconv"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
 
 // The operator's procedures on a metadata node, numbered 40 to 59.
 var (
@@ -14,3 +19,10 @@ var (
 	Compact           = rpc.Declare[CompactRequest, CompactResponse](47, "Compact", rpc.RoleAdmin)
 	Pause             = rpc.Declare[PauseRequest, Empty](48, "Pause", rpc.RoleAdmin)
 )
+
+// IsServerNamed reports whether name, as an operator types it, is the id or an address of a volume server.
+func IsServerNamed(name string, id uint32, location *Location) bool {
+	name = strings.TrimSpace(name)
+	return name == strconv.FormatUint(uint64(id), 10) || strings.EqualFold(name, location.GetAddress()) ||
+		name != "" && strings.EqualFold(name, location.GetPublicAddress())
+}

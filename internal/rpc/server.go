@@ -160,7 +160,7 @@ func (s *Server) dispatch(peer *session, h header, payload []byte) {
 	}
 	target, found := s.handlers[h.tag]
 	if !found {
-		call.reply(nil, Errorf(Unimplemented, "this node does not serve procedure %d", h.tag))
+		call.reply(nil, Errorf(Unimplemented, "this node does not serve procedure %d: it has another role, or an older version", h.tag))
 		return
 	}
 	if err := checkRole(target.name, target.role, peer.role); err != nil {

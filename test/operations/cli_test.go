@@ -89,6 +89,7 @@ func TestFileCommands(t *testing.T) {
 	require.Contains(t, diagnostics, "missing.jpg")
 	requireExit(t, cli.ExitUsage, c.NewCommand("stat", "not-an-id"))
 	requireExit(t, cli.ExitUsage, c.NewCommand("put", "--unknown"))
+	requireExit(t, cli.ExitUsage, c.NewCommand("status", "--metadata", "not an address"))
 	requireExit(t, cli.ExitUnavailable, c.NewCommand("status", "--metadata", fmt.Sprint("127.0.0.1:", cluster.ReservePorts(t, 1))))
 }
 
