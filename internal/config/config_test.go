@@ -42,6 +42,16 @@ func TestFileAsUsersWriteIt(t *testing.T) {
 	}, flags)
 }
 
+func TestEachPathInTextListIsRelativeToFile(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "a,b")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	path := filepath.Join(directory, "node.toml")
+	require.NoError(t, os.WriteFile(path, []byte("data-dir = 'disk1, disk2'"), 0o600))
+	flags, err := parseFlags("--config", path)
+	require.NoError(t, err)
+	require.Equal(t, []string{filepath.Join(directory, "disk1"), filepath.Join(directory, "disk2")}, flags.DataDir)
+}
+
 func TestCommandLineOverridesEnvironmentOverridesFile(t *testing.T) {
 	t.Setenv("TEST_COUNT", "2")
 	t.Setenv("TEST_CLUSTER_ID", "environment")

@@ -68,11 +68,24 @@ func readValues(path string, flags []*kong.Flag) (map[*kong.Flag]any, error) {
 		if _, isRepeated := values[flag]; isRepeated {
 			return nil, fmt.Errorf("key %q is set twice", name)
 		}
-		if values[flag], err = convertValue(document[key], flag, filepath.Dir(path)); err != nil {
+		if values[flag], err = convertValue(splitList(document[key], flag), flag, filepath.Dir(path)); err != nil {
 			return nil, fmt.Errorf("key %q: %w", key, err)
 		}
 	}
 	return values, nil
+}
+
+// splitList gives a list that is written as on the command line, "a,b", the form ["a", "b"].
+func splitList(value any, flag *kong.Flag) any {
+	text, isText := value.(string)
+	if !isText || !flag.IsSlice() {
+		return value
+	}
+	var elements []any
+	for _, element := range kong.SplitEscaped(text, ',') {
+		elements = append(elements, element)
+	}
+	return elements
 }
 
 func convertValue(value any, flag *kong.Flag, directory string) (string, error) {

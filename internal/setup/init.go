@@ -10,12 +10,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 const (
@@ -144,6 +146,9 @@ func (c *InitCommand) parseNodes() (metadata []string, nodes []plannedNode, err 
 		return nil, nil, fmt.Errorf("--volume: %w", err)
 	}
 	for i, address := range addresses {
+		if slices.Contains(metadata, address) {
+			return nil, nil, fmt.Errorf("address %s is in both --metadata and --volume", address)
+		}
 		nodes = append(nodes, plannedNode{role: "volume", address: address, rack: strings.TrimSpace(racks[i])})
 	}
 	return metadata, nodes, nil
@@ -217,5 +222,8 @@ func writeSecret(path string, content []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return vfs.OS{}.SyncDir(filepath.Dir(path))
 }
