@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -205,7 +207,24 @@ func TestBrokenTransfersContinueAtAnotherReplica(t *testing.T) {
 	require.Negative(t, cluster.abortCount.Load())
 }
 
-func TestPartlyConsumedStreamIsNotSentAgain(t *testing.T) {
+func TestLongStreamIsSentAgainFromItsSpool(t *testing.T) {
+	directory := t.TempDir()
+	t.Setenv("TMPDIR", directory)
+	cluster, store := startMockCluster(t)
+	content := newContent(3 * maxBufferedSize)
+	cluster.abortOffset = 2 * maxBufferedSize
+	cluster.abortCount.Store(4)
+	info, err := store.Upload(t.Context(), bytes.NewBuffer(content), Attributes{})
+	require.NoError(t, err)
+	require.Negative(t, cluster.abortCount.Load())
+	requireRange(t, store, info.ID, 0, -1, content)
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestLongStreamWithoutASpoolIsSentOnce(t *testing.T) {
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
 	cluster, store := startMockCluster(t)
 	cluster.abortOffset = maxBufferedSize + 1
 	cluster.abortCount.Store(1)
@@ -214,6 +233,10 @@ func TestPartlyConsumedStreamIsNotSentAgain(t *testing.T) {
 	for key := range cluster.files.Range {
 		t.Errorf("key %d was saved", key)
 	}
+	content := newContent(2 * maxBufferedSize)
+	info, err := store.Upload(t.Context(), bytes.NewBuffer(content), Attributes{})
+	require.NoError(t, err)
+	requireRange(t, store, info.ID, 0, -1, content)
 }
 
 func TestFailureOfTheCallersReaderIsReturned(t *testing.T) {

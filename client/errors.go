@@ -60,11 +60,14 @@ func exportError(operation string, err error) error {
 	return fmt.Errorf("smalti: %s: %w", operation, err)
 }
 
+// errNotRepeatable accompanies the failure of an upload whose content cannot be sent again.
+var errNotRepeatable = errors.New("the stream cannot be sent again")
+
 // isTransient reports whether err came from the cluster and may not recur. An
 // error of the caller's reader has no code, and is never transient.
 func isTransient(err error) bool {
 	coded, found := errors.AsType[*rpc.Error](err)
-	return found && coded.Code.IsNodeSpecific() && !errors.Is(err, errOverloaded)
+	return found && coded.Code.IsNodeSpecific() && !errors.Is(err, errOverloaded) && !errors.Is(err, errNotRepeatable)
 }
 
 func parseID(text string) (fileid.ID, error) {

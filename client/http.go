@@ -110,12 +110,8 @@ func readError(response *http.Response) error {
 
 func (c *Client) putOverHTTP(ctx context.Context, to target, body *source, attributes Attributes) (FileInfo, error) {
 	info := FileInfo{ID: to.id.String(), Attributes: attributes}
-	var lastError error
 	err := tryEach(to.replicas, func(replica *rpc.Client) error {
-		if body.isRepeatable() {
-			lastError = c.putAtReplica(ctx, replica, to, body, &info)
-		}
-		return lastError
+		return body.describeFailure(c.putAtReplica(ctx, replica, to, body, &info))
 	})
 	if err != nil {
 		return FileInfo{}, err

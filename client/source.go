@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -15,11 +14,8 @@ const maxBufferedSize = 16 << 20
 type source struct {
 	// head is the whole content, unless tail is set.
 	head *io.SectionReader
-	// tail is the rest of a long stream. It belongs to the first attempt that
-	// reaches it: net/http may still read a body after its request has failed,
-	// and two attempts that shared the tail would each send a part.
-	tail      io.Reader
-	tailOwner atomic.Pointer[sourceReader]
+	// tail is the rest of a long stream.
+	tail *spool
 }
 
 type randomAccessReader interface {
@@ -42,7 +38,7 @@ func newSource(content io.Reader) (*source, error) {
 	}
 	buffered := &source{head: io.NewSectionReader(bytes.NewReader(head), 0, int64(len(head)))}
 	if len(head) == maxBufferedSize {
-		buffered.tail = content
+		buffered.tail = newSpool(content)
 	}
 	return buffered, nil
 }
@@ -55,15 +51,27 @@ func (s *source) getSize() int64 {
 	return s.head.Size()
 }
 
-func (s *source) isRepeatable() bool { return s.tailOwner.Load() == nil }
+func (s *source) isRepeatable() bool { return s.tail == nil || s.tail.getLoss() == nil }
+
+// describeFailure returns the error of an attempt, with errNotRepeatable if there can be no other.
+func (s *source) describeFailure(err error) error {
+	if err == nil || s.isRepeatable() {
+		return err
+	}
+	return fmt.Errorf("%w (%w: %v)", err, errNotRepeatable, s.tail.getLoss())
+}
+
+func (s *source) close() {
+	if s.tail != nil {
+		s.tail.close()
+	}
+}
 
 // sourceError is a failure of the caller's reader, which no retry can cure.
 type sourceError struct{ cause error }
 
 func (e *sourceError) Error() string { return fmt.Sprintf("read the content: %v", e.cause) }
 func (e *sourceError) Unwrap() error { return e.cause }
-
-var errTailConsumed = errors.New("the stream has been read and cannot be sent again")
 
 // sourceReader reads a source from its start.
 type sourceReader struct {
@@ -98,8 +106,5 @@ func (r *sourceReader) readNext(buffer []byte) (int, error) {
 	if source.tail == nil {
 		return 0, io.EOF
 	}
-	if source.tailOwner.CompareAndSwap(nil, r); source.tailOwner.Load() != r {
-		return 0, errTailConsumed
-	}
-	return source.tail.Read(buffer)
+	return source.tail.readAt(buffer, r.offset-source.head.Size())
 }

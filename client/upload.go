@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,20 +18,21 @@ const attemptsPerID = 2
 // file is fsynced on two replicas and its metadata is committed.
 //
 // Content that implements io.ReaderAt and io.Seeker, such as a file, is sent from
-// its current offset and can always be sent again after a failure. Of any other
-// reader, the first 16 MiB are buffered for that purpose; a later failure of the
-// receiving server is an error.
+// its current offset, and sent again after a failure. Of any other reader, the
+// first 16 MiB are kept in memory for that purpose, and the rest in a temporary
+// file. If that file cannot be written, a failure of the receiving server is an error.
 func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attributes) (FileInfo, error) {
 	body, err := newSource(content)
 	if err != nil {
 		return FileInfo{}, exportError("upload", err)
 	}
+	defer body.close()
 	var (
 		info         FileInfo
 		current      target
 		attemptsLeft int
 	)
-	isRetryable := func(err error) bool { return (isTransient(err) || needsNewID(err)) && body.isRepeatable() }
+	isRetryable := func(err error) bool { return isTransient(err) || needsNewID(err) }
 	attempt := func() (err error) {
 		if attemptsLeft == 0 {
 			if current, err = c.assign(ctx); err != nil {
@@ -74,7 +74,7 @@ func (c *Client) limitUpload(ctx context.Context, body *source, attempt func() e
 
 func needsNewID(err error) bool {
 	code := rpc.CodeOf(err)
-	return code == rpc.Sealed || code == rpc.NoSpace || code == rpc.Gone
+	return (code == rpc.Sealed || code == rpc.NoSpace || code == rpc.Gone) && !errors.Is(err, errNotRepeatable)
 }
 
 // Put saves content under an assigned id, with the guarantees of Upload. It may
@@ -88,22 +88,18 @@ func (c *Client) Put(ctx context.Context, assignment Assignment, content io.Read
 	if err != nil {
 		return FileInfo{}, exportError("put "+assignment.ID, err)
 	}
+	defer body.close()
 	var info FileInfo
-	var finalError error // Of an attempt that cannot be repeated.
-	err = c.callReplicas(ctx, id, func(replicas []*rpc.Client) (err error) {
-		err = c.limitUpload(ctx, body, func() (err error) {
+	err = c.callReplicas(ctx, id, func(replicas []*rpc.Client) error {
+		return c.limitUpload(ctx, body, func() (err error) {
 			info, err = c.put(ctx, target{id, assignment.Token, &destination{replicas: replicas}}, body, attributes)
 			return err
 		})
-		if !body.isRepeatable() {
-			finalError, err = err, nil
-		}
-		return err
 	})
 	if errors.Is(err, errVolumeDropped) {
 		err = rpc.Errorf(rpc.Gone, "%s", err.Error())
 	}
-	return info, exportError("put "+assignment.ID, cmp.Or(err, finalError))
+	return info, exportError("put "+assignment.ID, err)
 }
 
 var inlineBuffers = sync.Pool{New: func() any { return new([]byte) }}
