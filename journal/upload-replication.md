@@ -57,3 +57,15 @@ servers' peak memory by 40, 50 and 10 MiB; the collector's default headroom alon
    refused the content, a slow disk is no longer awaited.
 3. **A restarted replica reported that it lacked nothing** until it had compared itself with the metadata, and the scheduler
    could have removed another replica on that word. Found by review. It now starts as incomplete.
+4. **Refusals still took 0.96 to 1.10 s on a busy machine,** after the upload's deadline had been cut to 875 ms. Five
+   packages each had a limit of their own (700 to 900 ms), and they added up: a server that reached its peers but no
+   metadata node started the commit's 850 ms only after the votes, and a stream that could not be sent waited 30 s. All
+   limits now come from `internal/timeouts`: 700 ms, counted for an upload from the end of its content.
+   - The first version failed silent replicas at 500 ms, to leave 200 for the lookup that explains the failure. Under the
+     race detector at a load average of 50, it failed two healthy uploads in one run of the package's tests. The lookup now
+     overlaps the last 200 ms of the wait, so a ping has 600 ms for its answer, where it had 500 before.
+   - Any vote from a peer counts as an answer, since a ping queues behind content. Likewise a commit is cut short only if no
+     other commit of the server has succeeded meanwhile. A busy cluster is slow, but not silent.
+5. **A stream of over 16 MiB failed with its coordinator,** because the Go client could not read it again. The client now
+   copies the rest to an unlinked temporary file as it sends it. Resuming at another replica would need no disk, but the
+   replicas would have to keep, name and expire partial uploads.

@@ -10,11 +10,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 // requestTimeout bounds all waits of one request, so that a node that cannot
 // answer says so within a second.
-const requestTimeout = 900 * time.Millisecond
+const requestTimeout = timeouts.Request
 
 // linearizableRead is a read round with the deadline of its request. Local state
 // is linearizable for a file or volume once the matching wait has returned.

@@ -7,15 +7,15 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 const (
-	readinessTimeout = 900 * time.Millisecond
+	readinessTimeout = timeouts.Request
 	pprofPrefix      = "/debug/pprof/"
 )
 

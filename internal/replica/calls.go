@@ -7,11 +7,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 const (
 	// metadataTimeout leaves time to answer 503 within a second.
-	metadataTimeout = 850 * time.Millisecond
+	metadataTimeout = timeouts.Request
 	// backgroundTimeout bounds a metadata call that no client waits for.
 	backgroundTimeout = 5 * time.Second
 	// minAttemptTime is the least remaining time for which a request is sent again.

@@ -15,6 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 const (
@@ -90,10 +91,10 @@ func (f *fanout) run() error {
 		}
 	}
 	f.size = f.info.Size
+	f.startWatchdog()
 	for _, s := range f.sinks {
 		s.endContent(f.info.Digest)
 	}
-	f.startWatchdog()
 	return <-f.outcome
 }
 
@@ -140,7 +141,11 @@ func (f *fanout) distribute(chunk *bufferpool.Buffer) error {
 	if f.buffers.HasRoom(bufferpool.ShareOptional) {
 		window = maxWindow
 	}
-	f.deadline.Reset(replicaTimeout)
+	f.mutex.Lock()
+	f.beginWaitLocked()
+	f.mutex.Unlock()
+	f.deadline.Reset(timeouts.Ping)
+	var detectors []silenceDetector // One for each sink, from the first timeout on.
 	waiting, accepted := slices.Clone(f.sinks), make([]*sink, 0, len(f.sinks))
 	var lagTimer <-chan time.Time
 	isProbing := false
@@ -176,7 +181,31 @@ func (f *fanout) distribute(chunk *bufferpool.Buffer) error {
 		case err := <-f.outcome:
 			return err
 		case <-f.deadline.C:
-			return errTimeout
+			if time.Since(f.waitStartTime) >= replicaTimeout {
+				return errTimeout
+			}
+			detectors = f.dropSilentSinks(waiting, detectors)
+			f.deadline.Reset(timeouts.Request - timeouts.Ping)
 		}
 	}
+}
+
+// dropSilentSinks stops the waiting sinks that have not answered the previous ping, and pings the others.
+func (f *fanout) dropSilentSinks(waiting []*sink, detectors []silenceDetector) []silenceDetector {
+	if detectors == nil {
+		detectors = make([]silenceDetector, len(f.sinks))
+		f.mutex.Lock()
+		f.startLookupLocked(timeouts.Request - timeouts.Ping)
+		f.mutex.Unlock()
+	}
+	for index, s := range f.sinks {
+		switch {
+		case s.peer == nil || !slices.Contains(waiting, s):
+		case detectors[index].isSilent():
+			s.stop(errSilent)
+		default:
+			s.peer.ping(&detectors[index])
+		}
+	}
+	return detectors
 }

@@ -27,6 +27,8 @@ type peer struct {
 	client     *rpc.Client
 	// laggingUntil is the Unix time in nanoseconds until which no stream waits for the peer.
 	laggingUntil atomic.Int64
+	// answerCount counts the peer's votes and its answers to pings.
+	answerCount atomic.Uint64
 
 	mutex       sync.Mutex
 	notice      *protocol.NotifyRequest // nil while none is scheduled.

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -45,6 +46,8 @@ type Replicator struct {
 	peers        sync.Map // Address to *peer.
 	admission    admission
 	missedCopies prometheus.Counter
+	// commitCount counts the commits that a majority of the metadata nodes answered.
+	commitCount atomic.Uint64
 
 	ctx    context.Context
 	cancel context.CancelFunc

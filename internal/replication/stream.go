@@ -126,6 +126,7 @@ func (p *peer) readBallots(s *stream) {
 	for {
 		var response protocol.ReplicateResponse
 		err := readMessage(s.conn, &response)
+		p.countAnswer(err)
 		if errors.Is(err, errProbe) {
 			s.echoes <- struct{}{}
 			continue

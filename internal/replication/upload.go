@@ -45,14 +45,18 @@ type upload struct {
 	// size is set before the first vote for the content.
 	size int64
 	// done is called once, with nil if the file is saved.
-	done func(error)
+	done   func(error)
+	isDone atomic.Bool
 
 	mutex  sync.Mutex
 	phase  phase
 	voters []voter
-	// watchdog is stopped when the voting ends.
-	watchdog       *time.Timer
-	contentEndTime time.Time
+	// watchdog is stopped when the upload ends.
+	watchdog *time.Timer
+	// waitStartTime is when the content ended or, before that, when a stream last read from its client.
+	waitStartTime  time.Time
+	commitSilence  silenceDetector
+	getEarlyLookup func() (*protocol.FileRecord, error)
 }
 
 type voter struct {
@@ -60,8 +64,8 @@ type voter struct {
 	peer   *peer // nil for the local replica.
 	ballot
 	hasVoted bool
-	isAlive  atomic.Bool // It answered the watchdog.
-	isNamed  bool        // As a holder, by the commit.
+	silence  silenceDetector // Only the watchdog uses it.
+	isNamed  bool            // As a holder, by the commit.
 }
 
 func (r *Replicator) newUpload(target Target) *upload {
@@ -92,7 +96,7 @@ func (r *Replicator) StartUpload(target Target, content []byte, release func(), 
 	u := r.newUpload(target)
 	u.size = info.Size
 	u.done = func(err error) {
-		r.admission.end(time.Since(u.contentEndTime))
+		r.admission.end(time.Since(u.waitStartTime))
 		if !errors.Is(err, errNoQuorum) {
 			done(info, err)
 			return
@@ -112,6 +116,7 @@ func (r *Replicator) StartUpload(target Target, content []byte, release func(), 
 		request := target.encode(u.voters[index].member)
 		request.Digest, request.Content = info.Digest[:], content
 		protocol.Replicate.Start(peer.client, request, func(response *protocol.ReplicateResponse, err error) {
+			peer.countAnswer(err)
 			u.recordVote(index, decodeBallot(response, err))
 		})
 	}
@@ -151,14 +156,23 @@ func (u *upload) recordVote(index int, result ballot) {
 		u.mutex.Unlock()
 		return
 	}
-	if u.watchdog != nil {
-		u.watchdog.Stop()
+	if failure != nil {
+		u.stopWatchdogLocked()
+		u.mutex.Unlock()
+		u.finish(failure)
+		return
+	}
+	if u.commitSilence.isStarted() {
+		u.watchCommitLocked()
 	}
 	u.mutex.Unlock()
-	if failure != nil {
-		u.done(failure)
-	} else {
-		u.Replica.StartCommit(u.Key, holders, u.size, u.finishCommit)
+	u.Replica.StartCommit(u.Key, holders, u.size, u.finishCommit)
+}
+
+// finish reports the first outcome.
+func (u *upload) finish(err error) {
+	if !u.isDone.Swap(true) {
+		u.done(err)
 	}
 }
 
@@ -184,6 +198,9 @@ func (u *upload) nameHolders() (holders [quorum]uint32) {
 }
 
 func (u *upload) finishCommit(state protocol.FileState, err error) {
+	if err == nil {
+		u.replicator.commitCount.Add(1)
+	}
 	switch {
 	case err != nil:
 	case state == protocol.FileState_FILE_STATE_DELETED:
@@ -192,6 +209,7 @@ func (u *upload) finishCommit(state protocol.FileState, err error) {
 		err = errSealed
 	}
 	u.mutex.Lock()
+	u.stopWatchdogLocked()
 	u.phase = phaseFailed
 	if err == nil {
 		u.phase = phaseSaved
@@ -202,7 +220,7 @@ func (u *upload) finishCommit(state protocol.FileState, err error) {
 		}
 	}
 	u.mutex.Unlock()
-	u.done(err)
+	u.finish(err)
 }
 
 // notify tells a replica that has voted that the file is saved.
@@ -225,13 +243,13 @@ func (u *upload) notify(v *voter) {
 // explainFailure returns the outcome of an upload without a quorum. That is
 // success if it repeats a saved file, whose holders may be away or replaced.
 func (u *upload) explainFailure(ctx context.Context, getDigest func() (storage.Digest, error)) error {
-	timeout := answerTime
-	if !u.contentEndTime.IsZero() {
-		timeout = max(answerTime-time.Since(u.contentEndTime), answerTime-silenceTime)
+	u.mutex.Lock()
+	lookUp := u.getEarlyLookup
+	u.mutex.Unlock()
+	if lookUp == nil {
+		lookUp = func() (*protocol.FileRecord, error) { return u.lookUpFile(ctx, u.getRemainingTime()) }
 	}
-	lookupCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	record, err := u.Replica.LookupFile(lookupCtx, u.Key)
+	record, err := lookUp()
 	switch {
 	case err != nil:
 		return err
@@ -249,6 +267,12 @@ func (u *upload) explainFailure(ctx context.Context, getDigest func() (storage.D
 		return errConflict
 	}
 	return err
+}
+
+func (u *upload) lookUpFile(ctx context.Context, timeout time.Duration) (*protocol.FileRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return u.Replica.LookupFile(ctx, u.Key)
 }
 
 // describeVotes returns why the replicas did not store a file that is not saved.

@@ -2,44 +2,88 @@ package replication
 
 import (
 	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
-// An upload that lacks a quorum waits for slow disks, but not for silent servers:
-// those would keep it from answering 503 within a second. The times count from the
-// end of the content.
-const (
-	// At pingTime, the replicas that have not voted get a call that needs no disk.
-	pingTime = 250 * time.Millisecond
-	// At silenceTime, those that have not answered it count as failed.
-	silenceTime = 750 * time.Millisecond
-	// answerTime bounds the lookup that explains a failure, and leaves a busy machine time to answer within a second.
-	answerTime = 875 * time.Millisecond
-)
+// An upload waits for slow disks and busy servers, but not for silent ones: those
+// would keep it from answering 503 in time. From the end of the content:
+//
+//	Ping                 replicas that have not voted get a call that needs no disk
+//	Request - LastStep   if the voting is about to fail, the lookup that explains the failure starts
+//	Request              replicas that have answered no call since Ping count as failed,
+//	                     and so does a commit if no other has succeeded since then
 
 var (
-	errSilent = fmt.Errorf("no answer for %v", silenceTime)
-	errNoVote = fmt.Errorf("no vote for %v", replicaTimeout)
+	errSilent   = fmt.Errorf("no answer for %v", timeouts.Request)
+	errNoVote   = fmt.Errorf("no vote for %v", replicaTimeout)
+	errNoCommit = rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes: no commit of this server has succeeded for %v", timeouts.Request-timeouts.Ping)
 )
 
-// startWatchdog is called once the content is complete.
-func (u *upload) startWatchdog() {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.contentEndTime = time.Now()
-	u.scheduleLocked(pingTime, u.pingVoters)
+// silenceDetector tells whether a counter of answers has advanced since start.
+type silenceDetector struct {
+	answerCount  *atomic.Uint64 // nil before start.
+	initialCount uint64
 }
 
-func (u *upload) scheduleLocked(delay time.Duration, step func()) {
-	if u.phase == phaseVoting {
-		u.watchdog = time.AfterFunc(delay, step)
+func (d *silenceDetector) start(answerCount *atomic.Uint64) {
+	d.answerCount, d.initialCount = answerCount, answerCount.Load()
+}
+
+func (d *silenceDetector) isStarted() bool { return d.answerCount != nil }
+
+func (d *silenceDetector) isSilent() bool {
+	return d.isStarted() && d.answerCount.Load() == d.initialCount
+}
+
+// ping starts detector. The votes on other uploads count as answers too, so a
+// peer whose connection has a long queue is not silent.
+func (p *peer) ping(detector *silenceDetector) {
+	detector.start(&p.answerCount)
+	protocol.Notify.Start(p.client, &protocol.NotifyRequest{}, func(_ *protocol.Empty, err error) { p.countAnswer(err) })
+}
+
+func (p *peer) countAnswer(err error) {
+	if err == nil {
+		p.answerCount.Add(1)
 	}
 }
 
-// listAwaited returns the indexes of the replicas that have not voted, and schedules the next step.
-func (u *upload) listAwaited(delay time.Duration, next func()) (indexes []int) {
+// getRemainingTime returns how long the upload may wait for the metadata nodes.
+// If its votes came too late for a timely refusal, it has no reason to hurry.
+func (u *upload) getRemainingTime() time.Duration {
+	elapsed := time.Since(u.waitStartTime)
+	if elapsed > timeouts.Promised-timeouts.LastStep {
+		return timeouts.Request
+	}
+	return max(timeouts.Request-elapsed, timeouts.LastStep)
+}
+
+// startWatchdog is called once the content is complete, before the replicas learn that.
+func (u *upload) startWatchdog() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.beginWaitLocked()
+	u.watchdog = time.AfterFunc(timeouts.Ping, u.pingVoters)
+}
+
+func (u *upload) beginWaitLocked() { u.waitStartTime, u.getEarlyLookup = time.Now(), nil }
+
+// scheduleLocked runs step at offset after the end of the content, unless the voting has ended by then.
+func (u *upload) scheduleLocked(offset time.Duration, step func()) {
+	if u.phase == phaseVoting {
+		u.watchdog = time.AfterFunc(offset-time.Since(u.waitStartTime), step)
+	}
+}
+
+// listAwaited returns the indexes of the replicas that have not voted.
+func (u *upload) listAwaited() (indexes []int) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	for index := range u.voters {
@@ -47,31 +91,59 @@ func (u *upload) listAwaited(delay time.Duration, next func()) (indexes []int) {
 			indexes = append(indexes, index)
 		}
 	}
-	if next != nil {
-		u.scheduleLocked(delay, next)
-	}
 	return indexes
 }
 
 func (u *upload) pingVoters() {
-	for _, index := range u.listAwaited(silenceTime-pingTime, u.failSilentVoters) {
+	for _, index := range u.listAwaited() {
 		if v := &u.voters[index]; v.peer != nil {
-			protocol.Notify.Start(v.peer.client, &protocol.NotifyRequest{}, func(_ *protocol.Empty, err error) {
-				v.isAlive.Store(err == nil)
-			})
+			v.peer.ping(&v.silence)
 		}
 	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.commitSilence.start(&u.replicator.commitCount)
+	if u.phase == phaseCommitting {
+		u.watchCommitLocked()
+	}
+	u.scheduleLocked(timeouts.Request-timeouts.LastStep, u.prepareFailure)
 }
 
-// failSilentVoters also gives up on a slow disk if a replica has refused the content. The upload
-// would depend on that one disk, and the client can do better with a new id.
-func (u *upload) failSilentVoters() {
-	isRefused := u.hasRefusal()
-	for _, index := range u.listAwaited(replicaTimeout-silenceTime, u.failAllVoters) {
-		if v := &u.voters[index]; isRefused || v.peer != nil && !v.isAlive.Load() {
-			u.recordVote(index, ballot{err: errSilent})
-		}
+func (u *upload) prepareFailure() {
+	isFailing := len(u.listUnresponsive()) > 0
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if isFailing {
+		u.startLookupLocked(timeouts.LastStep)
 	}
+	// After a pause of this process, the answers in its sockets must still be read.
+	u.scheduleLocked(max(timeouts.Request, time.Since(u.waitStartTime)+timeouts.Ping), u.failSilentVoters)
+}
+
+// startLookupLocked runs the lookup of explainFailure while the upload still waits for votes.
+func (u *upload) startLookupLocked(timeout time.Duration) {
+	lookUp := sync.OnceValues(func() (*protocol.FileRecord, error) { return u.lookUpFile(u.replicator.ctx, timeout) })
+	u.getEarlyLookup = lookUp
+	go func() { _, _ = lookUp() }()
+}
+
+// listUnresponsive returns the awaited replicas that are silent or, once a replica has refused
+// the content, slow. The upload would depend on that one disk, and a new id is the quicker way.
+func (u *upload) listUnresponsive() []int {
+	isRefused := u.hasRefusal()
+	return slices.DeleteFunc(u.listAwaited(), func(index int) bool { return !isRefused && !u.voters[index].silence.isSilent() })
+}
+
+func (u *upload) failSilentVoters() {
+	for _, index := range u.listUnresponsive() {
+		u.recordVote(index, ballot{err: errSilent})
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.phase == phaseVoting {
+		u.getEarlyLookup = nil // It would be stale by the time of a later failure.
+	}
+	u.scheduleLocked(replicaTimeout, u.failAllVoters)
 }
 
 func (u *upload) hasRefusal() bool {
@@ -86,7 +158,29 @@ func (u *upload) hasRefusal() bool {
 }
 
 func (u *upload) failAllVoters() {
-	for _, index := range u.listAwaited(0, nil) {
+	for _, index := range u.listAwaited() {
 		u.recordVote(index, ballot{err: errNoVote})
+	}
+}
+
+// watchCommitLocked replaces the steps that follow pingVoters.
+func (u *upload) watchCommitLocked() {
+	u.stopWatchdogLocked()
+	u.watchdog = time.AfterFunc(u.getRemainingTime(), u.failSilentCommit)
+}
+
+func (u *upload) stopWatchdogLocked() {
+	if u.watchdog != nil {
+		u.watchdog.Stop()
+	}
+}
+
+// failSilentCommit answers the client, and lets the commit continue.
+func (u *upload) failSilentCommit() {
+	u.mutex.Lock()
+	isSilent := u.commitSilence.isSilent()
+	u.mutex.Unlock()
+	if isSilent {
+		u.finish(errNoCommit)
 	}
 }

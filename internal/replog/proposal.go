@@ -3,15 +3,15 @@ package replog
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/consensus"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 // RequestTimeout bounds every proposal and read round, so that a node without a majority can
 // answer its own callers within a second.
-const RequestTimeout = 700 * time.Millisecond
+const RequestTimeout = timeouts.Request
 
 // MaxCommandSize is the size limit of a command, in bytes, counting 8 for each conflict key. It
 // leaves room in a consensus batch for the commands that precede it.

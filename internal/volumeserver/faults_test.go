@@ -3,6 +3,7 @@ package volumeserver
 import (
 	"bytes"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -229,7 +231,7 @@ func TestUploadDoesNotWaitForSilentReplicas(t *testing.T) {
 		contested := c.assign()
 		c.b.plant(contested, []byte("other"))
 		c.c.pause()
-		c.a.put(contested, makeContent(1, size)).expect(http.StatusServiceUnavailable, "no answer for 750ms")
+		c.a.put(contested, makeContent(1, size)).expect(http.StatusServiceUnavailable, "no answer for 700ms")
 	})
 }
 
@@ -259,5 +261,36 @@ func TestContestedUploadDoesNotWaitForAStalledDisk(t *testing.T) {
 		}
 		return nil
 	})
-	c.a.put(id, nil).expect(http.StatusServiceUnavailable, "no answer for 750ms")
+	c.a.put(id, nil).expect(http.StatusServiceUnavailable, "no answer for 700ms")
+}
+
+// A server that reaches its peers but no metadata node counts the votes toward the timeout of the commit.
+func TestSlowVotesDoNotPostponeARefusal(t *testing.T) {
+	forEachSize(t, func(t *testing.T, size int) {
+		c := startCluster(t)
+		id, content := c.assign(), makeContent(1, size)
+		for _, server := range c.replicas {
+			delay := sync.OnceFunc(func() { time.Sleep(timeouts.Promised - timeouts.Request + 20*time.Millisecond) })
+			server.disk.SetHook(func(operation vfs.Operation, _ string) error {
+				if operation == vfs.OperationSync {
+					delay()
+				}
+				return nil
+			})
+		}
+		defer c.metadata.delayCalls("Commit")()
+		// The commit's own timeout has another message.
+		c.a.put(id, content).expect(http.StatusServiceUnavailable, "no commit of this server")
+	})
+}
+
+func TestStreamDoesNotWaitForSilentReplicas(t *testing.T) {
+	c := startCluster(t)
+	c.save(makeContent(1, largeSize))
+	c.b.pause()
+	c.c.pause()
+	// The content exceeds the socket buffers, so it never ends.
+	upload := c.a.beginPut(c.assign(), 1<<30, nil)
+	go func() { _, _ = io.Copy(upload.conn, io.LimitReader(rand.NewChaCha8([32]byte{}), 1<<30)) }()
+	upload.readResponse().expect(http.StatusServiceUnavailable, "no answer for 700ms")
 }
