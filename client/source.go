@@ -58,7 +58,7 @@ func (s *source) describeFailure(err error) error {
 	if err == nil || s.isRepeatable() {
 		return err
 	}
-	return fmt.Errorf("%w (%w: %v)", err, errNotRepeatable, s.tail.getLoss())
+	return fmt.Errorf("%w (%w: %w)", err, errNotRepeatable, s.tail.getLoss())
 }
 
 func (s *source) close() {

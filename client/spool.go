@@ -51,7 +51,7 @@ func (s *spool) readAt(buffer []byte, offset int64) (int, error) {
 		return 0, s.getLoss()
 	}
 	count, err := s.file.ReadAt(buffer[:min(remainingBytes, int64(len(buffer)))], offset)
-	if err == io.EOF { //nolint:errorlint // The file is shorter than what was written to it.
+	if err == io.EOF { // The file is shorter than what was written to it.
 		err = io.ErrUnexpectedEOF
 	}
 	return count, err
