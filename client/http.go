@@ -90,22 +90,9 @@ func (c *Client) send(request *http.Request, replica *rpc.Client, expectedStatus
 	response.Body = watchedBody{response.Body, stop}
 	if response.StatusCode != expectedStatus {
 		defer response.Body.Close()
-		return nil, readError(response)
+		return nil, rpc.DecodeHTTPError(response)
 	}
 	return response, nil
-}
-
-func readError(response *http.Response) error {
-	reply := struct{ Error string }{Error: response.Status}
-	_ = json.NewDecoder(io.LimitReader(response.Body, maxReplySize)).Decode(&reply) // Another body leaves the status.
-	code := rpc.Code(response.StatusCode)
-	switch {
-	case response.StatusCode < http.StatusBadRequest:
-		code = rpc.Misdirected
-	case code == rpc.Unavailable && strings.Contains(reply.Error, rpc.SealedMarker):
-		code = rpc.Sealed
-	}
-	return rpc.Errorf(code, "%s", reply.Error)
 }
 
 func (c *Client) putOverHTTP(ctx context.Context, to target, body *source, attributes Attributes) (FileInfo, error) {

@@ -2,13 +2,10 @@ package httpapi
 
 import (
 	"encoding/json"
-	"io"
 	"net/http"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
-
-const maxErrorSize = 4 << 10
 
 // ExchangeJSON sends request to a node, with token if that is not empty, and decodes a successful reply into
 // result. The rpc.Code of its error is the reply's status, or Unavailable if there is no complete reply.
@@ -27,11 +24,10 @@ func ExchangeJSON(client *http.Client, request *http.Request, token string, resu
 		}
 		return nil
 	}
-	reply := ErrorReply{Error: response.Status}
-	_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorSize)).Decode(&reply) // Another server's body leaves the status.
-	code := rpc.Code(response.StatusCode)
-	if response.StatusCode < http.StatusBadRequest {
-		code = rpc.Unavailable // A redirect: the node no longer has the replica.
+	cause := rpc.DecodeHTTPError(response)
+	code := rpc.CodeOf(cause)
+	if code == rpc.Misdirected {
+		code = rpc.Unavailable // The node no longer has the replica, which the caller's client cannot act on.
 	}
-	return rpc.Errorf(code, "%s: %s", request.Host, reply.Error)
+	return rpc.Errorf(code, "%s: %v", request.Host, cause)
 }

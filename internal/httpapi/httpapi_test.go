@@ -50,7 +50,7 @@ func TestUnsupportedParametersAreRefusedByName(t *testing.T) {
 }
 
 // startReplica answers with status after it has read the body.
-func startReplica(t *testing.T, status int) Location {
+func startReplica(t *testing.T, status int, message string) Location {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/healthz" {
 			WriteJSON(w, r, http.StatusOK, struct{}{})
@@ -58,7 +58,7 @@ func startReplica(t *testing.T, status int) Location {
 		}
 		size, err := io.Copy(io.Discard, r.Body)
 		if err != nil || status != http.StatusCreated {
-			WriteErrorStatus(w, status, "refused")
+			WriteErrorStatus(w, status, message)
 			return
 		}
 		WriteJSON(w, r, status, uploadReply{Name: r.Header.Get("Content-Type") + " " + auth.GetToken(r), Size: size})
@@ -68,7 +68,8 @@ func startReplica(t *testing.T, status int) Location {
 }
 
 func TestSubmit(t *testing.T) {
-	working, sealed, full := startReplica(t, http.StatusCreated), startReplica(t, http.StatusServiceUnavailable), startReplica(t, http.StatusInsufficientStorage)
+	working, full := startReplica(t, http.StatusCreated, ""), startReplica(t, http.StatusInsufficientStorage, "full")
+	busy, sealed := startReplica(t, http.StatusServiceUnavailable, "overloaded"), startReplica(t, http.StatusServiceUnavailable, rpc.SealedMarker)
 	stopped := httptest.NewServer(nil)
 	stopped.Close()
 	down := Location{URL: stopped.Listener.Addr().String()}
@@ -76,7 +77,7 @@ func TestSubmit(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	paused := Location{URL: listener.Addr().String()}
-	skewed := startReplica(t, http.StatusUnauthorized)
+	skewed := startReplica(t, http.StatusUnauthorized, "expired")
 	const small, large = 100, 3 * maxReplayedSize
 
 	for name, test := range map[string]struct {
@@ -85,14 +86,14 @@ func TestSubmit(t *testing.T) {
 		assignments    [][]Location
 		expectedStatus int
 	}{
-		"small body is sent again":             {small, false, [][]Location{{down, sealed, working}}, http.StatusCreated},
+		"small body is sent again":             {small, false, [][]Location{{down, busy, working}}, http.StatusCreated},
 		"small body passes a paused replica":   {small, false, [][]Location{{paused, working}}, http.StatusCreated},
 		"large body skips a paused replica":    {large, false, [][]Location{{paused, working}}, http.StatusCreated},
 		"replica with a wrong clock is passed": {small, false, [][]Location{{skewed, working}}, http.StatusCreated},
 		"refused upload token is not a 401":    {large, false, [][]Location{{skewed}}, http.StatusServiceUnavailable},
-		"sealed volume gets a new id":          {small, false, [][]Location{{sealed}, {working}}, http.StatusCreated},
+		"sealed volume gets a new id":          {small, false, [][]Location{{sealed, working}, {working}}, http.StatusCreated},
 		"large body skips a dead replica":      {large, false, [][]Location{{down, working}}, http.StatusCreated},
-		"large body is never sent in part":     {large, false, [][]Location{{sealed, working}}, http.StatusServiceUnavailable},
+		"large body is never sent in part":     {large, false, [][]Location{{busy, working}}, http.StatusServiceUnavailable},
 		"refusal reaches the client":           {small, false, [][]Location{{full, working}}, http.StatusInsufficientStorage},
 		"every replica fails":                  {small, false, [][]Location{{down}, {sealed}}, http.StatusServiceUnavailable},
 		"truncated small body is not saved":    {small, true, nil, http.StatusBadRequest},

@@ -22,11 +22,6 @@ var (
 	noSniff         = []string{"nosniff"}
 )
 
-// ErrorReply is the body of every error.
-type ErrorReply struct {
-	Error string `json:"error"`
-}
-
 // WriteJSON replies with value as JSON, indented if the request has SeaweedFS's parameter pretty.
 func WriteJSON(w http.ResponseWriter, r *http.Request, status int, value any) {
 	body, err := json.Marshal(value)
@@ -74,7 +69,7 @@ func WriteErrorStatus(w http.ResponseWriter, status int, message string) {
 	case http.StatusUnauthorized:
 		header.Set("WWW-Authenticate", "Bearer")
 	}
-	body, _ := json.Marshal(ErrorReply{Error: message}) // A struct of strings always encodes.
+	body, _ := json.Marshal(rpc.ErrorReply{Error: message}) // A struct of strings always encodes.
 	WriteEncodedJSON(w, status, append(body, '\n'))
 }
 

@@ -20,10 +20,6 @@ const (
 	maxReplayedSize = 1 << 20
 	// maxSubmitCount bounds the memory of those buffers.
 	maxSubmitCount = 1024
-	// hedgeDelay is how long a replica may be silent before the next one is tried too.
-	hedgeDelay = 100 * time.Millisecond
-	// hedgeTimeout bounds the wait for any replica of a file id.
-	hedgeTimeout = 5 * time.Second
 	// maxAssignCount is how many file ids a submit tries.
 	maxAssignCount = 2
 )
@@ -129,7 +125,7 @@ func (h *SubmitHandler) submitFile(w http.ResponseWriter, r *http.Request) (repl
 		if assignment, err = h.Assign(r.Context()); err != nil {
 			return reply, err
 		}
-		if reply, err = upload(r.Context(), assignment); !isRetryable(err) {
+		if reply, err = upload(r.Context(), assignment); !needsNewID(err) {
 			break
 		}
 		h.abandonID(s.scheme, assignment)
@@ -140,7 +136,8 @@ func (h *SubmitHandler) submitFile(w http.ResponseWriter, r *http.Request) (repl
 	return reply, err
 }
 
-func isRetryable(err error) bool { return rpc.CodeOf(err).IsNodeSpecific() }
+// needsNewID reports whether an upload that failed at all replicas of its id may succeed with another.
+func needsNewID(err error) bool { return isRetryable(err) || rpc.CodeOf(err) == rpc.Sealed }
 
 // uploadBuffered may send the body to several replicas, which is safe: they save the same content once.
 func (s *submission) uploadBuffered(ctx context.Context, assignment Assignment) (submitReply, error) {
@@ -190,40 +187,4 @@ func (s *submission) forwardUpload(ctx context.Context, assignment Assignment, r
 	return submitReply{
 		ETag: reply.ETag, FileID: assignment.FileID, FileName: reply.Name, FileURL: replica.PublicURL + "/" + assignment.FileID, Size: reply.Size,
 	}, err
-}
-
-// hedgeReplicas starts attempt for the next replica whenever hedgeDelay passes or an attempt fails in a way
-// that another replica might not. It returns the first other outcome.
-func hedgeReplicas[T any](ctx context.Context, replicas []Location, attempt func(context.Context, Location) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, hedgeTimeout)
-	defer cancel()
-	type outcome struct {
-		value T
-		err   error
-	}
-	outcomes := make(chan outcome, len(replicas))
-	last := outcome{err: rpc.Errorf(rpc.Unavailable, "the assign returned no replica")}
-	for startedCount, failedCount := 0, 0; failedCount < len(replicas); {
-		var hedge <-chan time.Time
-		if startedCount < len(replicas) {
-			replica := replicas[startedCount]
-			go func() {
-				value, err := attempt(ctx, replica)
-				outcomes <- outcome{value, err}
-			}()
-			startedCount, hedge = startedCount+1, time.After(hedgeDelay)
-		}
-		select {
-		case last = <-outcomes:
-			if !isRetryable(last.err) {
-				return last.value, last.err
-			}
-			failedCount++
-			if strings.Contains(last.err.Error(), rpc.SealedMarker) {
-				return last.value, last.err
-			}
-		case <-hedge:
-		}
-	}
-	return last.value, last.err
 }

@@ -42,10 +42,6 @@ type Dialer struct {
 	Control func(network, address string, socket syscall.RawConn) error
 }
 
-type handshakeError struct {
-	Error string `json:"error"`
-}
-
 // dial connects to address and upgrades the connection: to frames or, if stream
 // is not empty, to the byte stream of that name.
 func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, error) {
@@ -107,13 +103,12 @@ func (d *Dialer) upgrade(conn net.Conn, address, stream string) error {
 	if response.StatusCode == http.StatusSwitchingProtocols {
 		return nil
 	}
-	cause := handshakeError{Error: response.Status}
-	_ = json.NewDecoder(response.Body).Decode(&cause) // Other servers' bodies leave the status.
-	code := Code(response.StatusCode)
+	cause := DecodeHTTPError(response)
+	code := CodeOf(cause)
 	if code != Unauthenticated && code != PermissionDenied {
 		code = Unavailable // Any other refusal concerns this node, not the call.
 	}
-	return Errorf(code, "%s refused the connection: %s", address, cause.Error)
+	return Errorf(code, "%s refused the connection: %v", address, cause)
 }
 
 // checkUpgrade returns the privilege of a connection request.
@@ -131,7 +126,7 @@ func refuseUpgrade(writer http.ResponseWriter, err error) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.WriteHeader(CodeOf(err).HTTPStatus())
-	_ = json.NewEncoder(writer).Encode(handshakeError{err.Error()}) // The peer may have left.
+	_ = json.NewEncoder(writer).Encode(ErrorReply{err.Error()}) // The peer may have left.
 }
 
 // acceptUpgrade may discard the server's read buffer, because a client sends
