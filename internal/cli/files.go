@@ -45,7 +45,7 @@ func newFileRecord(info client.FileInfo, path string) fileRecord {
 // file's URL is accepted too. It returns other text unchanged, for the client to refuse.
 func extractID(text string) string {
 	text, _, _ = strings.Cut(strings.TrimSpace(strings.TrimPrefix(text, "\uFEFF")), "\t")
-	path, _, _ := strings.Cut(text, "?")
+	path, _, _ := strings.Cut(strings.TrimSpace(text), "?")
 	if _, rest, hasScheme := strings.Cut(path, "://"); hasScheme {
 		path = rest
 	}
@@ -143,8 +143,11 @@ func (c *RemoveCommand) Run(ctx context.Context) error {
 				return
 			}
 			for argument == "-" && lines.Scan() {
-				if strings.TrimSpace(lines.Text()) != "" && !yield(extractID(lines.Text())) {
-					return
+				// With bare CR line ends, the other ids would pass for the path of the first.
+				for line := range strings.SplitSeq(lines.Text(), "\r") {
+					if strings.TrimSpace(line) != "" && !yield(extractID(line)) {
+						return
+					}
 				}
 			}
 		}

@@ -70,7 +70,7 @@ func TestFileCommands(t *testing.T) {
 	output := filepath.Join(directory, "output")
 	c.RunCommand("get", c.VolumeServers[0].URL("/"+ids[photo]), "--offset", "1KiB", "--length", "16", "-o", output)
 	remove := c.NewCommand("rm", "-")
-	remove.Stdin = strings.NewReader(strings.ReplaceAll(listing, "\n", "\r\n") + "\r\n")
+	remove.Stdin = strings.NewReader(strings.ReplaceAll(strings.Replace(listing, "\n", "\r", 1), "\n", "\r\n") + "\r\n")
 	requireExit(t, 0, remove)
 	for _, id := range ids {
 		requireExit(t, cli.ExitNotFound, c.NewCommand("get", id, "-o", output))
