@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 )
@@ -34,8 +36,9 @@ func (p *Planner) isFull(status metadata.VolumeStatus) bool {
 // creation takes effect. Full volumes count as drained, so the result should be
 // proposed before the changes of the same round.
 //
-// Nearly every disk gets one writable volume, so that uploads can use the whole
-// cluster. Only volumes that fill quickly make it more than that.
+// Nearly every disk gets one writable volume, disjoint from those of the other
+// disks if possible, so that uploads can use the whole cluster. Only volumes that
+// fill quickly make it more than that.
 func (p *Planner) PlanCreations(spareCount int) *metadata.CreateVolumes {
 	targetCount := minWritableCount + spareCount
 	var healthyCount, usableCount int
@@ -50,7 +53,13 @@ func (p *Planner) PlanCreations(spareCount int) *metadata.CreateVolumes {
 	}
 	command := &metadata.CreateVolumes{ExpectedNextVolume: p.nextVolume}
 	for len(command.Volumes) < min(maxCreationsPerRound, maxWritableCount-len(p.writable)) {
-		if healthyCount >= targetCount && !p.hasTooManyIdleDisks() {
+		if disks := p.chooseDisjointCopyset(); disks != nil {
+			healthyCount++
+			usableCount++
+			command.Volumes = append(command.Volumes, reserveVolume(disks))
+			continue
+		}
+		if healthyCount >= targetCount && !p.hasTooManyIdleDisks(func(d *disk) bool { return d.writableCount == 0 }) {
 			break
 		}
 		disks := p.chooseCopyset(nil, Reachable)
@@ -79,12 +88,42 @@ func (p *Planner) PlanCreations(spareCount int) *metadata.CreateVolumes {
 	return command
 }
 
-func (p *Planner) hasTooManyIdleDisks() bool {
+// markIfDisjoint marks the disks of a writable volume if all are available and none
+// is marked. Assigns choose volumes the same way, in the order of their ids, so a
+// saturated cluster loads the marked disks equally and may leave the others idle.
+func markIfDisjoint(disks []*disk) {
+	if !slices.ContainsFunc(disks, func(d *disk) bool { return d.hasDisjointVolume || !d.isAvailable() }) {
+		for _, d := range disks {
+			d.hasDisjointVolume = true
+		}
+	}
+}
+
+// chooseDisjointCopyset returns a replica set of disks without a disjoint volume,
+// or nil if those are few or would separate the replicas less than other disks.
+func (p *Planner) chooseDisjointCopyset() []*disk {
+	isIdle := func(d *disk) bool { return !d.hasDisjointVolume }
+	if !p.hasTooManyIdleDisks(isIdle) {
+		return nil
+	}
+	disks := p.extendCopyset(nil, func(d *disk) bool { return isIdle(d) && d.health == Reachable && d.canTakeVolume() })
+	if len(disks) < metadata.ReplicaCount {
+		return nil
+	}
+	const last = metadata.ReplicaCount - 1
+	peers := disks[:last:last]
+	if best := p.chooseCopyset(peers, Reachable)[last]; countSingleDomainLevels(best, peers) < countSingleDomainLevels(disks[last], peers) {
+		return nil
+	}
+	return disks
+}
+
+func (p *Planner) hasTooManyIdleDisks(isIdle func(*disk) bool) bool {
 	var eligibleCount, idleCount int
 	for _, d := range p.disks {
 		if d.health == Reachable && d.isInService() && d.canTakeVolume() {
 			eligibleCount++
-			if d.writableCount == 0 {
+			if isIdle(d) {
 				idleCount++
 			}
 		}
@@ -135,7 +174,8 @@ func reserveVolume(disks []*disk) *metadata.NewVolume {
 		d.writableCount++
 		d.writableBytes += volume.SizeLimitBytes
 		d.pendingUploadBytes += volume.SizeLimitBytes
-		volume.Replicas = append(volume.Replicas, d.reserve(volume.SizeLimitBytes))
+		volume.Replicas = append(volume.Replicas, d.reserve(volume.SizeLimitBytes, d.blockedUploadBytes))
 	}
+	markIfDisjoint(disks)
 	return volume
 }

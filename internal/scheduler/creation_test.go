@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,6 +38,23 @@ func TestServersThatRegisterLaterGetVolumes(t *testing.T) {
 		server := f.AddServer("", "", diskSize)
 		require.NotEmpty(t, f.createVolumes(0))
 		require.Positive(t, f.countReplicas(server))
+	}
+}
+
+func TestServersThatRegisterOneByOneGetDisjointCopysets(t *testing.T) {
+	f := newFixture(t, 0)
+	for serverCount := 1; serverCount <= 21; serverCount++ {
+		f.AddServer("", "", diskSize)
+		f.createVolumes(0)
+		require.Empty(t, f.createVolumes(0))
+		var used []uint32
+		for _, volume := range f.WritableVolumes() {
+			servers := f.ListServers(volume.ID)
+			if !slices.ContainsFunc(servers, func(server uint32) bool { return slices.Contains(used, server) }) {
+				used = append(used, servers...)
+			}
+		}
+		require.Len(t, used, serverCount/metadata.ReplicaCount*metadata.ReplicaCount)
 	}
 }
 

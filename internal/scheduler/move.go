@@ -8,6 +8,10 @@ import (
 	"github.com/mosaic-lens/smalti/internal/metadata"
 )
 
+// maxFallbackUtilization limits the copies that substitute for a dead failure domain.
+// They need half as much space again in the other two, which must still take uploads.
+const maxFallbackUtilization = 0.8
+
 // ErrNoTarget reports that no disk can take a replica.
 var ErrNoTarget = errors.New("no reachable disk in another failure domain has room for the replica")
 
@@ -32,8 +36,16 @@ func (v *volumePlanner) planMoves() {
 	if v.settings.RepairPaused || v.CountAvailableReplicas(v.Volume) == 0 {
 		return
 	}
-	for _, replica := range v.Replicas {
-		if v.isMoving(replica) || !v.getDisk(replica).isEvacuated() && !v.isMisplaced(replica) {
+	for index, replica := range v.Replicas {
+		if v.isMoving(replica) {
+			continue
+		}
+		d, isIncomplete := v.getDisk(replica), v.isIncomplete(index)
+		if !d.isEvacuated() && !v.isMisplaced(replica) && (!isIncomplete || !d.isNearlyFull()) {
+			if isIncomplete {
+				// A disk that fills up changes no state of the volume.
+				v.revisitAfter(retryDelay)
+			}
 			continue
 		}
 		if v.startMove(replica, v.disks, nil) {
@@ -44,12 +56,22 @@ func (v *volumePlanner) planMoves() {
 	}
 }
 
-// isTargetUnusable reports whether a move cannot complete. A server opens one
-// replica of a volume, so that includes a missing disk's return beside its replacement.
+// isIncomplete reports whether an available replica of a sealed volume lacks files
+// that it could copy from another. Before the seal, a replica may only be lagging.
+func (v *volumePlanner) isIncomplete(replicaIndex int) bool {
+	return v.State == metadata.Sealed && v.Statuses[replicaIndex].MissingCount > 0 &&
+		v.isAvailable(replicaIndex) && v.isRedundant(v.Replicas[replicaIndex].ID)
+}
+
+// isTargetUnusable reports whether a move cannot complete, or should not because its
+// source has returned: in a failure domain that the target would leave unused, or
+// on the target's server, which opens only one replica of a volume.
 func (v *volumePlanner) isTargetUnusable(target metadata.Replica) bool {
 	source, d := *v.FindReplica(target.Replaces), v.getDisk(target)
 	isOutOfSpace := d.isAvailable() && d.freeBytes < min(d.headroomBytes/2, d.pendingCopyBytes) && v.state.CountUnheldFiles(v.ID, target.ID) > 0
-	return d.isEvacuated() || isOutOfSpace || source.Server == target.Server && v.getDisk(source).isAvailable()
+	sourceDisk, peers := v.getDisk(source), v.listPeerDisks(target)
+	isSourceBetter := !sourceDisk.isEvacuated() && d.sharesDomain(peers, v.level) && !sourceDisk.sharesDomain(peers, v.level)
+	return d.isEvacuated() || isOutOfSpace || sourceDisk.isAvailable() && (source.Server == target.Server || isSourceBetter)
 }
 
 // isIntact reports whether a replica is available and has every live file, both
@@ -85,10 +107,10 @@ func (v *volumePlanner) isMoving(replica metadata.Replica) bool {
 }
 
 // isMisplaced reports whether a replica shares a failure domain with another. That
-// happens when racks are added or servers change racks.
+// happens when racks are added or return, or servers change racks.
 func (v *volumePlanner) isMisplaced(replica metadata.Replica) bool {
 	d := v.disksByID[replica.Disk]
-	return d != nil && v.sharesDomain(d, v.listPeerDisks(replica))
+	return d != nil && d.sharesDomain(v.listPeerDisks(replica), v.level)
 }
 
 // listPeerDisks returns the disks of the other replicas that stay.
@@ -117,12 +139,14 @@ func (v *volumePlanner) startMove(source metadata.Replica, candidates []*disk, i
 	if !v.unlimited && sourceDisk.isAvailable() && !sourceDisk.departures.admits(sizeBytes, largeDeparturesPerDisk, smallJobBytesPerDisk) {
 		return false
 	}
+	peers := v.listPeerDisks(source)
 	isEligible := func(d *disk) bool {
 		return d.canTakeMove(sizeBytes) &&
+			(float64(d.getSettledBytes()+sizeBytes) <= maxFallbackUtilization*float64(d.CapacityBytes) || !d.sharesDomain(peers, v.fullLevel)) &&
 			(v.unlimited || d.arrivals.admits(sizeBytes, largeCopiesPerDisk, smallJobBytesPerDisk)) &&
 			!v.hasReplicaOn(d.server) && (isAcceptable == nil || isAcceptable(d))
 	}
-	target := v.chooseDisk(candidates, v.listPeerDisks(source), isEligible, (*disk).getSettledUtilization)
+	target := v.chooseDisk(candidates, peers, isEligible, (*disk).getSettledUtilization)
 	if target == nil {
 		return false
 	}
@@ -130,8 +154,7 @@ func (v *volumePlanner) startMove(source metadata.Replica, candidates []*disk, i
 	sourceDisk.departures.add(source.ReservedBytes)
 	target.arrivals.add(sizeBytes)
 	target.pendingCopyBytes += sizeBytes
-	placement := target.reserve(sizeBytes)
-	placement.OvercommitBytes = target.pendingUploadBytes
+	placement := target.reserve(sizeBytes, target.pendingUploadBytes)
 	v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_ADD_REPLICA, Replica: source.ID, SizeBytes: sizeBytes, Target: placement})
 	return true
 }

@@ -156,11 +156,60 @@ func TestReplacementStaysInItsRack(t *testing.T) {
 		f.AddServer(fmt.Sprint(index%3), "", diskSize)
 	}
 	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
-	f.health[1], f.health[4], f.health[7] = Dead, Dead, Dead
+	f.health[1], f.health[4], f.health[7] = Dead, Dead, Unreachable
 	require.Empty(t, f.settle(volume))
 	f.health[7] = Reachable
 	f.settle(volume)
 	require.Equal(t, []uint32{1, 2, 3, 7}, f.ListServers(volume))
+}
+
+// newDeadRackFixture has two servers in each of three racks, and a volume on the
+// servers 1 to 3. The rack of the servers 1 and 4 is dead.
+func newDeadRackFixture(t *testing.T) (f *fixture, volume uint32) {
+	f = newFixture(t, 0)
+	for index := range 6 {
+		f.AddServer(fmt.Sprint(index%3), "", diskSize)
+	}
+	volume = f.addSealedVolume(volumeSize, 1, 2, 3)
+	f.health[1], f.health[4] = Dead, Dead
+	return f, volume
+}
+
+func TestDeadRackOfThreeIsRepairedAndUsedAgainOnReturn(t *testing.T) {
+	f, volume := newDeadRackFixture(t)
+	require.Equal(t, []string{"ADD_REPLICA"}, f.settle(volume))
+	f.copyFiles(volume, 4)
+	require.Equal(t, []string{"REMOVE_REPLICA"}, f.settle(volume))
+	require.Equal(t, 3, f.newPlanner().CountAvailableReplicas(f.Volume(volume)))
+	for _, created := range f.createVolumes(0) {
+		require.Equal(t, 3, f.newPlanner().CountAvailableReplicas(created))
+		require.Equal(t, 2, f.countRacks(created))
+	}
+
+	f.health[1], f.health[4] = Unreachable, Unreachable
+	require.Empty(t, f.settle(volume), "a node whose grace period has restarted undoes nothing")
+	clear(f.health)
+	require.Equal(t, []string{"ADD_REPLICA"}, f.settle(volume))
+	f.copyFiles(volume, 5)
+	require.Equal(t, []string{"REMOVE_REPLICA"}, f.settle(volume))
+	require.Equal(t, 3, f.countRacks(f.Volume(volume)))
+}
+
+func TestRepairOfADeadRackIsRolledBackWhenItReturns(t *testing.T) {
+	f, volume := newDeadRackFixture(t)
+	require.Equal(t, []string{"ADD_REPLICA"}, f.settle(volume))
+	f.health[1], f.health[4] = Unreachable, Unreachable
+	require.Empty(t, f.settle(volume))
+	clear(f.health)
+	require.Equal(t, []string{"REMOVE_REPLICA"}, f.settle(volume))
+	require.Equal(t, []uint32{1, 2, 3}, f.ListServers(volume))
+}
+
+func TestRepairOfADeadRackLeavesSpaceForUploads(t *testing.T) {
+	f, volume := newDeadRackFixture(t)
+	f.addSealedVolume(diskSize*maxFallbackUtilization, 4, 5, 6)
+	require.Empty(t, f.settle(volume))
+	require.Len(t, f.createVolumes(0), minWritableCount)
 }
 
 func TestVolumeIsSpreadOverRacksThatAreAdded(t *testing.T) {

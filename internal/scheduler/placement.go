@@ -18,20 +18,19 @@ const (
 
 // GetFailureDomain returns the name of the level at which replicas on servers are separated.
 func GetFailureDomain(servers []*metadata.Server) string {
-	return [domainLevelCount]string{"rack", "host", "server"}[numberDomains(listDisks(servers))]
+	disks := listDisks(servers)
+	numberDomains(disks)
+	return [domainLevelCount]string{"rack", "host", "server"}[findWidestLevel(disks, (*disk).isInService)]
 }
 
-// numberDomains gives each disk a nonzero number per level, and returns the widest
-// level with enough domains in service. Reachability does not count, so an outage
-// never weakens placement. A server without a rack is in the domain of its host,
-// and a server without a host is alone in its domain.
-func numberDomains(disks []*disk) domainLevel {
+// numberDomains gives each disk a nonzero number per level. A server without a rack
+// is in the domain of its host, and a server without a host is alone in its domain.
+func numberDomains(disks []*disk) {
 	type domainName struct {
 		rack, host string
 		server     uint32
 	}
 	numbers := make(map[domainName]int, len(disks))
-	var inService [domainLevelCount][]int
 	for _, d := range disks {
 		names := [domainLevelCount]domainName{{rack: d.server.Rack}, {host: d.server.Host}, {server: d.server.ID}}
 		for level := serverLevel; level >= rackLevel; level-- {
@@ -42,23 +41,36 @@ func numberDomains(disks []*disk) domainLevel {
 				numbers[names[level]] = len(numbers) + 1
 			}
 			d.domains[level] = numbers[names[level]]
-			if d.isInService() && len(inService[level]) < metadata.ReplicaCount && !slices.Contains(inService[level], d.domains[level]) {
-				inService[level] = append(inService[level], d.domains[level])
-			}
 		}
 	}
+}
+
+// findWidestLevel returns the widest level at which the included disks have a domain for each replica.
+func findWidestLevel(disks []*disk, isIncluded func(*disk) bool) domainLevel {
 	for level := range serverLevel {
-		if len(inService[level]) == metadata.ReplicaCount {
-			return level
+		var domains []int
+		for _, d := range disks {
+			if isIncluded(d) && !slices.Contains(domains, d.domains[level]) {
+				if domains = append(domains, d.domains[level]); len(domains) == metadata.ReplicaCount {
+					return level
+				}
+			}
 		}
 	}
 	return serverLevel
 }
 
-// sharesDomain reports whether d may not hold a replica beside those on peers.
-func (p *Planner) sharesDomain(d *disk, peers []*disk) bool {
+// chooseLevels counts unreachable servers, so a short outage never weakens
+// placement. It excludes dead ones: three copies in two racks are safer than two.
+func (p *Planner) chooseLevels() {
+	p.fullLevel = findWidestLevel(p.disks, (*disk).isInService)
+	p.level = findWidestLevel(p.disks, func(d *disk) bool { return !d.isEvacuated() })
+}
+
+// sharesDomain reports whether d is in the same domain of level as one of peers.
+func (d *disk) sharesDomain(peers []*disk, level domainLevel) bool {
 	return slices.ContainsFunc(peers, func(peer *disk) bool {
-		return peer.domains[p.level] == d.domains[p.level] || peer.server.ID == d.server.ID
+		return peer.domains[level] == d.domains[level] || peer.server.ID == d.server.ID
 	})
 }
 
@@ -83,7 +95,7 @@ func (p *Planner) chooseDisk(candidates, peers []*disk, isEligible func(*disk) b
 	var bestLevelCount int
 	var bestLoad float64
 	for _, d := range candidates {
-		if !d.isInService() || p.sharesDomain(d, peers) || !isEligible(d) {
+		if !d.isInService() || d.sharesDomain(peers, p.level) || !isEligible(d) {
 			continue
 		}
 		levelCount, load := countSingleDomainLevels(d, peers), getLoad(d)

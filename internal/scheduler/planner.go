@@ -45,7 +45,8 @@ type Planner struct {
 	settings  metadata.Settings
 	disks     []*disk // shuffled, which breaks ties
 	disksByID map[uint64]*disk
-	level     domainLevel
+	// level separates replicas now. It is narrower than fullLevel while too many domains are dead.
+	level, fullLevel domainLevel
 	// The two counters are read before the rest, so that placements planned from
 	// an older view always fail their compare-and-swap.
 	nextVolume       uint32
@@ -57,46 +58,6 @@ type Planner struct {
 	unlimited bool
 }
 
-// disk is the planner's view of a disk.
-type disk struct {
-	metadata.Disk
-	server  *metadata.Server
-	health  Health
-	domains [domainLevelCount]int
-
-	// sizeLimitBytes is the size limit of the largest new volume.
-	sizeLimitBytes, headroomBytes uint64
-	freeBytes                     uint64
-	// These bytes are reserved but not written yet: by moves, and by writable volumes.
-	pendingCopyBytes, pendingUploadBytes uint64
-	// writableBytes are reserved by writable volumes.
-	writableBytes uint64
-	writableCount int
-
-	arrivals, departures, compactions jobs
-}
-
-// jobs sums up the running jobs of one kind on a disk.
-type jobs struct {
-	count int
-	bytes uint64
-}
-
-func (j *jobs) add(sizeBytes uint64) {
-	j.count++
-	j.bytes += sizeBytes
-}
-
-func (j jobs) admits(sizeBytes uint64, largeJobLimit int, byteLimit uint64) bool {
-	return j.count < largeJobLimit || j.count < smallJobsPerDisk && j.bytes+sizeBytes <= byteLimit
-}
-
-// newAbsentDisk stands for a disk that was registered or forgotten during a round.
-// It takes no replica, and causes no repair.
-func newAbsentDisk() *disk {
-	return &disk{server: new(metadata.Server), health: Unreachable}
-}
-
 // NewPlanner returns a planner for the current state. config must be resolved.
 func NewPlanner(config Config, state *metadata.State, getHealth func(server uint32) Health, random *rand.Rand) *Planner {
 	p := &Planner{
@@ -105,7 +66,8 @@ func NewPlanner(config Config, state *metadata.State, getHealth func(server uint
 	}
 	p.addDisks(getHealth)
 	random.Shuffle(len(p.disks), func(i, j int) { p.disks[i], p.disks[j] = p.disks[j], p.disks[i] })
-	p.level = numberDomains(p.disks)
+	numberDomains(p.disks)
+	p.chooseLevels()
 	// Jobs come first, because isFull depends on the pending copies.
 	for _, volume := range state.BusyVolumes() {
 		if status, found := state.GetVolumeStatus(volume.ID); found {
@@ -118,17 +80,6 @@ func NewPlanner(config Config, state *metadata.State, getHealth func(server uint
 		}
 	}
 	return p
-}
-
-func listDisks(servers []*metadata.Server) []*disk {
-	disks := make([]*disk, 0, len(servers))
-	for _, server := range servers {
-		for _, ordered := range server.Disks {
-			ordered.Draining = ordered.Draining || server.Draining
-			disks = append(disks, &disk{Disk: ordered, server: server})
-		}
-	}
-	return disks
 }
 
 func (p *Planner) addDisks(getHealth func(server uint32) Health) {
@@ -154,16 +105,23 @@ func GetFreeBytes(state *metadata.State, server uint32, disk metadata.Disk) uint
 }
 
 func (p *Planner) addWritableVolume(status metadata.VolumeStatus) {
-	full := p.isFull(status)
-	if !full {
-		p.writable = append(p.writable, status)
-	}
+	disks := make([]*disk, len(status.Replicas))
 	for index, replica := range status.Replicas {
-		d := p.getDisk(replica)
-		d.writableBytes += replica.ReservedBytes
-		if !full {
-			d.writableCount++
-			d.pendingUploadBytes += subtractOrZero(replica.ReservedBytes, status.Statuses[index].SizeBytes)
+		disks[index] = p.getDisk(replica)
+		disks[index].writableBytes += replica.ReservedBytes
+	}
+	if p.isFull(status) {
+		return
+	}
+	p.writable = append(p.writable, status)
+	markIfDisjoint(disks)
+	isBlocked := p.CountAvailableReplicas(status.Volume) < metadata.ReplicaCount-1
+	for index, d := range disks {
+		pendingBytes := subtractOrZero(status.Replicas[index].ReservedBytes, status.Statuses[index].SizeBytes)
+		d.writableCount++
+		d.pendingUploadBytes += pendingBytes
+		if isBlocked {
+			d.blockedUploadBytes += pendingBytes
 		}
 	}
 }
@@ -202,7 +160,7 @@ func (p *Planner) AssumeDraining(server uint32, disk uint64) {
 	for _, d := range p.disks {
 		d.Draining = d.Draining || d.server.ID == server && (disk == 0 || d.ID == disk)
 	}
-	p.level = numberDomains(p.disks)
+	p.chooseLevels()
 }
 
 // ListEvacuatedDisks returns the disks whose replicas have to move, each with its server.
@@ -232,48 +190,3 @@ func (p *Planner) getDisk(replica metadata.Replica) *disk {
 	}
 	return newAbsentDisk()
 }
-
-func (d *disk) isAvailable() bool { return d.health == Reachable && !d.Missing }
-func (d *disk) isInService() bool { return !d.Missing && !d.Draining }
-func (d *disk) isEvacuated() bool { return d.health == Dead || !d.isInService() }
-
-// getBytesAvailableForMove returns the size of the largest replica that can move
-// to the disk. Moves have priority over uploads that may never arrive: isFull
-// drains the writable volumes before they take the space of a copy. The reported
-// free space also counts, because other programs may use the disk and a volume
-// may outgrow its reservation.
-func (d *disk) getBytesAvailableForMove() uint64 {
-	unreserved := subtractOrZero(d.CapacityBytes+d.pendingUploadBytes, d.ReservedBytes)
-	return subtractOrZero(min(unreserved, subtractOrZero(d.freeBytes, d.pendingCopyBytes)), d.headroomBytes)
-}
-
-// getAvailableBytes returns the largest reservation of a new volume.
-func (d *disk) getAvailableBytes() uint64 {
-	return subtractOrZero(d.getBytesAvailableForMove(), d.pendingUploadBytes)
-}
-
-// isNearlyFull reports whether the disk has no space for uploads once its pending copies are written.
-func (d *disk) isNearlyFull() bool {
-	return d.isAvailable() && d.freeBytes < d.pendingCopyBytes+d.headroomBytes/2
-}
-
-func (d *disk) canTakeMove(sizeBytes uint64) bool {
-	return d.health == Reachable && d.getBytesAvailableForMove() > sizeBytes
-}
-
-// canTakeVolume reports whether a new volume of a useful size fits.
-func (d *disk) canTakeVolume() bool {
-	return d.getAvailableBytes() > d.sizeLimitBytes/4
-}
-
-func (d *disk) getUtilization() float64 {
-	return float64(d.ReservedBytes) / float64(max(d.CapacityBytes, 1))
-}
-
-// reserve charges a new replica to the disk.
-func (d *disk) reserve(sizeBytes uint64) *metadata.Placement {
-	d.ReservedBytes += sizeBytes
-	return &metadata.Placement{Server: d.server.ID, Disk: d.ID, HeadroomBytes: d.headroomBytes}
-}
-
-func subtractOrZero(a, b uint64) uint64 { return a - min(a, b) }
