@@ -38,6 +38,7 @@ type holding struct {
 	ranges []keyRange
 	// routeIndex selects one of target.routes, modulo their number.
 	routeIndex int
+	backlog    backlog
 }
 
 func (h *holding) add(added keyRange) {
@@ -64,6 +65,7 @@ func (h *holding) take(idCount, batchCount, keyLimit uint32) (firstKey, takenCou
 			continue
 		}
 		firstKey = r.first
+		h.backlog.add(firstKey, takenCount)
 		if r.first += takenCount * batchCount; r.first == r.end {
 			h.ranges = slices.Delete(h.ranges, position, position+1)
 		}

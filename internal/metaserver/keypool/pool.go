@@ -9,6 +9,7 @@ package keypool
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -113,13 +114,12 @@ func (p *Pool) Take(runs []Run, idCount, batchCount uint32) []Run {
 // maxRunLength keeps the ids of a large request from all going to one volume.
 const maxRunLength = 64
 
-// takeRun tries the next active source, then all sources in order.
+// takeRun tries an active source, then all sources in order.
 func (p *Pool) takeRun(idCount, batchCount uint32) (Run, bool) {
 	if len(p.sources) == 0 {
 		return Run{}, false
 	}
-	p.rotation++
-	run, _ := p.takeFromSource(p.rotation%p.countActiveSources(), idCount, batchCount)
+	run, _ := p.takeFromSource(p.chooseActiveSource(), idCount, batchCount)
 	for position := 0; run.IDCount == 0 && position < len(p.sources); {
 		var isRemoved bool
 		if run, isRemoved = p.takeFromSource(position, idCount, batchCount); !isRemoved {
@@ -127,6 +127,18 @@ func (p *Pool) takeRun(idCount, batchCount uint32) (Run, bool) {
 		}
 	}
 	return run, run.IDCount > 0
+}
+
+// chooseActiveSource returns the position of the next source in rotation, or of a
+// random one with a smaller backlog. No volume gets more than twice an even share.
+func (p *Pool) chooseActiveSource() int {
+	p.rotation++
+	activeCount := p.countActiveSources()
+	next, other := p.rotation%activeCount, rand.IntN(activeCount)
+	if p.sources[other].backlog.idCount < p.sources[next].backlog.idCount {
+		return other
+	}
+	return next
 }
 
 // takeFromSource removes the source if it is exhausted or outdated.

@@ -266,3 +266,51 @@ func TestVolumesWithAbandonedKeysAreSkippedAndLaterFilled(t *testing.T) {
 		require.Greater(t, c.fileCounts[1], uint32(filesPerVolume/4))
 	})
 }
+
+// Four disjoint volumes serve a closed loop, and the first commits at half the rate of the others.
+func TestSlowVolumeDoesNotSetThePaceOfAClosedLoop(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		const concurrency, millisecondCount = 4096, 3000
+		commitsPerMillisecond := map[uint32]int{1: 10, 2: 20, 3: 20, 4: 20}
+		c.createVolumes(len(commitsPerMillisecond), 30<<30)
+		c.update(func() {})
+		queuedKeys := make(map[uint32][]uint32)
+		assignedCount, committedCount := 0, 0
+		for range millisecondCount {
+			for ; assignedCount-committedCount < concurrency; assignedCount++ {
+				runs := c.pools[assignedCount%testNodeCount].Take(nil, 1, 1)
+				if len(runs) == 0 {
+					break
+				}
+				queuedKeys[runs[0].Volume] = append(queuedKeys[runs[0].Volume], runs[0].FirstKey)
+			}
+			commit := new(metadata.CommitFiles)
+			for volume, keys := range queuedKeys {
+				keyCount := min(len(keys), commitsPerMillisecond[volume])
+				for _, key := range keys[:keyCount] {
+					commit.Add(volume, key, 1, 2)
+				}
+				queuedKeys[volume], committedCount = keys[keyCount:], committedCount+keyCount
+			}
+			c.Apply(commit)
+			time.Sleep(time.Millisecond)
+		}
+		require.Greater(t, committedCount/millisecondCount, 63, "the volumes can commit 70 per millisecond, and an even spread reaches 40")
+	})
+}
+
+func TestIDsThatAreNeverUploadedAreSpreadEvenly(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		const assignCount = 4000
+		c.createVolumes(4, 30<<30)
+		c.update(func() {})
+		idCounts := make(map[uint32]int)
+		for range assignCount {
+			idCounts[c.pools[0].Take(nil, 1, 1)[0].Volume]++
+			time.Sleep(5 * time.Millisecond)
+		}
+		for volume := uint32(1); volume <= 4; volume++ {
+			require.InEpsilon(t, assignCount/4, idCounts[volume], 0.1)
+		}
+	})
+}

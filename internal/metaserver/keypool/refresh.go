@@ -61,12 +61,15 @@ func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.demand.recordTraffic(time.Now(), p.takenCount, p.largestBatch, commitCount)
+	now := time.Now()
+	p.demand.recordTraffic(now, p.takenCount, p.largestBatch, commitCount)
 	p.takenCount, p.largestBatch = 0, 0
 	p.activeCount, p.isSaturated = max(1, activeCount), isSaturated
 	for id, holding := range p.holdings {
 		if volume := p.config.State.Volume(id); volume == nil || volume.State != metadata.Writable || len(holding.ranges) == 0 {
 			delete(p.holdings, id)
+		} else {
+			holding.backlog.update(now, p.config.State, id)
 		}
 	}
 	p.rebuildSources(candidates)
