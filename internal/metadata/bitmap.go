@@ -119,13 +119,13 @@ func (b *bitmap) dense() []uint64 {
 	return words
 }
 
-// encode returns the blocks in ascending order, little endian:
+// appendTo appends the blocks in ascending order, little endian:
 //
 //	+-----------------+--------------+-----+---------------+
 //	| block index (2) | word 0 (8)   | ... | word 15 (8)   |  repeated
 //	+-----------------+--------------+-----+---------------+
-func (b *bitmap) encode() []byte {
-	encoded := make([]byte, 0, len(b.blocks)*encodedBlockSize)
+func (b *bitmap) appendTo(encoded []byte) []byte {
+	encoded = slices.Grow(encoded, len(b.blocks)*encodedBlockSize)
 	for position := range b.blocks {
 		encoded = binary.LittleEndian.AppendUint16(encoded, uint16(b.blocks[position].index))
 		for _, word := range &b.blocks[position].words {

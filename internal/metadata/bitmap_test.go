@@ -21,7 +21,7 @@ func TestBitmapMatchesAMap(t *testing.T) {
 		require.Equal(t, !expected[key], added != 0, "key %d", key)
 		expected[key] = true
 	}
-	decoded, err := decodeBitmap(set.encode())
+	decoded, err := decodeBitmap(set.appendTo(nil))
 	require.NoError(t, err)
 	dense := decoded.dense()
 	for key := range uint32(200_000) {
@@ -58,7 +58,7 @@ func TestSharedBitmapsChangeIndependently(t *testing.T) {
 func TestDecodeBitmapRejectsBadBlocks(t *testing.T) {
 	var set bitmap
 	set.addWord(0, 1)
-	encoded := set.encode()
+	encoded := set.appendTo(nil)
 	_, err := decodeBitmap(encoded[1:])
 	require.ErrorContains(t, err, "not a multiple")
 	_, err = decodeBitmap(slices.Repeat(encoded, 2))

@@ -26,6 +26,9 @@ type volumeEntry struct {
 	liveCount      uint32        // committed and not deleted
 	replicas       []replicaData // sorted by id
 	pinnedDigests  map[uint32][]byte
+	// recentTombstones has the deleted keys that the snapshot's FilesRecord lacks.
+	// It is incomplete once its length exceeds maxRecentTombstones.
+	recentTombstones []uint32
 }
 
 // replicaData is the commutative state of a replica.
@@ -106,14 +109,23 @@ func (c *contents) commitFiles(files *CommitFiles) {
 func (c *contents) deleteFiles(files *DeleteFiles) {
 	liveCount := 0
 	for index, word := range files.Words {
-		entry, wordIndex := c.touchVolume(files.Volumes[index], filesPart), files.WordIndexes[index]
+		entry := c.touchVolume(files.Volumes[index], tombstonesPart)
 		entry.mutex.Lock()
-		removedLiveCount := bits.OnesCount64(entry.deleted.addWord(wordIndex, word) & entry.committed.getWord(wordIndex))
-		entry.liveCount -= uint32(removedLiveCount)
+		liveCount += entry.addTombstones(files.WordIndexes[index], word)
 		entry.mutex.Unlock()
-		liveCount += removedLiveCount
 	}
 	c.liveFileCount.Add(-int64(liveCount))
+}
+
+// addTombstones deletes the keys of word, and returns how many of them were live.
+func (e *volumeEntry) addTombstones(wordIndex uint32, word uint64) (removedLiveCount int) {
+	added := e.deleted.addWord(wordIndex, word)
+	removedLiveCount = bits.OnesCount64(added & e.committed.getWord(wordIndex))
+	e.liveCount -= uint32(removedLiveCount)
+	for ; added != 0 && len(e.recentTombstones) <= maxRecentTombstones; added &= added - 1 {
+		e.recentTombstones = append(e.recentTombstones, wordIndex*keysPerWord+uint32(bits.TrailingZeros64(added)))
+	}
+	return removedLiveCount
 }
 
 func (c *contents) reportHeld(report *ReportHeld) {

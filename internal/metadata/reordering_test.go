@@ -120,7 +120,9 @@ func TestTombstoneSurvivesAnOlderSnapshot(t *testing.T) {
 	require.Equal(t, []string{"deleted", "restored", "deleted"}, events)
 
 	require.NoError(t, node.CaptureChanges().WriteTo(snapshot))
-	require.Equal(t, dumpState(t, node), snapshot, "the next snapshot includes the tombstone")
+	restarted := metadata.New(metadatatest.Window)
+	snapshot.restore(t, restarted).Install(800, maps.All(map[uint64][]byte{}))
+	require.Equal(t, dumpState(t, node), dumpState(t, restarted), "the next snapshot includes the tombstone")
 }
 
 func TestDeleteWinsOverCommitInEitherOrder(t *testing.T) {

@@ -35,6 +35,8 @@ func (r *restorer) Put(key uint64, value []byte) (err error) {
 		err = r.putVolume(id, value)
 	case filesRecordKind:
 		err = r.putFiles(id, value)
+	case tombstonesRecordKind:
+		err = r.putTombstones(id, value)
 	default:
 		err = fmt.Errorf("unknown record kind %d", key>>32)
 	}
@@ -83,8 +85,9 @@ func (r *restorer) putCluster(value []byte) error {
 	if err := record.UnmarshalVT(value); err != nil {
 		return err
 	}
-	if record.FormatVersion != snapshotFormatVersion {
-		return fmt.Errorf("format version is %d, but this binary reads version %d", record.FormatVersion, snapshotFormatVersion)
+	if record.FormatVersion < minSnapshotFormatVersion || record.FormatVersion > snapshotFormatVersion {
+		return fmt.Errorf("format version is %d, but this binary reads versions %d to %d",
+			record.FormatVersion, minSnapshotFormatVersion, snapshotFormatVersion)
 	}
 	r.nextVolume.Store(record.NextVolume)
 	r.startedMoveCount.Store(record.StartedMoveCount)
@@ -163,6 +166,24 @@ func (r *restorer) putFiles(id uint32, value []byte) error {
 	return nil
 }
 
+func (r *restorer) putTombstones(id uint32, value []byte) error {
+	var record TombstonesRecord
+	if err := record.UnmarshalVT(value); err != nil {
+		return err
+	}
+	if len(record.Keys) > maxRecentTombstones {
+		return fmt.Errorf("record has %d tombstones, above the limit of %d", len(record.Keys), maxRecentTombstones)
+	}
+	entry := r.ensureVolume(id)
+	for _, key := range record.Keys {
+		if key >= fileid.KeyLimit {
+			return fmt.Errorf("tombstone has key %d, expected less than %d", key, fileid.KeyLimit)
+		}
+		r.liveFileCount.Add(-int64(entry.addTombstones(key/keysPerWord, 1<<(key%keysPerWord))))
+	}
+	return nil
+}
+
 func (r *restorer) indexVolume(volume *Volume) {
 	r.volumeCounts[volume.State].Add(1)
 	if volume.State == Writable {
@@ -204,6 +225,10 @@ func (e *volumeEntry) decodeFiles(record *FilesRecord) (err error) {
 	}
 	if e.deleted, err = decodeBitmap(record.Deleted); err != nil {
 		return fmt.Errorf("deleted: %w", err)
+	}
+	// The TombstonesRecord may have been put first.
+	for _, key := range e.recentTombstones {
+		e.deleted.addWord(key/keysPerWord, 1<<(key%keysPerWord))
 	}
 	for wordIndex, word := range e.committed.allWords() {
 		e.committedCount += uint32(bits.OnesCount64(word))

@@ -1,13 +1,23 @@
 package metadata
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/replog"
 )
 
-// snapshotFormatVersion changes when an older binary must not read the records.
-const snapshotFormatVersion = 2
+const (
+	// snapshotFormatVersion changes when an older binary must not read the records.
+	snapshotFormatVersion = 3
+	// minSnapshotFormatVersion differs only in having no TombstonesRecord.
+	minSnapshotFormatVersion = 2
+)
+
+// maxRecentTombstones is the length of a TombstonesRecord above which the FilesRecord
+// is rewritten instead. It minimizes the bytes written per delete in a volume of
+// 13,000 files. A lower value needs a new format version.
+const maxRecentTombstones = 63
 
 // The key of a snapshot record is kind<<32 | id.
 const (
@@ -15,15 +25,17 @@ const (
 	serverRecordKind
 	volumeRecordKind
 	filesRecordKind
+	tombstonesRecordKind
 )
 
-// recordParts is a set of the two records of a volume.
+// recordParts is a set of the records of a volume.
 type recordParts uint8
 
 const (
 	volumePart recordParts = 1 << iota
 	filesPart
-	allParts = volumePart | filesPart
+	tombstonesPart
+	allParts = volumePart | filesPart | tombstonesPart
 )
 
 func getRecordKey(kind uint64, id uint32) uint64 { return kind<<32 | uint64(id) }
@@ -75,10 +87,16 @@ func (s *State) WriteAll(writer replog.RecordWriter) error {
 	for _, entry := range c.servers.all() {
 		captured.servers = append(captured.servers, capturedServer{entry, entry.ordered.Load()})
 	}
-	for _, entry := range c.volumes.all() {
-		captured.volumes = append(captured.volumes, capturedVolume{entry: entry, ordered: entry.ordered.Load(), parts: allParts})
+	err, encoder := captured.WriteTo(writer), &volumeEncoder{writer: writer}
+	for id, entry := range c.volumes.all() {
+		entry.mutex.Lock()
+		files := encoder.encodeFiles(entry)
+		entry.mutex.Unlock()
+		err = errors.Join(err,
+			encoder.writeRecord(volumeRecordKind, id, encoder.encodeVolume(entry, entry.ordered.Load())),
+			encoder.writeRecord(filesRecordKind, id, files))
 	}
-	return captured.WriteTo(writer)
+	return err
 }
 
 // WriteTo implements replog.Changes.
@@ -92,29 +110,11 @@ func (c *changes) WriteTo(writer replog.RecordWriter) error {
 			return err
 		}
 	}
+	encoder := &volumeEncoder{writer: writer}
 	for _, volume := range c.volumes {
-		if err := volume.writeTo(writer); err != nil {
+		if err := encoder.writeChanges(volume); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-func (v capturedVolume) writeTo(writer replog.RecordWriter) error {
-	// An empty record is deleted, so that a missing and an empty one need not be told apart.
-	write := func(kind uint64, record interface{ MarshalVT() ([]byte, error) }) error {
-		if value := mustMarshal(record); len(value) > 0 && !v.discarded {
-			return writer.Put(getRecordKey(kind, v.entry.id), value)
-		}
-		return writer.Delete(getRecordKey(kind, v.entry.id))
-	}
-	if v.parts&volumePart != 0 {
-		if err := write(volumeRecordKind, &VolumeRecord{Ordered: encodeOrderedVolume(v.ordered), Reports: v.entry.encodeReports()}); err != nil {
-			return err
-		}
-	}
-	if v.parts&filesPart != 0 {
-		return write(filesRecordKind, v.entry.encodeFiles())
 	}
 	return nil
 }
@@ -139,51 +139,6 @@ func encodeOrderedServer(server *Server) *OrderedServerRecord {
 	for _, disk := range server.Disks {
 		record.Disks = append(record.Disks,
 			&DiskRecord{Id: disk.ID, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining})
-	}
-	return record
-}
-
-func encodeOrderedVolume(volume *Volume) *OrderedVolumeRecord {
-	if volume == nil {
-		return nil
-	}
-	record := &OrderedVolumeRecord{
-		Epoch: volume.Epoch, State: volume.State, Secret: volume.Secret[:], SizeLimitBytes: volume.SizeLimitBytes,
-		NextKey: volume.NextKey, NextReplica: volume.NextReplica,
-		CompactingReplica: volume.CompactingReplica, CompactionGrant: volume.CompactionGrant,
-	}
-	for _, replica := range volume.Replicas {
-		record.Replicas = append(record.Replicas, &ReplicaRecord{
-			Id: replica.ID, Server: replica.Server, Disk: replica.Disk,
-			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes,
-		})
-	}
-	return record
-}
-
-func (e *volumeEntry) encodeReports() (records []*ReportRecord) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for index := range e.replicas {
-		if report := &e.replicas[index].report; report.Version != (Version{}) {
-			records = append(records, &ReportRecord{
-				Replica: e.replicas[index].id, Registration: report.Version.Registration, Sequence: report.Version.Sequence,
-				SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes, FileCount: report.FileCount,
-				MissingCount: report.MissingCount, Uploading: report.Uploading, FinishedCompactionGrant: report.FinishedCompactionGrant,
-			})
-		}
-	}
-	return records
-}
-
-func (e *volumeEntry) encodeFiles() *FilesRecord {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	record := &FilesRecord{Committed: e.committed.encode(), Deleted: e.deleted.encode(), PinnedDigests: e.listPinnedDigests()}
-	for index := range e.replicas {
-		if replica := &e.replicas[index]; replica.complete || len(replica.held.blocks) > 0 {
-			record.Held = append(record.Held, &HeldRecord{Replica: replica.id, Keys: replica.held.encode(), Complete: replica.complete})
-		}
 	}
 	return record
 }

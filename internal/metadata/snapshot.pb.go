@@ -595,6 +595,52 @@ func (x *FilesRecord) GetPinnedDigests() []*protocol.PinnedDigest {
 	return nil
 }
 
+// TombstonesRecord has the keys that were deleted since the volume's FilesRecord
+// was written, so that a delete does not rewrite the bitmaps.
+type TombstonesRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []uint32               `protobuf:"varint,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TombstonesRecord) Reset() {
+	*x = TombstonesRecord{}
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TombstonesRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TombstonesRecord) ProtoMessage() {}
+
+func (x *TombstonesRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TombstonesRecord.ProtoReflect.Descriptor instead.
+func (*TombstonesRecord) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TombstonesRecord) GetKeys() []uint32 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type OrderedVolumeRecord struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Epoch             uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -612,7 +658,7 @@ type OrderedVolumeRecord struct {
 
 func (x *OrderedVolumeRecord) Reset() {
 	*x = OrderedVolumeRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +670,7 @@ func (x *OrderedVolumeRecord) String() string {
 func (*OrderedVolumeRecord) ProtoMessage() {}
 
 func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +683,7 @@ func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedVolumeRecord.ProtoReflect.Descriptor instead.
 func (*OrderedVolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OrderedVolumeRecord) GetEpoch() uint64 {
@@ -717,7 +763,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +775,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +788,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaRecord) GetId() uint32 {
@@ -798,7 +844,7 @@ type HeldRecord struct {
 
 func (x *HeldRecord) Reset() {
 	*x = HeldRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +856,7 @@ func (x *HeldRecord) String() string {
 func (*HeldRecord) ProtoMessage() {}
 
 func (x *HeldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +869,7 @@ func (x *HeldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRecord.ProtoReflect.Descriptor instead.
 func (*HeldRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeldRecord) GetReplica() uint32 {
@@ -864,7 +910,7 @@ type ReportRecord struct {
 
 func (x *ReportRecord) Reset() {
 	*x = ReportRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +922,7 @@ func (x *ReportRecord) String() string {
 func (*ReportRecord) ProtoMessage() {}
 
 func (x *ReportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +935,7 @@ func (x *ReportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRecord.ProtoReflect.Descriptor instead.
 func (*ReportRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportRecord) GetReplica() uint32 {
@@ -1009,7 +1055,9 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\tcommitted\x18\x01 \x01(\fR\tcommitted\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\fR\adeleted\x12/\n" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
-	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"\xf5\x02\n" +
+	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
+	"\x10TombstonesRecord\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xf5\x02\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -1058,7 +1106,7 @@ func file_internal_metadata_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_metadata_snapshot_proto_goTypes = []any{
 	(Withdrawal_Kind)(0),              // 0: smalti.metadata.Withdrawal.Kind
 	(*ClusterRecord)(nil),             // 1: smalti.metadata.ClusterRecord
@@ -1068,26 +1116,27 @@ var file_internal_metadata_snapshot_proto_goTypes = []any{
 	(*DiskRecord)(nil),                // 5: smalti.metadata.DiskRecord
 	(*VolumeRecord)(nil),              // 6: smalti.metadata.VolumeRecord
 	(*FilesRecord)(nil),               // 7: smalti.metadata.FilesRecord
-	(*OrderedVolumeRecord)(nil),       // 8: smalti.metadata.OrderedVolumeRecord
-	(*ReplicaRecord)(nil),             // 9: smalti.metadata.ReplicaRecord
-	(*HeldRecord)(nil),                // 10: smalti.metadata.HeldRecord
-	(*ReportRecord)(nil),              // 11: smalti.metadata.ReportRecord
-	(*protocol.HeartbeatRequest)(nil), // 12: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 13: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 14: smalti.protocol.VolumeState
+	(*TombstonesRecord)(nil),          // 8: smalti.metadata.TombstonesRecord
+	(*OrderedVolumeRecord)(nil),       // 9: smalti.metadata.OrderedVolumeRecord
+	(*ReplicaRecord)(nil),             // 10: smalti.metadata.ReplicaRecord
+	(*HeldRecord)(nil),                // 11: smalti.metadata.HeldRecord
+	(*ReportRecord)(nil),              // 12: smalti.metadata.ReportRecord
+	(*protocol.HeartbeatRequest)(nil), // 13: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 14: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 15: smalti.protocol.VolumeState
 }
 var file_internal_metadata_snapshot_proto_depIdxs = []int32{
 	2,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
 	0,  // 1: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
 	4,  // 2: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	12, // 3: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	13, // 3: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
 	5,  // 4: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	8,  // 5: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	11, // 6: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	10, // 7: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	13, // 8: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	14, // 9: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	9,  // 10: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	9,  // 5: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	12, // 6: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	11, // 7: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	14, // 8: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	15, // 9: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	10, // 10: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -1106,7 +1155,7 @@ func file_internal_metadata_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_snapshot_proto_rawDesc), len(file_internal_metadata_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

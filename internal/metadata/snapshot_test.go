@@ -19,7 +19,7 @@ func TestSnapshotWritesOnlyChangedVolumes(t *testing.T) {
 	c.Delete(second, keys[0])
 	written := make(records)
 	require.NoError(t, c.CaptureChanges().WriteTo(written))
-	require.Equal(t, []uint64{0, 3<<32 | uint64(second)}, slices.Sorted(maps.Keys(written)))
+	require.Equal(t, []uint64{0, 4<<32 | uint64(second)}, slices.Sorted(maps.Keys(written)), "a delete does not rewrite the bitmaps")
 
 	c.ReportSize(second, 1, 0)
 	clear(written)
@@ -31,20 +31,49 @@ func TestSnapshotWritesOnlyChangedVolumes(t *testing.T) {
 func TestSnapshotDeletesDroppedVolume(t *testing.T) {
 	c := newCluster(t)
 	snapshot := make(records)
-	c.Delete(1, c.Save(1, 1)...)
+	keys := c.Save(1, 1)
 	c.Seal(1)
+	require.NoError(t, c.CaptureChanges().WriteTo(snapshot))
+	c.Delete(1, keys...)
 	c.Change(1, metadata.VolumeChange_DROP, 0)
 	require.NoError(t, c.CaptureChanges().WriteTo(snapshot))
 	require.Contains(t, snapshot, uint64(3<<32|1))
+	require.Contains(t, snapshot, uint64(4<<32|1))
 	c.Finalize()
 	require.NoError(t, c.CaptureChanges().WriteTo(snapshot))
 	require.NotContains(t, snapshot, uint64(3<<32|1))
+	require.NotContains(t, snapshot, uint64(4<<32|1))
 }
 
-func TestNewerSnapshotIsRefused(t *testing.T) {
-	record, err := (&metadata.ClusterRecord{FormatVersion: 3}).MarshalVT()
-	require.NoError(t, err)
-	require.ErrorContains(t, metadata.New(1).NewRestorer().Put(0, record), "format version is 3, but this binary reads version 2")
+// Deletes arrive before and after each capture, and fill several TombstonesRecords.
+func TestSnapshotKeepsEveryTombstone(t *testing.T) {
+	for _, deletesPerStep := range []int{1, 7, 31, 32, 63, 64, 100} {
+		c := newCluster(t)
+		snapshot := make(records)
+		keys := c.Save(1, 400)
+		for ; len(keys) >= 2*deletesPerStep; keys = keys[2*deletesPerStep:] {
+			c.Delete(1, keys[:deletesPerStep]...)
+			changes := c.CaptureChanges()
+			c.Delete(1, keys[deletesPerStep:2*deletesPerStep]...)
+			require.NoError(t, changes.WriteTo(snapshot))
+
+			expected, expectedTotals := dumpState(t, c.State), c.Totals()
+			snapshot.restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
+			require.Equal(t, expected, dumpState(t, c.State), "%d deletes per step, %d keys left", deletesPerStep, len(keys))
+			require.Equal(t, expectedTotals, c.Totals())
+		}
+	}
+}
+
+func TestSnapshotFormatVersions(t *testing.T) {
+	putVersion := func(version uint32) error {
+		record, err := (&metadata.ClusterRecord{FormatVersion: version}).MarshalVT()
+		require.NoError(t, err)
+		return metadata.New(1).NewRestorer().Put(0, record)
+	}
+	require.NoError(t, putVersion(2))
+	require.NoError(t, putVersion(3))
+	require.ErrorContains(t, putVersion(4), "format version is 4, but this binary reads versions 2 to 3")
 }
 
 // FuzzRestore checks that a record is refused, or else restored to a state whose
@@ -53,6 +82,7 @@ func FuzzRestore(f *testing.F) {
 	for key, value := range dumpState(f, generateLog(1, 200).state) {
 		f.Add(key, value)
 	}
+	f.Add(uint64(4<<32|1), []byte{0x0a, 2, 5, 70})
 	noCommands := maps.All(map[uint64][]byte{})
 	f.Fuzz(func(t *testing.T, key uint64, value []byte) {
 		state := metadata.New(randomWindow)
