@@ -28,6 +28,8 @@ type NodeConfig struct {
 	Directory string
 	Limits    Limits
 	Logger    *slog.Logger
+	// PaceSnapshots makes long snapshot jobs sleep on the real clock, which a simulation must not.
+	PaceSnapshots bool
 }
 
 // Limits tunes a node. No value affects safety, and a zero field selects its default.

@@ -50,6 +50,7 @@ func (n *Node) requireSnapshot(minIndex uint64) {
 		// The order of peers is fixed, so a restarted node resumes with the layers that it has.
 		n.download = &download{peer: n.config.NodeIndex}
 		n.selectNextPeer(n.now)
+		n.snapshots.cancelMerge() // The download replaces its layers.
 	}
 	n.download.minIndex = minIndex
 }
@@ -127,12 +128,12 @@ func (n *Node) receiveManifest(data []byte) error {
 }
 
 func (n *Node) findMissingRanges() {
-	d, store := n.download, n.snapshots.store
+	d := n.download
 	layers := d.manifest.Layers
 	used := append(n.listUsedLayers(), layers...)
 	var missing []missingRange
 	var missingBytes int64
-	n.startStoreJob(func() error {
+	n.startStoreJob(func(store snapshot.Store) error {
 		for _, layer := range layers {
 			offset, err := store.GetReceivedSize(layer, n.config.Limits.ChunkBytes)
 			if err != nil {
@@ -156,7 +157,7 @@ func (n *Node) storeChunk(chunk []byte) error {
 	if size == 0 || size > target.layer.Size-target.offset {
 		return fmt.Errorf("chunk at offset %d has %d bytes, but its layer has %d", target.offset, size, target.layer.Size)
 	}
-	n.startStoreJob(func() error { return n.snapshots.store.WriteChunk(target.layer, target.offset, chunk) }, func() {
+	n.startStoreJob(func(store snapshot.Store) error { return store.WriteChunk(target.layer, target.offset, chunk) }, func() {
 		n.counters.DownloadBytes += uint64(size)
 		if d.missing[0].offset += size; d.missing[0].offset == target.layer.Size {
 			d.missing = d.missing[1:]
@@ -169,9 +170,9 @@ func (n *Node) storeChunk(chunk []byte) error {
 
 // loadDownload verifies the complete snapshot, makes it durable and installs it.
 func (n *Node) loadDownload() {
-	manifest, store, restorer := n.download.manifest, n.snapshots.store, n.machine.NewRestorer()
+	manifest, restorer := n.download.manifest, n.machine.NewRestorer()
 	var restoreErr error
-	n.startStoreJob(func() error {
+	n.startStoreJob(func(store snapshot.Store) error {
 		if restoreErr = store.Restore(manifest, restorer.Put); restoreErr == nil {
 			return store.Commit(manifest)
 		}

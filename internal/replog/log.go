@@ -52,6 +52,8 @@ func (c Config) newNodeConfig() NodeConfig {
 		Directory: c.Directory,
 		Limits:    c.Limits,
 		Logger:    c.Logger,
+
+		PaceSnapshots: true,
 	}
 	if c.FS == nil {
 		config.FS = vfs.OS{}

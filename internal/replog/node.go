@@ -16,7 +16,7 @@ type Driver interface {
 	// Send passes message to Node.Receive of message.To, or drops it.
 	Send(message *consensus.Message)
 	// SendTransfer passes message to Node.ReceiveTransfer of peer, or drops it. It must not delay
-	// the messages of Send.
+	// the messages of Send, or keep message.
 	SendTransfer(peer int, message *TransferMessage)
 	// StartJob arranges for job.Run, and then Node.Complete. Jobs must not queue behind each other.
 	StartJob(job *Job)
@@ -78,6 +78,7 @@ type Counters struct {
 	Rejections     uint64 // requests that failed with ErrOverloaded
 	ReadRounds     uint64
 	Snapshots      uint64
+	Merges         uint64 // of snapshot layers
 	DownloadBytes  uint64 // snapshot bytes received
 	DiscardedDisks uint64 // 1 if OpenNode found corruption
 }
@@ -136,7 +137,7 @@ func (n *Node) Flush() (deadline time.Duration, err error) {
 		deadline = min(deadline, n.nextExpiry)
 	}
 	n.truncateLog()
-	n.startSnapshot()
+	n.advanceSnapshots()
 	return min(deadline, n.advanceDownload()), nil
 }
 
@@ -203,6 +204,7 @@ type NodeStatus struct {
 	WALBytes       int64
 	QueuedCommands int
 	IsDownloading  bool
+	IsMerging      bool
 }
 
 // Status describes the node.
@@ -213,6 +215,7 @@ func (n *Node) Status() NodeStatus {
 		SnapshotIndex:  n.snapshots.base.Index,
 		QueuedCommands: len(n.proposer.foreground.requests) + len(n.proposer.background.requests),
 		IsDownloading:  n.download != nil,
+		IsMerging:      n.snapshots.merge != nil,
 	}
 	for _, layer := range n.snapshots.base.Layers {
 		status.SnapshotBytes += layer.Size

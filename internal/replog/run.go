@@ -91,6 +91,7 @@ func (l *Log) Run(ctx context.Context) error {
 	l.inbox.swap(&remaining)
 	l.submitRequests(&remaining)
 	l.node.failRequests(never)
+	l.node.snapshots.cancelJobs()
 	l.jobs.Wait()
 	return errors.Join(err, l.node.Close())
 }

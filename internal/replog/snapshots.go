@@ -25,6 +25,8 @@ type logPosition struct {
 type snapshots struct {
 	store  snapshot.Store
 	isBusy bool // a job is changing store
+	pacer  pacer
+	merge  *layerMerge // nil unless one is being written or awaits its commit
 	// base is the snapshot that the state machine's changes are relative to. durable is the one
 	// that a restart would load. They differ after a download that the log overtook.
 	base, durable snapshot.Manifest
@@ -36,10 +38,19 @@ type snapshots struct {
 	retained []logPosition
 }
 
+// layerMerge is written beside the store's jobs, so that a long one delays no snapshot.
+type layerMerge struct {
+	*snapshot.Merge
+	pacer
+	isWritten bool
+}
+
 // startStoreJob runs a job with exclusive access to the store.
-func (n *Node) startStoreJob(run func() error, done func()) {
+func (n *Node) startStoreJob(run func(snapshot.Store) error, done func()) {
+	store := n.snapshots.store
+	store.Pace = n.snapshots.pacer.newPace(&n.config, storeSleepRatio)
 	n.snapshots.isBusy = true
-	n.startJob(JobBackground, run, func() {
+	n.startJob(JobBackground, func() error { return run(store) }, func() {
 		n.snapshots.isBusy = false
 		done()
 	})
@@ -57,35 +68,94 @@ func (n *Node) isSnapshotDue() bool {
 		growth >= limits.SnapshotBytes && n.now-s.lastCapture.time >= limits.SnapshotInterval
 }
 
+// advanceSnapshots starts the store's next job, if one is due.
+func (n *Node) advanceSnapshots() {
+	s := &n.snapshots
+	// Pacing must not let the log grow without bound, or keep the node from catching up.
+	s.pacer.isUrgent.Store(n.download != nil || s.measureGrowth() >= n.config.Limits.RetentionBytes)
+	switch {
+	case s.isBusy || n.download != nil:
+	case s.merge != nil && s.merge.isWritten:
+		n.commitMerge()
+	case n.appliedIndex > s.durable.Index && n.isSnapshotDue():
+		n.startSnapshot()
+	}
+}
+
 func (n *Node) startSnapshot() {
 	s := &n.snapshots
-	if s.isBusy || n.download != nil || n.appliedIndex <= s.durable.Index || !n.isSnapshotDue() {
-		return
-	}
 	position := logPosition{n.appliedIndex, n.now, s.loggedBytes, s.writtenBytes}
 	s.lastCapture = position
 	changes, manifest := n.machine.CaptureChanges(), s.base
-	n.startStoreJob(func() (err error) {
-		manifest, err = s.store.Append(manifest, position.index, func(writer *snapshot.Writer) error { return changes.WriteTo(writer) })
+	n.startStoreJob(func(store snapshot.Store) (err error) {
+		manifest, err = store.Append(manifest, position.index, func(writer *snapshot.Writer) error { return changes.WriteTo(writer) })
 		return err
 	}, func() {
-		s.base, s.durable = manifest, manifest
 		s.retained = append(s.retained, position)
 		n.counters.Snapshots++
-		n.mergeLayers()
+		n.adoptManifest(manifest)
 	})
 }
 
-func (n *Node) mergeLayers() {
+// adoptManifest follows the commit of a snapshot or a merge.
+func (n *Node) adoptManifest(manifest snapshot.Manifest) {
 	s := &n.snapshots
-	manifest := s.base
-	n.startStoreJob(func() (err error) {
-		manifest, err = s.store.Merge(manifest)
+	s.base, s.durable = manifest, manifest
+	if s.merge == nil && n.download == nil {
+		n.startMerge()
+	} else if s.merge != nil && !s.merge.isCanceled.Load() && s.merge.IsLagging(manifest) {
+		s.merge.isUrgent.Store(true)
+	}
+	n.removeUnusedLayers()
+}
+
+func (n *Node) startMerge() {
+	s := &n.snapshots
+	planned := snapshot.PlanMerge(s.base)
+	if planned == nil {
+		return
+	}
+	merge, store := &layerMerge{Merge: planned}, s.store
+	s.merge, store.Pace = merge, merge.newPace(&n.config, mergeSleepRatio)
+	n.startJob(JobBackground, func() error {
+		// The inputs of a canceled merge may have been removed.
+		if err := store.WriteMerge(planned); !merge.isCanceled.Load() {
+			return err
+		}
+		return nil
+	}, func() {
+		if merge.isWritten = true; merge.isCanceled.Load() {
+			s.merge = nil
+		}
+	})
+}
+
+func (n *Node) commitMerge() {
+	s := &n.snapshots
+	manifest, merge := s.base, s.merge.Merge
+	s.merge = nil
+	n.startStoreJob(func(store snapshot.Store) (err error) {
+		manifest, err = store.CommitMerge(manifest, merge)
 		return err
 	}, func() {
-		s.base, s.durable = manifest, manifest
-		n.removeUnusedLayers()
+		n.counters.Merges++
+		n.adoptManifest(manifest)
 	})
+}
+
+// cancelMerge abandons the merge, if any. The next one waits until its job has ended.
+func (s *snapshots) cancelMerge() {
+	if s.merge == nil || s.merge.isWritten {
+		s.merge = nil
+	} else {
+		s.merge.isCanceled.Store(true)
+	}
+}
+
+// cancelJobs makes the running jobs end soon. The node must not be used afterwards.
+func (s *snapshots) cancelJobs() {
+	s.cancelMerge()
+	s.pacer.isCanceled.Store(true)
 }
 
 // listUsedLayers returns the layers of this node's snapshot and of those that peers are downloading.
@@ -101,7 +171,7 @@ func (n *Node) listUsedLayers() []snapshot.Layer {
 
 func (n *Node) removeUnusedLayers() {
 	used := n.listUsedLayers()
-	n.startStoreJob(func() error { return n.snapshots.store.RemoveUnusedLayers(used) }, func() {})
+	n.startStoreJob(func(store snapshot.Store) error { return store.RemoveUnusedLayers(used) }, func() {})
 }
 
 // truncateLog frees the slots that lagging peers have had enough time to fetch.

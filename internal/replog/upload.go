@@ -14,6 +14,7 @@ type upload struct {
 	// expiry is the time until which the layers of manifest are kept for the peer.
 	expiry    time.Duration
 	isReading bool
+	chunk     []byte // reused, since the garbage of a transfer would start several collections
 }
 
 // ReceiveTransfer handles a transfer message from peer. An error means that it was invalid.
@@ -24,7 +25,11 @@ func (n *Node) ReceiveTransfer(peer int, message *TransferMessage) error {
 	switch message.Kind {
 	case TransferMessage_MANIFEST_REQUEST:
 		upload := &n.uploads[peer]
-		upload.manifest, upload.expiry = n.snapshots.base, n.computeUploadExpiry()
+		// A merge keeps the index. The peer may have parts of the layers that it replaced.
+		if n.now >= upload.expiry || upload.manifest.Index != n.snapshots.base.Index {
+			upload.manifest = n.snapshots.base
+		}
+		upload.expiry = n.computeUploadExpiry()
 		n.driver.SendTransfer(peer, &TransferMessage{Kind: TransferMessage_MANIFEST, Data: upload.manifest.Encode()})
 	case TransferMessage_CHUNK_REQUEST:
 		n.sendChunk(peer, message)
@@ -55,8 +60,10 @@ func (n *Node) sendChunk(peer int, request *TransferMessage) {
 	}
 	layer := layers[index]
 	upload.isReading, upload.expiry = true, n.computeUploadExpiry()
+	size := int(min(int64(n.config.Limits.ChunkBytes), layer.Size-reply.Offset))
+	chunk := slices.Grow(upload.chunk[:0], size)[:size]
+	upload.chunk = chunk
 	n.startJob(JobBackground, func() error {
-		chunk := make([]byte, min(int64(n.config.Limits.ChunkBytes), layer.Size-reply.Offset))
 		// A failure is the peer's to handle: it tries another node.
 		if err := n.snapshots.store.ReadChunk(layer, reply.Offset, chunk); err != nil {
 			n.config.Logger.Warn("cannot read a snapshot chunk", "peer", peer, "error", err)

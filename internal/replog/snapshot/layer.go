@@ -38,6 +38,7 @@ const (
 // Writer writes the records of a new layer, each key at most once.
 type Writer struct {
 	buffer *bufio.Writer
+	header [recordHeaderSize]byte // a local variable would be allocated for each record
 }
 
 // Put replaces the record of key.
@@ -52,11 +53,11 @@ func (w *Writer) Put(key uint64, value []byte) error {
 func (w *Writer) Delete(key uint64) error { return w.writeRecord(key, deletionSize, nil) }
 
 func (w *Writer) writeRecord(key uint64, size uint32, value []byte) error {
-	var header [recordHeaderSize]byte
+	header := w.header[:]
 	byteOrder.PutUint64(header[4:], key)
 	byteOrder.PutUint32(header[12:], size)
-	byteOrder.PutUint32(header[:], computeRecordChecksum(header[:], value))
-	if _, err := w.buffer.Write(header[:]); err != nil {
+	byteOrder.PutUint32(header, computeRecordChecksum(header, value))
+	if _, err := w.buffer.Write(header); err != nil {
 		return err
 	}
 	_, err := w.buffer.Write(value)
@@ -67,44 +68,72 @@ func computeRecordChecksum(header, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum(header[checksumSize:], castagnoli), castagnoli, value)
 }
 
-// syncingWriter appends to a file and syncs it after every syncInterval bytes.
+// syncingWriter appends to a file. After every syncInterval bytes it syncs and paces.
 type syncingWriter struct {
-	file vfs.File
-	size int64
+	store Store
+	file  vfs.File
+	size  int64
 }
 
 func (w *syncingWriter) Write(data []byte) (int, error) {
 	written, err := w.file.WriteAt(data, w.size)
 	previousSize := w.size
 	w.size += int64(written)
-	if err == nil && w.size/syncInterval != previousSize/syncInterval {
-		err = w.file.Sync()
+	if err != nil || w.size/syncInterval == previousSize/syncInterval {
+		return written, err
 	}
-	return written, err
+	if err := w.file.Sync(); err != nil {
+		return written, err
+	}
+	return written, w.store.pace()
 }
 
-// writeLayer durably stores the records that write produces, and appends their layer to a copy of
-// layers. No records make no layer.
-func (s Store) writeLayer(layers []Layer, write func(*Writer) error) ([]Layer, error) {
-	temporaryPath := filepath.Join(s.Directory, "layer"+vfs.TemporarySuffix)
-	file, err := s.FS.OpenFile(temporaryPath, os.O_CREATE|os.O_TRUNC)
+// pacingReader paces after every syncInterval bytes.
+type pacingReader struct {
+	store  Store
+	reader io.Reader
+	offset int64
+}
+
+func (r *pacingReader) Read(buffer []byte) (int, error) {
+	size, err := r.reader.Read(buffer)
+	previousOffset := r.offset
+	r.offset += int64(size)
+	if err == nil && r.offset/syncInterval != previousOffset/syncInterval {
+		err = r.store.pace()
+	}
+	return size, err
+}
+
+// writeLayer syncs the records that write produces to the file temporaryName.
+func (s Store) writeLayer(temporaryName string, write func(*Writer) error) (Layer, error) {
+	file, err := s.FS.OpenFile(filepath.Join(s.Directory, temporaryName), os.O_CREATE|os.O_TRUNC)
 	if err != nil {
-		return nil, err
+		return Layer{}, err
 	}
 	defer file.Close()
-	output, hash := &syncingWriter{file: file}, xxh3.New()
+	output, hash := &syncingWriter{store: s, file: file}, xxh3.New()
 	buffer := bufio.NewWriterSize(io.MultiWriter(output, hash), bufferSize)
-	if err := write(&Writer{buffer}); err != nil {
-		return nil, err
+	if err := write(&Writer{buffer: buffer}); err != nil {
+		return Layer{}, err
 	}
 	if err := buffer.Flush(); err != nil || output.size == 0 {
-		return layers, err
+		return Layer{}, err
 	}
-	if err := file.Sync(); err != nil {
-		return nil, err
+	return Layer{hash.Sum64(), output.size}, file.Sync()
+}
+
+// commitLayer commits the snapshot at index that has the result of writeLayer between older and
+// newer. No records make no layer.
+func (s Store) commitLayer(index uint64, older []Layer, temporaryName string, layer Layer, newer []Layer) (Manifest, error) {
+	manifest := Manifest{index, slices.Concat(older, newer)}
+	if layer.Size > 0 {
+		manifest.Layers = slices.Insert(manifest.Layers, len(older), layer)
+		if err := s.FS.Rename(filepath.Join(s.Directory, temporaryName), s.formatLayerPath(layer)); err != nil {
+			return Manifest{}, err
+		}
 	}
-	layer := Layer{hash.Sum64(), output.size}
-	return append(slices.Clip(layers), layer), s.FS.Rename(temporaryPath, s.formatLayerPath(layer))
+	return manifest, s.Commit(manifest)
 }
 
 // visitFunc receives a record. value is valid only during the call.
@@ -113,12 +142,14 @@ type visitFunc func(key uint64, value []byte, deleted bool) error
 // scanLayers visits the newest record of each key.
 func (s Store) scanLayers(layers []Layer, visit visitFunc) error {
 	visited := map[uint64]bool{}
-	for _, layer := range slices.Backward(layers) {
+	for layerIndex, layer := range slices.Backward(layers) {
 		err := s.scanLayer(layer, func(key uint64, value []byte, deleted bool) error {
 			if visited[key] {
 				return nil
 			}
-			visited[key] = true
+			if layerIndex > 0 { // The oldest layer has most keys, and hides none.
+				visited[key] = true
+			}
 			return visit(key, value, deleted)
 		})
 		if err != nil {
@@ -145,7 +176,8 @@ func (s Store) scanLayer(layer Layer, visit visitFunc) error {
 		return fmt.Errorf("%w: file has %d bytes, expected %d", ErrCorrupt, size, layer.Size)
 	}
 	hash := xxh3.New()
-	reader := bufio.NewReaderSize(io.TeeReader(io.NewSectionReader(file, 0, size), hash), int(min(size, bufferSize)))
+	input := &pacingReader{store: s, reader: io.NewSectionReader(file, 0, size)}
+	reader := bufio.NewReaderSize(io.TeeReader(input, hash), int(min(size, bufferSize)))
 	if err := decodeRecords(reader, size, visit); err != nil {
 		return err
 	}

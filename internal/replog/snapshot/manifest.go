@@ -38,6 +38,13 @@ type Manifest struct {
 	Layers []Layer
 }
 
+func sumSizes(layers []Layer) (size int64) {
+	for _, layer := range layers {
+		size += layer.Size
+	}
+	return size
+}
+
 // Encode returns the manifest in its disk and wire format.
 func (m Manifest) Encode() []byte {
 	data := byteOrder.AppendUint32([]byte(magic), formatVersion)

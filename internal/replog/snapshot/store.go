@@ -22,13 +22,28 @@ const (
 	layerSuffix  = ".layer"
 	// partialSuffix ends the name of a layer that is being received.
 	partialSuffix = ".partial"
+	// These files hold the layers that Append and WriteMerge are writing.
+	appendName = "layer" + vfs.TemporarySuffix
+	mergeName  = "merge" + vfs.TemporarySuffix
+	// removalStepBytes bounds the blocks that a file system frees, and may discard, in one call.
+	removalStepBytes = 4 << 20
 )
 
-// Store is a directory of layers and the manifest of the current snapshot. ReadChunk may run
-// concurrently with anything. The caller serializes the other methods.
+// Store is a directory of layers and the manifest of the current snapshot. ReadChunk and one
+// WriteMerge may run concurrently with anything. The caller serializes the other methods.
 type Store struct {
 	FS        vfs.FS
 	Directory string
+	// Pace, unless nil, is called between the steps of a long operation, which read, write or free
+	// a few MiB each. It may sleep. An error ends the operation.
+	Pace func() error
+}
+
+func (s Store) pace() error {
+	if s.Pace == nil {
+		return nil
+	}
+	return s.Pace()
 }
 
 func (s Store) formatLayerPath(layer Layer) string {
@@ -69,39 +84,11 @@ func (s Store) Restore(manifest Manifest, put func(key uint64, value []byte) err
 
 // Append commits the snapshot at index that consists of base and the changes that write produces.
 func (s Store) Append(base Manifest, index uint64, write func(*Writer) error) (Manifest, error) {
-	layers, err := s.writeLayer(base.Layers, write)
+	layer, err := s.writeLayer(appendName, write)
 	if err != nil {
 		return Manifest{}, err
 	}
-	manifest := Manifest{index, layers}
-	return manifest, s.Commit(manifest)
-}
-
-// Merge commits an equivalent of base in which each layer is larger than all newer ones together.
-// That keeps the number of layers logarithmic, and their total size under twice the oldest's.
-func (s Store) Merge(base Manifest) (Manifest, error) {
-	first, newerSize := len(base.Layers), int64(0)
-	for index, layer := range slices.Backward(base.Layers) {
-		if layer.Size <= newerSize {
-			first = index
-		}
-		newerSize += layer.Size
-	}
-	if first == len(base.Layers) {
-		return base, nil
-	}
-	return s.Append(Manifest{Layers: base.Layers[:first]}, base.Index, func(writer *Writer) error {
-		return s.scanLayers(base.Layers[first:], func(key uint64, value []byte, deleted bool) error {
-			switch {
-			case !deleted:
-				return writer.Put(key, value)
-			case first > 0:
-				return writer.Delete(key)
-			default:
-				return nil // No older layer is left for the deletion to hide.
-			}
-		})
-	})
+	return s.commitLayer(index, base.Layers, appendName, layer, nil)
 }
 
 // RemoveUnusedLayers deletes all complete and partial layers except those in used.
@@ -115,12 +102,31 @@ func (s Store) RemoveUnusedLayers(used []Layer) error {
 		layerPath := strings.TrimSuffix(path, partialSuffix)
 		isUsed := slices.ContainsFunc(used, func(layer Layer) bool { return s.formatLayerPath(layer) == layerPath })
 		if strings.HasSuffix(layerPath, layerSuffix) && !isUsed {
-			if err := s.FS.Remove(path); err != nil {
+			if err := s.removeLayerFile(path); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// removeLayerFile frees the blocks of a large file in steps, since syncs of the write-ahead log wait meanwhile.
+func (s Store) removeLayerFile(path string) error {
+	file, err := s.FS.OpenFile(path, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err = errors.Join(err, s.FS.Remove(path)); err != nil || size <= removalStepBytes {
+		return err
+	}
+	// A crash must not leave a truncated file under the name of a complete layer.
+	err = s.FS.SyncDir(s.Directory)
+	for size -= removalStepBytes; size > 0 && err == nil; size -= removalStepBytes {
+		err = errors.Join(file.Truncate(size), s.pace())
+	}
+	return err
 }
 
 // ReadChunk fills chunk with the bytes of layer at offset.

@@ -19,7 +19,7 @@ import (
 func newTestStore(t testing.TB, seed uint64) (Store, *vfs.Memory) {
 	disk := vfs.NewMemory(seed)
 	require.NoError(t, disk.MkdirAll("/snapshot"))
-	return Store{disk, "/snapshot"}, disk
+	return Store{FS: disk, Directory: "/snapshot"}, disk
 }
 
 func readRecords(store Store) (Manifest, map[uint64]string, error) {
@@ -34,8 +34,15 @@ func readRecords(store Store) (Manifest, map[uint64]string, error) {
 	return manifest, records, err
 }
 
-// appendRandomChanges changes some records, and stores the result as the next snapshot.
+// appendRandomChanges changes some records, and stores the result as the next snapshot. It
+// does that between the writing of a merge and its commit.
 func appendRandomChanges(random *rand.Rand, store Store, base Manifest, records map[uint64]string) (Manifest, error) {
+	merge := PlanMerge(base)
+	if merge != nil {
+		if err := store.WriteMerge(merge); err != nil {
+			return Manifest{}, err
+		}
+	}
 	manifest, err := store.Append(base, base.Index+1, func(writer *Writer) (err error) {
 		for _, position := range random.Perm(40)[:random.IntN(8)] {
 			if key := uint64(position); random.IntN(4) == 0 {
@@ -48,8 +55,8 @@ func appendRandomChanges(random *rand.Rand, store Store, base Manifest, records 
 		}
 		return err
 	})
-	if err == nil {
-		manifest, err = store.Merge(manifest)
+	if err == nil && merge != nil {
+		manifest, err = store.CommitMerge(manifest, merge)
 	}
 	if err == nil {
 		err = store.RemoveUnusedLayers(manifest.Layers)
@@ -98,6 +105,51 @@ func TestMergeBoundsLayers(t *testing.T) {
 	}
 }
 
+func appendLargeLayer(t *testing.T, store Store, base Manifest, fill byte) Manifest {
+	manifest, err := store.Append(base, base.Index+1, func(writer *Writer) (err error) {
+		for key := uint64(0); key < 100 && err == nil; key++ {
+			err = writer.Put(key, bytes.Repeat([]byte{fill}, 100<<10))
+		}
+		return err
+	})
+	require.NoError(t, err)
+	return manifest
+}
+
+func TestLongOperationsArePaced(t *testing.T) {
+	store, _ := newTestStore(t, 1)
+	stepCount := 0
+	store.Pace = func() error {
+		stepCount++
+		return nil
+	}
+	manifest := appendLargeLayer(t, store, appendLargeLayer(t, store, Manifest{}, 1), 2)
+	require.Equal(t, 2*9, stepCount, "each layer has 9.8 MiB")
+
+	stepCount = 0
+	merge := PlanMerge(manifest)
+	require.NoError(t, store.WriteMerge(merge))
+	require.Equal(t, 3*9, stepCount, "hidden records count too")
+
+	stepCount = 0
+	require.NoError(t, store.RemoveUnusedLayers(manifest.Layers[1:]))
+	require.Equal(t, 2, stepCount)
+
+	store.Pace = func() error { return syscall.ECANCELED }
+	require.ErrorIs(t, store.WriteMerge(merge), syscall.ECANCELED)
+}
+
+func TestMergeOfReplacedLayersIsRefused(t *testing.T) {
+	store, _ := newTestStore(t, 1)
+	manifest := appendLargeLayer(t, store, appendLargeLayer(t, store, Manifest{}, 1), 2)
+	merge := PlanMerge(manifest)
+	require.NoError(t, store.WriteMerge(merge))
+	require.False(t, merge.IsLagging(manifest))
+	require.True(t, merge.IsLagging(appendLargeLayer(t, store, appendLargeLayer(t, store, manifest, 3), 4)))
+	_, err := store.CommitMerge(appendLargeLayer(t, store, Manifest{}, 5), merge)
+	require.ErrorContains(t, err, "merge was planned for the layers")
+}
+
 func writeTestSnapshot(t testing.TB) (Store, *vfs.Memory, Manifest) {
 	store, disk := newTestStore(t, 1)
 	manifest, err := store.Append(Manifest{}, 7, func(writer *Writer) error {
@@ -117,7 +169,7 @@ func TestEveryBitFlipIsCorruption(t *testing.T) {
 			clone, damaged := disk.Clone(), slices.Clone(content)
 			damaged[offset] ^= 1 << (offset % 8)
 			require.NoError(t, vfs.WriteFileAtomic(clone, path, damaged))
-			_, _, err := readRecords(Store{clone, store.Directory})
+			_, _, err := readRecords(Store{FS: clone, Directory: store.Directory})
 			require.ErrorIs(t, err, ErrCorrupt, "%s at offset %d", path, offset)
 		}
 	}
@@ -162,7 +214,7 @@ func FuzzDecode(f *testing.F) {
 			require.Equal(t, withChecksum, manifest.Encode())
 		}
 		var encoded bytes.Buffer
-		writer := Writer{bufio.NewWriter(&encoded)}
+		writer := Writer{buffer: bufio.NewWriter(&encoded)}
 		err := decodeRecords(bytes.NewReader(data), int64(len(data)), func(key uint64, value []byte, deleted bool) error {
 			if deleted {
 				return writer.Delete(key)
