@@ -2,12 +2,8 @@ package metaserver
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
@@ -18,8 +14,13 @@ const (
 	// heartbeatBatchInterval limits heartbeats to 20 slots per second and node,
 	// whatever the number of servers and their retry rate.
 	heartbeatBatchInterval = 50 * time.Millisecond
-	// maxStatusesPerBatch bounds the time for which a batch occupies the log's goroutine.
-	maxStatusesPerBatch = 4096
+	// Applying a batch blocks the read rounds of every node for about 0.5 µs per status. A backlog
+	// of statuses is therefore committed in small batches, one per backlogBatchInterval.
+	backlogBatchInterval = 8 * time.Millisecond
+	// minStatusLimit admits one full page of a report, and the usual heartbeats beside it.
+	minStatusLimit = 768
+	// Batches grow when commits are slow, which keeps the rate of statuses.
+	maxStatusLimit = 4096
 )
 
 func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRequest) (*protocol.RegisterResponse, error) {
@@ -32,61 +33,6 @@ func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRe
 		return nil, rpc.Errorf(rpc.InvalidArgument, "register %s: %v", request.Location.GetAddress(), result.Value)
 	}
 	return &protocol.RegisterResponse{Server: server.ID, Registration: server.Registration}, nil
-}
-
-// heartbeatQueue holds at most one heartbeat for each server.
-type heartbeatQueue struct {
-	mutex  sync.Mutex
-	calls  map[uint32]heartbeatCall
-	filled async.Signal
-}
-
-type heartbeatCall struct {
-	request     *protocol.HeartbeatRequest
-	responder   rpc.Responder[protocol.HeartbeatResponse]
-	arrivalTime time.Time
-	// deferredCount is the number of statuses that were removed from request.
-	deferredCount int
-}
-
-func newHeartbeatQueue() *heartbeatQueue {
-	return &heartbeatQueue{calls: make(map[uint32]heartbeatCall), filled: async.NewSignal()}
-}
-
-// add keeps the newer of two heartbeats of a server, and returns the other. The
-// newer one repeats every status that was not acknowledged.
-func (q *heartbeatQueue) add(call heartbeatCall) (superseded heartbeatCall, found bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	superseded, found = q.calls[call.request.Server]
-	if found && metadata.GetVersion(superseded.request).IsAfter(metadata.GetVersion(call.request)) {
-		return call, true
-	}
-	q.calls[call.request.Server] = call
-	q.filled.Notify()
-	return superseded, found
-}
-
-// takeBatch removes all heartbeats. The oldest one keeps its statuses, and then the
-// smallest ones up to maxStatusesPerBatch. If the others waited instead, their
-// servers could look unreachable, and would hedge the heartbeat to more nodes.
-func (q *heartbeatQueue) takeBatch() []heartbeatCall {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.calls) == 0 {
-		return nil
-	}
-	calls := slices.SortedFunc(maps.Values(q.calls), func(a, b heartbeatCall) int { return a.arrivalTime.Compare(b.arrivalTime) })
-	clear(q.calls)
-	slices.SortStableFunc(calls[1:], func(a, b heartbeatCall) int { return len(a.request.Replicas) - len(b.request.Replicas) })
-	statusCount := 0
-	for position := 1; position < len(calls); position++ {
-		call := &calls[position]
-		if statusCount += len(call.request.Replicas); statusCount > maxStatusesPerBatch {
-			call.request.Replicas, call.deferredCount = nil, len(call.request.Replicas)
-		}
-	}
-	return calls
 }
 
 func (s *Server) serveHeartbeat(request *protocol.HeartbeatRequest, responder rpc.Responder[protocol.HeartbeatResponse]) {
@@ -128,9 +74,24 @@ func (s *Server) runHeartbeats(ctx context.Context) error {
 		// Clock skew only loses that saving.
 		now := time.Now()
 		time.Sleep(now.Truncate(heartbeatBatchInterval).Add(heartbeatBatchInterval).Sub(now))
-		if calls := s.heartbeats.takeBatch(); len(calls) > 0 {
+		s.drainHeartbeats(ctx)
+	}
+}
+
+// drainHeartbeats commits batches until one leaves no backlog.
+func (s *Server) drainHeartbeats(ctx context.Context) {
+	for statusLimit := minStatusLimit; ctx.Err() == nil; {
+		start := time.Now()
+		calls, hasBacklog := s.heartbeats.takeBatch(start, statusLimit)
+		if len(calls) > 0 {
 			s.commitHeartbeats(ctx, calls)
 		}
+		if !hasBacklog {
+			return
+		}
+		elapsed := time.Since(start)
+		statusLimit = min(max(int(minStatusLimit*elapsed/backlogBatchInterval), minStatusLimit), maxStatusLimit)
+		time.Sleep(backlogBatchInterval - elapsed)
 	}
 }
 

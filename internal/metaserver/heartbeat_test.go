@@ -39,16 +39,28 @@ func TestHeartbeatQueueKeepsTheNewestOfEachServerAndBoundsTheStatuses(t *testing
 		return superseded.request.GetSequence()
 	}
 	require.Zero(t, add(1, 6, 0))
-	require.EqualValues(t, 6, add(1, 8, 2*maxStatusesPerBatch))
+	require.EqualValues(t, 6, add(1, 8, 512))
 	require.EqualValues(t, 7, add(1, 7, 0))
-	add(2, 1, maxStatusesPerBatch)
-	add(3, 1, 1)
+	add(2, 1, 2000)
+	add(3, 1, 512)
+	add(4, 1, 512)
+	add(5, 1, 1)
+	add(6, 1, 0)
 
-	statusCounts := make(map[uint32]int)
-	for _, call := range queue.takeBatch() {
-		statusCounts[call.request.Server] = len(call.request.Replicas)
-		require.Equal(t, call.request.Server == 2, call.deferredCount > 0)
+	requireBatch := func(elapsed time.Duration, expectedCounts map[uint32]int, expectedBacklog bool) {
+		calls, hasBacklog := queue.takeBatch(start.Add(elapsed), minStatusLimit)
+		statusCounts := make(map[uint32]int)
+		for _, call := range calls {
+			statusCounts[call.request.Server] = len(call.request.Replicas)
+			require.Equal(t, call.request.Server == 4, call.deferredCount > 0)
+		}
+		require.Equal(t, expectedCounts, statusCounts)
+		require.Equal(t, expectedBacklog, hasBacklog)
 	}
-	require.Equal(t, map[uint32]int{1: 2 * maxStatusesPerBatch, 2: 0, 3: 1}, statusCounts)
-	require.Empty(t, queue.takeBatch())
+	requireBatch(0, map[uint32]int{1: 512, 5: 1, 6: 0}, true)
+	// The oldest heartbeat may exceed the limit, and holds back none that has no status.
+	add(6, 2, 0)
+	requireBatch(maxHeartbeatWait/2, map[uint32]int{2: 2000, 6: 0}, true)
+	requireBatch(2*maxHeartbeatWait, map[uint32]int{3: 512, 4: 0}, false)
+	requireBatch(2*maxHeartbeatWait, map[uint32]int{}, false)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
 )
 
@@ -120,3 +121,9 @@ func (s *Server) countFreeVolumes(server *metadata.Server) (volumeCount uint64) 
 	}
 	return volumeCount
 }
+
+// GetLogStatus returns this node's view of the log.
+func (s *Server) GetLogStatus() replog.Status { return s.log.Status() }
+
+// GetClusterStatus returns this node's view of the volume servers.
+func (s *Server) GetClusterStatus() *protocol.ClusterStatus { return s.controller.GetClusterStatus() }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,18 @@ type heartbeatState struct {
 	registration        uint64
 	registeredDiskCount int
 	sequence            uint64
+	// wasDeferred is set if the last heartbeat was committed without its statuses.
+	wasDeferred bool
+}
+
+// DrawHeartbeatInterval returns the time from one heartbeat to the next. After a deferral the server
+// takes a random phase: servers that reconnected together would otherwise exceed the budget of
+// the metadata nodes together, and leave it unused for the rest of each interval.
+func DrawHeartbeatInterval(wasDeferred bool) time.Duration {
+	if wasDeferred {
+		return heartbeatInterval/2 + rand.N(heartbeatInterval)
+	}
+	return heartbeatInterval
 }
 
 func (h *heartbeatState) requestHeartbeat() { h.wake.Notify() }
@@ -116,7 +129,7 @@ func (m *Manager) runHeartbeats(ctx context.Context) {
 			m.metrics.heartbeatFailures.Inc()
 		}
 		select {
-		case <-time.After(heartbeatInterval - time.Since(startTime)):
+		case <-time.After(DrawHeartbeatInterval(m.heartbeats.wasDeferred) - time.Since(startTime)):
 		case <-m.heartbeats.wake:
 			async.Sleep(ctx, minHeartbeatGap-time.Since(startTime))
 		case <-ctx.Done():
@@ -152,6 +165,7 @@ func (m *Manager) sendHeartbeat(ctx context.Context) error {
 	callCtx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
 	response, err := m.metadata.heartbeat.callOnce(callCtx, request)
+	state.wasDeferred = response.GetStatusesDeferred()
 	if code := rpc.CodeOf(err); code == rpc.Conflict || code == rpc.NotFound {
 		// A delayed call of an earlier process at this address has superseded the registration.
 		return errors.Join(err, m.register(ctx))
