@@ -24,6 +24,8 @@ import (
 )
 
 const (
+	// clusterID is fixed, so that one run can use the directories of another.
+	clusterID   = "metadata-scale"
 	waitTimeout = 3 * time.Minute
 	// bytesPerFile is the mean of 9 PB in 4 billion files.
 	bytesPerFile = 2_250_000
@@ -52,8 +54,11 @@ func startDeployment(t *testing.T, size size) *deployment {
 	processes := cluster.Start(t, cluster.Options{VolumeServerCount: 3, VolumeSize: "30GiB", DiskSize: "1TiB"})
 	cluster.Kill(processes.Nodes()...)
 	d := &deployment{t: t, size: size, nodes: processes.MetadataNodes, addresses: cluster.ListAddresses(processes.MetadataNodes)}
+	for _, node := range d.nodes {
+		node.Command[slices.Index(node.Command, "--cluster-id")+1] = clusterID
+	}
 	start := time.Now()
-	load(t, d.nodes, size)
+	loadOrCopy(t, d.nodes, size)
 	debug.FreeOSMemory()
 	t.Logf("loaded %d servers, %d volumes and %d files in %.0f s",
 		size.serverCount, size.volumeCount, uint64(size.volumeCount)*uint64(size.filesPerVolume), time.Since(start).Seconds())
@@ -74,7 +79,7 @@ func startDeployment(t *testing.T, size size) *deployment {
 }
 
 func (d *deployment) newPool() *rpc.Pool {
-	pool := rpc.NewPool(rpc.Dialer{ClusterID: getClusterID(d.nodes[0])})
+	pool := rpc.NewPool(rpc.Dialer{ClusterID: clusterID})
 	d.t.Cleanup(pool.Close)
 	return pool
 }
@@ -94,8 +99,8 @@ func (d *deployment) connectServers() {
 	var pools []*rpc.Pool
 	for _, server := range d.servers {
 		pool := d.newPool()
-		pools = append(pools, pool)
-		running.Go(func() { server.run(ctx, rpc.NewGroup(pool, d.addresses)) })
+		pools, server.group = append(pools, pool), rpc.NewGroup(pool, d.addresses)
+		running.Go(func() { server.run(ctx, server.group) })
 	}
 	stalePools := d.stalePools
 	time.AfterFunc(time.Second, func() {
@@ -166,6 +171,14 @@ func (d *deployment) verifyTopology() {
 			return replicaCount == 3*(status.WritableVolumeCount+status.DrainingVolumeCount+status.SealedVolumeCount)
 		})
 	}
+}
+
+// sumMetric returns the sum of a metric over all nodes.
+func (d *deployment) sumMetric(name string) (sum float64) {
+	for _, node := range d.nodes {
+		sum += d.scrape(node)[name]
+	}
+	return sum
 }
 
 var processFieldPattern = regexp.MustCompile(`(\w+):\s*(\d+)`)

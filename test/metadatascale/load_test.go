@@ -3,11 +3,15 @@ package metadatascale
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,6 +49,25 @@ type unreadState struct{ *metadata.State }
 
 func (unreadState) AppendConflictKeys(keys []uint64, _ []byte) []uint64 { return keys }
 
+// loadOrCopy is load, but keeps the result in -cache-directory, and copies it from there in later runs.
+func loadOrCopy(t *testing.T, nodes []*cluster.Node, size size) {
+	cached := filepath.Join(*cacheDirectory, fmt.Sprintf("%d-%d-%d", size.serverCount, size.volumeCount, size.filesPerVolume))
+	if _, err := os.Stat(cached); *cacheDirectory != "" && err == nil {
+		for _, node := range nodes {
+			node.WipeDisk()
+			require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(filepath.Join(cached, node.Name()))))
+		}
+	} else if load(t, nodes, size); *cacheDirectory != "" {
+		require.NoError(t, os.RemoveAll(cached+".tmp"))
+		for _, node := range nodes {
+			require.NoError(t, os.CopyFS(filepath.Join(cached+".tmp", node.Name()), os.DirFS(node.DataDirectory)))
+		}
+		require.NoError(t, os.Rename(cached+".tmp", cached))
+	}
+	// Writeback of the copies would otherwise start during the measurement.
+	syscall.Sync()
+}
+
 // load replaces the state of the stopped nodes.
 func load(t *testing.T, nodes []*cluster.Node, size size) {
 	ctx, cancel := context.WithCancel(t.Context())
@@ -57,10 +80,10 @@ func load(t *testing.T, nodes []*cluster.Node, size size) {
 	for _, node := range nodes {
 		node.WipeDisk()
 		config := replog.Config{
-			ClusterID: getClusterID(node), Directory: node.DataDirectory, Addresses: cluster.ListAddresses(nodes), NodeIndex: node.Index,
+			ClusterID: clusterID, Directory: node.DataDirectory, Addresses: cluster.ListAddresses(nodes), NodeIndex: node.Index,
 			Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
-			RPC:   rpc.NewServer(getClusterID(node), func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil }),
-			Peers: rpc.NewPool(rpc.Dialer{ClusterID: getClusterID(node)}),
+			RPC:   rpc.NewServer(clusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil }),
+			Peers: rpc.NewPool(rpc.Dialer{ClusterID: clusterID}),
 		}
 		require.NoError(t, replog.Bootstrap(config))
 		state := metadata.New(replog.DefaultWindow)
@@ -82,10 +105,6 @@ func load(t *testing.T, nodes []*cluster.Node, size size) {
 	}
 	require.NoError(t, l.run(ctx))
 	require.EqualValues(t, size.volumeCount, l.state.Totals().VolumeCounts[metadata.Sealed])
-}
-
-func getClusterID(node *cluster.Node) string {
-	return node.Command[slices.Index(node.Command, "--cluster-id")+1]
 }
 
 // propose repeats a command until it is acknowledged. All of the loader's

@@ -2,23 +2,24 @@
 // simulated volume servers. The default size suits a small machine; the make
 // targets in make/metadatascale.mk run it at the size of docs/capacity.md.
 //
-// The tests require correct answers and progress. They report latencies, but
-// set no limit on them.
+// The tests always require correct answers, progress and bounded memory. The
+// limits on time need an idle machine, and apply with -check-time-limits.
 package metadatascale
 
 import (
 	"flag"
 	"math/rand/v2"
 	"net/http"
-	"strings"
-	"sync"
+	"os"
+	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
@@ -32,23 +33,77 @@ var (
 	checkRate      = flag.Int("check-rate", 200, "bitmaps that a server reads per second after it has listed its volumes")
 	stormVariants  = flag.String("storm-variants", "digest,reconnect", "what the servers do in successive storms: reconnect, digest or restart")
 	stormCount     = flag.Int("storms", 1, "number of reconnect storms")
+
+	referenceVolumeCount = flag.Uint("reference-volumes", 0, "number of volumes of a first cluster, whose latencies the second must match; 0 for none")
+	rewritesSnapshot     = flag.Bool("rewrite-snapshot", false, "measure commits while every node rewrites and merges its whole snapshot")
+	checksTimeLimits     = flag.Bool("check-time-limits", false, "fail if a latency or a duration exceeds its limit")
+	cacheDirectory       = flag.String("cache-directory", "", "directory that keeps the loaded state for later runs")
 )
 
-// maxWALBytes is several times what a node retains for lagging peers.
-const maxWALBytes = 512 * mebibyte
+const (
+	// maxWALBytes is several times what a node retains for lagging peers.
+	maxWALBytes      = 512 * mebibyte
+	maxResidentBytes = 4096 * mebibyte
+	maxRestartTime   = 10 * time.Second
+	// maxReportTime is the time from the end of a partition until all servers are current.
+	maxReportTime = 10 * time.Second
+	// The limit of assign and lookup p99 relative to the reference cluster.
+	maxSizeRatio = 1.5
+	// The limits of commit p99.9 during a snapshot and of assign p99 in a storm, relative to the steady load.
+	maxSnapshotRatio = 1.5
+	maxStormRatio    = 2
+)
 
-func TestMetadataAtScale(t *testing.T) {
-	d := startDeployment(t, size{uint32(*serverCount), uint32(*volumeCount), uint32(*filesPerVolume)})
-	d.measureSteadyLoad()
-	d.measureRestart()
-	for index := range *stormCount {
-		d.runStorm(index)
-	}
-	d.verifyLoadedFiles()
-	d.logMemory()
+func TestMain(m *testing.M) {
+	// Collections of this process add to the measured latencies.
+	debug.SetGCPercent(800)
+	os.Exit(m.Run())
 }
 
-func (d *deployment) measureSteadyLoad() {
+func getConfiguredSize() size {
+	return size{uint32(*serverCount), uint32(*volumeCount), uint32(*filesPerVolume)}
+}
+
+func TestMetadataAtScale(t *testing.T) {
+	var reference steadyLatencies
+	if *referenceVolumeCount > 0 {
+		t.Run("reference", func(t *testing.T) {
+			small := getConfiguredSize()
+			small.volumeCount = uint32(*referenceVolumeCount)
+			reference = startDeployment(t, small).measureSteadyLoad()
+		})
+	}
+	d := startDeployment(t, getConfiguredSize())
+	steady := d.measureSteadyLoad()
+	if *referenceVolumeCount > 0 {
+		d.checkTimeLimit("assign p99 in ms", steady.assignP99, maxSizeRatio*reference.assignP99)
+		d.checkTimeLimit("lookup p99 in ms", steady.lookupP99, maxSizeRatio*reference.lookupP99)
+	}
+	if *rewritesSnapshot {
+		d.measureSnapshotRewrite(steady)
+	}
+	d.checkMemory()
+	d.measureRestart()
+	for index := range *stormCount {
+		d.runStorm(index, steady)
+	}
+	d.verifyLoadedFiles()
+	d.checkMemory()
+}
+
+func (d *deployment) checkTimeLimit(name string, value, limit float64) {
+	d.t.Helper()
+	if *checksTimeLimits && !(value <= limit) {
+		d.t.Errorf("%s is %.1f, above the limit of %.1f", name, value, limit)
+	}
+}
+
+// steadyLatencies are in milliseconds.
+type steadyLatencies struct {
+	assignP99, lookupP99, commitP999 float64
+}
+
+func (d *deployment) measureSteadyLoad() steadyLatencies {
 	pool := d.newPool()
 	defer pool.Close()
 	for _, address := range d.addresses {
@@ -66,9 +121,12 @@ func (d *deployment) measureSteadyLoad() {
 	load.stop()
 	require.NoError(d.t, load.verify())
 
-	d.t.Logf("assign: %v", load.assigns.getDistribution(start, load.end))
-	d.t.Logf("commit: %v", load.commits.getDistribution(start, load.end))
-	d.t.Logf("lookup: %v", load.lookups.getDistribution(start, load.end))
+	assigns, commits := load.assigns.getDistribution(start, load.end), load.commits.getDistribution(start, load.end)
+	lookups := load.lookups.getDistribution(start, load.end)
+	d.t.Logf("assign: %v", assigns)
+	d.t.Logf("commit: %v", commits)
+	d.t.Logf("lookup: %v", lookups)
+	d.checkTimeLimit("the number of calls that failed", float64(assigns.countFailures()+commits.countFailures()+lookups.countFailures()), 0)
 	d.t.Logf("commit p99.9 by second, ms: %.0f", load.commits.listBySecond(start, load.end, 0.999))
 	getRate := func(name string) float64 { return (after[name] - before[name]) / load.end.Sub(start).Seconds() }
 	d.t.Logf("one node: %.1f cores, %.0f snapshots, live heap %.0f MiB, snapshot %.0f MiB",
@@ -76,7 +134,45 @@ func (d *deployment) measureSteadyLoad() {
 		d.getLiveHeapBytes(d.nodes[0])/mebibyte, after["smalti_log_snapshot_bytes"]/mebibyte)
 	d.t.Logf("one node per second: %.0f WAL syncs, %.1f MB written to files and sockets, %.1f MB read",
 		getRate("smalti_log_wal_sync_seconds"), getRate("wchar")/1e6, getRate("rchar")/1e6)
-	d.logMemory()
+	return steadyLatencies{assigns.getMilliseconds(0.99), lookups.getMilliseconds(0.99), commits.getMilliseconds(0.999)}
+}
+
+// measureSnapshotRewrite measures the most expensive snapshots, which real traffic causes once in hours:
+// it changes the bitmaps of every volume, and waits until all nodes have merged the layers that result.
+func (d *deployment) measureSnapshotRewrite(steady steadyLatencies) {
+	const volumesPerReport, reportInterval = 200, 10 * time.Millisecond
+	pool := d.newPool()
+	defer pool.Close()
+	load := d.startTraffic(*assignRate, uint32(*idsPerAssign))
+	time.Sleep(time.Second)
+	start, before := time.Now(), d.scrape(d.nodes[0])
+	for first := uint32(1); first <= d.size.volumeCount; first += volumesPerReport {
+		request := new(protocol.ReportHeldRequest)
+		for volume := first; volume < first+volumesPerReport && volume <= d.size.volumeCount; volume++ {
+			request.Replicas = append(request.Replicas, &protocol.HeldKeys{Volume: volume, Replica: 1, Keys: []uint32{0}})
+		}
+		callNode(d, pool.Client(d.addresses[0]), protocol.ReportHeld, request)
+		time.Sleep(reportInterval)
+	}
+	index := d.scrape(d.nodes[0])["smalti_log_applied_index"]
+	for pending := slices.Clone(d.nodes); len(pending) > 0; time.Sleep(time.Second) {
+		require.Less(d.t, time.Since(start), waitTimeout, "%s has not merged its snapshot", pending[0].Name())
+		pending = slices.DeleteFunc(pending, func(node *cluster.Node) bool {
+			metrics := d.scrape(node)
+			return metrics["smalti_log_snapshot_index"] > index && metrics["smalti_log_merging"] == 0
+		})
+	}
+	// The merged layers are removed last.
+	time.Sleep(3 * time.Second)
+	after := d.scrape(d.nodes[0])
+	load.stop()
+	require.NoError(d.t, load.verify())
+
+	commits := load.commits.getDistribution(start, load.end)
+	d.t.Logf("snapshot rewrite: %.0f MiB written by one node, snapshot %.0f MiB, commit %v",
+		(after["write_bytes"]-before["write_bytes"])/mebibyte, after["smalti_log_snapshot_bytes"]/mebibyte, commits)
+	d.t.Logf("commit p99.9 by second, ms: %.0f", load.commits.listBySecond(start, load.end, 0.999))
+	d.checkTimeLimit("commit p99.9 during snapshots in ms", commits.getMilliseconds(0.999), maxSnapshotRatio*steady.commitP999)
 }
 
 func (d *deployment) measureRestart() {
@@ -85,92 +181,7 @@ func (d *deployment) measureRestart() {
 	start := time.Now()
 	cluster.Restart(node)
 	d.t.Logf("restart after SIGKILL: ready in %.1f s", time.Since(start).Seconds())
-}
-
-// runStorm cuts off all servers and two metadata nodes until the log is truncated
-// past those nodes, and then lets them all return at once. The servers only
-// reconnect, or all have a wrong replica digest and so send a full report, or have
-// all restarted, which also invalidates every prefetched key.
-func (d *deployment) runStorm(index int) {
-	load := d.startTraffic(*assignRate, uint32(*idsPerAssign))
-	away := []*cluster.Node{d.nodes[2*index%5], d.nodes[(2*index+1)%5]}
-	remaining := []*cluster.Node{d.nodes[(2*index+2)%5], d.nodes[(2*index+3)%5], d.nodes[(2*index+4)%5]}
-	installedCounts := []float64{d.countInstalledSnapshots(away[0]), d.countInstalledSnapshots(away[1])}
-	d.disconnectServers()
-	cluster.Pause(away...)
-	d.growLogUntilTruncated(remaining)
-
-	variants := strings.Split(*stormVariants, ",")
-	variant := variants[index%len(variants)]
-	switch variant {
-	case "restart":
-		d.restartServers()
-	case "digest":
-		for _, server := range d.servers {
-			server.hasWrongDigest = true
-		}
-	default:
-		require.Equal(d.t, "reconnect", variant, "unknown storm variant")
-	}
-	healTime := time.Now()
-	cluster.Resume(away...)
-	d.connectServers()
-	var nodesTime time.Duration
-	var readiness sync.WaitGroup
-	readiness.Go(func() {
-		for (!away[0].IsReady() || !away[1].IsReady()) && time.Since(healTime) < waitTimeout {
-			time.Sleep(50 * time.Millisecond)
-		}
-		nodesTime = time.Since(healTime)
-	})
-	d.waitUntilCurrent()
-	serversTime := time.Since(healTime)
-	readiness.Wait()
-	d.verifyTopology()
-	load.stop()
-
-	require.NoError(d.t, load.verify())
-	var walBytes float64
-	for position, node := range away {
-		require.Greater(d.t, d.countInstalledSnapshots(node), installedCounts[position], "%s needed no snapshot", node.Name())
-	}
-	for _, node := range d.nodes {
-		walBytes = max(walBytes, d.scrape(node)["smalti_log_wal_bytes"])
-	}
-	require.Less(d.t, walBytes, float64(maxWALBytes))
-	assigns := load.assigns.getDistribution(healTime, load.end)
-	d.t.Logf("storm %d %s: servers %.1f s, nodes %.1f s, WAL %.0f MiB, assign %v",
-		index+1, variant, serversTime.Seconds(), nodesTime.Seconds(), walBytes/mebibyte, assigns)
-	d.t.Logf("assign p99 by second, ms: %.0f", load.assigns.listBySecond(healTime, load.end, 0.99))
-	if assigns.countFailures() > 0 {
-		d.t.Errorf("assigns failed after the heal; the first error of the storm was: %v", load.assigns.firstError)
-	}
-}
-
-func (d *deployment) countInstalledSnapshots(node *cluster.Node) float64 {
-	return d.scrape(node)["smalti_log_snapshots_installed_total"]
-}
-
-// growLogUntilTruncated logs reports until all nodes have truncated the present
-// slots, which otherwise takes a minute of traffic.
-func (d *deployment) growLogUntilTruncated(nodes []*cluster.Node) {
-	pool := d.newPool()
-	defer pool.Close()
-	var index float64
-	for round := 0; len(nodes) > 0; round++ {
-		for range 16 {
-			request := &protocol.ReportHeldRequest{Replicas: []*protocol.HeldKeys{newFiller(1)}}
-			if _, err := protocol.ReportHeld.Call(d.t.Context(), pool.Client(nodes[0].Address), request); rpc.CodeOf(err) != rpc.Unavailable {
-				require.NoError(d.t, err)
-			}
-		}
-		// The paused nodes still receive what their sockets had room for, so the mark comes later.
-		if metrics := d.scrape(nodes[0]); round <= 4 {
-			index = metrics["smalti_log_applied_index"]
-		} else if metrics["smalti_log_truncated_index"] > index {
-			nodes = nodes[1:]
-		}
-	}
+	d.checkTimeLimit("the restart time in s", time.Since(start).Seconds(), maxRestartTime.Seconds())
 }
 
 // getLiveHeapBytes returns the heap after a collection.
@@ -181,11 +192,12 @@ func (d *deployment) getLiveHeapBytes(node *cluster.Node) float64 {
 	return d.scrape(node)["go_memstats_heap_alloc_bytes"]
 }
 
-// logMemory reports the highest resident memory that any running node has had.
-func (d *deployment) logMemory() {
+// checkMemory checks the highest resident memory that any running node has had.
+func (d *deployment) checkMemory() {
 	var peakKibibytes float64
 	for _, node := range d.nodes {
 		peakKibibytes = max(peakKibibytes, d.scrape(node)["VmHWM"])
 	}
 	d.t.Logf("peak resident memory: %.0f MiB", peakKibibytes/1024)
+	assert.Less(d.t, 1024*peakKibibytes, float64(maxResidentBytes))
 }

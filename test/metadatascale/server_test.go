@@ -13,12 +13,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 // These values are those of a real volume server.
 const (
-	heartbeatInterval   = 300 * time.Millisecond
 	maxHeartbeatLength  = 512
 	bulkHedgeDelay      = 500 * time.Millisecond
 	heartbeatHedgeDelay = 120 * time.Millisecond
@@ -37,6 +37,7 @@ type simulatedServer struct {
 	id       uint32
 	size     size
 	identity *protocol.RegisterRequest
+	group    *rpc.Group
 	// isCurrent is set while the metadata has every replica status of this server,
 	// and the server has every volume change that it was told of.
 	isCurrent atomic.Bool
@@ -49,6 +50,7 @@ type simulatedServer struct {
 	digest       uint64
 	unreported   []uint32
 	unchecked    []uint32
+	wasDeferred  bool
 	// hasWrongDigest makes the metadata nodes ask for a full report.
 	hasWrongDigest bool
 }
@@ -71,7 +73,7 @@ func (s *simulatedServer) run(ctx context.Context, group *rpc.Group) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	for ctx.Err() == nil {
-		next := time.After(heartbeatInterval)
+		start := time.Now()
 		err := s.exchange(ctx, group)
 		if volumes := s.unchecked; len(volumes) > 0 {
 			s.unchecked = nil
@@ -79,7 +81,7 @@ func (s *simulatedServer) run(ctx context.Context, group *rpc.Group) {
 		}
 		s.isCurrent.Store(err == nil && !s.needsListing && len(s.unreported) == 0 && !s.hasWrongDigest)
 		select {
-		case <-next:
+		case <-time.After(replica.DrawHeartbeatInterval(s.wasDeferred) - time.Since(start)):
 		case <-ctx.Done():
 		}
 	}
@@ -135,10 +137,10 @@ func (s *simulatedServer) listVolumes(ctx context.Context, group *rpc.Group) err
 // addVolumes opens new replicas. The tests retire none.
 func (s *simulatedServer) addVolumes(volumes []*protocol.Volume) {
 	for _, volume := range volumes {
-		for _, replica := range volume.Replicas {
-			if replica.Server == s.id && s.replicas[volume.Id] == 0 {
-				s.replicas[volume.Id] = replica.Id
-				s.digest ^= protocol.HashReplica(volume.Id, replica.Id)
+		for _, listed := range volume.Replicas {
+			if listed.Server == s.id && s.replicas[volume.Id] == 0 {
+				s.replicas[volume.Id] = listed.Id
+				s.digest ^= protocol.HashReplica(volume.Id, listed.Id)
 				s.unreported = append(s.unreported, volume.Id)
 			}
 		}
@@ -162,7 +164,7 @@ func (s *simulatedServer) sendHeartbeat(ctx context.Context, group *rpc.Group) e
 		request.Replicas = append(request.Replicas, status)
 	}
 	response, err := callHedged(ctx, group, heartbeatHedgeDelay, protocol.Heartbeat, request)
-	if err != nil {
+	if s.wasDeferred = response.GetStatusesDeferred(); err != nil {
 		return err
 	}
 	if !response.StatusesDeferred {

@@ -157,6 +157,15 @@ func (t *traffic) upload(group *rpc.Group, scheduled time.Time) {
 	if t.assigns.record(scheduled, err); err != nil {
 		return
 	}
+	commit := t.newCommit(response)
+	scheduled = time.Now()
+	committed, err := call(context.Background(), group, protocol.Commit, commit)
+	t.commits.record(scheduled, err)
+	t.checkCommit(commit, committed)
+}
+
+// newCommit records the ids of response as assigned, and returns their commit.
+func (t *traffic) newCommit(response *protocol.AssignResponse) *protocol.CommitRequest {
 	commit := new(protocol.CommitRequest)
 	for _, run := range response.Runs {
 		for index := range run.Macs {
@@ -167,10 +176,11 @@ func (t *traffic) upload(group *rpc.Group, scheduled time.Time) {
 	t.mutex.Lock()
 	t.assigned = append(t.assigned, commit.Files...)
 	t.mutex.Unlock()
+	return commit
+}
 
-	scheduled = time.Now()
-	committed, err := call(context.Background(), group, protocol.Commit, commit)
-	t.commits.record(scheduled, err)
+// checkCommit accepts a nil response.
+func (t *traffic) checkCommit(commit *protocol.CommitRequest, committed *protocol.CommitResponse) {
 	if slices.ContainsFunc(committed.GetStates(), func(state protocol.FileState) bool { return state != protocol.FileState_FILE_STATE_SAVED }) {
 		t.reportWrongAnswer(fmt.Errorf("commit of %x returned %v", commit.Files, committed.States))
 	}
