@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -59,11 +60,8 @@ type destination struct {
 // assignQueue turns concurrent assigns into one call. Callers wait in it while
 // the previous call is in flight.
 type assignQueue struct {
-	mutex     sync.Mutex
-	waiters   []chan assignResult
-	isRunning bool
-	// length is that of waiters, for reading without the mutex.
-	length atomic.Int32
+	waiters async.Coalescer[[]chan assignResult]
+	length  atomic.Int32
 }
 
 const assignOverflowLength = 64
@@ -72,13 +70,24 @@ const assignOverflowLength = 64
 // more queues, because one goroutine wakes only a few hundred thousand callers a second.
 type assignQueues [16]assignQueue
 
-func (q *assignQueues) lockQueue() *assignQueue {
+func (q *assignQueues) initialize(c *Client) {
+	for index := range q {
+		queue := &q[index]
+		queue.waiters.MaxInFlight = 1
+		queue.waiters.Process = func(waiters *[]chan assignResult) {
+			queue.length.Add(-int32(len(*waiters)))
+			c.serveWaiters(*waiters)
+		}
+	}
+}
+
+func (q *assignQueues) add(results chan assignResult) {
 	queue := &q[0]
 	if queue.length.Load() >= assignOverflowLength {
 		queue = &q[1+rand.IntN(len(q)-1)]
 	}
-	queue.mutex.Lock()
-	return queue
+	queue.length.Add(1)
+	queue.waiters.Join(func(waiters *[]chan assignResult) { *waiters = append(*waiters, results) })
 }
 
 type assignResult struct {
@@ -91,15 +100,7 @@ var assignChannels = sync.Pool{New: func() any { return make(chan assignResult, 
 
 func (c *Client) assign(ctx context.Context) (target, error) {
 	results := assignChannels.Get().(chan assignResult)
-	queue := c.assigns.lockQueue()
-	queue.waiters = append(queue.waiters, results)
-	queue.length.Add(1)
-	if !queue.isRunning {
-		queue.isRunning = true
-		go c.runAssignBatches(queue)
-	}
-	queue.mutex.Unlock()
-
+	c.assigns.add(results)
 	select {
 	case result := <-results:
 		assignChannels.Put(results)
@@ -109,35 +110,25 @@ func (c *Client) assign(ctx context.Context) (target, error) {
 	}
 }
 
-func (c *Client) runAssignBatches(queue *assignQueue) {
-	var waiters []chan assignResult
-	var targets []target
-	for {
-		queue.mutex.Lock()
-		waiters, queue.waiters = queue.waiters, waiters[:0]
-		queue.length.Store(0)
-		queue.isRunning = len(waiters) > 0
-		queue.mutex.Unlock()
-		if len(waiters) == 0 {
-			return
-		}
-		var err error
-		for targets = targets[:0]; len(targets) < len(waiters) && err == nil; {
-			targets, err = c.appendTargets(targets, min(len(waiters)-len(targets), maxIDsPerCall))
-		}
-		for index, results := range waiters {
-			if index < len(targets) {
-				results <- assignResult{target: targets[index]}
-			} else {
-				results <- assignResult{err: err}
-			}
+func (c *Client) serveWaiters(waiters []chan assignResult) {
+	targets := make([]target, 0, len(waiters))
+	var err error
+	for len(targets) < len(waiters) && err == nil {
+		targets, err = c.appendTargets(targets, len(waiters)-len(targets))
+	}
+	for index, results := range waiters {
+		if index < len(targets) {
+			results <- assignResult{target: targets[index]}
+		} else {
+			results <- assignResult{err: err}
 		}
 	}
 }
 
 // appendTargets assigns between 1 and count ids.
 func (c *Client) appendTargets(targets []target, count int) ([]target, error) {
-	response, err := protocol.Assign.CallAny(c.ctx, c.metadata, &protocol.AssignRequest{IdCount: uint32(count), BatchCount: 1})
+	request := &protocol.AssignRequest{IdCount: uint32(min(count, maxIDsPerCall)), BatchCount: 1}
+	response, err := protocol.Assign.CallAny(c.ctx, c.metadata, request)
 	if err != nil {
 		return targets, err
 	}

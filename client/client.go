@@ -132,6 +132,7 @@ func New(config Config) (*Client, error) {
 		c.scheme = "https"
 	}
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
+	c.assigns.initialize(c)
 	c.putHedger.MinDelay = minPutHedgeDelay
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	go c.followMembers()

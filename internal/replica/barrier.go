@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,52 +13,43 @@ import (
 // barrier is one Sync call, shared by the reads that arrived before it started.
 // Once it succeeds, every delete that was acknowledged before then is either
 // applied to its replica or in pendingDeletes.
+//
+// One barrier runs at a time, so the load on the metadata nodes depends on their
+// latency and not on the read rate.
 type barrier struct {
 	done           chan struct{}
 	pendingDeletes []uint64 // Sorted.
 	err            error
+	// doneOrSlow is closed after done, or after slowBarrierTime. Until then, the
+	// reads share slowTimer: a timer and a select for each cost as much as its disk read.
+	doneOrSlow chan struct{}
+	slowTimer  *time.Timer
 	// These serve a barrier that is a read lease.
 	startTime  time.Time
 	isRenewing atomic.Bool
 }
 
-// barrierQueue runs one barrier at a time, so the load on the metadata nodes
-// depends on their latency and not on the read rate.
-type barrierQueue struct {
-	mutex     sync.Mutex
-	next      *barrier // Not yet started.
-	isRunning bool
-}
+// slowBarrierTime bounds how late a read notices its deadline or cancellation.
+const slowBarrierTime = 20 * time.Millisecond
 
 // startBarrier returns a barrier whose call starts after now.
-func (m *Manager) startBarrier() *barrier {
-	queue := &m.barriers
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if queue.next == nil {
-		queue.next = &barrier{done: make(chan struct{})}
-	}
-	if !queue.isRunning {
-		queue.isRunning = true
-		go m.runBarriers()
-	}
-	return queue.next
+func (m *Manager) startBarrier() (joined *barrier) {
+	m.barriers.Join(func(next *barrier) {
+		if joined = next; next.done == nil {
+			next.done, next.doneOrSlow = make(chan struct{}), make(chan struct{})
+			next.slowTimer = time.AfterFunc(slowBarrierTime, func() { close(next.doneOrSlow) })
+		}
+	})
+	return joined
 }
 
-func (m *Manager) runBarriers() {
-	queue := &m.barriers
-	for {
-		queue.mutex.Lock()
-		current := queue.next
-		queue.next, queue.isRunning = nil, current != nil
-		queue.mutex.Unlock()
-		if current == nil {
-			return
-		}
-		current.startTime = time.Now()
-		current.pendingDeletes, current.err = m.synchronize()
-		m.renewLease(current)
-		close(current.done)
+func (m *Manager) runBarrier(b *barrier) {
+	b.startTime = time.Now()
+	b.pendingDeletes, b.err = m.synchronize()
+	m.renewLease(b)
+	close(b.done)
+	if b.slowTimer.Stop() {
+		close(b.doneOrSlow)
 	}
 }
 
@@ -83,14 +73,8 @@ func (m *Manager) synchronize() (pendingDeletes []uint64, err error) {
 
 // waitForBarrier waits for current or, if that fails, for a later barrier. It returns the one that succeeded.
 func (m *Manager) waitForBarrier(ctx context.Context, current *barrier, deadline time.Time) (*barrier, error) {
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
 	for {
-		select {
-		case <-current.done:
-		case <-timer.C:
-			return nil, errNoMajority
-		case <-ctx.Done():
+		if !current.wait(ctx, deadline) {
 			return nil, errNoMajority
 		}
 		if current.err == nil {
@@ -101,6 +85,23 @@ func (m *Manager) waitForBarrier(ctx context.Context, current *barrier, deadline
 		}
 		current = m.startBarrier()
 	}
+}
+
+// wait reports whether the barrier has ended before deadline and before ctx.
+func (b *barrier) wait(ctx context.Context, deadline time.Time) bool {
+	<-b.doneOrSlow
+	select {
+	case <-b.done:
+		return true
+	default:
+	}
+	select {
+	case <-b.done:
+		return true
+	case <-time.After(time.Until(deadline)):
+	case <-ctx.Done():
+	}
+	return false
 }
 
 func (b *barrier) hasPendingDelete(file uint64) bool {

@@ -2,10 +2,10 @@ package replica
 
 import (
 	"context"
-	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -15,18 +15,15 @@ const (
 	maxQueueLength     = 64 << 10
 )
 
-// batcher sends the items that are added while earlier calls are in flight as one
-// call. It adds no delay of its own, and has no goroutine while it is idle.
+var errQueueFull = rpc.Errorf(rpc.Unavailable, "overloaded: %d requests are waiting for the metadata nodes", maxQueueLength)
+
+// batcher sends the items that are added while earlier calls are in flight as one call.
 type batcher[Item, Result any] struct {
 	ctx context.Context
 	// send returns one result for each item.
-	send func(context.Context, []Item) ([]Result, error)
-
-	mutex       sync.Mutex
-	queue       []batchEntry[Item, Result] // Oldest first.
-	workerCount int
-	// isStarting is set from the start of a worker until it takes the queue.
-	isStarting bool
+	send        func(context.Context, []Item) ([]Result, error)
+	queue       async.Coalescer[[]batchEntry[Item, Result]] // Oldest first.
+	queueLength atomic.Int32
 }
 
 type batchEntry[Item, Result any] struct {
@@ -37,67 +34,39 @@ type batchEntry[Item, Result any] struct {
 
 func (b *batcher[Item, Result]) initialize(ctx context.Context, send func(context.Context, []Item) ([]Result, error)) {
 	b.ctx, b.send = ctx, send
+	b.queue.MaxInFlight, b.queue.Process = maxBatchesInFlight, b.sendAll
 }
 
 // start calls done within metadataTimeout. done must not block.
 func (b *batcher[Item, Result]) start(item Item, done func(Result, error)) {
-	b.mutex.Lock()
-	if len(b.queue) >= maxQueueLength {
-		b.mutex.Unlock()
-		done(*new(Result), rpc.Errorf(rpc.Unavailable, "overloaded: %d requests are waiting for the metadata nodes", maxQueueLength))
+	if b.queueLength.Add(1) > maxQueueLength {
+		b.queueLength.Add(-1)
+		done(*new(Result), errQueueFull)
 		return
 	}
-	b.queue = append(b.queue, batchEntry[Item, Result]{item, time.Now().Add(metadataTimeout), done})
-	if !b.isStarting && b.workerCount < maxBatchesInFlight {
-		b.isStarting = true
-		b.workerCount++
-		go b.runWorker()
-	}
-	b.mutex.Unlock()
+	entry := batchEntry[Item, Result]{item, time.Now().Add(metadataTimeout), done}
+	b.queue.Join(func(entries *[]batchEntry[Item, Result]) { *entries = append(*entries, entry) })
 }
 
 // call is the blocking form of start.
 func (b *batcher[Item, Result]) call(ctx context.Context, item Item) (Result, error) {
-	type outcome struct {
-		result Result
-		err    error
+	result, err := async.Await(ctx, func(done func(Result, error)) { b.start(item, done) })
+	if err != nil && ctx.Err() != nil {
+		err = errNoMajority
 	}
-	outcomes := make(chan outcome, 1)
-	b.start(item, func(result Result, err error) { outcomes <- outcome{result, err} })
-	select {
-	case received := <-outcomes:
-		return received.result, received.err
-	case <-ctx.Done():
-		return *new(Result), errNoMajority
+	return result, err
+}
+
+func (b *batcher[Item, Result]) sendAll(entries *[]batchEntry[Item, Result]) {
+	b.queueLength.Add(-int32(len(*entries)))
+	for rest := *entries; len(rest) > 0; {
+		rest = rest[b.sendBatch(rest[:min(len(rest), maxBatchLength)]):]
 	}
 }
 
-func (b *batcher[Item, Result]) runWorker() {
-	var retried []batchEntry[Item, Result]
-	for {
-		b.mutex.Lock()
-		b.isStarting = false
-		takenCount := min(len(b.queue), maxBatchLength-len(retried))
-		batch := b.queue[:takenCount:takenCount]
-		if b.queue = b.queue[takenCount:]; len(b.queue) == 0 {
-			b.queue = nil
-		}
-		if len(retried)+takenCount == 0 {
-			b.workerCount--
-			b.mutex.Unlock()
-			return
-		}
-		b.mutex.Unlock()
-		if len(retried) > 0 {
-			batch = slices.Concat(retried, batch)
-		}
-		retried = b.sendBatch(batch)
-	}
-}
-
-// sendBatch calls with the deadline of the oldest entry. If that passes, it
-// returns the entries that have time for another attempt.
-func (b *batcher[Item, Result]) sendBatch(batch []batchEntry[Item, Result]) (retried []batchEntry[Item, Result]) {
+// sendBatch calls with the deadline of the oldest entry, and returns how many entries
+// it has completed. If that deadline passes, the rest have time for another attempt.
+func (b *batcher[Item, Result]) sendBatch(batch []batchEntry[Item, Result]) (completedCount int) {
 	items := make([]Item, len(batch))
 	for index := range batch {
 		items[index] = batch[index].item
@@ -113,16 +82,12 @@ func (b *batcher[Item, Result]) sendBatch(batch []batchEntry[Item, Result]) (ret
 		case err == nil:
 			entry.done(results[index], nil)
 		case isRetryable(err) && b.ctx.Err() == nil && time.Until(entry.deadline) >= minAttemptTime:
-			return batch[index:]
+			return index
 		default:
 			entry.done(*new(Result), err)
 		}
 	}
-	return nil
+	return len(batch)
 }
 
-func (b *batcher[Item, Result]) getQueueLength() float64 {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return float64(len(b.queue))
-}
+func (b *batcher[Item, Result]) getQueueLength() float64 { return float64(b.queueLength.Load()) }

@@ -59,7 +59,7 @@ type Manager struct {
 	compactionPaused atomic.Bool
 
 	feed       feed
-	barriers   barrierQueue
+	barriers   async.Coalescer[barrier]
 	lease      atomic.Pointer[barrier]
 	heartbeats heartbeatState
 	commits    batcher[commitItem, protocol.FileState]
@@ -92,6 +92,7 @@ func NewManager(config Config) *Manager {
 	rand.Read(m.processID)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.metrics = newMetrics(m)
+	m.barriers.MaxInFlight, m.barriers.Process = 1, m.runBarrier
 	m.commits.initialize(m.ctx, m.sendCommits)
 	m.deletes.initialize(m.ctx, m.sendDeletes)
 	m.lookups.initialize(m.ctx, m.sendLookups)
