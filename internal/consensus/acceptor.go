@@ -50,6 +50,9 @@ func (c *Core) handleAccept(from NodeID, request accept) {
 	if !c.admitBallot(from, lane, entry.Ballot) || c.isBacklogged() {
 		return
 	}
+	if entry.Batch != nil {
+		lane.busyUntil = c.now + c.timing.skipDelay
+	}
 	c.storeAccepted(lane, entry)
 	c.sendWhenDurable(from, accepted{entry.Ballot, entry.First})
 }

@@ -19,7 +19,8 @@ func listSampleMessages() []Message {
 	lanes := []promise{{ballot, 3, entries, 306}, {firstUnchosen: 1}, {firstUnchosen: 2}}
 	var messages []Message
 	for _, p := range []payload{
-		prepare{ballot, 3}, lanes[0], accept{entries[1]}, accepted{ballot, 3}, reject{1, ballot}, commit{ballot, 306},
+		prepare{ballot, 3}, lanes[0], accept{entries[1]}, accepted{ballot, 3}, reject{1, ballot}, commit{ballot, 306, true},
+		skipRequest{ballot, 3, 9}, skipVote{ballot, 3, 9}, skipConsent{ballot, 6, 9}, skipCommit{ballot, 6, 9},
 		fetch{4}, fetchReply{306, 2, entries}, probe{1 << 63, time.Hour},
 		probeReply{probe{5, 6}, PhaseVoting, time.Second, []laneReport{{ballot, 3, 1}, {ballot, 4, 2}, {ballot, 5, 3}}},
 		readRequest{8, []Slot{3, 1, 2}}, readReply{8, 9, []PendingBatch{{10, []uint64{11}}, {12, nil}}},
@@ -60,6 +61,7 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 		"slot is 2305843009213693": func(m *Message) { m.frontier = 1 << 61 },
 		"slot 4 is outside lane 0": func(m *Message) { m.payloads = []payload{accept{Entry{First: 3, Last: 4}}} },
 		"spans slots 3 to 6":       func(m *Message) { m.payloads = []payload{accept{Entry{First: 3, Last: 6, Batch: &Batch{}}}} },
+		"skip spans slots 6 to 3":  func(m *Message) { m.payloads = []payload{skipRequest{first: 6, last: 3}} },
 		"jump from slot 3 to slot 9": func(m *Message) {
 			m.payloads = []payload{fetchReply{entries: []Entry{{First: 3, Last: 3}, {First: 9, Last: 9}}}}
 		},
@@ -73,7 +75,7 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 	_, err := DecodeMessage([]byte{messageVersion + 1})
-	require.ErrorContains(t, err, "format version is 2, expected 1")
+	require.ErrorContains(t, err, "format version is 3, expected 2")
 	_, err = core.ReplayRecord(NewBootstrapWrite(5).AppendTo(nil))
 	require.ErrorContains(t, err, "cluster of 5 nodes, expected 3")
 }

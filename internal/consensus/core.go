@@ -66,8 +66,10 @@ type lane struct {
 
 	lastCommit  commit        // kept for entries that arrive after it
 	nextFetchAt time.Duration // no new fetch starts earlier
+	busyUntil   time.Duration // shortly after the lane's last batch
 	stall       stallTimer
 	leader      *leader // nil unless this node holds or seeks the lane
+	proxySkips  []proxySkip
 }
 
 // noLimit is above every slot.
@@ -156,7 +158,7 @@ func (c *Core) Receive(message Message) error {
 // isVote reports whether p counts toward a quorum.
 func isVote(p payload) bool {
 	switch p.(type) {
-	case promise, accepted, probeReply, readReply, recoveryReply:
+	case promise, accepted, skipVote, probeReply, readReply, recoveryReply:
 		return true
 	}
 	return false
@@ -199,6 +201,14 @@ func (c *Core) dispatchVoting(from NodeID, p payload) {
 		c.raisePromise(c.lanes[p.lane], p.promised)
 	case commit:
 		c.handleCommit(from, p)
+	case skipRequest:
+		c.handleSkipRequest(from, p)
+	case skipVote:
+		c.handleSkipVote(from, p)
+	case skipConsent:
+		c.handleSkipConsent(p)
+	case skipCommit:
+		c.handleSkipCommit(from, p)
 	case fetch:
 		c.handleFetch(from, p)
 	case readRequest:
@@ -248,6 +258,7 @@ func (c *Core) TakeOutput() *Output {
 			c.startTakeovers()
 			for _, lane := range c.lanes {
 				c.runLeader(lane)
+				c.finishProxySkips(lane)
 			}
 		}
 		c.runProbes()

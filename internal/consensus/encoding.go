@@ -35,6 +35,14 @@ func (e *encoder) putCount(count int)              { e.putUint(uint64(count)) }
 func (e *encoder) putSlot(slot Slot)               { e.putUint(uint64(slot)) }
 func (e *encoder) putDuration(value time.Duration) { e.putUint(uint64(value)) }
 
+func (e *encoder) putFlag(flag bool) {
+	if flag {
+		e.putUint(1)
+	} else {
+		e.putUint(0)
+	}
+}
+
 func (e *encoder) putBallot(ballot Ballot) {
 	e.putUint(ballot.Round)
 	e.putUint(uint64(ballot.Node))
@@ -148,6 +156,8 @@ func (d *decoder) readVersion(expected uint64) {
 		d.fail("format version is %d, expected %d", version, expected)
 	}
 }
+
+func (d *decoder) readFlag(name string) bool { return d.readBounded(name, 1) == 1 }
 
 func (d *decoder) readSlot() Slot { return Slot(d.readBounded("slot", maxCounter)) }
 

@@ -23,8 +23,11 @@ type leader struct {
 	inflight      []inflightEntry
 	inflightBytes int
 	next          Slot
+	sentEnd       Slot // the slots from it to next were left to proxies
 	chosenEnd     Slot
-	announcedEnd  Slot
+	announcedEnd  Slot // above chosenEnd if a proxy has committed part of an entry
+	openStart     Slot // the end of the values that phase 1 found
+	skipStart     Slot // all slots from it to next are no-ops
 
 	isBehind    bool // whether next is at or below the frontier
 	behindSince time.Duration
@@ -36,6 +39,8 @@ type leader struct {
 type inflightEntry struct {
 	entry  Entry
 	voters nodeSet
+	// deferredUntil is when the Accept of a skip that was left to a proxy is due.
+	deferredUntil time.Duration
 }
 
 // startPrepare begins phase 1 on lane, with a ballot above all known ones.
@@ -73,7 +78,7 @@ func (c *Core) handlePromise(from NodeID, reply promise) {
 func (c *Core) finishPrepare(lane *lane) {
 	l := lane.leader
 	l.isPrepared = true
-	l.next, l.chosenEnd, l.announcedEnd = l.start, l.start, l.start
+	l.next, l.sentEnd, l.chosenEnd, l.announcedEnd = l.start, l.start, l.start, l.start
 	found, _ := l.found.copyRange(l.start, l.limit, MaxMessageBytes*MaxNodeCount)
 	l.found = laneLog{}
 	for _, entry := range found {
@@ -86,6 +91,7 @@ func (c *Core) finishPrepare(lane *lane) {
 	if len(found) > 0 {
 		c.proposeSkip(l, found[len(found)-1].Last+c.stride)
 	}
+	l.openStart, l.skipStart = l.next, l.next
 	if lane.owner == c.self {
 		c.counters.Rejoins++
 	} else {
@@ -107,8 +113,15 @@ func (c *Core) proposeSkip(l *leader, end Slot) {
 	}
 }
 
-// proposeEntry starts phase 2 for the slots from l.next through last.
+// proposeEntry starts phase 2 for the slots from l.next through last. The deferred
+// skips go with it, so that it does not depend on their proxies.
 func (c *Core) proposeEntry(l *leader, last Slot, batch *Batch) {
+	c.sendDeferredSkips(l)
+	c.broadcast(accept{c.appendInflight(l, last, batch)}, 0)
+	l.sentEnd = l.next
+}
+
+func (c *Core) appendInflight(l *leader, last Slot, batch *Batch) Entry {
 	entry := Entry{First: l.next, Last: last, Ballot: l.ballot, Batch: batch}
 	if len(l.inflight) == 0 {
 		c.resetRetry(l)
@@ -117,10 +130,13 @@ func (c *Core) proposeEntry(l *leader, last Slot, batch *Batch) {
 	l.inflightBytes += entry.size()
 	l.next, l.isBehind = last+c.stride, false
 	c.raiseFrontier(last)
-	if batch != nil && batch.HasOrdered {
-		c.awaited = max(c.awaited, last)
+	if batch != nil {
+		l.skipStart = l.next
+		if batch.HasOrdered {
+			c.awaited = max(c.awaited, last)
+		}
 	}
-	c.broadcast(accept{entry}, 0)
+	return entry
 }
 
 func (c *Core) handleAccepted(from NodeID, vote accepted) {
@@ -128,17 +144,29 @@ func (c *Core) handleAccepted(from NodeID, vote accepted) {
 	if l == nil || l.ballot != vote.ballot {
 		return
 	}
-	index, isInflight := slices.BinarySearchFunc(l.inflight, vote.first, func(candidate inflightEntry, first Slot) int {
-		return cmp.Compare(candidate.entry.First, first)
-	})
+	index, isInflight := l.searchInflight(vote.first)
 	if !isInflight {
 		return
 	}
 	l.inflight[index].voters.add(from)
+	c.advanceChosen(l)
+}
 
+func (l *leader) searchInflight(first Slot) (int, bool) {
+	return slices.BinarySearchFunc(l.inflight, first, func(candidate inflightEntry, first Slot) int {
+		return cmp.Compare(candidate.entry.First, first)
+	})
+}
+
+// advanceChosen removes the oldest entries that have a quorum, or a proxy's commit.
+func (c *Core) advanceChosen(l *leader) {
 	chosenCount := 0
-	for ; chosenCount < len(l.inflight) && l.inflight[chosenCount].voters.count() >= c.majority; chosenCount++ {
+	for ; chosenCount < len(l.inflight); chosenCount++ {
 		entry := l.inflight[chosenCount].entry
+		isChosen := l.inflight[chosenCount].voters.count() >= c.majority || entry.Last < l.announcedEnd
+		if !isChosen {
+			break
+		}
 		l.chosenEnd = entry.Last + c.stride
 		l.inflightBytes -= entry.size()
 		c.resetRetry(l)
@@ -154,7 +182,10 @@ func (c *Core) runLeader(lane *lane) {
 	}
 	if l.announcedEnd < l.chosenEnd {
 		l.announcedEnd = l.chosenEnd
-		c.broadcast(commit{l.ballot, l.chosenEnd}, 0)
+		c.broadcast(commit{l.ballot, l.chosenEnd, l.limit == noLimit && l.chosenEnd >= l.openStart}, 0)
+	}
+	if deferred := l.listDeferred(); len(deferred) > 0 && c.isDue(deferred[0].deferredUntil) {
+		c.sendDeferredSkips(l)
 	}
 
 	// Only ordered commands wait for other lanes. Otherwise a skip is delayed: it

@@ -11,6 +11,10 @@ func (c *Core) handleCommit(from NodeID, announcement commit) {
 	if last := lane.lastCommit; cmp.Or(announcement.ballot.Compare(last.ballot), cmp.Compare(announcement.end, last.end)) > 0 {
 		lane.lastCommit = announcement
 	}
+	if l := lane.leader; l != nil && l.ballot == announcement.ballot {
+		l.announcedEnd = max(l.announcedEnd, announcement.end) // a proxy's commit is news to the leader
+		c.advanceChosen(l)
+	}
 	c.learnCommitted(lane)
 	c.fetchIfBehind(lane, from, announcement.end)
 }

@@ -60,7 +60,24 @@ type reject struct {
 type commit struct {
 	ballot Ballot
 	end    Slot
+	// isOpen says that no lower ballot can choose a value from end on: the leader is past
+	// the values that its Prepare found.
+	isOpen bool
 }
+
+// skipRange is the slots first through last of a lane whose leader has ballot.
+type skipRange struct {
+	ballot      Ballot
+	first, last Slot
+}
+
+// The steps of a proxy skip.
+type (
+	skipRequest skipRange // from the proxy to all nodes
+	skipVote    skipRange // from an acceptor, once the no-ops are durable
+	skipConsent skipRange // from the leader, for the part of the request after its last batch
+	skipCommit  skipRange // from the proxy: an accept of the consent, and a commit through last
+)
 
 // fetch asks for the chosen entries of a lane from start on.
 type fetch struct {

@@ -11,7 +11,7 @@ import (
 //
 // The fields of a payload are in the order of its declaration. Lists with one
 // element for each lane have no length.
-const messageVersion = 1
+const messageVersion = 2
 
 const (
 	kindPrepare = iota + 1
@@ -28,6 +28,10 @@ const (
 	kindReadReply
 	kindRecoveryRequest
 	kindRecoveryReply
+	kindSkipRequest
+	kindSkipVote
+	kindSkipConsent
+	kindSkipCommit
 )
 
 // AppendTo appends the encoding of m to buffer.
@@ -83,7 +87,7 @@ func (d *decoder) readPayload() payload {
 	case kindReject:
 		return reject{d.readNode(), d.readBallot()}
 	case kindCommit:
-		return commit{d.readBallot(), d.readSlot()}
+		return commit{d.readBallot(), d.readSlot(), d.readFlag("open flag")}
 	case kindFetch:
 		return fetch{d.readSlot()}
 	case kindFetchReply:
@@ -100,6 +104,14 @@ func (d *decoder) readPayload() payload {
 		return recoveryRequest{d.readUint(), d.readStarts()}
 	case kindRecoveryReply:
 		return d.readRecoveryReply()
+	case kindSkipRequest:
+		return skipRequest(d.readSkipRange())
+	case kindSkipVote:
+		return skipVote(d.readSkipRange())
+	case kindSkipConsent:
+		return skipConsent(d.readSkipRange())
+	case kindSkipCommit:
+		return skipCommit(d.readSkipRange())
 	default:
 		d.fail("unknown payload kind %d", kind)
 		return nil
@@ -154,6 +166,27 @@ func (p commit) encode(e *encoder) {
 	e.putUint(kindCommit)
 	e.putBallot(p.ballot)
 	e.putSlot(p.end)
+	e.putFlag(p.isOpen)
+}
+
+func (p skipRequest) encode(e *encoder) { e.putSkipRange(kindSkipRequest, skipRange(p)) }
+func (p skipVote) encode(e *encoder)    { e.putSkipRange(kindSkipVote, skipRange(p)) }
+func (p skipConsent) encode(e *encoder) { e.putSkipRange(kindSkipConsent, skipRange(p)) }
+func (p skipCommit) encode(e *encoder)  { e.putSkipRange(kindSkipCommit, skipRange(p)) }
+
+func (e *encoder) putSkipRange(kind uint64, skip skipRange) {
+	e.putUint(kind)
+	e.putBallot(skip.ballot)
+	e.putSlot(skip.first)
+	e.putSlot(skip.last)
+}
+
+func (d *decoder) readSkipRange() skipRange {
+	skip := skipRange{ballot: d.readBallot(), first: d.readSlot()}
+	if skip.last = d.readLaneSlot(skip.first); skip.last < skip.first {
+		d.fail("skip spans slots %d to %d", skip.first, skip.last)
+	}
+	return skip
 }
 
 func (p fetch) encode(e *encoder) {

@@ -45,6 +45,7 @@ func (c *Core) Propose(batch *Batch, validatedIndex Slot) (Slot, error) {
 	l := c.lanes[c.self].leader
 	c.proposeSkip(l, slot)
 	c.proposeEntry(l, slot, batch)
+	c.requestSkips(slot, batch)
 	c.proposals = append(c.proposals, slot)
 	c.counters.Proposals++
 	return slot, nil

@@ -54,6 +54,9 @@ func (c *Core) discardVotes(node NodeID) {
 		if lane.leader != nil {
 			lane.leader.discardVotes(node)
 		}
+		for index := range lane.proxySkips {
+			lane.proxySkips[index].voters.remove(node)
+		}
 	}
 	for index := range c.reads {
 		c.reads[index].repliers.remove(node)
@@ -68,7 +71,7 @@ func (c *Core) startRecovery() {
 	c.writes.activeVotes, c.writes.nextVotes = nil, nil
 	clear(c.outbox)
 	for _, lane := range c.lanes {
-		lane.leader, lane.stall = nil, stallTimer{}
+		lane.leader, lane.proxySkips, lane.stall = nil, nil, stallTimer{}
 	}
 }
 

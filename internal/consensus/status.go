@@ -48,6 +48,7 @@ type LaneStatus struct {
 type Counters struct {
 	Proposals          uint64 // batches proposed
 	Skips              uint64 // no-op ranges proposed
+	ProxySkips         uint64 // no-op ranges chosen on behalf of another leader
 	Revocations        uint64 // takeovers of another node's lane
 	Rejoins            uint64 // takeovers of this node's own lane
 	Preemptions        uint64 // lanes lost to a higher ballot

@@ -18,6 +18,8 @@ type stallTimer struct {
 	earliest time.Duration
 	// ballotCount counts the new ballots since the lane last advanced.
 	ballotCount int
+	// hasFetched reports whether the lane's leader was asked for slot.
+	hasFetched bool
 }
 
 // frontierMark says that the slots up to slot have been in use since time.
@@ -50,6 +52,11 @@ func (c *Core) trackStalls() {
 		if !timer.isRunning && timer.slot <= c.frontier {
 			index := slices.IndexFunc(c.frontierMarks, func(mark frontierMark) bool { return mark.slot >= timer.slot })
 			timer.isRunning, timer.since = true, max(c.frontierMarks[index].time, timer.earliest)
+		}
+		// A proxy's messages may have missed this node, or the leader, which then learns the frontier.
+		if timer.isRunning && !timer.hasFetched && lane.promised.Node != c.self && c.isDue(timer.since+c.timing.step) {
+			timer.hasFetched = true
+			c.send(lane.promised.Node, fetch{lane.firstUnchosen})
 		}
 	}
 }

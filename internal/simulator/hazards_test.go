@@ -154,21 +154,29 @@ func TestCommitDelayedPastSealIsValidatedAgain(t *testing.T) {
 func TestTombstoneSurvivesOlderSnapshot(t *testing.T) {
 	limits := replog.Limits{RevocationTimeout: 300 * time.Millisecond, SnapshotBytes: 1, SnapshotInterval: 1, RetentionTime: 1}
 	runScript(t, limits, func(s script) {
-		// Node 4 misses lane 0, which its peers truncate.
+		// Node 4 misses lane 0, which its peers truncate. The log moves by a step toward
+		// finality, in which each leader announces its own skip.
+		proposal := metadata.NewProposal(&metadata.ConfigureCluster{})
+		proposal.AwaitFinality = true
+		s.startProposal(0, proposal)
+		s.runFor(maxRoundTrip)
 		s.network.setLink(0, 4, link{isCut: true})
-		for range 3 {
-			s.commit(0, &metadata.ConfigureCluster{})
-			s.runFor(20 * time.Millisecond)
-		}
+		s.runFor(60 * time.Millisecond)
 		// Lane 2 stops the prefix, and with it the snapshots.
 		s.hosts[2].pause()
+		// A proxy skip of lane 0 would show node 4 its gap before it has the tombstone.
+		s.network.setLink(1, 0, link{isCut: true})
+		s.network.setLink(3, 0, link{isCut: true})
 		s.commit(3, &metadata.Heartbeats{})
 		deleteSlot := s.commit(1, newDelete())
 		s.runFor(5 * time.Millisecond)
+		node := s.hosts[4].process.node
+		require.Zero(t, node.Status().Consensus.Counters.SnapshotsInstalled)
 
+		s.network.setLink(1, 0, link{})
+		s.network.setLink(3, 0, link{})
 		s.network.setLink(0, 4, link{})
 		s.commit(0, &metadata.Heartbeats{})
-		node := s.hosts[4].process.node
 		s.requireWithin(100*time.Millisecond, "node 4 has installed a snapshot", func() bool {
 			require.Equal(t, metadata.Deleted, s.getFileState(4))
 			return node.Status().Consensus.Counters.SnapshotsInstalled > 0

@@ -150,6 +150,7 @@ func (p *process) collectCounters() {
 	core, node := status.Consensus.Counters, status.Counters
 	p.counters.Add(Counters{
 		"lanes revoked":                   core.Revocations,
+		"skips chosen by a proxy":         core.ProxySkips,
 		"lanes rejoined":                  core.Rejoins,
 		"batches recovered by a takeover": core.RecoveredBatches,
 		"batches that lost their slot":    core.LostProposals,

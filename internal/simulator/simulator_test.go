@@ -30,7 +30,7 @@ var rarePaths = []string{
 	"commands proposed again", "commands repeated above a snapshot", "commits between a seal and its finality",
 	"corrupt disks detected", "disks recovered", "entries fetched", "lanes revoked",
 	"processes stopped by a disk error", "reads that waited for a conflict", "requests refused by a minority",
-	"rollbacks detected", "snapshots installed", "superseded votes discarded",
+	"rollbacks detected", "skips chosen by a proxy", "snapshots installed", "superseded votes discarded",
 }
 
 func TestMain(m *testing.M) {
