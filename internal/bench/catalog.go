@@ -32,7 +32,7 @@ type file struct {
 	id      string
 	address string // The server that took the upload; empty for the Go client.
 	content content
-	state   atomic.Int32
+	state   *atomic.Int32 // In the catalog.
 }
 
 // checkExistence runs a query, and compares its answer with the file's state.
@@ -50,32 +50,64 @@ func (f *file) checkExistence(query func() error) error {
 	return nil
 }
 
-// catalog lists the saved files, the most popular first.
+// catalog lists the saved files, the most popular first. Its entries hold no pointers
+// and never move: marking or copying millions of them would delay the requests being timed.
 type catalog struct {
-	mutex sync.RWMutex
-	files []*file
+	mutex     sync.RWMutex
+	pages     []*catalogPage
+	fileCount int
+}
+
+const filesPerPage = 4096
+
+type catalogPage struct {
+	text    []byte // The id and the address of each entry.
+	entries [filesPerPage]struct {
+		content                    content
+		idStart, addressStart, end int32
+		state                      atomic.Int32
+	}
 }
 
 func (c *catalog) add(f *file) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.files = append(c.files, f)
+	if c.fileCount%filesPerPage == 0 {
+		c.pages = append(c.pages, new(catalogPage))
+	}
+	page := c.pages[len(c.pages)-1]
+	entry := &page.entries[c.fileCount%filesPerPage]
+	entry.content, entry.idStart, entry.addressStart = f.content, int32(len(page.text)), int32(len(page.text)+len(f.id))
+	page.text = append(append(page.text, f.id...), f.address...)
+	entry.end = int32(len(page.text))
+	c.fileCount++
 }
 
-func (c *catalog) list() []*file {
+func (c *catalog) countFiles() int {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.files
+	return c.fileCount
+}
+
+func (c *catalog) get(index int) *file {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	page := c.pages[index/filesPerPage]
+	entry := &page.entries[index%filesPerPage]
+	return &file{
+		id: string(page.text[entry.idStart:entry.addressStart]), address: string(page.text[entry.addressStart:entry.end]),
+		content: entry.content, state: &entry.state,
+	}
 }
 
 // claimForDelete returns a random saved file, or nil if it finds none. It spares
 // the most popular, whose reads would otherwise become cheap "not found" answers.
 func (c *catalog) claimForDelete(random *rand.Rand) *file {
 	const maxProbes, maxSpared = 64, 1000
-	files := c.list()
-	files = files[min(len(files)/2, maxSpared):]
-	for range min(len(files), maxProbes) {
-		if f := files[random.IntN(len(files))]; f.state.CompareAndSwap(saved, deleting) {
+	fileCount := c.countFiles()
+	sparedCount := min(fileCount/2, maxSpared)
+	for range min(fileCount-sparedCount, maxProbes) {
+		if f := c.get(sparedCount + random.IntN(fileCount-sparedCount)); f.state.CompareAndSwap(saved, deleting) {
 			return f
 		}
 	}

@@ -63,14 +63,15 @@ func (c *Command) Measure(ctx context.Context, config client.Config, onStart fun
 	r.generateLoad(loadCtx)
 	report := r.recorder.buildReport(r.seed, min(c.Duration, time.Since(r.recorder.start)))
 
-	if files := r.catalog.list(); c.ReadBack {
-		err := r.forEach(ctx, len(files), func(ctx context.Context, index int) error {
-			return r.read(ctx, files[index], 0, files[index].content.size)
+	if fileCount := r.catalog.countFiles(); c.ReadBack {
+		err := r.forEach(ctx, fileCount, func(ctx context.Context, index int) error {
+			f := r.catalog.get(index)
+			return r.read(ctx, f, 0, f.content.size)
 		})
 		if err != nil {
 			return nil, fmt.Errorf("read back: %w", err)
 		}
-		report.ReadBackCount = len(files)
+		report.ReadBackCount = fileCount
 	}
 	return report, nil
 }
@@ -106,11 +107,11 @@ func (r *run) perform(ctx context.Context, operation Operation, random *rand.Ran
 	case Delete:
 		return 0, r.remove(ctx, r.catalog.claimForDelete(random))
 	}
-	files := r.catalog.list()
-	if len(files) == 0 {
+	fileCount := r.catalog.countFiles()
+	if fileCount == 0 {
 		return 0, errNoFile
 	}
-	f := files[drawZipf(random, r.Zipf, len(files))]
+	f := r.catalog.get(drawZipf(random, r.Zipf, fileCount))
 	if operation == Lookup {
 		return 0, r.lookUp(ctx, f)
 	}
