@@ -55,6 +55,8 @@ type destination struct {
 	locations []Location
 	replicas  []*rpc.Client
 	expiresAt time.Time
+	// assignedAt is on the client's clock.
+	assignedAt time.Time
 }
 
 // assignQueue turns concurrent assigns into one call. Callers wait in it while
@@ -133,7 +135,7 @@ func (c *Client) appendTargets(targets []target, count int) ([]target, error) {
 		return targets, err
 	}
 	for _, run := range response.Runs {
-		shared := &destination{locations: newLocations(run.Locations), expiresAt: time.Unix(response.ExpiresAtUnix, 0)}
+		shared := &destination{locations: newLocations(run.Locations), expiresAt: time.Unix(response.ExpiresAtUnix, 0), assignedAt: time.Now()}
 		shared.replicas = c.connect(shared.locations)
 		if c.locations.get(run.Volume) == nil {
 			c.locations.set(run.Volume, shared.replicas)

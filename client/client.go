@@ -90,9 +90,10 @@ type Client struct {
 	http     *http.Transport
 	scheme   string
 
-	assigns   assignQueues
-	locations locationCache
-	abandoned abandonedSet
+	assigns    assignQueues
+	prefetcher prefetcher
+	locations  locationCache
+	abandoned  abandonedSet
 
 	putHedger, getHedger, removeHedger rpc.Hedger
 	putLimiter, getLimiter             limiter

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
 // maxBufferedSize is how much of a stream is kept in memory to be sent again.
@@ -107,4 +109,10 @@ func (r *sourceReader) readNext(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	return source.tail.readAt(buffer, r.offset-source.head.Size())
+}
+
+// isInline reports whether the content is known to fit in one frame.
+func (s *source) isInline() bool {
+	size := s.getSize()
+	return size >= 0 && size <= protocol.MaxInlineSize
 }

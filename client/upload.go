@@ -32,10 +32,14 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 		current      target
 		attemptsLeft int
 	)
+	assign := c.assign
+	if body.isInline() {
+		assign = c.assignAhead
+	}
 	isRetryable := func(err error) bool { return isTransient(err) || needsNewID(err) }
 	attempt := func() (err error) {
 		if attemptsLeft == 0 {
-			if current, err = c.assign(ctx); err != nil {
+			if current, err = assign(ctx); err != nil {
 				return err
 			}
 			attemptsLeft = attemptsPerID
@@ -49,7 +53,8 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 			err = rpc.Errorf(rpc.Sealed, "a new upload token was refused: %w", err)
 		}
 		if attemptsLeft--; attemptsLeft == 0 || needsNewID(err) {
-			attemptsLeft = 0
+			attemptsLeft, assign = 0, c.assign
+			c.prefetcher.discardVolume(current.id.Volume)
 			c.abandon(current.id)
 		}
 		return err
@@ -66,7 +71,7 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 
 // limitUpload exempts streamed content, whose latency depends on its size.
 func (c *Client) limitUpload(ctx context.Context, body *source, attempt func() error) error {
-	if size := body.getSize(); size < 0 || size > protocol.MaxInlineSize {
+	if !body.isInline() {
 		return attempt()
 	}
 	return c.putLimiter.run(ctx, c.config.RetryTimeout, attempt)
@@ -106,10 +111,10 @@ var inlineBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // put offers the content to each replica at most once.
 func (c *Client) put(ctx context.Context, to target, body *source, attributes Attributes) (FileInfo, error) {
-	size := body.getSize()
-	if size < 0 || size > protocol.MaxInlineSize || c.config.HTTPOnly {
+	if !body.isInline() || c.config.HTTPOnly {
 		return c.putOverHTTP(ctx, to, body, attributes)
 	}
+	size := body.getSize()
 	buffer := inlineBuffers.Get().(*[]byte)
 	defer inlineBuffers.Put(buffer)
 	if int64(cap(*buffer)) < size {
