@@ -3,7 +3,8 @@ test-privileged: ## Run test/ with partitions and disk faults (Linux, root, nft,
 	SMALTI_TEST_PRIVILEGED=1 go test -count=1 -timeout=30m ./test/...
 
 # The nodes' disks are images in TMPDIR; a tmpfs keeps other work off their fsyncs.
-FAULT_FLAGS ?= -duration=60m -fault-duration=10s -rate=2000 -live-bytes=500000000
+# The default load needs 32 cores.
+FAULT_FLAGS ?= -duration=60m -fault-duration=10s -rate=1000 -bulk-rate=40000 -volume-size=16MiB -live-bytes=500000000
 
 .PHONY: test-faults
 test-faults: ## Check every promise for an hour of random faults (as test-privileged; set FAULT_FLAGS)

@@ -21,6 +21,8 @@ var (
 	durationFlag      = flag.Duration("duration", 8*time.Second, "how long to start new rounds of faults")
 	faultDurationFlag = flag.Duration("fault-duration", 2*time.Second, "longest duration of one fault")
 	rateFlag          = flag.Int("rate", 200, "scenarios per second, of about 3 requests each")
+	bulkRateFlag      = flag.Int("bulk-rate", 0, "further small files per second that the Go client uploads, reads and deletes")
+	volumeSizeFlag    = flag.String("volume-size", "4MiB", "passed to smalti dev")
 	liveBytesFlag     = flag.Int64("live-bytes", 64<<20, "stored size above which uploads are followed by deletes")
 	graceFlag         = flag.Duration("repair-grace-period", 5*time.Minute, "passed to smalti dev; below -fault-duration, servers are replaced and then return")
 	kindsFlag         = flag.String("kinds", "", "regular expression that selects kinds of fault by name")
@@ -48,11 +50,13 @@ func TestRandomFaults(t *testing.T) {
 	}
 	t.Logf("seed %d", seed)
 	c := cluster.Start(t, cluster.Options{
-		VolumeServerCount: volumeServerCount, VolumeSize: "4MiB", DistinctAddresses: cluster.IsInNamespaces(),
+		VolumeServerCount: volumeServerCount, VolumeSize: *volumeSizeFlag, DistinctAddresses: cluster.IsInNamespaces(),
 		ExtraArguments: []string{"--repair-grace-period", graceFlag.String()},
 	})
 	s := newSchedule(t, c, seed)
-	s.run = StartRun(t, c, workload.Config{Seed: seed, Rate: *rateFlag, MaxLiveBytes: *liveBytesFlag, AdminBinary: cluster.BuildBinary(t)})
+	s.run = StartRun(t, c, workload.Config{
+		Seed: seed, Rate: *rateFlag, BulkRate: *bulkRateFlag, MaxLiveBytes: *liveBytesFlag, AdminBinary: cluster.BuildBinary(t),
+	})
 	s.run.WaitForUploads(20)
 
 	for deadline := time.Now().Add(*durationFlag); time.Now().Before(deadline); {

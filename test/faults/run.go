@@ -37,10 +37,11 @@ type Run struct {
 	*workload.Workload
 	Cluster *cluster.Cluster
 
-	t          testing.TB
-	stopLoad   func()
-	openFaults map[*Fault]struct{}
-	report     *history.Report
+	t           testing.TB
+	stopLoad    func()
+	monitor     *history.Monitor
+	historyPath string
+	report      *history.Report
 }
 
 // StartRun starts the load in the background. It fills in config's addresses.
@@ -54,10 +55,16 @@ func StartRun(t testing.TB, c *cluster.Cluster, config workload.Config) *Run {
 		load.Recorder.NameNode(node.Address, node.Name())
 	}
 
+	file, err := os.CreateTemp("", "smalti-history-")
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	monitor, err := history.StartMonitor(load.Recorder, file.Name(), t.Logf)
+	require.NoError(t, err)
+
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { load.Run(ctx) })
-	r := &Run{Workload: load, Cluster: c, t: t, openFaults: map[*Fault]struct{}{}}
+	r := &Run{Workload: load, Cluster: c, t: t, monitor: monitor, historyPath: file.Name()}
 	r.stopLoad = func() {
 		cancel()
 		running.Wait()
@@ -107,19 +114,15 @@ func (r *Run) Finish() *history.Report {
 func (r *Run) checkHistory() {
 	r.t.Helper()
 	r.StopLoad()
-	for fault := range r.openFaults {
-		fault.record()
-	}
-	recorded := r.Recorder.Snapshot()
-	r.report = history.Check(recorded)
+	var err error
+	r.report, err = r.monitor.Finish()
+	assert.NoError(r.t, err)
 	r.t.Log(r.report)
 	assert.Empty(r.t, r.report.ListSafetyViolations())
 	if r.t.Failed() || len(r.report.ViolationCounts) > 0 {
-		file, err := os.CreateTemp("", "smalti-history-")
-		require.NoError(r.t, err)
-		require.NoError(r.t, file.Close())
-		require.NoError(r.t, recorded.Save(file.Name()))
-		r.t.Logf("the history is in %s", file.Name())
+		r.t.Logf("the history is in %s", r.historyPath)
+	} else {
+		assert.NoError(r.t, os.Remove(r.historyPath))
 	}
 }
 
@@ -129,16 +132,17 @@ type Fault struct {
 	run   *Run
 	nodes []*cluster.Node
 	entry history.Fault
+	index int // of entry in the recorder
 }
 
 // BeginFault declares that nodes are about to be impaired. All other nodes
 // must keep serving.
 func (r *Run) BeginFault(kind string, nodes ...*cluster.Node) *Fault {
-	f := &Fault{run: r, nodes: nodes, entry: history.Fault{Kind: kind, Start: r.Recorder.Now()}}
+	f := &Fault{run: r, nodes: nodes, entry: history.Fault{Kind: kind, Start: r.Recorder.Now(), End: history.Never}}
 	for _, node := range nodes {
 		f.entry.Nodes = append(f.entry.Nodes, r.Recorder.IdentifyNode(node.Address))
 	}
-	r.openFaults[f] = struct{}{}
+	f.index = r.Recorder.BeginFault(f.entry)
 	return f
 }
 
@@ -146,6 +150,7 @@ func (r *Run) BeginFault(kind string, nodes ...*cluster.Node) *Fault {
 func (r *Run) BeginOutage(kind string) *Fault {
 	f := r.BeginFault(kind)
 	f.nodes, f.entry.Outage = r.Cluster.Nodes(), true
+	f.publish()
 	return f
 }
 
@@ -153,8 +158,12 @@ func (r *Run) BeginOutage(kind string) *Fault {
 // majority, from now until the returned function is called. They must refuse
 // writes in that time, and quickly.
 func (f *Fault) RequireRefusals() (stop func()) {
-	f.entry.CutStart = f.run.Recorder.Now()
-	return func() { f.entry.CutEnd = f.run.Recorder.Now() }
+	f.entry.CutStart, f.entry.CutEnd = f.run.Recorder.Now(), history.Never
+	f.publish()
+	return func() {
+		f.entry.CutEnd = f.run.Recorder.Now()
+		f.publish()
+	}
 }
 
 // ExpectRepair declares that the fault loses the disks of its nodes. If one is a
@@ -162,6 +171,7 @@ func (f *Fault) RequireRefusals() (stop func()) {
 // loss of a second disk before then is beyond the promises.
 func (f *Fault) ExpectRepair() {
 	f.entry.CausesRepair = slices.ContainsFunc(f.nodes, func(node *cluster.Node) bool { return node.Role == cluster.RoleVolume })
+	f.publish()
 }
 
 // End waits until the fault's nodes are ready, and ends their excuse.
@@ -174,11 +184,12 @@ func (f *Fault) End() {
 	if f.entry.Outage {
 		f.run.WaitForUploads(10)
 	}
-	f.record()
+	f.recordEnd()
 }
 
-func (f *Fault) record() {
+func (f *Fault) recordEnd() {
 	f.entry.End = f.run.Recorder.Now()
-	f.run.Recorder.RecordFault(f.entry)
-	delete(f.run.openFaults, f)
+	f.publish()
 }
+
+func (f *Fault) publish() { f.run.Recorder.UpdateFault(f.index, f.entry) }

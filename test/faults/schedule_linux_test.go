@@ -162,6 +162,6 @@ func (f *Fault) endIfReady() bool {
 	if f.entry.CausesRepair || slices.ContainsFunc(f.nodes, func(node *cluster.Node) bool { return !node.IsReady() }) {
 		return false
 	}
-	f.record()
+	f.recordEnd()
 	return true
 }

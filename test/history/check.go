@@ -4,8 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
-	"math"
-	"runtime"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +28,8 @@ const (
 	StaleLocation    ViolationKind = "stale location after a move"
 	MinorityWrite    ViolationKind = "write accepted without a majority"
 	UnexpectedAnswer ViolationKind = "answer outside the interface"
+	// IgnoredTimeout counts as a wrong answer because the answer cannot be judged.
+	IgnoredTimeout ViolationKind = "call outlasted its timeout"
 )
 
 // Violations of availability, which an overloaded test machine can also cause.
@@ -45,8 +46,13 @@ func (k ViolationKind) IsSafety() bool {
 }
 
 const (
-	// never is later than any time in a history.
-	never = time.Duration(math.MaxInt64)
+	// MaxOperationDuration must exceed every timeout of the workload. An operation
+	// is judged that long after its start, when all that began before it have ended.
+	MaxOperationDuration = 35 * time.Second
+	// windowDuration is the range of start times that are judged together.
+	windowDuration = 5 * time.Second
+	// workerCount is small, so that the check leaves the cores to the load.
+	workerCount = 4
 
 	maxExampleCount  = 20
 	maxExcerptLength = 24
@@ -54,53 +60,116 @@ const (
 	faultLookback = 5 * time.Second
 )
 
-// Check checks a history against every promise, in O(n log n) time.
-func Check(h *History) *Report {
-	c := &checker{history: h, report: newReport(h)}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	group.Go(func() error { c.checkAvailability(); return nil })
-	for _, operations := range groupByVolume(h.Operations) {
-		group.Go(func() error { c.checkVolume(operations); return nil })
+// Checker checks a history against every promise, segment by segment. It holds
+// the operations of the files that are not deleted, the answers that name
+// replicas, and two bits for each key.
+type Checker struct {
+	// latest supplies the faults and the names.
+	latest *Segment
+	// cuts holds the faults that deny some node a majority.
+	cuts []Fault
+	// windows holds the operations that are not judged yet, by their start
+	// divided by windowDuration. All that began before horizon are judged.
+	windows       map[time.Duration][]Operation
+	horizon       time.Duration
+	volumes       map[uint32]*volumeState
+	firstFailures map[stream]*Operation
+
+	mutex  sync.Mutex // guards report's violations
+	report *Report
+}
+
+// NewChecker returns a checker of an empty history.
+func NewChecker() *Checker {
+	return &Checker{
+		latest:        &Segment{},
+		windows:       map[time.Duration][]Operation{},
+		volumes:       map[uint32]*volumeState{},
+		firstFailures: map[stream]*Operation{},
+		report:        newReport(),
 	}
-	_ = group.Wait() // the checks return no errors
-	return c.report
 }
 
-type checker struct {
-	history *History
-	mutex   sync.Mutex // guards report's violations
-	report  *Report
+// AddSegment adds the next segment, and judges the operations that are old enough.
+func (c *Checker) AddSegment(segment *Segment) {
+	c.latest = segment
+	c.cuts = slices.DeleteFunc(slices.Clone(segment.Faults), func(f Fault) bool { return f.CutEnd == 0 })
+	c.report.countSegment(segment)
+	for i := range segment.Operations {
+		o := &segment.Operations[i]
+		if o.Start < c.horizon {
+			c.addViolation(IgnoredTimeout, nil, o)
+			continue
+		}
+		index := o.Start / windowDuration
+		c.windows[index] = append(c.windows[index], *o)
+	}
+	for c.horizon+windowDuration <= segment.EndTime-MaxOperationDuration {
+		c.checkNextWindow()
+	}
 }
 
-func groupByVolume(operations []Operation) map[uint32][]*Operation {
-	volumes := map[uint32][]*Operation{}
+// Finish judges all remaining operations. No segment may follow.
+func (c *Checker) Finish() *Report {
+	for len(c.windows) > 0 {
+		c.checkNextWindow()
+	}
+	c.horizon = Never
+	visitVolumes(maps.Values(c.volumes), c.checkFiles)
+	return c.BuildReport()
+}
+
+// BuildReport returns the verdict so far. A later one has at least its violations.
+func (c *Checker) BuildReport() *Report {
+	// These checks start afresh on each call, so they write to a copy.
+	interim := &Checker{latest: c.latest, horizon: c.horizon, report: c.report.clone()}
+	visitVolumes(maps.Values(c.volumes), interim.checkVolume)
+	return interim.report
+}
+
+func (c *Checker) checkNextWindow() {
+	index := c.horizon / windowDuration
+	operations := c.windows[index]
+	delete(c.windows, index)
+	c.horizon += windowDuration
+	if len(operations) == 0 {
+		return
+	}
+
+	var availability sync.WaitGroup
+	defer availability.Wait()
+	availability.Go(func() { c.checkAvailability(operations) })
+	changed := map[*volumeState]struct{}{}
 	for i := range operations {
 		if o := &operations[i]; o.Volume != 0 {
-			volumes[o.Volume] = append(volumes[o.Volume], o)
+			volume := c.volumes[o.Volume]
+			if volume == nil {
+				volume = newVolumeState()
+				c.volumes[o.Volume] = volume
+			}
+			changed[volume] = struct{}{}
+			c.addOperation(volume, o)
 		}
 	}
-	return volumes
+	visitVolumes(maps.Keys(changed), c.checkFiles)
 }
 
-// groupByFile yields the operations on each file of a volume, by start time.
-func groupByFile(operations []*Operation) iter.Seq[[]*Operation] {
-	operations = filterOperations(operations, func(o *Operation) bool {
-		return o.Kind == Upload || o.Kind == Read || o.Kind == Delete || o.Kind == LookupFile
-	})
-	slices.SortFunc(operations, func(a, b *Operation) int {
-		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Start, b.Start))
-	})
-	return func(yield func([]*Operation) bool) {
-		for first, last := 0, 0; first < len(operations); first = last {
-			for last < len(operations) && operations[last].Key == operations[first].Key {
-				last++
-			}
-			if !yield(operations[first:last]) {
-				return
-			}
-		}
+func visitVolumes(volumes iter.Seq[*volumeState], visit func(*volumeState)) {
+	var group errgroup.Group
+	group.SetLimit(workerCount)
+	for volume := range volumes {
+		group.Go(func() error { visit(volume); return nil })
 	}
+	_ = group.Wait() // visit returns no errors
+}
+
+// listPointers returns a pointer to each of the operations.
+func listPointers(operations []Operation) []*Operation {
+	pointers := make([]*Operation, len(operations))
+	for i := range operations {
+		pointers[i] = &operations[i]
+	}
+	return pointers
 }
 
 func filterOperations(operations []*Operation, keep func(*Operation) bool) []*Operation {
@@ -124,9 +193,9 @@ func findFirstToEnd(operations []*Operation, match func(*Operation) bool) *Opera
 	return first
 }
 
-// getFirstStart returns the earliest start of a matching operation, or never.
+// getFirstStart returns the earliest start of a matching operation, or Never.
 func getFirstStart(operations []*Operation, match func(*Operation) bool) time.Duration {
-	start := never
+	start := Never
 	for _, o := range operations {
 		if match(o) {
 			start = min(start, o.Start)
@@ -137,33 +206,38 @@ func getFirstStart(operations []*Operation, match func(*Operation) bool) time.Du
 
 // addViolation reports that the witnesses contradict a promise; the last of
 // them is the wrong answer. context holds related operations for the excerpt.
-func (c *checker) addViolation(kind ViolationKind, context []*Operation, witnesses ...*Operation) {
+func (c *Checker) addViolation(kind ViolationKind, context []*Operation, witnesses ...*Operation) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.report.ViolationCounts[kind]++
 	symptom := c.describeSymptom(kind, witnesses[len(witnesses)-1])
 	c.report.SymptomCounts[symptom]++
-	if c.report.SymptomCounts[symptom] == 1 && len(c.report.Examples) < maxExampleCount {
+	// Late answers must not take the examples of wrong ones.
+	exampleLimit := maxExampleCount
+	if kind.IsSafety() {
+		exampleLimit *= 2
+	}
+	if c.report.SymptomCounts[symptom] == 1 && len(c.report.Examples) < exampleLimit {
 		c.report.Examples = append(c.report.Examples, Violation{kind, c.formatExcerpt(context, witnesses)})
 	}
 }
 
 // describeSymptom groups the violations that probably have one cause.
-func (c *checker) describeSymptom(kind ViolationKind, o *Operation) string {
+func (c *Checker) describeSymptom(kind ViolationKind, o *Operation) string {
 	protocol := "HTTP"
 	if o.Node == GoClient {
 		protocol = "Go"
 	}
-	symptom := fmt.Sprintf("%s: %s %s %s %.60s", kind, protocol, o.Kind, o.Outcome, c.history.Details[o.Detail])
-	for i := range c.history.Faults {
-		if fault := &c.history.Faults[i]; !kind.IsSafety() && fault.Start <= o.End && o.Start <= fault.End {
-			symptom += fmt.Sprintf(" | %s %v", fault.Kind, c.history.listNodeNames(fault.Nodes))
+	symptom := fmt.Sprintf("%s: %s %s %s %.60s", kind, protocol, o.Kind, o.Outcome, c.latest.Details[o.Detail])
+	for i := range c.latest.Faults {
+		if fault := &c.latest.Faults[i]; !kind.IsSafety() && fault.Start <= o.End && o.Start <= fault.End {
+			symptom += fmt.Sprintf(" | %s %v", fault.Kind, c.latest.listNodeNames(fault.Nodes))
 		}
 	}
 	return symptom
 }
 
-func (c *checker) formatExcerpt(context, witnesses []*Operation) []string {
+func (c *Checker) formatExcerpt(context, witnesses []*Operation) []string {
 	shown := slices.Clone(witnesses)
 	for _, o := range context {
 		isRelevant := len(context) <= maxExcerptLength || o.Kind == Upload || o.Kind == Delete || o.Kind == Move
@@ -174,20 +248,20 @@ func (c *checker) formatExcerpt(context, witnesses []*Operation) []string {
 	slices.SortFunc(shown, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) })
 
 	last := witnesses[len(witnesses)-1]
-	lines := []string{fmt.Sprintf("at %s", c.history.StartTime.Add(last.Start).Format("15:04:05.000"))}
+	lines := []string{fmt.Sprintf("at %s", c.latest.StartTime.Add(last.Start).Format("15:04:05.000"))}
 	for _, o := range shown {
 		marker := "  "
 		if slices.Contains(witnesses, o) {
 			marker = "! "
 		}
-		lines = append(lines, marker+c.history.formatOperation(o))
+		lines = append(lines, marker+c.latest.formatOperation(o))
 	}
-	for i := range c.history.Faults {
-		fault := &c.history.Faults[i]
+	for i := range c.latest.Faults {
+		fault := &c.latest.Faults[i]
 		if slices.ContainsFunc(witnesses, func(o *Operation) bool {
 			return fault.Start <= o.End && o.Start <= fault.End+faultLookback
 		}) {
-			lines = append(lines, "  "+c.history.formatFault(fault))
+			lines = append(lines, "  "+c.latest.formatFault(fault))
 		}
 	}
 	return lines

@@ -25,17 +25,13 @@ func getStream(o *Operation) stream {
 	return stream{kind: o.Kind}
 }
 
-// checkAvailability checks which requests were served, and how quickly. It
-// sweeps the operations by start time, tracking the faults that can overlap.
-func (c *checker) checkAvailability() {
-	operations := make([]*Operation, len(c.history.Operations))
-	for i := range operations {
-		operations[i] = &c.history.Operations[i]
-	}
+// checkAvailability checks which requests of a window were served, and how
+// quickly. It sweeps them by start time, tracking the faults that can overlap.
+func (c *Checker) checkAvailability(window []Operation) {
+	operations := listPointers(window)
 	slices.SortFunc(operations, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) })
-	faults := slices.SortedFunc(slices.Values(c.history.Faults), func(a, b Fault) int { return cmp.Compare(a.End, b.End) })
+	faults := slices.SortedFunc(slices.Values(c.latest.Faults), func(a, b Fault) int { return cmp.Compare(a.End, b.End) })
 
-	firstFailures := map[stream]*Operation{}
 	for _, o := range operations {
 		for len(faults) > 0 && faults[0].End < o.Start {
 			faults = faults[1:]
@@ -52,11 +48,11 @@ func (c *checker) checkAvailability() {
 				c.checkRefusal(o)
 			}
 			// A run of failures does not continue across an excused period.
-			if first := firstFailures[getStream(o)]; first != nil && isImpaired(first.Node, o.End, faults) {
-				delete(firstFailures, getStream(o))
+			if first := c.firstFailures[getStream(o)]; first != nil && isImpaired(first.Node, o.End, faults) {
+				delete(c.firstFailures, getStream(o))
 			}
 		default:
-			c.checkDelay(o, firstFailures)
+			c.checkDelay(o)
 		}
 	}
 }
@@ -81,7 +77,7 @@ func isImpaired(node NodeID, end time.Duration, faults []Fault) bool {
 	return false
 }
 
-func (c *checker) checkRefusal(o *Operation) {
+func (c *Checker) checkRefusal(o *Operation) {
 	if isGrantedAssign(o) {
 		c.addViolation(MinorityWrite, nil, o)
 	}
@@ -95,19 +91,19 @@ func (c *checker) checkRefusal(o *Operation) {
 	}
 }
 
-func (c *checker) countFailure(o *Operation) {
-	c.report.Failures[o.Kind.String()+": "+c.history.Details[o.Detail]]++
+func (c *Checker) countFailure(o *Operation) {
+	c.report.Failures[o.Kind.String()+": "+c.latest.Details[o.Detail]]++
 }
 
 // checkDelay checks a request that the cluster had to serve. Its delay counts
 // from the start of the unbroken run of failures that precedes it in its stream.
-func (c *checker) checkDelay(o *Operation, firstFailures map[stream]*Operation) {
+func (c *Checker) checkDelay(o *Operation) {
 	key := getStream(o)
-	first := cmp.Or(firstFailures[key], o)
+	first := cmp.Or(c.firstFailures[key], o)
 	if o.Outcome.IsDefinite() {
-		delete(firstFailures, key)
+		delete(c.firstFailures, key)
 	} else {
-		firstFailures[key] = first
+		c.firstFailures[key] = first
 		c.countFailure(o)
 		if o.Node == GoClient {
 			c.addViolation(ClientFailure, nil, o)

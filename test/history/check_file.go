@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -31,8 +32,51 @@ func maySave(o *Operation) bool {
 
 func isAcknowledgedUpload(o *Operation) bool { return o.Kind == Upload && o.Outcome == OK }
 
+// checkFiles judges and forgets the files of a volume that are deleted; at the
+// end of the history, all of them.
+func (c *Checker) checkFiles(volume *volumeState) {
+	operations := listPointers(volume.fileOperations)
+	slices.SortFunc(operations, func(a, b *Operation) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Start, b.Start))
+	})
+	volume.fileOperations = nil
+	for first, last := 0, 0; first < len(operations); first = last {
+		for last < len(operations) && operations[last].Key == operations[first].Key {
+			last++
+		}
+		file := operations[first:last]
+		if c.horizon == Never || c.isSettled(file) {
+			c.checkFile(file)
+			volume.deletedKeys.add(file[0].Key)
+			continue
+		}
+		for _, o := range file {
+			volume.fileOperations = append(volume.fileOperations, *o)
+		}
+	}
+}
+
+// isSettled reports whether the file is deleted and no later operation overlaps
+// the given ones. Their verdict is then final, and checkDeletedFile suffices for
+// the later ones. A file with a rival upload is kept, to explain a late conflict.
+func (c *Checker) isSettled(operations []*Operation) bool {
+	_, deletion := findLifetime(operations)
+	return deletion != nil && !slices.ContainsFunc(operations, func(o *Operation) bool {
+		return o.End >= c.horizon || o.Kind == Upload && hasRivalUpload(operations, o)
+	})
+}
+
+// checkDeletedFile checks an operation that began after its file was settled.
+func (c *Checker) checkDeletedFile(o *Operation) {
+	if provesPresence(o) {
+		c.addViolation(ReappearedFile, nil, o)
+	} else if o.Outcome == Conflict {
+		c.addViolation(UnfoundedAnswer, nil, o)
+	}
+}
+
 // checkFile checks the operations on one file, which are ordered by start.
-func (c *checker) checkFile(operations []*Operation) {
+func (c *Checker) checkFile(operations []*Operation) {
 	uploadStart := c.checkContent(operations)
 	c.checkLifetime(operations, uploadStart)
 	c.checkWriteHadMajority(operations, Upload)
@@ -41,7 +85,7 @@ func (c *checker) checkFile(operations []*Operation) {
 
 // checkContent checks that the file has one content, which a client uploaded.
 // It returns the earliest time at which that content can have been saved.
-func (c *checker) checkContent(operations []*Operation) (uploadStart time.Duration) {
+func (c *Checker) checkContent(operations []*Operation) (uploadStart time.Duration) {
 	first := findFirstToEnd(operations, func(o *Operation) bool { return provesPresence(o) && o.Content != 0 })
 	uploadStart = getFirstStart(operations, func(o *Operation) bool {
 		return maySave(o) && (first == nil || o.Content == first.Content)
@@ -50,7 +94,7 @@ func (c *checker) checkContent(operations []*Operation) (uploadStart time.Durati
 		switch {
 		case provesPresence(o) && o.Content != 0 && o.Content != first.Content:
 			c.addViolation(WrongContent, operations, first, o)
-		case o == first && uploadStart == never:
+		case o == first && uploadStart == Never:
 			c.addViolation(WrongContent, operations, o)
 		case provesPresence(o) && o.End < uploadStart:
 			c.addViolation(UnfoundedAnswer, operations, o)
@@ -72,14 +116,20 @@ func hasRivalUpload(operations []*Operation, upload *Operation) bool {
 	})
 }
 
-// checkLifetime checks that the file is present from the first proof of its
-// presence until a delete, and never after.
-func (c *checker) checkLifetime(operations []*Operation, uploadStart time.Duration) {
-	presence := findFirstToEnd(operations, provesPresence)
+// findLifetime returns the first proofs of the file's presence and of its
+// deletion. Either may be nil.
+func findLifetime(operations []*Operation) (presence, deletion *Operation) {
+	presence = findFirstToEnd(operations, provesPresence)
 	// Once the file is known to be saved, "not found" can only mean deleted.
-	deletion := findFirstToEnd(operations, func(o *Operation) bool {
+	return presence, findFirstToEnd(operations, func(o *Operation) bool {
 		return provesDeletion(o) || o.Outcome == NotFound && presence != nil && o.Start > presence.End
 	})
+}
+
+// checkLifetime checks that the file is present from the first proof of its
+// presence until a delete, and never after.
+func (c *Checker) checkLifetime(operations []*Operation, uploadStart time.Duration) {
+	presence, deletion := findLifetime(operations)
 	if deletion == nil {
 		return
 	}
@@ -105,14 +155,14 @@ func (c *checker) checkLifetime(operations []*Operation, uploadStart time.Durati
 // checkWriteHadMajority checks that the file's upload or delete did not both
 // begin and succeed while no metadata majority existed. A repeated write is
 // exempt, since its answer needs no commit.
-func (c *checker) checkWriteHadMajority(operations []*Operation, kind Kind) {
+func (c *Checker) checkWriteHadMajority(operations []*Operation, kind Kind) {
 	success := findFirstToEnd(operations, func(o *Operation) bool { return o.Kind == kind && o.Outcome == OK })
 	if success == nil {
 		return
 	}
 	start := getFirstStart(operations, func(o *Operation) bool { return o.Kind == kind })
-	for i := range c.history.Faults {
-		if f := &c.history.Faults[i]; f.affects(success.Node) && f.CutStart < start && success.End < f.CutEnd {
+	for i := range c.cuts {
+		if f := &c.cuts[i]; f.CutStart < start && success.End < f.CutEnd && f.affects(success.Node) {
 			c.addViolation(MinorityWrite, operations, success)
 		}
 	}

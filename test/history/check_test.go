@@ -1,7 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,13 +26,23 @@ var (
 	movedReplicas    = ReplicaSet{server4, server2, server3}
 )
 
-func newHistory(operations []Operation, faults []Fault) *History {
-	return &History{
+func newSegment(operations []Operation, faults []Fault, endTime time.Duration) *Segment {
+	return &Segment{
+		EndTime:    endTime,
 		Operations: operations,
 		Faults:     faults,
 		NodeNames:  []string{"go-client", "m1", "m2", "s1", "s2", "s3", "s4", "s5", "s6"},
 		Details:    []string{""},
 	}
+}
+
+// checkHistory passes each operation in a segment of its own, as soon as it ends.
+func checkHistory(operations []Operation, faults []Fault) *Report {
+	checker := NewChecker()
+	for _, o := range slices.SortedFunc(slices.Values(operations), func(a, b Operation) int { return cmp.Compare(a.End, b.End) }) {
+		checker.AddSegment(newSegment([]Operation{o}, faults, o.End))
+	}
+	return checker.Finish()
 }
 
 // newOperation returns an operation on file 1/1, with times in milliseconds.
@@ -81,6 +93,8 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 		{"lookup after a delete", ReappearedFile, []Operation{saved, op(2, 3, Delete, OK), op(4, 5, LookupFile, OK)}, nil},
 		{"upload after a delete", ReappearedFile, []Operation{saved, op(2, 3, Delete, OK), op(4, 5, Upload, OK)}, nil},
 		{"observed delete is undone", ReappearedFile, []Operation{saved, op(2, 3, Delete, Failed), op(4, 5, Read, NotFound), op(6, 7, Read, OK)}, nil},
+		{"read a minute after a delete", ReappearedFile, []Operation{saved, op(2, 3, Delete, OK), op(60000, 60001, Read, OK)}, nil},
+		{"conflict a minute after a delete", UnfoundedAnswer, []Operation{saved, op(2, 3, Delete, OK), op(60000, 60001, Upload, Conflict)}, nil},
 		{"upload is deleted before its answer", "", []Operation{op(0, 5, Upload, Gone), op(1, 2, Read, OK), op(3, 4, Delete, OK)}, nil},
 		{"read races a delete", "", []Operation{saved, op(2, 4, Delete, OK), op(3, 5, Read, OK)}, nil},
 
@@ -92,6 +106,7 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 		{"file found before its upload", UnfoundedAnswer, []Operation{op(0, 1, LookupFile, OK), op(2, 3, Upload, OK)}, nil},
 
 		{"key repeats", DuplicateFileID, []Operation{op(0, 1, Assign, OK), op(2, 3, Assign, OK)}, nil},
+		{"key repeats after a minute", DuplicateFileID, []Operation{op(0, 1, Assign, OK), op(60000, 60001, Assign, OK)}, nil},
 		{"batches overlap", DuplicateFileID, []Operation{op(0, 1, Assign, OK).withKeys(1, 5), op(2, 3, Assign, OK).withKeys(5, 1)}, nil},
 		{"batches adjoin", "", []Operation{op(0, 1, Assign, OK).withKeys(1, 5), op(2, 3, Assign, OK).withKeys(6, 1)}, nil},
 		{"removed volume is assigned", ReusedVolumeID, []Operation{op(0, 1, Assign, OK), op(2, 3, LookupVolume, NotFound), op(4, 5, Assign, OK).withKeys(2, 1)}, nil},
@@ -121,14 +136,16 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 		{"slow commit on an impaired node", "", []Operation{op(7000, 9500, Assign, OK)}, []Fault{isolation}},
 		{"slow commit after a fault", SlowCommit, []Operation{op(9500, 10500, Assign, OK)}, []Fault{isolation}},
 		{"quick refusals for a second", SlowCommit, []Operation{op(0, 1, Assign, Refused), op(500, 501, Assign, Refused), op(1000, 1001, Assign, OK)}, nil},
+		{"refusals span two windows", SlowCommit, []Operation{op(4500, 4501, Assign, Refused), op(5500, 5501, Assign, OK)}, nil},
 		{"separate refusals", "", []Operation{op(0, 1, Assign, Refused), op(500, 501, Assign, OK), op(1000, 1001, Assign, Refused)}, nil},
 		{"slow read", SlowRead, []Operation{saved, op(2, 1002, Read, OK)}, nil},
 		{"Go client fails", ClientFailure, []Operation{op(2000, 2001, Upload, Failed).withNode(GoClient)}, []Fault{isolation}},
+		{"call never times out", IgnoredTimeout, []Operation{op(0, 50000, Upload, OK), op(45000, 45001, Assign, OK)}, nil},
 		{"undocumented status", UnexpectedAnswer, []Operation{op(0, 1, Upload, Unexpected)}, nil},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
-			report := Check(newHistory(test.operations, test.faults))
+			report := checkHistory(test.operations, test.faults)
 			if test.expected == "" {
 				require.Empty(t, report.ListViolations(), report)
 				return
@@ -139,40 +156,54 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 	}
 }
 
-func TestSavedHistoryLoadsUnchanged(t *testing.T) {
-	recorder := NewRecorder()
-	node := recorder.IdentifyNode("127.0.0.1:9333")
-	for key := range uint64(chunkLength + 1) {
-		recorder.Record(Operation{Kind: Assign, Outcome: OK, Node: node, Volume: 1, Key: key, Count: 1}, "")
-	}
-	recorder.Record(Operation{Kind: Upload, Outcome: Refused}, "503 volume 17 is sealed")
-	recorder.RecordFault(Fault{Kind: "kill", Nodes: []NodeID{node}, End: time.Second})
-	expected := recorder.Snapshot()
-	require.Len(t, expected.Operations, chunkLength+2)
-	require.Equal(t, []string{"", "503 volume N is sealed"}, expected.Details)
-
-	path := filepath.Join(t.TempDir(), "history")
-	require.NoError(t, expected.Save(path))
-	actual, err := Load(path)
-	require.NoError(t, err)
-	require.True(t, expected.StartTime.Equal(actual.StartTime))
-	actual.StartTime = expected.StartTime
-	require.Equal(t, expected, actual)
+func TestCheckerReportsALostFileBeforeTheEnd(t *testing.T) {
+	checker := NewChecker()
+	checker.AddSegment(newSegment([]Operation{newOperation(0, 1, Upload, OK), newOperation(2, 3, Read, NotFound)}, nil, time.Minute))
+	require.Equal(t, []ViolationKind{LostFile}, checker.BuildReport().ListViolations())
+	require.Empty(t, checker.volumes[1].fileOperations)
+	require.Equal(t, map[ViolationKind]int{LostFile: 1}, checker.Finish().ViolationCounts)
 }
 
-// BenchmarkCheck checks ten million operations on a million files.
-func BenchmarkCheck(b *testing.B) {
+func TestMonitorSavesWhatItChecks(t *testing.T) {
+	recorder := NewRecorder()
+	path := filepath.Join(t.TempDir(), "history")
+	monitor, err := StartMonitor(recorder, path, t.Logf)
+	require.NoError(t, err)
+	node := recorder.IdentifyNode("127.0.0.1:9333")
+	for key := range uint64(chunkLength + 1) {
+		recorder.Record(Operation{Kind: Assign, Outcome: OK, Node: node, Volume: 1, Key: key % chunkLength, Count: 1}, "")
+	}
+	recorder.Record(Operation{Kind: Upload, Outcome: Refused, Node: node}, "503 volume 17 is sealed")
+	recorder.BeginFault(Fault{Kind: "kill", Nodes: []NodeID{node}, End: Never})
+	expected, err := monitor.Finish()
+	require.NoError(t, err)
+	require.Equal(t, chunkLength+2, expected.OperationCount)
+	require.Equal(t, []ViolationKind{DuplicateFileID}, expected.ListViolations())
+
+	checker := NewChecker()
+	require.NoError(t, ReadSegments(path, func(segment *Segment) error {
+		checker.AddSegment(segment)
+		return nil
+	}))
+	require.Equal(t, []string{"", "503 volume N is sealed"}, checker.latest.Details)
+	require.Equal(t, expected, checker.Finish())
+}
+
+// BenchmarkChecker checks ten million operations on a million files.
+func BenchmarkChecker(b *testing.B) {
 	kinds := []Kind{Assign, Upload, Read, Read, LookupFile, Read, Read, Read, Read, Delete}
 	var operations []Operation
 	for key := range uint64(1_000_000) {
 		for i, kind := range kinds {
-			start := int(key) + i*1000
-			o := newOperation(start, start+1, kind, OK).withKeys(key, 1)
+			start := int(key)/20 + i*1000
+			o := newOperation(start, start+1, kind, OK).withKeys(key/1000, 1)
 			o.Volume = uint32(key%1000 + 1)
 			operations = append(operations, o)
 		}
 	}
 	for b.Loop() {
-		require.Empty(b, Check(newHistory(operations, nil)).ListViolations())
+		checker := NewChecker()
+		checker.AddSegment(newSegment(operations, nil, time.Minute))
+		require.Empty(b, checker.Finish().ListViolations())
 	}
 }

@@ -6,33 +6,76 @@ import (
 	"time"
 )
 
-// checkVolume checks the operations on one volume and on its files.
-func (c *checker) checkVolume(operations []*Operation) {
-	c.checkUniqueKeys(operations)
-	c.checkVolumeLifetime(operations)
-	c.checkLocations(operations)
-	for fileOperations := range groupByFile(operations) {
-		c.checkFile(fileOperations)
-	}
+// volumeState is what the checker keeps of one volume.
+type volumeState struct {
+	grantedKeys, deletedKeys keySet
+	// fileOperations holds the operations on the files that are not settled.
+	fileOperations []Operation
+	// placements holds the moves, the volume lookups and the answers that name replicas.
+	placements []Operation
+	// Of the operations that prove the volume's existence, these are the first
+	// to end and the last to start.
+	firstProof, lastProof Operation
 }
+
+func newVolumeState() *volumeState { return &volumeState{grantedKeys: keySet{}, deletedKeys: keySet{}} }
+
+// keySet is a sparse bitmap.
+type keySet map[uint64]uint64
+
+func (s keySet) add(key uint64)           { s[key/64] |= 1 << (key % 64) }
+func (s keySet) contains(key uint64) bool { return s[key/64]&(1<<(key%64)) != 0 }
 
 func isGrantedAssign(o *Operation) bool { return o.Kind == Assign && o.Outcome == OK }
 
-// checkUniqueKeys checks that no two assigns overlap in their key ranges.
-func (c *checker) checkUniqueKeys(operations []*Operation) {
-	assigns := filterOperations(operations, isGrantedAssign)
-	slices.SortFunc(assigns, func(a, b *Operation) int { return cmp.Compare(a.Key, b.Key) })
-	for i := 1; i < len(assigns); i++ {
-		if previous := assigns[i-1]; assigns[i].Key < previous.Key+uint64(previous.Count) {
-			c.addViolation(DuplicateFileID, nil, previous, assigns[i])
+func provesExistence(o *Operation) bool { return o.Outcome == OK && o.Kind != Delete && o.Kind != Move }
+
+// addOperation checks what o alone can show, and stores what other checks need of it.
+func (c *Checker) addOperation(volume *volumeState, o *Operation) {
+	if provesExistence(o) {
+		if !provesExistence(&volume.firstProof) || o.End < volume.firstProof.End {
+			volume.firstProof = *o
+		}
+		if o.Start >= volume.lastProof.Start {
+			volume.lastProof = *o
 		}
 	}
+	if o.Kind == LookupVolume || o.Replicas != (ReplicaSet{}) {
+		volume.placements = append(volume.placements, *o)
+	}
+	switch {
+	case isGrantedAssign(o):
+		c.checkUniqueKeys(volume, o)
+	case o.Kind == Assign || o.Kind == LookupVolume || o.Kind == Move:
+	case volume.deletedKeys.contains(o.Key):
+		c.checkDeletedFile(o)
+	default:
+		volume.fileOperations = append(volume.fileOperations, *o)
+	}
+}
+
+// checkUniqueKeys checks that no other assign granted one of assign's keys.
+func (c *Checker) checkUniqueKeys(volume *volumeState, assign *Operation) {
+	isUnique := true
+	for key := assign.Key; key < assign.Key+uint64(assign.Count); key++ {
+		isUnique = isUnique && !volume.grantedKeys.contains(key)
+		volume.grantedKeys.add(key)
+	}
+	if !isUnique {
+		c.addViolation(DuplicateFileID, nil, assign)
+	}
+}
+
+// checkVolume checks the existence and the locations of a volume.
+func (c *Checker) checkVolume(volume *volumeState) {
+	placements := listPointers(volume.placements)
+	c.checkLocations(placements)
+	c.checkVolumeLifetime(append(placements, &volume.firstProof, &volume.lastProof))
 }
 
 // checkVolumeLifetime checks that a volume is known from its first assign. An
 // empty volume may be removed, but then its id must never be seen again.
-func (c *checker) checkVolumeLifetime(operations []*Operation) {
-	provesExistence := func(o *Operation) bool { return o.Outcome == OK && o.Kind != Delete && o.Kind != Move }
+func (c *Checker) checkVolumeLifetime(operations []*Operation) {
 	creation := findFirstToEnd(operations, provesExistence)
 	if creation == nil {
 		return
@@ -53,9 +96,10 @@ func (c *checker) checkVolumeLifetime(operations []*Operation) {
 }
 
 // checkLocations checks the replica sets that assigns and lookups returned.
-func (c *checker) checkLocations(operations []*Operation) {
+func (c *Checker) checkLocations(operations []*Operation) {
 	answers := filterOperations(operations, func(o *Operation) bool {
-		return o.Kind != Move && o.Outcome == OK && o.Replicas != ReplicaSet{}
+		// A move that is not judged yet can explain an answer that ends after the horizon.
+		return o.Kind != Move && o.Outcome == OK && o.Replicas != ReplicaSet{} && o.End < c.horizon
 	})
 	moves := filterOperations(operations, func(o *Operation) bool { return o.Kind == Move })
 	for _, move := range moves {
@@ -80,10 +124,10 @@ func (c *checker) checkLocations(operations []*Operation) {
 }
 
 // getRepairStart returns the start of the first repair that had not ended at
-// the given time, or never.
-func (c *checker) getRepairStart(after time.Duration) time.Duration {
-	start := never
-	for _, fault := range c.history.Faults {
+// the given time, or Never.
+func (c *Checker) getRepairStart(after time.Duration) time.Duration {
+	start := Never
+	for _, fault := range c.latest.Faults {
 		if fault.CausesRepair && fault.End > after {
 			start = min(start, fault.Start)
 		}
@@ -93,7 +137,7 @@ func (c *checker) getRepairStart(after time.Duration) time.Duration {
 
 // checkMove checks that every answer after an acknowledged move names the
 // destination and not the source, until a move or a repair may have undone that.
-func (c *checker) checkMove(move *Operation, moves, answers []*Operation) {
+func (c *Checker) checkMove(move *Operation, moves, answers []*Operation) {
 	source, destination := move.Replicas[0], move.Replicas[1]
 	undoStart := getFirstStart(moves, func(o *Operation) bool {
 		mayFollow := o != move && (o.End > move.Start || !o.Outcome.IsDefinite())

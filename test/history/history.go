@@ -8,14 +8,20 @@ package history
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
 
-// History is the record of one run.
-type History struct {
+// Never is later than any time in a history.
+const Never = time.Duration(math.MaxInt64)
+
+// Segment is a part of the record of one run: the operations that ended since
+// the previous segment, and the faults and names as known at EndTime.
+type Segment struct {
 	// StartTime is the wall-clock time from which all other times count.
 	StartTime  time.Time
+	EndTime    time.Duration
 	Operations []Operation
 	Faults     []Fault
 	// NodeNames is indexed by NodeID.
@@ -102,7 +108,7 @@ type Operation struct {
 }
 
 // Fault is a period in which some nodes are impaired. It covers the injection,
-// and lasts until those nodes are ready again.
+// and lasts until those nodes are ready again. An end that is yet to come is Never.
 type Fault struct {
 	Kind       string
 	Start, End time.Duration
@@ -121,9 +127,9 @@ type Fault struct {
 
 func (f *Fault) affects(node NodeID) bool { return f.Outage || slices.Contains(f.Nodes, node) }
 
-func (h *History) formatOperation(o *Operation) string {
+func (s *Segment) formatOperation(o *Operation) string {
 	text := fmt.Sprintf("[%.6f, %.6f] %s %d/%x on %s: %s", o.Start.Seconds(), o.End.Seconds(),
-		o.Kind, o.Volume, o.Key, h.NodeNames[o.Node], o.Outcome)
+		o.Kind, o.Volume, o.Key, s.NodeNames[o.Node], o.Outcome)
 	if o.Count > 1 {
 		text += fmt.Sprintf(" count=%d", o.Count)
 	}
@@ -131,23 +137,23 @@ func (h *History) formatOperation(o *Operation) string {
 		text += fmt.Sprintf(" content=%016x", o.Content)
 	}
 	if o.Replicas != (ReplicaSet{}) {
-		text += fmt.Sprintf(" replicas=%v", h.listNodeNames(o.Replicas[:]))
+		text += fmt.Sprintf(" replicas=%v", s.listNodeNames(o.Replicas[:]))
 	}
 	if o.Detail != 0 {
-		text += " (" + h.Details[o.Detail] + ")"
+		text += " (" + s.Details[o.Detail] + ")"
 	}
 	return text
 }
 
-func (h *History) formatFault(f *Fault) string {
-	return fmt.Sprintf("[%.6f, %.6f] fault %s %v", f.Start.Seconds(), f.End.Seconds(), f.Kind, h.listNodeNames(f.Nodes))
+func (s *Segment) formatFault(f *Fault) string {
+	return fmt.Sprintf("[%.6f, %.6f] fault %s %v", f.Start.Seconds(), f.End.Seconds(), f.Kind, s.listNodeNames(f.Nodes))
 }
 
-func (h *History) listNodeNames(nodes []NodeID) []string {
+func (s *Segment) listNodeNames(nodes []NodeID) []string {
 	var names []string
 	for _, node := range nodes {
 		if node != GoClient {
-			names = append(names, h.NodeNames[node])
+			names = append(names, s.NodeNames[node])
 		}
 	}
 	return names

@@ -36,6 +36,8 @@ var fileModel = porcupine.Model{
 }
 
 func generateOperations(random *rand.Rand) []Operation {
+	// The longer units spread the operations over several windows.
+	timeUnit := []time.Duration{1, windowDuration / 5, windowDuration / 2}[random.IntN(3)]
 	templates := []Operation{
 		{Kind: Upload, Outcome: OK, Content: 1}, {Kind: Upload, Outcome: Failed, Content: 1},
 		{Kind: Upload, Outcome: Failed, Content: 2}, {Kind: Upload, Outcome: Gone, Content: 1},
@@ -47,7 +49,7 @@ func generateOperations(random *rand.Rand) []Operation {
 	for i := range operations {
 		o := templates[random.IntN(len(templates))]
 		o.Volume, o.Node = 1, server1
-		o.Start, o.End = time.Duration(min(times[2*i], times[2*i+1])), time.Duration(max(times[2*i], times[2*i+1]))
+		o.Start, o.End = timeUnit*time.Duration(min(times[2*i], times[2*i+1])), timeUnit*time.Duration(max(times[2*i], times[2*i+1]))
 		operations[i] = o
 	}
 	return operations
@@ -57,7 +59,7 @@ func generateOperations(random *rand.Rand) []Operation {
 // file with porcupine's search over all orders.
 func TestFileCheckAgreesWithExhaustiveSearch(t *testing.T) {
 	verdictCounts := map[bool]int{}
-	for seed := range uint64(20_000) {
+	for seed := range uint64(60_000) {
 		operations := generateOperations(rand.New(rand.NewPCG(seed, 0)))
 		var calls []porcupine.Operation
 		for _, o := range operations {
@@ -66,13 +68,13 @@ func TestFileCheckAgreesWithExhaustiveSearch(t *testing.T) {
 			}
 			if o.Outcome == Failed || o.Outcome == Gone { // it may take effect, at any time
 				o.Outcome = Failed
-				calls = append(calls, porcupine.Operation{Input: o, Call: int64(o.Start), Return: int64(never)})
+				calls = append(calls, porcupine.Operation{Input: o, Call: int64(o.Start), Return: int64(Never)})
 			}
 		}
 		expected := porcupine.CheckOperations(fileModel, calls)
-		report := Check(newHistory(operations, nil))
-		require.Equal(t, expected, len(report.ViolationCounts) == 0, "seed %d: %+v\n%s", seed, operations, report)
+		report := checkHistory(operations, nil)
+		require.Equal(t, expected, len(report.ListSafetyViolations()) == 0, "seed %d: %+v\n%s", seed, operations, report)
 		verdictCounts[expected]++
 	}
-	require.Greater(t, min(verdictCounts[true], verdictCounts[false]), 2000, "both verdicts must be common")
+	require.Greater(t, min(verdictCounts[true], verdictCounts[false]), 6000, "both verdicts must be common")
 }

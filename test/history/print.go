@@ -1,26 +1,46 @@
 package history
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"time"
 )
 
-// Print writes the faults and the operations that overlap [from, to], one a line.
-func (h *History) Print(output io.Writer, from, to time.Duration) error {
-	for i := range h.Faults {
-		if f := &h.Faults[i]; f.Start <= to && from <= f.End {
-			if _, err := fmt.Fprintln(output, h.formatFault(f)); err != nil {
-				return err
+// Filter selects the operations that overlap [From, To].
+type Filter struct {
+	From, To time.Duration
+	// Volume and Key select one volume and one of its files, unless they are 0.
+	Volume uint32
+	Key    uint64
+}
+
+func (f Filter) matches(o *Operation) bool {
+	return o.Start <= f.To && f.From <= o.End && (f.Volume == 0 || o.Volume == f.Volume) &&
+		(f.Key == 0 || o.Key <= f.Key && f.Key < o.Key+uint64(max(o.Count, 1)))
+}
+
+// Print writes the selected operations of a history file and then the faults of
+// their period, one a line.
+func Print(output io.Writer, path string, filter Filter) error {
+	lines := bufio.NewWriter(output) // Flush returns the error of any write
+	latest := &Segment{}
+	err := ReadSegments(path, func(segment *Segment) error {
+		latest = segment
+		for i := range segment.Operations {
+			if o := &segment.Operations[i]; filter.matches(o) {
+				_, _ = fmt.Fprintln(lines, segment.formatOperation(o))
 			}
 		}
+		return lines.Flush()
+	})
+	if err != nil {
+		return err
 	}
-	for i := range h.Operations {
-		if o := &h.Operations[i]; o.Start <= to && from <= o.End {
-			if _, err := fmt.Fprintln(output, h.formatOperation(o)); err != nil {
-				return err
-			}
+	for i := range latest.Faults {
+		if f := &latest.Faults[i]; f.Start <= filter.To && filter.From <= f.End {
+			_, _ = fmt.Fprintln(lines, latest.formatFault(f))
 		}
 	}
-	return nil
+	return lines.Flush()
 }

@@ -10,9 +10,9 @@ import (
 )
 
 // chunkLength bounds the copying that one Record call does under the lock.
-const chunkLength = 1 << 16
+const chunkLength = 1 << 12
 
-// Recorder collects a History from concurrent clients.
+// Recorder collects a history from concurrent clients.
 type Recorder struct {
 	startTime time.Time
 
@@ -88,22 +88,34 @@ func (r *Recorder) Record(operation Operation, detail string) {
 	*last = append(*last, operation)
 }
 
-// RecordFault adds a fault that has ended.
-func (r *Recorder) RecordFault(fault Fault) {
+// BeginFault adds a fault, and returns the index for UpdateFault.
+func (r *Recorder) BeginFault(fault Fault) (index int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.faults = append(r.faults, fault)
+	return len(r.faults) - 1
 }
 
-// Snapshot returns a copy of everything recorded so far.
-func (r *Recorder) Snapshot() *History {
+// UpdateFault replaces the fault at index.
+func (r *Recorder) UpdateFault(index int, fault Fault) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return &History{
-		StartTime:  r.startTime,
-		Operations: slices.Concat(r.chunks...),
-		Faults:     slices.Clone(r.faults),
-		NodeNames:  slices.Clone(r.nodeNames),
-		Details:    slices.Clone(r.details),
+	r.faults[index] = fault
+}
+
+// takeSegment removes and returns the operations recorded so far.
+func (r *Recorder) takeSegment() *Segment {
+	r.mutex.Lock()
+	segment := &Segment{
+		StartTime: r.startTime,
+		EndTime:   r.Now(),
+		Faults:    slices.Clone(r.faults),
+		NodeNames: slices.Clone(r.nodeNames),
+		Details:   slices.Clone(r.details),
 	}
+	chunks := r.chunks
+	r.chunks = [][]Operation{nil}
+	r.mutex.Unlock()
+	segment.Operations = slices.Concat(chunks...)
+	return segment
 }

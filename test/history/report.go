@@ -11,12 +11,14 @@ import (
 
 const maxListedCount = 25
 
-// Report is the result of Check.
+// Report is the verdict of a Checker.
 type Report struct {
 	Duration       time.Duration
 	OperationCount int
 	OutcomeCounts  [kindCount][outcomeCount]int
 	FaultCounts    map[string]int
+	// UploadRates counts the acknowledged uploads of each second, up to the last upload.
+	UploadRates []int
 
 	// The longest delays of requests that the cluster had to serve.
 	LongestCommitDelay, LongestReadDelay time.Duration
@@ -39,23 +41,35 @@ type Violation struct {
 	Excerpt []string
 }
 
-func newReport(h *History) *Report {
-	r := &Report{
-		OperationCount:  len(h.Operations),
-		FaultCounts:     map[string]int{},
-		Failures:        map[string]int{},
-		SymptomCounts:   map[string]int{},
-		ViolationCounts: map[ViolationKind]int{},
-	}
-	for i := range h.Operations {
-		o := &h.Operations[i]
+func newReport() *Report {
+	return &Report{Failures: map[string]int{}, SymptomCounts: map[string]int{}, ViolationCounts: map[ViolationKind]int{}}
+}
+
+func (r *Report) countSegment(segment *Segment) {
+	r.OperationCount += len(segment.Operations)
+	for i := range segment.Operations {
+		o := &segment.Operations[i]
 		r.OutcomeCounts[o.Kind][o.Outcome]++
 		r.Duration = max(r.Duration, o.End)
+		if isAcknowledgedUpload(o) {
+			second := int(o.End / time.Second)
+			for len(r.UploadRates) <= second {
+				r.UploadRates = append(r.UploadRates, 0)
+			}
+			r.UploadRates[second]++
+		}
 	}
-	for _, fault := range h.Faults {
+	r.FaultCounts = map[string]int{}
+	for _, fault := range segment.Faults {
 		r.FaultCounts[fault.Kind]++
 	}
-	return r
+}
+
+func (r *Report) clone() *Report {
+	clone := *r
+	clone.Failures, clone.Examples, clone.UploadRates = maps.Clone(r.Failures), slices.Clone(r.Examples), slices.Clone(r.UploadRates)
+	clone.ViolationCounts, clone.SymptomCounts = maps.Clone(r.ViolationCounts), maps.Clone(r.SymptomCounts)
+	return &clone
 }
 
 // ListViolations returns the kinds of violation that were found.
@@ -80,17 +94,29 @@ func (r *Report) String() string {
 		}
 		text.WriteString("\n")
 	}
+	if rates := slices.Sorted(slices.Values(r.UploadRates)); len(rates) > 0 {
+		fmt.Fprintf(&text, "uploads per second: mean %d, median %d, tenth percentile %d\n",
+			r.OutcomeCounts[Upload][OK]/len(rates), rates[len(rates)/2], rates[len(rates)/10])
+	}
 	writeCounts(&text, "faults", r.FaultCounts, len(r.FaultCounts))
 	writeCounts(&text, "failures on unimpaired nodes", r.Failures, maxListedCount)
-	fmt.Fprintf(&text, "longest delay: commit %v, read %v, refusal %v (%d requests without a majority)\n",
-		r.LongestCommitDelay.Round(time.Millisecond), r.LongestReadDelay.Round(time.Millisecond),
-		r.LongestRefusal.Round(time.Millisecond), r.RefusalCount)
+	fmt.Fprintln(&text, r.formatDelays())
 	writeCounts(&text, "violations", r.ViolationCounts, len(r.ViolationCounts))
 	writeCounts(&text, "violations by symptom", r.SymptomCounts, maxListedCount)
 	for _, example := range r.Examples {
-		fmt.Fprintf(&text, "VIOLATION: %s %s\n", example.Kind, strings.Join(example.Excerpt, "\n  "))
+		fmt.Fprintln(&text, example)
 	}
 	return text.String()
+}
+
+func (r *Report) formatDelays() string {
+	return fmt.Sprintf("longest delay: commit %v, read %v, refusal %v (%d requests without a majority)",
+		r.LongestCommitDelay.Round(time.Millisecond), r.LongestReadDelay.Round(time.Millisecond),
+		r.LongestRefusal.Round(time.Millisecond), r.RefusalCount)
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("VIOLATION: %s %s", v.Kind, strings.Join(v.Excerpt, "\n  "))
 }
 
 // writeCounts lists the maxCount largest counts under a title.

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/signal"
 	"slices"
@@ -29,13 +30,15 @@ type recordCommand struct {
 	Token     string        `env:"SMALTI_TOKEN" help:"A token with the api scope, or with admin for --binary."`
 	Duration  time.Duration `default:"20m" help:"How long to load the cluster; SIGINT ends the load early."`
 	Rate      int           `default:"2000" help:"Scenarios per second, of about 3 requests each."`
+	BulkRate  int           `help:"Further small files per second that the Go client uploads, reads and deletes."`
 	LiveBytes int64         `default:"1073741824" help:"Stored size above which uploads are followed by deletes."`
 	Seed      uint64        `default:"1" help:"Seed of the load."`
 	Binary    string        `type:"existingfile" help:"The smalti binary. If set, the load includes moves, seals and compactions, with the credentials in the environment."`
 	History   string        `arg:"" help:"Path of the history to write."`
 }
 
-// Run loads the cluster, then reads every file from each of its replicas.
+// Run loads the cluster, then reads every file from each of its replicas. It
+// fails on a wrong answer; the delays that it prints include those of impaired nodes.
 func (c *recordCommand) Run() error {
 	tlsConfig, err := c.loadTLSConfig()
 	if err != nil {
@@ -43,8 +46,13 @@ func (c *recordCommand) Run() error {
 	}
 	load, err := workload.New(workload.Config{
 		TLS: tlsConfig, Token: c.Token,
-		MetadataAddresses: c.Metadata, VolumeAddresses: c.Volume, Seed: c.Seed, Rate: c.Rate, MaxLiveBytes: c.LiveBytes, AdminBinary: c.Binary,
+		MetadataAddresses: c.Metadata, VolumeAddresses: c.Volume, Seed: c.Seed,
+		Rate: c.Rate, BulkRate: c.BulkRate, MaxLiveBytes: c.LiveBytes, AdminBinary: c.Binary,
 	})
+	if err != nil {
+		return err
+	}
+	monitor, err := history.StartMonitor(load.Recorder, c.History, log.Printf)
 	if err != nil {
 		return err
 	}
@@ -53,7 +61,9 @@ func (c *recordCommand) Run() error {
 	ctx, cancel := context.WithTimeout(ctx, c.Duration)
 	defer cancel()
 	load.Run(ctx)
-	return errors.Join(load.Audit(), load.Recorder.Snapshot().Save(c.History), load.Close())
+	auditErr := load.Audit()
+	report, err := monitor.Finish()
+	return errors.Join(auditErr, err, load.Close(), describeViolations(report.ListSafetyViolations()))
 }
 
 func (c *recordCommand) loadTLSConfig() (*tls.Config, error) {
@@ -90,34 +100,43 @@ type externalFault struct {
 
 // Run prints the report, and fails if it has violations.
 func (c *checkCommand) Run() error {
-	recorded, err := history.Load(c.History)
-	if err != nil {
-		return err
-	}
 	listViolations := (*history.Report).ListSafetyViolations
+	var faults []externalFault
 	if c.Faults != "" {
 		listViolations = (*history.Report).ListViolations
-		if err := addFaults(recorded, c.Faults); err != nil {
-			return fmt.Errorf("faults %s: %w", c.Faults, err)
+		content, err := os.ReadFile(c.Faults)
+		if err != nil {
+			return err
+		}
+		if err := json.Unmarshal(content, &faults); err != nil {
+			return fmt.Errorf("--faults %s: %w", c.Faults, err)
 		}
 	}
-	report := history.Check(recorded)
-	fmt.Print(report)
-	if violations := listViolations(report); len(violations) > 0 {
-		return fmt.Errorf("violations: %q", violations)
-	}
-	return nil
-}
-
-func addFaults(recorded *history.History, path string) error {
-	content, err := os.ReadFile(path)
+	checker := history.NewChecker()
+	err := history.ReadSegments(c.History, func(segment *history.Segment) error {
+		if err := addFaults(segment, faults); err != nil {
+			return fmt.Errorf("--faults %s: %w", c.Faults, err)
+		}
+		checker.AddSegment(segment)
+		return nil
+	})
 	if err != nil {
 		return err
 	}
-	var faults []externalFault
-	if err := json.Unmarshal(content, &faults); err != nil {
-		return err
+	report := checker.Finish()
+	fmt.Print(report)
+	return describeViolations(listViolations(report))
+}
+
+func describeViolations(violations []history.ViolationKind) error {
+	if len(violations) == 0 {
+		return nil
 	}
+	return fmt.Errorf("violations: %q", violations)
+}
+
+// addFaults adds the faults that had begun by the end of the segment.
+func addFaults(recorded *history.Segment, faults []externalFault) error {
 	convertTime := func(seconds float64) time.Duration {
 		return max(0, time.UnixMicro(int64(seconds*1e6)).Sub(recorded.StartTime))
 	}
@@ -125,6 +144,9 @@ func addFaults(recorded *history.History, path string) error {
 		fault := history.Fault{
 			Kind: f.Kind, Outage: f.Outage, CausesRepair: f.CausesRepair, Start: convertTime(f.Start), End: convertTime(f.End),
 			CutStart: convertTime(f.CutStart), CutEnd: convertTime(f.CutEnd),
+		}
+		if fault.Start > recorded.EndTime {
+			continue
 		}
 		for _, address := range f.Addresses {
 			node := slices.Index(recorded.NodeNames, address)
@@ -142,15 +164,13 @@ type printCommand struct {
 	History string        `arg:"" type:"existingfile" help:"A history that record or a failed test wrote."`
 	From    time.Duration `help:"Start of the period, from the start of the history."`
 	To      time.Duration `default:"1000h" help:"End of the period."`
+	Volume  uint32        `help:"Print only the operations on this volume."`
+	Key     uint64        `help:"Print only the operations on this key, such as 0x2a01."`
 }
 
 // Run prints the period's faults and operations.
 func (c *printCommand) Run() error {
-	recorded, err := history.Load(c.History)
-	if err != nil {
-		return err
-	}
-	return recorded.Print(os.Stdout, c.From, c.To)
+	return history.Print(os.Stdout, c.History, history.Filter{From: c.From, To: c.To, Volume: c.Volume, Key: c.Key})
 }
 
 func main() {

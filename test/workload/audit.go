@@ -18,8 +18,9 @@ const (
 	auditRetryInterval = 100 * time.Millisecond
 )
 
-// Audit reads every file that the workload ever sent, deleted or not, from each
-// of its replicas. Every node must be up. The answers go to the history; Audit
+// Audit reads every file that the scenarios ever sent, deleted or not, and the live
+// files and a sample of the deleted ones of the bulk load, from each replica.
+// Every node must be up. The answers go to the history; Audit
 // itself fails only if some replica gives no definite answer.
 func (w *Workload) Audit() error {
 	group, ctx := errgroup.WithContext(context.Background())
@@ -40,7 +41,9 @@ func (w *Workload) Audit() error {
 }
 
 // getAuditConcurrency grows with the rate, as the number of files does.
-func (w *Workload) getAuditConcurrency() int { return minAuditConcurrency + w.config.Rate/25 }
+func (w *Workload) getAuditConcurrency() int {
+	return minAuditConcurrency + w.config.Rate/25 + w.config.BulkRate/400
+}
 
 func (s *scenario) auditFile(f *file) error {
 	deadline := time.Now().Add(auditTimeout)

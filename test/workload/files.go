@@ -2,10 +2,11 @@ package workload
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -23,20 +24,25 @@ type file struct {
 	rival content
 }
 
-// A file id is a volume, a key, a signature and an optional offset in a batch.
-var fileIDPattern = regexp.MustCompile(`^([1-9]\d*),([0-9a-f]{8})[0-9a-f]{16}(?:_(\d+))?$`)
+const keyDigitCount, signatureDigitCount = 8, 16
 
+// parseFile parses "<volume>,<key><signature>[_<offset in a batch>]".
 func parseFile(id string) (*file, error) {
-	match := fileIDPattern.FindStringSubmatch(id)
-	if match == nil {
+	volumeText, rest, _ := strings.Cut(id, ",")
+	digits, offsetText, hasOffset := strings.Cut(rest, "_")
+	if len(digits) != keyDigitCount+signatureDigitCount || strings.HasPrefix(id, "0") || strings.ContainsAny(digits, "ABCDEF") {
 		return nil, fmt.Errorf("malformed file id %q", id)
 	}
-	volume, err := strconv.ParseUint(match[1], 10, 32)
-	if err != nil {
-		return nil, fmt.Errorf("volume of file id %q: %w", id, err)
+	if !hasOffset {
+		offsetText = "0"
 	}
-	key, _ := strconv.ParseUint(match[2], 16, 64)    // the pattern bounds it
-	offset, _ := strconv.ParseUint(match[3], 10, 16) // 0 if absent
+	volume, volumeErr := strconv.ParseUint(volumeText, 10, 32)
+	key, keyErr := strconv.ParseUint(digits[:keyDigitCount], 16, 32)
+	_, signatureErr := strconv.ParseUint(digits[keyDigitCount:], 16, 64)
+	offset, offsetErr := strconv.ParseUint(offsetText, 10, 8)
+	if err := errors.Join(volumeErr, keyErr, signatureErr, offsetErr); err != nil {
+		return nil, fmt.Errorf("malformed file id %q: %w", id, err)
+	}
 	return &file{id: id, volume: uint32(volume), key: key + offset}, nil
 }
 
@@ -74,7 +80,8 @@ func (f *file) identifySize(size int64) uint64 {
 	return computeDigest(fmt.Appendf(nil, "wrong size %d", size))
 }
 
-// fileTable holds every file that the workload tried to upload.
+// fileTable holds every file that the scenarios tried to upload, and those
+// that the bulk load leaves to them.
 type fileTable struct {
 	savedCount, abandonedCount atomic.Int64
 
@@ -90,10 +97,15 @@ type fileTable struct {
 func newFileTable() *fileTable { return &fileTable{replicas: map[uint32][]string{}} }
 
 func (t *fileTable) addFile(f *file) {
-	t.mutex.Lock()
-	t.all = append(t.all, f)
-	t.mutex.Unlock()
+	t.addDeletedFile(f)
 	t.addLiveFile(f)
+}
+
+// addDeletedFile makes f a target of reads, but not of deletes.
+func (t *fileTable) addDeletedFile(f *file) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.all = append(t.all, f)
 }
 
 func (t *fileTable) addLiveFile(f *file) {

@@ -12,7 +12,8 @@ import (
 // the history's checker judges the answers.
 type scenario struct {
 	*Workload
-	random *rand.Rand
+	random   *rand.Rand
+	goClient *goClientDriver
 }
 
 // scenarioMix gives each scenario's share of the load, in percent.

@@ -12,11 +12,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/mosaic-lens/smalti/test/history"
 )
@@ -27,6 +26,14 @@ const (
 	requestTimeout = 10 * time.Second
 	// maxRunningScenarios bounds memory while the whole cluster is paused.
 	maxRunningScenarios = 4096
+	// A site spreads its peak load over several clients.
+	maxBulkRatePerClient = 12_000
+	// bulkGCPercent makes collections rare, since each one delays the requests.
+	bulkGCPercent = 400
+	// Scenarios start in bursts, one each startInterval.
+	startInterval = time.Millisecond
+	// maxStartDelay bounds the burst that makes up for a late start.
+	maxStartDelay = 100 * time.Millisecond
 )
 
 // Config describes the cluster and the load.
@@ -42,6 +49,10 @@ type Config struct {
 	// Rate is the number of scenarios per second, of about 3 requests each.
 	// The default is 200.
 	Rate int
+	// BulkRate is the number of further small files per second that the Go client
+	// uploads, reads and later deletes. The default is 0; any other rate also
+	// sets the process's GC percent.
+	BulkRate int
 	// MaxLiveBytes is the stored size above which each upload is followed by
 	// deletes. The default is 256 MiB.
 	MaxLiveBytes int64
@@ -57,10 +68,11 @@ type Config struct {
 type Workload struct {
 	Recorder *history.Recorder
 
-	config   Config
-	files    *fileTable
-	http     *httpDriver
-	goClient *goClientDriver
+	config    Config
+	files     *fileTable
+	bulk      *bulkTable
+	http      *httpDriver
+	goClients []*goClientDriver
 	// scenarioCount seeds each scenario's random source.
 	scenarioCount atomic.Uint64
 }
@@ -73,18 +85,28 @@ func New(config Config) (*Workload, error) {
 	config.Rate = cmp.Or(config.Rate, 200)
 	config.MaxLiveBytes = cmp.Or(config.MaxLiveBytes, 256<<20)
 	config.MaxFileSize = cmp.Or(config.MaxFileSize, 1<<20)
-	recorder := history.NewRecorder()
-	goClient, err := newGoClientDriver(config, recorder)
-	if err != nil {
-		return nil, err
+	if config.BulkRate > 0 {
+		debug.SetGCPercent(bulkGCPercent)
 	}
-	return &Workload{Recorder: recorder, config: config, files: newFileTable(), http: newHTTPDriver(config, recorder), goClient: goClient}, nil
+	recorder := history.NewRecorder()
+	w := &Workload{Recorder: recorder, config: config, files: newFileTable(), bulk: newBulkTable(config.BulkRate), http: newHTTPDriver(config, recorder)}
+	for range 1 + config.BulkRate/maxBulkRatePerClient {
+		goClient, err := newGoClientDriver(config, recorder)
+		if err != nil {
+			return nil, errors.Join(err, w.Close())
+		}
+		w.goClients = append(w.goClients, goClient)
+	}
+	return w, nil
 }
 
 // Close releases the workload's connections.
-func (w *Workload) Close() error {
+func (w *Workload) Close() (err error) {
 	w.http.client.CloseIdleConnections()
-	return w.goClient.close()
+	for _, goClient := range w.goClients {
+		err = errors.Join(err, goClient.close())
+	}
+	return err
 }
 
 // Run starts scenarios until ctx ends, and then waits for those in progress.
@@ -94,19 +116,38 @@ func (w *Workload) Run(ctx context.Context) {
 	if w.config.AdminBinary != "" {
 		running.Go(func() { w.runOperators(ctx) })
 	}
-	slots := make(chan struct{}, maxRunningScenarios)
-	limiter := rate.NewLimiter(rate.Limit(w.config.Rate), 1+w.config.Rate/100)
-	for limiter.Wait(ctx) == nil {
-		slots <- struct{}{}
-		running.Go(func() {
-			defer func() { <-slots }()
-			w.newScenario().runRandomScenario()
-		})
+	running.Go(func() { w.runOpenLoop(ctx, w.config.Rate, (*scenario).runRandomScenario) })
+	if w.config.BulkRate > 0 {
+		w.runOpenLoop(ctx, w.config.BulkRate, (*scenario).replaceBulkFile)
+		for _, packed := range w.bulk.takeLiveFiles() {
+			w.files.addFile(packed.unpack())
+		}
+	}
+}
+
+// runOpenLoop starts rate scenarios a second until ctx ends, and waits for them.
+func (w *Workload) runOpenLoop(ctx context.Context, rate int, run func(*scenario)) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	slots := make(chan struct{}, max(maxRunningScenarios, rate))
+	for nextStart := time.Now(); ctx.Err() == nil; time.Sleep(max(startInterval, time.Until(nextStart))) {
+		now := time.Now()
+		if earliestStart := now.Add(-maxStartDelay); nextStart.Before(earliestStart) {
+			nextStart = earliestStart
+		}
+		for ; nextStart.Before(now); nextStart = nextStart.Add(time.Second / time.Duration(rate)) {
+			slots <- struct{}{}
+			running.Go(func() {
+				defer func() { <-slots }()
+				run(w.newScenario())
+			})
+		}
 	}
 }
 
 func (w *Workload) newScenario() *scenario {
-	return &scenario{Workload: w, random: rand.New(rand.NewPCG(w.config.Seed, w.scenarioCount.Add(1)))}
+	random := rand.New(rand.NewPCG(w.config.Seed, w.scenarioCount.Add(1)))
+	return &scenario{Workload: w, random: random, goClient: w.goClients[random.IntN(len(w.goClients))]}
 }
 
 // GetLiveBytes returns the size of the files that may be saved and are not
