@@ -44,6 +44,8 @@ const (
 type Config struct {
 	NodeIndex, NodeCount int
 	Policy               scheduler.Config
+	// ListRequestedRacks, unless nil, returns the racks that this node's assigns have named recently.
+	ListRequestedRacks func() []string
 }
 
 // Log is the part of *replog.Log that a controller uses.
@@ -159,7 +161,11 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	c.settings = settings
 	planner := c.newPlanner()
 	c.outOfSpace.Store(planner.IsOutOfSpace())
-	creations := planner.PlanCreations(c.predictDemand())
+	var racks []string
+	if c.config.ListRequestedRacks != nil {
+		racks = c.config.ListRequestedRacks()
+	}
+	creations := planner.PlanCreations(c.predictDemand(), racks...)
 	c.enqueueEvacuations(planner)
 	changes, completeReplicas := c.planVolumes(planner, now)
 	balanced := false

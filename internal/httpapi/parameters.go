@@ -60,9 +60,10 @@ func ParseQuery(r *http.Request) (url.Values, error) {
 }
 
 // ParseForm is ParseQuery for endpoints, such as assign, that also take parameters from a form-encoded body.
-func ParseForm(r *http.Request) (url.Values, error) {
+// It does not refuse honoredNames.
+func ParseForm(r *http.Request, honoredNames ...string) (url.Values, error) {
 	if r.Method != http.MethodPost || r.ContentLength == 0 {
-		return ParseQuery(r)
+		return parseParameters(r.URL.RawQuery, honoredNames...)
 	}
 	mediaType, _, _ := strings.Cut(r.Header.Get("Content-Type"), ";")
 	if !strings.EqualFold(strings.TrimSpace(mediaType), "application/x-www-form-urlencoded") {
@@ -75,7 +76,7 @@ func ParseForm(r *http.Request) (url.Values, error) {
 	if len(form) > maxFormSize {
 		return nil, rpc.Errorf(rpc.TooLarge, "form exceeds the limit of %d bytes", maxFormSize)
 	}
-	return parseParameters(strings.TrimSpace(string(form)) + "&" + r.URL.RawQuery)
+	return parseParameters(strings.TrimSpace(string(form))+"&"+r.URL.RawQuery, honoredNames...)
 }
 
 // CheckBodyLength refuses an HTTP/1.0 upload without Content-Length, whose body the server reads as empty.
@@ -86,7 +87,7 @@ func CheckBodyLength(r *http.Request) error {
 	return nil
 }
 
-func parseParameters(encoded string) (url.Values, error) {
+func parseParameters(encoded string, honoredNames ...string) (url.Values, error) {
 	if encoded == "" {
 		return nil, nil
 	}
@@ -96,7 +97,7 @@ func parseParameters(encoded string) (url.Values, error) {
 	}
 	for name, values := range parameters {
 		parameter, isUnsupported := unsupportedParameters[name]
-		if !isUnsupported {
+		if !isUnsupported || slices.Contains(honoredNames, name) {
 			continue
 		}
 		for _, value := range values {

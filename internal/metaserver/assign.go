@@ -14,19 +14,26 @@ import (
 // maxIDsPerAssign is the most ids that one call returns.
 const maxIDsPerAssign = 4096
 
-// assign appends to runs between 1 and idCount new ids, and returns when they expire.
+// assignRequest asks for up to idCount batches of batchCount ids.
+type assignRequest struct {
+	idCount, batchCount uint32
+	// rack, unless empty, must have a replica of the volume.
+	rack string
+}
+
+// assign appends to runs between 1 and request.idCount new ids, and returns when they expire.
 //
 // The keys were granted long before, so uniqueness does not need the read round.
 // The round makes a node without a majority refuse, and keeps the locations current.
-func (s *Server) assign(ctx context.Context, runs []keypool.Run, idCount, batchCount uint32) ([]keypool.Run, time.Time, error) {
-	if batchCount > fileid.MaxBatchCount {
-		return nil, time.Time{}, rpc.Errorf(rpc.InvalidArgument, "count %d exceeds the limit of %d", batchCount, fileid.MaxBatchCount)
+func (s *Server) assign(ctx context.Context, runs []keypool.Run, request assignRequest) ([]keypool.Run, time.Time, error) {
+	if request.batchCount > fileid.MaxBatchCount {
+		return nil, time.Time{}, rpc.Errorf(rpc.InvalidArgument, "count %d exceeds the limit of %d", request.batchCount, fileid.MaxBatchCount)
 	}
 	read, err := s.runReadRound(ctx)
 	if err != nil {
 		return nil, time.Time{}, err
 	}
-	runs, err = read.takeCurrentKeys(ctx, runs, idCount, batchCount)
+	runs, err = read.takeCurrentKeys(ctx, runs, request)
 	if err != nil {
 		return nil, time.Time{}, err
 	}
@@ -39,32 +46,41 @@ func (s *Server) assign(ctx context.Context, runs []keypool.Run, idCount, batchC
 }
 
 // takeCurrentKeys returns no locations that predate an acknowledged move.
-func (r linearizableRead) takeCurrentKeys(ctx context.Context, runs []keypool.Run, idCount, batchCount uint32) ([]keypool.Run, error) {
-	runs, err := r.server.takeKeys(ctx, r.deadline, runs, idCount, batchCount)
-	if !slices.ContainsFunc(runs, func(run keypool.Run) bool { return r.mayChangeReplicas(run.Volume) }) {
+func (r linearizableRead) takeCurrentKeys(ctx context.Context, runs []keypool.Run, request assignRequest) ([]keypool.Run, error) {
+	runs, err := r.server.takeKeys(ctx, r.deadline, runs, request)
+	// The first server of a rack may have registered in a slot that is not applied yet.
+	isRackUnknown := rpc.CodeOf(err) == rpc.InvalidArgument
+	if !isRackUnknown && !slices.ContainsFunc(runs, func(run keypool.Run) bool { return r.mayChangeReplicas(run.Volume) }) {
 		return runs, err
 	}
 	if err := r.waitForAll(ctx); err != nil {
 		return nil, err
 	}
 	// The pool skips a volume whose epoch has changed.
-	return r.server.takeKeys(ctx, r.deadline, runs[:0], idCount, batchCount)
+	return r.server.takeKeys(ctx, r.deadline, runs[:0], request)
 }
 
-func (s *Server) takeKeys(ctx context.Context, deadline time.Time, runs []keypool.Run, idCount, batchCount uint32) ([]keypool.Run, error) {
-	if runs = s.keys.Take(runs, idCount, batchCount); len(runs) > 0 {
+func (s *Server) takeKeys(ctx context.Context, deadline time.Time, runs []keypool.Run, request assignRequest) ([]keypool.Run, error) {
+	pool, err := s.keys.GetPool(request.rack)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "rack %.64q: %w", request.rack, err)
+	}
+	if runs = pool.Take(runs, request.idCount, request.batchCount); len(runs) > 0 {
 		return runs, nil
 	}
 	s.metrics.assignWaits.Inc()
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	for s.keys.Wait(ctx) == nil {
-		if runs = s.keys.Take(runs, idCount, batchCount); len(runs) > 0 {
+	for pool.Wait(ctx) == nil {
+		if runs = pool.Take(runs, request.idCount, request.batchCount); len(runs) > 0 {
 			return runs, nil
 		}
-		if s.controller.IsOutOfSpace() && !s.keys.HasUsableVolume() {
+		if s.controller.IsOutOfSpace() && !pool.HasUsableVolume() {
 			return nil, rpc.Errorf(rpc.NoSpace, "no space: fewer than three volume servers have room for a new volume")
 		}
+	}
+	if request.rack != "" {
+		return nil, rpc.Errorf(rpc.Unavailable, "no volume with a replica in rack %q is writable", request.rack)
 	}
 	return nil, rpc.Errorf(rpc.Unavailable, "no volume is writable yet")
 }
@@ -73,7 +89,7 @@ func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignReques
 	batchCount := max(1, request.BatchCount)
 	// Large batches get fewer ids, so that one call cannot empty the pool.
 	idCount := max(1, min(request.IdCount, maxIDsPerAssign/batchCount))
-	runs, expiresAt, err := s.assign(ctx, nil, idCount, batchCount)
+	runs, expiresAt, err := s.assign(ctx, nil, assignRequest{idCount, batchCount, request.Rack})
 	if err != nil {
 		return nil, err
 	}

@@ -78,7 +78,7 @@ func startTestCluster(t *testing.T, serverCount int) *testCluster {
 		c.servers = append(c.servers, c.startVolumeServer(index))
 	}
 	for _, node := range c.nodes {
-		c.waitUntil("the node has keys", func() bool { return serverCount < metadata.ReplicaCount || node.keys.CountKeys() > 0 })
+		c.waitUntil("the node has keys", func() bool { return serverCount < metadata.ReplicaCount || node.keys.Unconstrained.CountKeys() > 0 })
 	}
 	return c
 }

@@ -25,9 +25,9 @@ type assignment struct {
 	expiresAt time.Time
 }
 
-func (s *Server) assignOne(ctx context.Context, batchCount uint32) (assignment, error) {
+func (s *Server) assignOne(ctx context.Context, batchCount uint32, rack string) (assignment, error) {
 	var buffer [1]keypool.Run
-	runs, expiresAt, err := s.assign(ctx, buffer[:0], 1, batchCount)
+	runs, expiresAt, err := s.assign(ctx, buffer[:0], assignRequest{1, batchCount, rack})
 	if err != nil {
 		return assignment{}, err
 	}
@@ -39,7 +39,7 @@ func (s *Server) assignOne(ctx context.Context, batchCount uint32) (assignment, 
 }
 
 func (s *Server) assignForSubmit(ctx context.Context) (httpapi.Assignment, error) {
-	assigned, err := s.assignOne(ctx, 1)
+	assigned, err := s.assignOne(ctx, 1, "")
 	if err != nil {
 		return httpapi.Assignment{}, err
 	}
@@ -55,7 +55,7 @@ func (s *Server) serveHTTPAssign(w http.ResponseWriter, r *http.Request) error {
 	if err := s.environment.Auth.Authorize(r, auth.ScopeAPI); err != nil {
 		return err
 	}
-	parameters, err := httpapi.ParseForm(r)
+	parameters, err := httpapi.ParseForm(r, "rack")
 	if err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func (s *Server) serveHTTPAssign(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	assigned, err := s.assignOne(r.Context(), batchCount)
+	assigned, err := s.assignOne(r.Context(), batchCount, parameters.Get("rack"))
 	if err != nil {
 		return err
 	}

@@ -33,5 +33,5 @@ func (s *Server) registerMetrics() {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "smalti_metadata_prefetched_keys", Help: "Granted keys that this node can assign without an ordered command.",
-	}, func() float64 { return float64(s.keys.CountKeys()) })
+	}, func() float64 { return float64(s.keys.Unconstrained.CountKeys()) })
 }

@@ -23,7 +23,7 @@ func TestAssignDoesNotReturnAVolumeWithAnUnappliedMove(t *testing.T) {
 		round.Conflicts = append(round.Conflicts, replog.Conflict{Key: metadata.VolumeConflictKey(id), Slot: slot})
 	}
 	read := linearizableRead{node.Server, round, time.Now().Add(requestTimeout)}
-	_, err := read.takeCurrentKeys(t.Context(), nil, 1, 1)
+	_, err := read.takeCurrentKeys(t.Context(), nil, assignRequest{idCount: 1, batchCount: 1})
 	require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
 	require.ErrorContains(t, err, "pending slots")
 }

@@ -37,7 +37,7 @@ type Server struct {
 	log        *replog.Log
 	feed       *changefeed.Feed
 	liveness   *liveness.Tracker
-	keys       *keypool.Pool
+	keys       *keypool.Set
 	controller *controller.Controller
 
 	// commitTemplate has the class of commit proposals.
@@ -73,14 +73,14 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	if s.log, err = replog.Open(logConfig, s.feed); err != nil {
 		return nil, fmt.Errorf("open the log in %s: %w", config.Directory, err)
 	}
-	controllerConfig := controller.Config{NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy}
-	if s.controller, err = controller.New(controllerConfig, s.state, s.log, s.liveness.IsReachable, environment); err != nil {
-		return nil, err
-	}
-	s.keys = keypool.New(keypool.Config{
+	s.keys = keypool.NewSet(keypool.Config{
 		State: s.state, Log: s.log, IsReachable: s.liveness.IsReachable,
 		EncodeLocations: encodeLocations, NodeCount: len(config.Addresses),
 	})
+	controllerConfig := controller.Config{NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy, ListRequestedRacks: s.keys.ListRacks}
+	if s.controller, err = controller.New(controllerConfig, s.state, s.log, s.liveness.IsReachable, environment); err != nil {
+		return nil, err
+	}
 	s.submitHandler = &httpapi.SubmitHandler{Auth: environment.Auth, Client: environment.HTTP, Assign: s.assignForSubmit}
 	s.registerMetrics()
 	s.registerProcedures()

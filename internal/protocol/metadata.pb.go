@@ -186,9 +186,11 @@ func (x *Location) GetPublicAddress() string {
 
 // AssignRequest asks for id_count file ids, each of which covers batch_count keys.
 type AssignRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IdCount       uint32                 `protobuf:"varint,1,opt,name=id_count,json=idCount,proto3" json:"id_count,omitempty"`
-	BatchCount    uint32                 `protobuf:"varint,2,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IdCount    uint32                 `protobuf:"varint,1,opt,name=id_count,json=idCount,proto3" json:"id_count,omitempty"`
+	BatchCount uint32                 `protobuf:"varint,2,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
+	// Unless empty, the volumes have a replica in this rack, which is listed first.
+	Rack          string `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +237,13 @@ func (x *AssignRequest) GetBatchCount() uint32 {
 		return x.BatchCount
 	}
 	return 0
+}
+
+func (x *AssignRequest) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
 }
 
 // AssignResponse holds between 1 and id_count ids.
@@ -2142,11 +2151,12 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	" internal/protocol/metadata.proto\x12\x0fsmalti.protocol\"K\n" +
 	"\bLocation\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
-	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\"K\n" +
+	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\"_\n" +
 	"\rAssignRequest\x12\x19\n" +
 	"\bid_count\x18\x01 \x01(\rR\aidCount\x12\x1f\n" +
 	"\vbatch_count\x18\x02 \x01(\rR\n" +
-	"batchCount\"j\n" +
+	"batchCount\x12\x12\n" +
+	"\x04rack\x18\x03 \x01(\tR\x04rack\"j\n" +
 	"\x0eAssignResponse\x120\n" +
 	"\x04runs\x18\x01 \x03(\v2\x1c.smalti.protocol.AssignedRunR\x04runs\x12&\n" +
 	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\"\xa7\x01\n" +

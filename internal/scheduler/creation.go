@@ -38,8 +38,8 @@ func (p *Planner) isFull(status metadata.VolumeStatus) bool {
 //
 // Nearly every disk gets one writable volume, disjoint from those of the other
 // disks if possible, so that uploads can use the whole cluster. Only volumes that
-// fill quickly make it more than that.
-func (p *Planner) PlanCreations(spareCount int) *metadata.CreateVolumes {
+// fill quickly make it more than that. Each of requiredRacks gets at least one.
+func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metadata.CreateVolumes {
 	targetCount := minWritableCount + spareCount
 	var healthyCount, usableCount int
 	for _, status := range p.writable {
@@ -53,7 +53,11 @@ func (p *Planner) PlanCreations(spareCount int) *metadata.CreateVolumes {
 	}
 	command := &metadata.CreateVolumes{ExpectedNextVolume: p.nextVolume}
 	for len(command.Volumes) < min(maxCreationsPerRound, maxWritableCount-len(p.writable)) {
-		if disks := p.chooseDisjointCopyset(); disks != nil {
+		disks := p.chooseDisjointCopyset()
+		for ; disks == nil && len(requiredRacks) > 0; requiredRacks = requiredRacks[1:] {
+			disks = p.chooseRackCopyset(requiredRacks[0])
+		}
+		if disks != nil {
 			healthyCount++
 			usableCount++
 			command.Volumes = append(command.Volumes, reserveVolume(disks))
@@ -62,7 +66,7 @@ func (p *Planner) PlanCreations(spareCount int) *metadata.CreateVolumes {
 		if healthyCount >= targetCount && !p.hasTooManyIdleDisks(func(d *disk) bool { return d.writableCount == 0 }) {
 			break
 		}
-		disks := p.chooseCopyset(nil, Reachable)
+		disks = p.chooseCopyset(nil, Reachable)
 		if len(disks) == metadata.ReplicaCount {
 			if healthyCount >= targetCount && disks[0].writableCount > 0 {
 				break
@@ -116,6 +120,23 @@ func (p *Planner) chooseDisjointCopyset() []*disk {
 		return nil
 	}
 	return disks
+}
+
+// chooseRackCopyset returns a replica set with a disk in rack, or nil if there is
+// none or an available disk of that rack has a writable volume.
+func (p *Planner) chooseRackCopyset(rack string) []*disk {
+	isInRack := func(d *disk) bool { return d.server.Rack == rack && d.isAvailable() }
+	if slices.ContainsFunc(p.disks, func(d *disk) bool { return isInRack(d) && d.writableCount > 0 }) {
+		return nil
+	}
+	first := p.chooseDisk(p.disks, nil, func(d *disk) bool { return isInRack(d) && d.canTakeVolume() }, (*disk).getUtilization)
+	if first == nil {
+		return nil
+	}
+	if disks := p.chooseCopyset([]*disk{first}, Reachable); len(disks) == metadata.ReplicaCount {
+		return disks
+	}
+	return nil
 }
 
 func (p *Planner) hasTooManyIdleDisks(isIdle func(*disk) bool) bool {

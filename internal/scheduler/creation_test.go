@@ -58,6 +58,17 @@ func TestServersThatRegisterOneByOneGetDisjointCopysets(t *testing.T) {
 	}
 }
 
+func TestRequiredRackGetsAWritableVolume(t *testing.T) {
+	f := newFixture(t, 48)
+	f.createVolumes(0)
+	server := f.AddServer("new", "", diskSize)
+	f.createVolumes(0)
+	require.Zero(t, f.countReplicas(server), "an eighth of the disks may be idle")
+	require.Len(t, f.createVolumes(0, "unknown", "new"), 1)
+	require.Equal(t, 1, f.countReplicas(server))
+	require.Empty(t, f.createVolumes(0, "unknown", "new"))
+}
+
 func TestPoolGrowsWithDemand(t *testing.T) {
 	f := newFixture(t, 6)
 	f.config.VolumeSizeBytes = 300 << 10

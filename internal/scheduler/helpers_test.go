@@ -39,8 +39,8 @@ func (f *fixture) newPlanner() *Planner {
 }
 
 // createVolumes applies the planned creations, and returns the new volumes.
-func (f *fixture) createVolumes(spareCount int) []*metadata.Volume {
-	command := f.newPlanner().PlanCreations(spareCount)
+func (f *fixture) createVolumes(spareCount int, requiredRacks ...string) []*metadata.Volume {
+	command := f.newPlanner().PlanCreations(spareCount, requiredRacks...)
 	if command == nil {
 		return nil
 	}

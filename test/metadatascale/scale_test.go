@@ -29,6 +29,7 @@ var (
 	filesPerVolume = flag.Uint("files-per-volume", 13_334, "number of loaded files in each volume")
 	assignRate     = flag.Int("assign-rate", 200, "assign calls per second")
 	idsPerAssign   = flag.Uint("ids-per-assign", 1, "ids in each assign call and in its commit")
+	namesRack      = flag.Bool("rack", false, "constrain each assign to a random rack")
 	steadyDuration = flag.Duration("steady", 2*time.Second, "duration of the load without faults")
 	checkRate      = flag.Int("check-rate", 200, "bitmaps that a server reads per second after it has listed its volumes")
 	stormVariants  = flag.String("storm-variants", "digest,reconnect", "what the servers do in successive storms: reconnect, digest or restart")

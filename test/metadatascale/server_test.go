@@ -59,9 +59,11 @@ func newRegistration(server uint32) *protocol.RegisterRequest {
 	return &protocol.RegisterRequest{
 		// The .invalid domain never resolves, and metadata nodes do not dial volume servers.
 		Location: &protocol.Location{Address: fmt.Sprintf("volume-%d.invalid:9400", server)},
-		Rack:     fmt.Sprint("rack-", (server-1)%rackCount), ProcessId: []byte(rand.Text()), Disks: describeDisks(server),
+		Rack:     getRack(server), ProcessId: []byte(rand.Text()), Disks: describeDisks(server),
 	}
 }
+
+func getRack(server uint32) string { return fmt.Sprint("rack-", (server-1)%rackCount) }
 
 func describeDisks(server uint32) []*protocol.DiskStatus {
 	return []*protocol.DiskStatus{{Disk: uint64(server), CapacityBytes: diskSizeBytes, FreeBytes: diskSizeBytes / 2}}

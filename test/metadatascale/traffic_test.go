@@ -153,7 +153,11 @@ func (d *deployment) startTraffic(assignCallsPerSecond int, idsPerAssign uint32)
 }
 
 func (t *traffic) upload(group *rpc.Group, scheduled time.Time) {
-	response, err := call(context.Background(), group, protocol.Assign, &protocol.AssignRequest{IdCount: t.idsPerAssign})
+	request := &protocol.AssignRequest{IdCount: t.idsPerAssign}
+	if *namesRack {
+		request.Rack = getRack(1 + rand.Uint32N(rackCount))
+	}
+	response, err := call(context.Background(), group, protocol.Assign, request)
 	if t.assigns.record(scheduled, err); err != nil {
 		return
 	}

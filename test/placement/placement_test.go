@@ -4,7 +4,10 @@ package placement
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
+	"net/http"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -96,4 +99,33 @@ func TestDrainAndRebalanceUnderLoad(t *testing.T) {
 	c.RunCommand("admin", "rebalance")
 	require.Greater(t, countReplicas(t, c, server), countReplicas(t, c, c.VolumeServers[1])/2)
 	run.Finish()
+}
+
+func TestAssignHonorsARack(t *testing.T) {
+	const rackCount = 4
+	c := cluster.Start(t, cluster.Options{VolumeServerCount: 2 * rackCount, ExtraArguments: []string{"--racks", strconv.Itoa(rackCount)}})
+	assign := func(node *cluster.Node, rack string) (status int, reply struct{ URL, Error string }) {
+		response, err := http.Get(node.URL("/dir/assign?rack=" + rack))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.NoError(t, json.NewDecoder(response.Body).Decode(&reply))
+		return response.StatusCode, reply
+	}
+	for _, node := range c.MetadataNodes {
+		for index := range rackCount {
+			addresses := []string{c.VolumeServers[index].Address, c.VolumeServers[index+rackCount].Address}
+			cluster.WaitUntil(t, waitTimeout, "the rack has a volume", func() bool {
+				status, _ := assign(node, fmt.Sprint("rack-", index))
+				return status != http.StatusServiceUnavailable
+			})
+			for range 20 {
+				status, reply := assign(node, fmt.Sprint("rack-", index))
+				require.Equal(t, http.StatusOK, status, reply.Error)
+				require.Contains(t, addresses, reply.URL)
+			}
+		}
+		status, reply := assign(node, "absent")
+		require.Equal(t, http.StatusBadRequest, status)
+		require.Contains(t, reply.Error, `rack "absent"`)
+	}
 }

@@ -51,6 +51,9 @@ func (p *Pool) listCandidates() (usable []candidate, commitCount int) {
 	candidates := make([]candidate, 0, len(volumes))
 	var sizeBytes, fileCount uint64
 	for _, volume := range volumes {
+		if !slices.ContainsFunc(volume.Replicas, p.isInRack) {
+			continue
+		}
 		if status, found := state.GetVolumeStatus(volume.ID); found && status.State == metadata.Writable {
 			candidates = append(candidates, candidate{VolumeStatus: status})
 			sizeBytes += status.SizeBytes()
@@ -68,6 +71,10 @@ func (p *Pool) listCandidates() (usable []candidate, commitCount int) {
 	p.demoteExhaustedCandidates(usable)
 	slices.SortStableFunc(usable, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
 	return usable, commitCount
+}
+
+func (p *Pool) isInRack(replica metadata.Replica) bool {
+	return p.rack == "" || p.config.State.Server(replica.Server).Rack == p.rack
 }
 
 // demoteExhaustedCandidates keeps a volume for which this pool has and can get no
@@ -138,19 +145,22 @@ func (p *Pool) updateTarget(previous *Target, c *candidate) *Target {
 	if previous != nil && previous.epoch == c.Epoch && previous.available == c.available {
 		return previous
 	}
-	var available, unavailable []*protocol.Location
+	var coordinators, others, unavailable []*protocol.Location
 	for offset := range c.Replicas {
 		// The rotation by volume id spreads the coordinators over the servers.
 		index := (int(c.ID) + offset) % len(c.Replicas)
-		if location := p.config.State.Server(c.Replicas[index].Server).Location; c.available&(1<<index) != 0 {
-			available = append(available, location)
-		} else {
+		switch location := p.config.State.Server(c.Replicas[index].Server).Location; {
+		case c.available&(1<<index) == 0:
 			unavailable = append(unavailable, location)
+		case p.isInRack(c.Replicas[index]):
+			coordinators = append(coordinators, location)
+		default:
+			others = append(others, location)
 		}
 	}
 	target := &Target{Volume: c.ID, Signer: fileid.NewSigner(c.ID, c.Secret[:]), epoch: c.Epoch, available: c.available}
-	for first := range max(1, len(available)) {
-		locations := slices.Concat(available[first:], available[:first], unavailable)
+	for first := range max(1, len(coordinators)) {
+		locations := slices.Concat(coordinators[first:], coordinators[:first], others, unavailable)
 		target.routes = append(target.routes, Route{locations, p.config.EncodeLocations(locations)})
 	}
 	return target

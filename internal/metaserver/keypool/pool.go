@@ -40,10 +40,12 @@ type Config struct {
 
 // Pool holds the granted keys of one process. It is safe for concurrent use.
 type Pool struct {
-	config           Config
+	config Config
+	// rack, unless empty, has a replica of each volume, and that replica coordinates.
+	rack             string
 	refreshRequested async.Signal
 	grants           chan []metadata.KeyRange
-	// Only Run uses the next three fields.
+	// Only run uses the next three fields.
 	history      history
 	demand       demand
 	grantPending bool
@@ -80,10 +82,9 @@ type Run struct {
 	FirstKey, IDCount uint32
 }
 
-// New returns an empty pool.
-func New(config Config) *Pool {
+func newPool(config Config, rack string) *Pool {
 	return &Pool{
-		config: config, refreshRequested: async.NewSignal(), grants: make(chan []metadata.KeyRange, 1),
+		config: config, rack: rack, refreshRequested: async.NewSignal(), grants: make(chan []metadata.KeyRange, 1),
 		demand: newDemand(), holdings: make(map[uint32]*holding), refreshed: make(chan struct{}),
 	}
 }

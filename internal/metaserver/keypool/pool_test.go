@@ -2,6 +2,7 @@ package keypool
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -18,6 +19,7 @@ import (
 
 const (
 	testServerCount = 12
+	testRackCount   = 6
 	testFileSize    = 4 << 10
 	testNodeCount   = 5
 )
@@ -26,6 +28,7 @@ const (
 type testCluster struct {
 	t *testing.T
 	*metadatatest.Cluster
+	sets  []*Set
 	pools []*Pool
 
 	mutex       sync.Mutex
@@ -43,21 +46,23 @@ func runWithCluster(t *testing.T, test func(c *testCluster)) {
 			t: t, Cluster: metadatatest.New(t), unreachable: map[uint32]bool{}, fullDisks: map[uint32]bool{},
 			assigned: map[uint64]bool{}, fileCounts: map[uint32]uint32{},
 		}
-		for range testServerCount {
-			c.AddServer("", "host", 1<<50)
+		for index := range testServerCount {
+			c.AddServer(fmt.Sprint("rack", index%testRackCount), "host", 1<<50)
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		var group sync.WaitGroup
 		defer group.Wait()
 		defer cancel()
 		for range testNodeCount {
-			pool := New(Config{
+			set := NewSet(Config{
 				State: c.State, Log: c, IsReachable: c.isReachable, NodeCount: testNodeCount,
 				EncodeLocations: func([]*protocol.Location) []byte { return nil },
 			})
-			c.pools = append(c.pools, pool)
-			group.Go(func() { _ = pool.Run(ctx) })
+			c.sets, c.pools = append(c.sets, set), append(c.pools, set.Unconstrained)
+			group.Go(func() { _ = set.Run(ctx) })
 		}
+		// The first refreshes must not race with the creation of volumes.
+		synctest.Wait()
 		test(c)
 	})
 }

@@ -21,15 +21,15 @@ const (
 	maxSpreadCount = 256
 )
 
-// Run keeps the pool filled until ctx ends.
-func (p *Pool) Run(ctx context.Context) error {
+// run keeps the pool filled until ctx ends.
+func (p *Pool) run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		var granted []metadata.KeyRange
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case granted = <-p.grants:
 			p.grantPending = false
 		case <-p.refreshRequested:
