@@ -87,21 +87,27 @@ var defaultLimits = limits{
 // timing holds the timer intervals, all derived from Config.RevocationTimeout.
 // None of them affects safety.
 type timing struct {
-	timeout    time.Duration // revocation, and the first retransmission
-	skipDelay  time.Duration // wait for a batch that a skip could travel with
-	step       time.Duration // between probes, ranks of revokers, and frontier jumps
-	maxRetry   time.Duration // longest interval between retransmissions or probes
-	maxBackoff time.Duration // longest wait before another Prepare
-	heartbeat  time.Duration // between the probes of an idle node
+	timeout      time.Duration // revocation, and the first retransmission
+	skipDelay    time.Duration // wait for a batch that a skip could travel with
+	busyInterval time.Duration // between the requests of a busy node, at most
+	hedgeDelay   time.Duration // before a busy node's read round goes to all peers
+	commitDelay  time.Duration // wait for a message that a busy node's commit could travel with
+	step         time.Duration // between probes, ranks of revokers, and frontier jumps
+	maxRetry     time.Duration // longest interval between retransmissions or probes
+	maxBackoff   time.Duration // longest wait before another Prepare
+	heartbeat    time.Duration // between the probes of an idle node
 }
 
 func newTiming(timeout time.Duration) timing {
 	return timing{
-		timeout:    timeout,
-		skipDelay:  timeout / 6,
-		step:       timeout / 3,
-		maxRetry:   8 * timeout,
-		maxBackoff: 16 * timeout,
-		heartbeat:  32 * timeout,
+		timeout:      timeout,
+		skipDelay:    timeout / 6,
+		busyInterval: timeout / 10,
+		hedgeDelay:   timeout / 15,
+		commitDelay:  timeout / 15,
+		step:         timeout / 3,
+		maxRetry:     8 * timeout,
+		maxBackoff:   16 * timeout,
+		heartbeat:    32 * timeout,
 	}
 }

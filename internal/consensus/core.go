@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -46,9 +45,11 @@ type Core struct {
 	rejoin        rejoinState
 	recovery      recoveryState
 	reads         []readRound
-	lastRequestID uint64 // starts at random, so that replies to an earlier process match nothing
+	readPeers     nodeSet       // the first majority to answer the last read round
+	idleAt        time.Duration // see countRequest
+	lastRequestID uint64        // starts at random, so that replies to an earlier process match nothing
 
-	outbox   [][]payload // by destination, this node included
+	outboxes []outbox // by destination, this node included
 	output   Output
 	counters Counters
 }
@@ -71,6 +72,9 @@ type lane struct {
 	leader      *leader // nil unless this node holds or seeks the lane
 	proxySkips  []proxySkip
 }
+
+// busyRequestCount requests beyond one in each timing.busyInterval make a node busy.
+const busyRequestCount = 16
 
 // noLimit is above every slot.
 const noLimit Slot = math.MaxUint64
@@ -97,7 +101,7 @@ func New(config Config) (*Core, error) {
 		applied:       config.SnapshotIndex,
 		probes:        probeState{nonce: random.Uint64(), reports: make([]report, config.NodeCount)},
 		lastRequestID: random.Uint64() >> 1,
-		outbox:        make([][]payload, config.NodeCount),
+		outboxes:      make([]outbox, config.NodeCount),
 	}
 	for owner := range NodeID(config.NodeCount) {
 		c.lanes = append(c.lanes, &lane{owner: owner, log: laneLog{stride: c.stride}})
@@ -220,16 +224,14 @@ func (c *Core) dispatchVoting(from NodeID, p payload) {
 	}
 }
 
-func (c *Core) send(to NodeID, p payload) { c.outbox[to] = append(c.outbox[to], p) }
-
-// broadcast sends p to every node outside excluded, this one included.
-func (c *Core) broadcast(p payload, excluded nodeSet) {
-	for node := range NodeID(c.stride) {
-		if !excluded.contains(node) {
-			c.send(node, p)
-		}
-	}
+// countRequest adds a proposal or a read round to a leaky bucket, which is empty at idleAt.
+func (c *Core) countRequest() {
+	c.idleAt = min(max(c.idleAt, c.now)+c.timing.busyInterval, c.now+2*busyRequestCount*c.timing.busyInterval)
 }
+
+// isBusy reports whether this node has so many requests that it should save messages, at
+// the cost of a short delay when a peer fails or the requests end.
+func (c *Core) isBusy() bool { return c.idleAt-c.now > busyRequestCount*c.timing.busyInterval }
 
 // isDue reports whether deadline has come, and otherwise schedules a wake-up.
 func (c *Core) isDue(deadline time.Duration) bool {
@@ -262,51 +264,13 @@ func (c *Core) TakeOutput() *Output {
 			}
 		}
 		c.runProbes()
-		if len(c.outbox[c.self]) == 0 {
+		if len(c.outboxes[c.self].payloads) == 0 {
 			break
 		}
 	}
 	c.runReads()
-	c.flushOutbox()
+	c.flushOutboxes()
 	c.output.AppliedIndex = c.applied
 	c.output.Snapshot, c.snapshotRequest = c.snapshotRequest, nil
 	return &c.output
-}
-
-// dispatchLoopback handles the payloads that this node has sent to itself,
-// including those that handling them adds.
-func (c *Core) dispatchLoopback() {
-	for index := 0; index < len(c.outbox[c.self]); index++ { //nolint:intrange // the queue grows
-		c.dispatch(c.self, c.outbox[c.self][index])
-	}
-	clear(c.outbox[c.self])
-	c.outbox[c.self] = c.outbox[c.self][:0]
-}
-
-// flushOutbox packs each peer's payloads into as few messages as fit. The header
-// is filled in now, so a vote carries all that its sender knew when it voted.
-func (c *Core) flushOutbox() {
-	const headerBytes = 1 << 10
-	var disks []DiskVersion
-	for to, payloads := range c.outbox {
-		for len(payloads) > 0 {
-			count, size := 1, headerBytes+estimateSize(payloads[0])
-			for ; count < len(payloads); count++ {
-				if size += estimateSize(payloads[count]); size > MaxMessageBytes {
-					break
-				}
-			}
-			if disks == nil {
-				disks = slices.Clone(c.disks)
-			}
-			c.output.Messages = append(c.output.Messages, Message{
-				From: c.self, To: NodeID(to),
-				window: c.window, frontier: c.frontier, awaited: c.awaited, disks: disks,
-				payloads: slices.Clone(payloads[:count]),
-			})
-			payloads = payloads[count:]
-		}
-		clear(c.outbox[to])
-		c.outbox[to] = c.outbox[to][:0]
-	}
 }

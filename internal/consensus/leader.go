@@ -181,8 +181,8 @@ func (c *Core) runLeader(lane *lane) {
 		return
 	}
 	if l.announcedEnd < l.chosenEnd {
+		c.announce(commit{l.ballot, l.chosenEnd, l.limit == noLimit && l.chosenEnd >= l.openStart}, l.announcedEnd)
 		l.announcedEnd = l.chosenEnd
-		c.broadcast(commit{l.ballot, l.chosenEnd, l.limit == noLimit && l.chosenEnd >= l.openStart}, 0)
 	}
 	if deferred := l.listDeferred(); len(deferred) > 0 && c.isDue(deferred[0].deferredUntil) {
 		c.sendDeferredSkips(l)

@@ -47,6 +47,7 @@ func (c *Core) Propose(batch *Batch, validatedIndex Slot) (Slot, error) {
 	c.proposeEntry(l, slot, batch)
 	c.requestSkips(slot, batch)
 	c.proposals = append(c.proposals, slot)
+	c.countRequest()
 	c.counters.Proposals++
 	return slot, nil
 }

@@ -130,7 +130,7 @@ func (c *Core) finishProxySkips(lane *lane) {
 		if skip.consentFirst == 0 || skip.voters.count() < c.majority || !isContiguous {
 			return false
 		}
-		c.broadcast(skipCommit{request.ballot, skip.consentFirst, request.last}, 0)
+		c.announce(skipCommit{request.ballot, skip.consentFirst, request.last}, skip.consentFirst)
 		c.counters.ProxySkips++
 		return true
 	})

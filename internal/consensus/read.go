@@ -11,9 +11,10 @@ import (
 // majority, so at least one reply has it. No disk is involved: reporting a
 // value that is not yet durable only makes a read wait for its slot.
 type readRound struct {
-	result   ReadResult
-	repliers nodeSet
-	retryAt  time.Duration
+	result    ReadResult
+	repliers  nodeSet
+	isThrifty bool // whether only Core.readPeers were asked
+	retryAt   time.Duration
 }
 
 // StartRead starts a read round, which is retried until it appears in
@@ -22,6 +23,7 @@ func (c *Core) StartRead() ReadID {
 	round := readRound{result: ReadResult{ID: ReadID(c.newRequestID())}}
 	round.repliers.add(c.self) // its own reply is computed last
 	c.reads = append(c.reads, round)
+	c.countRequest()
 	return round.result.ID
 }
 
@@ -42,17 +44,30 @@ func (c *Core) runReads() {
 			continue
 		}
 		if c.isDue(round.retryAt) {
-			if round.retryAt != 0 {
-				c.counters.Retransmissions++
-			}
-			c.broadcast(readRequest{round.result.ID, c.listFirstUnchosen()}, round.repliers)
-			round.retryAt = c.now + c.timing.timeout
-			c.wakeAt(round.retryAt)
+			c.sendReadRequests(&round)
 		}
 		remaining = append(remaining, round)
 	}
 	clear(c.reads[len(remaining):])
 	c.reads = remaining
+}
+
+// sendReadRequests starts or repeats round. A busy node first asks only the majority
+// that answered last, which halves the messages.
+func (c *Core) sendReadRequests(round *readRound) {
+	switch {
+	case round.isThrifty:
+		c.counters.HedgedReads++
+	case round.retryAt != 0:
+		c.counters.Retransmissions++
+	}
+	excluded, delay := round.repliers, c.timing.timeout
+	if round.isThrifty = round.retryAt == 0 && c.readPeers != 0 && c.isBusy(); round.isThrifty {
+		excluded, delay = excluded|^c.readPeers, c.timing.hedgeDelay
+	}
+	c.broadcast(readRequest{round.result.ID, c.listFirstUnchosen()}, excluded)
+	round.retryAt = c.now + delay
+	c.wakeAt(round.retryAt)
 }
 
 func (c *Core) handleReadRequest(from NodeID, request readRequest) {
@@ -94,6 +109,9 @@ func (c *Core) handleReadReply(from NodeID, reply readReply) {
 		if round := &c.reads[index]; round.result.ID == reply.id && !round.repliers.contains(from) {
 			round.repliers.add(from)
 			round.result.addReply(reply)
+			if round.repliers.count() == c.majority {
+				c.readPeers = round.repliers
+			}
 		}
 	}
 }

@@ -69,7 +69,7 @@ func (c *Core) discardVotes(node NodeID) {
 func (c *Core) startRecovery() {
 	c.enterPhase(PhaseRecovering)
 	c.writes.activeVotes, c.writes.nextVotes = nil, nil
-	clear(c.outbox)
+	clear(c.outboxes)
 	for _, lane := range c.lanes {
 		lane.leader, lane.proxySkips, lane.stall = nil, nil, stallTimer{}
 	}

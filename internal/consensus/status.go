@@ -56,6 +56,7 @@ type Counters struct {
 	LostProposals      uint64 // proposals whose slot chose another value
 	UnknownProposals   uint64 // proposals whose outcome a snapshot hid
 	Retransmissions    uint64 // timeouts of a Prepare, an Accept or a read round
+	HedgedReads        uint64 // read rounds that the first majority did not answer in time
 	FetchedEntries     uint64 // chosen entries copied from peers
 	SnapshotsInstalled uint64
 	RollbacksDetected  uint64 // times that a peer knew a newer version of this disk

@@ -89,6 +89,7 @@ func (c statusCollector) Collect(samples chan<- prometheus.Metric) {
 	emitCounter("timeouts", "Proposals, reads and waits that timed out.", status.Counters.Timeouts)
 	emitCounter("rejections", "Requests refused because a queue was full.", status.Counters.Rejections)
 	emitCounter("read_rounds", "Read rounds started.", status.Counters.ReadRounds)
+	emitCounter("hedged_read_rounds", "Read rounds that the nodes asked first did not answer in time.", core.Counters.HedgedReads)
 	emitCounter("revocations", "Takeovers of another node's lane.", core.Counters.Revocations)
 	emitCounter("rejoins", "Takeovers of this node's own lane.", core.Counters.Rejoins)
 	emitCounter("snapshots", "Snapshots written.", status.Counters.Snapshots)

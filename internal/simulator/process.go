@@ -155,6 +155,7 @@ func (p *process) collectCounters() {
 		"batches recovered by a takeover": core.RecoveredBatches,
 		"batches that lost their slot":    core.LostProposals,
 		"batches hidden by a snapshot":    core.UnknownProposals,
+		"read rounds hedged":              core.HedgedReads,
 		"entries fetched":                 core.FetchedEntries,
 		"snapshots installed":             core.SnapshotsInstalled,
 		"rollbacks detected":              core.RollbacksDetected,

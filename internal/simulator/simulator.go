@@ -102,7 +102,7 @@ func drawParameters(random *rand.Rand) parameters {
 		window:          uint64(nodeCount) * pick[uint64](random, 8, 20, 100),
 		networkDelay:    pick(random, 100*time.Microsecond, 500*time.Microsecond, 2*time.Millisecond),
 		diskLatency:     pick(random, 200*time.Microsecond, time.Millisecond, 5*time.Millisecond),
-		requestInterval: pick(random, time.Millisecond, 4*time.Millisecond, 10*time.Millisecond),
+		requestInterval: pick(random, 300*time.Microsecond, time.Millisecond, 4*time.Millisecond, 10*time.Millisecond),
 		limits: replog.Limits{
 			RevocationTimeout: pick(random, 6*time.Millisecond, 30*time.Millisecond, 30*time.Millisecond),
 			PipelineDepth:     pick(random, 1, 4),

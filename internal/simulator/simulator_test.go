@@ -29,7 +29,7 @@ var rarePaths = []string{
 	"batches hidden by a snapshot", "batches recovered by a takeover", "batches that lost their slot",
 	"commands proposed again", "commands repeated above a snapshot", "commits between a seal and its finality",
 	"corrupt disks detected", "disks recovered", "entries fetched", "lanes revoked",
-	"processes stopped by a disk error", "reads that waited for a conflict", "requests refused by a minority",
+	"processes stopped by a disk error", "read rounds hedged", "reads that waited for a conflict", "requests refused by a minority",
 	"rollbacks detected", "skips chosen by a proxy", "snapshots installed", "superseded votes discarded",
 }
 
