@@ -313,10 +313,7 @@ func TestScrubRepairsACorruptCopy(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.saveFiles(0, 128)
 		f.setState(protocol.VolumeState_VOLUME_STATE_SEALED)
-		segment, err := f.memory.OpenFile("/disk/1-3.1.data", 0)
-		require.NoError(t, err)
-		_, err = segment.WriteAt([]byte("corrupt"), 127*testFileSize+testFileSize-1)
-		require.NoError(t, err)
+		f.overwriteFile("/disk/1-3.1.data", 127*testFileSize+testFileSize-1)
 
 		f.isUnreachable.Store(true)
 		advanceTime(firstScrubDelay + time.Second)
@@ -329,5 +326,65 @@ func TestScrubRepairsACorruptCopy(t *testing.T) {
 		require.EqualValues(t, 1, f.fetchCount.Load())
 		require.InDelta(t, 1, testutil.ToFloat64(f.service.metrics.scrubErrors), 0)
 		require.Greater(t, testutil.ToFloat64(f.service.metrics.scrubPasses), 2.0)
+	})
+}
+
+func (f *fixture) overwriteFile(path string, offset int64) {
+	file, err := f.memory.OpenFile(path, 0)
+	require.NoError(f.t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte("corrupt"), offset)
+	require.NoError(f.t, err)
+}
+
+func TestRecordThatCompactionDropsIsRepaired(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.saveFiles(0, 10)
+		f.addKeys(&f.deleted, 5, 10)
+		f.setState(protocol.VolumeState_VOLUME_STATE_SEALED)
+		advanceTime(time.Second)
+		f.overwriteFile("/disk/1-3.1.data", 0)
+		f.grantCompaction(3)
+		advanceTime(time.Second)
+		require.EqualValues(t, 1, f.fetchCount.Load())
+		require.Equal(t, 5, f.store.GetStats().FileCount)
+	})
+}
+
+func TestScrubRebuildsACorruptIndexBlock(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.saveFiles(0, 100)
+		f.setState(protocol.VolumeState_VOLUME_STATE_SEALED)
+		advanceTime(time.Minute)
+		f.overwriteFile("/disk/1-3.index", 600)
+		f.overwriteFile("/disk/1-3.1.data", 0)
+		advanceTime(2 * minScrubPause)
+		require.EqualValues(t, 1, f.fetchCount.Load(), "only the file whose record is corrupt must be fetched")
+		for key := range uint32(100) {
+			_, err := f.store.Stat(key)
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestSealedReplicaKeepsNothingOfDeletedFiles(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.saveFiles(0, 10)
+		f.addKeys(&f.committed, 10, 100_000)
+		f.addKeys(&f.deleted, 1, 100_000)
+		f.grantCompaction(3)
+		advanceTime(time.Minute)
+		require.Zero(t, f.store.GetStats().GarbageBytes)
+
+		f.setState(protocol.VolumeState_VOLUME_STATE_SEALED)
+		advanceTime(time.Second)
+		require.Greater(t, f.store.GetStats().GarbageBytes, int64(300_000))
+		f.grantCompaction(3)
+		advanceTime(time.Second)
+		f.hasHint.Store(true)
+		f.changed <- struct{}{}
+		advanceTime(time.Minute)
+		require.Less(t, f.store.GetStats().SizeBytes, int64(testFileSize+2048))
+		require.Zero(t, f.store.GetStats().GarbageBytes)
 	})
 }

@@ -11,6 +11,7 @@ type metrics struct {
 	abandonedFiles     prometheus.Counter
 	scrubbedBytes      prometheus.Counter
 	scrubErrors        prometheus.Counter
+	scrubFailures      prometheus.Counter
 	scrubPasses        prometheus.Counter
 	compactions        prometheus.Counter
 	compactedBytes     prometheus.Counter
@@ -31,6 +32,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		abandonedFiles:     newCounter("smalti_maintenance_abandoned_files_total", "Copies discarded because their volume was sealed without them."),
 		scrubbedBytes:      newCounter("smalti_maintenance_scrubbed_bytes_total", "Content bytes verified by the scrub."),
 		scrubErrors:        newCounter("smalti_maintenance_scrub_errors_total", "Corrupt copies found by the scrub."),
+		scrubFailures:      newCounter("smalti_maintenance_scrub_failures_total", "Scrubs of a replica that ended early after an error."),
 		scrubPasses:        newCounter("smalti_maintenance_scrub_passes_total", "Completed scrubs of a whole disk."),
 		compactions:        newCounter("smalti_maintenance_compactions_total", "Completed compactions."),
 		compactedBytes:     newCounter("smalti_maintenance_compacted_bytes_total", "Bytes of live files that compaction has copied."),

@@ -61,6 +61,9 @@ func (s *Service) scheduleReconciliation(t *task, now time.Time) time.Time {
 	if t.replica.TakeRepairHint() {
 		r.request(r.lastEnd.Add(suspectInterval)) // in the past before the first run
 	}
+	if t.replica.Store().TakeLossHint() {
+		r.request(now)
+	}
 	if !r.sawSeal && isSealed(t.replica.Volume()) {
 		r.sawSeal = true
 		r.request(now)
@@ -205,7 +208,13 @@ func (s *Service) compare(ctx context.Context, t *task) (d difference, err error
 		d = difference{isSealed: isSealed(states.Volume), live: committed.Subtract(deleted), committedCount: committed.Count()}
 		d.absent, d.unheld = d.live.Subtract(stored), d.live.Subtract(stored.Intersect(states.Held))
 
-		if keys := slices.Collect(deleted.Subtract(tombstones).Keys()); len(keys) > 0 {
+		unmarked := deleted.Subtract(tombstones)
+		if d.isSealed {
+			// No upload can claim a key, so only a record needs a tombstone.
+			store.ReleaseTombstones()
+			unmarked = deleted.Intersect(stored)
+		}
+		if keys := slices.Collect(unmarked.Keys()); len(keys) > 0 {
 			if err := store.Delete(keys); err != nil {
 				return err
 			}

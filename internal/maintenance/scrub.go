@@ -28,7 +28,7 @@ func (s *Service) runScrubs(ctx context.Context, limits *diskLimits) {
 		start := time.Now()
 		for _, t := range s.listTasks(limits) {
 			if err := s.scrub(t); err != nil {
-				s.reportFailure(t, "scrub failed", err, func() {})
+				s.reportFailure(t, "scrub failed", err, s.metrics.scrubFailures.Inc)
 			}
 		}
 		if ctx.Err() == nil {
@@ -59,10 +59,7 @@ func (s *Service) scrub(t *task) error {
 	if err != nil {
 		return err
 	}
-	if stored.Count() != store.GetStats().FileCount {
-		// Damaged index entries are not listed. Reconciliation finds their files absent.
-		s.update(func() { r.request(time.Now()) })
-	}
+	s.update(func() {}) // the listing may have rebuilt index blocks, and left a loss hint
 	unthrottledBytes := fileCost
 	throttle := func(byteCount int) (err error) {
 		if unthrottledBytes += byteCount; unthrottledBytes >= scrubStepBytes {

@@ -223,6 +223,7 @@ func (b *batch) stageMove(q *request) error {
 	}
 	if q.header == nil {
 		b.changes[q.key] = change{previous: staged.previous, next: entry{state: stateLost}}
+		b.replica.hasLostFiles.Store(true)
 		return nil
 	}
 	return b.stageFile(q, staged, forMaintenance)

@@ -58,11 +58,29 @@ func (r *Replica) runScheduledCheckpoint() {
 func (r *Replica) checkpoint() error {
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
-	r.mutex.Lock()
-	if r.closed || len(r.recentEntries) == 0 && r.bytesSinceCheckpoint == 0 {
-		r.mutex.Unlock()
+	r.mutex.RLock()
+	isNeeded := !r.closed && (len(r.recentEntries) > 0 || r.bytesSinceCheckpoint > 0 || r.index.isDamaged)
+	r.mutex.RUnlock()
+	if !isNeeded {
 		return r.checkOpen()
 	}
+	return r.runCheckpoint(r.writeIndex)
+}
+
+// runCheckpoint passes the recent entries to write. If that finds an unreadable
+// block, it rebuilds the block and tries once more. It requires filesMutex.
+func (r *Replica) runCheckpoint(write func(map[uint32]entry, checkpoint) error) error {
+	err := r.tryCheckpoint(write)
+	if errors.Is(err, ErrCorrupt) {
+		if err = r.recountTotals(); err == nil { // its scan rebuilds the blocks
+			err = r.tryCheckpoint(write)
+		}
+	}
+	return err
+}
+
+func (r *Replica) tryCheckpoint(write func(map[uint32]entry, checkpoint) error) error {
+	r.mutex.Lock()
 	next := checkpoint{logLocation: r.logEnd, totals: r.totals}
 	r.checkpointEntries, r.recentEntries, r.bytesSinceCheckpoint = r.recentEntries, nil, 0
 	r.mutex.Unlock()
@@ -70,7 +88,7 @@ func (r *Replica) checkpoint() error {
 	// Tombstones and journaled records have not been synced in the log.
 	err := r.syncLog()
 	if err == nil {
-		err = r.writeIndex(r.checkpointEntries, next)
+		err = write(r.checkpointEntries, next)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -82,26 +100,17 @@ func (r *Replica) checkpoint() error {
 	return err
 }
 
-// writeIndex makes entries durable, and then advances the checkpoint. The name
-// of the index file need not be durable, because a missing index is rebuilt.
-func (r *Replica) writeIndex(entries map[uint32]entry, next checkpoint) error {
-	if err := r.writeEntries(entries); err != nil {
-		return err
+// saveCheckpoint is a checkpoint that no power loss undoes, for a caller that
+// then destroys records. On a full disk it does nothing.
+func (r *Replica) saveCheckpoint() error {
+	err := r.checkpoint()
+	if err == nil {
+		r.filesMutex.Lock()
+		defer r.filesMutex.Unlock()
+		err = r.index.sync()
 	}
-	if err := r.index.sync(); err != nil {
-		return err
-	}
-	next.entryCount = r.entryCount
-	return r.index.writeCheckpoint(next)
-}
-
-func (r *Replica) writeEntries(entries map[uint32]entry) error {
-	if err := r.index.create(); err != nil {
-		return err
-	}
-	entryCount, err := r.index.writeEntries(entries)
-	if entryCount > r.entryCount {
-		r.setEntryCount(entryCount)
+	if errors.Is(err, ErrNoSpace) {
+		return nil
 	}
 	return err
 }

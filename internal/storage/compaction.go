@@ -32,13 +32,8 @@ type compaction struct {
 	moveBytes int
 }
 
-type liveFile struct {
-	key   uint32
-	entry entry
-}
-
 // Compact frees the space of deleted and replaced files and abandoned uploads,
-// while the replica serves reads and appends. It creates no temporary file: if
+// while the replica serves reads and appends. If
 // it fails or the process crashes, every file is intact in its old or its new
 // location, and a later call does the rest.
 //
@@ -75,7 +70,7 @@ func (c *compaction) run(ctx context.Context) error {
 		return err
 	}
 	// The log alone would do, but start-up should not have to replay all of it.
-	if err := r.checkpoint(); err != nil && !errors.Is(err, ErrNoSpace) {
+	if err := r.saveCheckpoint(); err != nil {
 		return err
 	}
 	r.filesMutex.Lock()
@@ -83,7 +78,13 @@ func (c *compaction) run(ctx context.Context) error {
 	if err := r.checkOpen(); err != nil {
 		return err
 	}
-	return r.removeSegmentsBefore(c.firstSegment)
+	if err := r.removeSegmentsBefore(c.firstSegment); err != nil {
+		return err
+	}
+	if err := r.packIndex(); !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	return nil
 }
 
 // startSegment directs appends to an empty segment.
@@ -161,25 +162,28 @@ func (c *compaction) pace(ctx context.Context, byteCount int) error {
 
 func (c *compaction) isOld(at location) bool { return at != 0 && at.segment() < c.firstSegment }
 
-// listOldFiles returns the files that may depend on an old segment, in log order, and the tombstones.
-func (c *compaction) listOldFiles() (files []liveFile, tombstones []uint32, err error) {
+// listOldFiles returns the files that may depend on an old segment, in log order, and the tombstones to keep.
+func (c *compaction) listOldFiles() (files []keyedEntry, tombstones []uint32, err error) {
+	keepsTombstones := !c.replica.releasesTombstones.Load()
 	err = c.replica.scanEntries(func(key uint32, e entry) {
 		if e.state == stateDeleted {
-			tombstones = append(tombstones, key)
+			if keepsTombstones {
+				tombstones = append(tombstones, key)
+			}
 		} else if c.isOld(e.location) || e.chunkPageCount > 0 && e.location < c.chunksMovedAt {
-			files = append(files, liveFile{key, e})
+			files = append(files, keyedEntry{key, e})
 		}
 	})
-	slices.SortFunc(files, func(a, b liveFile) int { return cmp.Compare(a.entry.location, b.entry.location) })
+	slices.SortFunc(files, func(a, b keyedEntry) int { return cmp.Compare(a.location, b.location) })
 	return files, tombstones, err
 }
 
 // moveWhatFits moves at least one file or fails. It fills at most half of the
 // free space, or one file, so that uploads continue.
-func (c *compaction) moveWhatFits(ctx context.Context, files []liveFile) error {
+func (c *compaction) moveWhatFits(ctx context.Context, files []keyedEntry) error {
 	var neededBytes int64
 	for _, file := range files {
-		neededBytes += file.entry.getStoredBytes()
+		neededBytes += file.getStoredBytes()
 	}
 	space, err := c.measureSpace(2*neededBytes, files)
 	if err != nil {
@@ -188,7 +192,7 @@ func (c *compaction) moveWhatFits(ctx context.Context, files []liveFile) error {
 	defer c.discardMoves()
 	var movedBytes int64
 	for _, file := range files {
-		size := file.entry.getStoredBytes()
+		size := file.getStoredBytes()
 		if size > space.FreeBytes || movedBytes > 0 && movedBytes+size > space.FreeBytes/2 {
 			continue
 		}
@@ -205,7 +209,7 @@ func (c *compaction) moveWhatFits(ctx context.Context, files []liveFile) error {
 
 // measureSpace returns the free space. If that is below neededBytes, it first
 // frees the parts of the old segments that files do not refer to.
-func (c *compaction) measureSpace(neededBytes int64, files []liveFile) (Space, error) {
+func (c *compaction) measureSpace(neededBytes int64, files []keyedEntry) (Space, error) {
 	account := &c.replica.disk.space
 	space, err := account.measure(forMaintenance)
 	if err != nil || space.FreeBytes >= neededBytes {
@@ -219,9 +223,9 @@ func (c *compaction) measureSpace(neededBytes int64, files []liveFile) (Space, e
 
 // moveFile copies a file's bytes and checksums without verifying them, so a
 // corrupt block stays detectable and the other blocks stay readable.
-func (c *compaction) moveFile(ctx context.Context, file liveFile) error {
-	move := &request{operation: operationMove, key: file.key, source: file.entry.location}
-	rec, err := c.replica.readFileRecord(file.key, file.entry, int(file.entry.recordLength))
+func (c *compaction) moveFile(ctx context.Context, file keyedEntry) error {
+	move := &request{operation: operationMove, key: file.key, source: file.location}
+	rec, err := c.replica.readFileRecord(file.key, file.entry, int(file.recordLength))
 	c.records = append(c.records, rec)
 	if err != nil && !isUnrecoverable(err) {
 		return err
@@ -233,7 +237,7 @@ func (c *compaction) moveFile(ctx context.Context, file liveFile) error {
 		}
 	}
 	c.moves = append(c.moves, move)
-	if c.moveBytes += int(file.entry.recordLength); c.moveBytes >= moveBatchBytes || len(c.moves) >= moveBatchFileCount {
+	if c.moveBytes += int(file.recordLength); c.moveBytes >= moveBatchBytes || len(c.moves) >= moveBatchFileCount {
 		return c.commitMoves(ctx)
 	}
 	return nil

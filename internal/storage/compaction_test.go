@@ -60,7 +60,7 @@ func TestCompactionFreesDeletedFiles(t *testing.T) {
 		return nil
 	}))
 	require.GreaterOrEqual(t, throttledBytes, 200*2000)
-	require.Equal(t, Stats{SizeBytes: before.SizeBytes - before.GarbageBytes + 1000*entrySize, FileCount: 200}, r.GetStats())
+	require.Equal(t, Stats{SizeBytes: before.SizeBytes - before.GarbageBytes, FileCount: 200}, getLogStats(r))
 
 	require.NoError(t, r.Disk().Close())
 	require.Less(t, getUsedBytes(memory), int64(200*2000*1.1))

@@ -54,9 +54,6 @@ type Options struct {
 	DirectLargeFiles bool
 	Logger           *slog.Logger
 	Metrics          *Metrics
-	// OnFailure is called once, on its own goroutine, when a failed write or
-	// sync takes the disk out of service.
-	OnFailure func(*Disk, error)
 }
 
 // Disk is a directory of replicas, locked by this process. Its methods, and
@@ -102,7 +99,6 @@ func OpenDisk(options Options) (*Disk, error) {
 		replicas:        map[ReplicaID]*Replica{},
 	}
 	d.journal.disk = d
-	d.options.OnFailure = nil // a failure during recovery is returned instead
 	if err := d.load(); err != nil {
 		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
 			err = d.fail(err)
@@ -115,7 +111,6 @@ func OpenDisk(options Options) (*Disk, error) {
 		}
 		return nil, fmt.Errorf("open disk %s: %w", options.Directory, err)
 	}
-	d.options.OnFailure = options.OnFailure
 	for _, replica := range d.replicas {
 		replica.retryCheckpoint()
 	}
@@ -135,6 +130,12 @@ func (d *Disk) load() (err error) {
 		return err
 	}
 	names, err := system.ReadDir(directory)
+	if err == nil {
+		d.identity, err = loadIdentity(&d.options, names)
+	}
+	if err == nil {
+		names, err = system.ReadDir(directory) // the files may have been orphaned
+	}
 	if err != nil {
 		return err
 	}
@@ -142,10 +143,11 @@ func (d *Disk) load() (err error) {
 	for _, name := range names {
 		if id, segment, ok := parseFileName(name); ok {
 			segments[id] = append(segments[id], segment)
+		} else if strings.HasSuffix(name, indexSuffix+vfs.TemporarySuffix) {
+			if err := system.Remove(filepath.Join(directory, name)); err != nil {
+				return err
+			}
 		}
-	}
-	if d.identity, err = loadIdentity(&d.options, len(segments) > 0); err != nil {
-		return err
 	}
 	journaled, err := d.journal.readEntries()
 	if err != nil {
@@ -216,9 +218,6 @@ func (d *Disk) fail(cause error) error {
 	if d.failure.CompareAndSwap(nil, &err) {
 		d.options.Logger.Error("disk is out of service", "error", cause)
 		d.options.Metrics.failedDisks.Inc()
-		if d.options.OnFailure != nil {
-			go d.options.OnFailure(d, err)
-		}
 	}
 	return d.Err()
 }

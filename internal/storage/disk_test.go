@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"runtime"
 	"sync"
 	"syscall"
@@ -14,8 +15,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
+const identityPath, identityCopyPath = testDirectory + "/" + identityFileName, testDirectory + "/" + identityCopyName
+
 func TestOpenDiskChecksIdentity(t *testing.T) {
-	const identityPath, copyPath = testDirectory + "/" + identityFileName, testDirectory + "/" + identityCopyName
 	memory := vfs.NewMemory(1)
 	disk := openReplica(t, memory).Disk()
 	_, err := OpenDisk(makeOptions(memory))
@@ -27,42 +29,78 @@ func TestOpenDiskChecksIdentity(t *testing.T) {
 	_, err = OpenDisk(options)
 	require.ErrorContains(t, err, `belongs to cluster "test", not to "other"`)
 
-	for replacement, message := range map[[2]string]string{
-		{`"format_version":2`, `"format_version":3`}: "format version 3 is newer",
-		{`"format_version":2`, `"format_version":1`}: "format version 1 is older",
-		{`"salt":"`, `"salt":"-`}:                    "disk.json is invalid",
-		{`"test"`, `"tesu"`}:                         "disk.json is invalid",
-	} {
+	for version, message := range map[string]string{"3": "format version 3 is newer", "1": "format version 1 is older"} {
 		clone := memory.Clone()
-		damage := func(content []byte) []byte {
-			return bytes.Replace(content, []byte(replacement[0]), []byte(replacement[1]), 1)
+		for _, path := range []string{identityPath, identityCopyPath} {
+			editFile(t, clone, path, func([]byte) []byte { return []byte(`{"format_version":` + version + `}`) })
 		}
-		for _, path := range []string{identityPath, copyPath} { // each is restored from the other
-			editFile(t, clone, path, damage)
-			restored := openReplica(t, clone).Disk()
-			require.Equal(t, disk.ID(), restored.ID())
-			require.NoError(t, restored.Close())
-		}
-		editFile(t, clone, identityPath, damage)
-		editFile(t, clone, copyPath, damage)
 		_, err = OpenDisk(makeOptions(clone))
 		require.ErrorContains(t, err, message)
 	}
-	clone := memory.Clone()
-	require.NoError(t, clone.Remove(identityPath))
-	require.NoError(t, clone.Remove(copyPath))
-	_, err = OpenDisk(makeOptions(clone))
-	require.ErrorContains(t, err, "has replicas but no disk.json")
-
 	require.Equal(t, disk.ID(), openReplica(t, memory).Disk().ID())
 	require.NotEqual(t, disk.ID(), openReplica(t, vfs.NewMemory(1)).Disk().ID(), "a wiped disk is a new disk")
 }
 
+func TestDamagedIdentityIsRestored(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	r := openReplica(t, memory)
+	content := mustStore(t, r, 1, 100)
+	require.NoError(t, r.Disk().Close())
+	replace := func(original, replacement string) func(*vfs.Memory, string) {
+		return func(clone *vfs.Memory, path string) {
+			editFile(t, clone, path, func(text []byte) []byte { return bytes.Replace(text, []byte(original), []byte(replacement), 1) })
+		}
+	}
+	for _, damage := range []func(*vfs.Memory, string){
+		replace(`"format_version":2`, `"format_version":3`), replace(`"salt":"`, `"salt":"-`), replace(`"test"`, `"tesu"`),
+		func(clone *vfs.Memory, path string) { require.NoError(t, clone.Remove(path)) },
+	} {
+		clone := memory.Clone()
+		for _, paths := range [][]string{{identityPath}, {identityCopyPath}, {identityPath, identityCopyPath}} {
+			for _, path := range paths {
+				damage(clone, path)
+			}
+			options := makeOptions(clone)
+			options.ClusterID = "other"
+			_, err := OpenDisk(options)
+			require.ErrorContains(t, err, "the disk belongs to")
+
+			restored := openReplica(t, clone)
+			require.Equal(t, r.Disk().ID(), restored.Disk().ID())
+			require.NoError(t, errors.Join(checkFile(restored, 1, content), restored.Disk().Close()))
+		}
+	}
+}
+
+func TestDiskWithoutAnyIdentityStartsAsANewOne(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	r := openReplica(t, memory)
+	content := mustStore(t, r, 1, 100)
+	require.NoError(t, r.Disk().Close())
+	for _, path := range []string{identityPath, identityCopyPath, testIndexPath} {
+		editFile(t, memory, path, func(content []byte) []byte { return make([]byte, len(content)) })
+	}
+	states := []*vfs.Memory{memory.Clone()}
+	memory.SetHook(func(vfs.Operation, string) error {
+		states = append(states, crashClone(memory, vfs.TearUnsynced))
+		return nil
+	})
+	_, err := OpenDisk(makeOptions(memory))
+	require.NoError(t, err)
+	for _, state := range states {
+		disk, err := OpenDisk(makeOptions(state))
+		require.NoError(t, err)
+		require.NotEqual(t, r.Disk().ID(), disk.ID())
+		require.Empty(t, disk.ListReplicas())
+		orphan, err := vfs.ReadFile(state, testSegmentPath+orphanSuffix)
+		require.NoError(t, err)
+		require.True(t, bytes.Contains(orphan, content))
+	}
+}
+
 func TestFailedSyncTakesOnlyItsDiskOutOfService(t *testing.T) {
 	memory := vfs.NewMemory(1)
-	failures := make(chan error, 2)
 	options := makeOptions(memory)
-	options.OnFailure = func(_ *Disk, err error) { failures <- err }
 	failing := openReplicaWith(t, options)
 	options.Directory = "/other"
 	working := openReplicaWith(t, options)
@@ -80,7 +118,7 @@ func TestFailedSyncTakesOnlyItsDiskOutOfService(t *testing.T) {
 		_, err := failing.Append(Upload{Key: key}, []byte("never durable"))
 		require.ErrorIs(t, err, ErrDiskFailed)
 	}
-	require.ErrorIs(t, <-failures, syscall.EIO)
+	require.ErrorIs(t, failing.Disk().Err(), syscall.EIO)
 	requireReadError(t, failing, 1, ErrDiskFailed)
 	require.ErrorIs(t, failing.Disk().Close(), ErrDiskFailed)
 	require.Equal(t, 1, syncCount, "a failed sync must not be retried")
@@ -187,7 +225,7 @@ func measureHeap() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-func TestMemoryAndStartupDoNotGrowWithFiles(t *testing.T) {
+func TestMemoryAndStartupReadsAreUnderOneBytePerFile(t *testing.T) {
 	const fileCount = 200_000
 	system := &countingFS{FS: vfs.OS{}}
 	options := makeOptions(system)
@@ -201,7 +239,7 @@ func TestMemoryAndStartupDoNotGrowWithFiles(t *testing.T) {
 	require.NoError(t, r.Disk().Close())
 	system.readBytes.Store(0)
 	r = openReplicaWith(t, options)
-	require.Less(t, system.readBytes.Load(), int64(1024))
+	require.Less(t, system.readBytes.Load(), int64(fileCount/4), "more than the directory of the index")
 	require.Equal(t, fileCount, r.GetStats().FileCount)
 	require.NoError(t, checkFile(r, fileCount-1, makeContent(0, 16)))
 }

@@ -163,6 +163,18 @@ func (f *cachedFile) remove() error {
 	return nil
 }
 
+// getSize returns the length of the file, or 0 if it does not exist.
+func (f *cachedFile) getSize() (size int64, err error) {
+	err = f.use(func(file vfs.File) (err error) {
+		size, err = file.Size()
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return size, err
+}
+
 // readAt fills output. A missing file, a short file and an unreadable sector are ErrCorrupt.
 func (f *cachedFile) readAt(offset int64, output []byte) error {
 	count, err := f.readAvailable(offset, output)

@@ -136,3 +136,12 @@ func flipByte(t testing.TB, system vfs.FS, path string, pattern []byte, distance
 		return content
 	})
 }
+
+// getLogStats returns the statistics without the index, whose size depends on when it was written.
+func getLogStats(r *Replica) Stats {
+	r.filesMutex.Lock()
+	defer r.filesMutex.Unlock()
+	stats := r.GetStats()
+	stats.SizeBytes -= r.index.getSize()
+	return stats
+}

@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"syscall"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
@@ -19,7 +22,9 @@ const (
 	identityFileName = "disk.json"
 	// A second copy keeps one bad sector from costing the whole disk.
 	identityCopyName = "disk.copy.json"
-	lockFileName     = "lock"
+	// orphanSuffix is added to the files of a disk that has lost its identity.
+	orphanSuffix = ".orphan"
+	lockFileName = "lock"
 )
 
 // identity is written once, when a directory becomes a disk.
@@ -36,12 +41,20 @@ func (id identity) computeChecksum() uint32 {
 	return crc32.Checksum(fmt.Appendf(nil, "%d %s %d %d", id.FormatVersion, id.ClusterID, id.DiskID, id.Salt), castagnoli)
 }
 
-// loadIdentity reads the identity of a disk from either copy and restores the
-// other, or creates both if the disk has neither, and no replicas.
-func loadIdentity(options *Options, hasReplicas bool) (identity, error) {
+func (id identity) deriveSalt(replica ReplicaID) salt {
+	return salt(salt(id.Salt).hash(uint64(replica.Volume)<<32 | uint64(replica.Replica)))
+}
+
+// errUnknownIdentity means that no file of a directory says which disk it is.
+var errUnknownIdentity = errors.New("no intact copy of the disk's identity")
+
+// loadIdentity returns the identity of a directory with the given file names,
+// and restores its copies. If none is left, the directory becomes a new disk.
+func loadIdentity(options *Options, names []string) (identity, error) {
 	paths := []string{filepath.Join(options.Directory, identityFileName), filepath.Join(options.Directory, identityCopyName)}
 	id, err := readIdentity(options.FS, paths[0])
 	duplicate, duplicateErr := readIdentity(options.FS, paths[1])
+	isNew := false
 	switch {
 	case err == nil && duplicateErr == nil:
 		paths = nil
@@ -50,14 +63,13 @@ func loadIdentity(options *Options, hasReplicas bool) (identity, error) {
 	case duplicateErr == nil:
 		options.Logger.Warn("restoring the disk's identity from its copy", "error", err)
 		id, paths = duplicate, paths[:1]
-	case !errors.Is(err, fs.ErrNotExist):
-		return id, err
-	case !errors.Is(duplicateErr, fs.ErrNotExist):
-		return id, duplicateErr
-	case hasReplicas:
-		return id, fmt.Errorf("%w: the directory has replicas but no %s; empty it to use it as a new disk", ErrCorrupt, identityFileName)
 	default:
-		id = newIdentity(options.ClusterID)
+		if id, err = recoverIdentity(options, names, err, duplicateErr); errors.Is(err, errUnknownIdentity) {
+			id, isNew, err = newIdentity(options.ClusterID), true, orphanFiles(options, names)
+		}
+		if err != nil {
+			return id, err
+		}
 	}
 	switch {
 	case id.FormatVersion != formatVersion:
@@ -71,10 +83,74 @@ func loadIdentity(options *Options, hasReplicas bool) (identity, error) {
 			err = vfs.WriteFileAtomic(options.FS, path, append(encoded, '\n'))
 		}
 	}
-	if len(paths) == 1 && isOutOfSpace(err) {
-		return id, nil // a full disk must start, and has one good copy
+	if !isNew && isOutOfSpace(err) {
+		return id, nil // a full disk must start, and has a good copy
 	}
 	return id, err
+}
+
+// recoverIdentity finds the identity in the header of an index. copyErrors say why its own files are unusable.
+func recoverIdentity(options *Options, names []string, copyErrors ...error) (identity, error) {
+	failure := errUnknownIdentity
+	for _, err := range copyErrors {
+		if errors.Is(err, syscall.EIO) {
+			failure = err // the disk may be readable again later
+		} else if !errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
+			return identity{}, err
+		}
+	}
+	for _, name := range names {
+		replica, segment, ok := parseFileName(name)
+		if !ok || segment != 0 {
+			continue
+		}
+		h, err := readIndexHeader(options.FS, filepath.Join(options.Directory, name))
+		if err != nil {
+			failure = err
+		} else if id := h.getIdentity(); h.isValid(id.deriveSalt(replica)) {
+			if id.ClusterID = options.ClusterID; id.Checksum != id.computeChecksum() {
+				return id, fmt.Errorf("the disk belongs to another cluster than %q", options.ClusterID)
+			}
+			options.Logger.Warn("restoring the disk's identity from an index", "error", errors.Join(copyErrors...))
+			return id, nil
+		}
+	}
+	return identity{}, failure
+}
+
+// readIndexHeader pads a short file with zeros.
+func readIndexHeader(system vfs.FS, path string) (indexHeader, error) {
+	file, err := system.OpenFile(path, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	h := make(indexHeader, indexHeaderSize)
+	if _, err := file.ReadAt(h, 0); !errors.Is(err, io.EOF) {
+		return h, err
+	}
+	return h, nil
+}
+
+// orphanFiles durably renames the files of replicas. Without the salt, their
+// records cannot be verified, but they may be the last copies of their content.
+func orphanFiles(options *Options, names []string) error {
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, _, isReplicaFile := parseFileName(name)
+		return !isReplicaFile && name != journalFileName
+	})
+	if len(names) == 0 {
+		return nil
+	}
+	options.Logger.Error("the disk has lost its identity and starts as a new one; remove its old files once the cluster has repaired itself",
+		"pattern", "*"+orphanSuffix, "file_count", len(names))
+	for _, name := range names {
+		path := filepath.Join(options.Directory, name)
+		if err := options.FS.Rename(path, path+orphanSuffix); err != nil {
+			return err
+		}
+	}
+	return options.FS.SyncDir(options.Directory)
 }
 
 func readIdentity(system vfs.FS, path string) (id identity, err error) {
@@ -83,13 +159,15 @@ func readIdentity(system vfs.FS, path string) (id identity, err error) {
 		return id, err
 	}
 	err = json.Unmarshal(encoded, &id)
+	supported := id
+	supported.FormatVersion = formatVersion
 	switch {
 	case err == nil && id.Checksum == id.computeChecksum():
 		return id, nil
-	case id.FormatVersion > 0 && id.FormatVersion != formatVersion:
+	case id.FormatVersion > 0 && id.FormatVersion != formatVersion && id.Checksum != supported.computeChecksum():
 		return id, describeVersionMismatch(id.FormatVersion) // it may have another checksum
 	default:
-		return id, fmt.Errorf("%w: %s is invalid; empty the directory to use it as a new disk", ErrCorrupt, filepath.Base(path))
+		return id, fmt.Errorf("%w: %s is invalid", ErrCorrupt, filepath.Base(path))
 	}
 }
 

@@ -1,221 +1,234 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
-// The index file is a checkpoint followed by one entry per key. Neither
-// crosses a sector boundary. Integers are little-endian.
+// The index file is a B-tree of two levels: blocks (indexblock.go), and a
+// directory of their addresses, which is also in memory. Sector 0 is the header,
+// of 8-byte fields, and the directory is the end of the file.
 //
-//	checkpoint                        entry (all zeros for a free key)
-//	 0  salted hash of the rest (8)    0  location (8)
-//	 8  log location (8)               8  record length (22 bits)
-//	16  entry count (8)                   state (2 bits)
-//	24  live bytes (8)                    pages of chunks (24 bits)
-//	32  file count (8)                14  salted hash of the key and the rest (2)
-//	40  tombstone count (8)
+//	 0  salted hash of the rest   56  first sector of the directory
+//	 8  index version             64  block count
+//	16  log location              72  salted hash of the directory
+//	24  live bytes                80  disk id
+//	32  file count                88  salt of the disk
+//	40  tombstone count           96  checksum of the disk's identity
+//	48  key limit
+//
+// A block keeps its range of keys for life. A change that fits overwrites it,
+// which is atomic; otherwise new blocks and a new directory are appended. So an
+// earlier header stays valid, and its blocks are at worst ahead of its checkpoint.
 const (
-	checkpointSize = 48
-	entrySize      = 16
+	indexVersion     = 2
+	indexHeaderSize  = 104
+	blockAddressSize = 8
 
-	entriesPerScanRead = 4096
+	// sectorsPerTransfer bounds one read or write of consecutive blocks.
+	sectorsPerTransfer = 128
 )
-
-type entryState uint8
-
-const (
-	stateFree entryState = iota
-	stateStored
-	stateDeleted
-	// stateLost is a key whose entry or record header is unreadable.
-	stateLost
-)
-
-// entry is what a key holds.
-type entry struct {
-	location       location
-	recordLength   uint32
-	chunkPageCount uint32
-	state          entryState
-}
-
-func makeStoredEntry(h header, at location) entry {
-	return entry{at, uint32(h.recordLength()), uint32(computeChunkSpace(h.precedingLength()) / vfs.PageSize), stateStored}
-}
-
-// toTombstone keeps the location, from which Stat describes a deleted file.
-func (e entry) toTombstone() entry {
-	e.state = stateDeleted
-	return e
-}
-
-// getStoredBytes returns the length of the file's record and chunks.
-func (e entry) getStoredBytes() int64 {
-	return int64(e.recordLength) + int64(e.chunkPageCount)*vfs.PageSize
-}
-
-// checkStored returns the reason why the key has no readable file, if any.
-func (e entry) checkStored() error {
-	switch e.state {
-	case stateStored:
-		return nil
-	case stateFree:
-		return ErrNotFound
-	case stateDeleted:
-		return ErrDeleted
-	default:
-		return fmt.Errorf("%w: the index entry or record header is unreadable", ErrCorrupt)
-	}
-}
-
-func hashEntry(s salt, key uint32, encoded []byte) uint16 {
-	return uint16(xxh3.HashSeed(encoded[:entrySize-2], uint64(s)+uint64(key)))
-}
-
-func appendEntry(output []byte, s salt, key uint32, e entry) []byte {
-	start := len(output)
-	output = binary.LittleEndian.AppendUint64(output, uint64(e.location))
-	fields := uint64(e.recordLength) | uint64(e.state)<<22 | uint64(e.chunkPageCount)<<24
-	output = binary.LittleEndian.AppendUint64(output, fields)
-	binary.LittleEndian.PutUint16(output[start+14:], hashEntry(s, key, output[start:]))
-	return output
-}
-
-func decodeEntry(encoded []byte, s salt, key uint32) entry {
-	if [entrySize]byte(encoded) == [entrySize]byte{} {
-		return entry{}
-	}
-	if binary.LittleEndian.Uint16(encoded[14:]) != hashEntry(s, key, encoded) {
-		return entry{state: stateLost}
-	}
-	fields := binary.LittleEndian.Uint64(encoded[8:])
-	return entry{
-		location:       location(binary.LittleEndian.Uint64(encoded)),
-		recordLength:   uint32(fields & (1<<22 - 1)),
-		state:          entryState(fields >> 22 & 3),
-		chunkPageCount: uint32(fields >> 24 & (1<<24 - 1)),
-	}
-}
-
-// totals are sums over the entries of a replica.
-type totals struct {
-	liveBytes      int64
-	fileCount      int
-	tombstoneCount int
-}
-
-func (t *totals) replaceEntry(previous, next entry) {
-	t.addEntry(previous, -1)
-	t.addEntry(next, 1)
-}
-
-func (t *totals) addEntry(e entry, sign int) {
-	switch e.state {
-	case stateStored:
-		t.liveBytes += int64(sign) * e.getStoredBytes()
-		t.fileCount += sign
-	case stateDeleted:
-		t.tombstoneCount += sign
-	default:
-	}
-}
 
 // checkpoint states that the index reflects every record before logLocation.
 type checkpoint struct {
 	logLocation location
-	entryCount  int64
 	totals      totals
 }
 
-// indexFile reads and writes the index of one replica.
-type indexFile struct {
+// index is an immutable description of a replica's index file. A write returns a new one.
+type index struct {
 	*cachedFile
 	salt salt
+	// blocks are in key order, and the first has firstKey 0.
+	blocks []blockAddress
+	// keyLimit is above every key of the blocks.
+	keyLimit        uint32
+	directorySector uint32 // 0 while the file is empty
+	// isDamaged is set while the file has a sector that must not be used again.
+	isDamaged bool
 }
 
-func getEntryOffset(key int64) int64 { return checkpointSize + key*entrySize }
+func countSectors(length int) uint32 { return uint32((length + sectorSize - 1) / sectorSize) }
 
-// readCheckpoint returns false if the index is missing, truncated or has no valid checkpoint.
-func (x indexFile) readCheckpoint() (checkpoint, bool, error) {
-	var encoded [checkpointSize]byte
-	var size int64
-	err := x.use(func(file vfs.File) (err error) {
-		if _, err = file.ReadAt(encoded[:], 0); err == nil {
-			size, err = file.Size()
-		}
-		return err
-	})
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
-		return checkpoint{}, false, nil
-	}
-	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(encoded[index*8:]) }
-	c := checkpoint{location(getField(1)), int64(getField(2)), totals{int64(getField(3)), int(getField(4)), int(getField(5))}}
-	return c, getField(0) == xxh3.HashSeed(encoded[8:], uint64(x.salt)) && size >= getEntryOffset(c.entryCount), err
+func getSectorOffset(sector uint32) int64 { return int64(sector) * sectorSize }
+
+func (x *index) getEndSector() uint32 {
+	return x.directorySector + countSectors(len(x.blocks)*blockAddressSize)
 }
 
-// writeCheckpoint does not sync: if the write is lost, recovery starts from
-// the previous checkpoint. The entries must be durable already.
-func (x indexFile) writeCheckpoint(c checkpoint) error {
-	encoded := make([]byte, 8, checkpointSize)
-	for _, field := range []int64{int64(c.logLocation), c.entryCount, c.totals.liveBytes, int64(c.totals.fileCount), int64(c.totals.tombstoneCount)} {
-		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(field))
+func (x *index) getSize() int64 { return getSectorOffset(x.getEndSector()) }
+
+func (x *index) encodeDirectory() []byte {
+	encoded := make([]byte, 0, getSectorOffset(countSectors(len(x.blocks)*blockAddressSize)))
+	for _, at := range x.blocks {
+		encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(encoded, at.firstKey), at.sector)
 	}
-	binary.LittleEndian.PutUint64(encoded, xxh3.HashSeed(encoded[8:], uint64(x.salt)))
+	return encoded[:cap(encoded)]
+}
+
+func (x *index) hash(encoded []byte) uint64 { return xxh3.HashSeed(encoded, uint64(x.salt)) }
+
+func (x *index) writeHeader(c checkpoint) error {
+	encoded := make([]byte, 8, indexHeaderSize)
+	for _, field := range []uint64{
+		indexVersion, uint64(c.logLocation), uint64(c.totals.liveBytes), uint64(c.totals.fileCount), uint64(c.totals.tombstoneCount),
+		uint64(x.keyLimit), uint64(x.directorySector), uint64(len(x.blocks)), x.hash(x.encodeDirectory()),
+		x.disk.identity.DiskID, x.disk.identity.Salt, uint64(x.disk.identity.Checksum),
+	} {
+		encoded = binary.LittleEndian.AppendUint64(encoded, field)
+	}
+	binary.LittleEndian.PutUint64(encoded, x.hash(encoded[8:]))
 	return x.writeAt(0, encoded)
 }
 
-// writeEntries writes each run of consecutive keys with one call, and returns
-// one more than the highest key.
-func (x indexFile) writeEntries(entries map[uint32]entry) (entryCount int64, err error) {
-	var run []byte
-	keys := slices.Sorted(maps.Keys(entries))
-	for i, key := range keys {
-		run = appendEntry(run, x.salt, key, entries[key])
-		if i+1 == len(keys) || keys[i+1] != key+1 {
-			entryCount = int64(key) + 1
-			if err := x.writeAt(getEntryOffset(entryCount)-int64(len(run)), run); err != nil {
-				return 0, err
-			}
-			run = run[:0]
-		}
-	}
-	return entryCount, nil
+// indexHeader is an encoded header of any index version.
+type indexHeader []byte
+
+func (h indexHeader) getField(number int) uint64 { return binary.LittleEndian.Uint64(h[number*8:]) }
+
+func (h indexHeader) isValid(s salt) bool { return h.getField(0) == xxh3.HashSeed(h[8:], uint64(s)) }
+
+// getIdentity returns the copy of the disk's identity, which lacks the cluster id.
+func (h indexHeader) getIdentity() identity {
+	return identity{FormatVersion: formatVersion, DiskID: h.getField(10), Salt: h.getField(11), Checksum: uint32(h.getField(12))}
 }
 
-func (x indexFile) readEntry(key uint32) (entry, error) {
-	encoded := getBuffer(entrySize)
-	defer encoded.release()
-	if err := x.readAt(getEntryOffset(int64(key)), encoded.bytes); err != nil {
+// load reads the header and the directory. It fails with ErrCorrupt if the file
+// is missing, truncated, unreadable or of another version.
+func (x *index) load() (*index, checkpoint, error) {
+	h := make(indexHeader, indexHeaderSize)
+	if err := x.readAt(0, h); err != nil {
+		return nil, checkpoint{}, err
+	}
+	if !h.isValid(x.salt) || h.getField(1) != indexVersion {
+		return nil, checkpoint{}, fmt.Errorf("%w: %s has no header of version %d", ErrCorrupt, x.path, indexVersion)
+	}
+	loaded := &index{
+		cachedFile: x.cachedFile, salt: x.salt,
+		keyLimit: uint32(h.getField(6)), directorySector: uint32(h.getField(7)), blocks: make([]blockAddress, h.getField(8)),
+	}
+	directory := make([]byte, loaded.getSize()-getSectorOffset(loaded.directorySector))
+	if err := x.readAt(getSectorOffset(loaded.directorySector), directory); err != nil {
+		return nil, checkpoint{}, err
+	}
+	if h.getField(9) != x.hash(directory) {
+		return nil, checkpoint{}, fmt.Errorf("%w: %s has an invalid directory", ErrCorrupt, x.path)
+	}
+	for i := range loaded.blocks {
+		address := directory[i*blockAddressSize:]
+		loaded.blocks[i] = blockAddress{binary.LittleEndian.Uint32(address), binary.LittleEndian.Uint32(address[4:])}
+	}
+	return loaded, checkpoint{location(h.getField(2)), totals{int64(h.getField(3)), int(h.getField(4)), int(h.getField(5))}}, nil
+}
+
+// findBlock returns the number of the block for key, or -1 if there are no blocks.
+func (x *index) findBlock(key uint32) int {
+	number, found := slices.BinarySearchFunc(x.blocks, key, func(at blockAddress, key uint32) int { return cmp.Compare(at.firstKey, key) })
+	if found {
+		return number
+	}
+	return number - 1
+}
+
+func (x *index) readBlock(at blockAddress, block indexBlock) error {
+	err := x.readAt(getSectorOffset(at.sector), block)
+	if err == nil && !block.isValid(x.salt, at) {
+		return fmt.Errorf("%w: sector %d of %s is invalid", ErrCorrupt, at.sector, x.path)
+	}
+	return err
+}
+
+// readEntry returns what key holds, with at most one read.
+func (x *index) readEntry(key uint32) (entry, error) {
+	number := -1
+	if key < x.keyLimit {
+		number = x.findBlock(key)
+	}
+	if number < 0 || x.blocks[number].sector == 0 {
+		return entry{}, x.disk.Err()
+	}
+	block := getBuffer(sectorSize)
+	defer block.release()
+	if err := x.readBlock(x.blocks[number], block.bytes); err != nil {
 		return entry{}, err
 	}
-	return decodeEntry(encoded.bytes, x.salt, key), nil
+	return indexBlock(block.bytes).findEntry(x.blocks[number], key), nil
 }
 
-// scan calls visit for each of the first entryCount keys that is not free.
-func (x indexFile) scan(entryCount int64, visit func(key uint32, e entry)) error {
-	page := getBuffer(entriesPerScanRead * entrySize)
-	defer page.release()
-	for first := int64(0); first < entryCount; first += entriesPerScanRead {
-		count := min(entriesPerScanRead, entryCount-first)
-		if err := x.readAt(getEntryOffset(first), page.bytes[:count*entrySize]); err != nil {
-			return err
+// blockScanner reads blocks, and with them the following ones if their sectors are consecutive.
+type blockScanner struct {
+	index   *index
+	window  []byte
+	first   int // the number of the first block in window
+	entries []keyedEntry
+}
+
+// readEntries returns the entries of a block, which are valid until the next
+// call. Block numbers must increase, and stay below endNumber.
+func (s *blockScanner) readEntries(number, endNumber int) ([]keyedEntry, error) {
+	x, at := s.index, s.index.blocks[number]
+	if at.sector == 0 {
+		return nil, nil
+	}
+	if number >= s.first+len(s.window)/sectorSize {
+		count := 1
+		for count < sectorsPerTransfer && number+count < endNumber && x.blocks[number+count].sector == at.sector+uint32(count) {
+			count++
 		}
-		for i := range count {
-			key := uint32(first + i)
-			if e := decodeEntry(page.bytes[i*entrySize:][:entrySize], x.salt, key); e.state != stateFree {
-				visit(key, e)
-			}
+		s.first, s.window = number, slices.Grow(s.window[:0], count*sectorSize)[:count*sectorSize]
+		if err := x.readAt(getSectorOffset(at.sector), s.window); errors.Is(err, ErrCorrupt) {
+			clear(s.window) // its blocks are read one by one
+		} else if err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	block := indexBlock(s.window[(number-s.first)*sectorSize:][:sectorSize])
+	if !block.isValid(x.salt, at) {
+		if err := x.readBlock(at, block); err != nil {
+			return nil, err
+		}
+	}
+	s.entries = block.appendEntries(s.entries[:0], at)
+	return s.entries, nil
+}
+
+// scan calls visit for each key that is not free, and returns the numbers of the unreadable blocks.
+func (x *index) scan(visit func(key uint32, e entry)) (damaged []int, err error) {
+	scanner := blockScanner{index: x}
+	for number := range x.blocks {
+		entries, err := scanner.readEntries(number, len(x.blocks))
+		if errors.Is(err, ErrCorrupt) {
+			damaged = append(damaged, number)
+		} else if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			visit(e.key, e.entry)
+		}
+	}
+	return damaged, nil
+}
+
+// dropBlocks returns an index in which the keys of the given blocks are free.
+func (x *index) dropBlocks(numbers []int) *index {
+	next := *x
+	next.blocks, next.isDamaged = slices.Clone(x.blocks), true
+	for _, number := range numbers {
+		next.blocks[number].sector = 0
+	}
+	return &next
+}
+
+// splitChanges divides changes, in key order, into those up to the end of a block and the rest.
+func (x *index) splitChanges(changes []keyedEntry, number int) (inBlock, rest []keyedEntry) {
+	count := len(changes)
+	if number+1 < len(x.blocks) {
+		count, _ = slices.BinarySearchFunc(changes, x.blocks[number+1].firstKey, compareKey)
+	}
+	return changes[:count], changes[count:]
 }

@@ -37,7 +37,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		journaledBytes: newCounter("smalti_storage_journaled_bytes_total", "Bytes written to the journals of disks, in addition."),
 		queuedBytes:    newGauge("smalti_storage_queued_bytes", "Bytes of appends that wait for their fdatasync."),
 		corruptReads:   newCounter("smalti_storage_corrupt_reads_total", "Reads that found a corrupt copy."),
-		rebuiltIndexes: newCounter("smalti_storage_rebuilt_indexes_total", "Indexes that were rebuilt from a whole log at start-up."),
+		rebuiltIndexes: newCounter("smalti_storage_rebuilt_indexes_total", "Damaged indexes that were rebuilt from the log."),
 		failedDisks:    newGauge("smalti_storage_failed_disks", "Disks taken out of service after a failed write or sync."),
 	}
 }

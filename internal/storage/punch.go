@@ -15,10 +15,10 @@ type extent struct {
 }
 
 // punchGarbage frees every range of the old segments that is not part of files.
-func (c *compaction) punchGarbage(files []liveFile) error {
+func (c *compaction) punchGarbage(files []keyedEntry) error {
 	r := c.replica
 	// The holes take tombstone records with them, so the index must have those.
-	if err := r.checkpoint(); err != nil && !errors.Is(err, ErrNoSpace) {
+	if err := r.saveCheckpoint(); err != nil {
 		return err
 	}
 	records, chunks, err := r.listExtents(files)
@@ -39,10 +39,10 @@ func (c *compaction) punchGarbage(files []liveFile) error {
 }
 
 // listExtents returns the ranges that files occupy, in log order. files are in that order.
-func (r *Replica) listExtents(files []liveFile) (records, chunks []extent, err error) {
+func (r *Replica) listExtents(files []keyedEntry) (records, chunks []extent, err error) {
 	for _, file := range files {
-		records = append(records, extent{file.entry.location, int64(file.entry.recordLength)})
-		if file.entry.chunkPageCount == 0 {
+		records = append(records, extent{file.location, int64(file.recordLength)})
+		if file.chunkPageCount == 0 {
 			continue
 		}
 		rec, err := r.readFileRecord(file.key, file.entry, headerPrefetchLength)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
@@ -18,9 +19,14 @@ const (
 // recover brings the index up to date with the log, and cuts off a torn tail.
 // It runs before the replica is shared.
 func (r *Replica) recover(journaled []journalEntry) error {
-	err := r.redoWrites(journaled)
+	r.filesMutex.Lock()
+	defer r.filesMutex.Unlock()
+	c, err := r.loadIndex()
 	if err == nil {
-		err = r.recoverIndex()
+		err = r.redoWrites(journaled, c.logLocation)
+	}
+	if err == nil {
+		err = r.recoverIndex(c)
 	}
 	if err != nil {
 		return fmt.Errorf("recover replica %v: %w", r.id, err)
@@ -28,22 +34,48 @@ func (r *Replica) recover(journaled []journalEntry) error {
 	return nil
 }
 
-// redoWrites repeats the journaled writes that the checkpoint does not cover.
-// The replay of the log then syncs them.
-func (r *Replica) redoWrites(entries []journalEntry) error {
-	if len(entries) == 0 {
-		return nil
+// loadIndex returns the checkpoint of the index, or removes an unusable index and returns the zero checkpoint.
+func (r *Replica) loadIndex() (checkpoint, error) {
+	loaded, c, err := r.index.load()
+	if err == nil {
+		r.setIndex(loaded)
+	} else if errors.Is(err, ErrCorrupt) {
+		c, err = r.convertDenseIndex()
 	}
-	c, valid, err := r.index.readCheckpoint()
-	for _, e := range entries {
-		if s, findErr := r.findSegment(e.location); err == nil && findErr == nil && (!valid || e.location >= c.logLocation) {
-			err = s.records.writeAt(e.location.offset(), e.records)
-		}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return checkpoint{}, nil
+	case errors.Is(err, ErrCorrupt), errors.Is(err, ErrNoSpace):
+		return checkpoint{}, r.removeIndex(err)
+	default:
+		return c, err
 	}
-	return err
 }
 
-func (r *Replica) recoverIndex() error {
+// removeIndex durably removes the file, whose sectors may be unreadable.
+func (r *Replica) removeIndex(cause error) error {
+	r.disk.options.Logger.Warn("rebuilding an index from the log", "replica", r.id, "error", cause)
+	r.disk.options.Metrics.rebuiltIndexes.Inc()
+	if err := r.index.remove(); err != nil {
+		return err
+	}
+	r.setIndex(r.newEmptyIndex())
+	return r.disk.syncDirectory(r.disk.createdCount.Add(1))
+}
+
+// redoWrites repeats the journaled writes from start on. The replay of the log then syncs them.
+func (r *Replica) redoWrites(entries []journalEntry, start location) error {
+	for _, e := range entries {
+		if s, err := r.findSegment(e.location); err == nil && e.location >= start {
+			if err := s.records.writeAt(e.location.offset(), e.records); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Replica) recoverIndex(c checkpoint) error {
 	ends := make([]location, len(r.segments))
 	for i, s := range r.segments {
 		// A crash can leave the chunk file of a segment without its record file.
@@ -60,14 +92,25 @@ func (r *Replica) recoverIndex() error {
 	r.creationNumber = r.disk.createdCount.Add(1)
 	r.tail = ends[len(ends)-1]
 	r.logEnd = r.tail
-	start, err := r.loadCheckpoint(ends)
-	if err != nil || start == r.tail || start == 0 && len(ends) == 1 && r.tail.offset() == 0 {
-		return err
+	// A segment may have lost records that the index refers to.
+	isCut := func(end location) bool { return end.segment() == c.logLocation.segment() && end < c.logLocation }
+	if c.logLocation > r.tail || slices.ContainsFunc(ends, isCut) {
+		if err := r.removeIndex(fmt.Errorf("the log ends before the checkpoint at %v", c.logLocation)); err != nil {
+			return err
+		}
+		c = checkpoint{}
+	}
+	r.totals = c.totals
+	start := c.logLocation
+	if start == r.tail || start == 0 && len(ends) == 1 && r.tail.offset() == 0 {
+		return nil
 	}
 
+	r.logEnd = start
 	validEnd := start
 	for i, s := range r.segments {
 		if from := max(start, makeLocation(s.number, 0)); from <= ends[i] {
+			var err error
 			if validEnd, err = r.replayRecords(&s.records, from, ends[i]); err != nil {
 				return err
 			}
@@ -76,45 +119,19 @@ func (r *Replica) recoverIndex() error {
 	if err := r.truncateLog(validEnd); err != nil {
 		return err
 	}
-	// The index may have been ahead of its checkpoint, so the totals are recounted.
-	var recounted totals
-	if err := r.scanEntriesLocked(func(_ uint32, e entry) { recounted.addEntry(e, 1) }); err != nil {
+	// The index may have been ahead of its checkpoint.
+	if err := r.recountTotals(); err != nil {
 		return err
 	}
-	r.totals = recounted
-	err = r.writeIndex(r.recentEntries, checkpoint{logLocation: r.tail, totals: r.totals})
-	if errors.Is(err, ErrNoSpace) {
-		return nil // the entries stay in memory until there is space
-	}
-	r.recentEntries = nil
-	return err
+	return r.checkpointReplay()
 }
 
-// loadCheckpoint returns the location from which the log must be replayed. If
-// the index is unusable, it empties it and returns 0. ends are the ends of the segments.
-func (r *Replica) loadCheckpoint(ends []location) (location, error) {
-	c, valid, err := r.index.readCheckpoint()
-	if err != nil {
-		return 0, err
+// checkpointReplay leaves the entries in memory if the disk is full.
+func (r *Replica) checkpointReplay() error {
+	if err := r.runCheckpoint(r.writeIndex); !errors.Is(err, ErrNoSpace) {
+		return err
 	}
-	for _, end := range ends {
-		if end.segment() == c.logLocation.segment() && end < c.logLocation {
-			valid = false // the segment has lost records that the index refers to
-		}
-	}
-	if valid && c.logLocation <= r.tail {
-		r.setEntryCount(c.entryCount)
-		r.totals = c.totals
-		return c.logLocation, nil
-	}
-	if r.GetStats().SizeBytes > checkpointByteCount {
-		r.disk.options.Logger.Warn("rebuilding a missing or damaged index from the log", "replica", r.id)
-	}
-	if err = r.index.truncate(0); errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	}
-	r.disk.options.Metrics.rebuiltIndexes.Inc()
-	return 0, err
+	return nil
 }
 
 // replayRecords applies the intact records between two locations, and returns
@@ -129,6 +146,28 @@ func (r *Replica) replayRecords(s *segmentFile, from, end location) (location, e
 	if err := s.use(func(file vfs.File) error { return file.EvictCache(alignDown(from.offset()), 0) }); err != nil {
 		return 0, err
 	}
+	return r.scanLog(s, from, end, r.replayEntry)
+}
+
+func (r *Replica) replayEntry(at location, key uint32, next entry) error {
+	previous, err := r.findEntry(key)
+	if err != nil || previous.state == stateDeleted {
+		return err
+	}
+	r.logEnd = at
+	r.setEntryLocked(key, previous, previous.applyRecord(next))
+	if len(r.recentEntries)%checkpointEntryCount != 0 {
+		return nil
+	}
+	// Rebuilding a whole index takes no more memory than replaying a tail.
+	return r.checkpointReplay()
+}
+
+// logVisitor is told that the record at a location stores or deletes key.
+type logVisitor func(at location, key uint32, next entry) error
+
+// scanLog visits the intact records between two locations, and returns the end of the last one.
+func (r *Replica) scanLog(s *segmentFile, from, end location, visit logVisitor) (location, error) {
 	validEnd := from
 	for at := from; at < end; {
 		rec, err := r.readRecord(kindFile, at, replayPrefetchLength)
@@ -141,12 +180,12 @@ func (r *Replica) replayRecords(s *segmentFile, from, end location) (location, e
 			return 0, err
 		}
 		at += location(rec.header.recordLength())
-		applied, err := r.replayRecord(&rec)
+		isIntact, err := r.visitRecord(&rec, visit)
 		rec.release()
 		if err != nil {
 			return 0, err
 		}
-		if applied {
+		if isIntact {
 			validEnd = at
 		}
 	}
@@ -170,8 +209,8 @@ func (r *Replica) findMarker(s *segmentFile, from, end location) (location, erro
 	return end, nil
 }
 
-// replayRecord applies a record unless its payload is torn.
-func (r *Replica) replayRecord(rec *record) (applied bool, err error) {
+// visitRecord visits the keys of a record unless its payload is torn.
+func (r *Replica) visitRecord(rec *record, visit logVisitor) (isIntact bool, err error) {
 	h := rec.header
 	payload := rec.prefetched[:min(len(rec.prefetched), h.payloadLength())]
 	if len(payload) < h.payloadLength() {
@@ -187,33 +226,12 @@ func (r *Replica) replayRecord(rec *record) (applied bool, err error) {
 		return false, err
 	}
 	if h.kind() == kindFile {
-		return true, r.replayEntry(h.key(), makeStoredEntry(h, rec.location))
+		return true, visit(rec.location, h.key(), makeStoredEntry(h, rec.location))
 	}
 	for ; len(payload) >= keySize && err == nil; payload = payload[keySize:] {
-		err = r.replayEntry(binary.LittleEndian.Uint32(payload)&MaxKey, entry{state: stateDeleted})
+		err = visit(rec.location, binary.LittleEndian.Uint32(payload)&MaxKey, entry{state: stateDeleted})
 	}
 	return true, err
-}
-
-func (r *Replica) replayEntry(key uint32, next entry) error {
-	previous, err := r.findEntry(key)
-	if err != nil || previous.state == stateDeleted {
-		return err
-	}
-	if next.state == stateDeleted {
-		next = previous.toTombstone()
-	}
-	r.setEntryLocked(key, previous, next)
-	if len(r.recentEntries)%checkpointEntryCount != 0 {
-		return nil
-	}
-	// Rebuilding a whole index takes no more memory than replaying a tail.
-	if err = r.writeEntries(r.recentEntries); err == nil {
-		r.recentEntries = nil
-	} else if errors.Is(err, ErrNoSpace) {
-		return nil
-	}
-	return err
 }
 
 // truncateLog durably removes the torn records that follow validEnd.

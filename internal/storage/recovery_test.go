@@ -9,7 +9,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
@@ -30,7 +32,7 @@ func TestRecoveryFromDamagedFiles(t *testing.T) {
 	require.NoError(t, r.Delete([]uint32{4}))
 	delete(files, 3)
 	delete(files, 4)
-	expectedStats := r.GetStats()
+	expectedStats := getLogStats(r)
 
 	edit := func(path string, change func([]byte) []byte) func(*testing.T, *vfs.Memory) {
 		return func(t *testing.T, crashed *vfs.Memory) { editFile(t, crashed, path, change) }
@@ -39,7 +41,9 @@ func TestRecoveryFromDamagedFiles(t *testing.T) {
 		"partial record appended": edit(testSegmentPath, func(log []byte) []byte { return append(log, log[:fixedHeaderSize+20]...) }),
 		"log appended to itself":  edit(testSegmentPath, func(log []byte) []byte { return append(log, log[:5000]...) }),
 		"zeros appended":          edit(testSegmentPath, func(log []byte) []byte { return append(log, make([]byte, 200_000)...) }),
-		"index cut in an entry":   edit(testIndexPath, func(index []byte) []byte { return index[:getEntryOffset(10)+5] }),
+		"index cut in a block":    edit(testIndexPath, func(index []byte) []byte { return index[:sectorSize+5] }),
+		"index block corrupted":   edit(testIndexPath, func(index []byte) []byte { index[sectorSize+9] ^= 1; return index }),
+		"directory corrupted":     edit(testIndexPath, func(index []byte) []byte { index[len(index)-sectorSize+4] ^= 1; return index }),
 		"index cut in checkpoint": edit(testIndexPath, func(index []byte) []byte { return index[:20] }),
 		"checkpoint corrupted":    edit(testIndexPath, func(index []byte) []byte { index[9] ^= 1; return index }),
 		"index removed":           func(t *testing.T, crashed *vfs.Memory) { require.NoError(t, crashed.Remove(testIndexPath)) },
@@ -51,7 +55,7 @@ func TestRecoveryFromDamagedFiles(t *testing.T) {
 			requireFiles(t, recovered, files)
 			requireReadError(t, recovered, 3, ErrDeleted)
 			requireReadError(t, recovered, 4, ErrDeleted)
-			require.Equal(t, expectedStats, recovered.GetStats())
+			require.Equal(t, expectedStats, getLogStats(recovered))
 			added := mustStore(t, recovered, 50, 100)
 			require.NoError(t, checkFile(openReplica(t, crashClone(crashed, vfs.DropUnsynced)), 50, added))
 		})
@@ -103,6 +107,8 @@ type crashModel struct {
 	allowed map[uint32][][]byte
 	// mayBeFree has the key whose first change is in progress.
 	mayBeFree map[uint32]bool
+	// hasIntactIndex is set while no crash may damage the index.
+	hasIntactIndex bool
 }
 
 // change runs an action that gives keys a new state. A crash meanwhile may leave either state.
@@ -152,6 +158,10 @@ func (m *crashModel) checkRecovery(t *testing.T, crashed *vfs.Memory) error {
 	if err != nil {
 		return err
 	}
+	// A rebuild from the log would hide a missing sync of the index.
+	if _, _, err := r.ListKeys(); err != nil || m.hasIntactIndex && testutil.ToFloat64(disk.options.Metrics.rebuiltIndexes) > 0 {
+		return errors.Join(errors.New("the index was damaged"), err)
+	}
 	if err := errors.Join(m.check(r), r.Compact(t.Context(), nil), m.check(r)); err != nil {
 		return err
 	}
@@ -161,18 +171,31 @@ func (m *crashModel) checkRecovery(t *testing.T, crashed *vfs.Memory) error {
 	return nil
 }
 
-// runCrashWorkload appends, replaces, deletes, checkpoints, restarts and
-// compacts, and checks power losses before every sync and removal. Syncs for
-// which skipsSync is true have no effect. It returns the first violation.
-func runCrashWorkload(t *testing.T, seed uint64, skipsSync func(step string, operation vfs.Operation, name string) bool) (violation error) {
+// skippedSync selects the syncs of one step of the crash workload. The zero value selects none.
+type skippedSync struct {
+	step      string
+	operation vfs.Operation
+	suffix    string
+}
+
+// runCrashWorkload appends, replaces, deletes, checkpoints, restarts and compacts,
+// and checks power losses before every sync, rename and removal, from the step
+// of skipped on. Those syncs have no effect. It returns the first violation.
+func runCrashWorkload(t *testing.T, seed uint64, skipped skippedSync) (violation error) {
+	synctest.Test(t, func(t *testing.T) { violation = runCrashSteps(t, seed, skipped) }) // no timer starts a checkpoint
+	return violation
+}
+
+func runCrashSteps(t *testing.T, seed uint64, skipped skippedSync) (violation error) {
 	memory := vfs.NewMemory(seed)
 	model := &crashModel{allowed: map[uint32][][]byte{}, mayBeFree: map[uint32]bool{}}
 	var step string
+	isChecking := skipped.step == ""
 	checkCrashes := func() {
 		model.mutex.Lock()
 		defer model.mutex.Unlock()
 		for _, mode := range []vfs.CrashMode{vfs.DropUnsynced, vfs.TearUnsynced, vfs.TearUnsynced} {
-			if violation != nil {
+			if violation != nil || !isChecking {
 				return
 			}
 			if err := model.checkRecovery(t, crashClone(memory, mode)); err != nil {
@@ -181,11 +204,10 @@ func runCrashWorkload(t *testing.T, seed uint64, skipsSync func(step string, ope
 		}
 	}
 	hook := func(operation vfs.Operation, name string) error {
-		isSync := operation == vfs.OperationSync || operation == vfs.OperationSyncDir
-		if isSync || operation == vfs.OperationRemove {
+		if slices.Contains([]vfs.Operation{vfs.OperationSync, vfs.OperationSyncDir, vfs.OperationRename, vfs.OperationRemove}, operation) {
 			checkCrashes()
 		}
-		if isSync && skipsSync(step, operation, name) {
+		if step == skipped.step && operation == skipped.operation && strings.HasSuffix(name, skipped.suffix) {
 			return vfs.SkipOperation
 		}
 		return nil
@@ -202,9 +224,10 @@ func runCrashWorkload(t *testing.T, seed uint64, skipsSync func(step string, ope
 	}
 	remove := func(keys ...uint32) { model.change(t, nil, keys, func() error { return r.Delete(keys) }) }
 	runStep := func(name string, action func()) {
-		step = name
-		action()
-		checkCrashes()
+		if step, isChecking = name, isChecking || name == skipped.step; violation == nil {
+			action()
+			checkCrashes()
+		}
 	}
 
 	runStep("append", func() {
@@ -214,12 +237,40 @@ func runCrashWorkload(t *testing.T, seed uint64, skipsSync func(step string, ope
 	})
 	runStep("large append", func() { store(5, Claim, maxUnchunkedLength+1) })
 	runStep("first checkpoint", func() { require.NoError(t, errors.Join(r.checkpoint(), r.index.sync(), memory.SyncDir(testDirectory))) })
+	model.hasIntactIndex = true
 	runStep("replace and delete", func() {
 		store(40, Replace, 2000)
 		store(41, Claim, 2000)
 		remove(80, 81)
 	})
 	runStep("checkpoint", func() { require.NoError(t, r.checkpoint()) })
+	runStep("block split", func() {
+		const firstKey, fileCount = 200, sectorSize / valueSize
+		var keys []uint32
+		var appends []*request
+		for key := uint32(firstKey); key < firstKey+fileCount; key++ {
+			h := encodeHeader(&headerFields{kind: kindFile, key: key}, []byte("small"))
+			keys, appends = append(keys, key), append(appends, &request{header: h, payload: []byte("small")})
+		}
+		model.change(t, []byte("small"), keys, func() error { return r.committer.commitAll(appends) })
+		require.NoError(t, r.checkpoint())
+		require.Greater(t, len(r.index.blocks), 1)
+	})
+	runStep("index repair", func() {
+		model.hasIntactIndex = false
+		memory.SetHook(nil)
+		editFile(t, memory, testIndexPath, func(index []byte) []byte { index[getSectorOffset(r.index.blocks[0].sector)] ^= 1; return index })
+		memory.SetHook(hook)
+		store(41, Replace, 1000)
+		require.NoError(t, r.checkpoint())
+		model.hasIntactIndex = true
+	})
+	runStep("index rewrite", func() {
+		store(42, Claim, 1000)
+		r.filesMutex.Lock()
+		defer r.filesMutex.Unlock()
+		require.NoError(t, r.runCheckpoint(r.rewriteIndex))
+	})
 	runStep("restart", func() {
 		// The process dies between a write and its sync. Its successor confirms that copy.
 		var killed *vfs.Memory
@@ -257,9 +308,8 @@ func runCrashWorkload(t *testing.T, seed uint64, skipsSync func(step string, ope
 
 func TestPowerLossAtEverySyncPoint(t *testing.T) {
 	t.Parallel()
-	skipsNone := func(string, vfs.Operation, string) bool { return false }
 	for seed := range uint64(3) {
-		require.NoError(t, runCrashWorkload(t, seed, skipsNone))
+		require.NoError(t, runCrashWorkload(t, seed, skippedSync{}))
 	}
 }
 
@@ -267,16 +317,15 @@ func TestPowerLossAtEverySyncPoint(t *testing.T) {
 // not show that the code has that sync.
 func TestPowerLossWorkloadNeedsEverySync(t *testing.T) {
 	t.Parallel()
-	for _, sync := range []struct {
-		step      string
-		operation vfs.Operation
-		suffix    string
-	}{
+	for _, sync := range []skippedSync{
 		{"append", vfs.OperationSync, segmentSuffix},
 		{"append", vfs.OperationSyncDir, testDirectory},
 		{"large append", vfs.OperationSync, chunksSuffix},
 		{"large append", vfs.OperationSyncDir, testDirectory},
 		{"checkpoint", vfs.OperationSync, indexSuffix},
+		{"block split", vfs.OperationSync, indexSuffix},
+		{"index repair", vfs.OperationSyncDir, testDirectory},
+		{"index rewrite", vfs.OperationSync, vfs.TemporarySuffix},
 		{"restart", vfs.OperationSync, segmentSuffix},
 		{"journal", vfs.OperationSync, journalFileName},
 		{"journal", vfs.OperationSyncDir, testDirectory},
@@ -287,10 +336,7 @@ func TestPowerLossWorkloadNeedsEverySync(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(sync), func(t *testing.T) {
 			for seed := range uint64(100) {
-				violation := runCrashWorkload(t, seed, func(step string, operation vfs.Operation, name string) bool {
-					return step == sync.step && operation == sync.operation && strings.HasSuffix(name, sync.suffix)
-				})
-				if violation != nil {
+				if violation := runCrashWorkload(t, seed, sync); violation != nil {
 					t.Log(violation)
 					return
 				}

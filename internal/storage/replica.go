@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,15 +14,20 @@ type Replica struct {
 	disk      *Disk
 	id        ReplicaID
 	salt      salt
-	index     indexFile
 	committer committer
 	// creationNumber is the Disk.createdCount of the first segment's record file.
 	creationNumber int64
 
-	// Locks are taken in the order compactionMutex, Writer.mutex, filesMutex, mutex.
+	// Locks are taken in the order compactionMutex, Writer.mutex, filesMutex, overwriteMutex, mutex.
 	compactionMutex sync.Mutex
 	// filesMutex is held to write or scan the index, and to create or remove a file.
 	filesMutex sync.Mutex
+	// overwriteMutex is held to overwrite an index block or to replace the index
+	// file. A lookup takes it only to repeat a read that failed.
+	overwriteMutex sync.Mutex
+
+	hasLostFiles       atomic.Bool
+	releasesTombstones atomic.Bool
 
 	mutex  sync.RWMutex
 	closed bool
@@ -35,10 +41,10 @@ type Replica struct {
 	uploadingBytes int64
 
 	// A key's entry is in recentEntries, else in checkpointEntries while a
-	// checkpoint writes those, else among the first entryCount of the index.
+	// checkpoint writes those, else in the index.
 	recentEntries     map[uint32]entry
 	checkpointEntries map[uint32]entry
-	entryCount        int64
+	index             *index // replaced under filesMutex too
 	totals            totals
 
 	bytesSinceCheckpoint int64
@@ -47,8 +53,8 @@ type Replica struct {
 }
 
 func (d *Disk) newReplica(id ReplicaID, segmentNumbers []uint32) *Replica {
-	r := &Replica{disk: d, id: id, salt: salt(salt(d.identity.Salt).hash(uint64(id.Volume)<<32 | uint64(id.Replica)))}
-	r.index = indexFile{d.newCachedFile(id.String() + indexSuffix), r.salt}
+	r := &Replica{disk: d, id: id, salt: d.identity.deriveSalt(id)}
+	r.index = r.newEmptyIndex()
 	r.committer.replica = r
 	for _, number := range segmentNumbers {
 		r.segments = append(r.segments, r.newSegment(number))
@@ -81,12 +87,24 @@ func (r *Replica) GetStats() Stats {
 	for _, s := range r.segments {
 		logBytes += s.records.usedBytes + s.chunks.usedBytes
 	}
-	neededBytes := r.totals.liveBytes + r.uploadingBytes + computeTombstoneBytes(r.totals.tombstoneCount)
+	neededBytes := r.totals.liveBytes + r.uploadingBytes + computeTombstoneBytes(r.countKeptTombstonesLocked())
 	return Stats{
-		SizeBytes:    logBytes + r.entryCount*entrySize,
+		SizeBytes:    logBytes + r.index.getSize(),
 		GarbageBytes: max(logBytes-neededBytes, 0),
 		FileCount:    r.totals.fileCount,
 	}
+}
+
+// ReleaseTombstones lets compaction free a deleted file's key with its record.
+// It is for a replica that takes no more uploads, and lasts until the disk is closed.
+func (r *Replica) ReleaseTombstones() { r.releasesTombstones.Store(true) }
+
+// countKeptTombstonesLocked returns how many tombstones a compaction would keep.
+func (r *Replica) countKeptTombstonesLocked() int {
+	if r.releasesTombstones.Load() {
+		return 0
+	}
+	return r.totals.tombstoneCount
 }
 
 // ListKeys returns the keys that hold a file, and those that have a tombstone.
@@ -103,36 +121,64 @@ func (r *Replica) ListKeys() (stored, deleted Bitmap, err error) {
 	return stored, deleted, err
 }
 
-// scanEntries calls visit for each key that is not free, as of one instant.
+// scanEntries calls visit for each key that is not free. It rebuilds the index blocks that it cannot read.
 func (r *Replica) scanEntries(visit func(key uint32, e entry)) error {
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
-	return r.scanEntriesLocked(visit)
+	snapshot, err := r.takeSnapshot()
+	if err != nil {
+		return err
+	}
+	return r.scanSnapshot(snapshot, visit)
 }
 
-func (r *Replica) scanEntriesLocked(visit func(key uint32, e entry)) error {
+// entrySnapshot is the entries at one instant. It is valid while filesMutex is held.
+type entrySnapshot struct {
+	recent map[uint32]entry
+	index  *index
+	totals totals
+}
+
+func (r *Replica) takeSnapshot() (entrySnapshot, error) {
 	r.mutex.RLock()
-	recent, entryCount, closed := maps.Clone(r.recentEntries), r.entryCount, r.closed
-	r.mutex.RUnlock()
-	if closed {
-		return ErrClosed
+	defer r.mutex.RUnlock()
+	if r.closed {
+		return entrySnapshot{}, ErrClosed
 	}
-	for key, e := range recent {
+	return entrySnapshot{maps.Clone(r.recentEntries), r.index, r.totals}, nil
+}
+
+func (r *Replica) scanSnapshot(snapshot entrySnapshot, visit func(key uint32, e entry)) error {
+	for key, e := range snapshot.recent {
 		visit(key, e)
 	}
-	return r.index.scan(entryCount, func(key uint32, e entry) {
-		if _, superseded := recent[key]; !superseded {
+	visitOlder := func(key uint32, e entry) {
+		if _, isSuperseded := snapshot.recent[key]; !isSuperseded {
 			visit(key, e)
 		}
-	})
+	}
+	damaged, err := snapshot.index.scan(visitOlder)
+	if len(damaged) == 0 {
+		return err
+	}
+	rebuilt, err := r.rebuildBlocks(damaged)
+	for key, e := range rebuilt {
+		visitOlder(key, e)
+	}
+	return err
 }
 
-// findEntry returns what key holds, with at most one read unless the entry looks corrupt.
+// findEntry returns what key holds, with at most one read unless that fails.
 func (r *Replica) findEntry(key uint32) (entry, error) {
 	e, err := r.findEntryOnce(key)
-	if e.state == stateLost {
-		// The read may have overlapped a checkpoint's write of this entry.
-		return r.findEntryOnce(key)
+	if err != nil {
+		// The read may have overlapped a write of its block, or the replacement of the file.
+		r.overwriteMutex.Lock()
+		defer r.overwriteMutex.Unlock()
+		e, err = r.findEntryOnce(key)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		return entry{state: stateLost}, nil
 	}
 	return e, err
 }
@@ -143,19 +189,15 @@ func (r *Replica) findEntryOnce(key uint32) (entry, error) {
 	if !found {
 		e, found = r.checkpointEntries[key]
 	}
-	entryCount, closed := r.entryCount, r.closed
+	x, closed := r.index, r.closed
 	r.mutex.RUnlock()
 	if closed {
 		return entry{}, ErrClosed
 	}
-	if found || int64(key) >= entryCount {
+	if found {
 		return e, r.disk.Err()
 	}
-	e, err := r.index.readEntry(key)
-	if errors.Is(err, ErrCorrupt) {
-		return entry{state: stateLost}, nil
-	}
-	return e, err
+	return x.readEntry(key)
 }
 
 // setEntryLocked changes what key holds.
@@ -209,16 +251,9 @@ func (r *Replica) Erase() error {
 	if err != nil {
 		return fmt.Errorf("erase replica %v: %w", r.id, err)
 	}
-	r.setEntryCount(0)
+	r.setIndex(&index{cachedFile: r.index.cachedFile})
 	r.disk.mutex.Lock()
 	defer r.disk.mutex.Unlock()
 	delete(r.disk.replicas, r.id)
 	return nil
-}
-
-func (r *Replica) setEntryCount(entryCount int64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.disk.space.adjust((entryCount - r.entryCount) * entrySize)
-	r.entryCount = entryCount
 }

@@ -334,10 +334,14 @@ func TestIndexEntryForAnotherFileIsRejected(t *testing.T) {
 	other, err := r.findEntry(0)
 	require.NoError(t, err)
 	editFile(t, memory, testIndexPath, func(index []byte) []byte {
-		copy(index[getEntryOffset(1):], index[getEntryOffset(0):][:entrySize])
-		copy(index[getEntryOffset(2):], appendEntry(nil, r.salt, 2, other)) // passes the entry's own check
+		// The block passes its own check.
+		indexBlock(index[sectorSize:][:sectorSize]).encode(r.salt, r.index.blocks[0], []keyedEntry{{0, other}, {1, other}})
 		return index
 	})
 	requireReadError(t, r, 1, ErrCorrupt)
+	editFile(t, memory, testIndexPath, func(index []byte) []byte {
+		index[sectorSize+checksumSize] += 2 << 2 // moves the first entry to key 2
+		return index
+	})
 	requireReadError(t, r, 2, ErrCorrupt)
 }

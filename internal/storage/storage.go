@@ -2,7 +2,7 @@
 // the network.
 //
 // A Disk is a directory of replicas. A Replica is an append-only log of
-// checksummed records, plus a dense index from key to record that can be
+// checksummed records, plus a sorted index from key to record that can be
 // rebuilt from the log. The log is one segment, or more while a compaction
 // is unfinished. A busy disk also has a journal, which makes small appends to
 // all its logs durable together. docs/formats/volume.md describes the bytes.

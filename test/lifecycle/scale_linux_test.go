@@ -23,7 +23,7 @@ func evictFiles(t *testing.T, node *cluster.Node) {
 	}
 }
 
-// The scaled-down form is TestMemoryAndStartupDoNotGrowWithFiles in package storage.
+// The scaled-down form is TestMemoryAndStartupReadsAreUnderOneBytePerFile in package storage.
 func TestTenMillionFilesOnOneServer(t *testing.T) {
 	if !isFullSize() {
 		t.Skip("needs SMALTI_TEST_FULL_SIZE=1")

@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"fmt"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+type entryState uint8
+
+const (
+	stateFree entryState = iota
+	stateStored
+	stateDeleted
+	// stateLost is a key whose index block or record header is unreadable.
+	stateLost
+)
+
+// entry is what a key holds.
+type entry struct {
+	location       location
+	recordLength   uint32
+	chunkPageCount uint32
+	state          entryState
+}
+
+func makeStoredEntry(h header, at location) entry {
+	return entry{at, uint32(h.recordLength()), uint32(computeChunkSpace(h.precedingLength()) / vfs.PageSize), stateStored}
+}
+
+// toTombstone keeps the location, from which Stat describes a deleted file.
+func (e entry) toTombstone() entry {
+	e.state = stateDeleted
+	return e
+}
+
+// applyRecord returns the entry after a later record of the log. A tombstone is final.
+func (e entry) applyRecord(next entry) entry {
+	if e.state == stateDeleted || next.state == stateDeleted {
+		return e.toTombstone()
+	}
+	return next
+}
+
+// getStoredBytes returns the length of the file's record and chunks.
+func (e entry) getStoredBytes() int64 {
+	return int64(e.recordLength) + int64(e.chunkPageCount)*vfs.PageSize
+}
+
+// checkStored returns the reason why the key has no readable file, if any.
+func (e entry) checkStored() error {
+	switch e.state {
+	case stateStored:
+		return nil
+	case stateFree:
+		return ErrNotFound
+	case stateDeleted:
+		return ErrDeleted
+	default:
+		return fmt.Errorf("%w: the index entry or record header is unreadable", ErrCorrupt)
+	}
+}
+
+// totals are sums over the entries of a replica.
+type totals struct {
+	liveBytes      int64
+	fileCount      int
+	tombstoneCount int
+}
+
+func (t *totals) replaceEntry(previous, next entry) {
+	t.addEntry(previous, -1)
+	t.addEntry(next, 1)
+}
+
+func (t *totals) addEntry(e entry, sign int) {
+	switch e.state {
+	case stateStored:
+		t.liveBytes += int64(sign) * e.getStoredBytes()
+		t.fileCount += sign
+	case stateDeleted:
+		t.tombstoneCount += sign
+	default:
+	}
+}
