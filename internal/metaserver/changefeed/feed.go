@@ -4,6 +4,7 @@
 package changefeed
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sync"
@@ -36,12 +37,12 @@ type Feed struct {
 	queues        map[uint32]*queue
 	// unsettled has the tombstones above index. They may concern a server whose
 	// replica is added by a lower slot that is not applied yet.
-	unsettled []change
+	unsettled tombstoneSet
 }
 
 // New returns the feed of state. Call it before the log starts.
 func New(state *metadata.State) *Feed {
-	feed := &Feed{State: state, queues: make(map[uint32]*queue)}
+	feed := &Feed{State: state, queues: make(map[uint32]*queue), unsettled: newTombstoneSet()}
 	state.AddObserver(metadata.Observer{
 		VolumeChanged: feed.addVolumeChange,
 		FilesDeleted:  feed.addTombstones,
@@ -70,7 +71,7 @@ func (f *Feed) Advance(index uint64) (targetIndex uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.index = index
-	f.unsettled = slices.DeleteFunc(f.unsettled, func(tombstone change) bool { return tombstone.slot <= index })
+	f.unsettled.removeUpTo(index)
 	return f.State.Advance(index)
 }
 
@@ -91,7 +92,7 @@ func (r restorer) Install(index uint64, commutative iter.Seq2[uint64, []byte]) {
 // The observers below run inside the methods above, with the lock held.
 
 func (f *Feed) reset(index uint64) {
-	f.index, f.restoredIndex, f.unsettled = index, index, nil
+	f.index, f.restoredIndex, f.unsettled = index, index, newTombstoneSet()
 	clear(f.queues)
 }
 
@@ -101,7 +102,7 @@ func (f *Feed) addTombstones(slot uint64, files *metadata.DeleteFiles) {
 	}
 	for volumeID, key := range files.All() {
 		tombstone := change{slot: slot, volumeID: volumeID, key: key}
-		f.unsettled = append(f.unsettled, tombstone)
+		f.unsettled.add(tombstone)
 		for server := range listServers(f.Volume(volumeID)) {
 			f.addChange(server, tombstone)
 		}
@@ -120,19 +121,17 @@ func (f *Feed) addVolumeChange(slot uint64, previous, current *metadata.Volume) 
 		}
 		update.volumeID = current.ID
 		f.addChange(server, update)
-		for _, tombstone := range f.unsettled {
-			if tombstone.volumeID == current.ID {
-				f.addChange(server, tombstone)
-			}
+		for tombstone := range f.unsettled.listVolume(current.ID) {
+			f.addChange(server, tombstone)
 		}
 	}
 }
 
 func (f *Feed) addChange(server uint32, added change) {
 	if f.queues[server] == nil {
-		f.queues[server] = new(queue)
+		f.queues[server] = newQueue()
 	}
-	f.queues[server].insert(added)
+	f.queues[server].Set(added)
 	f.queues[server].trim(max(minChangeLimit, totalChangeLimit/len(f.queues)), f.index)
 }
 
@@ -142,12 +141,12 @@ func (f *Feed) Read(server uint32, cursor uint64, conflicts []replog.Conflict) *
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
 	response := &protocol.SyncResponse{Cursor: max(cursor, f.index)}
-	queue := f.queues[server]
-	if cursor < max(f.restoredIndex, queue.getTrimmedSlot()) {
+	queue := cmp.Or(f.queues[server], emptyQueue)
+	if cursor < max(f.restoredIndex, queue.trimmedSlot) {
 		response.Reset_ = true
 		return response
 	}
-	for _, change := range queue.listAfter(cursor) {
+	for change := range queue.listAfter(cursor) {
 		switch {
 		case change.key != volumeKey:
 			response.Tombstones = append(response.Tombstones, protocol.PackFile(change.volumeID, change.key))
@@ -178,8 +177,8 @@ func (f *Feed) listPendingDeletes(server uint32, cursor uint64, conflicts []repl
 		}
 	}
 	if cursor > f.index {
-		for _, tombstone := range f.unsettled {
-			if tombstone.slot > cursor && mayHaveUnknownReplica(tombstone.volumeID) {
+		for tombstone := range f.unsettled.bySlot.listAfter(cursor) {
+			if mayHaveUnknownReplica(tombstone.volumeID) {
 				files = append(files, protocol.PackFile(tombstone.volumeID, tombstone.key))
 			}
 		}

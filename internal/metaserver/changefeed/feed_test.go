@@ -3,6 +3,7 @@ package changefeed
 import (
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -82,6 +83,16 @@ func TestAdditionWaitsForTheCursorAndRemovalDoesNot(t *testing.T) {
 	require.Len(t, response.Volumes[0].Replicas, metadata.ReplicaCount)
 }
 
+func TestEpochsOfOneSlotStayInOrder(t *testing.T) {
+	feed, cluster := newTestFeed(t)
+	addReplica(feed, 6, cluster.Place(4))
+	changeVolume(feed, 6, &metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: 4})
+	feed.Advance(6)
+	volumes := feed.Read(1, startIndex, nil).Volumes
+	require.Len(t, volumes, 2)
+	require.Less(t, volumes[0].Epoch, volumes[1].Epoch)
+}
+
 func TestPendingDeletesAreFilteredByServer(t *testing.T) {
 	feed, _ := newTestFeed(t)
 	conflicts := []replog.Conflict{{Key: protocol.PackFile(1, 70), Slot: 7}, {Key: metadata.VolumeConflictKey(1), Slot: 8}}
@@ -112,7 +123,7 @@ func TestCursorBelowTheTrimmedChangesIsReset(t *testing.T) {
 		feed.ApplyCommutative(slot, encodeDelete(1, keys...))
 		feed.Advance(slot)
 	}
-	require.LessOrEqual(t, len(feed.queues[1].changes), totalChangeLimit/3)
+	require.LessOrEqual(t, feed.queues[1].Len(), totalChangeLimit/3)
 	require.True(t, feed.Read(1, startIndex, nil).Reset_)
 	require.Len(t, feed.Read(1, slot-1, nil).Tombstones, len(keys))
 	require.False(t, feed.Read(4, startIndex, nil).Reset_, "a server without changes has lost none")
@@ -142,4 +153,26 @@ func TestSnapshotResetsOlderCursorsAndKeepsLaterTombstones(t *testing.T) {
 	restorer.Install(startIndex, maps.All(map[uint64][]byte{9: encodeDelete(1, 90)}))
 	require.True(t, feed.Read(1, startIndex-1, nil).Reset_)
 	require.Equal(t, []uint64{protocol.PackFile(1, 90)}, feed.Read(1, startIndex, nil).Tombstones)
+}
+
+// A node that catches up learns the slots lane by lane, and applies the ordered commands last.
+// With a cost per command that grows with the backlog, it never overtook the log.
+func TestCatchUpTakesLinearTime(t *testing.T) {
+	const laneCount, slotCount, slotsPerCreation = 5, 400_000, 40
+	feed, cluster := newTestFeed(t)
+	start := time.Now()
+	for lane := range uint64(laneCount) {
+		for offset := lane + 1; offset <= slotCount; offset += laneCount {
+			feed.ApplyCommutative(startIndex+offset, encodeDelete(1, uint32(offset)))
+		}
+	}
+	for offset := uint64(slotsPerCreation); offset <= slotCount; offset += slotsPerCreation {
+		volumes := []*metadata.NewVolume{cluster.NewVolume(1<<20, 1, 2, 3)}
+		applyOrdered(feed, startIndex+offset, &metadata.CreateVolumes{ExpectedNextVolume: feed.NextVolumeID(), Volumes: volumes})
+		feed.Advance(startIndex + offset)
+	}
+	require.Less(t, time.Since(start), 30*time.Second, "about a second is expected; sorted slices took minutes")
+	response := feed.Read(1, startIndex+slotCount-slotsPerCreation, nil)
+	require.Len(t, response.Tombstones, slotsPerCreation)
+	require.Len(t, response.Volumes, 1)
 }
