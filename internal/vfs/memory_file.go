@@ -5,12 +5,8 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"syscall"
 )
-
-// sectorSize is the unit of allocation, and of atomicity in a torn write.
-const sectorSize = 512
 
 // inode is a file: what readers see, what a power loss keeps, and the changes between them.
 type inode struct {
@@ -35,67 +31,6 @@ type contentChange struct {
 	offset int64
 	length int64
 	data   []byte // of changeWrite; immutable
-}
-
-// content is the bytes of a file, and which of its sectors occupy space.
-type content struct {
-	data           []byte
-	allocated      []bool
-	allocatedBytes int64
-}
-
-func (c *content) clone() content {
-	return content{slices.Clone(c.data), slices.Clone(c.allocated), c.allocatedBytes}
-}
-
-func countSectors(size int64) int64 { return (size + sectorSize - 1) / sectorSize }
-
-func (c *content) apply(change contentChange) {
-	size, end := int64(len(c.data)), change.offset+change.length
-	switch change.kind {
-	case changeWrite, changeAllocate:
-		c.resize(max(size, end))
-		copy(c.data[change.offset:], change.data)
-		c.setAllocated(change.offset/sectorSize, countSectors(end), true)
-	case changePunch:
-		clear(c.data[min(change.offset, size):min(end, size)])
-		c.setAllocated(countSectors(change.offset), min(end/sectorSize, countSectors(size)), false)
-	case changeTruncate:
-		c.resize(change.offset)
-	}
-}
-
-func (c *content) resize(size int64) {
-	if growth := size - int64(len(c.data)); growth >= 0 {
-		c.data = append(c.data, make([]byte, growth)...)
-		c.allocated = append(c.allocated, make([]bool, countSectors(size)-int64(len(c.allocated)))...)
-		return
-	}
-	c.setAllocated(countSectors(size), int64(len(c.allocated)), false)
-	c.data, c.allocated = c.data[:size], c.allocated[:countSectors(size)]
-}
-
-func (c *content) setAllocated(firstSector, endSector int64, allocated bool) {
-	for sector := firstSector; sector < endSector; sector++ {
-		switch {
-		case allocated && !c.allocated[sector]:
-			c.allocatedBytes += sectorSize
-		case !allocated && c.allocated[sector]:
-			c.allocatedBytes -= sectorSize
-		}
-		c.allocated[sector] = allocated
-	}
-}
-
-// countMissingBytes returns the space that a write to the range would allocate.
-func (c *content) countMissingBytes(offset, length int64) int64 {
-	var missing int64
-	for sector := offset / sectorSize; sector < countSectors(offset+length); sector++ {
-		if sector >= int64(len(c.allocated)) || !c.allocated[sector] {
-			missing += sectorSize
-		}
-	}
-	return missing
 }
 
 func (m *Memory) changeContent(node *inode, change contentChange) {
@@ -152,8 +87,7 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		if offset < 0 {
 			return syscall.EINVAL
 		}
-		data := f.node.current.data
-		count = copy(buffer, data[min(offset, int64(len(data))):])
+		count = f.node.current.readAt(buffer, offset)
 		return nil
 	})
 	if err == nil && count < len(buffer) {
@@ -200,7 +134,7 @@ func (f *memoryFile) inspect(action func()) error {
 }
 
 func (f *memoryFile) Size() (size int64, err error) {
-	err = f.inspect(func() { size = int64(len(f.node.current.data)) })
+	err = f.inspect(func() { size = f.node.current.size })
 	return size, err
 }
 
