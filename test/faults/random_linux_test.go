@@ -36,8 +36,6 @@ const (
 	diskSize = 2 << 30
 	// fixedBytesPerServer allows for the space that does not depend on the data.
 	fixedBytesPerServer = 4 << 20
-	// indexBytesPerID is the documented cost of an assigned id on each replica.
-	indexBytesPerID = 16
 )
 
 func TestMain(m *testing.M) { os.Exit(cluster.RunInNamespaces(m)) }
@@ -75,11 +73,10 @@ func TestRandomFaults(t *testing.T) {
 }
 
 // requireSpaceIsReclaimed deletes 80% of the data. With no operator command, the
-// volume servers' disks must then shrink to 1.5 times three copies of the rest,
-// plus the index entries of the ids that the workload assigned and abandoned.
+// volume servers' disks must then shrink to 1.5 times three copies of the rest.
 func requireSpaceIsReclaimed(t *testing.T, run *Run) {
 	require.NoError(t, run.DeleteFiles(run.GetLiveBytes()/5))
-	limit := run.GetLiveBytes()*3*3/2 + run.GetAbandonedCount()*3*indexBytesPerID + volumeServerCount*fixedBytesPerServer
+	limit := run.GetLiveBytes()*3*3/2 + volumeServerCount*fixedBytesPerServer
 	start := time.Now()
 	var usedBytes int64
 	defer func() {

@@ -164,6 +164,17 @@ func TestCheckerReportsALostFileBeforeTheEnd(t *testing.T) {
 	require.Equal(t, map[ViolationKind]int{LostFile: 1}, checker.Finish().ViolationCounts)
 }
 
+func TestCountSharedKeysFindsIDsIssuedToTwoRecorders(t *testing.T) {
+	checkAssign := func(key uint64, count uint16) *Checker {
+		checker := NewChecker()
+		checker.AddSegment(newSegment([]Operation{newOperation(0, 1, Assign, OK).withKeys(key, count)}, nil, time.Second))
+		checker.Finish()
+		return checker
+	}
+	require.Equal(t, 10, checkAssign(1, 69).CountSharedKeys(checkAssign(60, 20)))
+	require.Zero(t, checkAssign(1, 59).CountSharedKeys(checkAssign(60, 20)))
+}
+
 func TestMonitorSavesWhatItChecks(t *testing.T) {
 	recorder := NewRecorder()
 	path := filepath.Join(t.TempDir(), "history")

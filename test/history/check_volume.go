@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -64,6 +65,20 @@ func (c *Checker) checkUniqueKeys(volume *volumeState, assign *Operation) {
 	if !isUnique {
 		c.addViolation(DuplicateFileID, nil, assign)
 	}
+}
+
+// CountSharedKeys returns the number of file ids that were issued in both
+// histories, which clients with separate clocks recorded on one cluster. Both
+// checkers must have finished.
+func (c *Checker) CountSharedKeys(other *Checker) (keyCount int) {
+	for id, volume := range c.volumes {
+		if otherVolume := other.volumes[id]; otherVolume != nil {
+			for index, word := range volume.grantedKeys {
+				keyCount += bits.OnesCount64(word & otherVolume.grantedKeys[index])
+			}
+		}
+	}
+	return keyCount
 }
 
 // checkVolume checks the existence and the locations of a volume.

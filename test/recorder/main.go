@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/test/history"
 	"github.com/mosaic-lens/smalti/test/workload"
@@ -82,8 +83,8 @@ func (c *recordCommand) loadTLSConfig() (*tls.Config, error) {
 }
 
 type checkCommand struct {
-	History string `arg:"" type:"existingfile" help:"A history that record wrote."`
-	Faults  string `type:"existingfile" help:"JSON array of {kind, start, end, addresses, outage, causes_repair, cut_start, cut_end}, with Unix times. Without it, only safety is checked."`
+	Histories []string `arg:"" type:"existingfile" help:"The history of each recorder that loaded the cluster."`
+	Faults    string   `type:"existingfile" help:"JSON array of {kind, start, end, addresses, outage, causes_repair, cut_start, cut_end}, with Unix times. Without it, only safety is checked."`
 }
 
 // externalFault is a history.Fault with Unix times and node addresses.
@@ -98,7 +99,7 @@ type externalFault struct {
 	CutEnd       float64  `json:"cut_end"`
 }
 
-// Run prints the report, and fails if it has violations.
+// Run prints the reports, and fails if they have violations.
 func (c *checkCommand) Run() error {
 	listViolations := (*history.Report).ListSafetyViolations
 	var faults []externalFault
@@ -112,20 +113,35 @@ func (c *checkCommand) Run() error {
 			return fmt.Errorf("--faults %s: %w", c.Faults, err)
 		}
 	}
-	checker := history.NewChecker()
-	err := history.ReadSegments(c.History, func(segment *history.Segment) error {
-		if err := addFaults(segment, faults); err != nil {
-			return fmt.Errorf("--faults %s: %w", c.Faults, err)
-		}
-		checker.AddSegment(segment)
-		return nil
-	})
-	if err != nil {
+	checkers := make([]*history.Checker, len(c.Histories))
+	var readers errgroup.Group
+	for i, path := range c.Histories {
+		checkers[i] = history.NewChecker()
+		readers.Go(func() error {
+			return history.ReadSegments(path, func(segment *history.Segment) error {
+				addFaults(segment, faults)
+				checkers[i].AddSegment(segment)
+				return nil
+			})
+		})
+	}
+	if err := readers.Wait(); err != nil {
 		return err
 	}
-	report := checker.Finish()
-	fmt.Print(report)
-	return describeViolations(listViolations(report))
+
+	var violations []history.ViolationKind
+	for i, checker := range checkers {
+		report := checker.Finish()
+		fmt.Printf("%s: %s", c.Histories[i], report)
+		violations = append(violations, listViolations(report)...)
+		for j, other := range checkers[:i] {
+			if keyCount := checker.CountSharedKeys(other); keyCount > 0 {
+				fmt.Printf("VIOLATION: %d file ids are also in %s\n", keyCount, c.Histories[j])
+				violations = append(violations, history.DuplicateFileID)
+			}
+		}
+	}
+	return describeViolations(violations)
 }
 
 func describeViolations(violations []history.ViolationKind) error {
@@ -135,8 +151,8 @@ func describeViolations(violations []history.ViolationKind) error {
 	return fmt.Errorf("violations: %q", violations)
 }
 
-// addFaults adds the faults that had begun by the end of the segment.
-func addFaults(recorded *history.Segment, faults []externalFault) error {
+// addFaults leaves out the addresses to which the recorder has sent nothing.
+func addFaults(recorded *history.Segment, faults []externalFault) {
 	convertTime := func(seconds float64) time.Duration {
 		return max(0, time.UnixMicro(int64(seconds*1e6)).Sub(recorded.StartTime))
 	}
@@ -145,19 +161,13 @@ func addFaults(recorded *history.Segment, faults []externalFault) error {
 			Kind: f.Kind, Outage: f.Outage, CausesRepair: f.CausesRepair, Start: convertTime(f.Start), End: convertTime(f.End),
 			CutStart: convertTime(f.CutStart), CutEnd: convertTime(f.CutEnd),
 		}
-		if fault.Start > recorded.EndTime {
-			continue
-		}
 		for _, address := range f.Addresses {
-			node := slices.Index(recorded.NodeNames, address)
-			if node < 0 {
-				return fmt.Errorf("address %q is not in the history, which has %q", address, recorded.NodeNames)
+			if node := slices.Index(recorded.NodeNames, address); node >= 0 {
+				fault.Nodes = append(fault.Nodes, history.NodeID(node))
 			}
-			fault.Nodes = append(fault.Nodes, history.NodeID(node))
 		}
 		recorded.Faults = append(recorded.Faults, fault)
 	}
-	return nil
 }
 
 type printCommand struct {

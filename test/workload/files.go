@@ -83,7 +83,7 @@ func (f *file) identifySize(size int64) uint64 {
 // fileTable holds every file that the scenarios tried to upload, and those
 // that the bulk load leaves to them.
 type fileTable struct {
-	savedCount, abandonedCount atomic.Int64
+	savedCount atomic.Int64
 
 	mutex     sync.Mutex
 	all       []*file // append-only, oldest first

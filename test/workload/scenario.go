@@ -83,8 +83,7 @@ func (s *scenario) assignFiles(count int) ([]*file, []string) {
 }
 
 func (s *scenario) abandonAssign() {
-	files, _ := s.http.assign(s.pickMetadataNode(), 1+s.random.IntN(100))
-	s.files.abandonedCount.Add(int64(len(files)))
+	s.http.assign(s.pickMetadataNode(), 1+s.random.IntN(100))
 }
 
 func (s *scenario) uploadOverHTTP() {

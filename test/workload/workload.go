@@ -47,7 +47,7 @@ type Config struct {
 	// Seed fixes each scenario's choices, though not their interleaving.
 	Seed uint64
 	// Rate is the number of scenarios per second, of about 3 requests each.
-	// The default is 200.
+	// The default is 200, or 0 with a BulkRate.
 	Rate int
 	// BulkRate is the number of further small files per second that the Go client
 	// uploads, reads and later deletes. The default is 0; any other rate also
@@ -82,11 +82,12 @@ func New(config Config) (*Workload, error) {
 	if len(config.MetadataAddresses) == 0 || len(config.VolumeAddresses) == 0 {
 		return nil, errors.New("workload: MetadataAddresses and VolumeAddresses must not be empty")
 	}
-	config.Rate = cmp.Or(config.Rate, 200)
 	config.MaxLiveBytes = cmp.Or(config.MaxLiveBytes, 256<<20)
 	config.MaxFileSize = cmp.Or(config.MaxFileSize, 1<<20)
 	if config.BulkRate > 0 {
 		debug.SetGCPercent(bulkGCPercent)
+	} else {
+		config.Rate = cmp.Or(config.Rate, 200)
 	}
 	recorder := history.NewRecorder()
 	w := &Workload{Recorder: recorder, config: config, files: newFileTable(), bulk: newBulkTable(config.BulkRate), http: newHTTPDriver(config, recorder)}
@@ -117,11 +118,9 @@ func (w *Workload) Run(ctx context.Context) {
 		running.Go(func() { w.runOperators(ctx) })
 	}
 	running.Go(func() { w.runOpenLoop(ctx, w.config.Rate, (*scenario).runRandomScenario) })
-	if w.config.BulkRate > 0 {
-		w.runOpenLoop(ctx, w.config.BulkRate, (*scenario).replaceBulkFile)
-		for _, packed := range w.bulk.takeLiveFiles() {
-			w.files.addFile(packed.unpack())
-		}
+	w.runOpenLoop(ctx, w.config.BulkRate, (*scenario).replaceBulkFile)
+	for _, packed := range w.bulk.takeLiveFiles() {
+		w.files.addFile(packed.unpack())
 	}
 }
 
@@ -130,7 +129,7 @@ func (w *Workload) runOpenLoop(ctx context.Context, rate int, run func(*scenario
 	var running sync.WaitGroup
 	defer running.Wait()
 	slots := make(chan struct{}, max(maxRunningScenarios, rate))
-	for nextStart := time.Now(); ctx.Err() == nil; time.Sleep(max(startInterval, time.Until(nextStart))) {
+	for nextStart := time.Now(); rate > 0 && ctx.Err() == nil; time.Sleep(max(startInterval, time.Until(nextStart))) {
 		now := time.Now()
 		if earliestStart := now.Add(-maxStartDelay); nextStart.Before(earliestStart) {
 			nextStart = earliestStart
@@ -153,9 +152,6 @@ func (w *Workload) newScenario() *scenario {
 // GetLiveBytes returns the size of the files that may be saved and are not
 // known to be deleted.
 func (w *Workload) GetLiveBytes() int64 { return w.files.getLiveBytes() }
-
-// GetAbandonedCount returns the number of ids that were assigned and never used.
-func (w *Workload) GetAbandonedCount() int64 { return w.files.abandonedCount.Load() }
 
 // GetSavedCount returns the number of files whose upload was acknowledged.
 func (w *Workload) GetSavedCount() int64 { return w.files.savedCount.Load() }
