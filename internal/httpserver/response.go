@@ -221,9 +221,14 @@ func (r *response) SetReadDeadline(expiry time.Time) error {
 	return r.connection.readDeadline.setExplicitly(expiry)
 }
 
-// SetWriteDeadline is called by http.ResponseController.
+// SetWriteDeadline is called by http.ResponseController. Like deadline.extend, it keeps a deadline that is slightly earlier.
 func (r *response) SetWriteDeadline(expiry time.Time) error {
-	return r.connection.writeDeadline.setExplicitly(expiry)
+	d := &r.connection.writeDeadline
+	if extension := expiry.Sub(d.current); extension >= 0 && extension < time.Until(expiry)/32 {
+		d.isExplicit = true
+		return nil
+	}
+	return d.setExplicitly(expiry)
 }
 
 // Hijack implements http.Hijacker.

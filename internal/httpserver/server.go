@@ -48,7 +48,7 @@ type Server struct {
 	cancel    context.CancelFunc
 	isClosing atomic.Bool
 
-	mu          sync.Mutex
+	mutex       sync.Mutex
 	listener    net.Listener
 	connections map[*connection]struct{} // Without the hijacked ones.
 }
@@ -62,9 +62,9 @@ func New(config Config) *Server {
 // Serve accepts connections until Shutdown or Close, and then returns http.ErrServerClosed.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
-	s.mu.Lock()
+	s.mutex.Lock()
 	s.listener = listener
-	s.mu.Unlock()
+	s.mutex.Unlock()
 	for !s.isClosing.Load() {
 		socket, err := listener.Accept()
 		switch {
@@ -82,8 +82,8 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) startConnection(socket net.Conn) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.ctx.Err() != nil {
 		_ = socket.Close()
 		return
@@ -94,8 +94,8 @@ func (s *Server) startConnection(socket net.Conn) {
 }
 
 func (s *Server) removeConnection(c *connection) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	delete(s.connections, c)
 }
 
@@ -128,8 +128,8 @@ func (s *Server) Close() error {
 
 func (s *Server) closeListener() {
 	s.isClosing.Store(true)
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.listener != nil {
 		_ = s.listener.Close()
 	}
@@ -137,8 +137,8 @@ func (s *Server) closeListener() {
 
 // closeConnections returns how many connections were being served when it started.
 func (s *Server) closeConnections(shouldClose func(*connection) bool) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for c := range s.connections {
 		if shouldClose(c) {
 			go c.socket.Close() // Closing a TLS connection writes to it.

@@ -2,6 +2,9 @@ package protocol
 
 import "github.com/mosaic-lens/smalti/internal/rpc"
 
+// GuessedTypeHeader is in the reply to a read whose Content-Type was not stored with the file.
+const GuessedTypeHeader = "Smalti-Guessed-Type"
+
 // The procedures of a volume server, numbered 60 to 99.
 var (
 	// Put is authorized by the upload token in its request.

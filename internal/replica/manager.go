@@ -23,6 +23,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/readcache"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
@@ -35,6 +36,7 @@ type Config struct {
 	Disks             []*storage.Disk
 	// ReadLease is volumeserver.Config.ReadLease.
 	ReadLease time.Duration
+	ReadCache *readcache.Cache
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer

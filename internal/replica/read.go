@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/readcache"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
-// File is a saved file that is open for reading. It reads the local copy, and
+// File is a saved file that is open for reading. It reads the read cache or the local copy, and
 // other replicas' if that is missing or turns out to be corrupt.
 // It is not safe for concurrent use.
 type File struct {
@@ -19,7 +20,10 @@ type File struct {
 
 	replica *Replica
 	key     uint32
-	local   *storage.Reader // nil if there is no usable local copy.
+	local   *storage.Reader // nil if there is no usable local copy, or while cached suffices.
+	// cached is the last block that was found in the read cache, or nil.
+	cached      *readcache.Block
+	cachedIndex uint32
 	// fetched is the last range that another replica sent.
 	fetched       []byte
 	fetchedOffset int64
@@ -32,23 +36,28 @@ func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
 		return nil, newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
 	}
 	deadline := time.Now().Add(metadataTimeout)
-	barrier := r.manager.startReadBarrier()
 	loading := r.startLoading()
-	file := &File{replica: r, key: key}
-	localErr := file.openLocal() // Overlaps the barrier.
-
-	barrier, err := r.manager.waitForBarrier(ctx, barrier, deadline)
-	if err == nil && loading != nil {
+	barrier, err := r.manager.waitForBarrier(ctx, r.manager.startReadBarrier(), deadline)
+	if err != nil {
+		return nil, err
+	}
+	if loading != nil {
 		loadCtx, cancel := context.WithDeadline(ctx, deadline)
 		r.waitUntilLoaded(loadCtx) // If this fails, the lookup decides.
 		cancel()
 	}
-	if err == nil && (file.local == nil || barrier.hasPendingDelete(r.packFile(key)) || !r.isLive(key, file.Info.Digest)) {
-		err = file.resolve(ctx, localErr)
+	file := &File{replica: r, key: key}
+	hasPendingDelete := barrier.hasPendingDelete(r.packFile(key))
+	if !hasPendingDelete && file.openCached() {
+		return file, nil
 	}
-	if err != nil {
-		file.Close()
-		return nil, err
+	// The read follows the barrier, so that its bytes are still in the processor's cache when they are verified and sent.
+	localErr := file.openLocal()
+	if localErr != nil || hasPendingDelete || !r.isLive(key, file.Info.Digest) {
+		if err := file.resolve(ctx, deadline, localErr); err != nil {
+			file.Close()
+			return nil, err
+		}
 	}
 	return file, nil
 }
@@ -76,12 +85,14 @@ func (f *File) openLocal() error {
 }
 
 // resolve asks the metadata tier whether the file is saved, and a holder what its content is.
-func (f *File) resolve(ctx context.Context, localErr error) error {
+func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) error {
 	r := f.replica
 	if r.IsDeleted(f.key) {
 		return newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
 	}
-	record, err := r.lookupSaved(ctx, f.key)
+	lookupCtx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	record, err := r.lookupSaved(lookupCtx, f.key)
 	if err != nil {
 		return err
 	}
@@ -93,11 +104,7 @@ func (f *File) resolve(ctx context.Context, localErr error) error {
 	}
 	remote, err := r.openRemote(ctx, f.key, record, f.local == nil)
 	if err != nil {
-		// The holders drop their copies when the file is deleted.
-		if _, lookupErr := r.lookupSaved(ctx, f.key); rpc.CodeOf(lookupErr) == rpc.NotFound {
-			return lookupErr
-		}
-		return err
+		return f.explainMissingCopies(ctx, err)
 	}
 	if f.local != nil && f.Info.Digest == remote.Info.Digest {
 		r.MarkSaved(f.key, false)
@@ -121,41 +128,74 @@ func (r *Replica) lookupSaved(ctx context.Context, key uint32) (*protocol.FileRe
 // Next returns a verified, non-empty prefix of the range, which must be
 // non-empty and inside the file. The bytes are valid until the next call or Close.
 func (f *File) Next(ctx context.Context, offset, length int64) ([]byte, error) {
+	if start, end, found := f.findCached(offset, length); found {
+		return f.cached.Content[start:end], nil
+	}
+	return f.readUncached(ctx, offset, length)
+}
+
+func (f *File) readUncached(ctx context.Context, offset, length int64) ([]byte, error) {
 	if f.local != nil {
 		content, err := f.local.Next(offset, length)
 		if err == nil {
 			return content, nil
 		}
-		f.Close()
-		f.replica.manager.metrics.remoteReads.Inc()
-		f.replica.startRepair(f.key, err)
+		f.abandonLocal(err)
 	}
 	if offset < f.fetchedOffset || offset >= f.fetchedOffset+int64(len(f.fetched)) {
 		if err := f.fetch(ctx, offset, length); err != nil {
-			return nil, err
+			return nil, f.explainMissingCopies(ctx, err)
 		}
 	}
 	content := f.fetched[offset-f.fetchedOffset:]
 	return content[:min(int64(len(content)), length)], nil
 }
 
+// abandonLocal makes later reads go to other replicas.
+func (f *File) abandonLocal(cause error) {
+	f.Close()
+	f.replica.manager.metrics.remoteReads.Inc()
+	f.replica.startRepair(f.key, cause)
+}
+
+// explainMissingCopies returns NotFound if the file is deleted, since its holders then drop their copies, and otherwise err.
+func (f *File) explainMissingCopies(ctx context.Context, err error) error {
+	if f.replica.IsDeleted(f.key) {
+		return newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
+	}
+	if _, lookupErr := f.replica.lookupSaved(ctx, f.key); rpc.CodeOf(lookupErr) == rpc.NotFound {
+		return lookupErr
+	}
+	return err
+}
+
 // WriteRange writes a range, which must be inside the file, to writer.
 func (f *File) WriteRange(ctx context.Context, writer io.Writer, offset, length int64) error {
 	for end := offset + length; offset < end; {
-		content, err := f.Next(ctx, offset, end-offset)
+		count, err := f.writePrefix(ctx, writer, offset, end-offset)
 		if err != nil {
 			return err
 		}
-		if _, err := writer.Write(content); err != nil {
-			return err
-		}
-		offset += int64(len(content))
+		offset += int64(count)
 	}
 	return nil
 }
 
+func (f *File) writePrefix(ctx context.Context, writer io.Writer, offset, length int64) (int, error) {
+	if start, end, found := f.findCached(offset, length); found {
+		return f.cached.WriteRange(writer, start, end)
+	}
+	content, err := f.readUncached(ctx, offset, length)
+	if err != nil {
+		return 0, err
+	}
+	return writer.Write(content)
+}
+
 // Close releases the local copy.
 func (f *File) Close() {
+	f.cached.Release()
+	f.cached = nil
 	if f.local != nil {
 		f.local.Close()
 		f.local = nil

@@ -11,8 +11,8 @@ const (
 	maxPrefetchLength = 64<<10 + bufferSlack
 	// headerPrefetchLength covers most headers with one read.
 	headerPrefetchLength = 1024
-	// maxReadLength bounds one read of a large file, and so a Reader's memory.
-	maxReadLength = 256 << 10
+	// MaxReadLength bounds one read of a large file, and so a Reader's memory.
+	MaxReadLength = 256 << 10
 )
 
 // record is a verified header, and maybe the payload, which is not verified.
@@ -226,7 +226,10 @@ func (f *Reader) readRange(offset, length int64) ([]byte, error) {
 	start := int(offset - source.header.precedingLength())
 	firstBlock := start / blockSize
 	blocksStart := firstBlock * blockSize
-	end := min(start+int(min(length, maxReadLength)), blocksStart+maxReadLength, source.header.payloadLength())
+	if length > MaxReadLength {
+		length = int64(blocksStart + MaxReadLength - start) // The next read then starts at a block.
+	}
+	end := min(start+int(length), source.header.payloadLength())
 	blocksEnd := min(countBlocks(end)*blockSize, source.header.payloadLength())
 	blocks, err := f.getPayload(source, blocksStart, blocksEnd)
 	if err != nil {

@@ -186,7 +186,7 @@ func (s *testServer) launch() {
 	c := s.cluster
 	config := Config{
 		ClusterID: "test", Address: s.address, MetadataAddresses: []string{c.metadataAddress},
-		Directories: []string{"/disk"}, FileSystem: s.disk,
+		Directories: []string{"/disk"}, FileSystem: s.disk, ReadCacheSize: 16 << 20,
 	}
 	for _, configure := range c.configure {
 		configure(&config)

@@ -39,6 +39,8 @@ type Config struct {
 	MaxFileSize int64
 	// MemoryLimit bounds the bytes of content in memory. Requests past it get 503. Optional.
 	MemoryLimit int64
+	// ReadCacheSize bounds the bytes of popular content that stay in memory, beyond MemoryLimit. 0 keeps none.
+	ReadCacheSize int64
 	// ClientTimeout ends an HTTP transfer that makes no progress for this long,
 	// or an upload that falls this far behind 1 KiB per second. Optional.
 	ClientTimeout time.Duration

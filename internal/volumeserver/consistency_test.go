@@ -1,7 +1,9 @@
 package volumeserver
 
 import (
+	"bytes"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -184,12 +186,15 @@ func TestReadThatOpenedLosingContentDoesNotServeItAfterTheRepair(t *testing.T) {
 	c.c.plant(id, y)
 	c.a.put(id, x).expect(http.StatusCreated, "")
 
-	releaseBarrier := c.metadata.delayCalls("Sync")
-	defer releaseBarrier()
+	// The read has found the location of Y, and gets its record only after the repair.
+	repaired := make(chan struct{})
+	releaseRead := sync.OnceFunc(func() { close(repaired) })
+	defer releaseRead()
 	var hasRead atomic.Bool
 	c.c.disk.SetHook(func(operation vfs.Operation, name string) error {
-		if operation == vfs.OperationRead && strings.HasSuffix(name, ".data") {
-			hasRead.Store(true)
+		isRequest := bytes.Contains(debug.Stack(), []byte("serveGet")) // The background repair reads too.
+		if isRequest && operation == vfs.OperationRead && strings.HasSuffix(name, ".data") && !hasRead.Swap(true) {
+			<-repaired
 		}
 		return nil
 	})
@@ -198,7 +203,7 @@ func TestReadThatOpenedLosingContentDoesNotServeItAfterTheRepair(t *testing.T) {
 	protocol.Get.Start(c.c.getClient(), request, func(response *protocol.GetResponse, _ error) { content <- response.GetContent() })
 	c.waitUntil("the read of Y", hasRead.Load)
 	require.NoError(t, c.c.manager.Get(testVolume).Repair(t.Context(), []uint32{id.Key()}, nil))
-	releaseBarrier()
+	releaseRead()
 	require.Equal(t, x, <-content)
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"os"
 	"path"
 	"strconv"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/readcache"
 	"github.com/mosaic-lens/smalti/internal/replica"
 )
 
@@ -28,6 +30,7 @@ var (
 	// Content never changes, so max-age only bounds how long a cache outlives a delete.
 	cacheControl = []string{"max-age=3600"}
 	noSniff      = []string{"nosniff"}
+	isGuessed    = []string{"true"}
 	// A sandboxed document has an origin of its own, and runs no script.
 	sandboxPolicy = []string{"sandbox"}
 )
@@ -91,7 +94,10 @@ func (s *Server) serveRead(w http.ResponseWriter, r *fileRequest) (int64, error)
 
 // findContentType returns the stored type or else, as SeaweedFS does, the type of the name or the content.
 func findContentType(ctx context.Context, file *replica.File) (string, error) {
-	if contentType := cmp.Or(file.Info.ContentType, mime.TypeByExtension(path.Ext(file.Info.Name))); contentType != "" {
+	if file.Info.ContentType != "" {
+		return file.Info.ContentType, nil
+	}
+	if contentType := mime.TypeByExtension(path.Ext(file.Info.Name)); contentType != "" {
 		return contentType, nil
 	}
 	if file.Info.Size == 0 {
@@ -111,6 +117,9 @@ func setFileHeaders(header http.Header, r *fileRequest, file *replica.File, cont
 		header["Content-Disposition"] = values[3:]
 	}
 	header["Accept-Ranges"], header["Cache-Control"], header["X-Content-Type-Options"] = acceptRanges, cacheControl, noSniff
+	if file.Info.ContentType == "" {
+		header[protocol.GuessedTypeHeader] = isGuessed
+	}
 	if !passiveContentTypes[contentType] {
 		header["Content-Security-Policy"] = sandboxPolicy
 	}
@@ -151,15 +160,31 @@ func (c *contentReply) Write(content []byte) (int, error) {
 	if c.status >= http.StatusBadRequest {
 		return len(content), nil // finish replaces the plain text of http.ServeContent.
 	}
+	c.prepareWrite()
+	count, err := c.ResponseWriter.Write(content)
+	c.writtenBytes += int64(count)
+	return count, err
+}
+
+// WriteMapped implements readcache.MappedWriter.
+func (c *contentReply) WriteMapped(content []byte, source *os.File, offset int64) (int, error) {
+	mapped, isMapped := c.ResponseWriter.(readcache.MappedWriter)
+	if !isMapped {
+		return c.Write(content)
+	}
+	c.prepareWrite()
+	count, err := mapped.WriteMapped(content, source, offset)
+	c.writtenBytes += int64(count)
+	return count, err
+}
+
+func (c *contentReply) prepareWrite() {
 	if !c.isStarted {
 		c.isStarted = true
 		c.ResponseWriter.WriteHeader(c.status)
 	}
 	// Fails only on a closed connection. The server clears the deadline before the next request.
 	_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(time.Now().Add(c.timeout))
-	count, err := c.ResponseWriter.Write(content)
-	c.writtenBytes += int64(count)
-	return count, err
 }
 
 // ReadFrom lets http.ServeContent send a single range from the file's own buffers.

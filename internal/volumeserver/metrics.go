@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/readcache"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -21,11 +22,14 @@ type operationMetrics struct {
 	failures *prometheus.CounterVec
 }
 
-func newMetrics(registerer prometheus.Registerer, buffers *bufferpool.Pool) *metrics {
+func newMetrics(registerer prometheus.Registerer, buffers *bufferpool.Pool, readCache *readcache.Cache) *metrics {
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "smalti_volume_request_memory_bytes", Help: "Memory of the requests in progress, which the memory limit bounds.",
 	}, func() float64 { return float64(buffers.GetUsedBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "smalti_volume_read_cache_bytes", Help: "Memory of the copies of popular content.",
+	}, func() float64 { return float64(readCache.GetUsedBytes()) })
 	seconds := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "smalti_volume_request_seconds", Help: "Duration of successful requests, over HTTP and RPC.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),

@@ -99,36 +99,52 @@ func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder
 	}
 	go func() {
 		defer s.buffers.Unreserve(readMemory)
-		var file *replica.File
-		id, err := decodeID(request.Id)
-		if err == nil {
-			file, err = s.openFile(responder.Context(), id)
-		}
-		if err != nil {
+		if err := s.serveGet(responder.Context(), request, reply); err != nil {
 			reply(nil, err)
-			return
 		}
-		defer file.Close()
-		content, err := readInline(responder.Context(), file, request)
-		reply(&protocol.GetResponse{Info: encodeInfo(&file.Info), Content: content}, err)
 	}()
 }
 
-// readInline returns the requested range, or nothing if that is too long for a frame.
-// The bytes are valid until the file is closed.
-func readInline(ctx context.Context, file *replica.File, request *protocol.GetRequest) ([]byte, error) {
-	size := uint64(file.Info.Size)
-	offset := min(request.Offset, size)
-	length := min(request.Length, size-offset)
-	if length == 0 || length > protocol.MaxInlineSize {
-		return nil, nil
+// serveGet calls reply, which must not retain the response, unless it fails.
+func (s *Server) serveGet(ctx context.Context, request *protocol.GetRequest, reply func(*protocol.GetResponse, error)) error {
+	id, err := decodeID(request.Id)
+	if err != nil {
+		return err
 	}
-	prefix, err := file.Next(ctx, int64(offset), int64(length))
-	if err != nil || uint64(len(prefix)) == length {
+	file, err := s.openFile(ctx, id)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	response := &protocol.GetResponse{Info: encodeInfo(&file.Info)}
+	offset := min(request.Offset, response.Info.Size)
+	length := min(request.Length, response.Info.Size-offset)
+	if length > protocol.MaxInlineSize {
+		length = 0
+	}
+	if length > readMemory {
+		if err := s.buffers.Reserve(2*int(length), bufferpool.ShareRequest); err != nil {
+			return err
+		}
+		defer s.buffers.Unreserve(2 * int(length)) // The storage buffer, and the copy in readContiguous.
+	}
+	if length > 0 {
+		if response.Content, err = readContiguous(ctx, file, int64(offset), int64(length)); err != nil {
+			return err
+		}
+	}
+	reply(response, nil)
+	return nil
+}
+
+// readContiguous returns a range, whose bytes are valid until the file is closed.
+func readContiguous(ctx context.Context, file *replica.File, offset, length int64) ([]byte, error) {
+	prefix, err := file.Next(ctx, offset, length)
+	if err != nil || int64(len(prefix)) == length {
 		return prefix, err
 	}
 	content := bytes.NewBuffer(append(make([]byte, 0, length), prefix...))
-	err = file.WriteRange(ctx, content, int64(offset)+int64(len(prefix)), int64(length)-int64(len(prefix)))
+	err = file.WriteRange(ctx, content, offset+int64(len(prefix)), length-int64(len(prefix)))
 	return content.Bytes(), err
 }
 

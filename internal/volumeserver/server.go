@@ -17,6 +17,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/maintenance"
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/readcache"
 	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/replication"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -29,6 +30,7 @@ type Server struct {
 	disks       []*storage.Disk
 	openErrors  map[string]error // Of the directories that are not in disks.
 	buffers     *bufferpool.Pool
+	readCache   *readcache.Cache
 	manager     *replica.Manager
 	replicator  *replication.Replicator
 	maintenance *maintenance.Service
@@ -45,14 +47,15 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, auth: environment.Auth, buffers: bufferpool.New(config.MemoryLimit)}
+	s := &Server{config: config, auth: environment.Auth, buffers: bufferpool.New(config.MemoryLimit), readCache: readcache.New(config.ReadCacheSize)}
 	if err := s.openDisks(environment); err != nil {
 		return nil, errors.Join(err, s.closeDisks())
 	}
-	s.metrics = newMetrics(environment.Metrics, s.buffers)
+	s.metrics = newMetrics(environment.Metrics, s.buffers, s.readCache)
 	s.manager = replica.NewManager(replica.Config{
 		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress},
-		Rack:     config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses, Disks: s.disks, ReadLease: config.ReadLease,
+		Rack:     config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses, Disks: s.disks,
+		ReadLease: config.ReadLease, ReadCache: s.readCache,
 		Logger: environment.Logger, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
 	})
 	s.replicator = replication.New(replication.Config{
@@ -109,6 +112,7 @@ func (s *Server) Run(ctx context.Context) error {
 	group.Go(func() error { return s.maintenance.Run(ctx) })
 	err := group.Wait()
 	s.replicator.Close()
+	s.readCache.Clear()
 	return errors.Join(err, s.closeDisks())
 }
 
