@@ -95,6 +95,9 @@ type Client struct {
 	locations  locationCache
 	abandoned  abandonedSet
 
+	connections connectionPool
+	readSizes   sizePredictor
+
 	putHedger, getHedger, removeHedger rpc.Hedger
 	putLimiter, getLimiter             limiter
 
@@ -132,6 +135,7 @@ func New(config Config) (*Client, error) {
 	if config.TLS != nil {
 		c.scheme = "https"
 	}
+	c.connections.tls = config.TLS
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
 	c.assigns.initialize(c)
 	c.putHedger.MinDelay = minPutHedgeDelay
@@ -147,6 +151,7 @@ func (c *Client) Close() error {
 	c.cancel()
 	c.pool.Close()
 	c.http.CloseIdleConnections()
+	c.connections.close()
 	return nil
 }
 

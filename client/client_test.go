@@ -38,6 +38,10 @@ type mockCluster struct {
 	// The next abortCount HTTP transfers break after abortOffset bytes.
 	abortCount  atomic.Int32
 	abortOffset int64
+	// stallsHTTP makes HTTP requests wait until their client leaves.
+	stallsHTTP     atomic.Bool
+	framedGetCount atomic.Int32
+	servers        []*httptest.Server
 }
 
 func startMockCluster(t *testing.T) (*mockCluster, *Client) {
@@ -51,6 +55,7 @@ func startMockCluster(t *testing.T) (*mockCluster, *Client) {
 		listener := httptest.NewServer(mux)
 		t.Cleanup(listener.Close)
 		t.Cleanup(server.Close)
+		cluster.servers = append(cluster.servers, listener)
 		cluster.locations = append(cluster.locations, &protocol.Location{Address: listener.Listener.Addr().String()})
 	}
 	store, err := New(Config{Addresses: []string{" HTTP://" + cluster.locations[0].Address + "/\r\n"}})
@@ -76,6 +81,7 @@ func (m *mockCluster) register(server *rpc.Server) {
 		return &protocol.FileInfo{Size: uint64(len(request.Content))}, nil
 	})
 	protocol.Get.Handle(server, func(_ context.Context, request *protocol.GetRequest) (*protocol.GetResponse, error) {
+		m.framedGetCount.Add(1)
 		value, found := m.files.Load(request.Id.BaseKey)
 		if !found {
 			return nil, rpc.Errorf(rpc.NotFound, "never saved")
@@ -94,6 +100,10 @@ func (m *mockCluster) register(server *rpc.Server) {
 }
 
 func (m *mockCluster) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if m.stallsHTTP.Load() {
+		<-request.Context().Done()
+		return
+	}
 	id, _ := fileid.Parse(request.PathValue("id"))
 	shouldAbort := m.abortCount.Add(-1) >= 0
 	if request.Method == http.MethodPut {

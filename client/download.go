@@ -5,10 +5,18 @@ import (
 	"context"
 	"io"
 	"math"
+	"sync/atomic"
+	"time"
 
-	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	// maxFramedLength is the length above which HTTP is faster than a frame, which both sides copy once more.
+	maxFramedLength = 32 << 10
+	// minStreamTimeout is above the hedge delay of a frame, because a timeout costs the connection.
+	minStreamTimeout = 25 * time.Millisecond
 )
 
 // File is a file, or a range of one, that is being read. If its server fails, the
@@ -38,17 +46,57 @@ func (c *Client) GetRange(ctx context.Context, id string, offset, length int64) 
 		length = math.MaxInt64 - offset
 	}
 	stream := &rangeReader{client: c, ctx: ctx, id: parsed, offset: offset, end: offset + length}
-	var file *File
-	if c.config.HTTPOnly && offset == 0 && length == math.MaxInt64 {
-		file, err = stream.openFile()
-	} else {
-		file, err = c.getInline(stream)
-	}
+	file, err := c.openFile(stream)
 	if err != nil {
 		return nil, exportError("get "+id, err)
 	}
+	if length > maxFramedLength {
+		c.readSizes.record(min(length, file.Size-offset) > maxFramedLength)
+	}
 	file.ID = id
 	return file, nil
+}
+
+func (c *Client) openFile(stream *rangeReader) (*File, error) {
+	if c.config.HTTPOnly && stream.isWholeFile() {
+		file := &File{ReadCloser: stream}
+		return file, c.callOverHTTP(stream.ctx, stream.id, func(replica *rpc.Client) (err error) {
+			file.FileInfo, err = stream.open(replica)
+			return err
+		})
+	}
+	if stream.end-stream.offset > maxFramedLength && c.readSizes.isLargeLikely() {
+		if file, err := c.tryStreaming(stream); file != nil || err != nil {
+			return file, err
+		}
+	}
+	return c.getInline(stream)
+}
+
+// tryStreaming requests the range over HTTP without first asking in a frame, if a connection is ready. It
+// returns neither a file nor an error for any outcome that a hedged call, with its retries, handles better.
+func (c *Client) tryStreaming(stream *rangeReader) (*File, error) {
+	replicas := orderReplicas(c.locations.get(stream.id.Volume), stream.id)
+	if len(replicas) == 0 {
+		return nil, nil
+	}
+	replica := replicas[0]
+	if !replica.IsResponsive() {
+		replica = rpc.OrderByResponsiveness(replicas)[0]
+	}
+	idle := c.connections.takeIdle(stream.ctx, replica)
+	if idle == nil {
+		c.connections.dialSpare(c.ctx, replica)
+		return nil, nil
+	}
+	info, err := stream.request(idle, max(c.getHedger.Delay(), minStreamTimeout))
+	switch {
+	case err == nil:
+		return &File{FileInfo: info, ReadCloser: stream}, nil
+	case rpc.CodeOf(err) == rpc.NotFound:
+		return nil, err
+	}
+	return nil, nil
 }
 
 // getInline asks for the range in a frame, and leaves a longer one to stream.
@@ -83,64 +131,18 @@ func (c *Client) Stat(ctx context.Context, id string) (FileInfo, error) {
 	return file.FileInfo, file.Close()
 }
 
-// rangeReader streams the bytes [offset, end) over HTTP. Files are immutable, so
-// it can resume at any replica.
-type rangeReader struct {
-	client      *Client
-	ctx         context.Context
-	id          fileid.ID
-	offset, end int64
-	body        io.ReadCloser // nil between responses.
-}
+// sizePredictor guesses from recent reads whether the next is longer than maxFramedLength.
+// It is a saturating counter, so a uniform workload only reads it.
+type sizePredictor struct{ level atomic.Int32 }
 
-func (r *rangeReader) Read(buffer []byte) (count int, err error) {
-	if r.offset >= r.end {
-		return 0, io.EOF
-	}
-	if len(buffer) == 0 {
-		return 0, nil
-	}
-	if r.body != nil {
-		if count, err = r.readBody(buffer); err == nil {
-			return count, nil
-		}
-	}
-	err = r.client.callOverHTTP(r.ctx, r.id, func(replica *rpc.Client) (err error) {
-		if r.body, err = r.client.openRange(r.ctx, replica, r.id, r.offset, r.end); err == nil {
-			count, err = r.readBody(buffer)
-		}
-		return err
-	})
-	return count, exportError("get "+r.id.String(), err)
-}
+const maxPredictorLevel = 7
 
-// readBody returns either bytes or an error. It closes the body when that ends or fails.
-func (r *rangeReader) readBody(buffer []byte) (int, error) {
-	count, err := io.ReadAtLeast(r.body, buffer[:min(int64(len(buffer)), r.end-r.offset)], 1)
-	r.offset += int64(count)
-	if err != nil {
-		_ = r.body.Close() // The read error is the cause.
-		r.body = nil
-		return 0, rpc.Errorf(rpc.Unavailable, "the response ended at offset %d: %w", r.offset, err)
-	}
-	return count, nil
-}
+func (p *sizePredictor) isLargeLikely() bool { return p.level.Load() > maxPredictorLevel/2 }
 
-// openFile starts to read the whole file, and describes it from the headers.
-func (r *rangeReader) openFile() (*File, error) {
-	file := &File{ReadCloser: r}
-	err := r.client.callOverHTTP(r.ctx, r.id, func(replica *rpc.Client) (err error) {
-		file.FileInfo, r.body, err = r.client.openWhole(r.ctx, replica, r.id)
-		return err
-	})
-	r.end = file.Size
-	return file, err
-}
-
-func (r *rangeReader) Close() error {
-	r.end = 0
-	if r.body == nil {
-		return nil
+func (p *sizePredictor) record(isLarge bool) {
+	if level := p.level.Load(); isLarge && level < maxPredictorLevel {
+		p.level.Store(level + 1)
+	} else if !isLarge && level > 0 {
+		p.level.Store(level - 1)
 	}
-	return r.body.Close()
 }

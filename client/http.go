@@ -150,36 +150,3 @@ func parseLastModified(response *http.Response) time.Time {
 	modifiedAt, _ := http.ParseTime(response.Header.Get("Last-Modified"))
 	return modifiedAt
 }
-
-func canAlwaysCancel() bool { return true }
-
-func (c *Client) openRange(ctx context.Context, replica *rpc.Client, id fileid.ID, offset, end int64) (io.ReadCloser, error) {
-	request, err := c.newRequest(ctx, http.MethodGet, replica, id)
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, end-1))
-	response, err := c.send(request, replica, http.StatusPartialContent, canAlwaysCancel)
-	if err != nil {
-		return nil, err
-	}
-	return response.Body, nil
-}
-
-func (c *Client) openWhole(ctx context.Context, replica *rpc.Client, id fileid.ID) (FileInfo, io.ReadCloser, error) {
-	request, err := c.newRequest(ctx, http.MethodGet, replica, id)
-	if err != nil {
-		return FileInfo{}, nil, err
-	}
-	response, err := c.send(request, replica, http.StatusOK, canAlwaysCancel)
-	if err != nil {
-		return FileInfo{}, nil, err
-	}
-	_, disposition, _ := mime.ParseMediaType(response.Header.Get("Content-Disposition")) // Absent without a name.
-	return FileInfo{
-		Attributes: Attributes{Name: disposition["filename"], ContentType: response.Header.Get("Content-Type")},
-		Size:       response.ContentLength,
-		ETag:       strings.Trim(response.Header.Get("Etag"), `"`),
-		ModifiedAt: parseLastModified(response),
-	}, response.Body, nil
-}

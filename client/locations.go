@@ -95,9 +95,14 @@ func (c *Client) connect(locations []Location) []*rpc.Client {
 	return replicas
 }
 
-// callReplicas retries attempt with the replicas of a file, and looks them up
-// again after each failure. The key picks the first replica, which spreads the
-// load and keeps a file in one page cache.
+// orderReplicas rotates a list from the location cache. The key picks the first
+// replica, which spreads the load and keeps a file in one server's memory.
+func orderReplicas(repeated []*rpc.Client, id fileid.ID) []*rpc.Client {
+	count := len(repeated) / 2
+	return repeated[int(id.Key())%max(count, 1):][:count]
+}
+
+// callReplicas retries attempt with the replicas of a file, and looks them up again after each failure.
 func (c *Client) callReplicas(ctx context.Context, id fileid.ID, attempt func([]*rpc.Client) error) error {
 	return c.retry(ctx, isTransient, func() error {
 		repeated := c.locations.get(id.Volume)
@@ -108,8 +113,7 @@ func (c *Client) callReplicas(ctx context.Context, id fileid.ID, attempt func([]
 			}
 			repeated = c.locations.set(id.Volume, c.connect(newLocations(response.Locations)))
 		}
-		count := len(repeated) / 2
-		err := attempt(repeated[int(id.Key())%max(count, 1):][:count])
+		err := attempt(orderReplicas(repeated, id))
 		if isTransient(err) {
 			c.locations.remove(id.Volume)
 		}

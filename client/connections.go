@@ -1,0 +1,187 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	// maxPooledConnections bounds the connections that no download needs, over all servers.
+	maxPooledConnections = 2048
+	maxSpareDials        = 32
+	// A connection is closed after one to two idleCheckIntervals without use, before its server would close it.
+	idleCheckInterval = 10 * time.Second
+)
+
+// connection is an HTTP/1.1 connection for one download at a time. Unlike those of net/http,
+// it has no goroutines, so content goes from the socket to the caller's buffer without a handoff.
+type connection struct {
+	replica *rpc.Client
+	socket  *watchedSocket
+	stream  net.Conn // socket, or TLS over it.
+	reader  *bufio.Reader
+	// stopClosing undoes the closing of socket at the end of the download's context.
+	stopClosing func() bool
+	idleSince   time.Time
+}
+
+// watchedSocket fails a read when its server stops answering pings. It pings only
+// while a read waits, so a slow caller costs the server nothing.
+type watchedSocket struct {
+	net.Conn
+	replica *rpc.Client
+	ctx     context.Context
+	// timeout, if not zero, bounds each read in place of the pings.
+	timeout time.Duration
+}
+
+func (s *watchedSocket) Read(buffer []byte) (int, error) {
+	for {
+		interval := pingInterval
+		if s.timeout > 0 {
+			interval = s.timeout
+		}
+		_ = s.SetReadDeadline(time.Now().Add(interval)) // On a closed socket, the read fails too.
+		count, err := s.Conn.Read(buffer)
+		if err == nil || s.timeout > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+		if err := s.replica.Probe(s.ctx, pingTimeout); err != nil {
+			return 0, fmt.Errorf("the server stopped answering: %s", err.Error())
+		}
+	}
+}
+
+// bind makes the end of ctx interrupt the connection, until it is released or closed.
+func (c *connection) bind(ctx context.Context) {
+	c.socket.ctx = ctx
+	c.stopClosing = context.AfterFunc(ctx, func() { _ = c.socket.Close() })
+}
+
+// connectionPool holds the idle connections to volume servers. Only tls must be set.
+type connectionPool struct {
+	tls                       *tls.Config
+	openCount, spareDialCount atomic.Int32
+
+	mutex     sync.Mutex
+	idle      map[*rpc.Client][]*connection // Least recently used first.
+	idleCheck *time.Timer                   // nil while idle is.
+	isClosed  bool
+}
+
+// takeIdle returns a connection that is bound to ctx, or nil.
+func (p *connectionPool) takeIdle(ctx context.Context, replica *rpc.Client) *connection {
+	p.mutex.Lock()
+	idle := p.idle[replica]
+	if len(idle) == 0 {
+		p.mutex.Unlock()
+		return nil
+	}
+	last := idle[len(idle)-1]
+	p.idle[replica] = slices.Delete(idle, len(idle)-1, len(idle))
+	p.mutex.Unlock()
+	last.bind(ctx)
+	return last
+}
+
+// dial returns a new connection that is bound to ctx.
+func (p *connectionPool) dial(ctx context.Context, replica *rpc.Client) (*connection, error) {
+	socket, err := (&net.Dialer{Timeout: pingInterval + pingTimeout}).DialContext(ctx, "tcp", replica.Address())
+	if err != nil {
+		return nil, err
+	}
+	p.openCount.Add(1)
+	c := &connection{replica: replica, socket: &watchedSocket{Conn: socket, replica: replica}}
+	c.bind(ctx)
+	if c.stream = c.socket; p.tls != nil {
+		config := p.tls.Clone()
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(replica.Address()) // DialContext has parsed the address.
+		}
+		secured := tls.Client(c.socket, config)
+		if err := secured.HandshakeContext(ctx); err != nil {
+			p.discard(c)
+			return nil, err
+		}
+		c.stream = secured
+	}
+	c.reader = bufio.NewReader(c.stream)
+	return c, nil
+}
+
+// dialSpare adds an idle connection in the background, if the limits allow.
+func (p *connectionPool) dialSpare(ctx context.Context, replica *rpc.Client) {
+	if p.openCount.Load() >= maxPooledConnections || p.spareDialCount.Load() >= maxSpareDials {
+		return
+	}
+	p.spareDialCount.Add(1)
+	go func() {
+		defer p.spareDialCount.Add(-1)
+		if c, err := p.dial(ctx, replica); err == nil {
+			p.release(c)
+		}
+	}()
+}
+
+// release keeps a connection whose last response has been read whole.
+func (p *connectionPool) release(c *connection) {
+	isOpen := c.stopClosing()
+	c.idleSince = time.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !isOpen || p.isClosed || p.openCount.Load() > maxPooledConnections {
+		p.discard(c)
+		return
+	}
+	if p.idle == nil {
+		p.idle = map[*rpc.Client][]*connection{}
+		p.idleCheck = time.AfterFunc(idleCheckInterval, func() { p.discardIdle(idleCheckInterval) })
+	}
+	c.socket.ctx = nil
+	p.idle[c.replica] = append(p.idle[c.replica], c)
+}
+
+// discard closes a connection, and may interrupt a read of it.
+func (p *connectionPool) discard(c *connection) {
+	c.stopClosing()
+	_ = c.socket.Close() // The context may have closed it.
+	p.openCount.Add(-1)
+}
+
+func (p *connectionPool) discardIdle(minIdleTime time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for replica, idle := range p.idle {
+		count := 0
+		for ; count < len(idle) && time.Since(idle[count].idleSince) >= minIdleTime; count++ {
+			p.discard(idle[count])
+		}
+		if p.idle[replica] = slices.Delete(idle, 0, count); count == len(idle) {
+			delete(p.idle, replica)
+		}
+	}
+	if len(p.idle) > 0 {
+		p.idleCheck.Reset(idleCheckInterval)
+	} else if p.idle != nil {
+		p.idleCheck.Stop()
+		p.idle, p.idleCheck = nil, nil
+	}
+}
+
+func (p *connectionPool) close() {
+	p.mutex.Lock()
+	p.isClosed = true
+	p.mutex.Unlock()
+	p.discardIdle(0)
+}

@@ -1,0 +1,190 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"mime"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// rangeReader streams the bytes [offset, end) over HTTP. Files are immutable, so
+// it can resume at any replica. Close may interrupt a Read.
+type rangeReader struct {
+	client      *Client
+	ctx         context.Context
+	id          fileid.ID
+	offset, end int64
+	// connection is at offset in a response that ends at end, or nil. Whoever swaps it out releases or discards it.
+	connection atomic.Pointer[connection]
+	isClosed   atomic.Bool
+}
+
+func (r *rangeReader) isWholeFile() bool { return r.offset == 0 && r.end == math.MaxInt64 }
+
+func (r *rangeReader) Read(buffer []byte) (count int, err error) {
+	switch {
+	case r.isClosed.Load():
+		return 0, fs.ErrClosed
+	case r.offset >= r.end:
+		return 0, io.EOF
+	case len(buffer) == 0:
+		return 0, nil
+	case r.connection.Load() != nil:
+		if count, err = r.readBody(buffer); err == nil {
+			return count, nil
+		}
+	}
+	err = r.client.callOverHTTP(r.ctx, r.id, func(replica *rpc.Client) (err error) {
+		if r.isClosed.Load() {
+			return fs.ErrClosed
+		}
+		if _, err = r.open(replica); err == nil {
+			count, err = r.readBody(buffer)
+		}
+		return err
+	})
+	return count, exportError("get "+r.id.String(), err)
+}
+
+// readBody returns either bytes or an error. It gives up the connection when the response ends or fails.
+func (r *rangeReader) readBody(buffer []byte) (int, error) {
+	c := r.connection.Load()
+	if c == nil || r.isClosed.Load() {
+		r.discardConnection()
+		return 0, fs.ErrClosed
+	}
+	count, err := io.ReadAtLeast(c.reader, buffer[:min(int64(len(buffer)), r.end-r.offset)], 1)
+	if err != nil {
+		r.discardConnection()
+		return 0, r.describeFailure(c.replica, err)
+	}
+	r.offset += int64(count)
+	r.releaseIfComplete()
+	return count, nil
+}
+
+func (r *rangeReader) releaseIfComplete() {
+	if r.offset < r.end {
+		return
+	}
+	if c := r.connection.Swap(nil); c != nil {
+		r.client.connections.release(c)
+	}
+}
+
+func (r *rangeReader) discardConnection() {
+	if c := r.connection.Swap(nil); c != nil {
+		r.client.connections.discard(c)
+	}
+}
+
+func (r *rangeReader) describeFailure(replica *rpc.Client, err error) error {
+	if r.ctx.Err() != nil {
+		err = r.ctx.Err()
+	}
+	return rpc.Errorf(rpc.Unavailable, "GET at %s, offset %d: %w", replica.Address(), r.offset, err)
+}
+
+func (r *rangeReader) Close() error {
+	r.isClosed.Store(true)
+	r.discardConnection()
+	return nil
+}
+
+// open requests the range from replica, as request does.
+func (r *rangeReader) open(replica *rpc.Client) (FileInfo, error) {
+	pool := &r.client.connections
+	for c := pool.takeIdle(r.ctx, replica); c != nil; c = pool.takeIdle(r.ctx, replica) {
+		// The server may have closed an idle connection, which says nothing about a new one.
+		if info, err := r.request(c, 0); !isClosedByServer(err) {
+			return info, err
+		}
+	}
+	c, err := pool.dial(r.ctx, replica)
+	if err != nil {
+		return FileInfo{}, r.describeFailure(replica, err)
+	}
+	return r.request(c, 0)
+}
+
+func isClosedByServer(err error) bool {
+	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}
+
+// request asks for the range on c, which it takes over, clamps the range to the file, and describes the file.
+// If timeout is not zero, it bounds the wait for the response.
+func (r *rangeReader) request(c *connection, timeout time.Duration) (FileInfo, error) {
+	pool := &r.client.connections
+	c.socket.timeout = timeout
+	response, err := r.exchange(c)
+	c.socket.timeout = 0
+	if err != nil {
+		pool.discard(c)
+		return FileInfo{}, r.describeFailure(c.replica, err)
+	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		err := rpc.DecodeHTTPError(response)
+		if response.Body.Close() == nil {
+			pool.release(c)
+		} else {
+			pool.discard(c)
+		}
+		return FileInfo{}, err
+	}
+	info, start := parseFileInfo(response)
+	if end := min(r.end, info.Size); start != r.offset || end < start || response.ContentLength != end-start {
+		pool.discard(c)
+		return FileInfo{}, r.describeFailure(c.replica, fmt.Errorf("the response has %d bytes from offset %d of %d", response.ContentLength, start, info.Size))
+	}
+	r.end = r.offset + response.ContentLength
+	r.connection.Store(c)
+	r.releaseIfComplete()
+	return info, nil
+}
+
+func (r *rangeReader) exchange(c *connection) (*http.Response, error) {
+	request := make([]byte, 0, 160)
+	request = append(append(append(request, "GET /"...), r.id.String()...), " HTTP/1.1\r\nHost: "...)
+	request = append(request, c.replica.Address()...)
+	if !r.isWholeFile() {
+		request = strconv.AppendInt(append(request, "\r\nRange: bytes="...), r.offset, 10)
+		request = strconv.AppendInt(append(request, '-'), r.end-1, 10)
+	}
+	if _, err := c.stream.Write(append(request, "\r\n\r\n"...)); err != nil {
+		return nil, err
+	}
+	return http.ReadResponse(c.reader, nil)
+}
+
+// parseFileInfo also returns the offset at which the body starts. Malformed headers yield values that match no request.
+func parseFileInfo(response *http.Response) (info FileInfo, start int64) {
+	header := response.Header
+	info = FileInfo{Size: response.ContentLength, ETag: strings.Trim(header.Get("Etag"), `"`), ModifiedAt: parseLastModified(response)}
+	if header.Get(protocol.GuessedTypeHeader) == "" {
+		info.ContentType = header.Get("Content-Type")
+	}
+	if disposition := header.Get("Content-Disposition"); disposition != "" {
+		_, parameters, _ := mime.ParseMediaType(disposition)
+		info.Name = parameters["filename"]
+	}
+	if response.StatusCode == http.StatusPartialContent {
+		span, size, _ := strings.Cut(strings.TrimPrefix(header.Get("Content-Range"), "bytes "), "/")
+		first, _, _ := strings.Cut(span, "-")
+		start, _ = strconv.ParseInt(first, 10, 64)
+		info.Size, _ = strconv.ParseInt(size, 10, 64)
+	}
+	return info, start
+}
