@@ -58,11 +58,13 @@ func (c *Checker) checkFiles(volume *volumeState) {
 
 // isSettled reports whether the file is deleted and no later operation overlaps
 // the given ones. Their verdict is then final, and checkDeletedFile suffices for
-// the later ones. A file with a rival upload is kept, to explain a late conflict.
+// the later ones. A file is kept if it has a rival upload, to explain a late
+// conflict, or a delete that is yet to succeed, for checkWriteHadMajority.
 func (c *Checker) isSettled(operations []*Operation) bool {
 	_, deletion := findLifetime(operations)
+	isAcknowledged := slices.ContainsFunc(operations, func(o *Operation) bool { return o.Kind == Delete && o.Outcome == OK })
 	return deletion != nil && !slices.ContainsFunc(operations, func(o *Operation) bool {
-		return o.End >= c.horizon || o.Kind == Upload && hasRivalUpload(operations, o)
+		return o.End >= c.horizon || o.Kind == Delete && !isAcknowledged || o.Kind == Upload && hasRivalUpload(operations, o)
 	})
 }
 

@@ -129,6 +129,9 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 		{"majority assigns", "", []Operation{op(2000, 2001, Assign, OK).withNode(metadata2)}, []Fault{isolation}},
 		{"upload in an outage", MinorityWrite, []Operation{op(2000, 2001, Upload, OK)}, []Fault{outage}},
 		{"delete in an outage", MinorityWrite, []Operation{saved, op(2000, 2001, Delete, OK)}, []Fault{outage}},
+		{"repeated delete in an outage", MinorityWrite, []Operation{
+			saved, op(2000, 2001, Delete, Failed), op(3000, 3001, Upload, Gone), op(6000, 6001, Delete, OK),
+		}, []Fault{outage}},
 		{"minority refuses", "", []Operation{op(2000, 2900, Assign, Refused), op(5000, 5900, Assign, Refused)}, []Fault{isolation}},
 		{"minority hangs", SlowRefusal, []Operation{op(2000, 3000, Assign, Refused)}, []Fault{isolation}},
 
