@@ -117,7 +117,8 @@ func (p Procedure[Request, Response]) CallHedged(
 	}
 	type attempt struct {
 		outcome[Response]
-		index int
+		index   int
+		latency time.Duration
 	}
 	clients, initialCount := orderAttempts(clients)
 	attempts := make(chan attempt, len(clients))
@@ -130,16 +131,13 @@ func (p Procedure[Request, Response]) CallHedged(
 		index, startTime := startedCount, time.Now()
 		startedCount++
 		p.Start(clients[index], request, func(response *Response, err error) {
-			switch latency := time.Since(startTime); {
-			case CodeOf(err) == Unavailable:
+			latency := time.Since(startTime)
+			if CodeOf(err) == Unavailable {
 				clients[index].markUnresponsive()
-			case err == nil:
-				hedger.observe(min(latency, 2*delay))
-				if latency <= delay && !clients[index].IsResponsive() {
-					clients[index].probeAt.Store(0)
-				}
+			} else if err == nil && latency <= delay && !clients[index].IsResponsive() {
+				clients[index].probeAt.Store(0)
 			}
-			attempts <- attempt{outcome[Response]{response, err}, index}
+			attempts <- attempt{outcome[Response]{response, err}, index, latency}
 		})
 	}
 	for range initialCount {
@@ -149,6 +147,11 @@ func (p Procedure[Request, Response]) CallHedged(
 	for failedCount < len(clients) {
 		select {
 		case result := <-attempts:
+			if result.err == nil {
+				// Only the winner is a sample. The late replies of a node that returns
+				// would lengthen the delay just when that node may fail again.
+				hedger.observe(min(result.latency, 2*delay))
+			}
 			if !CodeOf(result.err).IsNodeSpecific() {
 				if result.index >= initialCount {
 					for _, overtaken := range clients[:result.index] {

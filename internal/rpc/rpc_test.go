@@ -239,3 +239,28 @@ func FuzzReadFrame(f *testing.F) {
 		require.True(t, bytes.HasPrefix(input, encoded))
 	})
 }
+
+func TestLateRepliesOfAnOvertakenNodeDoNotLengthenTheHedgeDelay(t *testing.T) {
+	resume := make(chan struct{})
+	_, paused := startServer(t, func(_ context.Context, request *Bytes) (*Bytes, error) {
+		<-resume
+		return request, nil
+	})
+	_, healthy := startServer(t, handleEcho)
+	pool := newPool(t, Dialer{})
+	clients := []*Client{pool.Client(paused), pool.Client(healthy)}
+	var hedger Hedger
+	_, err := echo.CallHedged(t.Context(), &hedger, clients, newBytes(""))
+	require.NoError(t, err)
+	mean := hedger.mean.Load()
+
+	close(resume)
+	connection := clients[0].connection.Load()
+	require.Eventually(t, func() bool {
+		connection.mutex.Lock()
+		defer connection.mutex.Unlock()
+		return len(connection.pending) == 0
+	}, time.Minute, time.Millisecond)
+	require.NoError(t, clients[0].Probe(t.Context(), time.Minute)) // Follows the late reply's callback.
+	require.Equal(t, mean, hedger.mean.Load())
+}
