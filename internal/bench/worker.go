@@ -20,7 +20,7 @@ func (r *run) generateLoad(ctx context.Context) {
 	}
 	if r.Rate > 0 {
 		pool := workerPool{limit: cmp.Or(r.Concurrency, openLoopConcurrency), startWorker: startWorker}
-		pool.hasIdle.L = &pool.mutex
+		pool.hasEnded.L = &pool.mutex
 		r.schedule(ctx, pool.dispatch)
 		pool.close()
 	} else {
@@ -44,33 +44,52 @@ func (r *run) schedule(ctx context.Context, dispatch func(time.Time)) {
 	}
 }
 
+// maxIdleWorkers ends the workers that a stall has left behind. Each collection
+// would scan their stacks, and so cause the next stall.
+const maxIdleWorkers = 1024
+
 // workerPool starts workers on demand and reuses the most recent first, whose
-// stacks are still in the processor's cache. One goroutine calls its methods.
+// stacks are still in the processor's cache. One goroutine calls dispatch and close.
 type workerPool struct {
 	limit        int
 	startWorker  func(index int, getSendTime func() (time.Time, bool))
 	startedCount int
 
-	mutex   sync.Mutex
-	hasIdle sync.Cond
-	idle    []chan time.Time
+	mutex     sync.Mutex
+	busyCount int
+	hasEnded  sync.Cond // Signaled when busyCount falls.
+	idle      []chan time.Time
 }
 
-// takeIdle returns nil if no worker is idle and shouldWait is false.
-func (p *workerPool) takeIdle(shouldWait bool) (inbox chan time.Time) {
+// takeIdle waits until another operation may start. It returns nil if no worker is idle.
+func (p *workerPool) takeIdle() (inbox chan time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(p.idle) == 0 && shouldWait {
-		p.hasIdle.Wait()
+	for p.busyCount == p.limit {
+		p.hasEnded.Wait()
 	}
+	p.busyCount++
 	if last := len(p.idle) - 1; last >= 0 {
 		inbox, p.idle = p.idle[last], p.idle[:last]
 	}
 	return inbox
 }
 
+// addIdle closes inbox if its worker is not needed.
+func (p *workerPool) addIdle(inbox chan time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.busyCount--
+	p.hasEnded.Signal()
+	if len(p.idle) < maxIdleWorkers {
+		p.idle = append(p.idle, inbox)
+	} else {
+		close(inbox)
+	}
+}
+
 func (p *workerPool) dispatch(sendTime time.Time) {
-	if inbox := p.takeIdle(p.startedCount == p.limit); inbox != nil {
+	if inbox := p.takeIdle(); inbox != nil {
 		inbox <- sendTime
 		return
 	}
@@ -80,10 +99,7 @@ func (p *workerPool) dispatch(sendTime time.Time) {
 			isNew = false
 			return sendTime, true
 		}
-		p.mutex.Lock()
-		p.idle = append(p.idle, inbox)
-		p.mutex.Unlock()
-		p.hasIdle.Signal()
+		p.addIdle(inbox)
 		next, ok := <-inbox
 		return next, ok
 	})
@@ -91,14 +107,19 @@ func (p *workerPool) dispatch(sendTime time.Time) {
 }
 
 func (p *workerPool) close() {
-	for range p.startedCount {
-		close(p.takeIdle(true))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.busyCount > 0 {
+		p.hasEnded.Wait()
+	}
+	for _, inbox := range p.idle {
+		close(inbox)
 	}
 }
 
 func (r *run) work(random *rand.Rand, getSendTime func() (time.Time, bool)) {
 	var samples []sample
-	const samplesPerFlush = 128
+	const samplesPerFlush = 32
 	ctx, cancel := context.Background(), func() {}
 	for sendTime, ok := getSendTime(); ok; sendTime, ok = getSendTime() {
 		if deadline, _ := ctx.Deadline(); deadline.Before(sendTime.Add(r.Timeout)) {
