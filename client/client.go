@@ -138,6 +138,7 @@ func New(config Config) (*Client, error) {
 	c.connections.tls = config.TLS
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
 	c.assigns.initialize(c)
+	c.putLimiter.competitor, c.getLimiter.competitor = &c.getLimiter, &c.putLimiter
 	c.putHedger.MinDelay = minPutHedgeDelay
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	go c.followMembers()

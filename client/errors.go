@@ -92,9 +92,6 @@ func (c *Client) retry(ctx context.Context, isRetryable func(error) bool, attemp
 		if err == nil || !isRetryable(err) {
 			return err
 		}
-		if errors.Is(err, errOverloaded) {
-			delay = maxRetryDelay // Quick retries of so many calls would take the CPU from the others.
-		}
 		if deadline.IsZero() {
 			deadline = time.Now().Add(c.config.RetryTimeout)
 		} else if time.Now().After(deadline) {

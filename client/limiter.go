@@ -15,6 +15,7 @@ const (
 	minConcurrency     = 128
 	initialConcurrency = 4096
 	maxConcurrency     = 16384
+	decreaseFactor     = 0.7
 	// maxCallerCount bounds the calls that run or wait. Further ones are refused
 	// without the mutex, for which they would otherwise starve the calls that end.
 	maxCallerCount = maxConcurrency + 4096
@@ -31,12 +32,14 @@ var errOverloaded = errors.New("overloaded: the cluster is too slow for the call
 // before they end. The limit follows the latency, as TCP's congestion window follows loss.
 // The zero value is ready to use.
 type limiter struct {
+	// competitor, if set, limits another kind of call to the same servers.
+	competitor  *limiter
 	callerCount atomic.Int32
 
 	mutex        sync.Mutex
 	limit        float64
-	runningCount int
-	waiters      list.List // Of *waiter, oldest first.
+	runningCount atomic.Int32 // The competitor reads it without the mutex.
+	waiters      list.List    // Of *waiter, oldest first.
 
 	meanLatency, minLatency time.Duration
 	// decreasedAt excludes the calls that started under the previous limit.
@@ -80,7 +83,7 @@ func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
 	if l.limit == 0 {
 		l.limit = initialConcurrency
 	}
-	if l.waiters.Len() == 0 && l.runningCount < int(l.limit) {
+	if l.waiters.Len() == 0 && l.hasRoom() {
 		defer l.mutex.Unlock()
 		return l.admit(deadline)
 	}
@@ -104,22 +107,33 @@ func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
 
 // The other methods need the mutex.
 
+func (l *limiter) hasRoom() bool { return l.runningCount.Load() < int32(l.limit) }
+
 // admit always starts a few calls, so that the latency estimate can recover.
 func (l *limiter) admit(deadline time.Time) bool {
 	// The cap keeps the slow calls of a passing stall from refusing the calls after it.
 	neededTime := min(2*l.meanLatency, 3*targetQueueTime)
-	if l.runningCount >= minConcurrency && !deadline.IsZero() && time.Until(deadline) < neededTime {
+	if l.runningCount.Load() >= minConcurrency && !deadline.IsZero() && time.Until(deadline) < neededTime {
 		return false
 	}
-	l.runningCount++
+	l.runningCount.Add(1)
 	return true
 }
 
 func (l *limiter) release() {
-	for l.runningCount--; l.waiters.Len() > 0 && l.runningCount < int(l.limit); {
+	for l.runningCount.Add(-1); l.waiters.Len() > 0 && l.hasRoom(); {
 		oldest := l.waiters.Remove(l.waiters.Front()).(*waiter)
 		oldest.admission <- l.admit(oldest.deadline)
 	}
+}
+
+// getFairShare returns the lowest limit. Calls that queue behind the competitor's cannot lower
+// their latency by being fewer. The share is below 1, so that two congested limits both fall.
+func (l *limiter) getFairShare() float64 {
+	if l.competitor == nil {
+		return minConcurrency
+	}
+	return max(decreaseFactor*float64(l.competitor.runningCount.Load()), minConcurrency)
 }
 
 func (l *limiter) adjustLimit(startTime time.Time) {
@@ -130,7 +144,7 @@ func (l *limiter) adjustLimit(startTime time.Time) {
 	}
 	switch isCongested := l.meanLatency > targetQueueTime+2*l.minLatency; {
 	case isCongested && startTime.After(l.decreasedAt):
-		l.limit, l.decreasedAt = max(l.limit*0.7, minConcurrency), time.Now()
+		l.limit, l.decreasedAt = max(l.limit*decreaseFactor, l.getFairShare()), time.Now()
 	case !isCongested && l.waiters.Len() > 0:
 		l.limit = min(l.limit+0.1, maxConcurrency)
 	}
