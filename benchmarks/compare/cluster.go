@@ -30,7 +30,7 @@ type node struct {
 type clusterKind struct {
 	isSeaweedFS       bool
 	volumeServerCount int
-	hasFaults         bool
+	hasFaults, isCold bool
 }
 
 // cluster is a running system of either kind.
@@ -103,7 +103,11 @@ func waitUntil(ctx context.Context, check func() error) error {
 }
 
 func (c *cluster) startSmalti(ctx context.Context, binary string, volumeServerCount int) error {
-	_, err := c.startProcess(nil, binary, "dev", "--distinct-addresses", "--dir", c.directory,
+	var environment []string
+	if c.kind.isCold {
+		environment = []string{"SMALTI_READ_CACHE_SIZE=0"}
+	}
+	_, err := c.startProcess(environment, binary, "dev", "--distinct-addresses", "--dir", c.directory,
 		"--base-port", strconv.Itoa(basePort), "--volume-servers", strconv.Itoa(volumeServerCount))
 	if err != nil {
 		return err

@@ -76,7 +76,7 @@ func (c *command) stopCluster() error {
 }
 
 func (c *command) prepareCluster(ctx context.Context, s scenario, isSeaweedFS bool) error {
-	kind := clusterKind{isSeaweedFS, s.volumeServerCount, len(s.faults) > 0}
+	kind := clusterKind{isSeaweedFS, s.volumeServerCount, len(s.faults) > 0, s.isCold()}
 	if c.Reuse && c.current != nil && c.current.kind == kind && !kind.hasFaults {
 		syscall.Sync()
 		return nil
@@ -106,14 +106,21 @@ func (c *command) measure(ctx context.Context, s scenario, protocol, name string
 	}
 	target := c.current
 
+	if s.isCold() {
+		evictionCtx, stop := context.WithCancel(ctx)
+		defer stop()
+		go target.evictContinuously(evictionCtx)
+	}
+
 	var cpuTime time.Duration
+	var diskReadBytes uint64
 	observed := make(chan error, 1)
 	report, err := load.Measure(ctx, client.Config{Addresses: target.addresses}, func() {
 		end := time.After(load.Duration)
-		before := target.getCPUTime()
+		before, bytesBefore := target.getCPUTime(), target.getDiskReadBytes()
 		err := injectFaults(target, s.faults)
 		<-end
-		cpuTime = target.getCPUTime() - before
+		cpuTime, diskReadBytes = target.getCPUTime()-before, target.getDiskReadBytes()-bytesBefore
 		observed <- err
 	})
 	if err = errors.Join(err, ctx.Err()); err != nil {
@@ -122,12 +129,12 @@ func (c *command) measure(ctx context.Context, s scenario, protocol, name string
 	if err := <-observed; err != nil {
 		return err
 	}
-	printReport(name, s, report, cpuTime)
+	printReport(name, s, report, cpuTime, float64(diskReadBytes)/load.Duration.Seconds())
 	return writeReport(filepath.Join(c.Output, name), report)
 }
 
 // printReport prints the first operation of the mix; the others only if they failed.
-func printReport(name string, s scenario, report *bench.Report, cpuTime time.Duration) {
+func printReport(name string, s scenario, report *bench.Report, cpuTime time.Duration, diskReadRate float64) {
 	if err := report.Check(); err != nil {
 		fmt.Printf("%s: %.200v\n", name, err)
 	}
@@ -138,6 +145,9 @@ func printReport(name string, s scenario, report *bench.Report, cpuTime time.Dur
 	fmt.Printf("%s %.0f/s %.0fMB/s p50=%.1f p99=%.1f p99.9=%.1f gap=%.0f", name, r.PerSecond, r.MegabytesPerSecond, r.P50, r.P99, r.P999, r.LongestGap)
 	if len(s.faults) == 0 {
 		fmt.Printf(" cpu=%.1fus", float64(cpuTime.Microseconds())/float64(r.Succeeded))
+	}
+	if s.isCold() {
+		fmt.Printf(" disk=%.0fMB/s", diskReadRate/1e6)
 	}
 	for _, interval := range r.Timeline {
 		for _, f := range s.faults {
