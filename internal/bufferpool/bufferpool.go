@@ -3,23 +3,14 @@
 package bufferpool
 
 import (
-	"math/bits"
-	"sync"
 	"sync/atomic"
 
+	"github.com/mosaic-lens/smalti/internal/bytepool"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
-// A buffer's capacity is a power of two plus slack, so that content of a round
-// size fits together with its framing.
-const (
-	slack      = 1 << 10
-	minBits    = 10
-	classCount = 9
-
-	// MaxSize is the length of the largest buffer.
-	MaxSize = 1<<(minBits+classCount-1) + slack
-)
+// MaxSize is the length of the largest buffer.
+const MaxSize = bytepool.MaxLength
 
 // Share is the percentage of the limit up to which a kind of work may reserve
 // memory. Work with a low share cannot starve work with a higher one.
@@ -40,7 +31,6 @@ type Pool struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
 	overloaded error
-	classes    [classCount]sync.Pool
 }
 
 // New returns a pool that refuses reservations past limitBytes.
@@ -74,7 +64,7 @@ type Buffer struct {
 	Bytes []byte
 
 	pool           *Pool
-	class          int
+	slice          *[]byte
 	referenceCount atomic.Int32
 }
 
@@ -82,12 +72,8 @@ type Buffer struct {
 // arbitrary content. The buffer counts toward the limit but is never refused: the
 // caller has been admitted by Reserve.
 func (p *Pool) Get(length int) *Buffer {
-	class := bits.Len(uint(max(length-slack-1, 0)) >> minBits)
-	buffer, found := p.classes[class].Get().(*Buffer)
-	if !found {
-		buffer = &Buffer{Bytes: make([]byte, 1<<(minBits+class)+slack), pool: p, class: class}
-	}
-	buffer.Bytes = buffer.Bytes[:length]
+	slice := bytepool.Get(length)
+	buffer := &Buffer{Bytes: *slice, pool: p, slice: slice}
 	buffer.referenceCount.Store(1)
 	p.usedBytes.Add(int64(cap(buffer.Bytes)))
 	return buffer
@@ -100,6 +86,6 @@ func (b *Buffer) Retain() { b.referenceCount.Add(1) }
 func (b *Buffer) Release() {
 	if b.referenceCount.Add(-1) == 0 {
 		b.pool.usedBytes.Add(-int64(cap(b.Bytes)))
-		b.pool.classes[b.class].Put(b)
+		bytepool.Put(b.slice)
 	}
 }

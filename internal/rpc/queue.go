@@ -58,10 +58,10 @@ func (q *sendQueue) isFull() bool {
 
 // writeTo writes queued frames to conn until a write fails or ctx ends.
 func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
+	defer context.AfterFunc(ctx, q.filled.Notify)()
+	deadline := coarseDeadline{set: conn.SetWriteDeadline, timeout: writeTimeout}
 	for {
-		select {
-		case <-q.filled:
-		case <-ctx.Done():
+		if <-q.filled; ctx.Err() != nil {
 			return ctx.Err()
 		}
 		// Goroutines that are already runnable add their frames to this write.
@@ -72,9 +72,7 @@ func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
 		q.mutex.Unlock()
 		q.drained.Notify()
 
-		if err := conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-			return err
-		}
+		deadline.extend()
 		if _, err := conn.Write(*buffer); err != nil {
 			return err
 		}

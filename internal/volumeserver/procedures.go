@@ -3,6 +3,7 @@ package volumeserver
 import (
 	"bytes"
 	"context"
+	"strings"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
@@ -18,7 +19,7 @@ import (
 const readMemory = 32 << 10
 
 func (s *Server) registerProcedures(server *rpc.Server) {
-	protocol.Put.HandleInline(server, s.handlePut)
+	protocol.Put.HandleRecycling(server, s.handlePut)
 	protocol.Get.HandleInline(server, s.handleGet)
 	protocol.Remove.Handle(server, s.handleRemove)
 }
@@ -50,7 +51,10 @@ func (s *Server) handlePut(request *protocol.PutRequest, responder rpc.Responder
 		reply(storage.FileInfo{}, err)
 		return
 	}
-	release := func() { s.buffers.Unreserve(reservedBytes) }
+	release := func() {
+		s.buffers.Unreserve(reservedBytes)
+		responder.RecycleRequest()
+	}
 	start := func() {
 		target, err := s.admitPut(responder.Context(), request)
 		if err != nil {
@@ -84,7 +88,7 @@ func (s *Server) admitPut(ctx context.Context, request *protocol.PutRequest) (ta
 	}
 	local.BeginUpload()
 	local.EndUpload() // The content is here, so the upload ends while the heartbeats still report it.
-	return makeTarget(local, id, request.Name, request.ContentType)
+	return makeTarget(local, id, strings.Clone(request.Name), strings.Clone(request.ContentType)) // The reply outlives the request.
 }
 
 func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder[protocol.GetResponse]) {
