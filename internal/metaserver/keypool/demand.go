@@ -33,6 +33,9 @@ type demand struct {
 	updateTime time.Time
 	// keysPerSecond are assigned by this node, and commitsPerSecond by all nodes.
 	keysPerSecond, commitsPerSecond float64
+	// missedCount is the number of keys that assigns are waiting for. The rate
+	// alone would let an empty pool grow only by a small factor with each grant.
+	missedCount int
 	// fileSize is the mean size of the files in writable volumes.
 	fileSize   float64
 	batchCount int
@@ -64,7 +67,7 @@ func (d *demand) recordFiles(sizeBytes, fileCount uint64) {
 
 // getTargetCount returns the number of keys to hold.
 func (d *demand) getTargetCount() int {
-	return min(maxHeldCount, max(minHeldCount, int(d.keysPerSecond*prefetchDuration.Seconds())))
+	return min(maxHeldCount, max(minHeldCount, d.missedCount, int(d.keysPerSecond*prefetchDuration.Seconds())))
 }
 
 // getActiveCount returns the number of volumes to rotate over.

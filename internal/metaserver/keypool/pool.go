@@ -60,10 +60,10 @@ type Pool struct {
 	// isSaturated is set when the load exceeds one active volume per disk. One
 	// coordinator per volume batches best, but then all replicas take turns.
 	isSaturated bool
-	// takenCount and largestBatch describe the calls since the last refresh.
-	takenCount, largestBatch int
-	heldCount                int
-	hasUsableVolume          bool
+	// These describe the calls since the last refresh.
+	takenCount, missedCount, largestBatch int
+	heldCount                             int
+	hasUsableVolume                       bool
 	// refreshed is closed and replaced by each refresh.
 	refreshed chan struct{}
 }
@@ -99,6 +99,7 @@ func (p *Pool) Take(runs []Run, idCount, batchCount uint32) []Run {
 	for idCount > 0 {
 		run, found := p.takeRun(idCount, batchCount)
 		if !found {
+			p.missedCount += int(idCount * batchCount)
 			p.refreshRequested.Notify()
 			break
 		}

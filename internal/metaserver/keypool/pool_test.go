@@ -319,3 +319,25 @@ func TestIDsThatAreNeverUploadedAreSpreadEvenly(t *testing.T) {
 		}
 	})
 }
+
+func TestOneGrantCoversAllWaitingAssigns(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		const waiterCount = 20 * minHeldCount
+		c.createVolumes(4, 30<<30)
+		c.update(func() {})
+		pool, takenCount := c.pools[0], 0
+		takeForEachWaiter := func() {
+			for _, run := range pool.Take(nil, uint32(waiterCount-takenCount), 1) {
+				takenCount += int(run.IDCount)
+			}
+		}
+		takeForEachWaiter()
+		// The grant that the first refresh proposes is the last to succeed.
+		for pool.CountKeys() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		c.update(func() { c.isStalled = true })
+		takeForEachWaiter()
+		require.Equal(t, waiterCount, takenCount)
+	})
+}

@@ -63,7 +63,8 @@ func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
 	defer p.mutex.Unlock()
 	now := time.Now()
 	p.demand.recordTraffic(now, p.takenCount, p.largestBatch, commitCount)
-	p.takenCount, p.largestBatch = 0, 0
+	p.demand.missedCount = p.missedCount
+	p.takenCount, p.missedCount, p.largestBatch = 0, 0, 0
 	p.activeCount, p.isSaturated = max(1, activeCount), isSaturated
 	for id, holding := range p.holdings {
 		if volume := p.config.State.Volume(id); volume == nil || volume.State != metadata.Writable || len(holding.ranges) == 0 {
