@@ -24,7 +24,10 @@ func openFile(name string, flags int, isDirect, hasNoReadahead bool) (File, erro
 			return nil, errors.Join(err, file.Close())
 		}
 	}
-	return file, nil
+	if isDirect {
+		return file, nil
+	}
+	return &bufferedFile{osFile: file, hasNoReadahead: hasNoReadahead}, nil
 }
 
 func getBlockSize(status *unix.Statfs_t) int64 { return int64(status.Frsize) } //nolint:unconvert // 32 bits on some architectures
