@@ -131,11 +131,14 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 		}
 		metadata = append(metadata, newNode("metadata", i, address, countThreads(l.MetadataNodes), arguments...))
 	}
-	const sharedHeadroomMiB = 2048
+	const sharedHeadroomMiB, sharedReadCacheMiB, defaultReadCacheMiB = 2048, 8192, 128
 	headroom := config.Size(min(max(sharedHeadroomMiB/l.VolumeServers, 4), 32)) << 20
 	for j := range l.VolumeServers {
 		// With distinct addresses too, the servers share the cores of one machine.
 		arguments := []string{"--host", "localhost", "--gc-headroom", headroom.String()}
+		if cacheMiB := sharedReadCacheMiB / l.VolumeServers; cacheMiB < defaultReadCacheMiB {
+			arguments = append(arguments, "--read-cache-size", (config.Size(cacheMiB) << 20).String())
+		}
 		if l.DiskSize != 0 {
 			arguments = append(arguments, "--disk-size", l.DiskSize.String())
 		}
