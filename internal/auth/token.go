@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -80,10 +81,13 @@ func (a *Authority) verify(token string, required Scope) (claims, error) {
 	}
 	now, expiry := time.Now().UTC(), time.Unix(c.expiresAt, 0).UTC()
 	if overdue := now.Sub(expiry); overdue > 0 && (c.scope != scopeUpload || overdue > MaxClockSkew) {
-		return claims{}, rpc.Errorf(rpc.Unauthenticated, "token expired at %s; this node's clock reads %s", expiry.Format(time.RFC3339), now.Format(time.RFC3339))
+		return claims{}, rpc.Errorf(rpc.Unauthenticated, "%w at %s; this node's clock reads %s", ErrExpired, expiry.Format(time.RFC3339), now.Format(time.RFC3339))
 	}
 	return c, nil
 }
+
+// ErrExpired is the cause of refusing a token that is valid except for its expiry.
+var ErrExpired = errors.New("token expired")
 
 func decodeToken(raw *[tokenSize]byte, token string) bool {
 	if len(token) != tokenLength {

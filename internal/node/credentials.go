@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -68,7 +70,7 @@ func (s *credentials) load(c *Config) error {
 }
 
 func (s *credentials) closeIfRevoked(conn net.Conn, token string) {
-	if _, _, err := s.authority.InspectToken(token); err != nil {
+	if _, _, err := s.authority.InspectToken(token); err != nil && !errors.Is(err, auth.ErrExpired) { // The grant ends at the expiry.
 		go conn.Close() // Closing a TLS connection writes to it.
 	}
 }
@@ -114,6 +116,8 @@ func (s *credentials) newClientTLS() *tls.Config {
 	}
 }
 
+const expiredTokenRecheckInterval = 5 * time.Second
+
 // authorizeConnection returns the privilege of an RPC connection.
 func (s *credentials) authorizeConnection(r *http.Request) (rpc.Grant, error) {
 	if !s.authority.Enabled() || r.TLS != nil && len(r.TLS.VerifiedChains) > 0 {
@@ -124,6 +128,10 @@ func (s *credentials) authorizeConnection(r *http.Request) (rpc.Grant, error) {
 		return rpc.Grant{Role: rpc.RoleAnonymous}, nil
 	}
 	scope, expiresAt, err := s.authority.InspectToken(token)
+	if errors.Is(err, auth.ErrExpired) {
+		// Reads need no token. The grant is short, because this node's clock may be wrong.
+		return rpc.Grant{Role: rpc.RoleAnonymous, ExpiresAt: time.Now().Add(expiredTokenRecheckInterval), Refusal: err}, nil
+	}
 	grant := rpc.Grant{Role: rpc.RoleAnonymous, ExpiresAt: expiresAt}
 	switch scope {
 	case auth.ScopeAPI:

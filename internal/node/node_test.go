@@ -209,6 +209,19 @@ func TestConnectionRoles(t *testing.T) {
 	require.ErrorContains(t, n.callProcedure(rpc.Dialer{TLS: clientTLS, ClusterID: "other"}, rpc.RoleClient), "belongs to cluster test")
 }
 
+func TestExpiredTokenBlocksOnlyTheCallsThatNeedOne(t *testing.T) {
+	config, _ := newSecureConfig(t)
+	n := startNode(t, config)
+	dialer := rpc.Dialer{TLS: newClientTLS(t, config), Token: n.environment.Auth.IssueToken(auth.ScopeAPI, time.Now().Add(-time.Minute))}
+	pool := rpc.NewPool(dialer)
+	defer pool.Close()
+	_, err := rpc.Ping.Call(t.Context(), pool.Client(config.Address), new(rpc.Bytes))
+	require.NoError(t, err)
+	err = n.callProcedure(dialer, rpc.RoleClient)
+	require.Equal(t, rpc.Unauthenticated, rpc.CodeOf(err))
+	require.ErrorContains(t, err, "token expired at")
+}
+
 func TestOperationalEndpointsNeedTokens(t *testing.T) {
 	config, directory := newSecureConfig(t)
 	n := startNode(t, config)

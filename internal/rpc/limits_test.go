@@ -22,7 +22,7 @@ func servePipe(t *testing.T, role Role, handle func(context.Context, *Bytes) (*B
 	released := make(chan struct{})
 	go func() {
 		defer close(released)
-		server.serveFrames(t.Context(), serverEnd, role)
+		server.serveFrames(t.Context(), serverEnd, Grant{Role: role})
 	}()
 	return clientEnd, released
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -27,6 +28,8 @@ type Grant struct {
 	Role Role
 	// ExpiresAt, if not zero, is when the server closes the connection.
 	ExpiresAt time.Time
+	// Refusal, if not nil, answers the calls that need a higher role, to tell why the connection lacks it.
+	Refusal error
 }
 
 // Server serves procedures and streams. Register them all before it serves Path.
@@ -81,7 +84,7 @@ func checkRole(name string, required, actual Role) error {
 // ServeHTTP upgrades a request, and serves its connection until that closes.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	grant, err := s.checkUpgrade(request)
-	serve := func(ctx context.Context, conn net.Conn) { s.serveFrames(ctx, conn, grant.Role) }
+	serve := func(ctx context.Context, conn net.Conn) { s.serveFrames(ctx, conn, grant) }
 	if name := request.Header.Get(streamHeader); err == nil && name != "" {
 		serve, err = s.findStream(name, grant.Role)
 	}
@@ -106,14 +109,16 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 type session struct {
 	ctx           context.Context
 	role          Role
+	refusal       error
 	queue         *sendQueue
 	callsInFlight atomic.Int32
 }
 
-func (s *Server) serveFrames(ctx context.Context, conn net.Conn, role Role) {
+func (s *Server) serveFrames(ctx context.Context, conn net.Conn, grant Grant) {
+	role := grant.Role
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peer := &session{ctx: ctx, role: role, queue: newSendQueue()}
+	peer := &session{ctx: ctx, role: role, refusal: grant.Refusal, queue: newSendQueue()}
 	go func() {
 		_ = peer.queue.writeTo(ctx, conn) // The client notices the closed connection.
 		cancel()
@@ -178,7 +183,7 @@ func (s *Server) dispatch(call serverCall, procedure uint16, payload []byte) {
 		return
 	}
 	if err := checkRole(target.name, target.role, peer.role); err != nil {
-		call.reply(nil, err)
+		call.reply(nil, cmp.Or(peer.refusal, err))
 		return
 	}
 	target.serve(call, payload)
