@@ -13,7 +13,7 @@ import (
 type queue struct {
 	mutex   sync.Mutex
 	changed []uint32 // in arrival order
-	waiting map[uint32]struct{}
+	waiting []uint64 // a bit for each volume in changed; the log's goroutine sets one per reported replica
 
 	dueTimes  map[uint32]time.Time
 	scheduled *btree.BTreeG[scheduledVolume]
@@ -29,7 +29,7 @@ func newQueue() *queue {
 		return cmp.Or(a.dueTime.Compare(b.dueTime), cmp.Compare(a.volume, b.volume)) < 0
 	}
 	return &queue{
-		waiting: make(map[uint32]struct{}), dueTimes: make(map[uint32]time.Time),
+		dueTimes:  make(map[uint32]time.Time),
 		scheduled: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true}),
 	}
 }
@@ -39,8 +39,11 @@ func (q *queue) add(volumes ...uint32) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, volume := range volumes {
-		if _, found := q.waiting[volume]; !found {
-			q.waiting[volume] = struct{}{}
+		if missingCount := int(volume/64) + 1 - len(q.waiting); missingCount > 0 {
+			q.waiting = append(q.waiting, make([]uint64, missingCount)...)
+		}
+		if bit := uint64(1) << (volume % 64); q.waiting[volume/64]&bit == 0 {
+			q.waiting[volume/64] |= bit
 			q.changed = append(q.changed, volume)
 		}
 	}
@@ -69,7 +72,7 @@ func (q *queue) take(now time.Time, limit int) []uint32 {
 	volumes := q.changed[:count:count]
 	q.changed = q.changed[count:]
 	for _, volume := range volumes {
-		delete(q.waiting, volume)
+		q.waiting[volume/64] &^= 1 << (volume % 64)
 	}
 	for range limit {
 		next, found := q.scheduled.Min()

@@ -155,6 +155,7 @@ func (c *contents) joinHeartbeat(heartbeat *protocol.HeartbeatRequest) {
 	if server := c.touchServer(heartbeat.Server); version.IsAfter(GetVersion(server.heartbeat.Load())) {
 		server.heartbeat.Store(copyHeartbeat(heartbeat, nil))
 	}
+	c.prefetchReports(heartbeat.Replicas)
 	// Each replica has its own version: an older heartbeat may carry a change
 	// that a newer one does not repeat.
 	for _, status := range heartbeat.Replicas {
@@ -169,6 +170,30 @@ func (c *contents) joinHeartbeat(heartbeat *protocol.HeartbeatRequest) {
 		}
 		entry.mutex.Unlock()
 	}
+}
+
+// prefetchReports loads the memory that joinHeartbeat changes. In a large state each status costs
+// several cache misses, which overlap in these loops but not in one that takes locks. It needs no
+// lock, because it runs on the only goroutine that changes the replicas.
+func (c *contents) prefetchReports(statuses []*protocol.ReplicaStatus) {
+	var entries [64]*volumeEntry
+	var sum uint64
+	for chunk := range slices.Chunk(statuses, len(entries)) {
+		for index, status := range chunk {
+			entries[index] = c.volumes.get(status.Volume)
+		}
+		for _, entry := range entries[:len(chunk)] {
+			if entry != nil {
+				sum += uint64(entry.id) + uint64(len(entry.replicas))
+			}
+		}
+		for _, entry := range entries[:len(chunk)] {
+			for index := 0; entry != nil && index < len(entry.replicas); index++ {
+				sum += uint64(entry.replicas[index].id) + entry.replicas[index].report.SizeBytes
+			}
+		}
+	}
+	c.prefetchSum = sum
 }
 
 // copyHeartbeat returns heartbeat with other replica statuses.

@@ -70,6 +70,7 @@ func (r *restorer) Install(index uint64, commutative iter.Seq2[uint64, []byte]) 
 	}
 	r.index.Store(index)
 	r.state.current.Store(r.contents)
+	r.state.retirementVersion.Add(1)
 	for _, observer := range r.state.observers {
 		if observer.Restored != nil {
 			observer.Restored(index)

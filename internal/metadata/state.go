@@ -16,6 +16,8 @@ type State struct {
 	observers []Observer
 	// current is replaced as a whole when a snapshot is installed.
 	current atomic.Pointer[contents]
+	// retirementVersion grows after a change that may retire a replica has become visible.
+	retirementVersion atomic.Uint64
 }
 
 var _ replog.StateMachine = (*State)(nil)
@@ -61,6 +63,7 @@ type contents struct {
 	withdrawals  []*Withdrawal // in order of final slot
 	dirtyVolumes []*volumeEntry
 	dirtyServers []*serverEntry
+	prefetchSum  uint64 // keeps the compiler from removing loads
 }
 
 type serverEntry struct {

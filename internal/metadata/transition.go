@@ -29,6 +29,9 @@ func (t transition) publishVolume(previous, current *Volume) {
 	if previous == nil {
 		t.nextVolume.Store(id + 1)
 	}
+	if slices.ContainsFunc(previous.getReplicas(), func(replica Replica) bool { return current == nil || current.FindReplica(replica.ID) == nil }) {
+		t.state.retirementVersion.Add(1)
+	}
 	t.updateDiskUsage(previous, current)
 	t.updateIndexes(id, previous, current)
 	for _, observer := range t.state.observers {

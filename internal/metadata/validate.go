@@ -77,6 +77,10 @@ func (s *State) FilterHeartbeat(heartbeat *protocol.HeartbeatRequest) *protocol.
 	return copyHeartbeat(heartbeat, slices.DeleteFunc(slices.Clone(heartbeat.Replicas), isRetired))
 }
 
+// RetirementVersion lets FilterHeartbeat run ahead of Validate: its result stays valid
+// while this returns what it did before that call.
+func (s *State) RetirementVersion() uint64 { return s.retirementVersion.Load() }
+
 func (s *State) lookUpGrantedKey(volumeID, key uint32) (*Volume, error) {
 	volume, err := s.LookUpVolume(volumeID)
 	if err == nil && key >= volume.NextKey {

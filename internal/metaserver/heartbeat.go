@@ -90,20 +90,36 @@ func (s *Server) drainHeartbeats(ctx context.Context) {
 			return
 		}
 		elapsed := time.Since(start)
-		statusLimit = min(max(int(minStatusLimit*elapsed/backlogBatchInterval), minStatusLimit), maxStatusLimit)
+		statusLimit = min(minStatusLimit*max(1, int(elapsed/backlogBatchInterval)), maxStatusLimit)
 		time.Sleep(backlogBatchInterval - elapsed)
 	}
 }
 
-func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
-	_, err := s.proposeValidated(ctx, replog.Proposal{Class: replog.Commutative, Background: true}, func() (metadata.Body, bool) {
+// newHeartbeatProposal filters and encodes the statuses at once. The log's goroutine, which
+// answers read rounds, repeats that only if a replica has been retired meanwhile.
+func newHeartbeatProposal(state *metadata.State, calls []heartbeatCall) replog.Proposal {
+	var retirementVersion uint64
+	buildCommand := func() metadata.Body {
+		retirementVersion = state.RetirementVersion()
 		command := &metadata.Heartbeats{Heartbeats: make([]*protocol.HeartbeatRequest, len(calls))}
 		for index, call := range calls {
-			command.Heartbeats[index] = s.state.FilterHeartbeat(call.request)
+			command.Heartbeats[index] = state.FilterHeartbeat(call.request)
 		}
-		return command, false
-	})
-	if err != nil {
+		return command
+	}
+	proposal := metadata.NewProposal(buildCommand())
+	proposal.Background = true
+	proposal.Validate = func() ([]byte, error) {
+		if state.RetirementVersion() == retirementVersion {
+			return nil, nil
+		}
+		return metadata.Encode(buildCommand()), nil
+	}
+	return proposal
+}
+
+func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
+	if _, err := s.log.Propose(ctx, newHeartbeatProposal(s.state, calls)); err != nil {
 		for _, call := range calls {
 			call.responder.Reply(nil, err)
 		}

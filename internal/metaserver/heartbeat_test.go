@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/metadata/metadatatest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
@@ -63,4 +65,23 @@ func TestHeartbeatQueueKeepsTheNewestOfEachServerAndBoundsTheStatuses(t *testing
 	requireBatch(maxHeartbeatWait/2, map[uint32]int{2: 2000, 6: 0}, true)
 	requireBatch(2*maxHeartbeatWait, map[uint32]int{3: 512, 4: 0}, false)
 	requireBatch(2*maxHeartbeatWait, map[uint32]int{}, false)
+}
+
+func TestHeartbeatProposalOmitsAReplicaThatIsRetiredBeforeItsSlot(t *testing.T) {
+	cluster := metadatatest.New(t)
+	cluster.AddServers(4, 1<<40)
+	volume := cluster.CreateVolume(1<<20, 1, 2, 3)
+	cluster.Seal(volume)
+	added := cluster.StartMove(volume, 1, 4)
+	request := &protocol.HeartbeatRequest{Server: 4, Replicas: []*protocol.ReplicaStatus{{Volume: volume, Replica: added}}}
+	proposal := newHeartbeatProposal(cluster.State, []heartbeatCall{{request: request}})
+	require.Equal(t, metadata.Encode(&metadata.Heartbeats{Heartbeats: []*protocol.HeartbeatRequest{request}}), proposal.Command)
+	replacement, err := proposal.Validate()
+	require.NoError(t, err)
+	require.Nil(t, replacement)
+
+	cluster.Change(volume, metadata.VolumeChange_REMOVE_REPLICA, added)
+	replacement, err = proposal.Validate()
+	require.NoError(t, err)
+	require.Equal(t, metadata.Encode(&metadata.Heartbeats{Heartbeats: []*protocol.HeartbeatRequest{{Server: 4}}}), replacement)
 }
