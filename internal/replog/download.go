@@ -48,7 +48,8 @@ func (n *Node) isFarBehind() bool { return n.download != nil && n.download.step 
 func (n *Node) requireSnapshot(minIndex uint64) {
 	if n.download == nil {
 		// The order of peers is fixed, so a restarted node resumes with the layers that it has.
-		n.download = &download{peer: n.config.NodeIndex}
+		// It starts opposite this node, so that two neighbors that return together use different peers.
+		n.download = &download{peer: n.config.NodeIndex + n.config.NodeCount/2 - 1}
 		n.selectNextPeer(n.now)
 		n.snapshots.cancelMerge() // The download replaces its layers.
 	}

@@ -16,7 +16,7 @@ type Driver interface {
 	// Send passes message to Node.Receive of message.To, or drops it.
 	Send(message *consensus.Message)
 	// SendTransfer passes message to Node.ReceiveTransfer of peer, or drops it. It must not delay
-	// the messages of Send, or keep message.
+	// the messages of Send. The driver then owns message.
 	SendTransfer(peer int, message *TransferMessage)
 	// StartJob arranges for job.Run, and then Node.Complete. Jobs must not queue behind each other.
 	StartJob(job *Job)

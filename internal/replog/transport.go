@@ -78,9 +78,17 @@ func (d driver) Send(message *consensus.Message) {
 	consensusProcedure.Send(d.members[message.To].client, &d.buffer)
 }
 
+// SendTransfer copies the message on another goroutine, since copying chunks would take a tenth of the log's.
 func (d driver) SendTransfer(peer int, message *TransferMessage) {
-	d.buffer = appendMessage(d.buffer[:d.headerSize], message)
-	transferProcedure.Send(d.pool.BulkClient(d.members[peer].client.Address()), &d.buffer)
+	client, buffer := d.pool.BulkClient(d.members[peer].client.Address()), append(getTransferBuffer(), d.buffer[:d.headerSize]...)
+	d.jobs.Go(func() {
+		buffer = appendMessage(buffer, message)
+		transferProcedure.Send(client, (*rpc.Bytes)(&buffer))
+		transferBuffers.Put(&buffer)
+		if message.Kind == TransferMessage_CHUNK {
+			transferBuffers.Put(&message.Data)
+		}
+	})
 }
 
 func (t *transport) receive(data []byte, isTransfer bool) {

@@ -3,10 +3,16 @@ package replog
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/replog/snapshot"
 )
+
+// transferBuffers recycles chunks, whose garbage would start several collections per transfer.
+var transferBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func getTransferBuffer() []byte { return (*transferBuffers.Get().(*[]byte))[:0] }
 
 // upload is a snapshot that a peer is downloading from this node.
 type upload struct {
@@ -14,7 +20,6 @@ type upload struct {
 	// expiry is the time until which the layers of manifest are kept for the peer.
 	expiry    time.Duration
 	isReading bool
-	chunk     []byte // reused, since the garbage of a transfer would start several collections
 }
 
 // ReceiveTransfer handles a transfer message from peer. An error means that it was invalid.
@@ -60,10 +65,9 @@ func (n *Node) sendChunk(peer int, request *TransferMessage) {
 	}
 	layer := layers[index]
 	upload.isReading, upload.expiry = true, n.computeUploadExpiry()
-	size := int(min(int64(n.config.Limits.ChunkBytes), layer.Size-reply.Offset))
-	chunk := slices.Grow(upload.chunk[:0], size)[:size]
-	upload.chunk = chunk
 	n.startJob(JobBackground, func() error {
+		size := int(min(int64(n.config.Limits.ChunkBytes), layer.Size-reply.Offset))
+		chunk := slices.Grow(getTransferBuffer(), size)[:size]
 		// A failure is the peer's to handle: it tries another node.
 		if err := n.snapshots.store.ReadChunk(layer, reply.Offset, chunk); err != nil {
 			n.config.Logger.Warn("cannot read a snapshot chunk", "peer", peer, "error", err)

@@ -107,7 +107,12 @@ func (r *pacingReader) Read(buffer []byte) (int, error) {
 
 // writeLayer syncs the records that write produces to the file temporaryName.
 func (s Store) writeLayer(temporaryName string, write func(*Writer) error) (Layer, error) {
-	file, err := s.FS.OpenFile(filepath.Join(s.Directory, temporaryName), os.O_CREATE|os.O_TRUNC)
+	// An interrupted merge leaves a file that is too large to free at once.
+	path := filepath.Join(s.Directory, temporaryName)
+	if err := s.removeLayerFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Layer{}, err
+	}
+	file, err := s.FS.OpenFile(path, os.O_CREATE|os.O_EXCL)
 	if err != nil {
 		return Layer{}, err
 	}
