@@ -147,9 +147,11 @@ func (d *deployment) measureSnapshotRewrite(steady steadyLatencies) {
 	load := d.startTraffic(*assignRate, uint32(*idsPerAssign))
 	time.Sleep(time.Second)
 	start, before := time.Now(), d.scrape(d.nodes[0])
-	for first := uint32(1); first <= d.size.volumeCount; first += volumesPerReport {
+	// The new layers must outgrow the oldest one, which also has the other records of each volume.
+	for reportedCount := uint32(0); reportedCount < d.size.volumeCount*5/4; reportedCount += volumesPerReport {
 		request := new(protocol.ReportHeldRequest)
-		for volume := first; volume < first+volumesPerReport && volume <= d.size.volumeCount; volume++ {
+		for offset := range uint32(volumesPerReport) {
+			volume := 1 + (reportedCount+offset)%d.size.volumeCount
 			request.Replicas = append(request.Replicas, &protocol.HeldKeys{Volume: volume, Replica: 1, Keys: []uint32{0}})
 		}
 		callNode(d, pool.Client(d.addresses[0]), protocol.ReportHeld, request)
@@ -173,6 +175,7 @@ func (d *deployment) measureSnapshotRewrite(steady steadyLatencies) {
 	d.t.Logf("snapshot rewrite: %.0f MiB written by one node, snapshot %.0f MiB, commit %v",
 		(after["write_bytes"]-before["write_bytes"])/mebibyte, after["smalti_log_snapshot_bytes"]/mebibyte, commits)
 	d.t.Logf("commit p99.9 by second, ms: %.0f", load.commits.listBySecond(start, load.end, 0.999))
+	require.Less(d.t, after["smalti_log_snapshot_bytes"], 1.5*before["smalti_log_snapshot_bytes"], "the oldest layer was not merged")
 	d.checkTimeLimit("commit p99.9 during snapshots in ms", commits.getMilliseconds(0.999), maxSnapshotRatio*steady.commitP999)
 }
 
