@@ -1,5 +1,5 @@
 #!/bin/bash
-# Times "smalti put" and "smalti rm" on a directory of photos, against "smalti dev" with 12 volume servers.
+# Times "smalti put", "get" and "rm" on a directory of photos, against "smalti dev" with 12 volume servers.
 # Each photo is the start of docs/photo.jpg with its own number appended. Needs bin/smalti and perl.
 #
 # usage: benchmarks/directory.sh [COUNT [BYTES [PORT]]]
@@ -20,6 +20,8 @@ export SMALTI_METADATA=127.0.0.1:$port
 TIMEFORMAT='put: %R s, %U s user, %S s system'
 time bin/smalti put "$directory/photos" >"$directory/ids.tsv"
 [ "$(cut -f1 "$directory/ids.tsv" | sort -u | wc -l)" = "$count" ]
-shuf -n 100 "$directory/ids.tsv" | while read -r fid path; do bin/smalti get "$fid" | cmp - "$path"; done
+TIMEFORMAT='get: %R s, %U s user, %S s system'
+time bin/smalti get - -o "$directory/restored" <"$directory/ids.tsv"
+diff -rq "$directory/photos" "$directory/restored/$directory/photos"
 TIMEFORMAT='rm: %R s, %U s user, %S s system'
 time bin/smalti rm - <"$directory/ids.tsv"

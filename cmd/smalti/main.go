@@ -25,7 +25,7 @@ type commands struct {
 	Volume   volumeCommand      `cmd:"" group:"Run" help:"Run a volume server."`
 
 	Put  cli.PutCommand    `cmd:"" group:"Files" help:"Save files or directories."`
-	Get  cli.GetCommand    `cmd:"" group:"Files" help:"Read a file."`
+	Get  cli.GetCommand    `cmd:"" group:"Files" help:"Read files."`
 	Rm   cli.RemoveCommand `cmd:"" group:"Files" help:"Delete files."`
 	Stat cli.StatCommand   `cmd:"" group:"Files" help:"Describe a file."`
 

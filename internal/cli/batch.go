@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"runtime/debug"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/client"
 )
+
+// batchGCPercent keeps the small heap of a command from being collected every few hundred files.
+const batchGCPercent = 400
 
 // runBatch calls process for each item, on parallelCount goroutines. An error that concerns one item is
 // reported and skipped, as cp and rm do. An error that every other item would get too stops the batch.
@@ -20,6 +24,7 @@ func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount
 		mutex    sync.Mutex
 		failures []error
 	)
+	defer debug.SetGCPercent(debug.SetGCPercent(batchGCPercent))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCount)
 	itemCount := 0

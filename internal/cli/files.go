@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -60,11 +61,28 @@ func extractID(text string) string {
 	return text
 }
 
+// lineReader reads a list of file ids, such as the output of put.
+type lineReader struct{ *bufio.Scanner }
+
+func newLineReader(input io.Reader) lineReader { return lineReader{bufio.NewScanner(input)} }
+
+// listLines skips blank lines.
+func (r lineReader) listLines(yield func(string) bool) {
+	for r.Scan() {
+		// With bare CR line ends, the other ids would pass for the path of the first.
+		for line := range strings.SplitSeq(r.Text(), "\r") {
+			if strings.TrimSpace(line) != "" && !yield(line) {
+				return
+			}
+		}
+	}
+}
+
 // GetCommand is "smalti get".
 type GetCommand struct {
-	ID     string       `arg:"" name:"fid" help:"File id."`
+	ID     string       `arg:"" name:"fid" help:"File id, or - to read one from each line of standard input."`
 	Path   string       `arg:"" optional:"" help:"Same as --output."`
-	Output string       `short:"o" env:"-" placeholder:"FILE" help:"File to write. Default: standard output."`
+	Output string       `short:"o" env:"-" placeholder:"FILE" help:"File to write (default: standard output), or the directory for the ids of standard input."`
 	Offset config.Size  `env:"-" placeholder:"SIZE" help:"First byte to read."`
 	Length *config.Size `env:"-" placeholder:"SIZE" help:"Number of bytes to read. Default: to the end."`
 	config.Connection
@@ -72,12 +90,14 @@ type GetCommand struct {
 
 // Help returns the details for --help.
 func (*GetCommand) Help() string {
-	return `The output file is replaced only when the download is complete.
+	return `The output file is replaced only when the download is complete. With -, each line is
+an id and an optional tab and path, as put prints them; that path, or else the id, names the file in the directory.
 
 Examples:
 
     smalti get "$fid" -o cat.jpg
-    smalti get "$fid" --offset 1KiB --length 16 | od -c`
+    smalti get "$fid" --offset 1KiB --length 16 | od -c
+    smalti get - -o restored/ < ids.tsv`
 }
 
 // Run downloads the file.
@@ -85,11 +105,18 @@ func (c *GetCommand) Run(ctx context.Context) error {
 	if c.Path != "" && c.Output != "" {
 		return rpc.Errorf(rpc.InvalidArgument, "the output is given twice, as %q and as --output %q", c.Path, c.Output)
 	}
+	path := cmp.Or(c.Output, c.Path, "-")
+	if c.ID == "-" && (path == "-" || c.Offset != 0 || c.Length != nil) {
+		return rpc.Errorf(rpc.InvalidArgument, "ids from standard input need a directory as --output, and allow no --offset or --length")
+	}
 	store, err := openClient(&c.Connection)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
+	if c.ID == "-" {
+		return downloadFiles(ctx, store, os.Stdin, path)
+	}
 	length := int64(-1)
 	if c.Length != nil {
 		length = int64(*c.Length)
@@ -99,7 +126,6 @@ func (c *GetCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	path := cmp.Or(c.Output, c.Path, "-")
 	if path == "-" {
 		_, err = io.Copy(os.Stdout, file)
 		return err
@@ -136,18 +162,16 @@ func (c *RemoveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
-	lines := bufio.NewScanner(os.Stdin)
+	input := newLineReader(os.Stdin)
 	listIDs := func(yield func(string) bool) {
 		for _, argument := range c.IDs {
-			if argument != "-" && !yield(extractID(argument)) {
-				return
+			lines := slices.Values([]string{argument})
+			if argument == "-" {
+				lines = input.listLines
 			}
-			for argument == "-" && lines.Scan() {
-				// With bare CR line ends, the other ids would pass for the path of the first.
-				for line := range strings.SplitSeq(lines.Text(), "\r") {
-					if strings.TrimSpace(line) != "" && !yield(extractID(line)) {
-						return
-					}
+			for line := range lines {
+				if !yield(extractID(line)) {
+					return
 				}
 			}
 		}
@@ -158,7 +182,7 @@ func (c *RemoveCommand) Run(ctx context.Context) error {
 		}
 		return printJSON(map[string]any{"fid": id, "deleted": true})
 	})
-	return errors.Join(err, lines.Err())
+	return errors.Join(err, input.Err())
 }
 
 // StatCommand is "smalti stat".

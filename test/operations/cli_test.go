@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -66,6 +67,21 @@ func TestFileCommands(t *testing.T) {
 	record := decodeJSON[map[string]any](t, c.RunCommand("stat", ids[photo], "--json"))
 	require.Subset(t, record, map[string]any{"name": "süß, 1.jpg", "contentType": "image/jpeg", "size": float64(3 << 20)})
 	require.Len(t, record["replicas"], 3)
+
+	restored := filepath.Join(directory, "restored")
+	download := c.NewCommand("get", "-", "-o", restored)
+	download.Stdin = strings.NewReader(listing + ids[photo] + "\n" + ids[photo] + "\t\"a\\nb\"\n" + ids[photo] + "\t../escaped\n")
+	_, diagnostics := requireExit(t, cli.ExitUsage, download)
+	require.Contains(t, diagnostics, "not inside the output directory")
+	require.NoFileExists(t, filepath.Join(directory, "escaped"))
+	expected := map[string][]byte{ids[photo]: contents[photo], "a\nb": contents[photo]}
+	maps.Copy(expected, contents)
+	for path, content := range expected {
+		actual, err := os.ReadFile(filepath.Join(restored, path))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(content, actual), path)
+	}
+	requireExit(t, cli.ExitUsage, c.NewCommand("get", "-"))
 
 	output := filepath.Join(directory, "output")
 	c.RunCommand("get", c.VolumeServers[0].URL("/"+ids[photo]), "--offset", "1KiB", "--length", "16", "-o", output)
