@@ -87,3 +87,32 @@ The history checker found an assign that started after a move was acknowledged a
 reached a majority but had not applied the move, and the assign used the read round only as proof of that majority. An
 assign now looks for its volume among the round's conflicts, like a lookup. Only changes of a replica set have conflict
 keys, so uploads still never wait for a routine drain or seal.
+
+## Slow hosts
+
+An even rotation sends a slow host as much as a fast one, so a closed loop queues all its uploads there.
+
+| Signal | Outcome |
+|---|---|
+| Latency or load in heartbeats | Not built. It needs a protocol change, and arrives too late for a queue that forms in 50 ms. |
+| Weights of 1 / latency, smoothed | Rejected on paper. The queue integrates the error, and with the smoothing's lag the loop would oscillate. |
+| **Fewer uncommitted ids, of two volumes** | Chosen. The pool looks up one in 64 of its own ids in the replicated state. |
+
+Two choices rather than the minimum keep a volume under twice its even share, which bounds the burst that a newly active
+volume gets when clients upload long after their assign. In virtual time, with one of four volumes at half speed, the loop
+reaches over 90% of the total capacity, where an even spread allows 57%. [separate-machines.md](separate-machines.md) has
+the gain on real hosts.
+
+## An empty pool under a large step
+
+49,152 callers that started at once on a new cluster got 12 ids a second. The target followed the keys that were taken, so
+it grew threefold per grant at best; the waiters made each grant take 0.7 s, and timed out. The target now includes the
+keys that assigns are waiting for. The later run, at 340,000 ids/s, also started its callers over 8 s, so it does not show
+this change's own gain. The virtual-time test does: one grant serves 20,480 waiters instead of 7,136.
+
+## Assigns that name a rack
+
+Filtering the one pool would leave a rack with the keys of one or two volumes, a fraction of a second if all assigns name
+it. Each requested rack has a pool of its own instead, which is the same code over fewer volumes, and ends after an idle
+minute. Keeping a writable volume in every rack at all times was rejected: with one server in each rack, it removes the
+slack that varies copysets. The scheduler does so only for racks that have a pool.

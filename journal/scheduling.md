@@ -45,3 +45,33 @@ In the first full-size run, a quarter of the simulated servers never became curr
 like a congestion collapse of hedged heartbeats. The cause was in the test: it drew a new process id for each retry of a
 registration, so a late duplicate superseded the one that the server had kept. The old heartbeat queue completed the same
 run once that was fixed.
+
+## Gaps found by reading, and by other tests
+
+Each has a test in `internal/scheduler`.
+
+**One of exactly three racks dies.** The first rule was that an outage never weakens placement, which left every volume
+with two copies until an operator drained the rack. The options:
+
+| Option | Outcome |
+|---|---|
+| Wait for the operator | Rejected. With 200 servers in each remaining rack, two dead disks then lose data, for as long as nobody acts. |
+| Restore every third copy in the other two racks | Rejected. That needs half as much space again, and moves have priority over uploads, so a cluster that is two thirds full would refuse all uploads. |
+| **The same, on disks up to 80% full** | Chosen. The existing rule for misplaced replicas moves the copies back. |
+
+The nodes can disagree on whether the rack is dead, because a restart resets a node's grace period. A node that only sees
+it as unreachable finds the new copies misplaced, but has no target for them and rolls nothing back, so nothing oscillates.
+
+**Reservations of volumes without a quorum.** Three servers whose free space was all reserved by writable volumes, plus two
+new ones, refused uploads when two old ones failed: the survivor had space, but none unreserved. Draining those volumes
+would release it, but in a partition every volume looks like that. New volumes now overcommit that space, as moves do, and
+a disk that really fills drains its volumes.
+
+**A replica that lacks files, on a full disk,** could neither catch up nor move. It now moves, but only after the seal,
+when it cannot be merely lagging, and only if another replica is complete, or the move could never end.
+
+**Overlapping copysets.** The slack of an eighth of the disks was blamed for idle hosts, but those hosts did have writable
+volumes. Servers that register one by one each get a volume with two earlier servers, and assigns use a set of disjoint
+volumes, which then covered 9 of 12 hosts. The scheduler now counts a disk as idle unless it is in that set. The slack
+stays: without it copysets never change, and a dead server's replicas would have only two sources.
+[separate-machines.md](separate-machines.md) has the gain.
