@@ -124,6 +124,9 @@ func (b *batch) publish(isDurable bool) {
 		if isDurable || staged.next.state == stateDeleted {
 			r.setEntryLocked(key, staged.previous, staged.next)
 		}
+		if staged.next.state == stateLost {
+			r.hasLostFiles.Store(true) // not earlier: the repair that it starts must see the entry
+		}
 	}
 	if isDurable && b.length > 0 {
 		r.logEnd = b.start + location(b.length)
@@ -223,7 +226,6 @@ func (b *batch) stageMove(q *request) error {
 	}
 	if q.header == nil {
 		b.changes[q.key] = change{previous: staged.previous, next: entry{state: stateLost}}
-		b.replica.hasLostFiles.Store(true)
 		return nil
 	}
 	return b.stageFile(q, staged, forMaintenance)
