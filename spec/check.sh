@@ -31,6 +31,7 @@ check_model() {
 
 check_model holds lane.pml
 check_model holds lane.pml DISK_LOSS SLOTS=1
+check_model holds lane.pml PROXY DISK_LOSS SLOTS=1
 check_model holds window.pml
 
 for bug in IGNORE_PROMISE IGNORE_ACCEPTED PREFER_BATCH IGNORE_PREFIX COMMIT_WITHOUT_BALLOT; do
@@ -39,6 +40,10 @@ done
 for bug in VOTE_AFTER_DISK_LOSS FORGET_PROMISES COUNT_SUPERSEDED_VOTE REPLY_WITHOUT_INCARNATION; do
 	check_model violated lane.pml DISK_LOSS SLOTS=1 "BUG_$bug"
 done
+for bug in PROXY_WITHOUT_CONSENT PROXY_WITHOUT_MAJORITY PROXY_WITH_LEADER_BALLOT PROXY_IN_RECOVERED_SLOT; do
+	check_model violated lane.pml PROXY SLOTS=1 "BUG_$bug"
+done
+check_model violated lane.pml PROXY DISK_LOSS SLOTS=1 BUG_COUNT_SUPERSEDED_SKIP_VOTE
 for bug in NO_WINDOW WINDOW_FROM_APPLIED_INDEX EARLY_FINALITY COMMIT_READS_STATE; do
 	check_model violated window.pml "BUG_$bug"
 done

@@ -7,7 +7,8 @@
  * leader sends an Accept for every slot when it has a quorum of promises. That only adds to the
  * messages that acceptors may receive later. A no-op range is a sequence of single no-ops.
  *
- * Each BUG_ macro removes one rule. DISK_LOSS lets one node lose its disk once.
+ * Each BUG_ macro removes one rule. DISK_LOSS lets one node lose its disk once. PROXY lets node 2
+ * request a no-op in the last slot, unless the leader's Prepare found a value there.
  */
 #define NODES    3
 #define MAJORITY 2
@@ -22,13 +23,22 @@
 #define BATCH(ballot) (1 + (ballot))
 
 #define LEADER_NODE(ballot) ((ballot) == 2 -> 1 : 0)
+#define PROXY_NODE          2
 #define BIT(node)           (1 << (node))
 #define IS_QUORUM(set)      (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) >= MAJORITY)
+
+/* A value is stored with the rank of its ballot. A proxy's rank is just below the leader's. */
+#define RANK(ballot) (2 * (ballot))
+#ifdef BUG_PROXY_WITH_LEADER_BALLOT
+#define PROXY_RANK(ballot) RANK(ballot)
+#else
+#define PROXY_RANK(ballot) (RANK(ballot) - 1)
+#endif
 
 typedef Node {
 	byte promised;
 	byte prefix;         /* the slots below it are known as chosen */
-	byte ballot[SLOTS];  /* with which value was accepted */
+	byte ballot[SLOTS];  /* the rank with which value was accepted */
 	byte value[SLOTS];
 	byte sources;        /* the peers that a recovering node has yet to copy */
 }
@@ -43,6 +53,10 @@ typedef Leader {
 	byte start;          /* Accept was sent for the slots from start on */
 	byte voters[SLOTS];
 	byte committed;      /* Commit was sent for the slots below it */
+#ifdef PROXY
+	byte openStart;      /* phase 1 found nothing from this slot on */
+	byte proxyVoters[SLOTS];
+#endif
 }
 
 Node nodes[NODES];
@@ -72,6 +86,12 @@ inline raisePromise(node, to) {
 	nodes[node].promised = (to > nodes[node].promised -> to : nodes[node].promised)
 }
 
+inline discardProxyVotes(set) {
+	for (other : 1 .. BALLOTS) {
+		for (slot : 0 .. SLOTS - 1) { L(other).proxyVoters[slot] = L(other).proxyVoters[slot] & ~(set) }
+	}
+}
+
 /* A node that hears of a new incarnation removes the old one from the quorums that it collects. */
 inline reportIncarnation(receiver) {
 #ifndef BUG_COUNT_SUPERSEDED_VOTE
@@ -84,14 +104,20 @@ inline reportIncarnation(receiver) {
 		fi
 	}
 #endif
+#if defined(PROXY) && !defined(BUG_COUNT_SUPERSEDED_SKIP_VOTE)
+	if
+	:: receiver == PROXY_NODE && (witnesses & BIT(receiver)) == 0 -> discardProxyVotes(lostNodes)
+	:: else
+	fi
+#endif
 	witnesses = witnesses | BIT(receiver)
 }
 
 /* Every reply carries the incarnations that its sender knows. */
-inline sendIncarnation(node, b) {
+inline sendIncarnation(node, destination) {
 	if
 #ifndef BUG_REPLY_WITHOUT_INCARNATION
-	:: (witnesses & BIT(node)) != 0 -> reportIncarnation(LEADER_NODE(b))
+	:: (witnesses & BIT(node)) != 0 -> reportIncarnation(destination)
 #endif
 	:: else
 	fi
@@ -99,7 +125,7 @@ inline sendIncarnation(node, b) {
 
 /* A promise has the acceptor's chosen prefix, and the values that it accepted above it. */
 inline mergePromise(node, b) {
-	sendIncarnation(node, b);
+	sendIncarnation(node, LEADER_NODE(b));
 	L(b).promisers = L(b).promisers | BIT(node);
 #ifndef BUG_IGNORE_PREFIX
 	L(b).start = (nodes[node].prefix > L(b).start -> nodes[node].prefix : L(b).start);
@@ -126,6 +152,9 @@ inline finishPrepare(b) {
 	L(b).promisers = 0;
 	L(b).committed = L(b).start;
 	for (index : 0 .. SLOTS - 1) {
+#if defined(PROXY) && !defined(BUG_PROXY_IN_RECOVERED_SLOT)
+		L(b).openStart = (index < L(b).start || L(b).foundBallot[index] != 0 -> index + 1 : L(b).openStart);
+#endif
 		L(b).foundBallot[index] = 0;
 		if
 		:: index < L(b).start -> L(b).value[index] = NONE
@@ -137,7 +166,7 @@ inline finishPrepare(b) {
 }
 
 inline countVote(node, b, voted) {
-	sendIncarnation(node, b);
+	sendIncarnation(node, LEADER_NODE(b));
 	L(b).voters[voted] = (voted < L(b).committed -> 0 : L(b).voters[voted] | BIT(node));
 	do
 	:: L(b).phase == leading && L(b).committed < SLOTS && IS_QUORUM(L(b).voters[L(b).committed]) ->
@@ -193,6 +222,9 @@ inline loseDisk(node) {
 		:: else
 		fi
 	}
+#ifdef PROXY
+	discardProxyVotes((node == PROXY_NODE -> 7 : 0));
+#endif
 #ifndef BUG_VOTE_AFTER_DISK_LOSS
 	nodes[node].sources = 7 & ~BIT(node)
 #endif
@@ -201,14 +233,50 @@ inline loseDisk(node) {
 #ifdef BUG_COMMIT_WITHOUT_BALLOT
 #define HAS_COMMITTED_VALUE(node, b) (nodes[node].value[nodes[node].prefix] != NONE)
 #else
-#define HAS_COMMITTED_VALUE(node, b) (nodes[node].ballot[nodes[node].prefix] == b)
+#define HAS_COMMITTED_VALUE(node, b) (nodes[node].ballot[nodes[node].prefix] == RANK(b))
 #endif
 
 #define HANDLE_ACCEPT(index) d_step { \
 	(L(b).phase == leading || L(b).phase == stopped) && L(b).start <= index && ADMITS(node, b) -> \
 	raisePromise(node, b); \
-	storeAccepted(node, index, b, L(b).value[index]); \
+	storeAccepted(node, index, RANK(b), L(b).value[index]); \
 	countVote(node, b, index); skip }
+
+#define IS_OPEN(b, index) ((L(b).phase == leading || L(b).phase == stopped) && L(b).openStart <= index)
+
+/* The leader consents in each slot in which it proposes no batch. */
+#ifdef BUG_PROXY_WITHOUT_CONSENT
+#define HAS_CONSENT(b, index) true
+#else
+#define HAS_CONSENT(b, index) (L(b).value[index] == NOOP)
+#endif
+
+#ifdef BUG_PROXY_WITHOUT_MAJORITY
+#define HAS_PROXY_QUORUM(b, index) (L(b).proxyVoters[index] != 0)
+#else
+#define HAS_PROXY_QUORUM(b, index) IS_QUORUM(L(b).proxyVoters[index])
+#endif
+
+#define HANDLE_SKIP_REQUEST(index) d_step { \
+	IS_OPEN(b, index) && ADMITS(node, b) -> \
+	raisePromise(node, b); \
+	storeAccepted(node, index, PROXY_RANK(b), NOOP); \
+	sendIncarnation(node, PROXY_NODE); \
+	L(b).proxyVoters[index] = (HAS_CONSENT(b, index) && index >= L(b).committed -> L(b).proxyVoters[index] | BIT(node) : 0) }
+
+/* The proxy extends the leader's commit. */
+#define FINISH_PROXY_SKIP(index) d_step { \
+	node == PROXY_NODE && L(b).committed == index && HAS_PROXY_QUORUM(b, index) -> \
+	recordChosen(index, NOOP); \
+	L(b).proxyVoters[index] = 0; \
+	L(b).voters[index] = 0; \
+	L(b).committed++ }
+
+/* Its announcement stores the no-op whatever the node has promised. */
+#define HANDLE_SKIP_COMMIT(index) d_step { \
+	IS_OPEN(b, index) && index < L(b).committed && L(b).value[index] == NOOP && IS_VOTING(node) -> \
+	raisePromise(node, b); \
+	storeAccepted(node, index, RANK(b), NOOP); skip }
 
 /* runAcceptor delivers the messages of ballot b to node. */
 proctype runAcceptor(byte node; byte b) {
@@ -226,6 +294,11 @@ end:
 	:: HANDLE_ACCEPT(0)
 #if SLOTS > 1
 	:: HANDLE_ACCEPT(1)
+#endif
+#ifdef PROXY
+	:: HANDLE_SKIP_REQUEST(SLOTS - 1)
+	:: FINISH_PROXY_SKIP(SLOTS - 1)
+	:: HANDLE_SKIP_COMMIT(SLOTS - 1)
 #endif
 	:: d_step {
 		nodes[node].prefix < L(b).committed && HAS_COMMITTED_VALUE(node, b) ->
