@@ -21,6 +21,14 @@ func newAsyncLogger(logger *slog.Logger, writes *sync.WaitGroup) *slog.Logger {
 	return slog.New(asyncHandler{logger.Handler(), make(chan struct{}, maxPendingRecords), writes})
 }
 
+func (h asyncHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return asyncHandler{h.Handler.WithAttrs(attributes), h.pending, h.writes}
+}
+
+func (h asyncHandler) WithGroup(name string) slog.Handler {
+	return asyncHandler{h.Handler.WithGroup(name), h.pending, h.writes}
+}
+
 func (h asyncHandler) Handle(ctx context.Context, record slog.Record) error {
 	select {
 	case h.pending <- struct{}{}:
