@@ -118,14 +118,14 @@ func (n *Node) Flush() (deadline time.Duration, err error) {
 	if n.err != nil {
 		return 0, fmt.Errorf("disk of the replicated log failed: %w", n.err)
 	}
-	n.startProposals()
-	n.startReadRound()
+	n.startReadRound(n.startProposals())
 	for hasInput := true; hasInput; {
 		output := n.core.TakeOutput()
 		deadline = output.Deadline
 		targetIndex := n.targetIndex
 		n.handleOutput(output)
-		hasProposed, hasStartedRead := n.startProposals(), n.startReadRound()
+		hasProposed := n.startProposals()
+		hasStartedRead := n.startReadRound(hasProposed)
 		hasInput = hasProposed || hasStartedRead || n.targetIndex != targetIndex
 	}
 	n.startCommit()
@@ -135,6 +135,9 @@ func (n *Node) Flush() (deadline time.Duration, err error) {
 	}
 	if n.proposer.hasRequests() || n.reader.hasRequests() {
 		deadline = min(deadline, n.nextExpiry)
+	}
+	if len(n.reader.queue) > 0 && n.reader.nextRoundTime > n.now {
+		deadline = min(deadline, n.reader.nextRoundTime)
 	}
 	n.truncateLog()
 	n.advanceSnapshots()
