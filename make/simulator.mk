@@ -15,7 +15,7 @@ simulate-mutations: ## Build each deliberate protocol bug, and report the checks
 
 .PHONY: simulate-delays
 simulate-delays: ## Report the longest latencies through healthy nodes under each fault, in simulated time
-	go test ./internal/simulator -run 'DelayOthers' -v -delay-seeds 50
+	go test ./internal/simulator -run '^Test(Faulty|Lossy)Nodes' -v -delay-seeds 50
 
 .PHONY: fuzz-consensus
 fuzz-consensus: ## Fuzz the consensus messages and records, for FUZZ_TIME each

@@ -24,6 +24,10 @@ const (
 	maxCommutativeLatency = maxRoundTrip + 3*meanDiskLatency + 2*maxFlushDelay
 
 	maxOrderedLatency = 100 * time.Millisecond
+
+	// The longest times between two requests to the cluster. The second makes all nodes busy.
+	idleRequestGap = 6 * time.Millisecond
+	busyRequestGap = 600 * time.Microsecond
 )
 
 // delayScenario is a fault of some nodes that lasts for duration.
@@ -90,7 +94,7 @@ func TestFaultyNodesDoNotDelayOthers(t *testing.T) {
 				t.Parallel()
 				var longest latencies
 				for seed := range *delaySeedCount {
-					require.NoError(t, measureDelays(seed, scenario, faultyNodes, &longest), "seed %d", seed)
+					require.NoError(t, measureDelays(seed, scenario, faultyNodes, idleRequestGap, &longest), "seed %d", seed)
 				}
 				t.Logf("longest: %+v", longest)
 				require.LessOrEqual(t, longest.commutative, maxCommutativeLatency)
@@ -102,6 +106,28 @@ func TestFaultyNodesDoNotDelayOthers(t *testing.T) {
 	}
 }
 
+// TestFaultyNodesDelayBusyNodesByOneHedge measures nodes that ask only two peers in a read
+// round. A batch may also wait for one of those in the pipeline.
+func TestFaultyNodesDelayBusyNodesByOneHedge(t *testing.T) {
+	const hedgeDelay = 2 * time.Millisecond
+	for _, scenario := range listDelayScenarios() {
+		if !slices.Contains([]string{"crash", "partition", "pause of 200ms"}, scenario.name) {
+			continue
+		}
+		t.Run(scenario.name, func(t *testing.T) {
+			t.Parallel()
+			var longest latencies
+			for seed := range *delaySeedCount {
+				require.NoError(t, measureDelays(seed, scenario, []int{1, 2}, busyRequestGap, &longest), "seed %d", seed)
+			}
+			t.Logf("longest: %+v", longest)
+			require.LessOrEqual(t, longest.commutative, 2*maxCommutativeLatency)
+			require.LessOrEqual(t, longest.read, hedgeDelay+2*maxRoundTrip)
+			require.Less(t, longest.ordered, maxOrderedLatency)
+		})
+	}
+}
+
 // TestLossyNodesDelayOthersUnderOneSecond has a weaker bound, because a lane whose
 // messages get through at times is revoked late. A node that misses its commits
 // can then fall a window behind, and its commutative commands wait for a fetch.
@@ -109,14 +135,14 @@ func TestLossyNodesDelayOthersUnderOneSecond(t *testing.T) {
 	lossy := link{lossRate: 0.3}
 	var longest latencies
 	for seed := range 4 * *delaySeedCount {
-		require.NoError(t, measureDelays(seed, delayScenario{"loss", time.Second, setLinks(lossy, lossy)}, []int{1, 2}, &longest), "seed %d", seed)
+		require.NoError(t, measureDelays(seed, delayScenario{"loss", time.Second, setLinks(lossy, lossy)}, []int{1, 2}, idleRequestGap, &longest), "seed %d", seed)
 	}
 	t.Logf("longest: %+v", longest)
 	require.LessOrEqual(t, longest.read, maxRoundTrip)
 	require.Less(t, max(longest.commutative, longest.ordered, longest.final), time.Second)
 }
 
-func measureDelays(seed uint64, scenario delayScenario, faultyNodes []int, longest *latencies) error {
+func measureDelays(seed uint64, scenario delayScenario, faultyNodes []int, maxRequestGap time.Duration, longest *latencies) error {
 	s := newSimulation(rand.New(rand.NewPCG(seed, 0)), parameters{
 		nodeCount: 5, window: 1 << 12, networkDelay: meanNetworkDelay, diskLatency: meanDiskLatency,
 		limits: replog.Limits{SnapshotBytes: 256 << 10, SnapshotInterval: time.Second, RetentionTime: time.Second},
@@ -154,7 +180,7 @@ func measureDelays(seed uint64, scenario delayScenario, faultyNodes []int, longe
 		p.node.Propose(proposal, func(_ replog.Result, err error) { done(err) })
 	}
 	runLoad := func(duration time.Duration) {
-		for end := s.now + duration; s.now < end; s.runFor(min(s.drawBelow(6*time.Millisecond), end-s.now)) {
+		for end := s.now + duration; s.now < end; s.runFor(min(s.drawBelow(maxRequestGap), end-s.now)) {
 			if p := pick(s.random, s.hosts...).process; p != nil {
 				p.handleInput(func() { submitRequest(p) })
 			}
