@@ -14,8 +14,11 @@ import (
 
 // volumeEntry is all state of one volume id.
 type volumeEntry struct {
-	id         uint32
-	dirtyParts recordParts // used only by the goroutine that applies commands
+	id uint32
+	// If captureNumber is that of the contents, dirtyVolumes[dirtyIndex] has the entry and its
+	// dirtyParts. Only the goroutine that applies commands uses the three.
+	captureNumber, dirtyIndex uint32
+	dirtyParts                recordParts
 	// ordered is nil before the creation is applied, and after the drop.
 	ordered atomic.Pointer[Volume]
 
@@ -29,6 +32,8 @@ type volumeEntry struct {
 	// recentTombstones has the deleted keys that the snapshot's FilesRecord lacks.
 	// It is incomplete once its length exceeds maxRecentTombstones.
 	recentTombstones []uint32
+	// inlineReplicas is the usual memory of replicas. It saves an object to mark and a cache miss.
+	inlineReplicas [ReplicaCount]replicaData
 }
 
 // replicaData is the commutative state of a replica.
@@ -225,9 +230,11 @@ func (e *volumeEntry) ensureReplica(id uint32) *replicaData {
 	position, found := e.searchReplica(id)
 	if !found {
 		if e.replicas == nil {
-			e.replicas = make([]replicaData, 0, ReplicaCount)
+			e.replicas = e.inlineReplicas[:0]
 		}
-		e.replicas = slices.Insert(e.replicas, position, replicaData{id: id})
+		if e.replicas = slices.Insert(e.replicas, position, replicaData{id: id}); len(e.replicas) > ReplicaCount {
+			clear(e.inlineReplicas[:])
+		}
 	}
 	return &e.replicas[position]
 }

@@ -117,6 +117,7 @@ func (r *restorer) putServer(id uint32, value []byte) error {
 				Disk{ID: disk.Id, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining})
 		}
 		entry.ordered.Store(server)
+		r.serverIndex.add(server)
 	}
 	r.servers.set(id, entry)
 	return nil

@@ -62,18 +62,15 @@ type capturedVolume struct {
 }
 
 // CaptureChanges implements replog.StateMachine, in time proportional to the
-// number of changed volumes and servers.
+// number of changed servers.
 func (s *State) CaptureChanges() replog.Changes {
 	c := s.current.Load()
-	captured := &changes{cluster: c.encodeCluster(), volumes: make([]capturedVolume, len(c.dirtyVolumes))}
+	captured := &changes{cluster: c.encodeCluster(), volumes: c.dirtyVolumes}
 	for _, entry := range c.dirtyServers {
 		entry.dirty = false
 		captured.servers = append(captured.servers, capturedServer{entry, entry.ordered.Load()})
 	}
-	for index, entry := range c.dirtyVolumes {
-		captured.volumes[index] = capturedVolume{entry, entry.ordered.Load(), entry.dirtyParts, c.volumes.get(entry.id) == nil}
-		entry.dirtyParts = 0
-	}
+	c.captureNumber++
 	c.dirtyServers, c.dirtyVolumes = nil, nil
 	return captured
 }

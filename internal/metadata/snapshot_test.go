@@ -97,3 +97,10 @@ func FuzzRestore(f *testing.F) {
 		require.Equal(t, snapshot, dumpState(t, state))
 	})
 }
+
+func TestRestoredStateIdentifiesServers(t *testing.T) {
+	c := newCluster(t)
+	dumpState(t, c.State).restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
+	require.EqualValues(t, 2, c.Restart(2, false).ID, "by its disk")
+	require.EqualValues(t, 3, c.Restart(3, true).ID, "by its address")
+}

@@ -59,11 +59,14 @@ type contents struct {
 	serverVolumes map[uint32]idSet
 
 	// Only the goroutine that applies commands uses the remaining fields.
-	nextServer   uint32
-	withdrawals  []*Withdrawal // in order of final slot
-	dirtyVolumes []*volumeEntry
-	dirtyServers []*serverEntry
-	prefetchSum  uint64 // keeps the compiler from removing loads
+	nextServer  uint32
+	serverIndex serverIndex
+	withdrawals []*Withdrawal // in order of final slot
+	// dirtyVolumes is the next capture, kept up to date so that taking it visits no volume.
+	dirtyVolumes  []capturedVolume
+	captureNumber uint32
+	dirtyServers  []*serverEntry
+	prefetchSum   uint64 // keeps the compiler from removing loads
 }
 
 type serverEntry struct {
@@ -81,7 +84,7 @@ func New(window uint64) *State {
 }
 
 func newContents() *contents {
-	c := &contents{nextServer: 1, serverVolumes: make(map[uint32]idSet)}
+	c := &contents{nextServer: 1, captureNumber: 1, serverIndex: newServerIndex(), serverVolumes: make(map[uint32]idSet)}
 	c.nextVolume.Store(1)
 	c.settings.Store(new(Settings))
 	return c
@@ -176,11 +179,21 @@ func (s *State) notifyJoined(slot uint64, command *Command) {
 // parts of it in the next snapshot.
 func (c *contents) touchVolume(id uint32, parts recordParts) *volumeEntry {
 	entry := c.ensureVolume(id)
-	if entry.dirtyParts == 0 {
-		c.dirtyVolumes = append(c.dirtyVolumes, entry)
+	if entry.captureNumber != c.captureNumber {
+		entry.captureNumber, entry.dirtyIndex, entry.dirtyParts = c.captureNumber, uint32(len(c.dirtyVolumes)), parts
+		c.dirtyVolumes = append(c.dirtyVolumes, capturedVolume{entry: entry, ordered: entry.ordered.Load(), parts: parts})
+	} else if parts&^entry.dirtyParts != 0 {
+		entry.dirtyParts |= parts
+		c.dirtyVolumes[entry.dirtyIndex].parts |= parts
 	}
-	entry.dirtyParts |= parts
 	return entry
+}
+
+// storeVolume replaces the ordered state of a volume. volume is nil after a drop.
+func (c *contents) storeVolume(id uint32, volume *Volume) {
+	entry := c.touchVolume(id, volumePart)
+	entry.ordered.Store(volume)
+	c.dirtyVolumes[entry.dirtyIndex].ordered = volume
 }
 
 func (c *contents) ensureVolume(id uint32) *volumeEntry {

@@ -25,7 +25,7 @@ func (t transition) publishVolume(previous, current *Volume) {
 		id = current.ID
 		t.volumeCounts[current.State].Add(1)
 	}
-	t.touchVolume(id, volumePart).ordered.Store(current)
+	t.storeVolume(id, current)
 	if previous == nil {
 		t.nextVolume.Store(id + 1)
 	}
@@ -138,6 +138,7 @@ func (t transition) finalize(withdrawal *Withdrawal) {
 	case Withdrawal_DROP:
 		// The entry itself is left intact for readers and snapshots that still refer to it.
 		t.volumes.delete(entry.id)
+		t.dirtyVolumes[entry.dirtyIndex].discarded = true
 		t.liveFileCount.Add(-int64(entry.liveCount))
 	}
 }

@@ -32,6 +32,7 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 		return previous, nil
 	}
 	server.Registration = t.slot
+	t.serverIndex.add(server)
 	t.publishServer(server)
 	t.updateVolumesOfServer(server.ID, restarted || diskReturned, relocated)
 	return t.getServer(server.ID), nil
@@ -45,11 +46,8 @@ func (t transition) identifyServer(request *protocol.RegisterRequest) (*Server, 
 		return nil, newInvalidError("registration has no address or no process id")
 	}
 	var byDisk, byAddress *Server
-	for _, entry := range t.servers.all() {
-		server := entry.ordered.Load()
-		if server == nil {
-			continue
-		}
+	for _, id := range t.serverIndex.listCandidates(request) {
+		server := t.getServer(id)
 		if slices.ContainsFunc(request.Disks, func(disk *protocol.DiskStatus) bool { return server.FindDisk(disk.Disk) != nil }) {
 			if byDisk != nil {
 				return nil, newInvalidError("the disks of %s belong to two servers, %s and %s; a disk cannot move to another server",
@@ -65,6 +63,34 @@ func (t transition) identifyServer(request *protocol.RegisterRequest) (*Server, 
 		return byDisk, nil
 	}
 	return byAddress, nil
+}
+
+// serverIndex has the servers that have, or once had, each disk and address.
+type serverIndex struct {
+	byDisk    map[uint64]idSet
+	byAddress map[string]idSet
+}
+
+func newServerIndex() serverIndex {
+	return serverIndex{make(map[uint64]idSet), make(map[string]idSet)}
+}
+
+func (x serverIndex) add(server *Server) {
+	x.byAddress[server.Location.Address] = x.byAddress[server.Location.Address].update(server.ID, true)
+	for _, disk := range server.Disks {
+		x.byDisk[disk.ID] = x.byDisk[disk.ID].update(server.ID, true)
+	}
+}
+
+// listCandidates returns, in id order, a superset of the servers that match request.
+func (x serverIndex) listCandidates(request *protocol.RegisterRequest) idSet {
+	candidates := slices.Clone(x.byAddress[request.Location.Address])
+	for _, disk := range request.Disks {
+		for _, id := range x.byDisk[disk.Disk] {
+			candidates = candidates.update(id, true)
+		}
+	}
+	return candidates
 }
 
 func (s *Server) replaceDisks(working []*protocol.DiskStatus) {

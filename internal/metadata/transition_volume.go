@@ -80,7 +80,7 @@ func (t transition) grantKeyRanges(command *GrantKeyRanges) []KeyRange {
 		// The epoch stays, or grants would make every compare-and-swap on a busy volume fail.
 		volume := *previous
 		volume.NextKey += granted.Count
-		t.touchVolume(volume.ID, volumePart).ordered.Store(&volume)
+		t.storeVolume(volume.ID, &volume)
 	}
 	return ranges
 }

@@ -90,7 +90,7 @@ var mutations = []mutation{
 	{"write-ahead log is not synced", []edit{{"wal/wal.go",
 		"if err := w.file.Sync(); err != nil {", "if err := error(nil); err != nil {"}}},
 	{"snapshot omits a grant, so a restart issues its keys again", []edit{{"metadata/transition_volume.go",
-		"t.touchVolume(volume.ID, volumePart).ordered.Store(&volume)", "t.volumes.get(volume.ID).ordered.Store(&volume)"}}},
+		"t.storeVolume(volume.ID, &volume)", "t.volumes.get(volume.ID).ordered.Store(&volume)"}}},
 }
 
 // TestMutations shows that the checks can fail: the simulator or a scripted test
