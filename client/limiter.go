@@ -44,6 +44,28 @@ type limiter struct {
 	meanLatency, minLatency time.Duration
 	// decreasedAt excludes the calls that started under the previous limit.
 	decreasedAt time.Time
+	window      latencyWindow
+}
+
+// latencyWindow counts the calls that end within targetQueueTime. Congestion makes
+// most of them slow. One slow batch or volume does not, and must not lower the limit.
+type latencyWindow struct {
+	startTime            time.Time
+	callCount, slowCount int
+}
+
+// add reports whether the call completes a window in which most calls were slow.
+func (w *latencyWindow) add(now time.Time, isSlow bool) (isCongested bool) {
+	if w.callCount++; w.callCount == 1 {
+		w.startTime = now
+	}
+	if isSlow {
+		w.slowCount++
+	}
+	if now.Sub(w.startTime) >= targetQueueTime {
+		isCongested, *w = 2*w.slowCount > w.callCount, latencyWindow{}
+	}
+	return isCongested
 }
 
 type waiter struct {
@@ -137,15 +159,16 @@ func (l *limiter) getFairShare() float64 {
 }
 
 func (l *limiter) adjustLimit(startTime time.Time) {
-	latency := time.Since(startTime)
+	now := time.Now()
+	latency := now.Sub(startTime)
 	l.meanLatency += (latency - l.meanLatency) / 64
 	if l.minLatency == 0 || latency < l.minLatency {
 		l.minLatency = latency
 	}
-	switch isCongested := l.meanLatency > targetQueueTime+2*l.minLatency; {
-	case isCongested && startTime.After(l.decreasedAt):
-		l.limit, l.decreasedAt = max(l.limit*decreaseFactor, l.getFairShare()), time.Now()
-	case !isCongested && l.waiters.Len() > 0:
+	isSlow := latency > targetQueueTime+2*l.minLatency
+	if startTime.After(l.decreasedAt) && l.window.add(now, isSlow) {
+		l.limit, l.decreasedAt = max(l.limit*decreaseFactor, l.getFairShare()), now
+	} else if !isSlow && 2*float64(l.runningCount.Load()) > l.limit {
 		l.limit = min(l.limit+0.1, maxConcurrency)
 	}
 }

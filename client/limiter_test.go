@@ -115,3 +115,33 @@ func TestReadsDoNotStarveUploads(t *testing.T) {
 		require.Greater(t, uploadCount.Load(), readCount.Load()/8)
 	})
 }
+
+func TestSlowBatchesOfAnUncongestedClusterQueueNoCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchLength, batchInterval = 64, 6400 * time.Microsecond // 10,000 calls a second.
+		var (
+			l           limiter
+			calls       sync.WaitGroup
+			queuedCount atomic.Int64
+		)
+		require.NoError(t, l.run(t.Context(), time.Minute, func() error { time.Sleep(time.Millisecond); return nil }))
+		for batch := range 500 {
+			latency := 45 * time.Millisecond
+			if batch%10 == 0 {
+				latency = 200 * time.Millisecond
+			}
+			time.Sleep(batchInterval)
+			arrivalTime := time.Now()
+			for range batchLength {
+				calls.Go(func() {
+					_ = l.run(t.Context(), time.Minute, func() error { time.Sleep(latency); return nil })
+					if time.Since(arrivalTime) != latency {
+						queuedCount.Add(1)
+					}
+				})
+			}
+		}
+		calls.Wait()
+		require.Zero(t, queuedCount.Load())
+	})
+}
