@@ -88,7 +88,8 @@ func (s *Server) admitPut(ctx context.Context, request *protocol.PutRequest) (ta
 	}
 	local.BeginUpload()
 	local.EndUpload() // The content is here, so the upload ends while the heartbeats still report it.
-	return makeTarget(local, id, strings.Clone(request.Name), strings.Clone(request.ContentType)) // The reply outlives the request.
+	// The reply outlives the request, whose strings share its buffer.
+	return makeTarget(local, id, strings.Clone(request.Name), strings.Clone(request.ContentType))
 }
 
 func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder[protocol.GetResponse]) {
