@@ -238,7 +238,8 @@ func (b *batch) stageFile(q *request, staged change, class spaceClass) error {
 	}
 	b.changes[q.header.key()] = change{previous: staged.previous, next: next, record: q.header}
 	b.fileCount++
-	b.needsSync = true
+	// The source of a move stays until a checkpoint has synced the copy.
+	b.needsSync = b.needsSync || q.operation != operationMove
 	return nil
 }
 

@@ -101,7 +101,7 @@ func (r *Replica) tryCheckpoint(write func(map[uint32]entry, checkpoint) error) 
 }
 
 // saveCheckpoint is a checkpoint that no power loss undoes, for a caller that
-// then destroys records. On a full disk it does nothing.
+// then destroys records. On a full disk it only syncs the log.
 func (r *Replica) saveCheckpoint() error {
 	err := r.checkpoint()
 	if err == nil {

@@ -26,6 +26,8 @@ type compaction struct {
 	// chunksMovedAt is the end of the log once no open writer had an old chunk.
 	// A file record before it may refer to old chunks even if it is new.
 	chunksMovedAt location
+	// writebackEnd is the offset in the new segment up to which writeback has started.
+	writebackEnd int64
 
 	moves     []*request
 	records   []record // the buffers of moves
@@ -69,7 +71,7 @@ func (c *compaction) run(ctx context.Context) error {
 	if err := c.copyTombstones(tombstones); err != nil {
 		return err
 	}
-	// The log alone would do, but start-up should not have to replay all of it.
+	// This syncs the moves, and spares the next start their replay.
 	if err := r.saveCheckpoint(); err != nil {
 		return err
 	}
@@ -284,13 +286,29 @@ func (c *compaction) moveChunk(source location) (location, error) {
 	return c.replica.appendChunk(rec.header, chunk, forMaintenance)
 }
 
-// commitMoves submits the collected requests and waits until they are durable.
+// commitMoves submits the collected requests and waits until they are visible.
 func (c *compaction) commitMoves(ctx context.Context) error {
 	defer c.discardMoves()
 	if err := c.pace(ctx, c.moveBytes); err != nil {
 		return err
 	}
-	return c.replica.committer.commitAll(c.moves)
+	if err := c.replica.committer.commitAll(c.moves); err != nil {
+		return err
+	}
+	return c.startWriteback()
+}
+
+// startWriteback sends the moved records to the device, so that no sync meets many of them at once.
+func (c *compaction) startWriteback() error {
+	r := c.replica
+	r.mutex.RLock()
+	segments, end := r.segments, alignDown(r.tail.offset())
+	r.mutex.RUnlock()
+	start := c.writebackEnd
+	if c.writebackEnd = end; start == end || len(segments) == 0 {
+		return nil
+	}
+	return segments[len(segments)-1].records.startWriteback(start, end-start)
 }
 
 func (c *compaction) discardMoves() {

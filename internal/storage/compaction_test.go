@@ -6,8 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -203,4 +207,43 @@ func TestConcurrentUseDuringCompactions(t *testing.T) {
 	for key := uint32(0); key < workerCount*filesPerWorker; key += 2 {
 		require.NoError(t, checkFile(r, key, makeContent(key, getSize(key))))
 	}
+}
+
+func TestCompactionSyncsOnceAndFreesItsOldSegmentGradually(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewMemory(1)
+		r := openReplica(t, memory)
+		fillReplica(t, r, 0, 50, 200_000)
+		require.NoError(t, r.checkpoint())
+		var syncCount, truncationCount atomic.Int64
+		memory.SetHook(func(operation vfs.Operation, name string) error {
+			if operation == vfs.OperationSync && strings.HasSuffix(name, segmentSuffix) {
+				syncCount.Add(1)
+			} else if operation == vfs.OperationTruncate && name == testSegmentPath {
+				truncationCount.Add(1)
+			}
+			return nil
+		})
+		require.NoError(t, r.Compact(t.Context(), nil))
+		require.EqualValues(t, 1, syncCount.Load())
+		time.Sleep(disposalStepDelay / 2)
+		require.EqualValues(t, 1, truncationCount.Load())
+		time.Sleep(time.Second)
+		require.EqualValues(t, 10, truncationCount.Load())
+		require.Empty(t, r.disk.disposer.files)
+	})
+}
+
+func TestCompactionKeepsAHardLinkIntact(t *testing.T) {
+	options := makeOptions(vfs.OS{})
+	options.Directory = t.TempDir()
+	r := openReplicaWith(t, options)
+	fillReplica(t, r, 0, 10, 200_000)
+	backupPath := filepath.Join(options.Directory, "backup")
+	require.NoError(t, os.Link(r.segments[0].records.path, backupPath))
+	require.NoError(t, r.Compact(t.Context(), nil))
+	r.disk.disposer.running.Wait()
+	backup, err := os.Stat(backupPath)
+	require.NoError(t, err)
+	require.Equal(t, getLogStats(r).SizeBytes, backup.Size())
 }

@@ -65,6 +65,7 @@ type Disk struct {
 	files    fileCache
 	space    spaceAccount
 	journal  journal
+	disposer disposer
 
 	failure         atomic.Pointer[error]
 	queuedBytes     atomic.Int64
@@ -298,6 +299,7 @@ func (d *Disk) Close() error {
 		return nil
 	}
 	journalErr := d.journal.close()
+	d.disposer.close()
 	var group errgroup.Group
 	group.SetLimit(replicaConcurrency)
 	for _, replica := range replicas {

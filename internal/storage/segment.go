@@ -138,7 +138,7 @@ func (r *Replica) removeSegmentsBefore(number uint32) error {
 		oldest := r.segments[0]
 		oldest.close()
 		for _, file := range []*segmentFile{&oldest.chunks, &oldest.records} {
-			if err := file.remove(); err != nil {
+			if err := file.removeGradually(); err != nil {
 				return err
 			}
 			r.setUsedBytes(file, 0)

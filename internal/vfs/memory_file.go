@@ -143,6 +143,11 @@ func (f *memoryFile) AllocatedSize() (size int64, err error) {
 	return size, err
 }
 
+func (f *memoryFile) IsLinked() (isLinked bool, err error) {
+	err = f.inspect(func() { isLinked = !f.node.unlinked })
+	return isLinked, err
+}
+
 // EvictCache reveals what a failed Sync has lost, in the whole file.
 func (f *memoryFile) EvictCache(int64, int64) error {
 	return f.inspect(func() {

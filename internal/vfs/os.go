@@ -163,6 +163,12 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+func (f osFile) IsLinked() (bool, error) {
+	var status unix.Stat_t
+	err := f.call("fstat", func(descriptor int) error { return unix.Fstat(descriptor, &status) })
+	return status.Nlink > 0, err
+}
+
 func (f osFile) AllocatedSize() (int64, error) {
 	const statBlockSize = 512
 	var status unix.Stat_t

@@ -48,6 +48,8 @@ type File interface {
 	Size() (int64, error)
 	// AllocatedSize returns the disk space that the file occupies.
 	AllocatedSize() (int64, error)
+	// IsLinked reports whether the file still has a name.
+	IsLinked() (bool, error)
 	// Truncate sets the file's length.
 	Truncate(size int64) error
 	// Allocate reserves disk blocks for a range and extends the file over it.

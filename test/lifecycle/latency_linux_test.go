@@ -17,11 +17,17 @@ import (
 func BenchmarkUploadsBesideMaintenance(b *testing.B) {
 	for _, work := range []struct {
 		name, metric string
+		duration     string
 		start        func(*fixture)
 	}{
-		{"scrub", "smalti_maintenance_scrubbed_bytes_total", func(*fixture) {}},
-		{"compaction", "smalti_maintenance_compacted_bytes_total", func(f *fixture) { f.RunCommand("admin", "resume", "compaction") }},
-		{"repair", "smalti_volume_fetched_bytes_total", func(f *fixture) {
+		{"scrub", "smalti_maintenance_scrubbed_bytes_total", "3s", func(f *fixture) {
+			for _, node := range f.VolumeServers {
+				evictFiles(f.t, node)
+			}
+		}},
+		// Its period includes the removal of old segments.
+		{"compaction", "smalti_maintenance_compacted_bytes_total", "10s", func(f *fixture) { f.RunCommand("admin", "resume", "compaction") }},
+		{"repair", "smalti_volume_fetched_bytes_total", "3s", func(f *fixture) {
 			for _, node := range f.VolumeServers[:2] {
 				cluster.Kill(node)
 				node.RollBackDisk()
@@ -53,7 +59,7 @@ func BenchmarkUploadsBesideMaintenance(b *testing.B) {
 			measure := func(phase string) {
 				start, before := time.Now(), sumMetric()
 				var report bench.Report
-				require.NoError(b, json.Unmarshal(f.RunCommand("bench", "--rate", "8000", "--warmup", "1s", "--duration", "3s", "--json"), &report))
+				require.NoError(b, json.Unmarshal(f.RunCommand("bench", "--rate", "8000", "--warmup", "1s", "--duration", work.duration, "--json"), &report))
 				b.ReportMetric(float64(report.Results[0].P99), phase+"-p99-ms")
 				b.ReportMetric((sumMetric()-before)/time.Since(start).Seconds()/1e6, phase+"-MB/s")
 			}
