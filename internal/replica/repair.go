@@ -56,7 +56,7 @@ func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 		}
 		group.Go(func() error {
 			if err := r.repairFile(ctx, key, record, isCorrupt, throttle); err != nil {
-				if errors.Is(err, storage.ErrDeleted) || r.IsDeleted(key) {
+				if errors.Is(err, storage.ErrDeleted) || r.isDeletedNow(ctx, key) {
 					return nil
 				}
 				return fmt.Errorf("repair key %d of volume %d: %w", key, r.volumeID, err)
@@ -72,6 +72,14 @@ func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 		err = errors.Join(err, r.manager.reportHeld(ctx, r.describeHeld(held)))
 	}
 	return err
+}
+
+// isDeletedNow asks the metadata tier, because a holder may learn of a delete before this server.
+func (r *Replica) isDeletedNow(ctx context.Context, key uint32) bool {
+	if !r.IsDeleted(key) && ctx.Err() == nil {
+		_, _ = r.LookupFile(ctx, key) // A failure leaves the file not known to be deleted.
+	}
+	return r.IsDeleted(key)
 }
 
 // repairFile returns nil once the local copy is durable and has the committed content.
