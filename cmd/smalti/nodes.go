@@ -166,6 +166,8 @@ func (c *volumeCommand) Run(ctx context.Context) error {
 		return cli.MarkUsageError(err)
 	}
 	return runNode(ctx, &c.Config, func(environment node.Environment) (node.Service, error) {
+		go trimMemory(ctx)
+		defer debug.SetGCPercent(debug.SetGCPercent(recoveryGCPercent))
 		return volumeserver.New(serverConfig, environment)
 	})
 }

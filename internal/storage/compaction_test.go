@@ -230,6 +230,7 @@ func TestCompactionSyncsOnceAndFreesItsOldSegmentGradually(t *testing.T) {
 		require.EqualValues(t, 1, truncationCount.Load())
 		time.Sleep(time.Second)
 		require.EqualValues(t, 10, truncationCount.Load())
+		synctest.Wait()
 		require.Empty(t, r.disk.disposer.files)
 	})
 }

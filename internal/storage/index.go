@@ -163,10 +163,18 @@ func (x *index) readEntry(key uint32) (entry, error) {
 // blockScanner reads blocks, and with them the following ones if their sectors are consecutive.
 type blockScanner struct {
 	index   *index
-	window  []byte
+	window  *buffer
 	first   int // the number of the first block in window
 	entries []keyedEntry
 }
+
+func (x *index) newScanner() blockScanner {
+	window := getBuffer(sectorsPerTransfer * sectorSize)
+	window.bytes = window.bytes[:0]
+	return blockScanner{index: x, window: window}
+}
+
+func (s *blockScanner) release() { s.window.release() }
 
 // readEntries returns the entries of a block, which are valid until the next
 // call. Block numbers must increase, and stay below endNumber.
@@ -175,19 +183,19 @@ func (s *blockScanner) readEntries(number, endNumber int) ([]keyedEntry, error) 
 	if at.sector == 0 {
 		return nil, nil
 	}
-	if number >= s.first+len(s.window)/sectorSize {
+	if number >= s.first+len(s.window.bytes)/sectorSize {
 		count := 1
 		for count < sectorsPerTransfer && number+count < endNumber && x.blocks[number+count].sector == at.sector+uint32(count) {
 			count++
 		}
-		s.first, s.window = number, slices.Grow(s.window[:0], count*sectorSize)[:count*sectorSize]
-		if err := x.readAt(getSectorOffset(at.sector), s.window); errors.Is(err, ErrCorrupt) {
-			clear(s.window) // its blocks are read one by one
+		s.first, s.window.bytes = number, s.window.bytes[:count*sectorSize]
+		if err := x.readAt(getSectorOffset(at.sector), s.window.bytes); errors.Is(err, ErrCorrupt) {
+			clear(s.window.bytes) // its blocks are read one by one
 		} else if err != nil {
 			return nil, err
 		}
 	}
-	block := indexBlock(s.window[(number-s.first)*sectorSize:][:sectorSize])
+	block := indexBlock(s.window.bytes[(number-s.first)*sectorSize:][:sectorSize])
 	if !block.isValid(x.salt, at) {
 		if err := x.readBlock(at, block); err != nil {
 			return nil, err
@@ -199,7 +207,8 @@ func (s *blockScanner) readEntries(number, endNumber int) ([]keyedEntry, error) 
 
 // scan calls visit for each key that is not free, and returns the numbers of the unreadable blocks.
 func (x *index) scan(visit func(key uint32, e entry)) (damaged []int, err error) {
-	scanner := blockScanner{index: x}
+	scanner := x.newScanner()
+	defer scanner.release()
 	for number := range x.blocks {
 		entries, err := scanner.readEntries(number, len(x.blocks))
 		if errors.Is(err, ErrCorrupt) {

@@ -105,7 +105,8 @@ func (r *Replica) updateIndex(changes []keyedEntry, c checkpoint) error {
 			return err
 		}
 	}
-	scanner, block := blockScanner{index: x}, make(indexBlock, sectorSize)
+	scanner, block := x.newScanner(), make(indexBlock, sectorSize)
+	defer scanner.release()
 	var inBlock, merged []keyedEntry
 	for number, at := range x.blocks {
 		if inBlock, changes = x.splitChanges(changes, number); len(inBlock) == 0 {
@@ -173,7 +174,8 @@ func (r *Replica) rewriteIndex(changes map[uint32]entry, c checkpoint) error {
 
 // mergeRuns calls visit with consecutive runs of all entries, with changes applied.
 func (x *index) mergeRuns(changes []keyedEntry, visit func(run []keyedEntry) error) error {
-	scanner := blockScanner{index: x}
+	scanner := x.newScanner()
+	defer scanner.release()
 	var inBlock, run []keyedEntry
 	for number := range x.blocks {
 		entries, err := scanner.readEntries(number, len(x.blocks))

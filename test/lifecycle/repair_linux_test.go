@@ -100,7 +100,7 @@ func TestServerStartsOnDamagedFiles(t *testing.T) {
 		}},
 		{"*.index", os.Remove},
 	} {
-		run.WaitForUploads(selectSize[int64](50, 5000))
+		run.WaitForUploads(selectSize[int64](50, 30_000))
 		fault := run.BeginFault("damage", node)
 		if len(listFiles(node, damage.pattern)) == 0 {
 			cluster.Stop(node) // writes the indexes

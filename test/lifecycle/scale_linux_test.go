@@ -1,6 +1,8 @@
 package lifecycle
 
 import (
+	"errors"
+	"io/fs"
 	"net/http"
 	"os"
 	"testing"
@@ -12,10 +14,13 @@ import (
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
-func evictFiles(t *testing.T, node *cluster.Node) {
+func evictFiles(t testing.TB, node *cluster.Node) {
 	t.Helper()
 	for path := range listFiles(node, "*") {
 		stored, err := os.Open(path)
+		if errors.Is(err, fs.ErrNotExist) { // a running server removes its journal
+			continue
+		}
 		require.NoError(t, err)
 		require.NoError(t, stored.Sync())
 		require.NoError(t, unix.Fadvise(int(stored.Fd()), 0, 0, unix.FADV_DONTNEED))
@@ -71,10 +76,9 @@ func TestTenMillionFilesOnOneServer(t *testing.T) {
 		}
 		heapBytes = append(heapBytes, f.getMetric(node, "go_memstats_heap_alloc_bytes"))
 	}
-	// Resident memory also has up to --gc-headroom of garbage, whatever the file count.
 	addedCount := fileCounts[1] - fileCounts[0]
 	heapPerFile, residentPerFile := (heapBytes[1]-heapBytes[0])/addedCount, (residentBytes[1]-residentBytes[0])/addedCount
 	t.Logf("per file, the live heap grows by %.2f bytes and resident memory by %.2f", heapPerFile, residentPerFile)
 	require.Less(t, heapPerFile, 4.0)
-	require.Less(t, residentPerFile, 20.0)
+	require.Less(t, residentPerFile, 4.0)
 }

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+)
+
+const (
+	// recoveryGCPercent applies while a volume server replays its logs, which
+	// would otherwise fill --gc-headroom before the first request.
+	recoveryGCPercent = 10
+
+	memoryTrimPeriod = 5 * time.Second
+	// minTrimmedBytes keeps an idle server from collecting.
+	minTrimmedBytes = 4 << 20
+)
+
+// trimMemory returns garbage to the system while a volume server is too quiet to
+// collect it. Otherwise any background work would fill the collector's headroom,
+// which is meant for load, at the expense of the page cache.
+func trimMemory(ctx context.Context) {
+	samples := []metrics.Sample{{Name: "/gc/cycles/automatic:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}}
+	var previousCycleCount, trimmedUntil uint64
+	for async.Sleep(ctx, memoryTrimPeriod) {
+		metrics.Read(samples)
+		cycleCount, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+		if cycleCount == previousCycleCount && allocatedBytes-trimmedUntil >= minTrimmedBytes {
+			debug.FreeOSMemory()
+			trimmedUntil = allocatedBytes
+		}
+		previousCycleCount = cycleCount
+	}
+}
