@@ -13,6 +13,8 @@ const metricPrefix = "smalti_log_"
 
 type metrics struct {
 	orderedLatency, commutativeLatency, readLatency, syncLatency prometheus.Histogram
+
+	busySeconds prometheus.Counter
 }
 
 func newMetrics() *metrics {
@@ -27,6 +29,9 @@ func newMetrics() *metrics {
 		commutativeLatency: newHistogram("commit_seconds", commitHelp, prometheus.Labels{"class": "commutative"}),
 		readLatency:        newHistogram("read_seconds", "Time from a read request to the end of its round, sampled.", nil),
 		syncLatency:        newHistogram("wal_sync_seconds", "Time of one group commit of the write-ahead log.", nil),
+		busySeconds: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "busy_seconds_total", Help: "Time for which the log's goroutine worked. At a rate of 1 the node is saturated.",
+		}),
 	}
 }
 
@@ -46,7 +51,7 @@ func measureCallback[T any](histogram prometheus.Histogram, done func(T, error))
 }
 
 func (m *metrics) register(registerer prometheus.Registerer, log *Log) {
-	registerer.MustRegister(m.orderedLatency, m.commutativeLatency, m.readLatency, m.syncLatency, statusCollector{log})
+	registerer.MustRegister(m.orderedLatency, m.commutativeLatency, m.readLatency, m.syncLatency, m.busySeconds, statusCollector{log})
 }
 
 // statusCollector exports the status of a Log.

@@ -134,6 +134,7 @@ func (l *Log) runLoop(ctx context.Context) error {
 			deadline = min(deadline, nextStatusTime)
 		}
 		wakeDeadline, busyTime = max(deadline, now), time.Since(l.startTime)-now
+		l.metrics.busySeconds.Add(busyTime.Seconds())
 		// A timer that fires early costs one Flush, which is less than resetting it every time.
 		if deadline < timerDeadline {
 			timerDeadline = deadline

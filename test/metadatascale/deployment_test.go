@@ -173,14 +173,6 @@ func (d *deployment) verifyTopology() {
 	}
 }
 
-// sumMetric returns the sum of a metric over all nodes.
-func (d *deployment) sumMetric(name string) (sum float64) {
-	for _, node := range d.nodes {
-		sum += d.scrape(node)[name]
-	}
-	return sum
-}
-
 var processFieldPattern = regexp.MustCompile(`(\w+):\s*(\d+)`)
 
 // scrape returns the first value of each metric of a node; for a histogram, its

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,8 +33,8 @@ func TestSaturation(t *testing.T) {
 	}
 	d := startDeployment(t, getConfiguredSize())
 	for _, step := range []saturationStep{
-		{600, 1, false}, {2400, 1, false}, {9600, 1, false}, {2400, 16, false}, {9600, 16, false},
-		{0, 0, true}, {600, 1, true}, {2400, 1, true}, {9600, 1, true}, {2400, 16, true},
+		{2400, 1, false}, {9600, 1, false}, {38400, 1, false}, {9600, 16, false}, {38400, 16, false},
+		{0, 0, true}, {600, 1, true}, {9600, 1, true}, {38400, 1, true},
 	} {
 		d.runSaturationStep(step)
 	}
@@ -61,19 +62,42 @@ func (d *deployment) runSaturationStep(step saturationStep) {
 	}
 	// The nodes adapt their prefetching to the rate.
 	time.Sleep(2 * time.Second)
-	start, startCPU, startIDs := time.Now(), d.sumMetric("process_cpu_seconds_total"), d.sumMetric("smalti_metadata_commits_total")
+	start, before := time.Now(), d.sampleUsage()
 	time.Sleep(*saturationDuration)
-	end, endCPU, endIDs := time.Now(), d.sumMetric("process_cpu_seconds_total"), d.sumMetric("smalti_metadata_commits_total")
+	end, after := time.Now(), d.sampleUsage()
 	loop.isStopped.Store(true)
 	loop.running.Wait()
 	require.NoError(d.t, loop.verify())
 
 	seconds := end.Sub(start).Seconds()
-	assigns, commits, syncs := loop.assigns.getDistribution(start, end), loop.commits.getDistribution(start, end), loop.syncs.getDistribution(start, end)
-	d.t.Logf("%d x %d ids: %.0f uploads/s, p99 %.0f + %.0f ms; %.0f syncs/s, p50 %.1f p99 %.1f ms; %d failed; %.1f cores per node",
-		step.uploaderCount, step.idsPerCall, (endIDs-startIDs)/seconds, assigns.getMilliseconds(0.99), commits.getMilliseconds(0.99),
-		float64(len(syncs))/seconds, syncs.getMilliseconds(0.5), syncs.getMilliseconds(0.99),
-		assigns.countFailures()+commits.countFailures()+syncs.countFailures(), (endCPU-startCPU)/seconds/float64(len(d.nodes)))
+	getRate := func(name string) float64 { return (after[name] - before[name]) / seconds }
+	summary := fmt.Sprintf("%d x %d ids:", step.uploaderCount, step.idsPerCall)
+	if step.uploaderCount > 0 {
+		summary += fmt.Sprintf(" %.0f uploads/s, p99 %.0f + %.0f ms;", getRate("smalti_metadata_commits_total"),
+			loop.assigns.getDistribution(start, end).getMilliseconds(0.99), loop.commits.getDistribution(start, end).getMilliseconds(0.99))
+	}
+	if syncs := loop.syncs.getDistribution(start, end); step.hasReads {
+		summary += fmt.Sprintf(" %.0f syncs/s, p99 %.0f ms;", float64(len(syncs))/seconds, syncs.getMilliseconds(0.99))
+	}
+	nodeCount := float64(len(d.nodes))
+	d.t.Logf("%s node %.1f cores, log %.0f%% busy; generator %.1f cores", summary,
+		getRate("process_cpu_seconds_total")/nodeCount, 100*getRate("smalti_log_busy_seconds_total")/nodeCount, getRate(generatorSeconds))
+}
+
+// generatorSeconds names the CPU time of this process.
+const generatorSeconds = "generator_seconds"
+
+// sampleUsage returns the sum of each metric over all nodes, and generatorSeconds.
+func (d *deployment) sampleUsage() map[string]float64 {
+	var usage syscall.Rusage
+	require.NoError(d.t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	sums := map[string]float64{generatorSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()}
+	for _, node := range d.nodes {
+		for name, value := range d.scrape(node) {
+			sums[name] += value
+		}
+	}
+	return sums
 }
 
 // continueAfter records a call, and runs next unless the loop has ended. A failure ends it.
