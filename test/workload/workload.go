@@ -128,7 +128,9 @@ func (w *Workload) Run(ctx context.Context) {
 func (w *Workload) runOpenLoop(ctx context.Context, rate int, run func(*scenario)) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	slots := make(chan struct{}, max(maxRunningScenarios, rate))
+	// With a second of peak load queued after an outage, new requests would be
+	// late on any machine that has no cores to spare.
+	slots := make(chan struct{}, max(maxRunningScenarios, rate/2))
 	for nextStart := time.Now(); rate > 0 && ctx.Err() == nil; time.Sleep(max(startInterval, time.Until(nextStart))) {
 		now := time.Now()
 		if earliestStart := now.Add(-maxStartDelay); nextStart.Before(earliestStart) {
