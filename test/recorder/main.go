@@ -38,8 +38,8 @@ type recordCommand struct {
 	History   string        `arg:"" help:"Path of the history to write."`
 }
 
-// Run loads the cluster, then reads every file from each of its replicas. It
-// fails on a wrong answer; the delays that it prints include those of impaired nodes.
+// Run loads the cluster, then reads every file from each of its replicas. The
+// progress that it prints takes no fault into account; check gives the verdict.
 func (c *recordCommand) Run() error {
 	tlsConfig, err := c.loadTLSConfig()
 	if err != nil {
@@ -63,8 +63,8 @@ func (c *recordCommand) Run() error {
 	defer cancel()
 	load.Run(ctx)
 	auditErr := load.Audit()
-	report, err := monitor.Finish()
-	return errors.Join(auditErr, err, load.Close(), describeViolations(report.ListSafetyViolations()))
+	_, err = monitor.Finish()
+	return errors.Join(auditErr, err, load.Close())
 }
 
 func (c *recordCommand) loadTLSConfig() (*tls.Config, error) {
@@ -141,14 +141,10 @@ func (c *checkCommand) Run() error {
 			}
 		}
 	}
-	return describeViolations(violations)
-}
-
-func describeViolations(violations []history.ViolationKind) error {
-	if len(violations) == 0 {
-		return nil
+	if len(violations) > 0 {
+		return fmt.Errorf("violations: %q", violations)
 	}
-	return fmt.Errorf("violations: %q", violations)
+	return nil
 }
 
 // addFaults leaves out the addresses to which the recorder has sent nothing.
