@@ -167,6 +167,7 @@ func (c *volumeCommand) Run(ctx context.Context) error {
 	}
 	return runNode(ctx, &c.Config, func(environment node.Environment) (node.Service, error) {
 		go trimMemory(ctx)
+		defer debug.FreeOSMemory()
 		defer debug.SetGCPercent(debug.SetGCPercent(recoveryGCPercent))
 		return volumeserver.New(serverConfig, environment)
 	})

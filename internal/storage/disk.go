@@ -22,8 +22,8 @@ import (
 
 const (
 	defaultMaxOpenFiles = 1024
-	// replicaConcurrency is how many replicas of a disk are opened or closed at once.
-	replicaConcurrency = 16
+	// replicaConcurrency is how many replicas of a disk are opened or closed at once. A replay takes about 1 MiB.
+	replicaConcurrency = 8
 
 	segmentSuffix = ".data"
 	chunksSuffix  = ".chunks"
