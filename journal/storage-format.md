@@ -24,8 +24,8 @@ damaged `disk.json` would make every record look torn, so that file has its own 
 **Block checksums are running CRCs.** Each is the CRC-32C of the content up to the end of its block. One pass gives the block
 checksums and the ETag, and a run of blocks is verified by one call.
 
-**The index is dense, on disk, and not cached by the process.** A small read is two `pread` calls. Only the entries since the
-last checkpoint are in memory.
+**The index is on disk, and not cached by the process.** A small read is two `pread` calls. Only its directory and the entries
+since the last checkpoint are in memory. It was a dense array at first; [sparse-index.md](sparse-index.md) says why it changed.
 
 **Compaction is an append.** It starts a new segment, and moves each live file through the same commit path as an upload, as a
 compare-and-swap on the file's location. There is no second index, no temporary file and no switch-over, so there is no
@@ -70,8 +70,7 @@ bytes 3.4 s later, when compaction still ran at 32 MiB/s.
 - **A dense index assumes dense keys.** With plain uploads, 50 to 100% of a volume's keys are used. A test client that abandoned
   ten ids for each upload made the indexes 31 MB beside 120 MB of live copies, and missed the limit of 1.5 times the live bytes
   in runs of 8 minutes (5.9 times one copy, against 4.5). Frequent restarts add to it, because each discards prefetched keys.
-  The cost, 16 bytes for each key, is documented and not fixed. A packed index for sealed replicas, addressed by rank in a
-  bitmap, would remove it for one more bit of memory per key.
+  [sparse-index.md](sparse-index.md) has the fix.
 - **Resident memory is a poor measure of memory per file.** The first full-size run gave 7.35 bytes per file. A heap profile
   showed about 5 MB live; the rest was garbage waiting for the next collection, which does not depend on the file count. The
   test now bounds the live heap by 4 bytes per file, and resident memory by 20.

@@ -9,7 +9,7 @@ import (
 
 const (
 	// An index is rewritten when it has more than this for each entry, besides its
-	// first page. That follows a third more than a rewrite writes, so the cost is amortized.
+	// first page. It must grow by a quarter to get there again, which amortizes the cost.
 	maxIndexBytesPerEntry = 24
 	// A rewrite leaves at most this for a file, and for a tombstone without a record.
 	packedFileBytes      = 19
