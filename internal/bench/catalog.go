@@ -52,16 +52,17 @@ func (f *file) checkExistence(query func() error) error {
 
 // catalog lists the saved files, the most popular first. Its entries hold no pointers
 // and never move: marking or copying millions of them would delay the requests being timed.
+// Readers take no lock: fileCount publishes an entry.
 type catalog struct {
-	mutex     sync.RWMutex
-	pages     []*catalogPage
-	fileCount int
+	addMutex  sync.Mutex
+	pages     atomic.Pointer[[]*catalogPage]
+	fileCount atomic.Int64
 }
 
 const filesPerPage = 4096
 
 type catalogPage struct {
-	text    []byte // The id and the address of each entry.
+	text    atomic.Pointer[[]byte] // The id and the address of each entry.
 	entries [filesPerPage]struct {
 		content                    content
 		idStart, addressStart, end int32
@@ -69,33 +70,38 @@ type catalogPage struct {
 	}
 }
 
-func (c *catalog) add(f *file) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.fileCount%filesPerPage == 0 {
-		c.pages = append(c.pages, new(catalogPage))
+// appendShared appends to a slice that others read, and returns the result.
+func appendShared[T any](shared *atomic.Pointer[[]T], elements ...T) (result []T) {
+	if current := shared.Load(); current != nil {
+		result = *current
 	}
-	page := c.pages[len(c.pages)-1]
-	entry := &page.entries[c.fileCount%filesPerPage]
-	entry.content, entry.idStart, entry.addressStart = f.content, int32(len(page.text)), int32(len(page.text)+len(f.id))
-	page.text = append(append(page.text, f.id...), f.address...)
-	entry.end = int32(len(page.text))
-	c.fileCount++
+	result = append(result, elements...)
+	shared.Store(&result)
+	return result
 }
 
-func (c *catalog) countFiles() int {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return c.fileCount
+func (c *catalog) add(f *file) {
+	text := []byte(f.id + f.address)
+	c.addMutex.Lock()
+	defer c.addMutex.Unlock()
+	index := c.countFiles()
+	if index%filesPerPage == 0 {
+		appendShared(&c.pages, new(catalogPage))
+	}
+	page := (*c.pages.Load())[index/filesPerPage]
+	entry := &page.entries[index%filesPerPage]
+	entry.content, entry.end = f.content, int32(len(appendShared(&page.text, text...)))
+	entry.idStart, entry.addressStart = entry.end-int32(len(text)), entry.end-int32(len(f.address))
+	c.fileCount.Add(1)
 }
+
+func (c *catalog) countFiles() int { return int(c.fileCount.Load()) }
 
 func (c *catalog) get(index int) *file {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	page := c.pages[index/filesPerPage]
-	entry := &page.entries[index%filesPerPage]
+	page := (*c.pages.Load())[index/filesPerPage]
+	entry, text := &page.entries[index%filesPerPage], *page.text.Load()
 	return &file{
-		id: string(page.text[entry.idStart:entry.addressStart]), address: string(page.text[entry.addressStart:entry.end]),
+		id: string(text[entry.idStart:entry.addressStart]), address: string(text[entry.addressStart:entry.end]),
 		content: entry.content, state: &entry.state,
 	}
 }

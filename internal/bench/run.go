@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,9 @@ import (
 const (
 	closedLoopConcurrency = 256
 	openLoopConcurrency   = 4096
+	// ballastSize is untouched memory that counts as live heap. A collection delays every
+	// request for 10 ms, so with the default --gc-percent there is one for each 1.5 GiB of garbage.
+	ballastSize = 192 << 20
 )
 
 // errNoFile skips an operation that has no file to act on.
@@ -45,6 +49,7 @@ func (c *Command) Measure(ctx context.Context, config client.Config, onStart fun
 	}
 	defer store.Close()
 	defer debug.SetGCPercent(debug.SetGCPercent(cmp.Or(c.GCPercent, 100)))
+	defer runtime.KeepAlive(make([]byte, ballastSize))
 	r := &run{Command: c, driver: store, seed: cmp.Or(c.Seed, rand.Uint64()), ids: idSet{suffixLength: suffixLength}}
 	if c.Mix.needsFiles() {
 		err := r.forEach(ctx, c.Preload, func(ctx context.Context, index int) error {
