@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"sync"
 
 	"github.com/mosaic-lens/smalti/client"
@@ -30,12 +31,20 @@ const (
 	seaweedFSSuffixLength = 8
 )
 
+// openLoopConnections bounds the HTTP connections to each host. Otherwise every request
+// that a short stall delays dials, and the dials prolong the stall.
+const openLoopConnections = 512
+
 func (c *Command) openDriver(config client.Config) (_ driver, suffixLength int, _ error) {
+	maxConnections := math.MaxInt32
+	if c.Rate > 0 {
+		maxConnections = openLoopConnections
+	}
 	switch c.Protocol {
 	case "seaweedfs":
-		return newHTTPDriver(config, c.Multipart, true), seaweedFSSuffixLength, nil
+		return newHTTPDriver(config, c.Multipart, true, maxConnections), seaweedFSSuffixLength, nil
 	case "http":
-		return newHTTPDriver(config, c.Multipart, false), smaltiSuffixLength, nil
+		return newHTTPDriver(config, c.Multipart, false, maxConnections), smaltiSuffixLength, nil
 	}
 	config.HTTPOnly = c.Protocol == "client-http"
 	store, err := client.New(config)

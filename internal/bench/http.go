@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -35,16 +34,17 @@ const (
 // httpDriver is an ordinary HTTP client, the same for both stores. It does not
 // hedge: it stays with a metadata node until that fails, and retries with backoff.
 type httpDriver struct {
-	config      client.Config
-	isMultipart bool
-	isSeaweedFS bool
-	hosts       sync.Map // Address to *fasthttp.HostClient.
+	config         client.Config
+	isMultipart    bool
+	isSeaweedFS    bool
+	maxConnections int      // For each host.
+	hosts          sync.Map // Address to *fasthttp.HostClient.
 	// substitutes[i] is the index of the node that takes the requests of node i.
 	substitutes []atomic.Int32
 }
 
-func newHTTPDriver(config client.Config, isMultipart, isSeaweedFS bool) *httpDriver {
-	d := &httpDriver{config: config, isMultipart: isMultipart, isSeaweedFS: isSeaweedFS}
+func newHTTPDriver(config client.Config, isMultipart, isSeaweedFS bool, maxConnections int) *httpDriver {
+	d := &httpDriver{config: config, isMultipart: isMultipart, isSeaweedFS: isSeaweedFS, maxConnections: maxConnections}
 	// SeaweedFS is fastest when all requests go to its leader, which is listed first.
 	if d.substitutes = make([]atomic.Int32, len(config.Addresses)); !isSeaweedFS {
 		for index := range d.substitutes {
@@ -66,7 +66,8 @@ func (d *httpDriver) getHost(address string) *fasthttp.HostClient {
 	if !found {
 		host, _ = d.hosts.LoadOrStore(address, &fasthttp.HostClient{
 			Addr: address, IsTLS: d.config.TLS != nil, TLSConfig: d.config.TLS,
-			MaxConns: math.MaxInt32, ConnPoolStrategy: fasthttp.LIFO, MaxIdemponentCallAttempts: 1,
+			MaxConns: d.maxConnections, MaxConnWaitTimeout: time.Hour, // Or until the request's deadline.
+			ConnPoolStrategy: fasthttp.LIFO, MaxIdemponentCallAttempts: 1,
 			ReadBufferSize: 16 << 10, WriteBufferSize: 32 << 10,
 			StreamResponseBody: true, MaxResponseBodySize: maxBufferedBody,
 			DisablePathNormalizing: true, NoDefaultUserAgentHeader: true,
