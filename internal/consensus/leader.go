@@ -92,6 +92,9 @@ func (c *Core) finishPrepare(lane *lane) {
 		c.proposeSkip(l, found[len(found)-1].Last+c.stride)
 	}
 	l.openStart, l.skipStart = l.next, l.next
+	if l.limit != noLimit {
+		c.raiseFrontier(l.next) // an idle lane must stall too, or no Prepare would follow
+	}
 	if lane.owner == c.self {
 		c.counters.Rejoins++
 	} else {

@@ -223,3 +223,19 @@ func TestQueuesAreBounded(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotReady)
 	require.Len(t, c.nodes[0].proposals, 2)
 }
+
+// A lagging acceptor cuts its promise short in slots that another knows as chosen, so
+// the owner may not extend its lane, and nothing is left in it to become overdue.
+func TestIncompletePromiseOnIdleLogIsFollowedByPrepare(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.commitOrdered(0, "x")
+	c.commitOrdered(0, "y")
+	c.run(20 * time.Millisecond)
+	c.drop(matchCrossing(0))
+	c.forcePrepare(0, 0)
+	c.deliver(1, 0, promise{ballot: c.nodes[0].core.lanes[0].promised, firstUnchosen: 3, limit: 6})
+	c.run(2 * testWriteLatency)
+	require.True(t, c.nodes[0].core.lanes[0].leader.isPrepared)
+	c.drop()
+	require.Less(t, c.commitOrdered(0, "z"), maxOrderedLatency)
+}
