@@ -67,7 +67,8 @@ func (c Config) validate() error {
 type limits struct {
 	inflightBytes  int // proposed in one lane and not yet chosen
 	unwrittenBytes int // stored and waiting for TakeWrite
-	transferBytes  int // one fetch reply, or one retransmission
+	transferBytes  int // one retransmission
+	fetchBytes     int // one fetch reply, whose encoding delays the sender's commits
 	promiseBytes   int
 	recoveryBytes  int
 	readBytes      int // conflict keys of one read reply
@@ -78,6 +79,7 @@ var defaultLimits = limits{
 	inflightBytes:  2 << 20,
 	unwrittenBytes: 64 << 20,
 	transferBytes:  1 << 20,
+	fetchBytes:     64 << 10,
 	promiseBytes:   4 << 20,
 	recoveryBytes:  8 << 20,
 	readBytes:      1 << 20,

@@ -66,6 +66,7 @@ type lane struct {
 	firstUndelivered Slot
 
 	lastCommit  commit        // kept for entries that arrive after it
+	fetchStart  Slot          // of the last fetch, until its reply
 	nextFetchAt time.Duration // no new fetch starts earlier
 	busyUntil   time.Duration // shortly after the lane's last batch
 	stall       stallTimer

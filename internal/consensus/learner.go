@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 func (c *Core) handleCommit(from NodeID, announcement commit) {
@@ -38,16 +39,20 @@ func (c *Core) learnCommitted(lane *lane) {
 // fetch is under way. A lost fetch is repeated after the next such hint.
 func (c *Core) fetchIfBehind(lane *lane, peer NodeID, end Slot) {
 	if end > lane.firstUnchosen && peer != c.self && c.now >= lane.nextFetchAt && !c.isBacklogged() {
-		lane.nextFetchAt = c.now + c.timing.step
-		c.send(peer, fetch{lane.firstUnchosen})
+		c.startFetch(lane, peer, c.timing.step)
 	}
+}
+
+func (c *Core) startFetch(lane *lane, peer NodeID, timeout time.Duration) {
+	lane.fetchStart, lane.nextFetchAt = lane.firstUnchosen, c.now+timeout
+	c.send(peer, fetch{lane.firstUnchosen})
 }
 
 func (c *Core) handleFetch(from NodeID, request fetch) {
 	lane := c.getLane(request.start)
 	reply := fetchReply{firstUnchosen: lane.firstUnchosen, truncated: c.truncated}
 	if request.start > c.truncated {
-		reply.entries, _ = lane.log.copyRange(request.start, lane.firstUnchosen, c.limits.transferBytes)
+		reply.entries, _ = lane.log.copyRange(request.start, lane.firstUnchosen, c.limits.fetchBytes)
 	}
 	c.send(from, reply)
 }
@@ -58,9 +63,26 @@ func (c *Core) handleFetchReply(from NodeID, reply fetchReply) {
 		c.snapshotRequest = &SnapshotRequest{Peer: from, MinIndex: reply.truncated}
 		return
 	}
-	fetched := laneLog{stride: c.stride, entries: reply.entries}
+	if len(reply.entries) == 0 || c.isBacklogged() {
+		return
+	}
+	c.storeFetched(lane, reply.entries)
+
+	// Only the reply to the last request is followed up. If late replies were too, each
+	// timeout would add a stream of requests, and a slow node would flood its peers.
+	if reply.entries[0].First == lane.fetchStart {
+		lane.fetchStart, lane.nextFetchAt = 0, c.now
+		if lane.firstUnchosen < reply.firstUnchosen {
+			c.startFetch(lane, from, c.timing.timeout) // the next reply will be full, so it gets more time
+		}
+	}
+}
+
+// storeFetched extends the lane's chosen prefix over entries, unless there is a gap before them.
+func (c *Core) storeFetched(lane *lane, entries []Entry) {
+	fetched := laneLog{stride: c.stride, entries: entries}
 	run := slices.Collect(fetched.scan(lane.firstUnchosen))
-	if len(run) == 0 || run[0].First != lane.firstUnchosen || c.isBacklogged() {
+	if len(run) == 0 || run[0].First != lane.firstUnchosen {
 		return
 	}
 	lane.log.put(run...)
@@ -68,13 +90,6 @@ func (c *Core) handleFetchReply(from NodeID, reply fetchReply) {
 	c.counters.FetchedEntries += uint64(len(run))
 	lane.firstUnchosen = run[len(run)-1].Last + c.stride
 	c.learnCommitted(lane)
-
-	lane.nextFetchAt = c.now
-	if lane.firstUnchosen < reply.firstUnchosen {
-		// The next reply will be large, so it gets more time.
-		lane.nextFetchAt += c.timing.timeout
-		c.send(from, fetch{lane.firstUnchosen})
-	}
 }
 
 // deliverChosen outputs the batches that were learned since the last call.

@@ -19,7 +19,7 @@ func TestRandomFaults(t *testing.T) {
 			t.Parallel()
 			limits := defaultLimits
 			if seed%2 == 1 {
-				limits.inflightBytes, limits.unwrittenBytes, limits.transferBytes = 800, 3000, 200
+				limits.inflightBytes, limits.unwrittenBytes, limits.transferBytes, limits.fetchBytes = 800, 3000, 200, 200
 				limits.promiseBytes, limits.recoveryBytes, limits.readBytes, limits.readEntryCount = 100, 1000, 100, 12
 			}
 			run := randomRun{testCluster: newSeededCluster(t, []int{5, 3, 5, 7, 5, 3, 1}[seed%7], seed, limits)}

@@ -54,9 +54,10 @@ func (c *Core) trackStalls() {
 			timer.isRunning, timer.since = true, max(c.frontierMarks[index].time, timer.earliest)
 		}
 		// A proxy's messages may have missed this node, or the leader, which then learns the frontier.
-		if timer.isRunning && !timer.hasFetched && lane.promised.Node != c.self && c.isDue(timer.since+c.timing.step) {
+		leader := lane.promised.Node
+		if timer.isRunning && !timer.hasFetched && leader != c.self && c.isDue(max(timer.since+c.timing.step, lane.nextFetchAt)) {
 			timer.hasFetched = true
-			c.send(lane.promised.Node, fetch{lane.firstUnchosen})
+			c.startFetch(lane, leader, 0)
 		}
 	}
 }
