@@ -18,6 +18,31 @@ missed: a read that overlaps both a finished delete and an upload that began aft
 Delay first looked like plain latency. But a node that answers 503 at once for three seconds has perfect latency, so a delay
 counts from the first of an unbroken run of failures.
 
+## An hour at peak rate
+
+The first runs had 4,000 to 12,000 requests a second. An hour at 40,000 uploads a second is 650 million operations of 56
+bytes, on 144 million files.
+
+| Option | Result |
+|---|---|
+| Keep everything, and judge it at the end | Estimated, not run: 36 GB, twice that while it is sorted, and no verdict for an hour. |
+| Let the bulk load assert its own answers | Rejected: the reads that race with writes would again go unjudged. |
+| Judge a file once it is deleted (chosen) | After a delete, every success is a violation, so one bit replaces the file's operations. One core checks about 650,000 operations a second. |
+
+A verdict on a prefix of the history is final only if no unseen operation overlaps it. So the check runs 35 s behind, which is
+more than any timeout, and judges a file only when none of its operations crosses that horizon. An independent review ran the
+old and the new check on 400,000 random histories. The new one missed 2 of 205,095 violations: a failed delete took effect, the
+file was forgotten, and a repeated delete then succeeded without a majority. Such a file is now kept.
+
+The files cannot stay: at 4,096 files a second, the repair of one lost disk would outlast the run. With a mean lifetime of 5 s,
+200,000 are live and that repair takes a minute. Reading each file just before its delete verifies all of them.
+
+One Go client was the first attempt. On 18 busy cores it queued its uploads for a second while HTTP uploads took 25 ms, so the
+load now uses four. That was taken for overload of the machine, but part of it was bug 12 below.
+
+The number of scenarios in progress was first bounded at one second of load. After an outage, new uploads then wait behind
+that backlog for a second on any machine without spare cores, so the bound became half a second, before the first run at full rate.
+
 ## Injecting faults
 
 - **Power loss.** SIGKILL keeps the page cache, and so tests no fsync. Each node got an ext4 file system on a loop device,
@@ -36,6 +61,9 @@ counts from the first of an unbroken run of failures.
 | No fsync of file data | After power losses, the audit found a saved file that no replica could serve. |
 | No fsync of the write-ahead log | After the first power loss of all nodes, the cluster never became ready again. |
 | Unchanged, same faults as the last two | No violation in 36 power losses. |
+
+All three were caught again by the streaming check, in runs of 40 s: 681 deleted files reappeared, the audit found a saved
+file that no replica could serve, and a metadata node never became ready.
 
 The second build showed why the audit must demand an answer: the store rightly says 503, not 404, for a file whose copies
 are gone, so the history alone shows only slow reads.
