@@ -5,13 +5,16 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
-// Small uploads are refused while many are in progress and they are slow. Either
-// alone is normal: a fast server has many, and a slow disk makes a few slow.
+// Small uploads are refused once many have been in progress, and all of them slow, for
+// overloadDuration. Each alone is normal: a fast server has many, a slow disk makes a few
+// slow, and the backlog of one stall drains sooner than its refused uploads would be retried.
 const (
 	overloadUploadCount = 512
 	overloadLatency     = 250 * time.Millisecond
+	overloadDuration    = timeouts.Promised
 )
 
 var errOverloaded = rpc.Errorf(rpc.Unavailable,
@@ -21,11 +24,13 @@ var errOverloaded = rpc.Errorf(rpc.Unavailable,
 // would admit more than a server can finish before their clients give up.
 type admission struct {
 	runningCount atomic.Int32
-	isSlow       atomic.Bool // Of the upload that ended last.
+	isOverloaded atomic.Bool
+	// slowSince is when the current run of slow uploads began to end, or nil.
+	slowSince atomic.Pointer[time.Time]
 }
 
 func (a *admission) begin() error {
-	if a.isSlow.Load() && a.runningCount.Load() >= overloadUploadCount {
+	if a.isOverloaded.Load() && a.runningCount.Load() >= overloadUploadCount {
 		return errOverloaded
 	}
 	a.runningCount.Add(1)
@@ -33,6 +38,15 @@ func (a *admission) begin() error {
 }
 
 func (a *admission) end(latency time.Duration) {
-	a.runningCount.Add(-1)
-	a.isSlow.Store(latency > overloadLatency)
+	// Refusals hold the count near its limit, so only a much lower one ends the run.
+	if a.runningCount.Add(-1) < overloadUploadCount/2 || latency <= overloadLatency {
+		a.slowSince.Store(nil)
+		a.isOverloaded.Store(false)
+		return
+	}
+	if since := a.slowSince.Load(); since == nil {
+		a.slowSince.Store(new(time.Now()))
+	} else if time.Since(*since) >= overloadDuration {
+		a.isOverloaded.Store(true)
+	}
 }
