@@ -43,16 +43,16 @@ Hole punching is kept for the case in which the live files do not fit.
 
 `make test-lifecycle`, on a machine that was busy with other work.
 
-| | 1.03 million files, 169 volumes | 10.16 million files, 1,381 volumes |
+| | 1.04 million files, 152 volumes | 10.07 million files, 1,332 volumes |
 |---|---|---|
-| First read after SIGKILL, cold cache | 0.60 s | 0.79 s |
-| First read after SIGTERM, cold cache | 0.11 s | 0.19 s |
-| Resident after the load | 125 MiB | 148 MiB |
-| Resident 20 s after a restart (SIGKILL, SIGTERM) | 70, 40 MiB | 82, 73 MiB |
+| First read after SIGKILL, cold cache | 2.64 s | 0.78 s |
+| First read after SIGTERM, cold cache | 0.49 s | 0.42 s |
+| Resident after the load | 153 MiB | 153 MiB |
+| Resident 20 s after a restart (SIGKILL, SIGTERM) | 31, 26 MiB | 48, 45 MiB |
+| Peak during that restart | 42, 32 MiB | 65, 65 MiB |
 
-Between the two, the live heap grew by 0.76 bytes per file and resident memory by 3.78. The peak during a restart was at most
-1.09 times the steady value. After 80% of 50,100 files were deleted, each server's files were at 1.11 to 1.15 times the live
-bytes 3.4 s later, when compaction still ran at 32 MiB/s.
+Between the two, the live heap grew by 1.03 bytes per file and resident memory by 2.14. After 80% of 50,100 files were deleted,
+each server's files were at 1.02 to 1.03 times the live bytes 4.9 s later.
 
 ## Bugs and wrong guesses
 
@@ -71,6 +71,12 @@ bytes 3.4 s later, when compaction still ran at 32 MiB/s.
   ten ids for each upload made the indexes 31 MB beside 120 MB of live copies, and missed the limit of 1.5 times the live bytes
   in runs of 8 minutes (5.9 times one copy, against 4.5). Frequent restarts add to it, because each discards prefetched keys.
   [sparse-index.md](sparse-index.md) has the fix.
-- **Resident memory is a poor measure of memory per file.** The first full-size run gave 7.35 bytes per file. A heap profile
-  showed about 5 MB live; the rest was garbage waiting for the next collection, which does not depend on the file count. The
-  test now bounds the live heap by 4 bytes per file, and resident memory by 20.
+- **Resident memory was mostly garbage.** Full-size runs gave 7.35, 3.78 and 3.91 bytes per file, with about 5 MB of live heap.
+  Comparing 1,300 volumes after a start filled the collector's headroom, and comparing 150 did not. The test's limit was first
+  raised to 20, which was wrong. A quiet server now collects and returns its garbage every 5 s, and the limit is 4 again.
+  That alone broke another limit: the steady value fell to 30 MiB, and the replay after SIGKILL still peaked at 82, over twice
+  as much. Collecting more often during the replay gave 2.30 bytes per file and a peak of 1.78 times the steady value.
+  Replaying 8 replicas at a time instead of 16, and returning the garbage afterwards, gave 2.14 and 1.44.
+- **Delays over 1 s in two full-size tests did not recur.** With 30,000 uploads a round, on 14 cores of a machine with a load average near 90,
+  the longest commit took 539 ms among 1.9 million operations. With 18 cores to themselves but a shared disk, it took 243 ms in
+  their first two minutes.
