@@ -14,8 +14,9 @@ import (
 	"github.com/mosaic-lens/smalti/client"
 )
 
-// batchGCPercent keeps the small heap of a command from being collected every few hundred files.
-const batchGCPercent = 400
+// batchGCPercent keeps the small heap of a long batch from being collected every few hundred files.
+// It would multiply the memory that a single stream buffers.
+const batchGCPercent, longBatchCount = 400, 100
 
 // runBatch calls process for each item, on parallelCount goroutines. An error that concerns one item is
 // reported and skipped, as cp and rm do. An error that every other item would get too stops the batch.
@@ -24,7 +25,6 @@ func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount
 		mutex    sync.Mutex
 		failures []error
 	)
-	defer debug.SetGCPercent(debug.SetGCPercent(batchGCPercent))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCount)
 	itemCount := 0
@@ -32,7 +32,9 @@ func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount
 		if groupCtx.Err() != nil {
 			break
 		}
-		itemCount++
+		if itemCount++; itemCount == longBatchCount {
+			debug.SetGCPercent(batchGCPercent)
+		}
 		group.Go(func() error {
 			err := process(groupCtx, item)
 			if err == nil || groupCtx.Err() != nil || isFatal(err) {
