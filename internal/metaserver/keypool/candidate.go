@@ -27,8 +27,8 @@ const (
 	rankUnreachable
 )
 
-// minFreeBytes is the free space below which a disk counts as full, unless the
-// volume needs less.
+// minFreeBytes, or half of the volume's size limit if less, is the free space below
+// which a disk counts as full. The scheduler then drains the volume.
 const minFreeBytes = 4 << 20
 
 // candidate is a writable volume at one refresh.
@@ -106,7 +106,7 @@ func (p *Pool) rankCandidate(c *candidate) bool {
 
 	intactCount, availableCount := 0, 0
 	for index, replica := range c.Replicas {
-		if !p.hasSpace(replica, min(minFreeBytes, c.SizeLimitBytes)) {
+		if !p.hasSpace(replica, min(minFreeBytes, c.SizeLimitBytes/2)) {
 			continue
 		}
 		intactCount++

@@ -35,6 +35,8 @@ type testCluster struct {
 	isStalled   bool
 	unreachable map[uint32]bool
 	fullDisks   map[uint32]bool
+	// fullFreeBytes is the free space that fullDisks report.
+	fullFreeBytes uint64
 	// Only the test's goroutine uses these.
 	assigned   map[uint64]bool
 	fileCounts map[uint32]uint32
@@ -108,7 +110,7 @@ func (c *testCluster) sendHeartbeats() (drainCount int) {
 	for server := uint32(1); server <= testServerCount; server++ {
 		disk := &protocol.DiskStatus{Disk: uint64(server), FreeBytes: 1 << 40}
 		if c.fullDisks[server] {
-			disk.FreeBytes = 0
+			disk.FreeBytes = c.fullFreeBytes
 		}
 		command.Heartbeats = append(command.Heartbeats, &protocol.HeartbeatRequest{
 			Server: server, Sequence: c.LastHeartbeat(server).GetSequence() + 1, Disks: []*protocol.DiskStatus{disk},
@@ -339,5 +341,18 @@ func TestOneGrantCoversAllWaitingAssigns(t *testing.T) {
 		c.update(func() { c.isStalled = true })
 		takeForEachWaiter()
 		require.Equal(t, waiterCount, takenCount)
+	})
+}
+
+// The scheduler keeps a volume writable down to half of its size in free space. If the
+// pool gave up earlier, assigns would get neither an id nor NoSpace.
+func TestVolumeIsUsableWhileTheSchedulerKeepsItWritable(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		const sizeLimitBytes = 1 << 20
+		c.createVolumes(1, sizeLimitBytes)
+		c.update(func() { c.fullDisks[1], c.fullDisks[2], c.fullFreeBytes = true, true, sizeLimitBytes/2 })
+		require.True(t, c.pools[0].HasUsableVolume())
+		c.update(func() { c.fullFreeBytes-- })
+		require.False(t, c.pools[0].HasUsableVolume())
 	})
 }
