@@ -18,3 +18,6 @@ were not compared under faults.
 Content over 256 KiB uses HTTP, so that it does not delay the calls that share a connection. That limit was not tuned, and
 looks too high for reads: at 64 KiB and 256 KiB, plain HTTP is 1.4 and 2.6 times as fast as frames, which copy the content
 into the send queue and into a new buffer at the client.
+
+Reads of more than 32 KiB have since moved to HTTP, on connections without `net/http`'s transport: see [read-path.md](read-path.md).
+The HTTP read figures above predate that.
