@@ -17,6 +17,20 @@ most 8 MiB of that budget, so videos go eight at a time. It prints each id unbuf
 
 At 1.2 GB/s over three copies, `put` is within a factor of two of what 1 MiB uploads write to this disk (2.2 GB/s).
 
+### Beside SeaweedFS, and the way back
+
+Files of 2 to 32 KiB, on 14 cores of a busy machine. `weed` 4.18 sends one file at a time and syncs no copy, so it got only 1,000.
+
+| Seconds | `weed`, 1,000 files | `smalti`, 1,000 files | `smalti`, 100,000 files |
+|---|---|---|---|
+| Upload | 5.9, 6.7, 5.9 | 0.38, 0.35, 0.31 | 4.8, 3.8 |
+| Download | 2.1, 1.8, 1.4 | 0.70, 1.36, 0.27 | 5.6 |
+
+The worst gap was the download: `smalti get` took one id, and a process for each file read 35 a second, against about 560 for
+`weed download`. `get -` now reads the output of `put`. Its first version took 21 s for 100,000 files: each had a temporary
+name, and a quarter of the time went to the directory's lock. New files are now created directly, and the collector runs less
+often; the two changes were not measured separately.
+
 ## 600 servers on one machine
 
 `smalti dev --volume-servers 600` was ready in 3.5 s, with 21.9 MiB resident for each idle process. Of a server's 21 MiB, 15

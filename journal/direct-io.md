@@ -76,3 +76,70 @@ same size from the same files. A few of the reads hit files that the run has alr
 
 Four consecutive reads of 256 KiB looked sequential to the kernel, which then read the files that followed. Chunk files are now
 opened with `FADV_RANDOM`. The cost is that a single cold stream gets no read-ahead; that was not measured.
+
+## A second attempt at the goal
+
+### Where the CPU goes
+
+Shares of the servers' CPU in a profile of the whole cluster: 12 volume servers, HTTP, 18 cores of a shared machine.
+
+| | 64 KiB, 128 in flight: 1,528 µs | 1 MiB, 48 in flight: 10,050 µs |
+|---|---|---|
+| Metadata nodes | 40% | 25% |
+| Page cache: allocate, zero, copy, write back, sync | 17% | 29% |
+| Sockets of the volume servers | 19% | 22% |
+| Scheduler and monitor thread of the volume servers | 7% | 5% |
+| CRC-32C and XXH3, including the coordinator's second pass | 2% | 7% |
+| Copies in user space | 2% | 2% |
+
+Hashing twice and copying between buffers were suspects, and together are about 3%; both stay. The floor for a MiB, from the
+unit costs, is three buffered writes of 0.6 ms, five socket transfers of about 0.25 ms and 0.3 ms of checksums: 3.4 ms, which
+is what a MiB of a 1 GiB file costs. A third of SeaweedFS is 4.2 ms. That leaves 0.8 ms for all that is paid per upload, and
+the metadata nodes alone take 1.6 ms, because 800 commits a second share few batches.
+
+### Designs tried
+
+An idle 32-core machine, the Go client, three alternating runs of 2.5 s. The first run of each also pays for untouched memory.
+Raw buffered appends of 1 MiB reached 2,193 to 2,796 a second in the same runs (1,844 in the first), and direct ones 1,652 to 1,854.
+
+| 64 KiB, 128 in flight | Uploads/s | CPU, µs |
+|---|---|---|
+| Unchanged | 5,590; 8,116; 7,249 | 1,667; 905; 1,010 |
+| No journal for files over 32 KiB | 6,949; 8,002; 7,326 | 1,218; 932; 1,021 |
+| Commits wait for a common tick of the wall clock, of up to half their votes' latency | 7,388; 7,237; 7,335 | 1,045; 1,061; 1,067 |
+
+| 1 MiB, 48 in flight | Uploads/s | CPU, µs |
+|---|---|---|
+| Unchanged | 665; 839; 764 | 12,858; 8,593; 7,051 |
+| Commits on a common tick | 756; 848; 805 | 8,841; 6,934; 6,879 |
+| That, and `O_DIRECT` | 658; 722; 760 | 6,912; 6,543; 6,951 |
+| That, from buffers in huge pages | 788; 806; 755 | 6,616; 6,496; 6,391 |
+
+Single runs on 18 cores of a shared machine, with prefetched ids for every size:
+
+| | 64 KiB: uploads/s, µs | 1 MiB: uploads/s, µs |
+|---|---|---|
+| No other change | 6,246; 1,092 | 597; 9,481 |
+| A quarter as many active volumes | 6,033; 1,068 | 682; 8,026 |
+| That, and metadata nodes start commits every 4 or 16 ms | 6,115; 963 | 615; 7,577 |
+
+None was kept. The journal is already bypassed at 64 KiB: a sync covers 8 to 12 files, and the sampled servers journaled no
+byte. Pacing gains at most a tenth, for latency. `O_DIRECT` saves the volume servers about 0.9 ms a MiB, but the metadata
+nodes then used 0.5 ms more, and first reads are cold. Even with no metadata cost at all, it would only about reach the goal.
+
+### The 64 KiB benchmark measured latency
+
+We had blamed the journal and the syncs for 66% of the disk. The cause was the closed loop: 128 uploads in flight, each of which
+waits for two syncs in sequence, do not fill it. Single runs of 2 s on 18 cores of a shared machine, so the disk's rate varies:
+
+| In flight | Go client, uploads/s | HTTP | SeaweedFS | Three copies, against raw appends in the same series |
+|---|---|---|---|---|
+| 128 | 6,147 | | | 55% |
+| 512 | 9,252 | | | 83% |
+| 1,024 | 8,567 | 10,278 | | 77 and 92% |
+| 128, a later series | 3,522 | 3,882 | 4,664 | 41 and 45% |
+| 512 | 6,724 | 9,160 | 7,686 | 70 and 95% |
+
+Both systems are faster with 512, so the comparison now uses that for both. The metadata nodes' share of the CPU falls from 35
+to 17%. The total stayed near 1,000 µs in these runs, but in a profile 41% of it was the virtual machine's first touch of the
+pages that the page cache allocates.

@@ -45,5 +45,58 @@ connection, all on the cores that the accepted ones need. Refusing at the assign
 The trials above ran on one core. On 32 idle cores, at 200,000 uploads/s against a peak of 108,000, the Go client saved
 163, 0 and 0 a second while most cores idled. We first blamed the load generator's limit on calls in flight; raising it
 changed nothing. With over 100,000 callers, those that waited and retried held up the limiter's mutex, which a call also
-needs to end. Callers past 20,480 are now refused by an atomic counter, and wait the longest backoff before they retry:
-80,535, 93,726 and 94,519 a second in alternating runs of 3 s. The two changes were not measured separately.
+needs to end. Callers past 20,480 are now refused by an atomic counter:
+80,535, 93,726 and 94,519 a second in alternating runs of 3 s. A longer backoff that came with it was dead code, since such
+calls are not retried.
+
+## Reads starved uploads
+
+Reads and uploads have a limiter each. An upload passes more queues than a read, so a backlog of reads looked like congestion
+to uploads alone. Their limit fell to its floor of 128, which could not shorten a queue that was not theirs. A limit now stays
+above 0.7 of the other kind's calls in flight. One limiter for both was rejected on paper: slow disks would then delay reads.
+
+| 360 servers, closed loop, 20 reads for each upload | Upload p50, ms | Reads/s |
+|---|---|---|
+| Before (one run) | 2,025 to 2,236 | 117,500 |
+| No limiter (one run) | 129 to 164 | 213,500 |
+| After (two runs) | 95 to 132 | 209,700 and 221,900 |
+
+## One stall is not an overload
+
+At 41,000 uploads/s, a commit stall of 0.3 to 0.5 s left thousands of uploads at a server, and the last one slow. The server
+refused new ones, whose retries took up to 2 s. It now refuses only after a second in which every upload was slow, as CoDel
+tells a standing queue from a burst.
+
+## Plain HTTP still collapses
+
+Five metadata nodes and three volume servers on three cores and a RAM disk of a shared machine, the generator on 15 others.
+4 KiB uploads: a closed loop of 1,024, then 2.5 s at twice its rate with a timeout of 1 s and no limit on connections.
+
+| Client | Peak, uploads/s | At twice that | Share |
+|---|---|---|---|
+| Go | 38,034; 52,870; 43,418 | 41,707; 55,719; 45,007 | 109, 105, 103% |
+| HTTP | 15,314; 18,460; 16,209 | 0; 6; 0 | 0% |
+
+The HTTP figure is far below the 55 to 87% above. Variants, in single runs that are too noisy to rank:
+
+| The server refuses | 4 KiB, three cores | 4 KiB, two busy cores | 64 KiB, 12 servers and the generator on 18 cores |
+|---|---|---|---|
+| At 512 uploads, after the first slow one | 54% of 11,400; 23% of 14,600 | 19%, 0% | 32% |
+| ... and holds each 503 for 500 ms, to slow the retries | 6% | | |
+| At 128 uploads | 6% | | 26% |
+| ... and holds each 503 | 5% | | 45%; about 15% in another run |
+| At 512, after a second (the current rule) | 0% three times | 0%, 0% | |
+| ... and at once for 3 s after an overload | | 1%, 3% | |
+
+The current rule may cost some of this throughput. It stays, because the promise of one second comes first.
+
+What stops it is the cost of an upload that is not saved. With a peak of P, a cost of S for a saved upload and R for a rejected
+one, 0.8 P × S + 1.2 P × R ≤ P × S needs R ≤ S/6, which is 30 to 45 µs here. Its assign alone costs 39, the generator tries up
+to seven times in its second, and a timeout closes a connection that must then be opened again. In the 64 KiB run that was
+inspected, the errors were timeouts of dials and of PUTs, 14,000 sockets were in `TIME_WAIT`, and the sampled server had
+refused only 77 uploads: the queue is in the accept backlog, before any admission. Above about 18,000 requests/s the
+generator's limit of 20,000 open files also binds, so part of the collapse may be its own.
+
+Only a rejection that the server never reads is cheap enough, such as not accepting connections while it is overloaded. That
+was not built: a node has one port, so its peers and health checks would wait in the same backlog. An HTTP caller needs what
+the Go client has, a bound on its requests in flight.

@@ -66,6 +66,9 @@ servers' peak memory by 40, 50 and 10 MiB; the collector's default headroom alon
      overlaps the last 200 ms of the wait, so a ping has 600 ms for its answer, where it had 500 before.
    - Any vote from a peer counts as an answer, since a ping queues behind content. Likewise a commit is cut short only if no
      other commit of the server has succeeded meanwhile. A busy cluster is slow, but not silent.
+   - Tests still failed under the race detector. The in-memory file system copied a whole file to extend it, under its lock,
+     which was most of their CPU time. It now shares immutable sectors.
 5. **A stream of over 16 MiB failed with its coordinator,** because the Go client could not read it again. The client now
    copies the rest to an unlinked temporary file as it sends it. Resuming at another replica would need no disk, but the
-   replicas would have to keep, name and expire partial uploads.
+   replicas would have to keep, name and expire partial uploads. A stream of 1.2 GiB raised the peak memory of
+   `smalti put` from 21 to 55 MiB.

@@ -50,7 +50,7 @@ var scenarios = []scenario{
 	{"upload-4k", 12, onlySmalti, "--sizes 4KiB --concurrency 2048", nil},
 	{"upload-4k", 12, onlySeaweedFS, "--sizes 4KiB --concurrency 256", nil}, // It is slower with more.
 	{"overload", 12, onlyClient, "--sizes 4KiB --rate 200000 --concurrency 1000000 --timeout 1s --warmup 2s", nil},
-	{"upload-64k", 12, everyProtocol, "--sizes 64KiB --concurrency 128", nil},
+	{"upload-64k", 12, everyProtocol, "--sizes 64KiB --concurrency 512", nil},
 	{"upload-1m", 12, everyProtocol, "--sizes 1MiB --concurrency 48", nil},
 	{"upload-1g", 12, everyProtocol, "--sizes 1GiB --concurrency 2 --warmup 0s --timeout 2m", nil},
 	{"read-4k", 12, append(onlySmalti, "seaweedfs"), "--mix read --sizes 4KiB --preload 50000 --concurrency 1024", nil},
