@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The simulator covers the log, but not the servers around it, their goroutines, TCP or the kernel. The promises are about
-what a client sees, so they needed a check that sees only that. It was written from the brief and the user documentation,
+what a client sees, so they needed a check that sees only that. It was written from the requirements and the user documentation,
 without reading the servers' code. [Testing](../docs/testing.md) describes it and has the current results.
 
 ## Judging a history

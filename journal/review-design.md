@@ -1,0 +1,69 @@
+# Design review of the whole tree
+
+Every product package was read for package boundaries, duplicated logic, dead code, names, file sizes and error messages, and
+for ways to lose data, answer wrongly or leak under default settings. The commands were then used from the docs, with odd input.
+Each later product commit was read as it landed, from 3cd30e1 on. The review was done by a model.
+
+## Bugs
+
+| Bug | Fix |
+|---|---|
+| Compaction dropped a file whose record was corrupt. On a sealed replica nothing fetched it again, so the file silently had two copies. | The replica leaves a hint, and repair runs at once. |
+| That hint was set before the lost entry was published, so a repair could start too early and find nothing. | It is set with the entry. Found by reading; the window was not reproduced. |
+| `rm -` with bare carriage returns as line ends deleted the first file only, and exited with 0. | They separate lines. |
+| `get -o` wrote through a symbolic link before the download was complete, and did not sync before its rename. | It replaces the link's target when the download is complete and synced. |
+| `Read` on a closed download returned `io.EOF`, which passes for the end of the file. | It returns an error. |
+| Reads over binary frames counted less memory against `memory-limit` than they held. | They count what they hold. |
+| The waits of one request each had their own limit, and their sum exceeded the promised second. | Package `timeouts` derives them from one budget of 700 ms. |
+| The new read cache allowed 128 MiB for each of `smalti dev`'s up to 600 servers. | They share a budget. |
+| `/submit` recognized a sealed volume by the text of the error, and its test never sent that text. | `rpc.DecodeHTTPError` returns the code. |
+| `data-dir = "a,b"` made only `a` relative to the config file. | Each path is resolved. |
+| `smalti init` accepted one address for both roles, and did not sync its directory. | Refused; synced. |
+| `--scrub-rate 0` and similar settings silently selected the default. | Refused. |
+| `get`, `stat` and `rm` failed on URLs that the HTTP API accepts, and `put` skipped names that are not UTF-8. | Both are accepted. |
+| A drain by public address started, and then reported an unknown server. | One function matches a server's names. |
+| With volumes under 8 MiB, assigns could get 503 forever in place of an id or 507. The key pool called a disk full below one volume size of free space, and the scheduler only below half of that. | The pool uses half. A full-disk test failed once with this symptom, at a load average of 250, and not in 12 repeats; a new unit test fails before the fix. |
+| A failed scrub pass was not counted. | It has a metric. |
+| Two test packages did not compile on macOS. | They do. Nothing has been run there, and the README says so. |
+
+The `rm` bug was the only silent failure among 43 variants of an id list and 22 of a config file (encodings, byte order marks,
+line ends, whitespace, truncation). The others worked or were refused with their cause.
+
+## Structure
+
+| Finding | Change |
+|---|---|
+| Seven non-blocking sends, two sleeps and four blocking forms of a callback | `async.Signal`, `Sleep` and `Await` |
+| Three implementations of "collect callers while one call is in flight" | `async.Coalescer` |
+| Three decoders of an HTTP error reply | `rpc.DecodeHTTPError` |
+| A second key bitmap and a second throttle type in package `replica` | Removed |
+| Three checks in the client of whether an upload can be repeated | One error |
+| An option of package `storage` that nothing set | Removed |
+| The scheduler's disk model and the heartbeat queue shared files with other jobs | Split |
+
+`deadcode -test ./...` reports nothing. From the binary alone it reports only `vfs.Memory`, the tests' file system. No test lacks
+an assertion. The median product file has 115 lines, and the largest 332.
+
+## Left as it is
+
+| Finding | Reason |
+|---|---|
+| `storage/buffer.go` and `bytepool` are both size-class pools. | The first has a page of slack and goes up to 2 MiB. Merging them changes the memory of every request, so it needs its own measurement. |
+| The controller's queue has its own bitset. | It is six lines. |
+| `controller/admin.go` holds every admin operation. | It has about 300 lines. |
+| `vfs.Memory` is in a product package. | The tests of several packages use it, and the linker drops it. |
+| On separate machines, 2 of about 1,600 submits at healthy nodes took 1.6 and 1.9 s, while two metadata nodes and a volume server sent 300 to 400 ms late. | The cause is unknown. A submit is an assign and an upload, each with its own timeout. Five local rounds of that fault at 15,000 uploads/s gave no step over 300 ms. |
+| The Go client's limiter compares latency with the lowest that it ever saw. On a starved machine with a base latency of 60 to 100 ms, its uploads took up to 2.5 s while HTTP uploads took about 90 ms. | The queue in the client is the likely cause, and is the intended response to overload. |
+| `get -` does not sync new files, and two lines with one path overwrite each other. | It behaves as `cp` does. |
+
+## Checks
+
+- **Old data.** A cluster built from 3cd30e1 was killed under load, with 8,500 files, journals, a snapshot and compacted volumes.
+  The current binary served every file from all three replicas, before and after a seal, a compaction and a restart. The log's
+  message version changed, so that upgrade stops all metadata nodes together.
+- **`go test ./...`** passed on two cores without root, in 4 min 40 s.
+- **`make race`** reported no data race. At a load average near 100, two of its tests ran into timeouts
+  (`TestAwaitFinalityOnIdleLog`, `TestSilentPeerFailsCallsAndBoundsTheQueue`); each passed 15 repeats by itself.
+- **The streaming history checker** replaced one that held the whole history. Both ran on 400,000 random histories, of which
+  205,095 had a safety violation. The new one was stricter on 77 and missed 2, because it forgot a file before its delete was
+  acknowledged. That is fixed.
