@@ -44,12 +44,15 @@ var scenarios = []scenario{
 		{"cut", 15 * time.Second, isolateNode},
 		{"heal", 18 * time.Second, func(*cluster) error { return runNFT("delete table ip smalti_compare") }},
 	}},
+	{"peak-uploads", 48, everyProtocol[:2], "--rate 40000 --concurrency 16384 --sizes 512B-16KiB --warmup 3s --read-back", nil},
 	{"servers-600", 600, onlyClient, "--rate 40000 --concurrency 16384 --sizes 512B-16KiB --warmup 3s --read-back", nil},
 	{"failover", 12, everyProtocol, "--rate 4000 --duration 25s --interval 250ms --timeout 5s", []fault{{"kill", 5 * time.Second, killNode}}},
 	{"failover-peak", 48, onlyClient, peakLoad + " --duration 15s --interval 250ms", []fault{{"kill", 5 * time.Second, killNode}}},
 	{"upload-4k", 12, onlySmalti, "--sizes 4KiB --concurrency 2048", nil},
 	{"upload-4k", 12, onlySeaweedFS, "--sizes 4KiB --concurrency 256", nil}, // It is slower with more.
-	{"overload", 12, onlyClient, "--sizes 4KiB --rate 200000 --concurrency 1000000 --timeout 1s --warmup 2s", nil},
+	// Each rate is about twice that of upload-4k.
+	{"overload", 12, onlyClient, "--sizes 4KiB --rate 260000 --concurrency 1000000 --timeout 1s --warmup 2s", nil},
+	{"overload", 12, everyProtocol[1:2], "--sizes 4KiB --rate 150000 --timeout 1s --warmup 2s", nil},
 	{"upload-64k", 12, everyProtocol, "--sizes 64KiB --concurrency 512", nil},
 	{"upload-1m", 12, everyProtocol, "--sizes 1MiB --concurrency 48", nil},
 	{"upload-1g", 12, everyProtocol, "--sizes 1GiB --concurrency 2 --warmup 0s --timeout 2m", nil},
