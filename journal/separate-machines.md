@@ -56,7 +56,25 @@ The goal of 80% is missed at 12 hosts in two runs of three. Assigns are spread e
 its slowest host, and a larger cluster has a slower slowest host. An earlier run reached about 230,000/s with three of the
 12 hosts idle: servers that register one after another can leave no fourth copyset that is disjoint from the first three,
 and the scheduler lets an eighth of the disks stay without a writable volume. The worst run matches that figure, but its
-volumes were not listed. Weighting volumes by their latency would address the first cause, and was not built.
+volumes were not listed.
+
+### Two fixes
+
+A second set of hosts, slower than the first, had four-core metadata nodes and four load hosts. The volume servers started
+80 ms apart, 1,024 uploads were in flight for each host, and the three builds alternated. Three hosts gave 65,600, 62,200
+and 70,000 uploads/s with both fixes, on a different triple each time, and 65,400 without them.
+
+| 12 hosts | Uploads/s | Efficiency | p99 |
+|---|---|---|---|
+| Commit 3cd30e1 | 164,800; 184,300; 167,900 | 63%, 70%, 64% | 158-230 ms |
+| With [disjoint copysets](scheduling.md#gaps-found-by-reading-and-by-other-tests) | 241,500; 233,400; 243,600 | 92%, 88%, 92% | 78-123 ms |
+| Also [preferring the smaller backlog](key-prefetch.md#slow-hosts) | 255,100; 246,200; 269,700 | 97%, 93%, 102% | 71-98 ms |
+
+In all three runs of the old commit, the last three hosts to register were at 0 or 1% CPU.
+
+At that depth the loop is partly bound by latency, which makes scaling easy, so one more run had 2,560 in flight for each
+host. Three hosts then gave 83,000 uploads/s. Twelve gave 200,800 (60%) with the first fix alone and 314,600 (95%) with
+both: the deeper the queue, the more of it an even spread puts on the slowest host.
 
 ## What limits the metadata tier
 
@@ -72,8 +90,50 @@ For reads, the files were spread over all 600 servers (`--volume-size 1MiB`) and
 
 Half as many reads again cost the metadata tier nothing. A server has one Sync call in flight, so their rate is the number
 of servers divided by the latency of a call. The volume hosts set the limit. In the closed loop, uploads had a median of
-350 to 960 ms against 35 ms for reads; the client's limit on calls in flight is the likely queue, but that was not checked.
-The customer's 800,000 reads/s were not reached.
+350 to 960 ms against 35 ms for reads. The customer's 800,000 reads/s were not reached.
+
+### The slow uploads were the client's limiter
+
+On 360 servers, with 4,096 operations in flight on each of four load hosts, a trace showed the limit for uploads at its
+floor of 128 with 3,000 waiters, and the limit for reads at 3,858. The reads made the queue on the hosts, so sending fewer
+uploads never lowered their latency, and the loop ran at the pace of 128 uploads. No assign waited for keys.
+
+| Client | Upload p50 | Reads/s |
+|---|---|---|
+| Before | 2,025-2,236 ms | 117,500 |
+| Without a limiter | 129-164 ms | 213,500 |
+| One kind's limit stays above 0.7 times the other's calls in flight, two runs | 113-116 and 95-132 ms | 209,700 and 221,900 |
+
+### Simulated load
+
+`benchmarks/metadata` takes the place of the volume servers and moves no content, so 16 hosts can saturate the five nodes.
+These had four cores each, of which the tunnels took about one. Each row is one closed loop of 10 s on an empty cluster.
+
+| Servers | Ids per call | Calls in flight | Servers send Sync | Uploads/s | p99 of assign and commit | Sync calls/s | Sync p99 |
+|---|---|---|---|---|---|---|---|
+| 608 | 1 | 4,096 | No | 125,000 | 73 ms | | |
+| 608 | 1 | 16,384 | No | 234,000 | 165 ms | | |
+| 608 | 1 | 49,152 | No | 340,000 | 342 ms | | |
+| 608 | 1 | 16,384 | Yes | 202,000 | 174 ms | 16,300 | 89 ms |
+| 608 | 256 | 1,024 | No | 5,130,000 | 100 ms | | |
+| 608 | 256 | 3,072 | No | 5,560,000 | 279 ms | | |
+| 608 | 256 | 1,024 | Yes | 3,570,000 | 151 ms | 18,000 | 67 ms |
+| 608 | | | Yes | | | 82,800 | 16 ms |
+| 2,000 | | | Yes | | | 98,700 | 44 ms |
+| 6,000 | | | Yes | | | 174,900 | 82 ms |
+| 6,000 | 256 | 256 | Yes | 540,000 | 328 ms | 105,300 | 151 ms |
+
+The hosts were 50 to 80% busy, and a node used 0.8 to 2.2 cores. With 256 ids per call, the largest item in its profile was
+the signing of upload tokens, at 23%. With Sync calls alone, it was system calls, at 34%.
+
+Three runs collapsed instead:
+
+- **49,152 callers at once on a new cluster** got 12 ids/s. See [key-prefetch.md](key-prefetch.md#an-empty-pool-under-a-large-step).
+- **6,000 servers that registered at once** had not finished after 18 s. A registration scanned all servers on the log's
+  goroutine, which stalled for up to 3.9 s, and the callers hedged and retried. Spread over 8 s, they all succeeded.
+- **16,384 new HTTPS connections at once**, from a client that drops a connection after 500 ms, got 153 assigns/s. The nodes
+  spent 62% of their CPU on handshakes, and calls on established connections took 670 ms. Not fixed. With 2,048 and 4,096
+  connections, HTTPS assigns reached 44,000 and 53,000/s, limited by one host at 86 to 88% that this client favoured.
 
 ## One machine
 
