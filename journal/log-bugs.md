@@ -32,6 +32,16 @@ ignored. Any later slot would have cured it, but the window was full. Commits ar
 
 No run found two nodes that disagreed, a lost command or a repeated id.
 
+**A returning node stalled the healthy ones.** After a pause of 10 s, commits at the other nodes waited for up to 340 ms, also on a memory
+file system. We had blamed a loaded machine for the 155 ms of an earlier run. A profile of the 600 ms after the return showed the healthy
+nodes' goroutines mostly encoding fetch replies. The returning node read its replies late, asked again after each timeout, and followed up every
+reply that brought news, so streams of 1 MiB fetches multiplied. Only the last request is followed up now, and a reply has 64 KiB: 29 ms
+in the same test. The two changes were not measured apart (`TestOnlyReplyToLastFetchIsFollowedUp`, `TestSlowCatchUpDoesNotFloodPeers`).
+
+**An owner could not propose on an idle log.** Liveness; seed 35 of `TestRandomFaults`, once the fetch change had moved its schedule. A lagging
+acceptor cut its promise short, in slots that another knew as chosen. The owner then waited for its lane to stall and be prepared again, but the
+lane was complete up to the frontier. An incomplete Prepare now raises the frontier (`TestIncompletePromiseOnIdleLogIsFollowedByPrepare`).
+
 ## Mistakes in the checks
 
 - The first run did not end. Under faults most operations on a file are concurrent, and the linearizability check is exponential
@@ -45,31 +55,39 @@ No run found two nodes that disagreed, a lost command or a repeated id.
 
 `make simulate-mutations` compiles each bug in through an overlay, runs up to 5,000 seeds from seed 1, and then the scripted tests.
 The first failing seed is the number of seeds that it took. The numbers move with any change to the code; these are from commit
-`ededa87`.
+`a7f586c`.
 
-All 22 are caught, 16 of them by the simulator.
+All 30 are caught, 22 of them by the simulator.
 
 | Bug | First failing seed, and its check | A scripted test that fails |
 |---|---|---|
-| Prepare ignores accepted values | 1, agreement | `TestSlotChosenAgainIsLearned` |
-| Prepare takes the last value reported, not the highest ballot | 950, agreement | `TestChosenNoOpOutranksOlderValue` |
-| Prepare proposes over chosen and truncated slots | 6, agreement | `TestPrepareLeavesTruncatedSlotsAlone` |
-| Accept is answered before the fsync | 15, agreement | `TestCommitTakesOneRoundTripAndOneWrite` |
-| Prepare is answered before the fsync | none | `TestVoteWaitsForTheDisk` |
-| Acceptor ignores its promise | 1, agreement | `TestPromiseSurvivesRestart` |
-| Quorum is one vote short | 2, minority | `TestMinorityRefusesRequests` |
+| Prepare ignores accepted values | 2, agreement | `TestSlotChosenAgainIsLearned` |
+| Prepare takes the last value reported, not the highest ballot | 10, agreement | `TestNoOpRangeOverlapsBatches` |
+| Prepare proposes over chosen and truncated slots | 277, agreement | `TestPrepareLeavesTruncatedSlotsAlone` |
+| Accept is answered before the fsync | 15, agreement | `TestOrderedCommandTakesOneRoundTripAndOneWrite` |
+| Prepare is answered before the fsync | none | `TestPromiseSurvivesRestart` |
+| Acceptor ignores its promise | 8, agreement | `TestPromiseSurvivesRestart` |
+| Quorum is one vote short | 2, minority | `TestVoteWaitsForTheDisk` |
 | Vote for another ballot counts | none | `TestVotesCountOncePerNodeAndBallot` |
-| Commit ignores the accepted ballot | 7, agreement | `TestCommitDoesNotChooseValueOfOlderBallot` |
+| Commit ignores the accepted ballot | 1, agreement | `TestLossyNodesDelayOthersUnderOneSecond` |
 | Commit of a new ballot is ignored unless it covers more slots | none | `TestSlotChosenAgainIsLearned` |
-| Window check is dropped | 173, state | `TestProposeEnforcesTheWindow` |
-| Read round is one reply short | 2, minority | `TestMinorityRefusesRequests` |
-| Read reply omits the barrier of a truncated log | 292, linearizability | `TestReadBehindTruncationHasBarrier` |
-| Read round omits chosen batches that await their turn | none | `TestReadReportsChosenBatchThatAwaitsItsTurn` |
-| Snapshot installation does not repeat later batches | 3, agreement | `TestTombstoneSurvivesOlderSnapshot` |
-| Recovery copies no accepted values | 1011, agreement | `TestWipedNodeDoesNotVoteUntilItHasTheVotesOfOthers` |
-| Rolled-back disk votes | 52, agreement | `TestRollbackIsDetectedByItsOnlyWitness` |
+| Proxy skip needs no consent | 2, agreement | `TestLossyNodesDelayOthersUnderOneSecond` |
+| Proxy skip needs no majority | 1472, agreement | `TestSkipVoteOfWipedDiskIsDiscarded` |
+| Proxy skip is answered before the fsync | 867, agreement | `TestProxySkipWaitsForDisksOfMajority` |
+| Proxy skip uses the leader's own ballot | 1, agreement | `TestLossyNodesDelayOthersUnderOneSecond` |
+| Proxy skips slots that a takeover is recovering | none | `TestProxyLeavesRecoveredSlotsAlone` |
+| Leader consents to skip its own batch | 2, agreement | `TestRemovalAndReportAgreeInEitherOrder` |
+| Proxy commits after a prefix that it has fetched | none | `TestProxyDoesNotCommitFetchedSlots` |
+| Skip vote of a replaced disk counts | none | `TestSkipVoteOfWipedDiskIsDiscarded` |
+| Window check is dropped | 6, window rule | `TestProposeEnforcesTheWindow` |
+| Read round is one reply short | 2, minority | `TestReadBehindTruncationHasBarrier` |
+| Read reply omits the barrier of a truncated log | 341, linearizability | `TestReadBehindTruncationHasBarrier` |
+| Read round omits chosen batches that await their turn | 1415, linearizability | `TestReadReportsChosenBatchThatAwaitsItsTurn` |
+| Snapshot installation does not repeat later batches | 3, agreement | `TestSnapshotRepeatsBatchesAboveIt` |
+| Recovery copies no accepted values | 1180, agreement | `TestWipedNodeDoesNotVoteUntilItHasTheVotesOfOthers` |
+| Rolled-back disk votes | 1069, agreement | `TestRollbackIsDetectedByItsOnlyWitness` |
 | Vote of a replaced disk counts | none | `TestVoteOfWipedDiskIsDiscarded` |
-| Owner never rejoins after a revocation | 1, liveness | `TestCommitDelayedPastSealIsValidatedAgain` |
+| Owner never rejoins after a revocation | 1, liveness | `TestLossyNodesDelayOthersUnderOneSecond` |
 | Owner rejoins before the revoker has finished | none | `TestSlowOwnerLetsRevokerFinish` |
 | Write-ahead log is not synced | 1, liveness | none |
 | Snapshot omits a grant, so a restart issues its keys again | 2, state | `TestTombstoneSurvivesOlderSnapshot` |

@@ -74,5 +74,5 @@ the log moves a whole window in that time, and the node's own commutative comman
 skip only up to half a window above its own applied index would prevent that, but then one lagging node would delay everyone's
 ordered commands until it is revoked. Clients hedge across nodes, so we kept the cost at the node that has the problem.
 
-An ordered command on an idle log costs two fsyncs in a row: the skips that it causes arrive while its own write is in progress.
-[log-speed.md](log-speed.md) has a trial that holds the write until they have arrived.
+An ordered command on an idle log at first cost two fsyncs in a row, because the skips that it caused arrived while its own write
+was in progress. [Proxy skips](proxy-skips.md) removed the second.

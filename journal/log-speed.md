@@ -31,7 +31,7 @@ Thousands of ordered commands per second, with 16,384 outstanding. Each row adds
 
 That is 23 times etcd's rate, at a lower p99. With the same 2,048 outstanding, an earlier run gave 342,000/s at a p99 of 22 ms.
 
-## One command at a time: missed for ordered commands
+## One command at a time
 
 | | p50, ms |
 |---|---|
@@ -39,8 +39,8 @@ That is 23 times etcd's rate, at a lower p99. With the same 2,048 outstanding, a
 | etcd, at its leader | 1.36, 1.37, 1.30 |
 | Ordered | 1.87, 1.89, 1.77 |
 
-An ordered command needs a skip from each of the other four lanes, and a skip goes through a majority. That is about 60
-messages instead of 12, and the skips arrive just after each node has started its sync, so they wait for a second one.
+At first an ordered command needed a skip from each of the other four lanes, and a skip goes through a majority. That was about 60
+messages instead of 12, and the skips arrived just after each node had started its sync, so they waited for a second one.
 
 | Tried | p50, ms | Outcome |
 |---|---|---|
@@ -52,7 +52,37 @@ messages instead of 12, and the skips arrive just after each node has started it
 The last row was a wrong guess. Syncing an overwrite was expected to be three times cheaper than syncing an append, but it
 does not show in this latency. Learning skips without a majority would close the gap, and is unsafe once a disk can be lost.
 
-## Pacing did not help
+[proxy-skips.md](proxy-skips.md) closed it safely.
+
+## Fewer messages at peak load
+
+At 40,000 uploads/s and as many reads the five nodes ran 13,000 read rounds a second, of 8 messages each, and used 7 cores.
+Three alternating runs of 4 s on 48 volume servers; the machine had about 8 idle cores. The last four rows each add to the second.
+
+| Variant | Cores of the metadata nodes | Rounds a second | Read round, mean ms | Commit, mean ms | Kept |
+|---|---|---|---|---|---|
+| Before | (4.6); 7.0; 6.9 | (7,550); 13,505; 13,047 | (0.95); 0.62; 0.65 | (4.07); 2.67; 3.01 | |
+| Proxy skips; a busy node asks two peers, and its commits wait for its next message | 5.9; 6.1; 6.2 | 9,657; 10,705; 11,342 | 1.02; 0.89; 0.85 | 2.78; 2.28; 2.37 | Yes |
+| One round in flight, not two | 5.7; 5.6; 5.8 | 7,629; 7,377; 7,653 | 1.06; 1.09; 1.01 | 2.59; 2.70; 2.33 | No |
+| 1 ms between rounds | 5.5; 5.3; 5.5 | 5,783; 5,493; 5,958 | 1.16; 1.28; 1.11 | 2.52; 3.11; 2.39 | As `Limits.ReadInterval`, off |
+| That, and the node runs on the goroutine that received the message or finished the sync | 5.5; 5.6; 5.5 | 5,815; 5,758; 5,752 | 1.13; 1.16; 1.14 | 2.49; 2.58; 2.37 | No |
+| 1 ms between rounds, and one batch in flight, not four | 4.7; 4.9; 5.1 | 5,046; 5,093; 5,464 | 1.29; 1.26; 1.13 | 4.38; 4.25; 3.26 | No; it is `Limits.PipelineDepth` |
+
+The run in parentheses was the first on a new machine and fell a second behind its schedule. The upload p99 ranged from 39 to 149 ms
+in the others, with no order among the variants. In a run at half the load on 18 cores, 0.35% of the commits and 0.07% of the rounds took
+over 4 ms while the upload p99 was 10.5 ms, so the tail is not the log's.
+
+- A round that waits for two given peers is slower than one that takes the first two of four. It still left the median read
+  where it was (2.4 to 2.6 ms before, 2.5 to 3.1 after). One or two rounds in a hundred are hedged. An idle node keeps asking everyone, so
+  that a failure costs it nothing.
+- **Wrong guess: the hand-off to the log's goroutine matters.** Removing it saved 7 to 11% of the CPU time of a lone command, and nothing
+  under load or in latency. The runtime already runs a woken goroutine on the same thread, and the step wakes the socket writers anyway.
+- **Wrong guess: the timer slack delays rounds,** since the scheduler sleeps for 3 µs before it steals a goroutine. With 1 µs of slack on all
+  threads but the monitor, a round took 0.95 ms against 1.06, for 0.6 cores more (one run each).
+- What remains, in a profile of the nodes: socket writes 21%, the scheduler 19%, socket reads 11%, syncs 13%, and the node's own
+  goroutine 24%, most of it callbacks and encoding. A sync is already one overwrite and one flush.
+
+## Pacing did not help on a saturated machine
 
 At 40,000 uploads/s and as many reads on 48 volume servers, small batches were suspected of wasting CPU. Two runs each, taken
 when that load still saturated the machine:
@@ -74,21 +104,21 @@ After a kill, the longest wait of a client at a surviving node was 41.9, 42.0 an
 its leader killed and puts repeated every 25 ms, it was 1,103, 1,984 and 1,090 ms.
 
 `make test-log-faults` gives the longest delay at a healthy node through a fault and the return from it. No command failed,
-was lost or was applied twice. This single run shared the machine with other work, at a load average near 100:
+was lost or was applied twice. Each column is a single run. The first shared the machine at a load average near 100, and the second had
+18 cores to itself and a shared disk.
 
-| Fault, of one / two nodes | Ordered, ms | Commutative, ms |
-|---|---|---|
-| None | 29 / 37 | 29 / 34 |
-| Crash for 2 s | 74 / 79 | 45 / 75 |
-| Five crashes, 300 ms apart | 57 / 123 | 19 / 58 |
-| Pause of 20 ms | 28 / 24 | 18 / 15 |
-| Pause of 200 ms | 48 / 54 | 10 / 15 |
-| Pause of 2 s | 44 / 87 | 12 / 24 |
-| Pause of 10 s | 93 / 189 | 94 / 155 |
-| 40 pauses of 40 ms | 62 / 55 | 38 / 16 |
-| 200 ms added to each sync | 19 / 53 | 16 / 51 |
-| Crash for 2 s, on the quiet machine | 46 / 51 | 20 / 36 |
-| 200 ms added to each sync, on the quiet machine | 9 / 9 | 8 / 7 |
+| Fault, of one / two nodes | Ordered at first, ms | Commutative at first, ms | Ordered now, ms | Commutative now, ms |
+|---|---|---|---|---|
+| None | 29 / 37 | 29 / 34 | 11 / 17 | 11 / 14 |
+| Crash for 2 s | 74 / 79 | 45 / 75 | 40 / 130 | 17 / 118 |
+| Five crashes, 300 ms apart | 57 / 123 | 19 / 58 | 44 / 54 | 22 / 13 |
+| Pause of 20 ms | 28 / 24 | 18 / 15 | 23 / 24 | 6 / 21 |
+| Pause of 200 ms | 48 / 54 | 10 / 15 | 40 / 52 | 6 / 7 |
+| Pause of 2 s | 44 / 87 | 12 / 24 | 44 / 53 | 13 / 12 |
+| Pause of 10 s | 93 / 189 | 94 / 155 | 42 / 52 | 27 / 22 |
+| 40 pauses of 40 ms | 62 / 55 | 38 / 16 | 47 / 47 | 13 / 14 |
+| 200 ms added to each sync | 19 / 53 | 16 / 51 | 13 / 12 | 13 / 12 |
 
-Where the two classes are close, the delay is not a wait for revocation, since it hits both. Its cause in the 10 s pause was not
-isolated from the machine's load.
+On the quiet machine the first code gave 46 / 51 and 20 / 36 ms for the crash, and 9 / 9 and 8 / 7 ms for the slow syncs.
+Where the two classes are close, the delay is not a wait for revocation, since it hits both. In the 10 s pause it was a flood of
+fetches ([log-bugs.md](log-bugs.md)). The cause of the 118 ms with two crashed nodes was not isolated from the shared disk.

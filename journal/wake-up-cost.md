@@ -27,7 +27,7 @@ A timer slack of 400 µs, which slows the monitor thread's 20 µs sleeps, did he
 operations/s the metadata nodes went from 35.5 and 36.2 to 32.5 and 33.3 CPU seconds, and the volume servers from 26.6
 and 27.4 to 22.6 and 22.7.
 
-## Not tried
+## Later
 
-Read rounds and Accepts go to all four peers. Sending a read round to the two fastest, and to the others only after a
-delay, would halve its messages, at the price of that delay when a node fails.
+[Proxy skips](proxy-skips.md) removed the skips' messages and fsyncs without delaying anything, and a busy node now sends a read round to
+two peers ([log-speed.md](log-speed.md)). Accepts still go to all four: a commit would otherwise wait for the slowest of three disks.
