@@ -28,10 +28,16 @@ func (h history) update(now time.Time, candidates []candidate) (next history, co
 		if found {
 			commitCount += max(0, int(c.CommittedCount)-int(volume.committedCount))
 		}
-		if !found || c.NextKey != volume.nextKey {
+		isGranted, delay := !found || c.NextKey != volume.nextKey, abandonDelay
+		if isGranted {
+			// The grant may be that of another pool, whose delay has ended a few refreshes sooner.
+			delay -= 4 * maxRefreshInterval
+		}
+		if found && now.Sub(volume.grantTime) >= delay {
+			volume.abandonedCount = volume.nextKey - min(volume.nextKey, c.CommittedCount)
+		}
+		if isGranted {
 			volume.grantTime = now
-		} else if now.Sub(volume.grantTime) >= abandonDelay {
-			volume.abandonedCount = c.NextKey - min(c.NextKey, c.CommittedCount)
 		}
 		volume.committedCount, volume.nextKey, c.abandonedCount = c.CommittedCount, c.NextKey, volume.abandonedCount
 		next[c.ID] = volume
