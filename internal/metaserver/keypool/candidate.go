@@ -49,7 +49,7 @@ func (p *Pool) listCandidates() (usable []candidate, commitCount int) {
 	state := p.config.State
 	volumes := state.WritableVolumes()
 	candidates := make([]candidate, 0, len(volumes))
-	var sizeBytes, fileCount uint64
+	var sizeBytes, freeBytes, fileCount uint64
 	for _, volume := range volumes {
 		if !slices.ContainsFunc(volume.Replicas, p.isInRack) {
 			continue
@@ -57,10 +57,12 @@ func (p *Pool) listCandidates() (usable []candidate, commitCount int) {
 		if status, found := state.GetVolumeStatus(volume.ID); found && status.State == metadata.Writable {
 			candidates = append(candidates, candidate{VolumeStatus: status})
 			sizeBytes += status.SizeBytes()
+			freeBytes += status.SizeLimitBytes - min(status.SizeLimitBytes, status.SizeBytes())
 			fileCount += uint64(countReportedFiles(&status))
 		}
 	}
 	p.demand.recordFiles(sizeBytes, fileCount)
+	p.demand.freeBytes = freeBytes
 	p.history, commitCount = p.history.update(time.Now(), candidates)
 	usable = candidates[:0]
 	for _, candidate := range candidates {

@@ -8,6 +8,11 @@ import (
 const (
 	// prefetchDuration of keys are held: many times the longest stall of the total order.
 	prefetchDuration = 3 * time.Second
+	// takeoverDuration of the whole cluster's keys are held too. A node gets the clients of
+	// one that fails just when that failure stalls the total order, and with it all grants.
+	takeoverDuration = 500 * time.Millisecond
+	// maxTakeoverShare of the writable volumes' free space keeps idle nodes from holding all keys of small volumes.
+	maxTakeoverShare = 0.05
 	minHeldCount     = 1024
 	maxHeldCount     = 1 << 24
 
@@ -37,7 +42,9 @@ type demand struct {
 	// alone would let an empty pool grow only by a small factor with each grant.
 	missedCount int
 	// fileSize is the mean size of the files in writable volumes.
-	fileSize   float64
+	fileSize float64
+	// freeBytes is the space that writable volumes have left.
+	freeBytes  uint64
 	batchCount int
 	batchTime  time.Time
 }
@@ -67,7 +74,9 @@ func (d *demand) recordFiles(sizeBytes, fileCount uint64) {
 
 // getTargetCount returns the number of keys to hold.
 func (d *demand) getTargetCount() int {
-	return min(maxHeldCount, max(minHeldCount, d.missedCount, int(d.keysPerSecond*prefetchDuration.Seconds())))
+	takeoverCount := min(d.commitsPerSecond*takeoverDuration.Seconds(), maxTakeoverShare*float64(d.freeBytes)/d.fileSize)
+	expectedCount := max(d.keysPerSecond*prefetchDuration.Seconds(), takeoverCount)
+	return min(maxHeldCount, max(minHeldCount, d.missedCount, int(expectedCount)))
 }
 
 // getActiveCount returns the number of volumes to rotate over.

@@ -1,6 +1,7 @@
 package keypool
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -40,6 +41,8 @@ type testCluster struct {
 	// Only the test's goroutine uses these.
 	assigned   map[uint64]bool
 	fileCounts map[uint32]uint32
+	// onlyPool, if set, gets all the assigns of runUploads.
+	onlyPool *Pool
 }
 
 func runWithCluster(t *testing.T, test func(c *testCluster)) {
@@ -138,7 +141,7 @@ func (c *testCluster) runUploads(filesPerSecond int, duration time.Duration) (fi
 	for range duration / time.Millisecond {
 		commit := new(metadata.CommitFiles)
 		for range filesPerSecond / 1000 {
-			runs := c.pools[random.IntN(testNodeCount)].Take(nil, 1, 1)
+			runs := cmp.Or(c.onlyPool, c.pools[random.IntN(testNodeCount)]).Take(nil, 1, 1)
 			if len(runs) == 0 {
 				missCount++
 				continue
@@ -167,6 +170,30 @@ func TestAssignsContinueWhileTheTotalOrderIsStalled(t *testing.T) {
 		c.update(func() { c.isStalled = true })
 		_, missCount = c.runUploads(40_000, 2*time.Second)
 		require.Zero(t, missCount, "during the stall")
+	})
+}
+
+func TestIdleNodeTakesOverAllAssignsWhileTheTotalOrderIsStalled(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.createVolumes(8, 30<<30)
+		c.update(func() { c.onlyPool = c.pools[0] })
+		c.runUploads(40_000, 3*time.Second)
+		c.update(func() { c.isStalled, c.onlyPool = true, c.pools[1] })
+		_, missCount := c.runUploads(40_000, 300*time.Millisecond)
+		require.Zero(t, missCount)
+	})
+}
+
+func TestIdleNodesLeaveTheKeysOfTinyVolumesToABusyOne(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		const filesPerVolume = 64
+		c.createVolumes(300, filesPerVolume*testFileSize)
+		c.update(func() { c.onlyPool = c.pools[0] })
+		for range 30 {
+			_, missCount := c.runUploads(10_000, 300*time.Millisecond)
+			require.Zero(t, missCount)
+			c.createVolumes(c.sendHeartbeats(), filesPerVolume*testFileSize)
+		}
 	})
 }
 
