@@ -116,3 +116,18 @@ Filtering the one pool would leave a rack with the keys of one or two volumes, a
 it. Each requested rack has a pool of its own instead, which is the same code over fewer volumes, and ends after an idle
 minute. Keeping a writable volume in every rack at all times was rejected: with one server in each rack, it removes the
 slack that varies copysets. The scheduler does so only for racks that have a pool.
+
+## An idle node had no keys for a failover
+
+The target followed a node's own assign rate, so an idle node held 1,024 keys: 25 ms of the peak. A Go client sends all its
+assigns to one node, and moves when that node fails or is slow, which is when grants stall. The outside check showed assigns
+of up to 814 ms on healthy nodes, and `assign_waits_total` grew. The virtual-time test had spread its assigns over all nodes,
+and so never saw it; with one busy node, 9,440 of 12,000 assigns found no key after the move.
+
+| Reserve on each node | Outcome in virtual time |
+|---|---|
+| 500 ms of the cluster's commit rate | No miss after the move. But idle nodes took all keys of 64-file volumes, and the busy one missed in 2 runs of 12. |
+| **That, up to 5% of the writable volumes' free space** | No miss in either test, in 32 runs. |
+
+The same work explained a test that failed in about one run of ten. The first pool to count a volume's keys as abandoned got a
+grant, and that grant reset the delay of the other four. The volume then got 776 to 2,956 of its files; it now gets 3,166 to 3,185.
