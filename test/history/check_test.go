@@ -179,19 +179,20 @@ func TestCountSharedKeysFindsIDsIssuedToTwoRecorders(t *testing.T) {
 }
 
 func TestMonitorSavesWhatItChecks(t *testing.T) {
+	const keyCount = 1000
 	recorder := NewRecorder()
 	path := filepath.Join(t.TempDir(), "history")
 	monitor, err := StartMonitor(recorder, path, t.Logf)
 	require.NoError(t, err)
 	node := recorder.IdentifyNode("127.0.0.1:9333")
-	for key := range uint64(chunkLength + 1) {
-		recorder.Record(Operation{Kind: Assign, Outcome: OK, Node: node, Volume: 1, Key: key % chunkLength, Count: 1}, "")
+	for key := range uint64(keyCount + 1) {
+		recorder.Record(Operation{Kind: Assign, Outcome: OK, Node: node, Volume: 1, Key: key % keyCount, Count: 1}, "")
 	}
 	recorder.Record(Operation{Kind: Upload, Outcome: Refused, Node: node}, "503 volume 17 is sealed")
 	recorder.BeginFault(Fault{Kind: "kill", Nodes: []NodeID{node}, End: Never})
 	expected, err := monitor.Finish()
 	require.NoError(t, err)
-	require.Equal(t, chunkLength+2, expected.OperationCount)
+	require.Equal(t, keyCount+2, expected.OperationCount)
 	require.Equal(t, []ViolationKind{DuplicateFileID}, expected.ListViolations())
 
 	checker := NewChecker()

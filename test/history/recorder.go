@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strings"
@@ -9,32 +10,33 @@ import (
 	"time"
 )
 
-// chunkLength bounds the copying that one Record call does under the lock.
-const chunkLength = 1 << 12
+// shardCount keeps the clients from queueing for one mutex at peak rate.
+const shardCount = 64
 
 // Recorder collects a history from concurrent clients.
 type Recorder struct {
 	startTime time.Time
+	shards    [shardCount]shard
+	// nodeIDs maps an address to its NodeID, and detailIndexes a detail to its
+	// index. They are read without the mutex.
+	nodeIDs, detailIndexes sync.Map
 
-	mutex       sync.Mutex
-	chunks      [][]Operation
-	faults      []Fault
-	nodeNames   []string
-	nodeIDs     map[string]NodeID
-	details     []string
-	detailIndex map[string]uint16
+	mutex     sync.Mutex
+	faults    []Fault
+	nodeNames []string
+	details   []string
+}
+
+type shard struct {
+	mutex      sync.Mutex
+	operations []Operation
 }
 
 // NewRecorder starts an empty history at time 0.
 func NewRecorder() *Recorder {
-	return &Recorder{
-		startTime:   time.Now(),
-		chunks:      [][]Operation{nil},
-		nodeNames:   []string{GoClient: "go-client"},
-		nodeIDs:     map[string]NodeID{},
-		details:     []string{""},
-		detailIndex: map[string]uint16{"": 0},
-	}
+	r := &Recorder{startTime: time.Now(), nodeNames: []string{GoClient: "go-client"}, details: []string{""}}
+	r.detailIndexes.Store("", uint16(0))
+	return r
 }
 
 // Now returns the current time on the history's clock.
@@ -42,15 +44,25 @@ func (r *Recorder) Now() time.Duration { return time.Since(r.startTime) }
 
 // IdentifyNode returns the NodeID of an HTTP address.
 func (r *Recorder) IdentifyNode(address string) NodeID {
+	return NodeID(r.internName(&r.nodeIDs, &r.nodeNames, address))
+}
+
+// internName returns the index of name in names, adding it if it is new. It
+// returns 0 if names is full.
+func (r *Recorder) internName(indexes *sync.Map, names *[]string, name string) uint16 {
+	if index, known := indexes.Load(name); known {
+		return index.(uint16)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	id, known := r.nodeIDs[address]
-	if !known {
-		id = NodeID(len(r.nodeNames))
-		r.nodeIDs[address] = id
-		r.nodeNames = append(r.nodeNames, address)
+	if len(*names) > math.MaxUint16 {
+		return 0
 	}
-	return id
+	index, known := indexes.LoadOrStore(name, uint16(len(*names)))
+	if !known {
+		*names = append(*names, name)
+	}
+	return index.(uint16)
 }
 
 // NameNode sets the name that reports use for the node at address.
@@ -64,28 +76,18 @@ func (r *Recorder) NameNode(address, name string) {
 // variablePattern matches the times, ids, addresses and sizes in an error message.
 var variablePattern = regexp.MustCompile(`\d{4}-\d\d-\d\dT\S+Z|\b\d+,[0-9a-f_]+|\b[0-9a-f]*\d[0-9a-f.:]*\b`)
 
-// Record adds an operation that ends now. detail describes an error, and is
+// Record adds an operation. The caller sets End as soon as it has the answer, so
+// that recording adds nothing to a delay. detail describes an error, and is
 // stored without the numbers that follow its first word.
 func (r *Recorder) Record(operation Operation, detail string) {
-	operation.End = r.Now()
 	if status, message, found := strings.Cut(detail, " "); found {
 		detail = status + " " + variablePattern.ReplaceAllString(message, "N")
 	}
-
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	index, known := r.detailIndex[detail]
-	if !known && len(r.details) <= math.MaxUint16 {
-		index = uint16(len(r.details))
-		r.detailIndex[detail] = index
-		r.details = append(r.details, detail)
-	}
-	operation.Detail = index
-	if len(r.chunks[len(r.chunks)-1]) == chunkLength {
-		r.chunks = append(r.chunks, make([]Operation, 0, chunkLength))
-	}
-	last := &r.chunks[len(r.chunks)-1]
-	*last = append(*last, operation)
+	operation.Detail = r.internName(&r.detailIndexes, &r.details, detail)
+	shard := &r.shards[rand.IntN(shardCount)]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.operations = append(shard.operations, operation)
 }
 
 // BeginFault adds a fault, and returns the index for UpdateFault.
@@ -105,17 +107,19 @@ func (r *Recorder) UpdateFault(index int, fault Fault) {
 
 // takeSegment removes and returns the operations recorded so far.
 func (r *Recorder) takeSegment() *Segment {
-	r.mutex.Lock()
-	segment := &Segment{
-		StartTime: r.startTime,
-		EndTime:   r.Now(),
-		Faults:    slices.Clone(r.faults),
-		NodeNames: slices.Clone(r.nodeNames),
-		Details:   slices.Clone(r.details),
+	segment := &Segment{StartTime: r.startTime, EndTime: r.Now()}
+	var parts [shardCount][]Operation
+	for i := range r.shards {
+		shard := &r.shards[i]
+		shard.mutex.Lock()
+		parts[i], shard.operations = shard.operations, nil
+		shard.mutex.Unlock()
 	}
-	chunks := r.chunks
-	r.chunks = [][]Operation{nil}
-	r.mutex.Unlock()
-	segment.Operations = slices.Concat(chunks...)
+	segment.Operations = slices.Concat(parts[:]...)
+
+	// The names are copied last, so that they cover those operations.
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	segment.Faults, segment.NodeNames, segment.Details = slices.Clone(r.faults), slices.Clone(r.nodeNames), slices.Clone(r.details)
 	return segment
 }

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -27,12 +28,14 @@ func newGoClientDriver(config Config, recorder *history.Recorder) (*goClientDriv
 
 func (d *goClientDriver) close() error { return d.client.Close() }
 
-// recordCall records call, which completes the operation from its result.
+// recordCall records call, which completes the operation from its result and
+// may set its End.
 func (d *goClientDriver) recordCall(operation history.Operation, call func(context.Context, *history.Operation) error) history.Outcome {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	operation.Start = d.recorder.Now()
 	err := call(ctx, &operation)
+	operation.End = cmp.Or(operation.End, d.recorder.Now())
 	var detail string
 	if operation.Outcome = classifyError(err); !operation.Outcome.IsDefinite() {
 		detail = "client " + err.Error()
@@ -63,6 +66,7 @@ func (d *goClientDriver) upload(c content) (f *file) {
 		if err != nil {
 			return err
 		}
+		operation.End = d.recorder.Now()
 		f, err = recordImplicitAssign(d.recorder, operation, info.ID, c)
 		return err
 	})

@@ -101,6 +101,7 @@ func (d *httpDriver) sendOnce(address string, e exchange) (outcome history.Outco
 	operation := e.operation
 	operation.Node, operation.Start = d.recorder.IdentifyNode(address), d.recorder.Now()
 	response, body, err := d.roundTrip(address, e) //nolint:bodyclose // roundTrip has closed it
+	operation.End = d.recorder.Now()
 	if err != nil {
 		d.recorder.Record(operation, "error "+err.Error())
 		return history.Failed, nil
@@ -286,7 +287,7 @@ func (d *httpDriver) submit(address string, c content) (f *file) {
 	return f
 }
 
-// recordImplicitAssign completes an upload that chose its own file id.
+// recordImplicitAssign completes a finished upload that chose its own file id.
 func recordImplicitAssign(recorder *history.Recorder, upload *history.Operation, id string, c content) (*file, error) {
 	f, err := parseFile(id)
 	if err != nil {
@@ -294,7 +295,7 @@ func recordImplicitAssign(recorder *history.Recorder, upload *history.Operation,
 	}
 	f.content, upload.Volume, upload.Key = c, f.volume, f.key
 	assign := f.newOperation(history.Assign)
-	assign.Start, assign.Node, assign.Outcome, assign.Count = upload.Start, upload.Node, history.OK, 1
+	assign.Start, assign.End, assign.Node, assign.Outcome, assign.Count = upload.Start, upload.End, upload.Node, history.OK, 1
 	recorder.Record(assign, "implicit")
 	return f, nil
 }

@@ -63,6 +63,7 @@ func (s *scenario) moveReplica(ctx context.Context, f *file) {
 	if output, err := s.runAdminCommand(ctx, "move", "--immediate", strconv.Itoa(int(f.volume)), source, destination); err != nil {
 		operation.Outcome, detail = history.Failed, "admin "+err.Error()+": "+string(output)
 	}
+	operation.End = s.Recorder.Now()
 	s.Recorder.Record(operation, detail)
 	sendToEach(s.config.MetadataAddresses, func(address string) history.Outcome {
 		outcome, _ := s.http.lookUp(address, f, history.LookupVolume)
