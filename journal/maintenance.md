@@ -42,4 +42,20 @@ on an idle machine with 32 cores:
 | 3 | 87 MB/s | 8.05 | 11.80 | 47% |
 
 The median is within the limit of 50%, but one run of three is over it. The rate and the batch size changed together, so the gain
-of each is unknown. The next suspect is the removal of old segments, since the test file system is mounted with `discard`.
+of each is unknown.
+
+## The removal of old segments
+
+Those 3 s ended before most compactions did. Over 10 s, which includes the removal of old segments, the same code raised p99 by
+173%. The first guess was its 50 syncs a second on each server. A move needs no sync of its own, because its source stays until
+the final checkpoint, so moves now only start writeback. That was not the cause. The file system is mounted with `discard`, and
+unlinking a segment of 64 MiB stalls every sync on the device. On an idle machine with 32 cores:
+
+| Variant | p99 before, ms | p99 during, ms | Increase |
+|---|---|---|---|
+| A sync for each batch, unlink at once | 5.19 | 14.14 | 173% |
+| One sync, unlink at once | 6.86, 5.38 | 10.49, 13.32 | 53, 147% |
+| One sync, truncate 4 MiB every 16 ms | 5.41, 5.73, 5.66 | 6.28, 6.79, 7.83 | 16, 19, 38% |
+
+The product unlinks first and then truncates the open file, 1 MiB every 4 ms and one file at a time for each disk. No lock is held
+meanwhile, a crash needs no cleanup, and erased replicas take the same path. A file with another hard link is not truncated.
