@@ -52,7 +52,7 @@ an assertion. The median product file has 115 lines, and the largest 332.
 | The controller's queue has its own bitset. | It is six lines. |
 | `controller/admin.go` holds every admin operation. | It has about 300 lines. |
 | `vfs.Memory` is in a product package. | The tests of several packages use it, and the linker drops it. |
-| On separate machines, 2 of about 1,600 submits at healthy nodes took 1.6 and 1.9 s, while two metadata nodes and a volume server sent 300 to 400 ms late. | The cause is unknown. A submit is an assign and an upload, each with its own timeout. Five local rounds of that fault at 15,000 uploads/s gave no step over 300 ms. |
+| On separate machines, 2 of about 1,600 submits at healthy nodes took 1.6 and 1.9 s, while two metadata nodes and a volume server sent 300 to 400 ms late. | The cause is unknown. A submit is an assign and an upload, each with its own timeout. Five local rounds of that fault at 15,000 uploads/s gave no step over 300 ms at a healthy node. |
 | The Go client's limiter compares latency with the lowest that it ever saw. On a starved machine with a base latency of 60 to 100 ms, its uploads took up to 2.5 s while HTTP uploads took about 90 ms. | The queue in the client is the likely cause, and is the intended response to overload. |
 | `get -` does not sync new files, and two lines with one path overwrite each other. | It behaves as `cp` does. |
 
@@ -67,3 +67,6 @@ an assertion. The median product file has 115 lines, and the largest 332.
 - **The streaming history checker** replaced one that held the whole history. Both ran on 400,000 random histories, of which
   205,095 had a safety violation. The new one was stricter on 77 and missed 2, because it forgot a file before its delete was
   acknowledged. That is fixed.
+- **The recorder** now reads an operation's end when its answer arrives. Intervals only shrink, so the check is as strict. The
+  bound of half a second on the bulk load in progress leaves the check of answers alone, but lightens that of delays: the wait
+  for a slot is not timed, and shows only as a lower rate.
