@@ -1,15 +1,17 @@
 # Metadata at 4 billion files
 
-The current figures are in [docs/capacity.md](../docs/capacity.md). This is how they came about, and what is still missed.
+The current figures are in [docs/capacity.md](../docs/capacity.md). This is how they came about. The volume servers
+are simulated throughout. Every figure is a single run unless it says otherwise. "Shared" means 18 cores of a busy machine, with
+the data on tmpfs; the other runs had 32 idle cores and a disk.
 
 ## Loading
 
 Uploading 4 billion files at 40,000/s takes 28 hours. The loader runs five real logs and proposes full bitmap words, in under
 a minute. It leaves out the conflict keys of its billion deletes, which would have been 8 GB in each log.
 
-## Storms
+## The first storms
 
-Single runs on a quiet machine, before and after one set of changes. The changes were not measured one by one.
+Before and after one set of changes. The changes were not measured one by one.
 
 | Storm | Before | After |
 |---|---|---|
@@ -26,21 +28,93 @@ Single runs on a quiet machine, before and after one set of changes. The changes
 After a restart, 600 servers read 120,000 bitmaps a second. A tenth of that rate lowered the assign p99 of the following
 seconds from about 50 ms to about 20, but makes the check of a restarted disk ten times as long. The rate stayed.
 
-## Misses
+## Full reports
 
-**Full reports take 17 s, and the goal was 10.** The budget allows 245,000 statuses a second on three nodes, or under 4 s for
-all. The likely cause: the simulated servers all return at the same instant and keep that phase, so only one 50 ms batch in
-six has heartbeats. Nine pages on each of three nodes every 300 ms make 1,800 pages last 20 s. Real servers keep their own
-phases through a partition. A random delay after a deferred report should close the gap, and was not tried.
+They took 17 s against a goal of 10, with an assign p99 of 17 to 23 ms against twice the steady 8.
 
-**Assign p99 during full reports is 17 to 23 ms**, and the goal was twice the steady 8 ms. A status costs about 0.7 µs of
-cache misses on the goroutine that also answers read rounds, and three nodes propose 4,096 each at the same instant.
+**Duration.** The budget of 4,096 statuses per 50 ms allowed all reports in under 4 s, so it was not too small. The servers
+returned at one instant and kept that phase, and five of six batches were empty. Spreading the phases in the test would have
+hidden a weakness that real servers have after a common restart. A server whose statuses are deferred now draws its next
+interval from 150 to 450 ms, with code that the simulated servers share.
 
-**A stall of a few seconds** appeared in the 60 s run and in the headroom run, and a 63 ms commit p99 in an earlier run
-just after every record had been rewritten. Runs of 15 s had hidden it. Five nodes that merge 1 GB on one disk explain slow
-commits. They do not explain why assigns, which sync nothing, were as slow in the 60 s run; the load generator shares its
-process with the simulated servers, and may have fallen behind. The next step is a run with a disk for each node, a
-generator of its own, and the times of the merges in the output.
+**Latency.** Three nodes proposed 4,096 statuses at the same instant, and every node applied them on the goroutine that answers
+read rounds. A node now keeps the backlog for up to 70 ms, and commits one page of 512 every 8 ms. The budget went down by a
+fifth, and is used.
+
+That fixed the duration but left the p99 at the limit. The guess was the collector, which marks for 45 ms every 5 to 10 s, or
+100 ms on shared cores. An execution trace showed otherwise: the log's goroutine spent 19 ms of 8 s in mark assists, and
+ran for 2 to 15 ms at a stretch throughout. In a profile it was busy for 6.1 s of 7:
+
+| Work | Seconds | Change | Seconds after |
+|---|---|---|---|
+| Joining statuses | 1.41 | Load 64 entries, then their replicas, before locking any, so that the cache misses overlap | 0.56 |
+| Filtering retired replicas | 0.70 | Done before the proposal, and repeated only if a replica was retired since | Off the goroutine |
+| Copying snapshot chunks | 0.68 | On another goroutine. Both returning nodes had also chosen the same peer | Off the goroutine |
+| Queueing volumes for the controller | 0.46 | A bitset for a map | Under 0.22 |
+| All | 6.14 | | 3.68 |
+
+The first change alone took `BenchmarkFullReport` from 787 / 802 / 1,021 ns per status to 431 / 451 / 494.
+
+| Code | All current, s | Assign p99 in the first 10 s ÷ steady p99, ms | The same, shared |
+|---|---|---|---|
+| Before | 16.6 to 17.5 | 17 to 23 ÷ 8.0, over the whole storm | |
+| Random phase, pages, paced snapshots | 8.4, 7.8 | 10.5, 11.1 ÷ 5.5 | 21.4 ÷ 7.4; 17.0 ÷ 7.6 |
+| With the table above, and no scan in the capture | 7.8 to 8.3, ten storms | 6.9 to 9.2 ÷ 5.2 | 13.1 ÷ 6.7 |
+
+The random phase and the pages were not measured apart. Not built: halving the page after a deferral, which would save the
+decoding of the four in five pages that are deferred; and bitmaps outside the Go heap, which would remove only a third of the
+objects to mark.
+
+## The stall during snapshots
+
+Two runs had stalled for three to four seconds, with a commit p99.9 of up to 429 ms. There were three suspects, and all were
+removed together.
+
+- **A delete rewrote 3.6 KB of bitmaps.** 2,000 deletes/s on random volumes made 7 MB/s of layers, so a merge of the whole
+  1.1 GB was due every few minutes. A volume's last 63 tombstones now have their own record. By arithmetic that is about 140
+  bytes per delete. A longer interval between snapshots would not have helped, since the deletes hit different volumes.
+- **Merges ran at full speed** on all nodes at once. A job now sleeps in proportion to its work. A fixed rate was rejected,
+  because it is wrong for either a slow or a fast disk. A paced merge takes tens of seconds, so it had to run beside later
+  snapshots, or the log would have grown meanwhile. Pacing stops when a job falls behind.
+- **Removing a large file blocks syncs.** Alone, unlinking five files of 500 MiB on ext4 with `discard` delayed another file's
+  `fdatasync` by 96 ms in both of two runs. Truncating them in steps of 4 MiB gave 7 and 16 ms, against 9 and 13 ms without a
+  removal.
+
+A forced rewrite and merge of everything now gives a commit p99.9 of 9.1 ms against a steady 8.5. The first version of that
+test changed each volume once, which left the new layers just smaller than the oldest and skipped the merge that it was meant
+to measure. It now requires the merge. The old code was not run with it, and why assigns stalled too in one old run is unknown.
+
+The slower merge broke `TestDownloadResumesAfterRestart`: a merge that ended during a download changed the manifest, and a
+restarted receiver began again. The sender now repeats a manifest for as long as its index is current.
+
+**Unexplained.** In two of four runs with a disk, commit p99.9 in the third measured second was 58 and 28 ms, while assigns were
+unaffected. The first was blamed on the truncation of a file that an interrupted merge had left, which is now freed in steps.
+The second came after that change. Both came about 10 s after five nodes had started on freshly written directories.
+
+## Scans
+
+An audit of everything that runs on the log's goroutine or under a lock that requests take found three costs that grew with the
+state.
+
+- **The change feed was quadratic in the unapplied deletes.** A node that catches up learns slots lane by lane and applies
+  ordered commands last. Each tombstone shifted a sorted slice, and each volume change scanned all of them. The fault check
+  found a restarted node that never became ready at 16,000 deletes/s. With trees, `TestCatchUpTakesLinearTime` (400,000
+  deletes) went from 217 s to 1.6 s.
+- **The capture of a snapshot visited every changed volume**, which after a full report is all of them. The list of changed
+  volumes now is the capture, and is kept up to date as commands are applied.
+- **A registration compared all servers.** 6,000 at once stalled the log for up to 3.9 s. Servers are now indexed by disk and
+  address. The 6,000 were not run again.
+
+What remains: a status call and `/metrics` visit the servers and the volumes with a job; the key pool and the controller visit
+the writable volumes, on their own goroutines; the controller's sweep visits 256 volumes per round, or 4,096 after a restore; a
+registration visits that server's volumes; and installing a snapshot sorts each server's volume ids, on a node that is not serving.
+
+## Saturation
+
+The first closed loops stopped at 9,600 callers with the nodes at two cores, and showed no limit. The CPU time of a process
+cannot show one saturated goroutine, so the log now exports its busy time. At 285,000 uploads/s (shared), applying commits was
+half of that time, and most of that was decoding, with an allocation for each of a command's five arrays. Merging the commit
+calls of a batch into one command should raise the limit, and was not tried: it is already 12 times the peak load.
 
 ## Sparse keys
 

@@ -45,7 +45,8 @@ shares every unchanged bitmap with the old one, copy on write. With the collecto
 any installation. At 50% they stood at 2.4 GiB, and peaked at 3.4 GiB through three storms.
 
 **Overlapping cache misses** in the apply loop of a full report, by reading all entries before locking any, gave 555 to
-639 ns per status against 641 to 773. That did not justify three loops, and was dropped.
+639 ns per status against 641 to 773. That did not justify three loops, and was dropped. A second attempt halved the
+cost and was kept; see [full-size-metadata.md](full-size-metadata.md#full-reports).
 
 ## How it is checked
 
