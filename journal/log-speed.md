@@ -7,6 +7,21 @@ dies. `benchmarks/log` runs five processes of each on one quiet machine (32 core
 client: a call for each put of 128 bytes, over 100,000 keys, in a closed loop. Each ordered put checks the version that it
 replaced, and all keys are read back. Runs lasted 1 to 6 s. Every run is listed.
 
+## Final figures
+
+Commit `218c14e`, three runs on the quiet machine. The throughput runs lasted 20 s, and the others 3 s. The host was busy in the first.
+
+| | The log | etcd 3.4.16 |
+|---|---|---|
+| Ordered commands a second (24,576 and 2,048 outstanding) | 860,475; 969,211; 1,056,040 | 40,021; 45,039; 45,722 |
+| p99 at that rate, ms | 76.1; 67.3; 61.6 | 91.8; 81.0; 79.1 |
+| One ordered command, p50, ms | 1.16; 1.12; 1.10 | 1.54; 1.40; 1.39 |
+| Its p99, ms | 1.61; 1.58; 1.52 | 2.40; 2.29; 2.15 |
+| One commutative command, p50, ms | 1.14; 1.06; 1.05 | |
+| Gap when a node (etcd: the leader) is killed, ms | 41.8; 42.3; 41.9 | 1,501; 1,197; 995 |
+
+All three goals are met. The sections below say how.
+
 ## Roofline
 
 A put is about 146 bytes in each of five logs, so a million a second is 730 MB/s on the shared disk, before snapshots. In a
