@@ -59,3 +59,21 @@ unlinking a segment of 64 MiB stalls every sync on the device. On an idle machin
 
 The product unlinks first and then truncates the open file, 1 MiB every 4 ms and one file at a time for each disk. No lock is held
 meanwhile, a crash needs no cleanup, and erased replicas take the same path. A file with another hard link is not truncated.
+
+## Final figures
+
+Commit 574b9e0, three runs on an idle machine with 32 cores. The scrub now starts with a cold page cache, which is a harder case
+than the one above.
+
+| Work | Its rate, all servers | p99 before, ms | p99 during, ms | Increase |
+|---|---|---|---|---|
+| Compaction, 10 s | 86 to 106 MB/s | 9.25, 5.47, 5.60 | 9.32, 6.15, 6.74 | 1, 12, 20% |
+| Repair, 3 s | 60 to 62 MB/s | 5.63, 5.27, 5.40 | 6.44, 6.08, 5.74 | 14, 15, 6% |
+| Scrub, 3 s | 71 to 89 MB/s | 5.78, 5.40, 5.28 | 6.90, 10.34, 6.34 | 19, 91, 20% |
+
+One scrub run is over the limit, and its cause is not known. The suspect is the kernel's readahead, which turns the paced reads of
+twelve servers into bursts on one device. Reading without it is the next thing to try.
+
+An earlier set of runs is unusable, because the virtual machine waited 10 to 38 s for its host's CPUs in each, against 0.2 s
+above. Its p99 before and during the work was 14/9, 27/56 and 21/39 ms for compaction, 19/32, 5/6 and 21/18 for repair, and
+19/43, 58/8 and 6/17 for the scrub.
