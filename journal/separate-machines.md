@@ -11,7 +11,8 @@ one core of a loaded host, and processor speeds differ between hosts. TLS and to
 | Volume | 20 | 4 | 30 servers, `--disk-size 2GiB --threads 2` |
 | Load | 3 | 8 | one `smalti bench` |
 
-Unless a section says otherwise, the figures are from commit 32a7937.
+Unless a section says otherwise, the figures are from commit 32a7937. The current ones are in
+[docs/capacity.md](../docs/capacity.md#separate-machines).
 
 ## Five minutes with faults
 
@@ -76,6 +77,11 @@ At that depth the loop is partly bound by latency, which makes scaling easy, so 
 host. Three hosts then gave 83,000 uploads/s. Twelve gave 200,800 (60%) with the first fix alone and 314,600 (95%) with
 both: the deeper the queue, the more of it an even spread puts on the slowest host.
 
+That 95% did not repeat. At 32daac8, on other hosts, the deep loop gave 63 to 85% at 6 hosts and 78 to 88% at 12, while the
+loop with 1,024 in flight gave 94 to 99%. In the bad runs the median was 40 to 47 ms and the p99 over 500 ms, so a minority
+of the uploads held most of the queue. Candidates are a backlog that outlives its samples' 500 ms, hedged uploads, and the
+changes to the key pool and the client's limiter since the earlier run. None was checked.
+
 ## What limits the metadata tier
 
 No load that these hosts could generate saturated it. More than tripling the uploads added about a third to a node's CPU,
@@ -131,6 +137,7 @@ Three runs collapsed instead:
 - **49,152 callers at once on a new cluster** got 12 ids/s. See [key-prefetch.md](key-prefetch.md#an-empty-pool-under-a-large-step).
 - **6,000 servers that registered at once** had not finished after 18 s. A registration scanned all servers on the log's
   goroutine, which stalled for up to 3.9 s, and the callers hedged and retried. Spread over 8 s, they all succeeded.
+  The scan has since been replaced by an index, but the simultaneous start was not repeated.
 - **16,384 new HTTPS connections at once**, from a client that drops a connection after 500 ms, got 153 assigns/s. The nodes
   spent 62% of their CPU on handshakes, and calls on established connections took 670 ms. Not fixed. With 2,048 and 4,096
   connections, HTTPS assigns reached 44,000 and 53,000/s, limited by one host at 86 to 88% that this client favoured.
