@@ -61,3 +61,19 @@ The host was busy during the third run on the right. The closed-loop figures of 
 baseline's for 4 KiB uploads through the Go client, 1.6 over HTTP, 1.9 and 3.6 for 4 KiB reads, and 7.4 and 1.5 for
 assigns. Those were not alternating runs, and the later ones have 2 times as many requests in flight (the Go client's
 assigns: the same), so part of that gain is the load, not the code.
+
+### At `32daac8`
+
+Alternating with the baseline on an idle machine, each with its own load generator, and the same number of requests in flight.
+
+| | Baseline | `32daac8` |
+|---|---|---|
+| Mixed peak for 20 s, upload p50, ms | 997 / 14.0 / 14.5 | 9.6 / 6.5 / 6.9 |
+| Mixed peak, upload p99, ms | 1,533 / 63 / 64 | 28 / 19 / 18 |
+| Mixed peak, upload p99.9, ms | 1,872 / 91 / 89 | 44 / 28 / 30 |
+| Server CPU for an upload and a read, µs | 341 / 504 / 505 | 417 / 429 / 422 |
+| Upload 4 KiB for 4 s, Go client | 90,758 / 106,103 / 98,607 | 129,778 / 133,592 / 126,514 |
+| Upload 4 KiB for 4 s, HTTP | 50,881 / 64,994 / 64,505 | 73,628 / 83,193 / 83,307 |
+
+The host took 9 cores during the baseline's first run, and 1 during the other's. Part of the gain in the tail is the generator's
+([roofline.md](roofline.md)). At equal load, the closed-loop gain is 1.3 times, less than the comparison above suggests.
