@@ -90,7 +90,7 @@ func (s ReplicaSet) contains(node NodeID) bool { return node != 0 && slices.Cont
 type Operation struct {
 	Start, End time.Duration
 	// Key is the part of the file id that is unique within Volume. It leaves
-	// out the signature, which would hide a repeated key.
+	// out the signature and the size of the batch, which would hide a repeated key.
 	Key uint64
 	// Content is a digest of the bytes uploaded or read; 0 if none were seen.
 	Content uint64

@@ -171,7 +171,7 @@ type printCommand struct {
 	From    time.Duration `help:"Start of the period, from the start of the history."`
 	To      time.Duration `default:"1000h" help:"End of the period."`
 	Volume  uint32        `help:"Print only the operations on this volume."`
-	Key     uint64        `help:"Print only the operations on this key, such as 0x2a01."`
+	Key     uint64        `help:"Print only the operations on this key, the first six hex digits of an id, as in 0x2a."`
 }
 
 // Run prints the period's faults and operations.

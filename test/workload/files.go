@@ -24,26 +24,27 @@ type file struct {
 	rival content
 }
 
-const keyDigitCount, signatureDigitCount = 8, 16
+const keyDigitCount, countDigitCount, signatureDigitCount = 6, 2, 16
 
-// parseFile parses "<volume>,<key><signature>[_<offset in a batch>]".
+// parseFile parses "<volume>,<key><count><signature>[_<offset in a batch>]". The
+// count of the batch is no part of the key: it would hide overlapping batches.
 func parseFile(id string) (*file, error) {
 	volumeText, rest, _ := strings.Cut(id, ",")
 	digits, offsetText, hasOffset := strings.Cut(rest, "_")
-	if len(digits) != keyDigitCount+signatureDigitCount || strings.HasPrefix(id, "0") || strings.ContainsAny(digits, "ABCDEF") {
+	if len(digits) != keyDigitCount+countDigitCount+signatureDigitCount || strings.HasPrefix(id, "0") || strings.ContainsAny(digits, "ABCDEF") {
 		return nil, fmt.Errorf("malformed file id %q", id)
 	}
 	if !hasOffset {
 		offsetText = "0"
 	}
 	volume, volumeErr := strconv.ParseUint(volumeText, 10, 32)
-	key, keyErr := strconv.ParseUint(digits[:keyDigitCount], 16, 32)
-	_, signatureErr := strconv.ParseUint(digits[keyDigitCount:], 16, 64)
+	keyAndCount, keyErr := strconv.ParseUint(digits[:keyDigitCount+countDigitCount], 16, 32)
+	_, signatureErr := strconv.ParseUint(digits[keyDigitCount+countDigitCount:], 16, 64)
 	offset, offsetErr := strconv.ParseUint(offsetText, 10, 8)
 	if err := errors.Join(volumeErr, keyErr, signatureErr, offsetErr); err != nil {
 		return nil, fmt.Errorf("malformed file id %q: %w", id, err)
 	}
-	return &file{id: id, volume: uint32(volume), key: key + offset}, nil
+	return &file{id: id, volume: uint32(volume), key: keyAndCount>>(4*countDigitCount) + offset}, nil
 }
 
 // byteRange is a part of a file; the zero value is the whole file.

@@ -28,7 +28,7 @@ func TestIdentifyContentOfARange(t *testing.T) {
 }
 
 func TestParseFileAddsTheBatchOffsetToTheKey(t *testing.T) {
-	f, err := parseFile("7,000001ff0123456789abcdef_2")
+	f, err := parseFile("7,0001ff030123456789abcdef_2")
 	require.NoError(t, err)
-	require.Equal(t, &file{id: "7,000001ff0123456789abcdef_2", volume: 7, key: 0x201}, f)
+	require.Equal(t, &file{id: "7,0001ff030123456789abcdef_2", volume: 7, key: 0x201}, f)
 }
