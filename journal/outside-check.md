@@ -38,10 +38,48 @@ The files cannot stay: at 4,096 files a second, the repair of one lost disk woul
 200,000 are live and that repair takes a minute. Reading each file just before its delete verifies all of them.
 
 One Go client was the first attempt. On 18 busy cores it queued its uploads for a second while HTTP uploads took 25 ms, so the
-load now uses four. That was taken for overload of the machine, but part of it was bug 12 below.
+load now uses four. That was taken for overload of the machine; see bug 12 below.
 
 The number of scenarios in progress was first bounded at one second of load. After an outage, new uploads then wait behind
-that backlog for a second on any machine without spare cores, so the bound became half a second, before the first run at full rate.
+that backlog for a second on any machine without spare cores, so the bound became half a second, before the first run at full
+rate. That makes the backlog after a stall smaller, and the loss shows only as a lower rate, which is why the report gives the
+tenth percentile.
+
+### The runs
+
+| Commit | Where | Length | Operations | Wrong | Late |
+|---|---|---|---|---|---|
+| `2967e01` | 32 cores | 2.6 minutes | 28 million | 0 | 50,000 uploads, up to 1.8 s: bug 12 |
+| `69fb926`, before a rebase | Separate machines | 5 minutes | 59 million | 0 | Two of `/submit`, up to 1.9 s: bug 13. Once, one volume server answered nothing for 1.0 s; the cause is unknown. |
+| `98e04d8` | Separate machines | 3 minutes | 32 million | 0 | 620 uploads, up to 2.0 s: bug 13 |
+| `418eb4c` | 32 cores | Stopped after 9 minutes | 87 million | 0 | 34,000 operations, up to 2.2 s |
+| `418eb4c` | Separate machines | Stopped after 9 minutes | 101 million | 0 | 0 |
+| `7f2e995` | 32 cores | 60 minutes | 616 million | 0 | 36,880 uploads, up to 2.3 s |
+| `7f2e995` | Separate machines | 20.5 minutes | 227 million | 0 | 0 |
+
+The runs of `418eb4c` were stopped for a change to the key pool, made because assigns seemed to wait. Then the late kinds of
+operation turned out to be exactly those that took the recorder's one mutex before their end was read: assigns, lookups and the
+Go client's uploads. Its reads in the same seconds took at most 360 ms. The end is now read first, and the recorder has 64 shards.
+Both changes went in together, so neither has a measured gain, and that mutex may also have inflated every earlier row.
+
+The full hour still failed. The machine never showed less than about 17% idle, with 50 to 90 runnable threads, so that is its
+ceiling. The table gives mean and longest latency in ms, for one second each.
+
+| Second | Fault | CPU taken by the host | HTTP upload | Go read | Go upload |
+|---|---|---|---|---|---|
+| 1,600 | None | 4 to 5% | 21, 437 | 15, 95 | 25, 112 |
+| 1,614 | Slow disks of two metadata nodes and a volume server | 12% | 57, 835 | 40, 233 | 534, 2,275 |
+| 2,108 | Repair of an emptied disk | 0 | 36, 123 | 56, 353 | 131, 1,030 |
+| 3,140 | Repair of a corrupt disk | 5 to 6% | 39, 124 | 49, 221 | 497, 1,450 |
+
+The cluster answered in time, and the Go client's uploads waited, probably in its concurrency limiter, once the machine saved
+fewer than were offered. Smaller episodes near 3,470, 3,486 and 3,541 s and in the last minute were not examined. It is open whether the
+limiter should admit more, and whether second 1,614 has a second cause. The run was not repeated.
+
+During that hour the checker grew to 30 GB and more, because no two keys shared a word of its bitmaps. The last byte before an id's
+signature is the size of its batch, as all 136 million assigns confirmed, and the check had always read it as part of the key. So
+it could miss two batches that overlap. With the key corrected, the hour's assigns were checked again and had no overlap. The
+histories from the separate machines were gone by then.
 
 ## Injecting faults
 
@@ -84,15 +122,15 @@ None lost a saved file, returned a deleted one or repeated an id.
 | 8 | A read through the Go client took 2 s. | A paused server, after the volume had moved | The paused server was the last of the cached locations. The client now refreshes them without waiting for it. |
 | 9 | `Upload` returned `ErrSealed`. | An outage as long as the retry timeout | It returned the last attempt's error, and now returns `ErrUnavailable`. |
 | 10 | A volume server did not start. | One inverted byte in `disk.json` | The disk's identity had a single copy, and now has two. |
+| 11 | A metadata node never became ready. | A restart under 16,000 deletes/s | Catching up took time quadratic in the number of deletes: 217 s for 400,000, now 1.6 s. |
+| 12 | Uploads through the Go client took up to 1.8 s, and HTTP uploads 40 ms. | 40,000 uploads/s on a saturated machine | The client now lowers its concurrency limit only when most calls are slow. The symptom still occurs; see above. |
+| 13 | Uploads took up to 2 s, 5 s after the fault began. | Two metadata nodes and a volume server that send 150 to 400 ms late | The healthy nodes stalled for 0.4 s, and then shed uploads as overload. A slow node no longer floods its peers with fetches, and one stall sheds nothing. It did not recur in four such faults; which change cured it is unknown. |
 
-Two misses stay. A volume server's deadline of 950 ms leaves 50 ms for scheduling. On machines at about 85% CPU, 9 of 271,000
-refusals in eight runs took 1.002 to 1.082 s. The limit of the check was left at one second. The deadline of an
-upload was then cut by 75 ms. In the only run since, of 40 s, the longest refusal still took 962 ms, so some request keeps the old margin.
+Two early misses are closed. A volume server's deadline of 950 ms left 50 ms for scheduling, and 9 of 271,000 refusals took 1.002 to
+1.082 s. Every deadline now derives from one budget of 700 ms, and the longest of 91,645 refusals in the hour took 947 ms.
 
-After 80% of the data was deleted, the disks held 5.2 to 6.1 times the live bytes, against a goal of 4.5. A
-replica's index has 16 bytes for each granted key, and compaction does not shrink it. This load abandons ten ids for each
-upload, restarts discard granted keys, and volumes of 4 MiB magnify both. The cost is now documented, and the check allows
-for the abandoned ids.
+After 80% of the data was deleted, the disks held 5.2 to 6.1 times the live bytes, against a goal of 4.5, because a replica's index
+had 16 bytes for each granted key. The check allowed for that until the index became sparse, and now does not. The hour ended at 4.0 times.
 
 ## False alarms
 
