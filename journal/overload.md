@@ -100,3 +100,13 @@ generator's limit of 20,000 open files also binds, so part of the collapse may b
 Only a rejection that the server never reads is cheap enough, such as not accepting connections while it is overloaded. That
 was not built: a node has one port, so its peers and health checks would wait in the same backlog. An HTTP caller needs what
 the Go client has, a bound on its requests in flight.
+
+## One slow batch lowered the Go client's limit
+
+The signal for congestion was the mean of the last 64 calls, which is one batch. In virtual time, with one batch in ten at 200 ms
+and the rest at 45, 26,744 of 32,000 calls queued. The signal is now that most calls of a 100 ms window were slow, and none queues.
+Uploads through the Go client were still the only late answers in the [hour of faults](outside-check.md), so the limiter remains the
+suspect: it cannot tell its own queue from a machine that is short of CPU.
+
+With at most 512 connections to a host, on an idle 32-core machine, plain HTTP kept 9, 51 and 50% of its peak of 83,000/s at 1.8 times
+that load, and the Go client 63, 81 and 83% of 130,000 at twice. The host was busy in the first run.

@@ -35,7 +35,7 @@ last one ends, so the cluster uses whatever CPU is free, and latency is then tim
 | `O_DIRECT` for large files | No faster, and first reads are cold | `direct-io.md` |
 
 Not tried: one event loop for each process on `epoll` or `io_uring`, in place of a reader and a writer goroutine for each
-connection. It would remove the second and third wake-up of each message, and is the largest gain that we can see.
+connection. It would remove the second and third wake-up of each message, and was the largest gain that we could see then.
 
 ## A wrong guess: the spikes were the load generator's
 
@@ -43,3 +43,63 @@ At the mixed peak, p99.9 rose from 22 ms to 75 to 170 ms for one step of 250 ms,
 and checkpoints. The interval grew during a run, and the generator's GC trace showed marks of 40 to 90 ms at such
 intervals. With its collector off, the no-fault p99.9 went from 71 to 116 ms down to 28 to 54 (not alternating runs). A spike of 208 ms after
 one heal in three remains unexplained, as does one of 399 ms with the collector on.
+
+## The second attempt at the tail
+
+Stage means at the mixed peak, from the nodes' histograms on an idle machine, before these changes: an upload took 14 ms, of which
+4.5 were outside the volume server (the assign, and the generator), 5.6 the copies and 4.6 the commit. The machine carried about
+270,000 messages a second on 23 cores, and 100,000 of them were read rounds. With uploads alone, 20 cores were idle and the
+median was still 9 ms: the disk's one queue took 28,000 requests a second at 0.36 ms each, and a synced append is three in sequence.
+
+In a profile of all processes at 36% of that load, socket writes were 13%, the scheduler with its futexes and `epoll` 20%, allocation 8%,
+syncs 4%, and the handlers' own code 38%, with no function of ours near 1%. One thread a process, which removes most wake-ups,
+saved a third of the CPU and nearly tripled the latency. We took that as the bound on what an event loop could gain, and did not build one.
+
+Three alternating runs of 7 s at the mixed peak, with a metadata node killed at 5 s, on a second idle 32-core machine. Upload latency in ms:
+
+| | p50 | p99 | p99.9 in the second from the kill |
+|---|---|---|---|
+| Default | 12.9 / 9.3 / 10.7 | 64 / 20 / 44 | 37 / 21 / 33 |
+| The Go client does not prefetch ids | 150 / 14.2 / 18.3 | 688 / 27 / 41 | 56 / 31 / 50 |
+| Request payloads are not recycled | 10.2 / 8.1 / 10.0 | 42 / 18 / 23 | 23 / 22 / 22 |
+
+Prefetching takes a third off the median. **Recycling was a wrong guess for latency:** it cuts the servers' collections from 27 to 12
+a second, and the runs without it were no slower; they were slightly faster. The default ran first in each round, which may have cost it.
+
+| Also tried, in single runs | Result |
+|---|---|
+| Runs of 16 ids for a volume, not 64 | Smaller batches went through the journal: 920 MB/s instead of 720, and a median 1 ms higher |
+| 2 or 3 threads a metadata node, not 7; 3 a volume server, not 2 | Up to 2.7 cores less for the metadata nodes, and a p99 of 14 to 23 ms. Too noisy to change the default |
+| Timer slack of 50 or 200 µs | 2 to 4 more cores, and no lower latency |
+| Two commit calls in flight, not four | Nothing |
+| The hedge delay follows only winning attempts | Kept on reasoning, with no measured gain of its own |
+
+The generator was part of the tail. Its catalog held a pointer for each file, and up to 16,384 idle workers kept their stacks, so a
+collection took 40 to 90 ms; it now takes 10 to 16 and is rarer. Over HTTP, every delayed request dialed, and the run never recovered.
+
+The no-fault p99 is now 18 to 28 ms against the goal of 15. The median of 7 ms is two syncs in sequence, each after the wait for the
+one before it. Single seconds reach a p99 of 12 to 15 ms; what raises the others was not isolated.
+
+### Runs of 20 s are slower than runs of 4 s
+
+4 KiB uploads through the Go client fall from 130,000/s to 71,000 to 104,000, with stalls of 45 to 58 ms. Plain synced appends fall
+from 2.3 to 1.4 GB/s and stall too, so we suspect that the virtual disk has a burst allowance. That was not profiled.
+
+## The trade-offs under a fault
+
+The same series of runs, with the same kill. No request failed. Upload latency in ms:
+
+| Design | Load | p50 | p99.9 in the second from the kill |
+|---|---|---|---|
+| Default | Mixed peak | 12.9 / 9.3 / 10.7 | 37 / 21 / 33 |
+| Read leases | Mixed peak | 9.8 / 7.7 / 9.2 | 32 / 17 / 20 |
+| No journal | Mixed peak | 8.9 / 9.9 / 9.8 | 23 / 30 / 24 |
+| The built-in HTTP server | 20,000 uploads/s over HTTP | 7.9 / 7.7 / 8.0 | 31 / 32 / 32 |
+| `net/http` | The same | 8.4 / 8.5 / 8.3 | 37 / 37 / 72 |
+| The Go client with frames | 20,000 uploads/s | 5.7 / 5.0 / 5.1 | 10 / 9 / 9 |
+| The Go client with HTTP | The same | 5.6 / 5.8 / 5.8 | 29 / 27 / 37 |
+| Buffered large files | 300 uploads/s of 1 MiB | 12.6 / 13.3 / 12.4 | 26 / 40 / 34 |
+| `O_DIRECT` | The same | 26 / 447 / 384 | 119 / 823 / 1,180 |
+
+The defaults stay. Leases are faster and unsafe. The journal gains nothing here, with one active replica on a disk, as
+[group-commit.md](group-commit.md) predicts; it is there for disks with several.
