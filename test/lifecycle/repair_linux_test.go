@@ -30,6 +30,18 @@ func corruptCopy(t *testing.T, node *cluster.Node, target file, offset int) {
 	t.Fatalf("%s has no copy of %s", node.Name(), target.id)
 }
 
+// hasIntactCopy reports whether a segment has the whole content of a small file. The count of
+// appends cannot tell: it is not by key, and the scrub only queues its repairs.
+func hasIntactCopy(node *cluster.Node, target file) bool {
+	for path := range listFiles(node, segmentPattern) {
+		// A compaction may have removed the segment since the listing.
+		if segment, err := os.ReadFile(path); err == nil && bytes.Contains(segment, target.makeContent()) {
+			return true
+		}
+	}
+	return false
+}
+
 func TestCorruptCopiesAreRepaired(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.Options{VolumeSize: "64MiB"})
@@ -50,7 +62,7 @@ func TestCorruptCopiesAreRepaired(t *testing.T) {
 	f.requireFiles(node, []file{small, large}, nil)
 	f.waitUntil("the scrub has found the unread file, and all three are repaired", func() bool {
 		return f.getMetric(node, "smalti_maintenance_scrub_errors_total") >= 1 && f.getMetric(node, "smalti_maintenance_scrub_passes_total") >= 1 &&
-			f.getMetric(node, "smalti_storage_appended_files_total") >= 3
+			f.getMetric(node, "smalti_storage_appended_files_total") >= 3 && hasIntactCopy(node, neverRead)
 	})
 	require.GreaterOrEqual(t, f.getMetric(node, "smalti_storage_corrupt_reads_total"), 3.0)
 	f.requireOwnCopies(node, files, nil)
