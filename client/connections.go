@@ -105,11 +105,7 @@ func (p *connectionPool) dial(ctx context.Context, replica *rpc.Client) (*connec
 	c := &connection{replica: replica, socket: &watchedSocket{Conn: socket, replica: replica}}
 	c.bind(ctx)
 	if c.stream = c.socket; p.tls != nil {
-		config := p.tls.Clone()
-		if config.ServerName == "" {
-			config.ServerName, _, _ = net.SplitHostPort(replica.Address()) // DialContext has parsed the address.
-		}
-		secured := tls.Client(c.socket, config)
+		secured := rpc.NewTLSClient(c.socket, p.tls, replica.Address())
 		if err := secured.HandshakeContext(ctx); err != nil {
 			p.discard(c)
 			return nil, err

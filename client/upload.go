@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 
+	"github.com/mosaic-lens/smalti/internal/bytepool"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -107,20 +107,14 @@ func (c *Client) Put(ctx context.Context, assignment Assignment, content io.Read
 	return info, exportError("put "+assignment.ID, err)
 }
 
-var inlineBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // put offers the content to each replica at most once.
 func (c *Client) put(ctx context.Context, to target, body *source, attributes Attributes) (FileInfo, error) {
 	if !body.isInline() || c.config.HTTPOnly {
 		return c.putOverHTTP(ctx, to, body, attributes)
 	}
-	size := body.getSize()
-	buffer := inlineBuffers.Get().(*[]byte)
-	defer inlineBuffers.Put(buffer)
-	if int64(cap(*buffer)) < size {
-		*buffer = make([]byte, size)
-	}
-	content := (*buffer)[:size]
+	buffer := bytepool.Get(int(body.getSize()))
+	defer bytepool.Put(buffer)
+	content := *buffer
 	if _, err := io.ReadFull(&sourceReader{source: body}, content); err != nil {
 		return FileInfo{}, err
 	}

@@ -61,11 +61,7 @@ func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, er
 
 	conn := socket
 	if d.TLS != nil {
-		config := d.TLS.Clone()
-		if config.ServerName == "" {
-			config.ServerName, _, _ = net.SplitHostPort(address) // DialContext has parsed address.
-		}
-		conn = tls.Client(socket, config)
+		conn = NewTLSClient(socket, d.TLS, address)
 	}
 	err = d.upgrade(conn, address, stream)
 	if !stop() {
@@ -76,6 +72,16 @@ func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, er
 		return nil, err
 	}
 	return conn, nil
+}
+
+// NewTLSClient secures a socket that was dialed to address. Unless config names
+// a server, the certificate must be that of the address's host.
+func NewTLSClient(socket net.Conn, config *tls.Config, address string) *tls.Conn {
+	config = config.Clone()
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has parsed address.
+	}
+	return tls.Client(socket, config)
 }
 
 // upgrade may discard its read buffer, because a server sends nothing after its
