@@ -31,7 +31,7 @@ func (b *body) Read(buffer []byte) (int, error) {
 		buffer = buffer[:b.remaining]
 	}
 	if b.remaining < 0 || c.reader.Buffered() == 0 {
-		c.readDeadline.extend(c.server.config.StallTimeout)
+		c.readDeadline.Extend(c.server.config.StallTimeout)
 	}
 	size, err := b.source.Read(buffer)
 	if b.remaining > 0 {

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/deadline"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 )
 
@@ -34,7 +35,7 @@ type connection struct {
 
 	limited                     io.LimitedReader // Between socket and reader; bounds the headers.
 	reader                      *bufio.Reader
-	readDeadline, writeDeadline deadline
+	readDeadline, writeDeadline deadline.Coarse
 	isHijacked                  bool
 	date                        []byte
 	dateUnix                    int64
@@ -53,8 +54,8 @@ func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{
 		server: server, socket: socket, header: make(http.Header),
 		limited:       io.LimitedReader{R: socket, N: math.MaxInt64},
-		readDeadline:  deadline{set: socket.SetReadDeadline},
-		writeDeadline: deadline{set: socket.SetWriteDeadline},
+		readDeadline:  deadline.NewCoarse(socket.SetReadDeadline),
+		writeDeadline: deadline.NewCoarse(socket.SetWriteDeadline),
 	}
 	c.reader = bufio.NewReaderSize(&c.limited, readBufferSize)
 	c.response.header = make(http.Header)
@@ -91,8 +92,8 @@ func (c *connection) completeHandshake() bool {
 	if !isTLS {
 		return true
 	}
-	c.readDeadline.extend(c.server.config.HeaderTimeout)
-	c.writeDeadline.extend(c.server.config.HeaderTimeout)
+	c.readDeadline.Extend(c.server.config.HeaderTimeout)
+	c.writeDeadline.Extend(c.server.config.HeaderTimeout)
 	err := socket.Handshake()
 	if recordErr, ok := errors.AsType[tls.RecordHeaderError](err); ok && recordErr.Conn != nil {
 		newConnection(c.server, recordErr.Conn).refuseRequest(http.StatusBadRequest, "this port needs HTTPS")
@@ -104,8 +105,9 @@ func (c *connection) completeHandshake() bool {
 }
 
 func (c *connection) waitForRequest() bool {
-	c.readDeadline.isExplicit, c.writeDeadline.isExplicit = false, false
-	c.readDeadline.extend(c.server.config.IdleTimeout)
+	c.readDeadline.Unpin()
+	c.writeDeadline.Unpin()
+	c.readDeadline.Extend(c.server.config.IdleTimeout)
 	_, err := c.reader.Peek(1)
 	return err == nil && c.isClaimed.CompareAndSwap(false, true)
 }
@@ -148,7 +150,7 @@ func (c *connection) linger() {
 }
 
 func (c *connection) write(data []byte) error {
-	c.writeDeadline.extend(c.server.config.StallTimeout)
+	c.writeDeadline.Extend(c.server.config.StallTimeout)
 	_, err := c.socket.Write(data)
 	return err
 }
@@ -158,28 +160,4 @@ func (c *connection) getDate() []byte {
 		c.date, c.dateUnix = now.UTC().AppendFormat(c.date[:0], http.TimeFormat), now.Unix()
 	}
 	return c.date
-}
-
-// deadline avoids the cost of moving a timer for every request.
-type deadline struct {
-	set     func(time.Time) error
-	current time.Time
-	// isExplicit means that the handler of the current request has taken over.
-	isExplicit bool
-}
-
-// extend makes the deadline expire after timeout, or up to 1/32 of it earlier.
-func (d *deadline) extend(timeout time.Duration) {
-	if d.isExplicit {
-		return
-	}
-	if remaining := time.Until(d.current); remaining > timeout || remaining < timeout-timeout/32 {
-		d.current = time.Now().Add(timeout)
-		_ = d.set(d.current) // On a closed socket, the read or write fails too.
-	}
-}
-
-func (d *deadline) setExplicitly(expiry time.Time) error {
-	d.current, d.isExplicit = expiry, true
-	return d.set(expiry)
 }

@@ -112,7 +112,7 @@ func (c *connection) parseSimpleRequest(head string) bool {
 
 func (c *connection) readGeneralRequest() (*http.Request, int, error) {
 	config := &c.server.config
-	c.readDeadline.extend(config.HeaderTimeout)
+	c.readDeadline.Extend(config.HeaderTimeout)
 	c.limited.N = int64(config.MaxHeaderBytes - c.reader.Buffered())
 	c.skipEmptyLine()
 	request, err := http.ReadRequest(c.reader)

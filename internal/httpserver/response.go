@@ -172,7 +172,7 @@ func (r *response) appendContent(data []byte) {
 		r.output = append(r.output, data...)
 	} else {
 		c := r.connection
-		c.writeDeadline.extend(c.server.config.StallTimeout)
+		c.writeDeadline.Extend(c.server.config.StallTimeout)
 		r.vector = append(r.vectorArray[:0], r.output, data)
 		_, r.err = r.vector.WriteTo(c.socket)
 		r.output, r.vectorArray = r.output[:0], [2][]byte{}
@@ -218,17 +218,12 @@ func (r *response) finish() error {
 
 // SetReadDeadline is called by http.ResponseController.
 func (r *response) SetReadDeadline(expiry time.Time) error {
-	return r.connection.readDeadline.setExplicitly(expiry)
+	return r.connection.readDeadline.Pin(expiry)
 }
 
-// SetWriteDeadline is called by http.ResponseController. Like deadline.extend, it keeps a deadline that is slightly earlier.
+// SetWriteDeadline is called by http.ResponseController.
 func (r *response) SetWriteDeadline(expiry time.Time) error {
-	d := &r.connection.writeDeadline
-	if extension := expiry.Sub(d.current); extension >= 0 && extension < time.Until(expiry)/32 {
-		d.isExplicit = true
-		return nil
-	}
-	return d.setExplicitly(expiry)
+	return r.connection.writeDeadline.PinApproximately(expiry)
 }
 
 // Hijack implements http.Hijacker.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/deadline"
 )
 
 const (
@@ -59,7 +60,7 @@ func (q *sendQueue) isFull() bool {
 // writeTo writes queued frames to conn until a write fails or ctx ends.
 func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
 	defer context.AfterFunc(ctx, q.filled.Notify)()
-	deadline := coarseDeadline{set: conn.SetWriteDeadline, timeout: writeTimeout}
+	writeDeadline := deadline.NewCoarse(conn.SetWriteDeadline)
 	for {
 		if <-q.filled; ctx.Err() != nil {
 			return ctx.Err()
@@ -72,7 +73,7 @@ func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
 		q.mutex.Unlock()
 		q.drained.Notify()
 
-		deadline.extend()
+		writeDeadline.Extend(writeTimeout)
 		if _, err := conn.Write(*buffer); err != nil {
 			return err
 		}

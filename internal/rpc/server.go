@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/bytepool"
+	"github.com/mosaic-lens/smalti/internal/deadline"
 )
 
 const (
@@ -129,10 +130,10 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn, grant Grant) {
 		maxSize = MaxPayloadSize
 	}
 	reader := bufio.NewReaderSize(conn, readBufferSize)
-	deadline := coarseDeadline{set: conn.SetReadDeadline, timeout: publicFrameTimeout}
+	readDeadline := deadline.NewCoarse(conn.SetReadDeadline)
 	for peer.waitForQueueSpace() {
 		if role != RoleNode {
-			deadline.extend()
+			readDeadline.Extend(publicFrameTimeout)
 		}
 		h, size, err := readHeader(reader, maxSize)
 		// A one-way call escapes maxCallsInFlight, and cannot be refused with a response.
