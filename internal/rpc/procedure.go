@@ -11,6 +11,7 @@ package rpc
 import (
 	"context"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/bytepool"
 )
 
@@ -103,14 +104,11 @@ type outcome[Response any] struct {
 
 // Call sends request and waits for the response. The end of ctx does not cancel the handler.
 func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, request *Request) (*Response, error) {
-	outcomes := make(chan outcome[Response], 1)
-	p.Start(client, request, func(response *Response, err error) { outcomes <- outcome[Response]{response, err} })
-	select {
-	case result := <-outcomes:
-		return result.response, result.err
-	case <-ctx.Done():
-		return nil, Errorf(Unavailable, "call %s at %s: %w", p.name, client.address, ctx.Err())
+	response, err := async.Await(ctx, func(done func(*Response, error)) { p.Start(client, request, done) })
+	if err != nil && err == ctx.Err() { //nolint:errorlint // Start's own errors may wrap it, and have a code.
+		err = Errorf(Unavailable, "call %s at %s: %w", p.name, client.address, err)
 	}
+	return response, err
 }
 
 // Send sends request without asking for a response. Requests on one connection
