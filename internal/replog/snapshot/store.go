@@ -121,6 +121,10 @@ func (s Store) removeLayerFile(path string) error {
 	if err = errors.Join(err, s.FS.Remove(path)); err != nil || size <= removalStepBytes {
 		return err
 	}
+	// Another name, such as a backup's hard link, still needs the content.
+	if isLinked, err := file.IsLinked(); err != nil || isLinked {
+		return err
+	}
 	// A crash must not leave a truncated file under the name of a complete layer.
 	err = s.FS.SyncDir(s.Directory)
 	for size -= removalStepBytes; size > 0 && err == nil; size -= removalStepBytes {

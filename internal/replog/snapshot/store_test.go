@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -137,6 +139,17 @@ func TestLongOperationsArePaced(t *testing.T) {
 
 	store.Pace = func() error { return syscall.ECANCELED }
 	require.ErrorIs(t, store.WriteMerge(merge), syscall.ECANCELED)
+}
+
+func TestRemovalLeavesHardLinkIntact(t *testing.T) {
+	store := Store{FS: vfs.OS{}, Directory: t.TempDir()}
+	layer := appendLargeLayer(t, store, Manifest{}, 1).Layers[0]
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.Link(store.formatLayerPath(layer), backupPath))
+	require.NoError(t, store.RemoveUnusedLayers(nil))
+	backup, err := os.Stat(backupPath)
+	require.NoError(t, err)
+	require.Equal(t, layer.Size, backup.Size())
 }
 
 func TestMergeOfReplacedLayersIsRefused(t *testing.T) {
