@@ -1,5 +1,6 @@
 // Command metadata finds the highest rates that running metadata nodes sustain.
-// It stands in for volume servers and uploaders, and moves no content.
+// It stands in for volume servers and uploaders, and moves no content. Unlike
+// TestSaturation in test/metadatascale, it can run on many hosts at once.
 //
 // It registers servers that do not exist and commits files that nobody stores,
 // so point it only at a cluster that is deleted afterwards.
@@ -7,27 +8,24 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
-	"encoding/binary"
 	"flag"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/test/metadataload"
 )
 
 var (
@@ -43,9 +41,8 @@ var (
 )
 
 const (
-	callTimeout   = time.Second
-	retryDelay    = 50 * time.Millisecond
-	diskSizeBytes = 1 << 50
+	callTimeout = time.Second
+	retryDelay  = 50 * time.Millisecond
 	// uploadGroupCount spreads the uploaders over the nodes, since a group prefers one.
 	uploadGroupCount = 20
 	gcPercent        = 800
@@ -61,7 +58,9 @@ func main() {
 	members := strings.Split(*addresses, ",")
 	ctx, cancel := context.WithTimeout(context.Background(), *warmup+*duration)
 	defer cancel()
-	uploads, syncCalls := newRecorder(), newRecorder()
+	measurementStart := time.Now().Add(*warmup)
+	var uploads, syncCalls metadataload.Latencies
+	var fileCount atomic.Int64
 	var loops sync.WaitGroup
 	// The load rises during the first half of the warmup.
 	startLoop := func(index, count int, loop func()) {
@@ -71,7 +70,7 @@ func main() {
 		})
 	}
 	for index := range *serverCount {
-		startLoop(index, *serverCount, func() { runServer(ctx, rpc.NewGroup(rpc.NewPool(dialer), members), syncCalls) })
+		startLoop(index, *serverCount, func() { runServer(ctx, rpc.NewGroup(rpc.NewPool(dialer), members), &syncCalls) })
 	}
 	var groups []*rpc.Group
 	for range uploadGroupCount {
@@ -79,11 +78,15 @@ func main() {
 	}
 	for index := range *uploaderCount {
 		startLoop(index, *uploaderCount, func() {
-			uploads.runLoop(ctx, func(ctx context.Context) (int, error) { return assignAndCommit(ctx, groups[index%len(groups)]) })
+			repeatCall(ctx, &uploads, func(ctx context.Context) error {
+				return assignAndCommit(ctx, groups[index%len(groups)], measurementStart, &fileCount)
+			})
 		})
 	}
 	loops.Wait()
-	fmt.Printf("uploads: %v\nsyncs: %v\n", uploads, syncCalls)
+	fmt.Printf("uploads: %.0f/s, %v\n", float64(fileCount.Load())/duration.Seconds(), uploads.GetDistribution(measurementStart, time.Now()))
+	measuredSyncs := syncCalls.GetDistribution(measurementStart, time.Now())
+	fmt.Printf("syncs: %.0f/s, %v\n", float64(len(measuredSyncs)-measuredSyncs.CountFailures())/duration.Seconds(), measuredSyncs)
 }
 
 func newDialer() (rpc.Dialer, error) {
@@ -101,12 +104,8 @@ func newDialer() (rpc.Dialer, error) {
 }
 
 // runServer registers a server without replicas, and keeps it reachable until ctx ends.
-func runServer(ctx context.Context, group *rpc.Group, syncCalls *recorder) {
-	name := rand.Text()
-	disks := []*protocol.DiskStatus{{Disk: binary.BigEndian.Uint64([]byte(name)), CapacityBytes: diskSizeBytes, FreeBytes: diskSizeBytes}}
-	request := &protocol.RegisterRequest{
-		Location: &protocol.Location{Address: name + ".invalid:9400"}, Host: name, ProcessId: []byte(name), Disks: disks,
-	}
+func runServer(ctx context.Context, group *rpc.Group, syncCalls *metadataload.Latencies) {
+	request := metadataload.NewRegistration(rand.Uint64())
 	registered, err := protocol.Register.CallAny(ctx, group, request)
 	for ; err != nil; registered, err = protocol.Register.CallAny(ctx, group, request) {
 		if !async.Sleep(ctx, retryDelay) {
@@ -119,82 +118,50 @@ func runServer(ctx context.Context, group *rpc.Group, syncCalls *recorder) {
 	defer loop.Wait()
 	if *syncs {
 		loop.Go(func() {
-			syncCalls.runLoop(ctx, func(ctx context.Context) (int, error) {
+			repeatCall(ctx, syncCalls, func(ctx context.Context) error {
 				response, err := protocol.Sync.CallAny(ctx, group, &protocol.SyncRequest{Server: registered.Server, Cursor: cursor.Load()})
 				cursor.Store(max(cursor.Load(), response.GetCursor()))
-				return 1, err
+				return err
 			})
 		})
 	}
 	for sequence := uint64(1); async.Sleep(ctx, replica.DrawHeartbeatInterval(false)); sequence++ {
 		// A failed heartbeat is replaced by the next.
 		response, _ := protocol.Heartbeat.CallAny(ctx, group, &protocol.HeartbeatRequest{
-			Server: registered.Server, Registration: registered.Registration, Sequence: sequence, Disks: disks, Cursor: cursor.Load(),
+			Server: registered.Server, Registration: registered.Registration, Sequence: sequence, Disks: request.Disks, Cursor: cursor.Load(),
 		})
 		cursor.Store(max(cursor.Load(), response.GetChanges().GetCursor()))
 	}
 }
 
-func assignAndCommit(ctx context.Context, group *rpc.Group) (fileCount int, err error) {
+// assignAndCommit adds the files that it commits after measurementStart to fileCount.
+func assignAndCommit(ctx context.Context, group *rpc.Group, measurementStart time.Time, fileCount *atomic.Int64) error {
 	assigned, err := protocol.Assign.CallAny(ctx, group, &protocol.AssignRequest{IdCount: uint32(*idsPerCall)})
 	if err != nil {
-		return 0, err
+		return err
 	}
-	commit := new(protocol.CommitRequest)
-	for _, run := range assigned.Runs {
-		for index := range run.Macs {
-			commit.Files = append(commit.Files, protocol.PackFile(run.Volume, run.FirstKey+uint32(index)))
-			commit.FirstHolders, commit.SecondHolders = append(commit.FirstHolders, 1), append(commit.SecondHolders, 2)
-		}
-	}
+	commit := metadataload.NewCommit(assigned)
 	committed, err := protocol.Commit.CallAny(ctx, group, commit)
-	if slices.ContainsFunc(committed.GetStates(), func(state protocol.FileState) bool { return state != protocol.FileState_FILE_STATE_SAVED }) {
-		log.Fatalf("commit of %x returned %v", commit.Files, committed.States)
+	if err := metadataload.CheckCommit(commit, committed); err != nil {
+		log.Fatal(err)
 	}
-	return len(commit.Files), err
+	if err == nil && time.Now().After(measurementStart) {
+		fileCount.Add(int64(len(commit.Files)))
+	}
+	return err
 }
 
-// recorder counts the operations that end during the measurement.
-type recorder struct {
-	start time.Time
-
-	mutex                  sync.Mutex
-	microseconds           *hdrhistogram.Histogram
-	itemCount, failedCount int
-}
-
-func newRecorder() *recorder {
-	return &recorder{start: time.Now().Add(*warmup), microseconds: hdrhistogram.New(1, 2*callTimeout.Microseconds(), 2)}
-}
-
-// runLoop repeats operation until ctx ends.
-func (r *recorder) runLoop(ctx context.Context, operation func(context.Context) (itemCount int, err error)) {
+// repeatCall records each call that ends before ctx does.
+func repeatCall(ctx context.Context, latencies *metadataload.Latencies, call func(context.Context) error) {
 	for ctx.Err() == nil {
 		start := time.Now()
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		itemCount, err := operation(callCtx)
-		cancel()
-		if end := time.Now(); end.After(r.start) && ctx.Err() == nil {
-			r.add(itemCount, end.Sub(start), err)
+		err := call(callCtx)
+		if cancel(); ctx.Err() == nil {
+			latencies.Record(start, err)
 		}
 		if err != nil {
 			async.Sleep(ctx, retryDelay)
 		}
 	}
-}
-
-func (r *recorder) add(itemCount int, latency time.Duration, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if err != nil {
-		r.failedCount++
-		return
-	}
-	r.itemCount += itemCount
-	_ = r.microseconds.RecordValue(min(latency, callTimeout).Microseconds()) // The value is in range.
-}
-
-func (r *recorder) String() string {
-	return fmt.Sprintf("%.0f/s, %d calls failed, p50 %.1f ms, p99 %.1f ms", float64(r.itemCount)/duration.Seconds(), r.failedCount,
-		float64(r.microseconds.ValueAtPercentile(50))/1000, float64(r.microseconds.ValueAtPercentile(99))/1000)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/test/metadataload"
 )
 
 var saturationDuration = flag.Duration("saturation", 0, "duration of each step of TestSaturation, which is skipped by default")
@@ -43,7 +44,7 @@ func TestSaturation(t *testing.T) {
 // closedLoop makes each call from the callback of the previous one, which leaves most cores to the nodes.
 type closedLoop struct {
 	traffic
-	syncs     latencies
+	syncs     metadataload.Latencies
 	isStopped atomic.Bool
 	running   sync.WaitGroup
 }
@@ -74,10 +75,10 @@ func (d *deployment) runSaturationStep(step saturationStep) {
 	summary := fmt.Sprintf("%d x %d ids:", step.uploaderCount, step.idsPerCall)
 	if step.uploaderCount > 0 {
 		summary += fmt.Sprintf(" %.0f uploads/s, p99 %.0f + %.0f ms;", getRate("smalti_metadata_commits_total"),
-			loop.assigns.getDistribution(start, end).getMilliseconds(0.99), loop.commits.getDistribution(start, end).getMilliseconds(0.99))
+			loop.assigns.GetDistribution(start, end).GetMilliseconds(0.99), loop.commits.GetDistribution(start, end).GetMilliseconds(0.99))
 	}
-	if syncs := loop.syncs.getDistribution(start, end); step.hasReads {
-		summary += fmt.Sprintf(" %.0f syncs/s, p99 %.0f ms;", float64(len(syncs))/seconds, syncs.getMilliseconds(0.99))
+	if syncs := loop.syncs.GetDistribution(start, end); step.hasReads {
+		summary += fmt.Sprintf(" %.0f syncs/s, p99 %.0f ms;", float64(len(syncs))/seconds, syncs.GetMilliseconds(0.99))
 	}
 	nodeCount := float64(len(d.nodes))
 	d.t.Logf("%s node %.1f cores, log %.0f%% busy; generator %.1f cores", summary,
@@ -101,8 +102,8 @@ func (d *deployment) sampleUsage() map[string]float64 {
 }
 
 // continueAfter records a call, and runs next unless the loop has ended. A failure ends it.
-func (l *closedLoop) continueAfter(recorded *latencies, start time.Time, err error, next func()) {
-	if recorded.record(start, err); err != nil {
+func (l *closedLoop) continueAfter(recorded *metadataload.Latencies, start time.Time, err error, next func()) {
+	if recorded.Record(start, err); err != nil {
 		l.reportWrongAnswer(fmt.Errorf("a call failed without a fault: %w", err))
 	}
 	if err != nil || l.isStopped.Load() {

@@ -122,20 +122,20 @@ func (d *deployment) measureSteadyLoad() steadyLatencies {
 	load.stop()
 	require.NoError(d.t, load.verify())
 
-	assigns, commits := load.assigns.getDistribution(start, load.end), load.commits.getDistribution(start, load.end)
-	lookups := load.lookups.getDistribution(start, load.end)
+	assigns, commits := load.assigns.GetDistribution(start, load.end), load.commits.GetDistribution(start, load.end)
+	lookups := load.lookups.GetDistribution(start, load.end)
 	d.t.Logf("assign: %v", assigns)
 	d.t.Logf("commit: %v", commits)
 	d.t.Logf("lookup: %v", lookups)
-	d.checkTimeLimit("the number of calls that failed", float64(assigns.countFailures()+commits.countFailures()+lookups.countFailures()), 0)
-	d.t.Logf("commit p99.9 by second, ms: %.0f", load.commits.listBySecond(start, load.end, 0.999))
+	d.checkTimeLimit("the number of calls that failed", float64(assigns.CountFailures()+commits.CountFailures()+lookups.CountFailures()), 0)
+	d.t.Logf("commit p99.9 by second, ms: %.0f", load.commits.ListBySecond(start, load.end, 0.999))
 	getRate := func(name string) float64 { return (after[name] - before[name]) / load.end.Sub(start).Seconds() }
 	d.t.Logf("one node: %.1f cores, %.0f snapshots, live heap %.0f MiB, snapshot %.0f MiB",
 		getRate("process_cpu_seconds_total"), after["smalti_log_snapshots_total"]-before["smalti_log_snapshots_total"],
 		d.getLiveHeapBytes(d.nodes[0])/mebibyte, after["smalti_log_snapshot_bytes"]/mebibyte)
 	d.t.Logf("one node per second: %.0f WAL syncs, %.1f MB written to files and sockets, %.1f MB read",
 		getRate("smalti_log_wal_sync_seconds"), getRate("wchar")/1e6, getRate("rchar")/1e6)
-	return steadyLatencies{assigns.getMilliseconds(0.99), lookups.getMilliseconds(0.99), commits.getMilliseconds(0.999)}
+	return steadyLatencies{assigns.GetMilliseconds(0.99), lookups.GetMilliseconds(0.99), commits.GetMilliseconds(0.999)}
 }
 
 // measureSnapshotRewrite measures the most expensive snapshots, which real traffic causes once in hours:
@@ -171,12 +171,12 @@ func (d *deployment) measureSnapshotRewrite(steady steadyLatencies) {
 	load.stop()
 	require.NoError(d.t, load.verify())
 
-	commits := load.commits.getDistribution(start, load.end)
+	commits := load.commits.GetDistribution(start, load.end)
 	d.t.Logf("snapshot rewrite: %.0f MiB written by one node, snapshot %.0f MiB, commit %v",
 		(after["write_bytes"]-before["write_bytes"])/mebibyte, after["smalti_log_snapshot_bytes"]/mebibyte, commits)
-	d.t.Logf("commit p99.9 by second, ms: %.0f", load.commits.listBySecond(start, load.end, 0.999))
+	d.t.Logf("commit p99.9 by second, ms: %.0f", load.commits.ListBySecond(start, load.end, 0.999))
 	require.Less(d.t, after["smalti_log_snapshot_bytes"], 1.5*before["smalti_log_snapshot_bytes"], "the oldest layer was not merged")
-	d.checkTimeLimit("commit p99.9 during snapshots in ms", commits.getMilliseconds(0.999), maxSnapshotRatio*steady.commitP999)
+	d.checkTimeLimit("commit p99.9 during snapshots in ms", commits.GetMilliseconds(0.999), maxSnapshotRatio*steady.commitP999)
 }
 
 func (d *deployment) measureRestart() {

@@ -2,7 +2,6 @@ package metadatascale
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/test/metadataload"
 )
 
 // These values are those of a real volume server.
@@ -25,10 +25,7 @@ const (
 	callTimeout         = time.Second
 )
 
-const (
-	rackCount     = 10
-	diskSizeBytes = 1 << 50
-)
+const rackCount = 10
 
 // simulatedServer is a volume server without files. It registers, lists its
 // volumes, follows its change feed, sends heartbeats and reports, and after a
@@ -56,18 +53,12 @@ type simulatedServer struct {
 }
 
 func newRegistration(server uint32) *protocol.RegisterRequest {
-	return &protocol.RegisterRequest{
-		// The .invalid domain never resolves, and metadata nodes do not dial volume servers.
-		Location: &protocol.Location{Address: fmt.Sprintf("volume-%d.invalid:9400", server)},
-		Rack:     getRack(server), ProcessId: []byte(rand.Text()), Disks: describeDisks(server),
-	}
+	request := metadataload.NewRegistration(uint64(server))
+	request.Rack = getRack(server)
+	return request
 }
 
 func getRack(server uint32) string { return fmt.Sprint("rack-", (server-1)%rackCount) }
-
-func describeDisks(server uint32) []*protocol.DiskStatus {
-	return []*protocol.DiskStatus{{Disk: uint64(server), CapacityBytes: diskSizeBytes, FreeBytes: diskSizeBytes / 2}}
-}
 
 // run sends heartbeats until ctx ends. A later call continues the same process.
 func (s *simulatedServer) run(ctx context.Context, group *rpc.Group) {
@@ -153,7 +144,7 @@ func (s *simulatedServer) sendHeartbeat(ctx context.Context, group *rpc.Group) e
 	s.sequence++
 	request := &protocol.HeartbeatRequest{
 		Server: s.id, Registration: s.registration.Registration, Sequence: s.sequence,
-		Disks: describeDisks(s.id), Cursor: s.cursor, ReplicaDigest: s.digest,
+		Disks: s.identity.Disks, Cursor: s.cursor, ReplicaDigest: s.digest,
 	}
 	if s.hasWrongDigest {
 		request.ReplicaDigest++

@@ -63,19 +63,19 @@ func (d *deployment) runStorm(index int, steady steadyLatencies) {
 		walBytes = max(walBytes, d.scrape(node)["smalti_log_wal_bytes"])
 	}
 	require.Less(d.t, walBytes, float64(maxWALBytes))
-	assigns := load.assigns.getDistribution(healTime, load.end)
+	assigns := load.assigns.GetDistribution(healTime, load.end)
 	// The whole storm includes the nodes' download, which would dilute the servers' return.
-	earlyP99 := load.assigns.getDistribution(healTime, healTime.Add(maxReportTime)).getMilliseconds(0.99)
+	earlyP99 := load.assigns.GetDistribution(healTime, healTime.Add(maxReportTime)).GetMilliseconds(0.99)
 	d.t.Logf("storm %d %s: servers %.1f s, nodes %.1f s, WAL %.0f MiB, assign p99 %.1f ms in the first %v; %v",
 		index+1, variant, serversTime.Seconds(), nodesTime.Seconds(), walBytes/mebibyte, earlyP99, maxReportTime, assigns)
-	d.t.Logf("assign p99 by second, ms: %.0f", load.assigns.listBySecond(healTime, load.end, 0.99))
+	d.t.Logf("assign p99 by second, ms: %.0f", load.assigns.ListBySecond(healTime, load.end, 0.99))
 	// A restart of every server is no partition: no key is usable until its volume's servers are back.
 	if variant != "restart" {
 		d.checkTimeLimit("the time until all servers are current in s", serversTime.Seconds(), maxReportTime.Seconds())
-		d.checkTimeLimit("assign p99 in the storm in ms", max(earlyP99, assigns.getMilliseconds(0.99)), maxStormRatio*steady.assignP99)
+		d.checkTimeLimit("assign p99 in the storm in ms", max(earlyP99, assigns.GetMilliseconds(0.99)), maxStormRatio*steady.assignP99)
 	}
-	if assigns.countFailures() > 0 {
-		d.t.Errorf("assigns failed after the heal; the first error of the storm was: %v", load.assigns.firstError)
+	if assigns.CountFailures() > 0 {
+		d.t.Errorf("assigns failed after the heal; the first error of the storm was: %v", load.assigns.GetFirstError())
 	}
 }
 
