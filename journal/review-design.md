@@ -54,7 +54,7 @@ an assertion. The median product file has 115 lines, and the largest 332.
 | `vfs.Memory` is in a product package. | The tests of several packages use it, and the linker drops it. |
 | On separate machines, 2 of about 1,600 submits at healthy nodes took 1.6 and 1.9 s, while two metadata nodes and a volume server sent 300 to 400 ms late. | The cause is unknown. A submit is an assign and an upload, each with its own timeout. Five local rounds of that fault at 15,000 uploads/s gave no step over 300 ms at a healthy node. |
 | The Go client's limiter compares latency with the lowest that it ever saw. On a starved machine with a base latency of 60 to 100 ms, its uploads took up to 2.5 s while HTTP uploads took about 90 ms. | The queue in the client is the likely cause, and is the intended response to overload. |
-| `get -` does not sync new files, and two lines with one path overwrite each other. | It behaves as `cp` does. |
+| `get -` does not sync new files, and two lines with one path overwrite each other. | It behaves as `cp`, `tar` and `rsync` do. The cluster still has the files, and the manual says to run `sync` before deleting them. A sync for each file would bound a restore by the local disk's sync rate. Standard output is never synced: it is usually a pipe. |
 
 ## Checks
 
@@ -70,3 +70,28 @@ an assertion. The median product file has 115 lines, and the largest 332.
 - **The recorder** now reads an operation's end when its answer arrives. Intervals only shrink, so the check is as strict. The
   bound of half a second on the bulk load in progress leaves the check of answers alone, but lightens that of delays: the wait
   for a slot is not timed, and shows only as a lower rate.
+
+## Second reading, before the final fault run
+
+The product code that changed between 3cd30e1 and 7e245cf was read again, for wrong answers, lost data and waits past a
+second first. It covered the client, the index and its recovery, compaction, the read cache, the upload watchdog, proxy skips,
+the key pool, the change feed, snapshots and the scheduler. It found no wrong answer and no loss of the cluster's data.
+
+| Finding | Change |
+|---|---|
+| A removed snapshot layer was truncated in steps even if it had another hard link, which destroyed a copy made with `cp -al`. Package `storage` had the check for its segments. | The same check, and a test that fails without it |
+| Packages `rpc` and `httpserver` each had a coarse socket deadline. | `deadline.Coarse`. The tolerance in `rpc` went from 1/16 to 1/32 of the timeout. |
+| `rpc.Procedure.Call` repeated `async.Await`. | It calls it. An echo over loopback makes 9 allocations before and after. |
+| `benchmarks/metadata` and `test/metadatascale` each built registrations and commits, checked replies and recorded latencies. | `test/metadataload` has those. Both drivers stay: one starts its own nodes with 300,000 volumes, and the other runs on many hosts. |
+
+These suspicions were wrong:
+
+| Suspicion | Why it is safe |
+|---|---|
+| Compaction does not sync its moves, and `saveCheckpoint` ignores a full disk, so it could remove the only durable copy. | The checkpoint syncs the log first, and a failed sync is `ErrDiskFailed`, never `ErrNoSpace`. |
+| An index block encodes a value for a lost entry with a location, and the decoder skips none. | A lost entry never has a location. |
+| The lookup that an upload starts early can be stale when it is used. | It starts after the request arrived, so its answer has a linearization point inside the request. |
+| A crash can bring back the name of a segment that was being truncated. | Recovery replays the moves, or rebuilds the index if the checkpoint is in the cut segment. |
+
+A search for runs of six equal or same-shape lines found generated codecs, import lists and declarations, and no shared logic.
+`deadcode -test ./...` reports nothing. Every flag of the two node commands is in the manual.
