@@ -36,6 +36,8 @@ const (
 	// minPutHedgeDelay is above a routine fsync stall, because a hedged upload
 	// costs the cluster a second round of replication.
 	minPutHedgeDelay = 30 * time.Millisecond
+	// overloadHedgeDelay is above the latency at which the limiter holds an overloaded cluster.
+	overloadHedgeDelay = targetLatency * 7 / 5
 )
 
 // Config configures a Client. Only Addresses is required.
@@ -140,6 +142,9 @@ func New(config Config) (*Client, error) {
 	c.assigns.initialize(c)
 	c.putLimiter.competitor, c.getLimiter.competitor = &c.getLimiter, &c.putLimiter
 	c.putHedger.MinDelay = minPutHedgeDelay
+	for _, hedger := range []*rpc.Hedger{&c.putHedger, &c.getHedger, &c.removeHedger} {
+		hedger.OverloadDelay = overloadHedgeDelay
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	go c.followMembers()
 	return c, nil

@@ -9,19 +9,22 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 const (
-	minConcurrency     = 128
-	initialConcurrency = 4096
-	maxConcurrency     = 16384
-	decreaseFactor     = 0.7
+	// minConcurrency is added to every limit, so that clients that compete for an
+	// overloaded cluster converge on equal shares of it.
+	minConcurrency = 128
+	maxConcurrency = 16384
+	// initialMeanCount lets a new client start at a high rate without queueing.
+	initialMeanCount = 4096
 	// maxCallerCount bounds the calls that run or wait. Further ones are refused
 	// without the mutex, for which they would otherwise starve the calls that end.
 	maxCallerCount = maxConcurrency + 4096
-	// targetQueueTime is how much latency, above twice the lowest seen, counts as
-	// congestion. It is below the longest hedge delay, past which every call is sent twice.
-	targetQueueTime = 100 * time.Millisecond
+	// targetLatency is where an overload settles. A lower one throttles a cluster that
+	// is only catching up after a fault (journal/overload.md).
+	targetLatency = timeouts.Promised / 2
 )
 
 // errOverloaded is the cause of a call that was not sent.
@@ -29,7 +32,11 @@ var errOverloaded = errors.New("overloaded: the cluster is too slow for the call
 
 // limiter keeps excess calls waiting in the client, where they cost the cluster
 // nothing. Without it, an overloaded cluster works only on calls that time out
-// before they end. The limit follows the latency, as TCP's congestion window follows loss.
+// before they end.
+//
+// The limit is the number of calls that succeed in one period of targetLatency.
+// By Little's law, it binds only while calls take longer than that, and unlike a
+// limit that backs off from latency it never falls below what the cluster delivers.
 // The zero value is ready to use.
 type limiter struct {
 	// competitor, if set, limits another kind of call to the same servers.
@@ -37,35 +44,14 @@ type limiter struct {
 	callerCount atomic.Int32
 
 	mutex        sync.Mutex
-	limit        float64
 	runningCount atomic.Int32 // The competitor reads it without the mutex.
 	waiters      list.List    // Of *waiter, oldest first.
 
-	meanLatency, minLatency time.Duration
-	// decreasedAt excludes the calls that started under the previous limit.
-	decreasedAt time.Time
-	window      latencyWindow
-}
-
-// latencyWindow counts the calls that end within targetQueueTime. Congestion makes
-// most of them slow. One slow batch or volume does not, and must not lower the limit.
-type latencyWindow struct {
-	startTime            time.Time
-	callCount, slowCount int
-}
-
-// add reports whether the call completes a window in which most calls were slow.
-func (w *latencyWindow) add(now time.Time, isSlow bool) (isCongested bool) {
-	if w.callCount++; w.callCount == 1 {
-		w.startTime = now
-	}
-	if isSlow {
-		w.slowCount++
-	}
-	if now.Sub(w.startTime) >= targetQueueTime {
-		isCongested, *w = 2*w.slowCount > w.callCount, latencyWindow{}
-	}
-	return isCongested
+	meanLatency time.Duration
+	// Only a call that ends starts a new period, so an outage or idle time counts as one.
+	periodStart time.Time
+	// successCount is that of the current period, and meanCount a moving average of the earlier ones.
+	successCount, meanCount int
 }
 
 type waiter struct {
@@ -91,7 +77,7 @@ func (l *limiter) run(ctx context.Context, timeout time.Duration, attempt func()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err == nil || errors.Is(err, context.DeadlineExceeded) {
-		l.adjustLimit(startTime)
+		l.observe(startTime, err == nil)
 	}
 	l.release()
 	return err
@@ -102,8 +88,8 @@ var errRefused = rpc.Errorf(rpc.Unavailable, "%w", errOverloaded)
 func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
 	deadline, _ := ctx.Deadline()
 	l.mutex.Lock()
-	if l.limit == 0 {
-		l.limit = initialConcurrency
+	if l.periodStart.IsZero() {
+		l.periodStart, l.meanCount = time.Now(), initialMeanCount
 	}
 	if l.waiters.Len() == 0 && l.hasRoom() {
 		defer l.mutex.Unlock()
@@ -129,12 +115,12 @@ func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
 
 // The other methods need the mutex.
 
-func (l *limiter) hasRoom() bool { return l.runningCount.Load() < int32(l.limit) }
+func (l *limiter) hasRoom() bool { return int(l.runningCount.Load()) < l.getLimit() }
 
 // admit always starts a few calls, so that the latency estimate can recover.
 func (l *limiter) admit(deadline time.Time) bool {
 	// The cap keeps the slow calls of a passing stall from refusing the calls after it.
-	neededTime := min(2*l.meanLatency, 3*targetQueueTime)
+	neededTime := min(l.meanLatency, targetLatency) * 3 / 2
 	if l.runningCount.Load() >= minConcurrency && !deadline.IsZero() && time.Until(deadline) < neededTime {
 		return false
 	}
@@ -149,26 +135,28 @@ func (l *limiter) release() {
 	}
 }
 
-// getFairShare returns the lowest limit. Calls that queue behind the competitor's cannot lower
-// their latency by being fewer. The share is below 1, so that two congested limits both fall.
-func (l *limiter) getFairShare() float64 {
-	if l.competitor == nil {
-		return minConcurrency
+func (l *limiter) getLimit() int {
+	count := l.meanCount
+	if l.meanLatency < targetLatency {
+		count = max(count, l.successCount) // Follows a rising load within the period.
 	}
-	return max(decreaseFactor*float64(l.competitor.runningCount.Load()), minConcurrency)
+	if l.competitor != nil {
+		// Calls that queue behind the competitor's cannot lower their latency by being
+		// fewer. The share is below 1, so that two congested limits both fall.
+		count = max(count, int(l.competitor.runningCount.Load())*7/10)
+	}
+	return min(minConcurrency+count, maxConcurrency)
 }
 
-func (l *limiter) adjustLimit(startTime time.Time) {
+func (l *limiter) observe(startTime time.Time, hasSucceeded bool) {
 	now := time.Now()
-	latency := now.Sub(startTime)
-	l.meanLatency += (latency - l.meanLatency) / 64
-	if l.minLatency == 0 || latency < l.minLatency {
-		l.minLatency = latency
+	l.meanLatency += (now.Sub(startTime) - l.meanLatency) / 64
+	if elapsed := now.Sub(l.periodStart); elapsed >= targetLatency {
+		count := int(time.Duration(l.successCount) * targetLatency / elapsed)
+		l.meanCount += (count - l.meanCount) / 3
+		l.periodStart, l.successCount = now, 0
 	}
-	isSlow := latency > targetQueueTime+2*l.minLatency
-	if startTime.After(l.decreasedAt) && l.window.add(now, isSlow) {
-		l.limit, l.decreasedAt = max(l.limit*decreaseFactor, l.getFairShare()), now
-	} else if !isSlow && 2*float64(l.runningCount.Load()) > l.limit {
-		l.limit = min(l.limit+0.1, maxConcurrency)
+	if hasSucceeded {
+		l.successCount++
 	}
 }

@@ -67,7 +67,7 @@ func TestLimiterFailsNoCallThatCanWait(t *testing.T) {
 			calls       sync.WaitGroup
 			failedCount atomic.Int64
 		)
-		for range 2 * initialConcurrency {
+		for range 8192 {
 			calls.Go(func() {
 				for range 3 {
 					if l.run(t.Context(), DefaultRetryTimeout, func() error { return server.call(t.Context()) }) != nil {
@@ -78,14 +78,14 @@ func TestLimiterFailsNoCallThatCanWait(t *testing.T) {
 		}
 		calls.Wait()
 		require.Zero(t, failedCount.Load())
-		require.Less(t, l.limit, float64(initialConcurrency))
+		require.Less(t, l.getLimit(), 4096)
 	})
 }
 
 // An upload passes the server's queue three times, so it counts as congested at a queue length that reads accept.
 func TestReadsDoNotStarveUploads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const workerCount, serviceTime = 1024, 80 * time.Microsecond
+		const workerCount, serviceTime = 2048, 200 * time.Microsecond
 		var (
 			reads, uploads limiter
 			server         = queueingServer{serviceTime: serviceTime}
@@ -95,8 +95,7 @@ func TestReadsDoNotStarveUploads(t *testing.T) {
 		upload := func() error {
 			return errors.Join(server.call(t.Context()), server.call(t.Context()), server.call(t.Context()))
 		}
-		require.NoError(t, uploads.run(t.Context(), time.Minute, upload)) // Shows the latency of an idle server.
-		end := time.Now().Add(5 * time.Second)
+		end := time.Now().Add(25 * time.Second)
 		var readCount, uploadCount atomic.Int64
 		startWorkers := func(count int, l *limiter, callCount *atomic.Int64, call func() error) {
 			for range count {
@@ -109,8 +108,11 @@ func TestReadsDoNotStarveUploads(t *testing.T) {
 		}
 		startWorkers(workerCount, &reads, &readCount, func() error { return server.call(t.Context()) })
 		startWorkers(workerCount/2, &uploads, &uploadCount, upload)
+		time.Sleep(15 * time.Second) // The limits settle.
+		readCount.Store(0)
+		uploadCount.Store(0)
 		workers.Wait()
-		require.Greater(t, uploads.limit, 2.0*minConcurrency)
+		require.Greater(t, uploads.getLimit(), 2*minConcurrency)
 		// Without limits, there is an upload for every 6 reads.
 		require.Greater(t, uploadCount.Load(), readCount.Load()/8)
 	})
@@ -124,7 +126,6 @@ func TestSlowBatchesOfAnUncongestedClusterQueueNoCall(t *testing.T) {
 			calls       sync.WaitGroup
 			queuedCount atomic.Int64
 		)
-		require.NoError(t, l.run(t.Context(), time.Minute, func() error { time.Sleep(time.Millisecond); return nil }))
 		for batch := range 500 {
 			latency := 45 * time.Millisecond
 			if batch%10 == 0 {
@@ -143,5 +144,59 @@ func TestSlowBatchesOfAnUncongestedClusterQueueNoCall(t *testing.T) {
 		}
 		calls.Wait()
 		require.Zero(t, queuedCount.Load())
+	})
+}
+
+// Fewer calls would not be faster here: the latency comes from a fault, not from a queue.
+func TestLatencyOfAFaultQueuesNoCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval = 250 * time.Microsecond
+		var (
+			l           limiter
+			calls       sync.WaitGroup
+			queuedCount atomic.Int64
+		)
+		for _, latency := range []time.Duration{5 * time.Millisecond, 300 * time.Millisecond, 5 * time.Millisecond} {
+			for range 3 * time.Second / interval {
+				time.Sleep(interval)
+				calls.Go(func() {
+					arrivalTime := time.Now()
+					_ = l.run(t.Context(), time.Minute, func() error { time.Sleep(latency); return nil })
+					if time.Since(arrivalTime) != latency {
+						queuedCount.Add(1)
+					}
+				})
+			}
+		}
+		calls.Wait()
+		require.Zero(t, queuedCount.Load())
+	})
+}
+
+func TestNewClientGetsItsShareOfAnOverloadedCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			limiters   [2]limiter
+			callCounts [2]atomic.Int64
+			server     = queueingServer{serviceTime: serviceTime}
+			workers    sync.WaitGroup
+		)
+		call := func() error { return server.call(t.Context()) }
+		end := time.Now().Add(30 * time.Second)
+		for index := range limiters {
+			for range 2048 {
+				workers.Go(func() {
+					for time.Now().Before(end) && limiters[index].run(t.Context(), time.Minute, call) == nil {
+						if remaining := time.Until(end); remaining > 0 && remaining < 5*time.Second {
+							callCounts[index].Add(1)
+						}
+					}
+				})
+			}
+			time.Sleep(5 * time.Second)
+		}
+		workers.Wait()
+		require.InEpsilon(t, callCounts[0].Load(), callCounts[1].Load(), 0.3)
+		require.Less(t, limiters[1].meanLatency, 2*targetLatency)
 	})
 }

@@ -23,6 +23,9 @@ var processStart = time.Now()
 type Hedger struct {
 	// MinDelay raises the lower bound of the delay, for calls that are costly to repeat.
 	MinDelay time.Duration
+	// OverloadDelay raises the upper bound of the delay while the mean latency is over half
+	// of that bound. Otherwise an overload would have most calls sent twice.
+	OverloadDelay time.Duration
 
 	// Racing updates may lose a sample, which is harmless.
 	mean, deviation atomic.Int64
@@ -30,8 +33,9 @@ type Hedger struct {
 
 // Delay returns how long to wait for one node before trying the next.
 func (h *Hedger) Delay() time.Duration {
-	estimate := time.Duration(2*h.mean.Load() + 4*h.deviation.Load())
-	return max(min(estimate, maxHedgeDelay), minHedgeDelay, h.MinDelay)
+	twiceMean := 2 * time.Duration(h.mean.Load())
+	estimate := twiceMean + 4*time.Duration(h.deviation.Load())
+	return max(min(estimate, maxHedgeDelay), min(twiceMean, h.OverloadDelay), minHedgeDelay, h.MinDelay)
 }
 
 func (h *Hedger) observe(latency time.Duration) {

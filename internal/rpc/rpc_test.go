@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -263,4 +264,23 @@ func TestLateRepliesOfAnOvertakenNodeDoNotLengthenTheHedgeDelay(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 	require.NoError(t, clients[0].Probe(t.Context(), time.Minute)) // Follows the late reply's callback.
 	require.Equal(t, mean, hedger.mean.Load())
+}
+
+func TestOnlyAHighMeanLatencyLengthensTheHedgeDelayPastItsBound(t *testing.T) {
+	const overloadDelay = 700 * time.Millisecond
+	for name, test := range map[string]struct {
+		latencies     []time.Duration
+		overloadDelay time.Duration
+		expected      time.Duration
+	}{
+		"varying":        {[]time.Duration{time.Millisecond, 200 * time.Millisecond}, overloadDelay, maxHedgeDelay},
+		"overloaded":     {[]time.Duration{500 * time.Millisecond}, overloadDelay, overloadDelay},
+		"no other bound": {[]time.Duration{500 * time.Millisecond}, 0, maxHedgeDelay},
+	} {
+		hedger := Hedger{OverloadDelay: test.overloadDelay}
+		for _, latency := range slices.Repeat(test.latencies, 100) {
+			hedger.observe(latency)
+		}
+		require.Equal(t, test.expected, hedger.Delay(), name)
+	}
 }
