@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -247,4 +248,33 @@ func TestCompactionKeepsAHardLinkIntact(t *testing.T) {
 	backup, err := os.Stat(backupPath)
 	require.NoError(t, err)
 	require.Equal(t, getLogStats(r).SizeBytes, backup.Size())
+}
+
+// The repair that the hint starts compares ListKeys with the metadata. If that
+// still had the key, the repair would fetch nothing and the hint would be spent.
+func TestLossHintFollowsTheRemovalOfTheKey(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	r := openReplica(t, memory)
+	flipByte(t, memory, testSegmentPath, mustStore(t, r, 1, 100), -10)
+	mustStore(t, r, 2, 100)
+	require.NoError(t, r.checkpoint())
+	// The batch that drops key 1 writes the record of key 2 after staging both, and before publishing them.
+	var hasPassedWrite, hasEarlyHint atomic.Bool
+	memory.SetHook(func(operation vfs.Operation, name string) error {
+		if operation == vfs.OperationWrite && strings.HasSuffix(name, segmentSuffix) && !hasPassedWrite.Swap(true) {
+			e, err := r.findEntry(1)
+			if err != nil || e.state != stateStored {
+				t.Errorf("key 1 has entry %v and error %v during the write, expected a stored file", e, err)
+			}
+			hasEarlyHint.Store(r.TakeLossHint())
+		}
+		return nil
+	})
+	require.NoError(t, r.Compact(t.Context(), nil))
+	require.True(t, hasPassedWrite.Load())
+	require.False(t, hasEarlyHint.Load(), "the hint was set while key 1 was still stored")
+	require.True(t, r.TakeLossHint())
+	stored, _, err := r.ListKeys()
+	require.NoError(t, err)
+	require.Equal(t, []uint32{2}, slices.Collect(stored.Keys()))
 }
