@@ -31,7 +31,7 @@ func corruptCopy(t *testing.T, node *cluster.Node, target file, offset int) {
 }
 
 // hasIntactCopy reports whether a segment has the whole content of a small file. The count of
-// appends cannot tell: it is not by key, and the scrub only queues its repairs.
+// fetches cannot tell, because it is not by key.
 func hasIntactCopy(node *cluster.Node, target file) bool {
 	for path := range listFiles(node, segmentPattern) {
 		// A compaction may have removed the segment since the listing.
@@ -62,7 +62,7 @@ func TestCorruptCopiesAreRepaired(t *testing.T) {
 	f.requireFiles(node, []file{small, large}, nil)
 	f.waitUntil("the scrub has found the unread file, and all three are repaired", func() bool {
 		return f.getMetric(node, "smalti_maintenance_scrub_errors_total") >= 1 && f.getMetric(node, "smalti_maintenance_scrub_passes_total") >= 1 &&
-			f.getMetric(node, "smalti_storage_appended_files_total") >= 3 && hasIntactCopy(node, neverRead)
+			f.getMetric(node, "smalti_volume_fetched_files_total") >= 3 && hasIntactCopy(node, neverRead)
 	})
 	require.GreaterOrEqual(t, f.getMetric(node, "smalti_storage_corrupt_reads_total"), 3.0)
 	f.requireOwnCopies(node, files, nil)
