@@ -2,13 +2,11 @@ package maintenance
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
-	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
 const (
@@ -18,8 +16,6 @@ const (
 	scrubPauseFactor = 3
 	minScrubPause    = time.Minute
 	maxScrubPause    = 24 * time.Hour
-	// scrubStepBytes is read between two waits for the rate limit.
-	scrubStepBytes = 256 << 10
 )
 
 // runScrubs verifies every file on the disk that limits belongs to, over and over.
@@ -52,60 +48,42 @@ func (s *Service) listTasks(limits *diskLimits) (tasks []*task) {
 	return tasks
 }
 
-// scrub reads every file of a replica, and has the corrupt ones repaired.
+// scrub verifies every file of a replica, and has the corrupt ones repaired.
 func (s *Service) scrub(t *task) error {
-	store, r := t.replica.Store(), &t.reconciliation
+	store := t.replica.Store()
 	stored, _, err := store.ListKeys()
 	if err != nil {
 		return err
 	}
 	s.update(func() {}) // the listing may have rebuilt index blocks, and left a loss hint
-	unthrottledBytes := fileCost
-	throttle := func(byteCount int) (err error) {
-		if unthrottledBytes += byteCount; unthrottledBytes >= scrubStepBytes {
-			err, unthrottledBytes = t.limits.scrubRate.wait(t.ctx, unthrottledBytes), 0
-		}
+	// The cost of the replica and of its files is charged with the next read, which spares a timer for each.
+	pendingCost := fileCost
+	throttle := func(ctx context.Context, byteCount int) error {
+		cost := pendingCost + byteCount
+		pendingCost = 0
+		err := t.limits.scrubRate.wait(ctx, cost)
+		s.metrics.scrubbedBytes.Add(float64(byteCount))
 		return err
 	}
-	for key := range stored.Keys() {
-		switch err := s.verifyFile(store, key, throttle); {
-		case errors.Is(err, storage.ErrCorrupt):
-			s.metrics.scrubErrors.Inc()
-			s.logger.Error("scrub found a corrupt copy", "error", err)
-			s.update(func() {
-				if !slices.Contains(r.corrupt, key) {
-					r.corrupt = append(r.corrupt, key)
-				}
-				r.request(time.Now())
-			})
-		case errors.Is(err, storage.ErrDeleted), errors.Is(err, storage.ErrNotFound), errors.Is(err, storage.ErrConflict):
-			// It was deleted, discarded or replaced after the listing.
-		case err != nil:
-			return err
+	err = store.Scrub(t.ctx, stored, throttle, func(key uint32, corruption error) {
+		if pendingCost += fileCost; corruption != nil {
+			s.requestRepair(t, key, corruption)
 		}
-	}
-	return t.limits.scrubRate.wait(t.ctx, unthrottledBytes)
-}
-
-func (s *Service) verifyFile(store *storage.Replica, key uint32, throttle func(byteCount int) error) error {
-	if err := throttle(fileCost); err != nil {
-		return err
-	}
-	reader, err := store.Open(key)
+	})
 	if err != nil {
 		return err
 	}
-	defer reader.Close()
-	for offset, size := int64(0), reader.Info().Size; offset < size; {
-		content, err := reader.Next(offset, size-offset)
-		if err == nil {
-			err = throttle(len(content))
+	return throttle(t.ctx, 0)
+}
+
+func (s *Service) requestRepair(t *task, key uint32, corruption error) {
+	s.metrics.scrubErrors.Inc()
+	s.logger.Error("scrub found a corrupt copy", "error", corruption)
+	s.update(func() {
+		r := &t.reconciliation
+		if !slices.Contains(r.corrupt, key) {
+			r.corrupt = append(r.corrupt, key)
 		}
-		if err != nil {
-			return err
-		}
-		offset += int64(len(content))
-		s.metrics.scrubbedBytes.Add(float64(len(content)))
-	}
-	return nil
+		r.request(time.Now())
+	})
 }

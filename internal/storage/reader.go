@@ -65,9 +65,10 @@ func (r *Replica) readPayload(rec *record, offset int, output []byte) error {
 // readFileRecord reads the file record of key at the location in e.
 func (r *Replica) readFileRecord(key uint32, e entry, prefetchLength int) (record, error) {
 	rec, err := r.readRecord(kindFile, e.location, min(prefetchLength, int(e.recordLength)))
-	if err == nil && (rec.header.kind() != kindFile || rec.header.key() != key) {
-		rec.release()
-		return record{}, fmt.Errorf("%w: the record at %v belongs to another key", ErrCorrupt, e.location)
+	if err == nil {
+		if err = rec.header.checkFileOf(key, e.location); err != nil {
+			rec.release()
+		}
 	}
 	return rec, err
 }
@@ -75,10 +76,10 @@ func (r *Replica) readFileRecord(key uint32, e entry, prefetchLength int) (recor
 // readChunkHeader reads the header of one of the chunks that file lists.
 func (r *Replica) readChunkHeader(file header, index int) (record, error) {
 	rec, err := r.readRecord(kindChunk, file.getChunk(index), maxChunkHeaderSize)
-	if h := rec.header; err == nil && (h.kind() != kindChunk || h.uploadID() != file.uploadID() ||
-		h.precedingLength() != int64(index)*chunkSize || h.payloadLength() != file.getChunkLength(index)) {
-		rec.release()
-		return record{}, fmt.Errorf("%w: the record at %v is not chunk %d of this file", ErrCorrupt, file.getChunk(index), index)
+	if err == nil {
+		if err = rec.header.checkChunkOf(file, index); err != nil {
+			rec.release()
+		}
 	}
 	return rec, err
 }

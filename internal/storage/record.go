@@ -176,6 +176,23 @@ func (h header) isBound(s salt, at location) bool {
 	return binary.LittleEndian.Uint32(h[4:]) == h.computeChecksum(s, at)
 }
 
+// checkFileOf returns an ErrCorrupt unless h, which was read at a location, is a file record of key.
+func (h header) checkFileOf(key uint32, at location) error {
+	if h.kind() != kindFile || h.key() != key {
+		return fmt.Errorf("%w: the record at %v belongs to another key", ErrCorrupt, at)
+	}
+	return nil
+}
+
+// checkChunkOf returns an ErrCorrupt unless h is the chunk that file lists at index.
+func (h header) checkChunkOf(file header, index int) error {
+	if h.kind() != kindChunk || h.uploadID() != file.uploadID() ||
+		h.precedingLength() != int64(index)*chunkSize || h.payloadLength() != file.getChunkLength(index) {
+		return fmt.Errorf("%w: the record at %v is not chunk %d of this file", ErrCorrupt, file.getChunk(index), index)
+	}
+	return nil
+}
+
 func (h header) locationsOffset() int {
 	return fixedHeaderSize + h.nameLength() + h.contentTypeLength()
 }

@@ -25,7 +25,7 @@ func openFile(name string, flags int, isDirect, hasNoReadahead bool) (File, erro
 		}
 	}
 	if isDirect {
-		return file, nil
+		return directFile{file}, nil
 	}
 	return &bufferedFile{osFile: file, hasNoReadahead: hasNoReadahead}, nil
 }

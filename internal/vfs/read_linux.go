@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"io"
 	"runtime"
 	"sync/atomic"
 
@@ -53,4 +54,25 @@ func (f *bufferedFile) readCached(output []byte, offset int64) (count int) {
 		return nil
 	})
 	return max(count, 0)
+}
+
+// directFile is a file that bypasses the page cache.
+type directFile struct{ osFile }
+
+// ReadAt takes a count that is no multiple of PageSize for the end of the file. os.File would
+// continue at that unaligned offset, which fails if the file has grown meanwhile.
+func (f directFile) ReadAt(output []byte, offset int64) (total int, err error) {
+	for total < len(output) {
+		var count int
+		if err := f.call("pread", func(descriptor int) (err error) {
+			count, err = unix.Pread(descriptor, output[total:], offset+int64(total))
+			return err
+		}); err != nil {
+			return total, err
+		}
+		if total += count; total < len(output) && (count == 0 || count%PageSize != 0) {
+			return total, io.EOF
+		}
+	}
+	return total, nil
 }
