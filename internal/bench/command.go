@@ -22,6 +22,9 @@ type Command struct {
 	Sizes       Sizes         `default:"4KiB" help:"File sizes or log-uniform ranges with optional weights, such as 1KiB-16KiB=99,1MiB=1."`
 	Rate        int           `help:"Operations per second, in an open loop. 0 runs a closed loop."`
 	Concurrency int           `help:"Limit of operations in flight (default: 256 in a closed loop, 4096 in an open loop)."`
+	Connections int           `help:"Limit of HTTP connections to each node (default: none in a closed loop, 512 in an open loop)."`
+	MaxDelay    time.Duration `help:"In an open loop, fail an operation unsent if --concurrency has delayed it for this long (default: --timeout)."`
+	RetryAfter  bool          `help:"Obey the Retry-After of a 503 instead of retrying after 20 ms with backoff (http and seaweedfs)."`
 	Duration    time.Duration `default:"10s" help:"Length of the measurement."`
 	Warmup      time.Duration `default:"1s" help:"Load before the measurement."`
 	Timeout     time.Duration `default:"10s" help:"Time after which an operation has failed."`
@@ -46,8 +49,8 @@ func (*Command) Help() string {
 }
 
 func (c *Command) check() error {
-	if c.Rate < 0 || c.Concurrency < 0 || c.Preload < 0 || c.Zipf < 0 || c.Warmup < 0 {
-		return errors.New("--rate, --concurrency, --preload, --zipf and --warmup must not be negative")
+	if c.Rate < 0 || c.Concurrency < 0 || c.Connections < 0 || c.MaxDelay < 0 || c.Preload < 0 || c.Zipf < 0 || c.Warmup < 0 {
+		return errors.New("--rate, --concurrency, --connections, --max-delay, --preload, --zipf and --warmup must not be negative")
 	}
 	if c.Duration <= 0 || c.Timeout <= 0 || c.Interval <= 0 || c.RangeSize <= 0 {
 		return errors.New("--duration, --timeout, --interval and --range-size must be positive")

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -40,11 +41,15 @@ func (c *Command) openDriver(config client.Config) (_ driver, suffixLength int, 
 	if c.Rate > 0 {
 		maxConnections = openLoopConnections
 	}
+	options := httpOptions{
+		isMultipart: c.Multipart, isSeaweedFS: c.Protocol == "seaweedfs", obeysRetryAfter: c.RetryAfter,
+		maxConnections: cmp.Or(c.Connections, maxConnections),
+	}
 	switch c.Protocol {
 	case "seaweedfs":
-		return newHTTPDriver(config, c.Multipart, true, maxConnections), seaweedFSSuffixLength, nil
+		return newHTTPDriver(config, options), seaweedFSSuffixLength, nil
 	case "http":
-		return newHTTPDriver(config, c.Multipart, false, maxConnections), smaltiSuffixLength, nil
+		return newHTTPDriver(config, options), smaltiSuffixLength, nil
 	}
 	config.HTTPOnly = c.Protocol == "client-http"
 	store, err := client.New(config)

@@ -34,19 +34,22 @@ const (
 // httpDriver is an ordinary HTTP client, the same for both stores. It does not
 // hedge: it stays with a metadata node until that fails, and retries with backoff.
 type httpDriver struct {
-	config         client.Config
-	isMultipart    bool
-	isSeaweedFS    bool
-	maxConnections int      // For each host.
-	hosts          sync.Map // Address to *fasthttp.HostClient.
+	httpOptions
+	config client.Config
+	hosts  sync.Map // Address to *fasthttp.HostClient.
 	// substitutes[i] is the index of the node that takes the requests of node i.
 	substitutes []atomic.Int32
 }
 
-func newHTTPDriver(config client.Config, isMultipart, isSeaweedFS bool, maxConnections int) *httpDriver {
-	d := &httpDriver{config: config, isMultipart: isMultipart, isSeaweedFS: isSeaweedFS, maxConnections: maxConnections}
+type httpOptions struct {
+	isMultipart, isSeaweedFS, obeysRetryAfter bool
+	maxConnections                            int // For each host.
+}
+
+func newHTTPDriver(config client.Config, options httpOptions) *httpDriver {
+	d := &httpDriver{httpOptions: options, config: config}
 	// SeaweedFS is fastest when all requests go to its leader, which is listed first.
-	if d.substitutes = make([]atomic.Int32, len(config.Addresses)); !isSeaweedFS {
+	if d.substitutes = make([]atomic.Int32, len(config.Addresses)); !d.isSeaweedFS {
 		for index := range d.substitutes {
 			d.substitutes[index].Store(int32(index))
 		}
@@ -113,8 +116,23 @@ func (d *httpDriver) send(ctx context.Context, e exchange) error {
 	case status == fasthttp.StatusNotFound:
 		return fmt.Errorf("%w at %s: %.200q", errNotFound, e.address, response.Body())
 	default:
-		return fmt.Errorf("%s %s%s: status %d: %.200q", e.method, e.address, e.path, status, response.Body())
+		err := &statusError{method: e.method, address: e.address, path: e.path, status: status, body: string(response.Body())}
+		if seconds, parseErr := fasthttp.ParseUint(response.Header.Peek("Retry-After")); parseErr == nil && d.obeysRetryAfter {
+			err.retryAfter = time.Duration(seconds) * time.Second
+		}
+		return err
 	}
+}
+
+// statusError is formatted only if it is reported: past capacity, most answers are errors.
+type statusError struct {
+	method, address, path, body string
+	status                      int
+	retryAfter                  time.Duration // 0 unless the driver obeys it.
+}
+
+func (e *statusError) Error() string {
+	return fmt.Sprintf("%s %s%s: status %d: %.200q", e.method, e.address, e.path, e.status, e.body)
 }
 
 func decodeInto(reply any) func(*fasthttp.Response) error {
@@ -127,8 +145,15 @@ func retry(ctx context.Context, attempt func(isRetry bool) error) error {
 		if err == nil || errors.Is(err, errNotFound) || errors.Is(err, errWrongAnswer) {
 			return err
 		}
+		wait := delay
+		if refusal, found := errors.AsType[*statusError](err); found && refusal.retryAfter > 0 {
+			wait = refusal.retryAfter
+			if deadline, _ := ctx.Deadline(); time.Until(deadline) < wait+sharedDeadlineSlack {
+				return err
+			}
+		}
 		select {
-		case <-time.After(delay):
+		case <-time.After(wait):
 		case <-ctx.Done():
 			return err
 		}

@@ -13,6 +13,8 @@ import (
 // operation would cost more than an assign does.
 const sharedDeadlineSlack = 100 * time.Millisecond
 
+var errNotSent = errors.New("not sent: delayed for more than --max-delay")
+
 func (r *run) generateLoad(ctx context.Context) {
 	var workers sync.WaitGroup
 	startWorker := func(index int, getSendTime func() (time.Time, bool)) {
@@ -127,6 +129,9 @@ func (r *run) work(random *rand.Rand, getSendTime func() (time.Time, bool)) {
 			ctx, cancel = context.WithDeadline(context.Background(), sendTime.Add(r.Timeout+sharedDeadlineSlack))
 		}
 		result := sample{operation: r.Mix.draw(random), offset: sendTime.Sub(r.recorder.start), err: ctx.Err()}
+		if r.MaxDelay > 0 && time.Since(sendTime) > r.MaxDelay {
+			result.err = errNotSent
+		}
 		if result.err == nil {
 			result.size, result.err = r.perform(ctx, result.operation, random)
 		}
