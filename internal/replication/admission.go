@@ -11,9 +11,10 @@ import (
 // Small uploads are refused once many have been in progress, and all of them slow, for
 // overloadDuration. Each alone is normal: a fast server has many, a slow disk makes a few
 // slow, and the backlog of one stall drains sooner than its refused uploads would be retried.
+// A queue of less than overloadLatency still keeps the promised time, which a retry would not.
 const (
 	overloadUploadCount = 512
-	overloadLatency     = 250 * time.Millisecond
+	overloadLatency     = timeouts.Request
 	overloadDuration    = timeouts.Promised
 )
 

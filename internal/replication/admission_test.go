@@ -48,3 +48,15 @@ func TestAdmissionAcceptsTheBacklogOfOneStall(t *testing.T) {
 		}
 	})
 }
+
+func TestAdmissionAcceptsAStandingQueueWithinThePromisedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var a admission
+		beginUploads(t, &a, 4*overloadUploadCount)
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			a.end(600 * time.Millisecond)
+			beginUploads(t, &a, 1)
+		}
+	})
+}
