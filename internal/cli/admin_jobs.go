@@ -42,11 +42,20 @@ func (s *adminSession) followPlan(ctx context.Context, flags jobFlags, plan *pro
 		t.addRow(fmt.Sprintf("Replicas to move: %d (%s).", plan.MoveCount, humanize.IBytes(plan.TotalBytes)))
 		return t.Flush()
 	})
-	if plan.UnplaceableCount > 0 {
+	if noSpaceCount := plan.UnplaceableCount - plan.NoServerCount; noSpaceCount > 0 {
 		// The plan is pessimistic: sealing a volume releases the unused part of its reservation.
-		fmt.Fprintf(os.Stderr, "No disk in a free failure domain has space for %d more replicas at present.\n", plan.UnplaceableCount)
+		fmt.Fprintf(os.Stderr, "No disk in a free failure domain has space for %d more replicas at present.\n", noSpaceCount)
 	}
-	if err != nil || flags.DryRun || flags.NoWait {
+	isWaiting := !flags.DryRun && !flags.NoWait
+	if err == nil && plan.NoServerCount > 0 {
+		cause := fmt.Sprintf("%d replicas have no target: every server in service has a replica of their volume or shares a failure domain with one, "+
+			"and a replica cannot move between two disks of one server", plan.NoServerCount)
+		if isWaiting {
+			return fmt.Errorf("%s; the drain stays in effect until you add a server or repeat the command with --cancel", cause)
+		}
+		fmt.Fprintln(os.Stderr, cause+".")
+	}
+	if err != nil || !isWaiting {
 		return err
 	}
 	return s.waitForCompletion(ctx, getProgress)

@@ -123,6 +123,9 @@ func (c *Controller) planDrain(server uint32, disk uint64) *protocol.Plan {
 				c.addMove(plan, status.ID, server, move.Target.Server, move.SizeBytes)
 			} else {
 				plan.UnplaceableCount++
+				if errors.Is(err, scheduler.ErrNoServer) {
+					plan.NoServerCount++
+				}
 			}
 		}
 	}

@@ -77,6 +77,7 @@ func TestDrainEmptiesAServer(t *testing.T) {
 	plan, err = admin.drainServer(t.Context(), &protocol.DrainServerRequest{Server: "1", DryRun: true})
 	require.NoError(t, err)
 	require.EqualValues(t, s.countReplicas(1), plan.UnplaceableCount)
+	require.Equal(t, plan.UnplaceableCount, plan.NoServerCount)
 
 	_, err = admin.removeServer(t.Context(), &protocol.RemoveServerRequest{Server: "2"})
 	requireError(t, err, rpc.Conflict, "still running")

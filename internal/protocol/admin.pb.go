@@ -877,8 +877,11 @@ type Plan struct {
 	TotalBytes uint64  `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	// Replicas that have to move, but that no disk can take at present.
 	UnplaceableCount uint32 `protobuf:"varint,4,opt,name=unplaceable_count,json=unplaceableCount,proto3" json:"unplaceable_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those of them that no server could take whatever its free space, because each
+	// has a replica of the volume or shares a failure domain with one.
+	NoServerCount uint32 `protobuf:"varint,5,opt,name=no_server_count,json=noServerCount,proto3" json:"no_server_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -935,6 +938,13 @@ func (x *Plan) GetTotalBytes() uint64 {
 func (x *Plan) GetUnplaceableCount() uint32 {
 	if x != nil {
 		return x.UnplaceableCount
+	}
+	return 0
+}
+
+func (x *Plan) GetNoServerCount() uint32 {
+	if x != nil {
+		return x.NoServerCount
 	}
 	return 0
 }
@@ -1510,14 +1520,15 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
 	"compacting\x18\n" +
 	" \x01(\bR\n" +
-	"compacting\"\xa0\x01\n" +
+	"compacting\"\xc8\x01\n" +
 	"\x04Plan\x12+\n" +
 	"\x05moves\x18\x01 \x03(\v2\x15.smalti.protocol.MoveR\x05moves\x12\x1d\n" +
 	"\n" +
 	"move_count\x18\x02 \x01(\rR\tmoveCount\x12\x1f\n" +
 	"\vtotal_bytes\x18\x03 \x01(\x04R\n" +
 	"totalBytes\x12+\n" +
-	"\x11unplaceable_count\x18\x04 \x01(\rR\x10unplaceableCount\"\x93\x01\n" +
+	"\x11unplaceable_count\x18\x04 \x01(\rR\x10unplaceableCount\x12&\n" +
+	"\x0fno_server_count\x18\x05 \x01(\rR\rnoServerCount\"\x93\x01\n" +
 	"\x12MoveReplicaRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +

@@ -779,6 +779,11 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoServerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoServerCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.UnplaceableCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnplaceableCount))
 		i--
@@ -1573,6 +1578,9 @@ func (m *Plan) SizeVT() (n int) {
 	}
 	if m.UnplaceableCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnplaceableCount))
+	}
+	if m.NoServerCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NoServerCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3687,6 +3695,25 @@ func (m *Plan) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnplaceableCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoServerCount", wireType)
+			}
+			m.NoServerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NoServerCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6589,6 +6616,25 @@ func (m *Plan) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnplaceableCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoServerCount", wireType)
+			}
+			m.NoServerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NoServerCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -15,6 +15,11 @@ const maxFallbackUtilization = 0.8
 // ErrNoTarget reports that no disk can take a replica.
 var ErrNoTarget = errors.New("no reachable disk in another failure domain has room for the replica")
 
+// ErrNoServer reports that no disk could take a replica, whatever its free space. A server opens
+// one replica of a volume, so the other disks of the source's server are no targets.
+var ErrNoServer = errors.New("every server in service has a replica of the volume or shares a failure domain with one, " +
+	"and a replica cannot move between two disks of one server")
+
 // planMoves ends or starts one move. A move adds its target first, and removes
 // its source only when the target holds every live file of the sealed volume.
 func (v *volumePlanner) planMoves() {
@@ -173,8 +178,14 @@ func (p *Planner) PlanMove(status metadata.VolumeStatus, source metadata.Replica
 	if v.isMoving(source) {
 		return nil, fmt.Errorf("replica %d of volume %d is already being moved", source.ID, v.ID)
 	}
-	if !v.startMove(source, p.disks, func(d *disk) bool { return targetServer == 0 || d.server.ID == targetServer }) {
+	if v.startMove(source, p.disks, func(d *disk) bool { return targetServer == 0 || d.server.ID == targetServer }) {
+		return v.Changes[0], nil
+	}
+	peers := v.listPeerDisks(source)
+	if slices.ContainsFunc(p.disks, func(d *disk) bool {
+		return !d.isEvacuated() && !d.sharesDomain(peers, p.level) && !v.hasReplicaOn(d.server)
+	}) {
 		return nil, ErrNoTarget
 	}
-	return v.Changes[0], nil
+	return nil, ErrNoServer
 }

@@ -273,3 +273,26 @@ func TestRebalanceEvensOutUtilization(t *testing.T) {
 	require.Equal(t, f.countReplicas(4)+f.countReplicas(5)+f.countReplicas(6), moveCount, "no replica moves twice")
 	require.InEpsilon(t, moveCount, len(predicted), 0.3)
 }
+
+func TestPlanMoveDistinguishesNoServerFromNoSpace(t *testing.T) {
+	f := newFixture(t, 0)
+	for _, rack := range []string{"a", "b", "c", "b"} {
+		f.AddServer(rack, "", diskSize)
+	}
+	status, _ := f.GetVolumeStatus(f.addSealedVolume(volumeSize, 1, 2, 3))
+	server := f.Server(1)
+	f.Register(&protocol.RegisterRequest{Location: server.Location, Rack: server.Rack, ProcessId: []byte("two disks"), Disks: []*protocol.DiskStatus{
+		{Disk: server.Disks[0].ID, CapacityBytes: diskSize}, {Disk: 100, CapacityBytes: diskSize},
+	}})
+	planMove := func() error {
+		planner := f.newPlanner()
+		planner.AssumeDraining(1, server.Disks[0].ID)
+		_, err := planner.PlanMove(status, status.Replicas[0], 0)
+		return err
+	}
+	require.ErrorIs(t, planMove(), ErrNoServer)
+	f.AddServer("a", "", volumeSize/2)
+	require.ErrorIs(t, planMove(), ErrNoTarget)
+	f.AddServer("a", "", diskSize)
+	require.NoError(t, planMove())
+}
