@@ -105,8 +105,32 @@ the Go client has, a bound on its requests in flight.
 
 The signal for congestion was the mean of the last 64 calls, which is one batch. In virtual time, with one batch in ten at 200 ms
 and the rest at 45, 26,744 of 32,000 calls queued. The signal is now that most calls of a 100 ms window were slow, and none queues.
-Uploads through the Go client were still the only late answers in the [hour of faults](outside-check.md), so the limiter remains the
-suspect: it cannot tell its own queue from a machine that is short of CPU.
+Uploads through the Go client were still the only late answers in the first [hour of faults](outside-check.md); the next section has the cause.
 
 With at most 512 connections to a host, on an idle 32-core machine, plain HTTP kept 9, 51 and 50% of its peak of 83,000/s at 1.8 times
 that load, and the Go client 63, 81 and 83% of 130,000 at twice. The host was busy in the first run.
+
+## The Go client's limit follows throughput
+
+We reproduced the late uploads by giving the fault check 19 cores, about 13% too few for its 40,000 uploads/s, and printing each
+client's limiter every second. Every ordinary stall lowered the limit, and under saturation it stayed at 350 to 1,600 calls.
+The load bounds its backlog as a whole, so the backlog moved to whichever of the four clients had the lowest limit: one had
+14,917 callers waiting while two had none. A limit that backs off from latency holds a cluster at 100 ms whatever the callers' deadlines,
+and gives competing clients unequal shares.
+
+Single runs of a minute with the same faults. Other work shared the machine, so the rates are not comparable.
+
+| Limit | Longest commit | Most callers waiting in one client, in the seconds that we read |
+|---|---|---|
+| Backs off by 0.7 past 100 ms | 2.2 s | 14,917 |
+| None | 0.97 s | 0 |
+| The successes of 300 ms | 1.8 s | 869 |
+| **The successes of 500 ms, and a hedge delay that follows an overload** | 1.2 s | 0 |
+
+No limit at all is the collapse at the top of this entry. With 24 cores, the chosen one gave 0.71 s through 15 faults. An overload now
+settles above the longest hedge delay of 250 ms, so that delay rises to twice the mean latency, up to 700 ms. The price: while the cluster is
+overloaded, the first calls to a server that pauses can take over a second.
+
+Two details came from tests in virtual time. The first estimate was a decaying maximum over a period that grew with the lowest latency
+seen. A client that joined an overloaded cluster then took 565 ms for the lowest, and the two clients' calls formed alternating
+bursts that each read as the full rate: latency locked at 1.6 s. The period is now fixed, and the estimate is a mean.

@@ -31,3 +31,7 @@ and 27.4 to 22.6 and 22.7.
 
 [Proxy skips](proxy-skips.md) removed the skips' messages and fsyncs without delaying anything, and a busy node now sends a read round to
 two peers ([log-speed.md](log-speed.md)). Accepts still go to all four: a commit would otherwise wait for the slowest of three disks.
+
+Stack growth was 6% of the servers' CPU in a profile of the fault check. Growing each request's stack to 16 KiB before its first call
+gained nothing in three alternating runs of 3 s through the Go client: reads cost 42, 43 and 47 µs before and 44, 48 and 44 after, and
+deletes 81, 84 and 73 against 81, 83 and 80. It was not kept.
