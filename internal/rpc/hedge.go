@@ -120,9 +120,10 @@ func (p Procedure[Request, Response]) CallHedged(
 		return nil, Errorf(Unavailable, "call %s: no node is known", p.name)
 	}
 	type attempt struct {
-		outcome[Response]
-		index   int
-		latency time.Duration
+		response *Response
+		err      error
+		index    int
+		latency  time.Duration
 	}
 	clients, initialCount := orderAttempts(clients)
 	attempts := make(chan attempt, len(clients))
@@ -141,7 +142,7 @@ func (p Procedure[Request, Response]) CallHedged(
 			} else if err == nil && latency <= delay && !clients[index].IsResponsive() {
 				clients[index].probeAt.Store(0)
 			}
-			attempts <- attempt{outcome[Response]{response, err}, index, latency}
+			attempts <- attempt{response, err, index, latency}
 		})
 	}
 	for range initialCount {

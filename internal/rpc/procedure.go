@@ -97,11 +97,6 @@ func (p Procedure[Request, Response]) Start(client *Client, request *Request, do
 	})
 }
 
-type outcome[Response any] struct {
-	response *Response
-	err      error
-}
-
 // Call sends request and waits for the response. The end of ctx does not cancel the handler.
 func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, request *Request) (*Response, error) {
 	response, err := async.Await(ctx, func(done func(*Response, error)) { p.Start(client, request, done) })
