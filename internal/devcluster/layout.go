@@ -117,10 +117,7 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 		}, arguments...)
 		return node
 	}
-	// A Go process with idle threads spends CPU on waking them and on their search for work. Each tier gets
-	// enough threads to fill the machine, and each process at least two, so that a system call does not stall it.
-	coreCount := runtime.GOMAXPROCS(0)
-	countThreads := func(processCount int) int { return cmp.Or(l.Threads, max((coreCount+processCount-1)/processCount, 2)) }
+	metadataThreadCount, volumeThreadCount := l.countThreads(runtime.GOMAXPROCS(0))
 	for i, address := range addresses {
 		arguments := []string{"--volume-size", l.VolumeSize.String()}
 		if l.RepairGracePeriod != 0 {
@@ -129,7 +126,7 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 		if l.GarbageThreshold != 0 {
 			arguments = append(arguments, fmt.Sprint("--garbage-threshold=", l.GarbageThreshold))
 		}
-		metadata = append(metadata, newNode("metadata", i, address, countThreads(l.MetadataNodes), arguments...))
+		metadata = append(metadata, newNode("metadata", i, address, metadataThreadCount, arguments...))
 	}
 	const sharedHeadroomMiB, sharedReadCacheMiB, defaultReadCacheMiB = 2048, 8192, 128
 	headroom := config.Size(min(max(sharedHeadroomMiB/l.VolumeServers, 4), 32)) << 20
@@ -146,9 +143,23 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 			arguments = append(arguments, "--rack", "rack-"+strconv.Itoa(j%l.Racks))
 		}
 		host := fmt.Sprintf("127.2.%d.%d", j/addressesPerSubnet, j%addressesPerSubnet+1)
-		volumes = append(volumes, newNode("volume", j, l.formatAddress(host, volumePortOffset+j), countThreads(l.VolumeServers), arguments...))
+		volumes = append(volumes, newNode("volume", j, l.formatAddress(host, volumePortOffset+j), volumeThreadCount, arguments...))
 	}
 	return metadata, volumes
+}
+
+// countThreads divides the cores of the machine among the nodes (journal/roofline.md). Idle threads cost
+// CPU for their wake-ups, so the metadata nodes get half of the cores. A few volume servers take all uploads, and
+// their syncs block threads, so each gets the share of one in busyServerCount, unless there are so many that
+// the threads' memory matters. Every node has at least two, so that a system call does not stall it.
+func (l Layout) countThreads(coreCount int) (metadataThreadCount, volumeThreadCount int) {
+	const busyServerCount, maxServersPerCore = 8, 4
+	divideCores := func(shareCount int) int { return cmp.Or(l.Threads, max((coreCount+shareCount-1)/shareCount, 2)) }
+	volumeShareCount := l.VolumeServers
+	if l.VolumeServers <= maxServersPerCore*coreCount {
+		volumeShareCount = min(l.VolumeServers, busyServerCount)
+	}
+	return divideCores(2 * l.MetadataNodes), divideCores(volumeShareCount)
 }
 
 func (l Layout) formatAddress(distinctHost string, portOffset int) string {
