@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
@@ -34,16 +32,4 @@ func (c *cluster) evictContinuously(ctx context.Context) {
 			return nil
 		})
 	}
-}
-
-// getDiskReadBytes sums what the servers that are running have read from the device.
-func (c *cluster) getDiskReadBytes() (byteCount uint64) {
-	for _, id := range c.serverIDs {
-		if process, err := procfs.NewProc(id); err == nil {
-			if counters, err := process.IO(); err == nil {
-				byteCount += counters.ReadBytes
-			}
-		}
-	}
-	return byteCount
 }

@@ -24,11 +24,12 @@ import (
 
 type command struct {
 	Scenarios *regexp.Regexp `arg:"" default:"." help:"Pattern of the scenarios to run."`
-	Protocols []string       `default:"client,client-http,http,seaweedfs" help:"The values of 'smalti bench --protocol' to run."`
+	Protocols []string       `default:"client,client-http,http,raw,seaweedfs" help:"The values of 'smalti bench --protocol' to run. raw: synced appends to plain files, beside each upload scenario."`
 	Runs      int            `default:"3"`
 	Duration  time.Duration  `default:"20s" help:"Length of a run, unless its scenario sets one."`
 	Extra     string         `help:"More flags for 'smalti bench', which override the scenario's."`
 	Smalti    string         `default:"bin/smalti" type:"path"`
+	Diskbench string         `default:"bin/diskbench" type:"path"`
 	Weed      string         `default:"weed"`
 	Output    string         `default:"dist/compare" help:"Directory for the reports and timelines."`
 	Reuse     bool           `help:"Keep a cluster for the next run of the same system and size. It saves SeaweedFS's start-up of 18 s."`
@@ -58,7 +59,12 @@ func (c *command) run(ctx context.Context) (err error) {
 					continue
 				}
 				name := fmt.Sprintf("%s.%s.%d", s.name, protocol, run+1)
-				if err := c.measure(ctx, s, protocol, name); err != nil {
+				if protocol == rawProtocol {
+					err = c.measureRaw(ctx, name)
+				} else {
+					err = c.measure(ctx, s, protocol, name)
+				}
+				if err != nil {
 					return fmt.Errorf("%s: %w", name, err)
 				}
 			}
@@ -113,14 +119,14 @@ func (c *command) measure(ctx context.Context, s scenario, protocol, name string
 	}
 
 	var cpuTime time.Duration
-	var diskReadBytes uint64
+	var disk diskUsage
 	observed := make(chan error, 1)
 	report, err := load.Measure(ctx, client.Config{Addresses: target.addresses}, func() {
 		end := time.After(load.Duration)
-		before, bytesBefore := target.getCPUTime(), target.getDiskReadBytes()
+		before, getDiskUsage := target.getCPUTime(), target.observeDisk(load.Duration)
 		err := injectFaults(target, s.faults)
 		<-end
-		cpuTime, diskReadBytes = target.getCPUTime()-before, target.getDiskReadBytes()-bytesBefore
+		cpuTime, disk = target.getCPUTime()-before, getDiskUsage()
 		observed <- err
 	})
 	if err = errors.Join(err, ctx.Err()); err != nil {
@@ -129,12 +135,12 @@ func (c *command) measure(ctx context.Context, s scenario, protocol, name string
 	if err := <-observed; err != nil {
 		return err
 	}
-	printReport(name, s, report, cpuTime, float64(diskReadBytes)/load.Duration.Seconds())
+	printReport(name, s, report, cpuTime, disk)
 	return writeReport(filepath.Join(c.Output, name), report)
 }
 
 // printReport prints the first operation of the mix; the others only if they failed.
-func printReport(name string, s scenario, report *bench.Report, cpuTime time.Duration, diskReadRate float64) {
+func printReport(name string, s scenario, report *bench.Report, cpuTime time.Duration, disk diskUsage) {
 	if err := report.Check(); err != nil {
 		fmt.Printf("%s: %.200v\n", name, err)
 	}
@@ -147,7 +153,10 @@ func printReport(name string, s scenario, report *bench.Report, cpuTime time.Dur
 		fmt.Printf(" cpu=%.1fus", float64(cpuTime.Microseconds())/float64(r.Succeeded))
 	}
 	if s.isCold() {
-		fmt.Printf(" disk=%.0fMB/s", diskReadRate/1e6)
+		fmt.Printf(" disk=%.0fMB/s", disk.readRate/1e6)
+	}
+	if r.Operation == bench.Upload.String() && len(s.faults) == 0 {
+		fmt.Print(formatWriteRates(disk.writeRates))
 	}
 	for _, interval := range r.Timeline {
 		for _, f := range s.faults {

@@ -27,12 +27,13 @@ type fault struct {
 
 var (
 	everyProtocol = []string{"client", "http", "seaweedfs"}
+	withRaw       = []string{"client", "http", rawProtocol, "seaweedfs"}
 	onlyClient    = []string{"client"}
 	onlySmalti    = []string{"client", "client-http", "http"}
 	onlySeaweedFS = []string{"seaweedfs"}
 )
 
-const peakLoad = "--mix upload=20,read=20,delete=1 --rate 82000 --concurrency 16384 --sizes 512B-16KiB --warmup 3s"
+const peakLoad = "--mix upload=20,read=20,delete=1 --rate 82000 --concurrency 16384 --sizes 512B-16KiB --warmup 3s --threads 8"
 
 var scenarios = []scenario{
 	{"peak", 48, onlyClient, peakLoad + " --read-back", nil},
@@ -48,14 +49,15 @@ var scenarios = []scenario{
 	{"servers-600", 600, onlyClient, "--rate 40000 --concurrency 16384 --sizes 512B-16KiB --warmup 3s --read-back", nil},
 	{"failover", 12, everyProtocol, "--rate 4000 --duration 25s --interval 250ms --timeout 5s", []fault{{"kill", 5 * time.Second, killNode}}},
 	{"failover-peak", 48, onlyClient, peakLoad + " --duration 15s --interval 250ms", []fault{{"kill", 5 * time.Second, killNode}}},
-	{"upload-4k", 12, onlySmalti, "--sizes 4KiB --concurrency 2048", nil},
+	{"upload-4k", 12, []string{"client", rawProtocol}, "--sizes 4KiB --concurrency 8192", nil},
+	{"upload-4k", 12, onlySmalti[1:], "--sizes 4KiB --concurrency 2048", nil},
 	{"upload-4k", 12, onlySeaweedFS, "--sizes 4KiB --concurrency 256", nil}, // It is slower with more.
 	// Each rate is about twice that of upload-4k.
 	{"overload", 12, onlyClient, "--sizes 4KiB --rate 260000 --concurrency 1000000 --timeout 1s --warmup 2s", nil},
 	{"overload", 12, everyProtocol[1:2], "--sizes 4KiB --rate 150000 --timeout 1s --warmup 2s", nil},
-	{"upload-64k", 12, everyProtocol, "--sizes 64KiB --concurrency 512", nil},
-	{"upload-1m", 12, everyProtocol, "--sizes 1MiB --concurrency 48", nil},
-	{"upload-1g", 12, everyProtocol, "--sizes 1GiB --concurrency 2 --warmup 0s --timeout 2m", nil},
+	{"upload-64k", 12, withRaw, "--sizes 64KiB --concurrency 512", nil},
+	{"upload-1m", 12, withRaw, "--sizes 1MiB --concurrency 48", nil},
+	{"upload-1g", 12, withRaw, "--sizes 1GiB --concurrency 2 --warmup 0s --timeout 2m", nil},
 	{"read-4k", 12, append(onlySmalti, "seaweedfs"), "--mix read --sizes 4KiB --preload 50000 --concurrency 1024", nil},
 	{"read-64k", 12, everyProtocol, "--mix read --sizes 64KiB --preload 10000", nil},
 	{"read-1m", 12, everyProtocol, "--mix read --sizes 1MiB --preload 1000 --concurrency 128", nil},

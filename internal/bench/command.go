@@ -35,6 +35,7 @@ type Command struct {
 	ReadBack    bool          `help:"Afterwards, read every file that the run saved or deleted."`
 	Interval    time.Duration `default:"1s" help:"Resolution of the timeline."`
 	GCPercent   int           `name:"gc-percent" default:"800" help:"GOGC of the generator, whose collections add to the measured latency. Use --gc-percent=-1 for none, if memory allows."`
+	Threads     int           `help:"Threads of the generator (default: all cores). Lower it if the servers share the machine: a collection occupies every thread."`
 	Seed        uint64        `help:"Seed of the workload (default: random)."`
 	JSON        bool          `name:"json" help:"Print the report as JSON."`
 }

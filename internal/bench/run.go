@@ -49,6 +49,9 @@ func (c *Command) Measure(ctx context.Context, config client.Config, onStart fun
 	}
 	defer store.Close()
 	defer debug.SetGCPercent(debug.SetGCPercent(cmp.Or(c.GCPercent, 100)))
+	if c.Threads > 0 {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(c.Threads))
+	}
 	defer runtime.KeepAlive(make([]byte, ballastSize))
 	r := &run{Command: c, driver: store, seed: cmp.Or(c.Seed, rand.Uint64()), ids: idSet{suffixLength: suffixLength}}
 	if c.Mix.needsFiles() {
