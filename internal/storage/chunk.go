@@ -51,7 +51,13 @@ func (r *Replica) appendChunk(h header, chunk *chunkBuffer, class spaceClass) (l
 	clear(pages[:headerOffset])
 	copy(pages[headerOffset:], h)
 	clear(pages[vfs.PageSize+h.payloadLength():])
-	if err := last.chunkWriter.writeAt(start.offset(), pages); err != nil || r.disk.options.DirectLargeFiles {
+	if r.disk.options.DirectLargeFiles {
+		return at, last.chunkWriter.writeAt(start.offset(), pages)
+	}
+	last.chunkWriteMutex.Lock()
+	err = last.chunkWriter.writeAt(start.offset(), pages)
+	last.chunkWriteMutex.Unlock()
+	if err != nil {
 		return at, err
 	}
 	// The device then works while the next chunk arrives, and the final sync is short.

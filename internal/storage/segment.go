@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
@@ -19,6 +20,8 @@ type segment struct {
 	// chunks is created with the first chunk, and is written through chunkWriter.
 	chunks      segmentFile
 	chunkWriter *cachedFile
+	// chunkWriteMutex serializes buffered writes, which would otherwise spin on the kernel's lock of the inode.
+	chunkWriteMutex sync.Mutex
 	// chunksEnd is where the next chunk goes. Guarded by Replica.mutex.
 	chunksEnd int64
 	// chunksCreationNumber is the Disk.createdCount of the chunk file, or 0 before this process needs it.
