@@ -173,7 +173,7 @@ func (s *scrubber) readWindow(ctx context.Context, window *scrubWindow, kind rec
 	offset := alignDown(start.offset())
 	length := int(alignUp(end.offset()) - offset)
 	if cap(window.bytes) < length {
-		window.bytes = vfs.AllocateAligned(max(length, scrubReadBytes))
+		window.bytes = vfs.AllocateAligned(max(length, min(2*cap(window.bytes), scrubReadBytes)))
 	}
 	window.start, window.bytes = makeLocation(start.segment(), offset), window.bytes[:0]
 	for part := range slices.Chunk(window.bytes[:length], scrubReadBytes) {
