@@ -60,9 +60,9 @@ unlinking a segment of 64 MiB stalls every sync on the device. On an idle machin
 The product unlinks first and then truncates the open file, 1 MiB every 4 ms and one file at a time for each disk. No lock is held
 meanwhile, a crash needs no cleanup, and erased replicas take the same path. A file with another hard link is not truncated.
 
-## Final figures
+## Figures at commit 574b9e0
 
-Commit 574b9e0, three runs on an idle machine with 32 cores. The scrub now starts with a cold page cache, which is a harder case
+Three runs on an idle machine with 32 cores. The scrub now starts with a cold page cache, which is a harder case
 than the one above.
 
 | Work | Its rate, all servers | p99 before, ms | p99 during, ms | Increase |
@@ -71,9 +71,69 @@ than the one above.
 | Repair, 3 s | 60 to 62 MB/s | 5.63, 5.27, 5.40 | 6.44, 6.08, 5.74 | 14, 15, 6% |
 | Scrub, 3 s | 71 to 89 MB/s | 5.78, 5.40, 5.28 | 6.90, 10.34, 6.34 | 19, 91, 20% |
 
-One scrub run is over the limit, and its cause is not known. The suspect is the kernel's readahead, which turns the paced reads of
-twelve servers into bursts on one device. Reading without it is the next thing to try.
+One scrub run is over the limit. The next section has the cause.
 
 An earlier set of runs is unusable, because the virtual machine waited 10 to 38 s for its host's CPUs in each, against 0.2 s
 above. Its p99 before and during the work was 14/9, 27/56 and 21/39 ms for compaction, 19/32, 5/6 and 21/18 for repair, and
 19/43, 58/8 and 6/17 for the scrub.
+
+## The scrub and readahead
+
+The scrub used the reader that serves requests, and throttled the bytes that it got. The device's counters, sampled every 100 ms,
+showed what the kernel made of that with `read_ahead_kb` at 8,192: requests of up to 4 MiB, and between 0 and 37 MB in one
+interval. Over the measured seconds the device read twice the bytes that the scrub had verified. The limit bounded the
+verification and not the I/O.
+
+The benchmark had a fault too. Its baseline ran beside a scrub of cached files (26 MB/s in one run). That was nearly free, but
+would have hidden the cost of a scrub that always reads the device. The baseline now has no scrub, and the servers restart to turn
+it on. A control phase has the same restart and cold cache without a scrub.
+
+| Option | Result |
+|---|---|
+| `FADV_RANDOM` on a second descriptor | Not built. It stops the bursts, but still misses corruption under cached pages, and fills the cache with cold data |
+| `FADV_DONTNEED` around each read | Not built. It evicts the pages of popular files |
+| `O_DIRECT`, one read for each file | Not built. Small files would take up to 700 reads a second on each disk |
+| `O_DIRECT`, 4,096 files at a time in log order, neighbors in one read of at most 260 KiB | Chosen. The throttle counts the bytes of each read before it is issued |
+
+Commits 0cfc13d and 3420461, alternately on an idle machine with 32 cores, both with the new benchmark:
+
+| Scrub | Mean read, KiB | Read from the device, MiB | p99 before, ms | Control, ms | During, ms | Increase |
+|---|---|---|---|---|---|---|
+| Through the cache | 790, 884, 1,039 | 647, 740, 721 | 6.44, 6.90, 5.75 | 6.44, 6.20, 6.43 | 8.55, 8.50, 7.74 | 33, 23, 35% |
+| Direct | 194, 192, 195 | 305, 369, 318 | 6.52, 6.04, 6.48 | 5.78, 6.34, 6.01 | 7.24, 6.34, 6.22 | 11, 5, -4% |
+
+The scrub's rate was 77 to 94 MB/s in all six. The control differs from the baseline by -11 to 12%, so that is the noise, and it
+does not explain 91%. That run did not recur on the idle machine. On a machine whose disk other jobs used, the old scrub gave 59, 221
+and 393%, and the new one 96 and 11%. There the control alone gave 38 and 51%, so those runs are only an indication.
+
+A direct read holds the inode's lock in shared mode, so an append to the same open volume waits for it. The figures include that.
+They are from a virtual SSD; a rotating disk was not measured.
+
+`TestScrubReadsTheDeviceAndLeavesThePageCacheUnchanged` checks the process's count of device reads, and `mincore` of a cached and
+an uncached file.
+
+## A count of appends is not a count of repairs
+
+`TestCorruptCopiesAreRepaired` waited for three appends, and once paused the peers before the third repair. The guess was that a
+file had been fetched twice. It had not: each of 24 runs fetched exactly three files. The repair of the 5 MiB file makes half of the
+replica garbage, and the compaction's moves count as appends. The count was 3 to 5 within about a second, nine seconds before the
+scrub. So the wait had only ever depended on the scrub's own counters. It now counts fetches, and keeps the check for the intact bytes.
+
+## The loss hint of a compaction
+
+A compaction that cannot read a record's header drops the key, and leaves a hint that starts a repair. The hint was first set when the
+batch was staged. A repair that started before the batch was published still saw the key, and spent the hint.
+`TestLossHintFollowsTheRemovalOfTheKey` takes the hint inside the batch's write. With the old order it fails 20 times of 20.
+
+## A drain within one server
+
+A disk drain has no target in a cluster of three servers. It used to wait three minutes, and then blame free space.
+
+| Option | Why not |
+|---|---|
+| Two open replicas of a volume on one server | Requests, copies and the read cache address a replica by server and volume, and the state machine enforces one for each server |
+| The server closes the source and opens the target | The metadata would count a closed replica as available, and a file whose other copies are corrupt could be neither read nor copied |
+| The drain retires the disk by itself | Every volume of the disk would have two copies, which an operator should decide |
+
+The drain now fails at once with the cause. The runbook has the operator restart the server without the disk, which is the tested
+path of a wiped disk. `TestDiskOfOneOfThreeServersIsRemoved` runs both on real processes.
