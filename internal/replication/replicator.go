@@ -63,7 +63,7 @@ func New(config Config) *Replicator {
 		}),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	protocol.Replicate.HandleRecycling(config.RPC, r.handleReplicate)
+	protocol.Replicate.HandleInline(config.RPC, r.handleReplicate)
 	protocol.Notify.HandleInline(config.RPC, r.handleNotify)
 	protocol.ReplicateStream.Handle(config.RPC, r.serveStream)
 	return r
@@ -172,7 +172,6 @@ func (r *Replicator) handleReplicate(request *protocol.ReplicateRequest, respond
 	reply := func(result ballot) {
 		r.buffers.Unreserve(reservedBytes)
 		responder.Reply(result.encode(), nil)
-		responder.RecycleRequest()
 	}
 	if local := r.manager.Get(request.Volume); local != nil && local.ID() == request.Replica {
 		target := decodeTarget(local, request)

@@ -12,7 +12,6 @@ import (
 	"context"
 
 	"github.com/mosaic-lens/smalti/internal/async"
-	"github.com/mosaic-lens/smalti/internal/bytepool"
 )
 
 // Role is the privilege of a connection. Each role includes the lower ones.
@@ -128,28 +127,10 @@ func (r Responder[Response]) Context() context.Context { return r.call.session.c
 // Role returns the privilege of the caller.
 func (r Responder[Response]) Role() Role { return r.call.session.role }
 
-// RecycleRequest ends the life of every string and byte slice of the request. A
-// handler from HandleRecycling calls it at most once, before or after Reply.
-func (r Responder[Response]) RecycleRequest() {
-	if r.call.pooled != nil {
-		bytepool.Put(r.call.pooled)
-	}
-}
-
 // HandleInline registers a handler that runs on the connection's read goroutine,
 // in arrival order. It must not block.
 func (p Procedure[Request, Response]) HandleInline(server *Server, handle func(*Request, Responder[Response])) {
-	p.register(server, false, handle)
-}
-
-// HandleRecycling is HandleInline for requests with file content, which would
-// otherwise be most of a server's garbage. See Responder.RecycleRequest.
-func (p Procedure[Request, Response]) HandleRecycling(server *Server, handle func(*Request, Responder[Response])) {
-	p.register(server, true, handle)
-}
-
-func (p Procedure[Request, Response]) register(server *Server, recycles bool, handle func(*Request, Responder[Response])) {
-	server.register(p.number, handler{name: p.name, role: p.role, recycles: recycles, serve: func(call serverCall, payload []byte) {
+	server.register(p.number, handler{name: p.name, role: p.role, serve: func(call serverCall, payload []byte) {
 		request, err := decode[Request](payload)
 		if err != nil {
 			call.reply(nil, err)

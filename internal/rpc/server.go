@@ -5,14 +5,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"math"
 	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/bytepool"
 	"github.com/mosaic-lens/smalti/internal/deadline"
 )
 
@@ -47,8 +45,6 @@ type handler struct {
 	name  string
 	role  Role
 	serve func(call serverCall, payload []byte)
-	// recycles is set if the handler calls Responder.RecycleRequest.
-	recycles bool
 }
 
 // NewServer returns a server that gives each connection the privilege that
@@ -135,23 +131,15 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn, grant Grant) {
 		if role != RoleNode {
 			readDeadline.Extend(publicFrameTimeout)
 		}
-		h, size, err := readHeader(reader, maxSize)
+		h, payload, err := readFrame(reader, maxSize)
+		if err != nil {
+			return
+		}
 		// A one-way call escapes maxCallsInFlight, and cannot be refused with a response.
-		if err != nil || role != RoleNode && h.callID == 0 && h.tag != pingProcedure {
+		if role != RoleNode && h.callID == 0 && h.tag != pingProcedure {
 			return
 		}
-		call := serverCall{session: peer, id: h.callID}
-		var payload []byte
-		if size <= bytepool.MaxLength && s.handlers[h.tag].recycles {
-			call.pooled = bytepool.Get(size)
-			payload = *call.pooled
-		} else {
-			payload = make([]byte, size)
-		}
-		if _, err := io.ReadFull(reader, payload); err != nil {
-			return
-		}
-		s.dispatch(call, h.tag, payload)
+		s.dispatch(peer, h, payload)
 	}
 }
 
@@ -168,19 +156,19 @@ func (s *session) waitForQueueSpace() bool {
 	return true
 }
 
-func (s *Server) dispatch(call serverCall, procedure uint16, payload []byte) {
-	peer := call.session
-	if procedure == pingProcedure {
-		_ = peer.queue.push(header{callID: call.id}, new(Bytes), math.MaxInt) // Cannot fail without a limit.
+func (s *Server) dispatch(peer *session, h header, payload []byte) {
+	if h.tag == pingProcedure {
+		_ = peer.queue.push(header{callID: h.callID}, new(Bytes), math.MaxInt) // Cannot fail without a limit.
 		return
 	}
+	call := serverCall{session: peer, id: h.callID}
 	if call.id != 0 && peer.callsInFlight.Add(1) > maxCallsInFlight {
 		call.reply(nil, Errorf(Unavailable, "overloaded: the connection has %d calls in flight", maxCallsInFlight))
 		return
 	}
-	target, found := s.handlers[procedure]
+	target, found := s.handlers[h.tag]
 	if !found {
-		call.reply(nil, Errorf(Unimplemented, "this node does not serve procedure %d: it has another role, or an older version", procedure))
+		call.reply(nil, Errorf(Unimplemented, "this node does not serve procedure %d: it has another role, or an older version", h.tag))
 		return
 	}
 	if err := checkRole(target.name, target.role, peer.role); err != nil {
@@ -193,7 +181,6 @@ func (s *Server) dispatch(call serverCall, procedure uint16, payload []byte) {
 type serverCall struct {
 	session *session
 	id      uint64
-	pooled  *[]byte // The payload, if it is from bytepool.
 }
 
 func (c serverCall) reply(response Message, err error) {

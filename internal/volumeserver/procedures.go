@@ -3,7 +3,6 @@ package volumeserver
 import (
 	"bytes"
 	"context"
-	"strings"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
@@ -19,7 +18,7 @@ import (
 const readMemory = 32 << 10
 
 func (s *Server) registerProcedures(server *rpc.Server) {
-	protocol.Put.HandleRecycling(server, s.handlePut)
+	protocol.Put.HandleInline(server, s.handlePut)
 	protocol.Get.HandleInline(server, s.handleGet)
 	protocol.Remove.Handle(server, s.handleRemove)
 }
@@ -51,10 +50,7 @@ func (s *Server) handlePut(request *protocol.PutRequest, responder rpc.Responder
 		reply(storage.FileInfo{}, err)
 		return
 	}
-	release := func() {
-		s.buffers.Unreserve(reservedBytes)
-		responder.RecycleRequest()
-	}
+	release := func() { s.buffers.Unreserve(reservedBytes) }
 	start := func() {
 		target, err := s.admitPut(responder.Context(), request)
 		if err != nil {
@@ -88,8 +84,7 @@ func (s *Server) admitPut(ctx context.Context, request *protocol.PutRequest) (ta
 	}
 	local.BeginUpload()
 	local.EndUpload() // The content is here, so the upload ends while the heartbeats still report it.
-	// The reply outlives the request, whose strings share its buffer.
-	return makeTarget(local, id, strings.Clone(request.Name), strings.Clone(request.ContentType))
+	return makeTarget(local, id, request.Name, request.ContentType)
 }
 
 func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder[protocol.GetResponse]) {
