@@ -148,7 +148,7 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 	return metadata, volumes
 }
 
-// countThreads divides the cores of the machine among the nodes (journal/roofline.md). Idle threads cost
+// countThreads divides the cores of the machine among the nodes (journal/upload-tail.md). Idle threads cost
 // CPU for their wake-ups, so the metadata nodes get half of the cores. A few volume servers take all uploads, and
 // their syncs block threads, so each gets the share of one in busyServerCount, unless there are so many that
 // the threads' memory matters. Every node has at least two, so that a system call does not stall it.
