@@ -112,6 +112,7 @@ type volumeCommand struct {
 	MemoryLimit    config.Size   `default:"512MiB" help:"Limit on file content in memory. Requests past it get 503."`
 	ReadCacheSize  config.Size   `default:"128MiB" help:"Limit on the verified copies of popular content in memory. 0 keeps none."`
 	ReadLease      time.Duration `placeholder:"DURATION" help:"Serve reads for this long without asking the metadata nodes. Faster, but a server whose clock stops can serve a deleted file. Set the same value on all servers. Default: off."`
+	ShedAssigns    bool          `help:"Have the metadata nodes refuse HTTP assigns while uploads queue at most servers. An overload then saves more, but a passing stall causes 503s too. Set it on all servers."`
 	RepairRate     config.Size   `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
 	CompactionRate config.Size   `default:"12MiB" help:"Bytes per second and disk that compaction may copy."`
 	ScrubRate      config.Size   `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
@@ -154,7 +155,7 @@ func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
 		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host),
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
 		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(c.MemoryLimit),
-		ReadCacheSize: int64(c.ReadCacheSize), ReadLease: c.ReadLease,
+		ReadCacheSize: int64(c.ReadCacheSize), ReadLease: c.ReadLease, ShedAssigns: c.ShedAssigns,
 		DisableJournal: c.DisableJournal, DirectLargeFiles: c.DirectLargeFiles,
 		Maintenance: maintenance.Config{RepairRate: int64(c.RepairRate), CompactionRate: int64(c.CompactionRate), ScrubRate: int64(c.ScrubRate)},
 	}, nil

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math"
@@ -116,4 +117,38 @@ func TestZipfFavorsLowIndexes(t *testing.T) {
 		}
 		require.InDelta(t, expectedShare, float64(hitCount)/drawCount, 0.01, "exponent %g", exponent)
 	}
+}
+
+func TestRetryAfterIsObeyedOnlyOnRequest(t *testing.T) {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1)%2 == 0 {
+			_, _ = io.WriteString(writer, `{"fid":"1,01"}`)
+			return
+		}
+		writer.Header().Set("Retry-After", "3600")
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	assign := func(obeysRetryAfter bool) error {
+		config := client.Config{Addresses: []string{server.Listener.Addr().String()}}
+		_, err := newHTTPDriver(config, httpOptions{obeysRetryAfter: obeysRetryAfter, maxConnections: 1}).assign(ctx)
+		return err
+	}
+	require.NoError(t, assign(false))
+	require.ErrorContains(t, assign(true), "status 503")
+	require.NoError(t, ctx.Err(), "a wait past the deadline is not started")
+}
+
+func TestDelayedOperationsAreNotSent(t *testing.T) {
+	r := run{Command: &Command{MaxDelay: time.Second, Timeout: time.Hour}, recorder: newRecorder(time.Now().Add(-time.Minute), time.Second)}
+	require.NoError(t, r.Mix.UnmarshalText([]byte("assign")))
+	callCount := 0
+	r.work(rand.New(rand.NewPCG(1, 1)), func() (time.Time, bool) {
+		callCount++
+		return r.recorder.start, callCount == 1
+	})
+	require.ErrorContains(t, r.recorder.buildReport(0, time.Second).Check(), errNotSent.Error())
 }

@@ -148,7 +148,7 @@ func retry(ctx context.Context, attempt func(isRetry bool) error) error {
 		wait := delay
 		if refusal, found := errors.AsType[*statusError](err); found && refusal.retryAfter > 0 {
 			wait = refusal.retryAfter
-			if deadline, _ := ctx.Deadline(); time.Until(deadline) < wait+sharedDeadlineSlack {
+			if deadline, found := ctx.Deadline(); found && time.Until(deadline) < wait+sharedDeadlineSlack {
 				return err
 			}
 		}

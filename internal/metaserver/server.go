@@ -44,6 +44,7 @@ type Server struct {
 	commitTemplate replog.Proposal
 	heartbeats     *heartbeatQueue
 	reports        reportSchedule
+	shedder        shedder
 	bulkReads      chan struct{}
 	submitHandler  *httpapi.SubmitHandler
 }
@@ -101,6 +102,7 @@ func (s *Server) registerProcedures() {
 	protocol.ReportHeld.Handle(server, s.serveReportHeld)
 	protocol.LookupFiles.Handle(server, s.serveLookupFiles)
 	protocol.GetFileStates.Handle(server, s.serveGetFileStates)
+	protocol.ReportDelay.HandleInline(server, s.serveReportDelay)
 }
 
 // Run serves the log and the background work until ctx ends or the disk fails.

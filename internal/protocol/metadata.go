@@ -17,4 +17,6 @@ var (
 	ReportHeld    = rpc.Declare[ReportHeldRequest, Empty](16, "ReportHeld", rpc.RoleNode)
 	LookupFiles   = rpc.Declare[LookupFilesRequest, LookupFilesResponse](17, "LookupFiles", rpc.RoleNode)
 	GetFileStates = rpc.Declare[GetFileStatesRequest, GetFileStatesResponse](18, "GetFileStates", rpc.RoleNode)
+	// ReportDelay has no response, and any report may be lost.
+	ReportDelay = rpc.Declare[ReportDelayRequest, Empty](19, "ReportDelay", rpc.RoleNode)
 )

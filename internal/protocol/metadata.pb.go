@@ -1439,6 +1439,61 @@ func (x *HeartbeatResponse) GetStatusesDeferred() bool {
 	return false
 }
 
+// ReportDelayRequest goes to every metadata node, many times a second, from a busy volume server that has shed-assigns on.
+type ReportDelayRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The server's Location.address.
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The lowest latency of the small uploads that ended since the previous report.
+	DelayMicroseconds uint64 `protobuf:"varint,2,opt,name=delay_microseconds,json=delayMicroseconds,proto3" json:"delay_microseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ReportDelayRequest) Reset() {
+	*x = ReportDelayRequest{}
+	mi := &file_internal_protocol_metadata_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportDelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportDelayRequest) ProtoMessage() {}
+
+func (x *ReportDelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_metadata_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportDelayRequest.ProtoReflect.Descriptor instead.
+func (*ReportDelayRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReportDelayRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ReportDelayRequest) GetDelayMicroseconds() uint64 {
+	if x != nil {
+		return x.DelayMicroseconds
+	}
+	return 0
+}
+
 // CommitRequest commits files that two replicas have fsynced. The arrays are parallel.
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1455,7 +1510,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[18]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1522,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[18]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1535,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitRequest) GetFiles() []uint64 {
@@ -1521,7 +1576,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[19]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1588,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[19]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1601,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitResponse) GetStates() []FileState {
@@ -1567,7 +1622,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[20]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1634,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[20]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1647,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteRequest) GetFiles() []uint64 {
@@ -1612,7 +1667,7 @@ type ReportHeldRequest struct {
 
 func (x *ReportHeldRequest) Reset() {
 	*x = ReportHeldRequest{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[21]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1679,7 @@ func (x *ReportHeldRequest) String() string {
 func (*ReportHeldRequest) ProtoMessage() {}
 
 func (x *ReportHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[21]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1692,7 @@ func (x *ReportHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportHeldRequest.ProtoReflect.Descriptor instead.
 func (*ReportHeldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReportHeldRequest) GetReplicas() []*HeldKeys {
@@ -1662,7 +1717,7 @@ type HeldKeys struct {
 
 func (x *HeldKeys) Reset() {
 	*x = HeldKeys{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[22]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1729,7 @@ func (x *HeldKeys) String() string {
 func (*HeldKeys) ProtoMessage() {}
 
 func (x *HeldKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[22]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1742,7 @@ func (x *HeldKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldKeys.ProtoReflect.Descriptor instead.
 func (*HeldKeys) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HeldKeys) GetVolume() uint32 {
@@ -1728,7 +1783,7 @@ type PinnedDigest struct {
 
 func (x *PinnedDigest) Reset() {
 	*x = PinnedDigest{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[23]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1795,7 @@ func (x *PinnedDigest) String() string {
 func (*PinnedDigest) ProtoMessage() {}
 
 func (x *PinnedDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[23]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1808,7 @@ func (x *PinnedDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedDigest.ProtoReflect.Descriptor instead.
 func (*PinnedDigest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PinnedDigest) GetKey() uint32 {
@@ -1781,7 +1836,7 @@ type LookupFilesRequest struct {
 
 func (x *LookupFilesRequest) Reset() {
 	*x = LookupFilesRequest{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[24]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1848,7 @@ func (x *LookupFilesRequest) String() string {
 func (*LookupFilesRequest) ProtoMessage() {}
 
 func (x *LookupFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[24]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1861,7 @@ func (x *LookupFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupFilesRequest.ProtoReflect.Descriptor instead.
 func (*LookupFilesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupFilesRequest) GetFiles() []uint64 {
@@ -1825,7 +1880,7 @@ type LookupFilesResponse struct {
 
 func (x *LookupFilesResponse) Reset() {
 	*x = LookupFilesResponse{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[25]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1892,7 @@ func (x *LookupFilesResponse) String() string {
 func (*LookupFilesResponse) ProtoMessage() {}
 
 func (x *LookupFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[25]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1905,7 @@ func (x *LookupFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupFilesResponse.ProtoReflect.Descriptor instead.
 func (*LookupFilesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupFilesResponse) GetRecords() []*FileRecord {
@@ -1872,7 +1927,7 @@ type FileRecord struct {
 
 func (x *FileRecord) Reset() {
 	*x = FileRecord{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[26]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1939,7 @@ func (x *FileRecord) String() string {
 func (*FileRecord) ProtoMessage() {}
 
 func (x *FileRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[26]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1952,7 @@ func (x *FileRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRecord.ProtoReflect.Descriptor instead.
 func (*FileRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FileRecord) GetState() FileState {
@@ -1935,7 +1990,7 @@ type GetFileStatesRequest struct {
 
 func (x *GetFileStatesRequest) Reset() {
 	*x = GetFileStatesRequest{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[27]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2002,7 @@ func (x *GetFileStatesRequest) String() string {
 func (*GetFileStatesRequest) ProtoMessage() {}
 
 func (x *GetFileStatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[27]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2015,7 @@ func (x *GetFileStatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFileStatesRequest.ProtoReflect.Descriptor instead.
 func (*GetFileStatesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetFileStatesRequest) GetVolume() uint32 {
@@ -2000,7 +2055,7 @@ type GetFileStatesResponse struct {
 
 func (x *GetFileStatesResponse) Reset() {
 	*x = GetFileStatesResponse{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[28]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2067,7 @@ func (x *GetFileStatesResponse) String() string {
 func (*GetFileStatesResponse) ProtoMessage() {}
 
 func (x *GetFileStatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[28]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2080,7 @@ func (x *GetFileStatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFileStatesResponse.ProtoReflect.Descriptor instead.
 func (*GetFileStatesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetFileStatesResponse) GetVolume() *Volume {
@@ -2073,7 +2128,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[29]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2140,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[29]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2153,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MembersResponse) GetMembers() []string {
@@ -2116,7 +2171,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[30]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2183,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[30]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2196,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{31}
 }
 
 var File_internal_protocol_metadata_proto protoreflect.FileDescriptor
@@ -2250,7 +2305,10 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"report_all\x18\x02 \x01(\bR\treportAll\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\tR\amembers\x12+\n" +
 	"\x11compaction_paused\x18\x04 \x01(\bR\x10compactionPaused\x12+\n" +
-	"\x11statuses_deferred\x18\x05 \x01(\bR\x10statusesDeferred\"\x87\x01\n" +
+	"\x11statuses_deferred\x18\x05 \x01(\bR\x10statusesDeferred\"]\n" +
+	"\x12ReportDelayRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
+	"\x12delay_microseconds\x18\x02 \x01(\x04R\x11delayMicroseconds\"\x87\x01\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\x12#\n" +
 	"\rfirst_holders\x18\x02 \x03(\rR\ffirstHolders\x12%\n" +
@@ -2316,7 +2374,7 @@ func file_internal_protocol_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_protocol_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_protocol_metadata_proto_goTypes = []any{
 	(VolumeState)(0),              // 0: smalti.protocol.VolumeState
 	(FileState)(0),                // 1: smalti.protocol.FileState
@@ -2338,19 +2396,20 @@ var file_internal_protocol_metadata_proto_goTypes = []any{
 	(*HeartbeatRequest)(nil),      // 17: smalti.protocol.HeartbeatRequest
 	(*ReplicaStatus)(nil),         // 18: smalti.protocol.ReplicaStatus
 	(*HeartbeatResponse)(nil),     // 19: smalti.protocol.HeartbeatResponse
-	(*CommitRequest)(nil),         // 20: smalti.protocol.CommitRequest
-	(*CommitResponse)(nil),        // 21: smalti.protocol.CommitResponse
-	(*DeleteRequest)(nil),         // 22: smalti.protocol.DeleteRequest
-	(*ReportHeldRequest)(nil),     // 23: smalti.protocol.ReportHeldRequest
-	(*HeldKeys)(nil),              // 24: smalti.protocol.HeldKeys
-	(*PinnedDigest)(nil),          // 25: smalti.protocol.PinnedDigest
-	(*LookupFilesRequest)(nil),    // 26: smalti.protocol.LookupFilesRequest
-	(*LookupFilesResponse)(nil),   // 27: smalti.protocol.LookupFilesResponse
-	(*FileRecord)(nil),            // 28: smalti.protocol.FileRecord
-	(*GetFileStatesRequest)(nil),  // 29: smalti.protocol.GetFileStatesRequest
-	(*GetFileStatesResponse)(nil), // 30: smalti.protocol.GetFileStatesResponse
-	(*MembersResponse)(nil),       // 31: smalti.protocol.MembersResponse
-	(*Empty)(nil),                 // 32: smalti.protocol.Empty
+	(*ReportDelayRequest)(nil),    // 20: smalti.protocol.ReportDelayRequest
+	(*CommitRequest)(nil),         // 21: smalti.protocol.CommitRequest
+	(*CommitResponse)(nil),        // 22: smalti.protocol.CommitResponse
+	(*DeleteRequest)(nil),         // 23: smalti.protocol.DeleteRequest
+	(*ReportHeldRequest)(nil),     // 24: smalti.protocol.ReportHeldRequest
+	(*HeldKeys)(nil),              // 25: smalti.protocol.HeldKeys
+	(*PinnedDigest)(nil),          // 26: smalti.protocol.PinnedDigest
+	(*LookupFilesRequest)(nil),    // 27: smalti.protocol.LookupFilesRequest
+	(*LookupFilesResponse)(nil),   // 28: smalti.protocol.LookupFilesResponse
+	(*FileRecord)(nil),            // 29: smalti.protocol.FileRecord
+	(*GetFileStatesRequest)(nil),  // 30: smalti.protocol.GetFileStatesRequest
+	(*GetFileStatesResponse)(nil), // 31: smalti.protocol.GetFileStatesResponse
+	(*MembersResponse)(nil),       // 32: smalti.protocol.MembersResponse
+	(*Empty)(nil),                 // 33: smalti.protocol.Empty
 }
 var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	5,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
@@ -2367,13 +2426,13 @@ var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	18, // 11: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
 	14, // 12: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
 	1,  // 13: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	24, // 14: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	25, // 15: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	28, // 16: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	25, // 14: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	26, // 15: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	29, // 16: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
 	1,  // 17: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
 	12, // 18: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.Replica
 	11, // 19: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	25, // 20: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	26, // 20: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -2392,7 +2451,7 @@ func file_internal_protocol_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_metadata_proto_rawDesc), len(file_internal_protocol_metadata_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

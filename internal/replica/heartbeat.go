@@ -112,6 +112,14 @@ func (m *Manager) Leave(ctx context.Context) {
 	}
 }
 
+// ReportDelay asks every metadata node to assign fewer ids, the longer delay is. It does not block.
+func (m *Manager) ReportDelay(delay time.Duration) {
+	request := &protocol.ReportDelayRequest{Address: m.config.Location.Address, DelayMicroseconds: uint64(delay.Microseconds())}
+	for _, client := range m.metadata.group.Clients() {
+		protocol.ReportDelay.Send(client, request)
+	}
+}
+
 func (m *Manager) runHeartbeats(ctx context.Context) {
 	var lastErr error
 	for {

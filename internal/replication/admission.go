@@ -24,6 +24,7 @@ var errOverloaded = rpc.Errorf(rpc.Unavailable,
 // admission bounds the queue of small uploads by time. The memory limit alone
 // would admit more than a server can finish before their clients give up.
 type admission struct {
+	monitor      *delayMonitor
 	runningCount atomic.Int32
 	isOverloaded atomic.Bool
 	// slowSince is when the current run of slow uploads began to end, or nil.
@@ -39,8 +40,10 @@ func (a *admission) begin() error {
 }
 
 func (a *admission) end(latency time.Duration) {
+	runningCount := a.runningCount.Add(-1)
+	a.monitor.recordUpload(latency, runningCount)
 	// Refusals hold the count near its limit, so only a much lower one ends the run.
-	if a.runningCount.Add(-1) < overloadUploadCount/2 || latency <= overloadLatency {
+	if runningCount < overloadUploadCount/2 || latency <= overloadLatency {
 		a.slowSince.Store(nil)
 		a.isOverloaded.Store(false)
 		return

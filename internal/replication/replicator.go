@@ -34,6 +34,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 	RPC     *rpc.Server
 	Peers   *rpc.Pool
+	// ShedAssigns is volumeserver.Config.ShedAssigns.
+	ShedAssigns bool
 }
 
 // Replicator coordinates this server's uploads, and votes on those of other servers.
@@ -61,6 +63,9 @@ func New(config Config) *Replicator {
 			Name: "smalti_volume_missed_copies_total",
 			Help: "Copies of saved uploads that a replica did not confirm, and must fetch later.",
 		}),
+	}
+	if config.ShedAssigns {
+		r.admission.monitor = &delayMonitor{reportDelay: config.Manager.ReportDelay}
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	protocol.Replicate.HandleInline(config.RPC, r.handleReplicate)

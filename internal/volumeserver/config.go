@@ -53,6 +53,12 @@ type Config struct {
 	// file. Turn it on, with one value on all servers, only where clocks cannot
 	// stop. See journal/read-barrier.md.
 	ReadLease time.Duration
+	// ShedAssigns makes the metadata nodes refuse HTTP assigns once small uploads queue for
+	// 50 ms at most servers. At twice the peak load, HTTP callers that have no limit in flight
+	// and obey Retry-After then keep 20 to 83% of the throughput, instead of almost none. It is off
+	// because a passing stall, or a bulk load, then causes 503s too. Turn it on, on all
+	// servers, if such callers can exceed the capacity. See journal/overload.md.
+	ShedAssigns bool
 	// Maintenance limits repair, compaction and scrub. Optional.
 	Maintenance maintenance.Config
 	// FileSystem is replaced by tests. Optional; the default is vfs.OS.

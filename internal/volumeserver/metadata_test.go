@@ -64,6 +64,7 @@ func newFakeMetadata(server *rpc.Server) *fakeMetadata {
 	serve(m, server, "ListVolumes", protocol.ListVolumes, func(*protocol.ListVolumesRequest) *protocol.ListVolumesResponse {
 		return &protocol.ListVolumesResponse{Volumes: m.listChanges(m.truncatedIndex).Volumes, Index: m.index}
 	})
+	serve(m, server, "ReportDelay", protocol.ReportDelay, func(*protocol.ReportDelayRequest) *protocol.Empty { return new(protocol.Empty) })
 	serve(m, server, "Commit", protocol.Commit, m.commit)
 	serve(m, server, "Delete", protocol.Delete, func(request *protocol.DeleteRequest) *protocol.Empty {
 		for _, file := range request.Files {
