@@ -55,6 +55,10 @@ var scenarios = []scenario{
 	// Each rate is about twice that of upload-4k.
 	{"overload", 12, onlyClient, "--sizes 4KiB --rate 260000 --concurrency 1000000 --timeout 1s --warmup 2s", nil},
 	{"overload", 12, everyProtocol[1:2], "--sizes 4KiB --rate 150000 --timeout 1s --warmup 2s", nil},
+	// That HTTP caller queues requests until their timeout. The next one fails them unsent. The last has no
+	// limit but that of its open files, and is for SMALTI_SHED_ASSIGNS=true. See journal/overload.md.
+	{"overload-bounded", 12, everyProtocol[1:2], "--sizes 4KiB --rate 150000 --timeout 1s --warmup 2s --concurrency 2048 --max-delay 200ms", nil},
+	{"overload-unbounded", 12, everyProtocol[1:2], "--sizes 4KiB --rate 150000 --timeout 1s --warmup 2s --concurrency 1000000 --connections 1100 --retry-after", nil},
 	{"upload-64k", 12, withRaw, "--sizes 64KiB --concurrency 512", nil},
 	{"upload-1m", 12, withRaw, "--sizes 1MiB --concurrency 48", nil},
 	{"upload-1g", 12, withRaw, "--sizes 1GiB --concurrency 2 --warmup 0s --timeout 2m", nil},
