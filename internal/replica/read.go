@@ -136,6 +136,7 @@ func (f *File) Next(ctx context.Context, offset, length int64) ([]byte, error) {
 
 func (f *File) readUncached(ctx context.Context, offset, length int64) ([]byte, error) {
 	if f.local != nil {
+		f.local.Prefetch(offset, length)
 		content, err := f.local.Next(offset, length)
 		if err == nil {
 			return content, nil

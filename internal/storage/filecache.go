@@ -200,6 +200,11 @@ func (f *cachedFile) readAvailable(offset int64, output []byte) (count int, err 
 	}
 }
 
+// prefetch ignores errors, which the read of the range reports.
+func (f *cachedFile) prefetch(offset, length int64) {
+	_ = f.use(func(file vfs.File) error { return file.Prefetch(offset, length) })
+}
+
 func (f *cachedFile) writeAt(offset int64, buffers ...[]byte) error {
 	defer f.isDirty.Store(true)
 	return f.use(func(file vfs.File) error { return f.disk.checkWrite(file.WriteVectorAt(buffers, offset)) })

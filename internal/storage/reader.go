@@ -94,6 +94,8 @@ type Reader struct {
 	file    record
 	chunk   record // the last one that was read
 	window  *buffer
+	// Prefetch has requested the content in [readaheadStart, readaheadEnd).
+	readaheadStart, readaheadEnd int64
 }
 
 // Open returns a reader for the file of key. For a file of up to 64 KiB, it

@@ -120,6 +120,8 @@ func (f *memoryFile) Truncate(size int64) error {
 	return f.change(OperationTruncate, contentChange{kind: changeTruncate, offset: size})
 }
 
+func (f *memoryFile) Prefetch(int64, int64) error { return nil }
+
 func (f *memoryFile) StartWriteback(int64, int64) error { return nil }
 
 // inspect runs action under the lock, without calling the hook.

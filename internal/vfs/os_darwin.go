@@ -30,4 +30,5 @@ func (f osFile) Allocate(offset, length int64) error {
 
 func (osFile) PunchHole(int64, int64) error      { return errors.ErrUnsupported }
 func (osFile) StartWriteback(int64, int64) error { return nil }
+func (osFile) Prefetch(int64, int64) error       { return nil }
 func (osFile) EvictCache(int64, int64) error     { return nil }

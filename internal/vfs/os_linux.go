@@ -32,6 +32,10 @@ func openFile(name string, flags int, isDirect, hasNoReadahead bool) (File, erro
 
 func getBlockSize(status *unix.Statfs_t) int64 { return int64(status.Frsize) } //nolint:unconvert // 32 bits on some architectures
 
+func (f osFile) Prefetch(offset, length int64) error {
+	return f.advise(offset, length, unix.FADV_WILLNEED)
+}
+
 func (f osFile) EvictCache(offset, length int64) error {
 	return f.advise(offset, length, unix.FADV_DONTNEED)
 }

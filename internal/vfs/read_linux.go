@@ -34,7 +34,7 @@ func (f *bufferedFile) ReadAt(output []byte, offset int64) (int, error) {
 	gap := offset - f.lastMissEnd.Swap(offset+int64(len(rest)))
 	// A scan is left to the kernel, whose readahead an explicit request would suppress.
 	if isScan := !f.hasNoReadahead && gap >= 0 && gap <= maxSequentialGap; !isScan && !f.lacksNoWait.Load() {
-		_ = f.advise(offset, int64(len(rest)), unix.FADV_WILLNEED) // The read below reports any error.
+		_ = f.Prefetch(offset, int64(len(rest))) // The read below reports any error.
 		runtime.Gosched()
 	}
 	count, err := f.osFile.ReadAt(rest, offset)

@@ -59,6 +59,8 @@ type File interface {
 	// StartWriteback starts writing a dirty range to the device without
 	// waiting. It shortens a later Sync and guarantees nothing.
 	StartWriteback(offset, length int64) error
+	// Prefetch starts reading a range into the cache without waiting. It shortens a later ReadAt.
+	Prefetch(offset, length int64) error
 	// EvictCache drops the clean cached pages of a range, so that the next read
 	// comes from the device. A length of zero extends to the end of the file.
 	EvictCache(offset, length int64) error
