@@ -41,6 +41,7 @@ type mockCluster struct {
 	// stallsHTTP makes HTTP requests wait until their client leaves.
 	stallsHTTP     atomic.Bool
 	framedGetCount atomic.Int32
+	lastHTTPHost   atomic.Value
 	servers        []*httptest.Server
 }
 
@@ -104,6 +105,7 @@ func (m *mockCluster) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		<-request.Context().Done()
 		return
 	}
+	m.lastHTTPHost.Store(request.Host)
 	id, _ := fileid.Parse(request.PathValue("id"))
 	shouldAbort := m.abortCount.Add(-1) >= 0
 	if request.Method == http.MethodPut {

@@ -17,6 +17,9 @@ const (
 	maxFramedLength = 32 << 10
 	// minStreamTimeout is above the hedge delay of a frame, because a timeout costs the connection.
 	minStreamTimeout = 25 * time.Millisecond
+	// stripeLength is the part of a file whose ranges go to one replica. A popular
+	// video thus uses the cores and the read caches of all its replicas.
+	stripeLength = 4 << 20
 )
 
 // File is a file, or a range of one, that is being read. If its server fails, the
@@ -80,7 +83,7 @@ func (c *Client) tryStreaming(stream *rangeReader) (*File, error) {
 	if len(replicas) == 0 {
 		return nil, nil
 	}
-	replica := replicas[0]
+	replica := replicas[stream.offset/stripeLength%int64(len(replicas))]
 	if !replica.IsResponsive() {
 		replica = rpc.OrderByResponsiveness(replicas)[0]
 	}

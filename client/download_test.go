@@ -46,6 +46,31 @@ func TestStreamedReadsAreClampedLikeFramedOnes(t *testing.T) {
 	}
 }
 
+func TestStripesOfAFileAreReadFromDifferentReplicas(t *testing.T) {
+	cluster, store := startMockCluster(t)
+	const rangeLength = 2 * maxFramedLength
+	content := newContent(3 * stripeLength)
+	id := uploadAndWarmUp(t, cluster, store, content)
+	findReplica := func(offset int64) any {
+		for range 1000 { // A read uses a frame until its replica has an idle connection.
+			countBefore := cluster.framedGetCount.Load()
+			requireRange(t, store, id, offset, rangeLength, content[offset:][:rangeLength])
+			if cluster.framedGetCount.Load() == countBefore {
+				return cluster.lastHTTPHost.Load()
+			}
+		}
+		t.Fatalf("every read at offset %d starts with a frame", offset)
+		return nil
+	}
+	hosts := map[any]bool{}
+	for offset := int64(0); offset < int64(len(content)); offset += stripeLength {
+		host := findReplica(offset)
+		require.Equal(t, host, findReplica(offset+stripeLength-rangeLength))
+		hosts[host] = true
+	}
+	require.Len(t, hosts, 3)
+}
+
 func TestStreamedReadOfAStalledServerFallsBackToFrames(t *testing.T) {
 	cluster, store := startMockCluster(t)
 	content := newContent(100_000)
