@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -37,6 +38,9 @@ var errCongested = rpc.Errorf(rpc.Unavailable, "overloaded: uploads are queued a
 // the callers ask for less than the limit. No later refusal of an upload is as cheap. Servers report only
 // with volumeserver.Config.ShedAssigns. The zero value is ready for use.
 type shedder struct {
+	// hasReports spares assigns the mutex in a cluster with the defaults.
+	hasReports atomic.Bool
+
 	mutex      sync.Mutex
 	servers    map[string]*serverLoad // By address.
 	reportTime time.Time              // Of any server.
@@ -63,6 +67,7 @@ func (s *Server) serveReportDelay(request *protocol.ReportDelayRequest, responde
 func (s *shedder) recordDelay(address string, delay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.hasReports.Store(true)
 	s.reportTime = time.Now()
 	load := s.getLoadLocked(address)
 	load.reportTime, load.delay = s.reportTime, delay
@@ -70,6 +75,9 @@ func (s *shedder) recordDelay(address string, delay time.Duration) {
 
 // recordAssign follows admitAssign, with the address of the server that will get the upload.
 func (s *shedder) recordAssign(address string) {
+	if !s.hasReports.Load() {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.getLoadLocked(address).assignTime = s.updateTime
@@ -86,6 +94,9 @@ func (s *shedder) getLoadLocked(address string) *serverLoad {
 }
 
 func (s *shedder) admitAssign() error {
+	if !s.hasReports.Load() {
+		return nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
