@@ -134,3 +134,87 @@ overloaded, the first calls to a server that pauses can take over a second.
 Two details came from tests in virtual time. The first estimate was a decaying maximum over a period that grew with the lowest latency
 seen. A client that joined an overloaded cluster then took 565 ms for the lowest, and the two clients' calls formed alternating
 bursts that each read as the full rate: latency locked at 1.6 s. The period is now fixed, and the estimate is a mean.
+
+## Four kinds of HTTP caller
+
+The 9, 51 and 50% above measured the generator. It had 4,096 operations in flight and an unbounded FIFO queue before them, so
+the servers saw a closed loop with a latency of 50 ms. The queue grew until each operation started at its deadline, timed out
+and closed its connection. No server can drain that queue: the generator retries a 503 until the deadline, so a refusal holds a
+slot for longer than an upload does. It also ignored `Retry-After`. That scenario is unchanged, and `smalti bench` has flags for the rest:
+
+| Caller | Flags | Behaviour |
+|---|---|---|
+| Queueing | none | As above |
+| Bounded | `--concurrency N --max-delay 200ms` | Fails an upload unsent if it has waited for 200 ms, as the Go client does by its deadline |
+| Obedient | `--concurrency 1000000 --connections N --retry-after` | No limit but its 20,000 open files; with a timeout of 1 s, a 503 is final |
+| Retrying | The same without `--retry-after` | Tries up to seven times in its second |
+
+Uploads saved within the timeout of 1 s at twice the peak, as a share of the peak, without the first 2 s. Each run has a new cluster,
+and the peak is that of a closed loop with the defaults.
+
+- **Split** and **shared**: three virtual machines each, with 8 cores and a RAM disk; three nodes of each kind, 512 B, 20 s, 512 in flight if bounded, else 3,200 connections to a node.
+  Split has the volume servers on one core, the metadata nodes on two and the generator on five. Shared has all servers on one core.
+  These machines are noisy: a second closed loop, of 1,024 instead of 512, gave 86 to 141% of the first.
+- **One machine**: `^overload` with five metadata nodes, 12 volume servers and the generator on the same 24 cores, a shared disk, 4 KiB, 6 s.
+
+| Caller | `shed-assigns` | Split | Shared | One machine |
+|---|---|---|---|---|
+| Peak, uploads/s | off | 12,046 / 12,453 / 11,434 | 5,319 / 8,652 / 7,407 | 52,091 / 49,158 / 50,769 |
+| Queueing | off | 0 / 0 / 0% | 2 / 0 / 0% | 14 / 13 / 12% |
+| **Bounded** | off | **88 / 85 / 112%** | **118 / 102 / 72%** | **94 / 103 / 92%** |
+| Obedient | off | 5 / 2 / 14% | 11 / 4 / 0% | 4 / 5 / 1% |
+| Obedient | on | **79 / 83 / 81%** | 51 / 20 / 60% | 0 / 5 / 2% |
+| Retrying | off | 4 / 1 / 17% | 4 / 1 / 1% | |
+| Retrying | on | 3 / 3 / 1% | 3 / 0 / 1% | |
+| Closed loop of 1,024 | off | 92 / 87 / 113% | 141 / 87 / 86% | |
+| Closed loop of 1,024 | on | 92 / 83 / 119% | 62 / 61 / 48% | |
+
+The bounded caller's gain is its own, with no change to the servers. With the switch, the split layout saves 4 to 44% in each of seconds 2 to 4,
+and then reaches its level; with the same constants, one run of 12 s in four never recovered.
+
+### What stops a caller without a bound
+
+An HTTP/1.1 request in flight needs a connection, and a timeout closes it. At twice the peak P, connections open at P a second from the
+first instant, and at 2 P or more once requests time out. In the collapse on the shared layout, the profile of a metadata node has 30% in
+accepting, 11% in closing, 21% in replying and 11% in the assign. The three metadata nodes took 82 to 92% of the core and the volume servers 4 to 12%.
+In an earlier run on two cores, a volume server had a few dozen uploads in progress while the accept backlogs of 4,096 overflowed. The state
+sustains itself: one split run at 80% of the peak fell into it and stayed.
+
+The roofline is R ≤ S/6, from above. On the shared layout S is 115 to 190 µs, so a rejected caller may cost 19 to 31 µs. A split metadata node used
+0.29 of a core for 3,600 assigns/s and their commits, and 0.48 for about 8,300 requests/s of which over half were refused: some 40 µs for each refusal on an open
+connection, mostly in `write` and `read`. That allows (S − 2R)/(S − R), or 47 to 73%, on shared cores. A retrying caller multiplies R by up to seven.
+Only metadata nodes with cores of their own escape this bound.
+
+On one machine the generator collapses too. With the switch on it took 65% of the cores, in timers and channels, against the servers' 20%, and
+at 1.3 times the peak the share was still 8%. On the split layout it used 4.1 to 4.8 of its 5 cores in every collapsed run of an unbounded caller, so those figures include its own limit.
+
+### Designs
+
+Runs of 10 to 12 s with the obedient caller. † The peak of these runs was measured with the design on, which lowers it, so they flatter the design.
+
+| Design | Split | Shared | Outcome |
+|---|---|---|---|
+| Refuse at the volume server, from 120 ms of delay † | 14, 1% | 0% | The assign, the connection and the request are already paid for. |
+| Skip a request whose caller has closed (`TCP_INFO`) | 0, 15, 8% | 1, 0, 0% | In a FIFO queue the survivors are about to time out too. |
+| Accept 500 connections a second † | 0% | 13% | The backlog then holds only connections that have timed out. |
+| Refuse a share of the assigns, by the volume servers' delay, from 120 ms † | 88, 21% | 3% | Oscillates between an empty queue and one of 1 to 2 s. |
+| Limit the rate of assigns, from 120 ms † | 84, 97% | 143% | Stable, and the best of these. |
+| ... from 250 ms † | 65, 64% | 6% | |
+| ... from 650 ms, which no tolerated stall reaches † | 1, 7% | 5% | The collapse has begun by then. |
+| ... from 80 ms, ending 3 s after the last queue | 42, 42, 45, 95, 2, 64% | 7, 15, 21, 37, 0, 6% | The rate fell too far at the start, and the limit ended while the load lasted. |
+| **... from 50 ms, ending 1 s after the last refusal, with a bound on the fall of the rate** | 79, 83, 81% | 51, 20, 60% | `shed-assigns` (20 s runs) |
+
+We believed the 143% for several runs, until the peaks of 2,000 to 4,000 showed that the closed loop was being shed as well.
+
+**The switch is off by default.** Half a second at twice the load and the backlog of a half-second stall look the same to a server. A stall must
+shed nothing, and shedding works only if it starts within about 100 ms. It also refuses a closed loop that the cluster would have served.
+A single slow server sheds nothing either way: the limit follows the median of the servers that get assigns. The Go client, whose assigns are not limited, and
+files over 256 KiB, which report no delay, are outside it, so a bulk load through the Go client can leave HTTP callers 100 assigns a second at each node.
+
+For the same reason, the volume server's own refusal now starts at a latency of 700 ms instead of 250. A saturated machine holds uploads for 300 to
+600 ms for seconds, and they still end in time. Unbounded callers kept under 30% with either value.
+
+## A slow refusal of `/submit`
+
+When every replica answers 503 after 700 ms, the second file id makes the refusal take 1.8 s. Ending that attempt 950 ms after the body fixed it, but
+`TestSubmitDeletesTheIDThatItAbandons` then failed: after a stalled commit, the second id is what saves the file. The late success was kept.

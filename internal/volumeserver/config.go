@@ -55,9 +55,10 @@ type Config struct {
 	ReadLease time.Duration
 	// ShedAssigns makes the metadata nodes refuse HTTP assigns once small uploads queue for
 	// 50 ms at most servers. At twice the peak load, HTTP callers that have no limit in flight
-	// and obey Retry-After then keep 20 to 83% of the throughput, instead of almost none. It is off
-	// because a passing stall, or a bulk load, then causes 503s too. Turn it on, on all
-	// servers, if such callers can exceed the capacity. See journal/overload.md.
+	// and obey Retry-After then keep about 80% of the throughput instead of under 15%, if they
+	// and the metadata nodes have cores of their own. It is off because a passing stall, or a
+	// bulk load, then causes 503s too. Turn it on, on all servers, if such callers can exceed
+	// the capacity. See journal/overload.md.
 	ShedAssigns bool
 	// Maintenance limits repair, compaction and scrub. Optional.
 	Maintenance maintenance.Config
