@@ -72,3 +72,16 @@ Batches grow until the work fits, so time saved in one place goes to smaller bat
 delay at each hop. What helped was fewer busy processes: with 4 active volumes instead of 16, upload p50 was 15, 13 and 13
 ms against 27 and 23 (and one run at 1,210), and p99 26, 44 and 22 against 84 and 86. One coordinator per volume changed
 nothing.
+
+## Leases and moves
+
+The [outside check](outside-check.md), run with `read-lease` on for the first time, saw the source of a finished move serve a deleted file,
+0.3 ms after the delete and with no fault. A delete told only the present replicas. Reading the code showed two more cases.
+
+| Case | Fix |
+|---|---|
+| A former replica still holds a lease | A lookup returns the version of the replica set, and a delete waits until its server has known that version for a lease. |
+| A removed replica renews its lease at a node that has not applied the removal | A `Sync` whose round finds such a pending change grants no lease. |
+| A new replica is served under a lease from before it was opened, whose invalidations its server ignored | That lease does not count. |
+
+Waiting a whole lease in every volume that has ever lost a replica is simpler, but would slow most deletes of an old cluster for good.

@@ -20,3 +20,9 @@ var (
 	// ReportDelay has no response, and any report may be lost.
 	ReportDelay = rpc.Declare[ReportDelayRequest, Empty](19, "ReportDelay", rpc.RoleNode)
 )
+
+// GetReplicaSetVersion returns a number that grows whenever a volume gains or loses a replica.
+func GetReplicaSetVersion(nextReplica uint32, replicaCount int) uint32 {
+	retiredCount := nextReplica - uint32(replicaCount)
+	return nextReplica + retiredCount
+}

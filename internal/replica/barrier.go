@@ -45,15 +45,18 @@ func (m *Manager) startBarrier() (joined *barrier) {
 
 func (m *Manager) runBarrier(b *barrier) {
 	b.startTime = time.Now()
-	b.pendingDeletes, b.err = m.synchronize()
-	m.renewLease(b)
+	var changes *protocol.SyncResponse
+	if changes, b.err = m.synchronize(); b.err == nil {
+		b.pendingDeletes = changes.PendingDeletes
+		m.renewLease(b, changes)
+	}
 	close(b.done)
 	if b.slowTimer.Stop() {
 		close(b.doneOrSlow)
 	}
 }
 
-func (m *Manager) synchronize() (pendingDeletes []uint64, err error) {
+func (m *Manager) synchronize() (*protocol.SyncResponse, error) {
 	ctx, cancel := context.WithTimeout(m.ctx, metadataTimeout)
 	defer cancel()
 	for {
@@ -65,7 +68,7 @@ func (m *Manager) synchronize() (pendingDeletes []uint64, err error) {
 		}
 		if isComplete, err := m.applyChanges(request.Cursor, changes); isComplete || err != nil {
 			slices.Sort(changes.PendingDeletes)
-			return changes.PendingDeletes, err
+			return changes, err
 		}
 		async.Sleep(ctx, time.Millisecond)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -17,10 +18,13 @@ type Replica struct {
 	volumeID, id uint32
 	signer       fileid.Signer
 	store        *storage.Replica
+	openedAt     time.Time
 	volume       atomic.Pointer[protocol.Volume]
 	// isClosed is set when the replica is retired or its disk fails. From then
 	// on it gets no tombstones, so its states are stale.
 	isClosed atomic.Bool
+	// replicaSet tells a delete whether a former replica may still hold a read lease.
+	replicaSet atomic.Pointer[replicaSet]
 
 	uploadCount   atomic.Int32
 	sawUpload     atomic.Bool
@@ -48,9 +52,10 @@ type Replica struct {
 func newReplica(manager *Manager, volume *protocol.Volume, store *storage.Replica) *Replica {
 	replica := &Replica{
 		manager: manager, volumeID: volume.Id, id: store.ID().Replica,
-		signer: fileid.NewSigner(volume.Id, volume.Secret), store: store,
+		signer: fileid.NewSigner(volume.Id, volume.Secret), store: store, openedAt: time.Now(),
 	}
 	replica.volume.Store(volume)
+	replica.observeReplicaSet(protocol.GetReplicaSetVersion(volume.NextReplica, len(volume.Replicas)))
 	return replica
 }
 
