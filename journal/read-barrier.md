@@ -85,3 +85,9 @@ The [outside check](outside-check.md), run with `read-lease` on for the first ti
 | A new replica is served under a lease from before it was opened, whose invalidations its server ignored | That lease does not count. |
 
 Waiting a whole lease in every volume that has ever lost a replica is simpler, but would slow most deletes of an old cluster for good.
+
+The same check then found what a lease gives up even with good clocks. While a delete is in flight, one replica has the tombstone and another
+still serves the file under its lease, so a client can see it deleted and then present. Telling the replicas before the commit would hide
+most such cases, but a replica that the deleting server cannot reach renews its lease before the commit all the same. Only leases that the
+metadata nodes track could close that, at the price of deletes that wait inside the log. Neither was built. The switch documents the limit,
+which is a second reason for it to be off.

@@ -111,7 +111,7 @@ type volumeCommand struct {
 	MaxFileSize    config.Size   `default:"16GiB" help:"Largest file. A larger upload gets 413."`
 	MemoryLimit    config.Size   `default:"512MiB" help:"Limit on file content in memory. Requests past it get 503."`
 	ReadCacheSize  config.Size   `default:"128MiB" help:"Limit on the verified copies of popular content in memory. 0 keeps none."`
-	ReadLease      time.Duration `placeholder:"DURATION" help:"Serve reads for this long without asking the metadata nodes. Faster, but a server whose clock stops can serve a deleted file. Set the same value on all servers. Default: off."`
+	ReadLease      time.Duration `placeholder:"DURATION" help:"Serve reads for this long without asking the metadata nodes. Faster, but not linearizable during a delete, and a server whose clock stops can serve a deleted file. Set the same value on all servers. Default: off."`
 	ShedAssigns    bool          `help:"Have the metadata nodes refuse HTTP assigns while uploads queue at most servers. An overload then saves more, but a passing stall causes 503s too. Set it on all servers."`
 	RepairRate     config.Size   `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
 	CompactionRate config.Size   `default:"12MiB" help:"Bytes per second and disk that compaction may copy."`
