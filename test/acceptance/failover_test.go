@@ -60,7 +60,7 @@ func TestFilesSurviveCrashesPausesAndAFullRestart(t *testing.T) {
 
 func TestMinorityRefusesWrites(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{})
-	saved, unsaved := assignFile(t, c), assignFile(t, c)
+	saved, unsaved := assignFiles(t, c, 1), assignFiles(t, c, 1)
 	uploadFile(t, saved, "saved")
 
 	cluster.Kill(c.MetadataNodes[:3]...)

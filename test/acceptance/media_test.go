@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"testing"
 	"time"
 
@@ -131,11 +132,11 @@ type assignment struct {
 
 func (a assignment) getURL() string { return "http://" + a.Address + "/" + a.FileID }
 
-func assignFile(t *testing.T, c *cluster.Cluster) assignment {
+func assignFiles(t *testing.T, c *cluster.Cluster, count int) assignment {
 	t.Helper()
 	var assigned assignment
 	cluster.WaitUntil(t, time.Minute, "an assign is not refused", func() bool {
-		response, err := http.Get(c.MetadataNodes[0].URL("/dir/assign"))
+		response, err := http.Get(c.MetadataNodes[0].URL("/dir/assign?count=" + strconv.Itoa(count)))
 		require.NoError(t, err)
 		defer response.Body.Close()
 		if response.StatusCode == http.StatusServiceUnavailable {
