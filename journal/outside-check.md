@@ -108,7 +108,7 @@ are gone, so the history alone shows only slow reads.
 
 ## Bugs found
 
-None lost a saved file, returned a deleted one or repeated an id.
+None lost a saved file or repeated an id. Only 14 and 15 returned a deleted file, and they need a switch that is off by default.
 
 | | Symptom | Fault | Cause and fix |
 |---|---|---|---|
@@ -125,6 +125,13 @@ None lost a saved file, returned a deleted one or repeated an id.
 | 11 | A metadata node never became ready. | A restart under 16,000 deletes/s | Catching up took time quadratic in the number of deletes: 217 s for 400,000, now 1.6 s. |
 | 12 | Uploads through the Go client took up to 1.8 s, and HTTP uploads 40 ms. | 40,000 uploads/s on a saturated machine | The client now lowers its concurrency limit only when most calls are slow. The symptom still occurs; see above. |
 | 13 | Uploads took up to 2 s, 5 s after the fault began. | Two metadata nodes and a volume server that send 150 to 400 ms late | The healthy nodes stalled for 0.4 s, and then shed uploads as overload. A slow node no longer floods its peers with fetches, and one stall sheds nothing. It did not recur in four such faults; which change cured it is unknown. |
+| 14 | The source of a move served a file just after its delete was acknowledged: twice in 26 moves. | None; `read-lease` was on | Its lease outlasted its replica. [The read barrier](read-barrier.md) has the fix. A scripted test failed five times of five before it, and passed four of four after. |
+| 15 | During a delete, an upload got 410, and reads that began afterwards got 200 at the other two replicas. | None; `read-lease` was on | Not fixed: the delete is committed before the lease holders know of it. No read succeeded after the 202, so it is documented as a limit of the switch. The check still reports it. |
+
+Bugs 14 and 15 stayed hidden through 800 million operations because every run had used the default settings. Comparing the manual with
+the list of checks showed that no switch had been run from outside. The first 30 s with `read-lease` found 14, and the same 30 s
+after its fix found 15. With `disable-journal`, `direct-large-files` and `standard-http` together, 22 faults and 32,000 operations
+had no violation, which is a small sample.
 
 Two early misses are closed. A volume server's deadline of 950 ms left 50 ms for scheduling, and 9 of 271,000 refusals took 1.002 to
 1.082 s. Every deadline now derives from one budget of 700 ms, and the longest of 91,645 refusals in the hour took 947 ms.
