@@ -95,3 +95,20 @@ These suspicions were wrong:
 
 A search for runs of six equal or same-shape lines found generated codecs, import lists and declarations, and no shared logic.
 `deadcode -test ./...` reports nothing. Every flag of the two node commands is in the manual.
+
+### Commits after 7e245cf
+
+Each product commit was read as it landed. None had a way to lose data or to answer wrongly under default settings.
+
+| Commit | Finding | Outcome |
+|---|---|---|
+| 736c637, the client's limit | Under overload the hedge delay reaches 700 ms, so a call to a replica that has just paused can pass 1 s. | Accepted: [overload](overload.md) |
+| 736c637, its tests | `TestReadsDoNotStarveUploads` got another workload. | It is as strict. Without the competitor's share it fails (3,115 uploads, against a bound of 5,704), while the old workload passes. |
+| 136fa3b, `--retry-after` | It gave up at once if the context had no deadline. | Fixed |
+| e9d20ff, admission | It starts and ends at the same latency, so a lasting overload may oscillate. | Left; found by reading, and not measured in this review |
+| 2c3b911, the shedder | While it was off, each HTTP assign still took one global mutex twice. | Fixed in 2c5306c |
+| c257b78, read leases (off by default) | Until a delete is acknowledged, one replica can answer 404 and another then serve the file. | Documented in 613f714 |
+| The same | A repeated delete that finds its volume dropped does not wait for leases. It needs a drop within one lease of the first delete, and a replica that is cut off. | Left |
+| ec979b8, drains | A drain says that no server could take a replica if the only candidate is the target of another move of that volume. | Left: the drain stays in effect. |
+
+At 613f714, `go vet`, the linters and `deadcode -test` report nothing, and the binary compiles for macOS.
