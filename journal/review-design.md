@@ -76,6 +76,7 @@ an assertion. The median product file has 115 lines, and the largest 332.
 The product code that changed between 3cd30e1 and 7e245cf was read again, for wrong answers, lost data and waits past a
 second first. It covered the client, the index and its recovery, compaction, the read cache, the upload watchdog, proxy skips,
 the key pool, the change feed, snapshots and the scheduler. It found no wrong answer and no loss of the cluster's data.
+It did not cover read leases, in which the [outside check](outside-check.md) then found a wrong answer after a move.
 
 | Finding | Change |
 |---|---|
