@@ -5,7 +5,7 @@ with 32 virtual CPUs and one disk. The unit costs are measured in `group-commit.
 
 | Resource | Needed | Limit | Share |
 |---|---|---|---|
-| Disk bandwidth | 3 copies: 550 MB/s, and as much again for what passes through the journal | 2.3 GB/s | 24 to 48% |
+| Disk bandwidth | 3 copies: 550 MB/s, and as much again for what passes through the journal | 2.3 GB/s; [500 MB/s](sustained-writes.md) after 13 GB or more of new blocks | 24 to 48% of the first |
 | Syncs, unbatched | 3 for the copies and 5 for the log: 320,000/s | 16,000 appends or 36,000 overwrites a second | Batches of at least 10 to 20 |
 | Checksums | CRC-32C and XXH3 over 550 MB/s | over 20 GB/s a core | Nothing |
 | Messages, unbatched | assign 2, its read round 8, put 2, replication 4, commit 2, Accept 12, its read round 8: 1.5 million/s | 30 to 150 µs of CPU for a write and the wake-up that it causes | 45 cores or more: batches of at least 3 to 5 |
@@ -78,12 +78,12 @@ The generator was part of the tail. Its catalog held a pointer for each file, an
 collection took 40 to 90 ms; it now takes 10 to 16 and is rarer. Over HTTP, every delayed request dialed, and the run never recovered.
 
 The no-fault p99 is now 18 to 28 ms against the goal of 15. The median of 7 ms is two syncs in sequence, each after the wait for the
-one before it. Single seconds reach a p99 of 12 to 15 ms; what raises the others was not isolated.
+one before it. Single seconds reach a p99 of 12 to 15 ms; what raises the others is in [upload-tail.md](upload-tail.md).
 
 ### Runs of 20 s are slower than runs of 4 s
 
 4 KiB uploads through the Go client fall from 130,000/s to 71,000 to 104,000, with stalls of 45 to 58 ms. Plain synced appends fall
-from 2.3 to 1.4 GB/s and stall too, so we suspect that the virtual disk has a burst allowance. That was not profiled.
+from 2.3 to 1.4 GB/s and stall too, so we suspected that the virtual disk has a burst allowance. [sustained-writes.md](sustained-writes.md) has the profile.
 
 ## The trade-offs under a fault
 
