@@ -105,6 +105,7 @@ Commits 0cfc13d and 3420461, alternately on an idle machine with 32 cores, both 
 The scrub's rate was 77 to 94 MB/s in all six. The control differs from the baseline by -11 to 12%, so that is the noise, and it
 does not explain 91%. That run did not recur on the idle machine. On a machine whose disk other jobs used, the old scrub gave 59, 221
 and 393%, and the new one 96 and 11%. There the control alone gave 38 and 51%, so those runs are only an indication.
+One more run on the idle machine, at commit ff1ff8b, gave 5.38 ms before and 5.70 ms during the scrub, or 6%.
 
 A direct read holds the inode's lock in shared mode, so an append to the same open volume waits for it. The figures include that.
 They are from a virtual SSD; a rotating disk was not measured.
@@ -137,3 +138,19 @@ A disk drain has no target in a cluster of three servers. It used to wait three 
 
 The drain now fails at once with the cause. The runbook has the operator restart the server without the disk, which is the tested
 path of a wiped disk. `TestDiskOfOneOfThreeServersIsRemoved` runs both on real processes.
+
+## Failover scenarios at full size
+
+The tests of `make test-failover` other than the two with 600 servers, at commit ff1ff8b on a machine with 32 cores. Two runs of the
+partition ran beside one of the others, at about 50 uploads/s each. All passed.
+
+| Scenario | Longest commit, ms | Longest read, ms |
+|---|---|---|
+| Kill of the only node that was not restarted | 38 | 56 |
+| A metadata node and a volume server die together | 10 | 39 |
+| One and then two nodes isolated for 60 s | 232, 18 | 52, 50 |
+| 20 restarts of every process | 28 | 10 |
+| The highest volume is offline | 10 | 10 |
+
+The start of a majority and the two full disks check only answers. An earlier run of each at commit ec979b8 passed too. Its
+partition shared 8 cores with builds, and had a commit of 804 ms after the second partition's 50th second; the cause is not known.
