@@ -153,4 +153,4 @@ partition ran beside one of the others, at about 50 uploads/s each. All passed.
 | The highest volume is offline | 10 | 10 |
 
 The start of a majority and the two full disks check only answers. An earlier run of each at commit ec979b8 passed too. Its
-partition shared 8 cores with builds, and had a commit of 804 ms after the second partition's 50th second; the cause is not known.
+partition shared 8 cores with builds, and had a commit of 804 ms in its last 14 s, which include the second heal; the cause is not known.
