@@ -55,6 +55,52 @@ that is about 2 ms, so a closed loop of 512 connections is bound by latency. In 
 the time was the Go scheduler and its monitor thread putting threads to sleep and waking them; the handler, with its disk
 read and checksum, was a quarter.
 
+## Where a call's time goes
+
+Timestamps in the calls, for 64 KiB reads over HTTP at 256 connections, on 24 cores of a shared machine. The range is over 12 servers.
+
+| | µs |
+|---|---|
+| From the server to its metadata node | 270 to 550 |
+| The read round, which is two crossings | 500 to 630 |
+| Back to the server's goroutine | 200 to 310 |
+| A read's wait: 1.5 calls | 1,500 to 2,100 |
+| From the end of the call until the read runs | 160 to 700 |
+
+The median read takes 2,900 µs. The metadata nodes use 3.6 cores for 9,800 calls/s, which is 365 µs and six context switches a call. A
+thread waits 75 to 100 µs in the kernel's run queue at each switch, although 23% of the cores are idle: that is the cost of waking
+a virtual processor. So we tried to remove wake-ups, and then crossings. Reads/s in runs of 2 s; the series differ by up to 25%.
+
+| Change | With it | Without it, in the same series |
+|---|---|---|
+| The sender writes a small frame itself, with no writer goroutine | 71,800 / 64,800 | 68,900 / 74,400 |
+| That, and a connection's goroutine runs the log's loop if it is free | 73,200 / 61,500 | the same |
+| The writer does not yield, and the same loop | 77,700 / 64,200 | the same |
+| A scheduler slice of 100 µs for the metadata nodes, so that they preempt | 86,100 / 87,600 | 83,500 / 88,600 |
+| The same for the volume servers too | 83,000 / 85,200 | the same |
+| `SCHED_FIFO` for the metadata nodes | 59,700 / 63,500 | the same |
+| All servers call one node, so that they share its rounds | 78,300 / 76,300 / 74,000 | 82,300 / 78,100 / 79,000 |
+
+None gained more than the noise. The last saves a tenth of the servers' CPU, but one node's failure would then delay every read.
+
+## Asking a majority directly
+
+A server could ask three nodes for the highest slot in which they have accepted a delete of its volumes, and skip `Sync` if its
+cursor has passed that. It takes two crossings and no clock. We measured its upper bound by replacing the call with pings, which
+check nothing. 64 KiB at 256 connections, on the otherwise idle 32-core machine, in alternating runs of 2 s:
+
+| | Reads/s | Server CPU, µs |
+|---|---|---|
+| `Sync` | 80,800 / 97,700 / 79,600 | 153 |
+| Pings to three nodes | 89,300 / 113,000 / 100,900 | 142 |
+| No check (`read-lease`) | 176,200 / 184,100 / 167,900 | 68 |
+
+It was not built. The bound is 10 to 27% above `Sync`, which is far from twice SeaweedFS, and holds only while no file of those volumes is being deleted: after a
+delete a read takes six crossings. Every server would send three calls for one, to a tier that 600 servers already load. And
+the server would have to repeat the log's check for replaced disks, outside the simulator that tests that check.
+
+What does help is [more connections](read-path.md#more-connections), which share each call.
+
 ## At the mixed peak, the barrier is not the cost
 
 With 48 servers, 40,000 uploads/s and as many reads, the servers use about 21 cores whatever is done to the metadata calls.

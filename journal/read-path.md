@@ -111,6 +111,45 @@ Without the barrier, the rates are 1.4, 1.7 and 1.4 times as high, which applied
 goals. No safe variant gained more than the noise, and none is in the code. Nor is spreading a video's ranges over its replicas
 in the Go client: 26,100 and 28,400 against 29,000 and 28,500.
 
+## More connections
+
+A closed loop that is bound by latency measures its own concurrency. The barrier costs a fixed number of cores, and more
+connections share them. Idle machine, HTTP, 4 threads a volume server for both systems, alternating runs of 2 s on a busy host:
+
+| Reads/s | Connections | SeaweedFS | Smalti | Ratio of medians | Median p99, ms | Median server CPU, µs |
+|---|---|---|---|---|---|---|
+| 4 KiB | 512 | 118,700 / 130,800 / 139,400 | | | 26 | 137 |
+| 4 KiB | 2,048 | 114,000 / 127,900 / 128,100 | 258,600 / 270,800 / 257,100 | 2.02 | 116, 20 | 143, 52 |
+| 64 KiB | 1,024 | 74,500 / 81,300 / 92,800 | 148,900 / 164,100 / 160,700 | 1.98 | 67, 16 | 231, 78 |
+| Range of 256 KiB | 512 | 39,000 / 48,800 / 48,600 | 44,100 / 51,200 / 63,000 | 1.05 | 57, 64 | 359, 314 |
+
+Against SeaweedFS's best concurrency, the ratio at 4 KiB is 1.98. Its 4 KiB rates here are below its 148,000 in runs of 20 s. An
+earlier series of single runs, on a busier host and with 3 threads for Smalti, chose these settings:
+
+| Reads/s | Connections | SeaweedFS | Smalti |
+|---|---|---|---|
+| 4 KiB | 512, 1,024, 4,096 | 126,700; 114,800; 112,100 | 103,500; 183,600; 153,300 |
+| 64 KiB | 256, 1,024, 2,048 | 67,400; 75,300; 77,400 | 77,100; 115,000; 107,400 |
+| Range | 128, 512, 1,024 | 39,200; 45,600; 34,300 | 34,800; 14,100; 45,400 |
+
+At 2,048 connections the limit at 4 KiB is CPU. In a profile of 24 cores, 10% is idle and the generator takes 44%. Of the servers'
+46%, the socket calls are 42%, the Go scheduler 14% and the handler 23%. The metadata nodes take 2 cores.
+
+The limit for ranges is one server. There are 16 videos, an HTTP caller reads each from the server that took its upload, and the
+first has the most readers. In a profile at 512 connections with 2 threads a server, that server's threads were always busy, seven
+servers were idle, and so was half of the machine. The read cache holds two of these videos on each server.
+
+The Go client can avoid that, and now reads each 4 MiB of a file from the next replica. It had gained nothing at 128 readers,
+where the barrier is the limit (40,500 against 40,200 on the shared machine). At 512, on the idle machine:
+
+| Ranges through the Go client | Reads/s | p99, ms |
+|---|---|---|
+| One replica for each file | 33,200 / 24,900 / 25,400 | 107 / 127 / 121 |
+| Stripes of 4 MiB | 42,700 / 53,100 / 44,600 | 87 / 69 / 90 |
+
+The shared machine gave only 53,400 against 57,900, in one run each. The gain depends on which servers get the popular videos.
+[Cold reads of large files](read-cold.md) have their own entry.
+
 ## Wrong guesses
 
 - **`sendfile` would win at every size.** At first it lost 9% at 64 KiB and gained nothing at 1 MiB. This host's congestion
