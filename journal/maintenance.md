@@ -155,8 +155,8 @@ partition ran beside one of the others, at about 50 uploads/s each. All passed.
 The start of a majority and the two full disks check only answers. An earlier run of each at commit ec979b8 passed too. Its
 partition shared 8 cores with builds, and had a commit of 804 ms in its last 14 s, which include the second heal; the cause is not known.
 
-## An open failure with ten million files
+## The collector's ballast was sometimes resident
 
-`TestTenMillionFilesOnOneServer` failed in its one run at commit ff1ff8b, after 152 s. The output with the assertion was not kept. The
-time suggests one of the memory limits after the second load. The test samples memory during a scrub, so the direct scrub is a
-suspect, although it holds under 2 MiB for each disk. The next step is to run the test at commits 0cfc13d, 3420461 and ff1ff8b.
+The test of ten million files failed with 5.8 resident bytes a file, against the limit of 4, and a live heap of 1.08. We suspected the new
+scrub. But the extra memory was there from the first second, and was exactly `--gc-headroom`: Go zeroes a large allocation whose first pages have
+been used before. It happened in 2 of 12 starts with the new scrub, and 1 of 12 without. The node now returns the ballast's pages to the system.

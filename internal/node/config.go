@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/mosaic-lens/smalti/internal/config"
 )
 
@@ -91,8 +93,8 @@ func (c *Config) NewLogger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }
 
-// ballast counts as live heap, so the collector lets that much more garbage accumulate. It is never
-// touched, so it is not resident. Without it, a heap of a few MiB is collected hundreds of times a second.
+// ballast counts as live heap, so the collector lets that much more garbage accumulate. It is not
+// resident. Without it, a heap of a few MiB is collected hundreds of times a second.
 var ballast []byte
 
 // TuneRuntime applies the settings that affect the whole process.
@@ -101,5 +103,6 @@ func (c *Config) TuneRuntime() {
 		runtime.GOMAXPROCS(c.Threads)
 	}
 	ballast = make([]byte, c.GCHeadroom)
-	runtime.KeepAlive(ballast)
+	// The runtime zeroes an allocation that starts in reused pages. A failure costs only that memory.
+	_ = unix.Madvise(ballast, unix.MADV_DONTNEED)
 }
