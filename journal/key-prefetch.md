@@ -131,3 +131,8 @@ and so never saw it; with one busy node, 9,440 of 12,000 assigns found no key af
 
 The same work explained a test that failed in about one run of ten. The first pool to count a volume's keys as abandoned got a
 grant, and that grant reset the delay of the other four. The volume then got 776 to 2,956 of its files; it now gets 3,166 to 3,185.
+
+## The Go client's assigns did not slow down
+
+Two series on different machines had given 3.4 and 1.9 million assigns a second, and we suspected the slices that each batch now allocates. Alternating on
+24 cores of one machine, `3cd30e1` gave 1,651,000 and 1,658,000, and the later code 1,652,000 and 1,692,000.

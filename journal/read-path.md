@@ -108,8 +108,8 @@ median read lasts two of them, so a closed loop of 128 or 256 connections cannot
 | Two `Sync` calls in flight | 142,700; 125,000; 125,300 | 72,000; 64,200; 62,200 | 33,700; 29,700; 28,400 |
 
 Without the barrier, the rates are 1.4, 1.7 and 1.4 times as high, which applied to the ratios above would meet all three
-goals. No safe variant gained more than the noise, and none is in the code. Nor is spreading a video's ranges over its replicas
-in the Go client: 26,100 and 28,400 against 29,000 and 28,500.
+goals. No safe variant gained more than the noise, and none is in the code. Nor did spreading a video's ranges over its replicas
+in the Go client gain at this concurrency: 26,100 and 28,400 against 29,000 and 28,500.
 
 ## More connections
 

@@ -89,4 +89,12 @@ So 15 ms needs a sync p99 under about 3.8 ms, which this disk gives only at its 
 | 4, 4 | 66,398 / 61,091 / 76,888 | 232 / 241 / 212 |
 
 The new default is 2 to 4% worse in CPU here, and 3 to 7% in throughput. The choice of 4 and 4 was an interpolation, and probably a wrong guess for this load: in the earlier series,
-3 and 3 gave 81,267/s at 194 µs, against 75,700/s at 216 µs for 7 and 3 (one run each). It is the next setting to measure, with assigns and reads too.
+3 and 3 gave 81,267/s at 194 µs, against 75,700/s at 216 µs for 7 and 3 (one run each).
+
+Three more alternating runs, on a machine whose host was busy, did not separate the three settings, so the default stays:
+
+| Threads | Mixed peak for 6 s, p99 in ms | 4 KiB over HTTP for 4 s, uploads/s | Its CPU, µs |
+|---|---|---|---|
+| 4, 4 | 31 / 222 / 63 | 60,282 / 48,429 / 44,860 | 276 / 326 / 336 |
+| 4, 3 | 28 / 41 / 48 | 57,624 / 50,610 / 49,965 | 278 / 303 / 309 |
+| 3, 3 | 23 / 45 / 49 | 39,481 / 46,708 / 48,250 | 324 / 313 / 306 |
