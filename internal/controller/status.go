@@ -127,7 +127,7 @@ func (c *Controller) describeVolume(status metadata.VolumeStatus) *protocol.Volu
 		detail.Replicas = append(detail.Replicas, &protocol.ReplicaDetail{
 			Id: replica.ID, Server: replica.Server, Address: c.getAddress(replica.Server), Disk: replica.Disk,
 			Available: c.isAvailable(replica), SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
-			MissingFileCount: max(report.MissingCount, uint32(c.state.CountUnheldFiles(status.ID, replica.ID))),
+			MissingFileCount: max(report.EstimateMissingCount(), uint32(c.state.CountUnheldFiles(status.ID, replica.ID))),
 			Replaces:         replica.Replaces, Compacting: replica.ID == status.CompactingReplica,
 		})
 	}

@@ -70,7 +70,7 @@ func (s *sweep) addToTotals(status metadata.VolumeStatus, isAvailable func(metad
 		report := &status.Statuses[index]
 		s.partial.storedBytes += report.SizeBytes
 		s.partial.garbageBytes += report.GarbageBytes
-		s.partial.missingCopyCount += uint64(report.MissingCount)
+		s.partial.missingCopyCount += uint64(report.EstimateMissingCount())
 		isCopying := replica.Replaces != 0 && s.state.CountUnheldFiles(status.ID, replica.ID) > 0
 		if status.LiveCount == 0 || report.ConfirmsAllFiles(s.state.Server(replica.Server)) && !isCopying {
 			upToDateCount++

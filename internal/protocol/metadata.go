@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/mosaic-lens/smalti/internal/rpc"
+import (
+	"math"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
 
 // The procedures of a metadata node, numbered 1 to 39.
 var (
@@ -26,3 +30,7 @@ func GetReplicaSetVersion(nextReplica uint32, replicaCount int) uint32 {
 	retiredCount := nextReplica - uint32(replicaCount)
 	return nextReplica + retiredCount
 }
+
+// UnknownMissingCount is the ReplicaStatus.MissingCount of a replica that has not been compared
+// with the metadata since its server started. It is neither intact nor known to lack files.
+const UnknownMissingCount = math.MaxUint32

@@ -1284,7 +1284,7 @@ type ReplicaStatus struct {
 	Uploading bool `protobuf:"varint,6,opt,name=uploading,proto3" json:"uploading,omitempty"`
 	// The last compaction grant that this replica has finished or given up.
 	FinishedCompactionGrant uint64 `protobuf:"varint,7,opt,name=finished_compaction_grant,json=finishedCompactionGrant,proto3" json:"finished_compaction_grant,omitempty"`
-	// Committed files that are not deleted and have no intact copy here.
+	// Committed files that are not deleted and have no intact copy here, or UnknownMissingCount.
 	MissingCount  uint32 `protobuf:"varint,8,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

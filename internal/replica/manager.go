@@ -109,7 +109,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	if m.retryUntilDone(ctx, "register", m.register) && m.retryUntilDone(ctx, "list volumes", m.loadVolumes) {
 		for _, replica := range m.ListReplicas() {
 			// The disk may have been rolled back, so no replica counts as intact until it is compared.
-			replica.SetMissingCount(1)
+			replica.SetMissingCount(protocol.UnknownMissingCount)
 		}
 		close(m.started)
 		m.config.Logger.Info("registered", "server", m.feed.getServer(), "replica_count", len(m.ListReplicas()))

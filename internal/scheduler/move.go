@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
 // maxFallbackUtilization limits the copies that substitute for a dead failure domain.
@@ -46,7 +47,9 @@ func (v *volumePlanner) planMoves() {
 			continue
 		}
 		d, isIncomplete := v.getDisk(replica), v.isIncomplete(index)
-		if !d.isEvacuated() && !v.isMisplaced(replica) && (!isIncomplete || !d.isNearlyFull()) {
+		// After a start, every replica is incomplete until it is compared. That must not empty a full disk.
+		cannotCatchUp := isIncomplete && v.Statuses[index].MissingCount != protocol.UnknownMissingCount && d.isNearlyFull()
+		if !d.isEvacuated() && !v.isMisplaced(replica) && !cannotCatchUp {
 			if isIncomplete {
 				// A disk that fills up changes no state of the volume.
 				v.revisitAfter(retryDelay)
@@ -61,7 +64,7 @@ func (v *volumePlanner) planMoves() {
 	}
 }
 
-// isIncomplete reports whether an available replica of a sealed volume lacks files
+// isIncomplete reports whether an available replica of a sealed volume may lack files
 // that it could copy from another. Before the seal, a replica may only be lagging.
 func (v *volumePlanner) isIncomplete(replicaIndex int) bool {
 	return v.State == metadata.Sealed && v.Statuses[replicaIndex].MissingCount > 0 &&

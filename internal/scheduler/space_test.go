@@ -48,6 +48,18 @@ func TestIncompleteReplicaMovesOffAFullDisk(t *testing.T) {
 	require.Equal(t, []uint32{1, 2, 4}, f.ListServers(volume))
 }
 
+func TestReplicaOnAFullDiskStaysUntilItIsCompared(t *testing.T) {
+	f := newFixture(t, 4)
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	f.reportFreeBytes(3, 0)
+	f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 3, SizeBytes: volumeSize, MissingCount: protocol.UnknownMissingCount})
+	status, _ := f.GetVolumeStatus(volume)
+	require.Equal(t, VolumePlan{RevisitAfter: retryDelay}, f.newPlanner().PlanVolume(status, Ages{}))
+
+	f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 3, SizeBytes: volumeSize, MissingCount: 1})
+	require.Equal(t, []string{"ADD_REPLICA"}, f.settle(volume))
+}
+
 func TestReplicaOnAFullDiskStaysIfNoOtherIsComplete(t *testing.T) {
 	f := newFixture(t, 4)
 	volume := f.addSealedVolume(volumeSize, 1, 2, 3)

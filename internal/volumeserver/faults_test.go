@@ -2,9 +2,11 @@ package volumeserver
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -212,6 +214,27 @@ func TestOverloadIsRefusedWithinTheMemoryLimit(t *testing.T) {
 	require.ErrorContains(t, refusal, "overloaded")
 	require.Less(t, usedBytes, int64(limit+2*size))
 	require.NoError(t, <-outcomes[0])
+}
+
+func TestRestartedReplicaIsReportedAsUnknownUntilItIsCompared(t *testing.T) {
+	c := startCluster(t)
+	c.save(makeContent(1, smallSize))
+	waitForMissingCount := func(expected uint32) {
+		c.waitUntil(fmt.Sprint("a missing count of ", expected), func() (isReported bool) {
+			c.metadata.update(func() {
+				isReported = slices.ContainsFunc(c.metadata.reportedStatuses, func(status *protocol.ReplicaStatus) bool {
+					return status.Replica == 1 && status.MissingCount == expected
+				})
+			})
+			return isReported
+		})
+	}
+	releaseComparison := c.metadata.delayCalls("GetFileStates")
+	c.a.restartOn(c.a.disk)
+	waitForMissingCount(protocol.UnknownMissingCount)
+	c.metadata.update(func() { c.metadata.reportedStatuses = nil })
+	releaseComparison()
+	waitForMissingCount(0)
 }
 
 func TestDrainAnnouncesLeavingAndKeepsServing(t *testing.T) {

@@ -43,6 +43,8 @@ type fakeMetadata struct {
 	gates          map[string]chan struct{}
 	callCounts     map[string]int
 	heartbeats     map[uint32]*protocol.HeartbeatRequest
+	// reportedStatuses has those of all heartbeats.
+	reportedStatuses []*protocol.ReplicaStatus
 }
 
 func newFakeMetadata(server *rpc.Server) *fakeMetadata {
@@ -54,6 +56,7 @@ func newFakeMetadata(server *rpc.Server) *fakeMetadata {
 	serve(m, server, "Register", protocol.Register, m.register)
 	serve(m, server, "Heartbeat", protocol.Heartbeat, func(request *protocol.HeartbeatRequest) *protocol.HeartbeatResponse {
 		m.heartbeats[request.Server] = request
+		m.reportedStatuses = append(m.reportedStatuses, request.Replicas...)
 		return &protocol.HeartbeatResponse{Changes: m.listChanges(request.Cursor)}
 	})
 	serve(m, server, "Sync", protocol.Sync, func(request *protocol.SyncRequest) *protocol.SyncResponse {
