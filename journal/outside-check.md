@@ -56,6 +56,8 @@ tenth percentile.
 | `418eb4c` | Separate machines | Stopped after 9 minutes | 101 million | 0 | 0 |
 | `7f2e995` | 32 cores | 60 minutes | 616 million | 0 | 36,880 uploads, up to 2.3 s |
 | `7f2e995` | Separate machines | 20.5 minutes | 227 million | 0 | 0 |
+| `ff1ff8b` | Separate machines | 14 minutes of faults, then 15 of load alone | 319 million | 0 | 0 |
+| `336c413` | Separate machines | 20.7 minutes | 231 million | 0 | 0 |
 
 The runs of `418eb4c` were stopped for a change to the key pool, made because assigns seemed to wait. Then the late kinds of
 operation turned out to be exactly those that took the recorder's one mutex before their end was read: assigns, lookups and the
@@ -80,6 +82,35 @@ During that hour the checker grew to 30 GB and more, because no two keys shared 
 signature is the size of its batch, as all 136 million assigns confirmed, and the check had always read it as part of the key. So
 it could miss two batches that overlap. With the key corrected, the hour's assigns were checked again and had no overlap. The
 histories from the separate machines were gone by then.
+
+### The last two runs on separate machines
+
+Both followed one schedule of 54 faults, drawn from a seed that was fixed beforehand. One recorder ran `--rate 3000 --bulk-rate 4000`
+with moves, seals and compactions, and three ran `--rate 0 --bulk-rate 12000`; volumes had 16 MiB. A fault's nodes were excused until
+they answered `/readyz`, as in `test/faults`. All four histories were checked together, and shared no key.
+
+| Commit | Faults | Acknowledged moves | Longest commit, read, refusal | Longest commit at the bulk recorders |
+|---|---|---|---|---|
+| `ff1ff8b` | The first 36 | 154 | 916, 904, 777 ms | 458 ms |
+| `336c413` | 54 | 121 | 886, 905, 774 ms | 468 ms |
+
+The injection of the first run was interrupted after 36 faults, and by then a newer commit was waiting, so it was audited and checked as
+it stood. One of its full disks lasted 20 s instead of 11: the filling script kept taking the blocks that the server freed, one process
+for each attempt. The second run filled in one process.
+
+The margin is smaller than at `7f2e995` (720, 724 and 808 ms). The first run's 916 ms was not examined. In the second:
+
+- About 100 assigns and lookups that began within 0.25 s took over 720 ms or got 503. The slowest, 870 ms, were at the metadata node
+  whose machine had been replaced 100 s earlier, near the end of the repair of a replaced volume server. No node logged anything in those
+  seconds, so a stall of that machine is as possible as one of the node.
+- Twelve uploads through the Go client took up to 777 ms, just after the first power loss of all nodes had ended.
+- Nothing else that had to be served took more than 736 ms.
+
+With clocks 10 minutes wrong, 2,677 HTTP uploads got 401 from healthy servers, which is the documented limit. No call of the Go client
+failed outside an outage.
+
+Neither run met the bug that the hour on one machine found in `336c413`, a move of intact replicas off a full disk after a restart. Each
+had only two full disks. Both predate its fix.
 
 ## Injecting faults
 
