@@ -58,6 +58,8 @@ tenth percentile.
 | `7f2e995` | Separate machines | 20.5 minutes | 227 million | 0 | 0 |
 | `ff1ff8b` | Separate machines | 14 minutes of faults, then 15 of load alone | 319 million | 0 | 0 |
 | `336c413` | Separate machines | 20.7 minutes | 231 million | 0 | 0 |
+| `ff1ff8b` | 32 cores | Stopped after 10 minutes | 102 million | 0 | 4,643, up to 1.5 s, beside another load |
+| `336c413` | 32 cores | Stopped after 44 minutes, with no audit | 449 million | 2 reports: bug 16 | 0 |
 
 The runs of `418eb4c` were stopped for a change to the key pool, made because assigns seemed to wait. Then the late kinds of
 operation turned out to be exactly those that took the recorder's one mutex before their end was read: assigns, lookups and the
@@ -82,6 +84,18 @@ During that hour the checker grew to 30 GB and more, because no two keys shared 
 signature is the size of its batch, as all 136 million assigns confirmed, and the check had always read it as part of the key. So
 it could miss two batches that overlap. With the key corrected, the hour's assigns were checked again and had no overlap. The
 histories from the separate machines were gone by then.
+
+### The hours with the new limiter
+
+The late uploads of `7f2e995` did come from the [client's limiter](overload.md), which now follows throughput.
+
+The first hour after that was spoiled by our own mistake: 18 short benchmarks, each with a cluster of its own, ran on 24 of the cores for 77 s.
+The 20 late answers that were printed all ended in that time, and the 7 minutes before it had none. It was stopped and not counted.
+
+The second reported a stale location twice, in its ninth minute: a lookup lacked the destination of a move that had ended 30 to 60 s earlier. Neither
+named the source. Both destinations were one server, which had just restarted and then had its disk filled. We first took it for a false alarm, since
+an incomplete replica does move off a full disk. But a sealed volume that has just been moved lacks nothing. It is bug 16, and the check is unchanged.
+The run went on for 44 minutes and 372 faults with no other report and no late answer: the longest commit took 853 ms. It was then stopped, since the fix needs a new one.
 
 ### The last two runs on separate machines
 
@@ -154,10 +168,11 @@ None lost a saved file or repeated an id. Only 14 and 15 returned a deleted file
 | 9 | `Upload` returned `ErrSealed`. | An outage as long as the retry timeout | It returned the last attempt's error, and now returns `ErrUnavailable`. |
 | 10 | A volume server did not start. | One inverted byte in `disk.json` | The disk's identity had a single copy, and now has two. |
 | 11 | A metadata node never became ready. | A restart under 16,000 deletes/s | Catching up took time quadratic in the number of deletes: 217 s for 400,000, now 1.6 s. |
-| 12 | Uploads through the Go client took up to 1.8 s, and HTTP uploads 40 ms. | 40,000 uploads/s on a saturated machine | The client now lowers its concurrency limit only when most calls are slow. The symptom still occurs; see above. |
+| 12 | Uploads through the Go client took up to 1.8 s, and HTTP uploads 40 ms. | 40,000 uploads/s on a saturated machine | The client now lowers its concurrency limit only when most calls are slow. That was not enough; the limit now [follows throughput](overload.md). |
 | 13 | Uploads took up to 2 s, 5 s after the fault began. | Two metadata nodes and a volume server that send 150 to 400 ms late | The healthy nodes stalled for 0.4 s, and then shed uploads as overload. A slow node no longer floods its peers with fetches, and one stall sheds nothing. It did not recur in four such faults; which change cured it is unknown. |
 | 14 | The source of a move served a file just after its delete was acknowledged: twice in 26 moves. | None; `read-lease` was on | Its lease outlasted its replica. [The read barrier](read-barrier.md) has the fix. A scripted test failed five times of five before it, and passed four of four after. |
 | 15 | During a delete, an upload got 410, and reads that began afterwards got 200 at the other two replicas. | None; `read-lease` was on | Not fixed: the delete is committed before the lease holders know of it. No read succeeded after the 202, so it is documented as a limit of the switch. The check still reports it. |
+| 16 | Intact replicas moved away from a server by themselves. | A restart, and a full disk 0.6 s later | A starting server reported each replica as lacking one file until it was compared, and an incomplete replica moves off a full disk. So any restart of a full server began to empty it. Such a replica is now reported as unknown, and stays. |
 
 Bugs 14 and 15 stayed hidden through 800 million operations because every run had used the default settings. Comparing the manual with
 the list of checks showed that no switch had been run from outside. The first 30 s with `read-lease` found 14, and the same 30 s
