@@ -77,3 +77,8 @@ Alternating with the baseline on an idle machine, each with its own load generat
 
 The host took 9 cores during the baseline's first run, and 1 during the other's. Part of the gain in the tail is the generator's
 ([roofline.md](roofline.md)). At equal load, the closed-loop gain is 1.3 times, less than the comparison above suggests.
+
+### At `ff1ff8b`
+
+Not alternating with the baseline, whose figures are those above. In the one run of three with a quiet host, the mixed peak had a p50 of 8.9, a p99 of 21.5 and a p99.9 of 29 ms, against
+the baseline's 14, 63 and 90. So the changes since `32daac8` did not lower that latency. They gained in cold reads, video ranges and behaviour near saturation.

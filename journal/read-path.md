@@ -168,3 +168,9 @@ The shared machine gave only 53,400 against 57,900, in one run each. The gain de
 - An expired token made a node refuse the RPC connection, and so the reads that need no token. Such a connection is now
   anonymous for 5 s at a time, and the calls that need a token get the cause.
 - `Read` on a closed download returned `io.EOF`, so a copy that was interrupted by `Close` reported success.
+
+## Runs of 20 s with more connections
+
+The ratios of 2.0 above did not hold. In alternating runs of 20 s on a quiet host, the medians over HTTP were 1.7 times SeaweedFS's at 4 KiB and 1.6 at 64 KiB, where
+its runs ranged from 70,800 to 106,600. Ranges were 1.6. The servers take 0.46 of its CPU at both sizes, but the generator's share of the machine is the same work for both systems,
+so twice the rate needs well under half. The earlier series, with 1,024, 256 and 128 connections, gave 1.6, 1.2 and 1.0.

@@ -98,3 +98,22 @@ Three more alternating runs, on a machine whose host was busy, did not separate 
 | 4, 4 | 31 / 222 / 63 | 60,282 / 48,429 / 44,860 | 276 / 326 / 336 |
 | 4, 3 | 28 / 41 / 48 | 57,624 / 50,610 / 49,965 | 278 / 303 / 309 |
 | 3, 3 | 23 / 45 / 49 | 39,481 / 46,708 / 48,250 | 324 / 313 / 306 |
+
+## The disk is what stops it
+
+Three alternating runs of `^peak-faults` at `5a90d86`, on an idle machine with a quiet host:
+
+| Data | p50 | p99 of the run, faults included | Worst p99.9 of the five faults |
+|---|---|---|---|
+| On disk | 7.6 / 7.9 / 9.2 | 20.6 / 23.5 / 22.6 | 31 / 40 / 37 |
+| In memory | 2.5 / 3.2 / 3.3 | 5.9 / 7.7 / 8.2 | 15 / 28 / 22 |
+
+With the same CPU, messages and generator, the goal of 15 ms is met with room to spare once a sync is free.
+
+### The spike after the heal
+
+Single runs have had a p99.9 of 159 to 709 ms after the heal, and we had looked for the cause in the log. The heal is also the last fault, 21 to 24 s after the load
+starts, when it has written 15 to 18 GB: about where [the disk slows](sustained-writes.md) to 500 MB/s, which is less than the load needs. In the run with 709 ms, no upload was saved for 160 ms, as in the
+closed loops during that phase (150 to 180 ms). No spike occurred in the six runs above. We then ran the peak with no fault, twice, after 16 GB of plain writes. In one, the
+device kept its rate and p99 was 26 ms. In the other it fell to 345 MB/s, with a gap of 215 ms and a p99 of 2.7 s. So the disk alone can produce the symptom. The device's rate was not recorded in the
+runs with faults, so this is the likely cause of those spikes, not a proven one.
