@@ -54,3 +54,15 @@ By that model we would reach 7,900 with no header read at all. Not built:
 
 On the shared machine the same comparison showed no gain at 1 MiB (1,107 against 1,036), and for ranges a loss of 10% in one series
 and a gain of 63% in the next. Other programs were using its disk.
+
+## On a second machine
+
+There, ranges reached only 0.5 of SeaweedFS's rate, which the model above does not predict. The device was again saturated, with a queue of 116, but at 8,100 requests
+and 1.0 GB/s, so its limit is nearer to a count of requests. One sample also showed 113 MB/s of writes. `SMALTI_THREADS=32` changed little: 3,879 / 4,119 / 3,872.
+
+| Alternating runs of 3 s | Ranges/s | p99, ms |
+|---|---|---|
+| `7e245cf`, before the prefetch | 4,265 / 3,521 / 4,421 | 66 / 119 / 63 |
+| `5a90d86` | 3,639 / 3,564 / 4,084 | 166 / 162 / 151 |
+
+The later code has the worse tail, and perhaps the lower rate. The prefetch is the suspect, but other changes lie between the two. Limiting it to reads that are longer than one piece is untried.
