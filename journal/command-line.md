@@ -54,3 +54,6 @@ A node's outgoing connection can hold the port on which a restarting node must l
 - The status page answered 404, and no test noticed until the first screenshot. The endpoint test now fetches it.
 - `node-seaweedfs` never reads the reply to an upload, so a script that uses it stays alive until the server closes the idle
   connection. With a two-minute idle timeout, its test took 127 s. The timeout is now 30 s.
+
+At `32daac8`, on a busy machine, 1,000 files of 2 to 32 KiB took `weed` 5.9, 6.7 and 5.9 s to upload and `smalti` 0.38, 0.35 and 0.31. Their download took
+2.1, 1.8 and 1.4 s against 0.70, 1.36 and 0.27.

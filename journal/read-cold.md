@@ -57,7 +57,7 @@ and a gain of 63% in the next. Other programs were using its disk.
 
 ## On a second machine
 
-There, ranges reached only 0.5 of SeaweedFS's rate, which the model above does not predict. The device was again saturated, with a queue of 116, but at 8,100 requests
+There, ranges reached only 0.5 of SeaweedFS's rate (3,121 / 3,101 / 3,863 against 6,471 / 6,163 / 6,194; a third machine gave 0.6), which the model above does not predict. The device was again saturated, with a queue of 116, but at 8,100 requests
 and 1.0 GB/s, so its limit is nearer to a count of requests. One sample also showed 113 MB/s of writes. `SMALTI_THREADS=32` changed little: 3,879 / 4,119 / 3,872.
 
 | Alternating runs of 3 s | Ranges/s | p99, ms |
