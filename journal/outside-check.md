@@ -153,7 +153,7 @@ are gone, so the history alone shows only slow reads.
 
 ## Bugs found
 
-None lost a saved file or repeated an id. Only 14 and 15 returned a deleted file, and they need a switch that is off by default.
+None lost a saved file or repeated an id. Only 14 and 15 returned a deleted file, and they needed a switch that was off by default and is now gone.
 
 | | Symptom | Fault | Cause and fix |
 |---|---|---|---|
@@ -171,7 +171,7 @@ None lost a saved file or repeated an id. Only 14 and 15 returned a deleted file
 | 12 | Uploads through the Go client took up to 1.8 s, and HTTP uploads 40 ms. | 40,000 uploads/s on a saturated machine | The client now lowers its concurrency limit only when most calls are slow. That was not enough; the limit now [follows throughput](overload.md). |
 | 13 | Uploads took up to 2 s, 5 s after the fault began. | Two metadata nodes and a volume server that send 150 to 400 ms late | The healthy nodes stalled for 0.4 s, and then shed uploads as overload. A slow node no longer floods its peers with fetches, and one stall sheds nothing. It did not recur in four such faults; which change cured it is unknown. |
 | 14 | The source of a move served a file just after its delete was acknowledged: twice in 26 moves. | None; `read-lease` was on | Its lease outlasted its replica. [The read barrier](read-barrier.md) has the fix. A scripted test failed five times of five before it, and passed four of four after. |
-| 15 | During a delete, an upload got 410, and reads that began afterwards got 200 at the other two replicas. | None; `read-lease` was on | Not fixed: the delete is committed before the lease holders know of it. No read succeeded after the 202, so it is documented as a limit of the switch. The check still reports it. |
+| 15 | During a delete, an upload got 410, and reads that began afterwards got 200 at the other two replicas. | None; `read-lease` was on | The delete is committed before the lease holders know of it, which is in the design. The switch was removed from the product, and is [an experiment](../experiments/read-lease/README.md). |
 | 16 | Intact replicas moved away from a server by themselves. | A restart, and a full disk 0.6 s later | A starting server reported each replica as lacking one file until it was compared, and an incomplete replica moves off a full disk. So any restart of a full server began to empty it. Such a replica is now reported as unknown, and stays. |
 
 Bugs 14 and 15 stayed hidden through 800 million operations because every run had used the default settings. Comparing the manual with

@@ -13,7 +13,7 @@ of it. Such a replica cannot know that from its own state. It must ask, or hold 
 | A delete waits for all three replicas | Rejected on paper: one dead server blocks deletes. |
 | Ask one other replica; a delete needs two | Rejected on paper: no better batching, and no delete with two replicas down. |
 | **A barrier: one `Sync` call for all reads that arrived before it started** | The default. Uses no clock. |
-| A lease: a `Sync` covers the next 500 ms, and a delete waits for each replica's acknowledgement or for that time | Built; the switch `read-lease`. |
+| A lease: a `Sync` covers the next 500 ms, and a delete waits for each replica's acknowledgement or for that time | Built; in [experiments/read-lease](../experiments/read-lease/README.md). |
 
 Measured on one otherwise idle 32-core machine with 5 metadata nodes, the servers and the load generator, in runs of 1.5
 to 3 s. CPU is that of all server processes per operation.
@@ -135,5 +135,8 @@ Waiting a whole lease in every volume that has ever lost a replica is simpler, b
 The same check then found what a lease gives up even with good clocks. While a delete is in flight, one replica has the tombstone and another
 still serves the file under its lease, so a client can see it deleted and then present. Telling the replicas before the commit would hide
 most such cases, but a replica that the deleting server cannot reach renews its lease before the commit all the same. Only leases that the
-metadata nodes track could close that, at the price of deletes that wait inside the log. Neither was built. The switch documents the limit,
-which is a second reason for it to be off.
+metadata nodes track could close that, at the price of deletes that wait inside the log. Neither was built.
+
+The lease began as a switch, `read-lease`, with that limit in the manual. But a switch that gives a known wrong answer does not belong in
+the product, and its fixes had spread: two fields in the protocol, a procedure, state in every replica and a second scan in every `Sync`, all paid
+for with the lease off. It is now a patch that CI builds and tests. Keeping an interface in the product for it was rejected, since the protocol fields would have stayed.

@@ -103,19 +103,18 @@ func (c *metadataCommand) Run(ctx context.Context) error {
 
 type volumeCommand struct {
 	node.Config
-	DataDir        []string      `required:"" type:"path" placeholder:"DIR" help:"Data directories, one for each disk."`
-	DiskSize       config.Size   `placeholder:"SIZE" help:"Capacity of each data directory. Default: the file system's free space."`
-	PublicAddress  string        `placeholder:"HOST[:PORT]" help:"Address for browsers, returned as publicUrl. Default: --address."`
-	Rack           string        `help:"Rack of this server. Replicas are placed in different racks."`
-	Host           string        `help:"Machine of this server, the failure domain when there are no racks. Default: the host of --address."`
-	MaxFileSize    config.Size   `default:"16GiB" help:"Largest file. A larger upload gets 413."`
-	MemoryLimit    config.Size   `default:"512MiB" help:"Limit on file content in memory. Requests past it get 503."`
-	ReadCacheSize  config.Size   `default:"128MiB" help:"Limit on the verified copies of popular content in memory. 0 keeps none."`
-	ReadLease      time.Duration `placeholder:"DURATION" help:"Serve reads for this long without asking the metadata nodes. Faster, but not linearizable during a delete, and a server whose clock stops can serve a deleted file. Set the same value on all servers. Default: off."`
-	ShedAssigns    bool          `help:"Have the metadata nodes refuse HTTP assigns while uploads queue at most servers. An overload then saves more, but a passing stall causes 503s too. Set it on all servers."`
-	RepairRate     config.Size   `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
-	CompactionRate config.Size   `default:"12MiB" help:"Bytes per second and disk that compaction may copy."`
-	ScrubRate      config.Size   `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
+	DataDir        []string    `required:"" type:"path" placeholder:"DIR" help:"Data directories, one for each disk."`
+	DiskSize       config.Size `placeholder:"SIZE" help:"Capacity of each data directory. Default: the file system's free space."`
+	PublicAddress  string      `placeholder:"HOST[:PORT]" help:"Address for browsers, returned as publicUrl. Default: --address."`
+	Rack           string      `help:"Rack of this server. Replicas are placed in different racks."`
+	Host           string      `help:"Machine of this server, the failure domain when there are no racks. Default: the host of --address."`
+	MaxFileSize    config.Size `default:"16GiB" help:"Largest file. A larger upload gets 413."`
+	MemoryLimit    config.Size `default:"512MiB" help:"Limit on file content in memory. Requests past it get 503."`
+	ReadCacheSize  config.Size `default:"128MiB" help:"Limit on the verified copies of popular content in memory. 0 keeps none."`
+	ShedAssigns    bool        `help:"Have the metadata nodes refuse HTTP assigns while uploads queue at most servers. An overload then saves more, but a passing stall causes 503s too. Set it on all servers."`
+	RepairRate     config.Size `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
+	CompactionRate config.Size `default:"12MiB" help:"Bytes per second and disk that compaction may copy."`
+	ScrubRate      config.Size `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
 
 	DisableJournal   bool `help:"Write small files once instead of twice, at the cost of more fsyncs and latency."`
 	DirectLargeFiles bool `help:"Write files over 256 KiB past the page cache; their first read then waits for the disk."`
@@ -148,14 +147,11 @@ func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
 			return volumeserver.Config{}, fmt.Errorf("--%s is 0, expected a positive size", name)
 		}
 	}
-	if c.ReadLease < 0 {
-		return volumeserver.Config{}, fmt.Errorf("--read-lease is %s, expected 0 or a positive duration", c.ReadLease)
-	}
 	return volumeserver.Config{
 		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host),
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
 		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(c.MemoryLimit),
-		ReadCacheSize: int64(c.ReadCacheSize), ReadLease: c.ReadLease, ShedAssigns: c.ShedAssigns,
+		ReadCacheSize: int64(c.ReadCacheSize), ShedAssigns: c.ShedAssigns,
 		DisableJournal: c.DisableJournal, DirectLargeFiles: c.DirectLargeFiles,
 		Maintenance: maintenance.Config{RepairRate: int64(c.RepairRate), CompactionRate: int64(c.CompactionRate), ScrubRate: int64(c.ScrubRate)},
 	}, nil

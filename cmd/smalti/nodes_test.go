@@ -24,7 +24,7 @@ func TestVolumeFlagsHaveTheDefaultsOfTheirPackages(t *testing.T) {
 }
 
 func TestVolumeFlagsRefuseValuesThatWouldBeIgnored(t *testing.T) {
-	for _, argument := range []string{"--scrub-rate=0", "--memory-limit=0", "--read-lease=-1s"} {
+	for _, argument := range []string{"--scrub-rate=0", "--memory-limit=0"} {
 		var command volumeCommand
 		_, err := kong.Must(&command).Parse([]string{"--cluster-id=test", "--address=v1", "--metadata=m1", "--data-dir=/disk", argument})
 		require.NoError(t, err)

@@ -119,9 +119,7 @@ func (s *Server) listLocations(volume *metadata.Volume) (*protocol.LookupRespons
 	if locations = append(locations, unreachable...); len(locations) == 0 {
 		return nil, rpc.Errorf(rpc.Unavailable, "the disks of all replicas of volume %d are missing", volume.ID)
 	}
-	return &protocol.LookupResponse{
-		Locations: locations, ReplicaSetVersion: protocol.GetReplicaSetVersion(volume.NextReplica, len(volume.Replicas)),
-	}, nil
+	return &protocol.LookupResponse{Locations: locations}, nil
 }
 
 func (s *Server) serveLookupFiles(ctx context.Context, request *protocol.LookupFilesRequest) (*protocol.LookupFilesResponse, error) {

@@ -25,12 +25,6 @@ var (
 	ReportDelay = rpc.Declare[ReportDelayRequest, Empty](19, "ReportDelay", rpc.RoleNode)
 )
 
-// GetReplicaSetVersion returns a number that grows whenever a volume gains or loses a replica.
-func GetReplicaSetVersion(nextReplica uint32, replicaCount int) uint32 {
-	retiredCount := nextReplica - uint32(replicaCount)
-	return nextReplica + retiredCount
-}
-
 // UnknownMissingCount is the ReplicaStatus.MissingCount of a replica that has not been compared
 // with the metadata since its server started. It is neither intact nor known to lack files.
 const UnknownMissingCount = math.MaxUint32

@@ -439,11 +439,9 @@ type LookupResponse struct {
 	// Reachable replicas are first.
 	Locations []*Location `protobuf:"bytes,1,rep,name=locations,proto3" json:"locations,omitempty"`
 	// The volume existed, and was dropped because it had no live file.
-	Dropped bool `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	// The value of GetReplicaSetVersion for the volume.
-	ReplicaSetVersion uint32 `protobuf:"varint,3,opt,name=replica_set_version,json=replicaSetVersion,proto3" json:"replica_set_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Dropped       bool `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
@@ -488,13 +486,6 @@ func (x *LookupResponse) GetDropped() bool {
 		return x.Dropped
 	}
 	return false
-}
-
-func (x *LookupResponse) GetReplicaSetVersion() uint32 {
-	if x != nil {
-		return x.ReplicaSetVersion
-	}
-	return 0
 }
 
 // RegisterRequest is sent once per process start, and again when a disk fails.
@@ -951,11 +942,8 @@ type SyncResponse struct {
 	Tombstones []uint64 `protobuf:"fixed64,4,rep,packed,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// Deletes that may have been acknowledged. A read of one needs LookupFiles.
 	PendingDeletes []uint64 `protobuf:"fixed64,5,rep,packed,name=pending_deletes,json=pendingDeletes,proto3" json:"pending_deletes,omitempty"`
-	// A change to the replicas of one of the server's volumes may have been
-	// acknowledged, and is not in volumes. The response then grants no read lease.
-	HasPendingVolume bool `protobuf:"varint,6,opt,name=has_pending_volume,json=hasPendingVolume,proto3" json:"has_pending_volume,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
@@ -1021,13 +1009,6 @@ func (x *SyncResponse) GetPendingDeletes() []uint64 {
 		return x.PendingDeletes
 	}
 	return nil
-}
-
-func (x *SyncResponse) GetHasPendingVolume() bool {
-	if x != nil {
-		return x.HasPendingVolume
-	}
-	return false
 }
 
 // ListVolumesRequest pages through a server's volumes in id order, at a node
@@ -2242,11 +2223,10 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x06tokens\x18\x05 \x03(\tR\x06tokens\"@\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x17\n" +
-	"\afile_id\x18\x02 \x01(\tR\x06fileId\"\x93\x01\n" +
+	"\afile_id\x18\x02 \x01(\tR\x06fileId\"c\n" +
 	"\x0eLookupResponse\x127\n" +
 	"\tlocations\x18\x01 \x03(\v2\x19.smalti.protocol.LocationR\tlocations\x12\x18\n" +
-	"\adropped\x18\x02 \x01(\bR\adropped\x12.\n" +
-	"\x13replica_set_version\x18\x03 \x01(\rR\x11replicaSetVersion\"\xc2\x01\n" +
+	"\adropped\x18\x02 \x01(\bR\adropped\"\xc2\x01\n" +
 	"\x0fRegisterRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -2281,7 +2261,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\tkey_floor\x18\x05 \x01(\rR\bkeyFloor\"=\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xe6\x01\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xb8\x01\n" +
 	"\fSyncResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
 	"\x05reset\x18\x02 \x01(\bR\x05reset\x121\n" +
@@ -2289,8 +2269,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x04 \x03(\x06R\n" +
 	"tombstones\x12'\n" +
-	"\x0fpending_deletes\x18\x05 \x03(\x06R\x0ependingDeletes\x12,\n" +
-	"\x12has_pending_volume\x18\x06 \x01(\bR\x10hasPendingVolume\"\x86\x01\n" +
+	"\x0fpending_deletes\x18\x05 \x03(\x06R\x0ependingDeletes\"\x86\x01\n" +
 	"\x12ListVolumesRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12!\n" +

@@ -315,11 +315,6 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReplicaSetVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaSetVersion))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.Dropped {
 		i--
 		if m.Dropped {
@@ -736,16 +731,6 @@ func (m *SyncResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.HasPendingVolume {
-		i--
-		if m.HasPendingVolume {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
 	}
 	if len(m.PendingDeletes) > 0 {
 		for iNdEx := len(m.PendingDeletes) - 1; iNdEx >= 0; iNdEx-- {
@@ -2053,9 +2038,6 @@ func (m *LookupResponse) SizeVT() (n int) {
 	if m.Dropped {
 		n += 2
 	}
-	if m.ReplicaSetVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaSetVersion))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2233,9 +2215,6 @@ func (m *SyncResponse) SizeVT() (n int) {
 	}
 	if len(m.PendingDeletes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PendingDeletes)*8)) + len(m.PendingDeletes)*8
-	}
-	if m.HasPendingVolume {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3393,25 +3372,6 @@ func (m *LookupResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Dropped = bool(v != 0)
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaSetVersion", wireType)
-			}
-			m.ReplicaSetVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicaSetVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4542,26 +4502,6 @@ func (m *SyncResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingDeletes", wireType)
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasPendingVolume", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasPendingVolume = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8141,25 +8081,6 @@ func (m *LookupResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Dropped = bool(v != 0)
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaSetVersion", wireType)
-			}
-			m.ReplicaSetVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicaSetVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9292,26 +9213,6 @@ func (m *SyncResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingDeletes", wireType)
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasPendingVolume", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasPendingVolume = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

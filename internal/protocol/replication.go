@@ -7,8 +7,6 @@ var (
 	Replicate = rpc.Declare[ReplicateRequest, ReplicateResponse](80, "Replicate", rpc.RoleNode)
 	Notify    = rpc.Declare[NotifyRequest, Empty](81, "Notify", rpc.RoleNode)
 	ReadCopy  = rpc.Declare[ReadCopyRequest, ReadCopyResponse](82, "ReadCopy", rpc.RoleNode)
-	// Invalidate passes committed tombstones to a server that may hold a read lease.
-	Invalidate = rpc.Declare[DeleteRequest, Empty](83, "Invalidate", rpc.RoleNode)
 )
 
 // ReplicateStream is Replicate for content above MaxInlineSize.

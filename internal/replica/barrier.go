@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
@@ -24,9 +23,6 @@ type barrier struct {
 	// reads share slowTimer: a timer and a select for each cost as much as its disk read.
 	doneOrSlow chan struct{}
 	slowTimer  *time.Timer
-	// These serve a barrier that is a read lease.
-	startTime  time.Time
-	isRenewing atomic.Bool
 }
 
 // slowBarrierTime bounds how late a read notices its deadline or cancellation.
@@ -44,11 +40,9 @@ func (m *Manager) startBarrier() (joined *barrier) {
 }
 
 func (m *Manager) runBarrier(b *barrier) {
-	b.startTime = time.Now()
 	var changes *protocol.SyncResponse
 	if changes, b.err = m.synchronize(); b.err == nil {
 		b.pendingDeletes = changes.PendingDeletes
-		m.renewLease(b, changes)
 	}
 	close(b.done)
 	if b.slowTimer.Stop() {

@@ -51,7 +51,7 @@ func (r *Replica) Delete(ctx context.Context, key uint32) (size int64, err error
 		}
 		r.markDeleted([]uint32{key})
 	}
-	return size, r.revokeLeases(key)
+	return size, nil
 }
 
 func (m *Manager) sendDeletes(ctx context.Context, files []uint64) ([]struct{}, error) {

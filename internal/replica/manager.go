@@ -34,9 +34,7 @@ type Config struct {
 	Rack, Host        string
 	MetadataAddresses []string
 	Disks             []*storage.Disk
-	// ReadLease is volumeserver.Config.ReadLease.
-	ReadLease time.Duration
-	ReadCache *readcache.Cache
+	ReadCache         *readcache.Cache
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -62,7 +60,6 @@ type Manager struct {
 
 	feed       feed
 	barriers   async.Coalescer[barrier]
-	lease      atomic.Pointer[barrier]
 	heartbeats heartbeatState
 	commits    batcher[commitItem, protocol.FileState]
 	deletes    batcher[uint64, struct{}]
@@ -99,7 +96,6 @@ func NewManager(config Config) *Manager {
 	m.deletes.initialize(m.ctx, m.sendDeletes)
 	m.lookups.initialize(m.ctx, m.sendLookups)
 	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
-	protocol.Invalidate.HandleInline(config.RPC, m.handleInvalidate)
 	return m
 }
 

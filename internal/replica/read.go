@@ -37,7 +37,7 @@ func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
 	}
 	deadline := time.Now().Add(metadataTimeout)
 	loading := r.startLoading()
-	barrier, err := r.manager.waitForBarrier(ctx, r.startReadBarrier(), deadline)
+	barrier, err := r.manager.waitForBarrier(ctx, r.manager.startBarrier(), deadline)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -18,13 +17,10 @@ type Replica struct {
 	volumeID, id uint32
 	signer       fileid.Signer
 	store        *storage.Replica
-	openedAt     time.Time
 	volume       atomic.Pointer[protocol.Volume]
 	// isClosed is set when the replica is retired or its disk fails. From then
 	// on it gets no tombstones, so its states are stale.
 	isClosed atomic.Bool
-	// replicaSet tells a delete whether a former replica may still hold a read lease.
-	replicaSet atomic.Pointer[replicaSet]
 
 	uploadCount   atomic.Int32
 	sawUpload     atomic.Bool
@@ -52,10 +48,9 @@ type Replica struct {
 func newReplica(manager *Manager, volume *protocol.Volume, store *storage.Replica) *Replica {
 	replica := &Replica{
 		manager: manager, volumeID: volume.Id, id: store.ID().Replica,
-		signer: fileid.NewSigner(volume.Id, volume.Secret), store: store, openedAt: time.Now(),
+		signer: fileid.NewSigner(volume.Id, volume.Secret), store: store,
 	}
 	replica.volume.Store(volume)
-	replica.observeReplicaSet(protocol.GetReplicaSetVersion(volume.NextReplica, len(volume.Replicas)))
 	return replica
 }
 

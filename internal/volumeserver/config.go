@@ -46,14 +46,6 @@ type Config struct {
 	ClientTimeout time.Duration
 	// DisableJournal and DirectLargeFiles are those of storage.Options. Optional.
 	DisableJournal, DirectLargeFiles bool
-	// ReadLease, if it is not zero, lets reads skip the metadata tier for this long
-	// after a Sync call; a delete then waits until every replica has acknowledged it
-	// or lost its lease. That gives 1.9 times the small reads. It is off because a
-	// server whose clock stops, as in a paused virtual machine, can serve a deleted
-	// file, and because replicas can disagree until a delete is acknowledged. Turn it
-	// on, with one value on all servers, only where clocks cannot stop and that
-	// disagreement is harmless. See journal/read-barrier.md.
-	ReadLease time.Duration
 	// ShedAssigns makes the metadata nodes refuse HTTP assigns once small uploads queue for
 	// 50 ms at most servers. At twice the peak load, HTTP callers that have no limit in flight
 	// and obey Retry-After then keep about 80% of the throughput instead of under 15%, if they

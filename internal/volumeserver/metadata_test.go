@@ -33,8 +33,6 @@ type fakeMetadata struct {
 	truncatedIndex uint64
 	// pendingDeletes are acknowledged, but the feed reports them only as pending.
 	pendingDeletes map[uint32]bool
-	// hasPendingVolume is the field of each Sync response.
-	hasPendingVolume bool
 	// laggingSyncCount is the number of Sync calls that a node answers which has not applied the volume's creation.
 	laggingSyncCount int
 	// showsCommitted enables the bitmap that starts background repair.
@@ -92,10 +90,7 @@ func newFakeMetadata(server *rpc.Server) *fakeMetadata {
 		if request.Volume != testVolume {
 			return nil, rpc.Errorf(rpc.NotFound, "volume %d does not exist", request.Volume)
 		}
-		return &protocol.LookupResponse{
-			Locations: m.listLocations(), Dropped: len(m.volume.Replicas) == 0,
-			ReplicaSetVersion: protocol.GetReplicaSetVersion(m.volume.NextReplica, len(m.volume.Replicas)),
-		}, nil
+		return &protocol.LookupResponse{Locations: m.listLocations(), Dropped: len(m.volume.Replicas) == 0}, nil
 	})
 	return m
 }
@@ -219,7 +214,7 @@ func (m *fakeMetadata) listLocations() (locations []*protocol.Location) {
 }
 
 func (m *fakeMetadata) listChanges(cursor uint64) *protocol.SyncResponse {
-	changes := &protocol.SyncResponse{Cursor: m.index, Reset_: cursor < m.truncatedIndex, HasPendingVolume: m.hasPendingVolume}
+	changes := &protocol.SyncResponse{Cursor: m.index, Reset_: cursor < m.truncatedIndex}
 	if changes.Reset_ {
 		return changes
 	}

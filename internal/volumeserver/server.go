@@ -55,8 +55,8 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.manager = replica.NewManager(replica.Config{
 		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress},
 		Rack:     config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses, Disks: s.disks,
-		ReadLease: config.ReadLease, ReadCache: s.readCache,
-		Logger: environment.Logger, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
+		ReadCache: s.readCache,
+		Logger:    environment.Logger, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
 	})
 	s.replicator = replication.New(replication.Config{
 		Manager: s.manager, Buffers: s.buffers, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,

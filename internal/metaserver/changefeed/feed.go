@@ -159,10 +159,6 @@ func (f *Feed) Read(server uint32, cursor uint64, conflicts []replog.Conflict) *
 		}
 	}
 	response.PendingDeletes = f.listPendingDeletes(server, cursor, conflicts)
-	response.HasPendingVolume = slices.ContainsFunc(conflicts, func(conflict replog.Conflict) bool {
-		volumeID, key := protocol.UnpackFile(conflict.Key)
-		return key == volumeKey && conflict.Slot > max(cursor, f.index) && (cursor > f.index || hasServer(f.Volume(volumeID), server))
-	})
 	return response
 }
 

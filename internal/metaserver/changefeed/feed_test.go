@@ -100,16 +100,6 @@ func TestPendingDeletesAreFilteredByServer(t *testing.T) {
 	require.Empty(t, feed.Read(4, startIndex, conflicts).PendingDeletes)
 }
 
-func TestPendingVolumeIsReportedToItsServers(t *testing.T) {
-	feed, _ := newTestFeed(t)
-	pendingDelete := []replog.Conflict{{Key: protocol.PackFile(1, 70), Slot: 7}}
-	pendingMove := []replog.Conflict{{Key: metadata.VolumeConflictKey(1), Slot: 8}}
-	require.True(t, feed.Read(1, startIndex, pendingMove).HasPendingVolume)
-	require.False(t, feed.Read(1, startIndex, pendingDelete).HasPendingVolume)
-	require.False(t, feed.Read(4, startIndex, pendingMove).HasPendingVolume)
-	require.True(t, feed.Read(4, 7, pendingMove).HasPendingVolume, "the node may not know this server's replicas")
-}
-
 // Another node has told server 4 of slots 6 and 7, which give it two replicas.
 func TestLaggingNodeListsTheDeletesOfReplicasThatItDoesNotKnow(t *testing.T) {
 	feed, _ := newTestFeed(t)
