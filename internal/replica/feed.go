@@ -165,6 +165,11 @@ func (m *Manager) applyVolume(volume *protocol.Volume) {
 	}
 	replica, isPlacedHere := m.openReplica(volume)
 	m.mutex.Lock()
+	if replica != nil && (!m.isStarted() || m.unopened[volume.Id] != nil) {
+		// The disk may have been rolled back, so the replica is not intact until it is compared.
+		// This precedes its publication, or it could overwrite the result of that comparison.
+		replica.SetMissingCount(protocol.UnknownMissingCount)
+	}
 	delete(m.replicas, volume.Id)
 	delete(m.unopened, volume.Id)
 	if replica != nil {

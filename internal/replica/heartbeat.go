@@ -79,6 +79,10 @@ func (m *Manager) register(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if response.Registration != m.heartbeats.registration {
+		// A report under an earlier registration does not confirm that a replica is intact.
+		markUnreported(m.ListReplicas())
+	}
 	m.heartbeats.registration, m.heartbeats.registeredDiskCount = response.Registration, len(disks)
 	m.feed.mutex.Lock()
 	defer m.feed.mutex.Unlock()
@@ -101,14 +105,10 @@ func (m *Manager) describeDisks() []*protocol.DiskStatus {
 func (m *Manager) Leave(ctx context.Context) {
 	m.heartbeats.isLeaving.Store(true)
 	m.heartbeats.requestHeartbeat()
-	select {
-	case <-m.started:
-		if async.Sleep(ctx, leaveDelay) {
-			ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
-			defer cancel()
-			m.flushReports(ctx)
-		}
-	default:
+	if m.isStarted() && async.Sleep(ctx, leaveDelay) {
+		ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+		defer cancel()
+		m.flushReports(ctx)
 	}
 }
 
@@ -182,9 +182,7 @@ func (m *Manager) sendHeartbeat(ctx context.Context) error {
 		return err
 	}
 	if response.ReportAll && isComplete {
-		for _, replica := range replicas {
-			replica.heartbeat.isReported = false
-		}
+		markUnreported(replicas)
 	}
 	for _, replica := range changed {
 		replica.heartbeat.isReported = !response.StatusesDeferred
@@ -197,6 +195,12 @@ func (m *Manager) sendHeartbeat(ctx context.Context) error {
 		_, err = m.applyChanges(request.Cursor, response.Changes)
 	}
 	return err
+}
+
+func markUnreported(replicas []*Replica) {
+	for _, replica := range replicas {
+		replica.heartbeat.isReported = false
+	}
 }
 
 // selectChanged returns the replicas whose status is not reported, those that were sent longest ago first.

@@ -103,10 +103,6 @@ func NewManager(config Config) *Manager {
 func (m *Manager) Run(ctx context.Context) error {
 	defer m.cancel()
 	if m.retryUntilDone(ctx, "register", m.register) && m.retryUntilDone(ctx, "list volumes", m.loadVolumes) {
-		for _, replica := range m.ListReplicas() {
-			// The disk may have been rolled back, so no replica counts as intact until it is compared.
-			replica.SetMissingCount(protocol.UnknownMissingCount)
-		}
 		close(m.started)
 		m.config.Logger.Info("registered", "server", m.feed.getServer(), "replica_count", len(m.ListReplicas()))
 		m.runHeartbeats(ctx)
@@ -135,12 +131,19 @@ func (m *Manager) CheckReady(ctx context.Context) error {
 	if len(m.listWorkingDisks()) == 0 {
 		return rpc.Errorf(rpc.Unavailable, "every disk has failed")
 	}
+	if !m.isStarted() {
+		return errNotStarted
+	}
+	_, err := m.waitForBarrier(ctx, m.startBarrier(), time.Now().Add(metadataTimeout))
+	return err
+}
+
+func (m *Manager) isStarted() bool {
 	select {
 	case <-m.started:
-		_, err := m.waitForBarrier(ctx, m.startBarrier(), time.Now().Add(metadataTimeout))
-		return err
+		return true
 	default:
-		return errNotStarted
+		return false
 	}
 }
 

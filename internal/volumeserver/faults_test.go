@@ -17,6 +17,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/timeouts"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
@@ -216,25 +217,83 @@ func TestOverloadIsRefusedWithinTheMemoryLimit(t *testing.T) {
 	require.NoError(t, <-outcomes[0])
 }
 
+// listReportedMissingCounts returns the missing counts that heartbeats carried for the replica of server a.
+func (c *testCluster) listReportedMissingCounts() (missingCounts []uint32) {
+	c.metadata.update(func() {
+		for _, status := range c.metadata.reportedStatuses {
+			if status.Replica == 1 {
+				missingCounts = append(missingCounts, status.MissingCount)
+			}
+		}
+	})
+	return missingCounts
+}
+
+func (c *testCluster) waitForMissingCount(expected uint32) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprint("a missing count of ", expected), func() bool { return slices.Contains(c.listReportedMissingCounts(), expected) })
+}
+
+func (c *testCluster) clearReportedStatuses() {
+	c.metadata.update(func() { c.metadata.reportedStatuses = nil })
+}
+
 func TestRestartedReplicaIsReportedAsUnknownUntilItIsCompared(t *testing.T) {
 	c := startCluster(t)
 	c.save(makeContent(1, smallSize))
-	waitForMissingCount := func(expected uint32) {
-		c.waitUntil(fmt.Sprint("a missing count of ", expected), func() (isReported bool) {
-			c.metadata.update(func() {
-				isReported = slices.ContainsFunc(c.metadata.reportedStatuses, func(status *protocol.ReplicaStatus) bool {
-					return status.Replica == 1 && status.MissingCount == expected
-				})
-			})
-			return isReported
-		})
-	}
 	releaseComparison := c.metadata.delayCalls("GetFileStates")
 	c.a.restartOn(c.a.disk)
-	waitForMissingCount(protocol.UnknownMissingCount)
-	c.metadata.update(func() { c.metadata.reportedStatuses = nil })
+	c.waitForMissingCount(protocol.UnknownMissingCount)
+	c.clearReportedStatuses()
 	releaseComparison()
-	waitForMissingCount(0)
+	c.waitForMissingCount(0)
+}
+
+func TestReplicaThatIsCreatedOnARetryIsReportedAsUnknown(t *testing.T) {
+	c := startCluster(t)
+	content := makeContent(1, smallSize)
+	id := c.save(content)
+	c.waitForHolders(id, 3)
+	require.NoError(t, c.a.getStore().Erase()) // as on a disk from before the volume's creation
+	c.a.stop()
+	c.a.disk.SetHook(func(operation vfs.Operation, name string) error {
+		if operation == vfs.OperationOpen && strings.HasPrefix(name, fmt.Sprintf("/disk/%d-", testVolume)) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	c.a.start()
+	require.Nil(t, c.a.manager.Get(testVolume))
+
+	releaseComparison := c.metadata.delayCalls("GetFileStates")
+	c.clearReportedStatuses()
+	c.a.disk.SetHook(nil)
+	c.waitForMissingCount(protocol.UnknownMissingCount)
+	c.metadata.update(func() { c.metadata.showsCommitted = true })
+	releaseComparison()
+	c.waitUntil("a repaired copy", func() bool { return c.a.hasCopy(id, content) })
+}
+
+func TestUnchangedReplicaIsReportedAgainAfterAnotherDiskFails(t *testing.T) {
+	c := startCluster(t, func(config *Config) { config.Directories = []string{"/disk", "/second"} })
+	c.waitForMissingCount(0)
+	c.waitUntil("a heartbeat without statuses", func() (isEmpty bool) {
+		c.metadata.update(func() { isEmpty = len(c.metadata.heartbeats[1].Replicas) == 0 })
+		return isEmpty
+	})
+	c.clearReportedStatuses()
+
+	store, err := c.a.disks[1].CreateReplica(storage.ReplicaID{Volume: testVolume + 1, Replica: 1})
+	require.NoError(t, err)
+	c.a.disk.SetHook(func(operation vfs.Operation, name string) error {
+		if operation == vfs.OperationSync && strings.HasPrefix(name, "/second") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_, err = store.Append(storage.Upload{}, makeContent(1, smallSize))
+	require.ErrorIs(t, err, storage.ErrDiskFailed)
+	c.waitForMissingCount(0)
 }
 
 func TestDrainAnnouncesLeavingAndKeepsServing(t *testing.T) {
