@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/ballast"
 )
 
 const (
@@ -52,7 +53,7 @@ func (c *Command) Measure(ctx context.Context, config client.Config, onStart fun
 	if c.Threads > 0 {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(c.Threads))
 	}
-	defer runtime.KeepAlive(make([]byte, ballastSize))
+	defer runtime.KeepAlive(ballast.Allocate(ballastSize))
 	r := &run{Command: c, driver: store, seed: cmp.Or(c.Seed, rand.Uint64()), ids: idSet{suffixLength: suffixLength}}
 	if c.Mix.needsFiles() {
 		err := r.forEach(ctx, c.Preload, func(ctx context.Context, index int) error {

@@ -11,8 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/mosaic-lens/smalti/internal/ballast"
 	"github.com/mosaic-lens/smalti/internal/config"
 )
 
@@ -93,16 +92,14 @@ func (c *Config) NewLogger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }
 
-// ballast counts as live heap, so the collector lets that much more garbage accumulate. It is not
-// resident. Without it, a heap of a few MiB is collected hundreds of times a second.
-var ballast []byte
+// gcBallast stays reachable until the process exits. Without it, a heap of a few MiB is collected hundreds of times a second.
+var gcBallast []byte
 
 // TuneRuntime applies the settings that affect the whole process.
 func (c *Config) TuneRuntime() {
 	if c.Threads > 0 {
 		runtime.GOMAXPROCS(c.Threads)
 	}
-	ballast = make([]byte, c.GCHeadroom)
-	// The runtime zeroes an allocation that starts in reused pages. A failure costs only that memory.
-	_ = unix.Madvise(ballast, unix.MADV_DONTNEED)
+	gcBallast = ballast.Allocate(int(c.GCHeadroom))
+	runtime.KeepAlive(gcBallast)
 }

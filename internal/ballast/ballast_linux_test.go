@@ -1,4 +1,4 @@
-package node
+package ballast
 
 import (
 	"bytes"
@@ -12,13 +12,13 @@ import (
 )
 
 func TestBallastInReusedPagesIsNotResident(t *testing.T) {
-	const headroom = 32 << 20
-	runtime.KeepAlive(bytes.Repeat([]byte{1}, 2*headroom))
+	const sizeBytes = 32 << 20
+	runtime.KeepAlive(bytes.Repeat([]byte{1}, 2*sizeBytes))
 	runtime.GC()
-	(&Config{GCHeadroom: headroom}).TuneRuntime()
+	ballast := Allocate(sizeBytes)
 
-	residency := make([]byte, headroom/os.Getpagesize())
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&ballast[0])), headroom, uintptr(unsafe.Pointer(&residency[0])))
+	residency := make([]byte, sizeBytes/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&ballast[0])), sizeBytes, uintptr(unsafe.Pointer(&residency[0])))
 	require.Zero(t, errno)
 	// A huge page at either end may be shared with other allocations.
 	require.Less(t, bytes.Count(residency, []byte{1}), len(residency)/4)
