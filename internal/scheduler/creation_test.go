@@ -104,6 +104,17 @@ func TestFailureDomainFallsBackToHostThenServer(t *testing.T) {
 	require.Equal(t, len(f.createVolumes(0)), f.countReplicas(lone))
 }
 
+func TestFailureDomainIsALevelThatServersName(t *testing.T) {
+	for _, expected := range []string{"rack", "host", "server"} {
+		f := newFixture(t, 0)
+		for index := range metadata.ReplicaCount {
+			names := map[string]string{expected: fmt.Sprint(index)}
+			f.AddServer(names["rack"], names["host"], diskSize)
+		}
+		require.Equal(t, expected, GetFailureDomain(f.Servers()))
+	}
+}
+
 func TestUnreachableServerIsAvoided(t *testing.T) {
 	f := newFixture(t, 4)
 	f.createVolumes(0)

@@ -20,7 +20,15 @@ const (
 func GetFailureDomain(servers []*metadata.Server) string {
 	disks := listDisks(servers)
 	numberDomains(disks)
-	return [domainLevelCount]string{"rack", "host", "server"}[findWidestLevel(disks, (*disk).isInService)]
+	level := findWidestLevel(disks, (*disk).isInService)
+	// A level that no server names has the domains of the next one.
+	if level == rackLevel && !slices.ContainsFunc(disks, func(d *disk) bool { return d.isInService() && d.server.Rack != "" }) {
+		level = hostLevel
+	}
+	if level == hostLevel && !slices.ContainsFunc(disks, func(d *disk) bool { return d.isInService() && d.server.Host != "" }) {
+		level = serverLevel
+	}
+	return [domainLevelCount]string{"rack", "host", "server"}[level]
 }
 
 // numberDomains gives each disk a nonzero number per level. A server without a rack
