@@ -113,3 +113,30 @@ Each product commit was read as it landed. None had a way to lose data or to ans
 | ec979b8, drains | A drain says that no server could take a replica if the only candidate is the target of another move of that volume. | Left: the drain stays in effect. |
 
 At 613f714, `go vet`, the linters and `deadcode -test` report nothing, and the binary compiles for macOS.
+
+## Third reading, after 5a90d86
+
+5a90d86 fixed a needless move, so this reading followed a replica's report from the volume server to the scheduler. It looked
+for other moves of intact replicas, and for incomplete replicas that are never repaired. It found no other needless move after
+a restart or on a full disk, but three wrong reports:
+
+| Bug | Fix |
+|---|---|
+| When one of its disks fails, a server registers again, and only a report under the new registration confirms a replica. It sent only the statuses that changed, so the idle replicas on its other disks never counted as intact again. The cluster stayed unhealthy, and a move that needed one of them did not end. | A new registration makes it send every status. The test fails before the fix. |
+| The server marked its replicas as not compared after maintenance could see them. If the comparison of a sealed replica finished first, the mark stayed, because a complete one is not compared again. | The mark precedes the replica's publication. Found by reading; the race was not reproduced. |
+| A replica that an old disk lacked, and that was created on a retry after `ENOSPC`, had no mark. It was empty, and counted as intact until its comparison. | It gets the mark. The test fails before the fix. |
+
+| Finding | Change |
+|---|---|
+| `bench` had its own ballast, which could be resident. | Package `ballast` serves it and `node`. |
+| `status` gave "rack" as the failure domain of three hosts without racks. | It gives "host", or "server" if they have no host either. Placement is unchanged. |
+
+| Left | Reason |
+|---|---|
+| A replica whose first file can never be created, as on a disk without free inodes, is not moved. Nor is one whose comparison always fails. | The volume counts as degraded, the server logs the error and retries, and an operator can move the replica. Deletes and discards do not need the space that a full disk refuses. |
+| A metadata node that is paused keeps the time from which it saw a server as unreachable. If the server returns during the pause and looks unreachable afterwards, the pause counts toward the grace period. | The period restarts if most servers look unreachable after the pause, which is the usual case. The cost is a needless move. Found by reading. |
+| Two test packages have the same function that reads a stored file, and two have the same in-memory `RecordWriter`. | Each has about ten lines. |
+
+The 101 pairs of equal or same-shape lines outside generated code are otherwise imports, declarations, message definitions and
+short idioms such as a locked getter. `deadcode -test ./...` reports nothing. 7c5b771, which moves read leases to `experiments/`,
+removes only their bookkeeping from the default path.
