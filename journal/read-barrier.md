@@ -140,3 +140,10 @@ metadata nodes track could close that, at the price of deletes that wait inside 
 The lease began as a switch, `read-lease`, with that limit in the manual. But a switch that gives a known wrong answer does not belong in
 the product, and its fixes had spread: two fields in the protocol, a procedure, state in every replica and a second scan in every `Sync`, all paid
 for with the lease off. It is now a patch that CI builds and tests. Keeping an interface in the product for it was rejected, since the protocol fields would have stayed.
+
+The removal by itself changes no rate. Alternating runs of 10 s on one machine, whose host was busy during the first pair:
+
+| 4 KiB reads/s | With the switch off | Without the switch |
+|---|---|---|
+| HTTP | 194,456 / 275,111 / 310,029 | 243,322 / 299,005 / 309,995 |
+| Go client | 250,639 / 331,302 / 358,906 | 321,682 / 356,069 / 358,627 |
