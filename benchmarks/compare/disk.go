@@ -29,7 +29,7 @@ func (c *command) measureRaw(ctx context.Context, name string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w: %s", c.Diskbench, err, output)
 	}
-	fmt.Println(name + formatWriteRates(getRates()))
+	fmt.Println(name + formatWriteRates("device", getRates()))
 	return nil
 }
 
@@ -37,6 +37,12 @@ func (c *command) measureRaw(ctx context.Context, name string) error {
 type diskUsage struct {
 	readRate   float64   // Of the servers.
 	writeRates []float64 // Of the device, in each second.
+}
+
+// getWriteRates returns the rates of the sampled seconds that overlap [start, start+length).
+func (u diskUsage) getWriteRates(start, length time.Duration) []float64 {
+	end := min(int((start+length+time.Second-1)/time.Second), len(u.writeRates))
+	return u.writeRates[min(int(start/time.Second), end):end]
 }
 
 // observeDisk returns a function that waits for the end of duration, and returns the usage until then.
@@ -96,7 +102,7 @@ func getWrittenBytes(directory string) (uint64, error) {
 }
 
 // formatWriteRates gives the mean, and the slowest and the fastest second.
-func formatWriteRates(rates []float64) string {
+func formatWriteRates(label string, rates []float64) string {
 	if len(rates) == 0 {
 		return ""
 	}
@@ -104,5 +110,5 @@ func formatWriteRates(rates []float64) string {
 	for _, rate := range rates {
 		sum += rate
 	}
-	return fmt.Sprintf(" device=%.0fMB/s(%.0f-%.0f)", sum/float64(len(rates))/1e6, slices.Min(rates)/1e6, slices.Max(rates)/1e6)
+	return fmt.Sprintf(" %s=%.0fMB/s(%.0f-%.0f)", label, sum/float64(len(rates))/1e6, slices.Min(rates)/1e6, slices.Max(rates)/1e6)
 }

@@ -135,12 +135,12 @@ func (c *command) measure(ctx context.Context, s scenario, protocol, name string
 	if err := <-observed; err != nil {
 		return err
 	}
-	printReport(name, s, report, cpuTime, disk)
+	printReport(name, s, report, load.Interval, cpuTime, disk)
 	return writeReport(filepath.Join(c.Output, name), report)
 }
 
 // printReport prints the first operation of the mix; the others only if they failed.
-func printReport(name string, s scenario, report *bench.Report, cpuTime time.Duration, disk diskUsage) {
+func printReport(name string, s scenario, report *bench.Report, faultWindow, cpuTime time.Duration, disk diskUsage) {
 	if err := report.Check(); err != nil {
 		fmt.Printf("%s: %.200v\n", name, err)
 	}
@@ -155,13 +155,14 @@ func printReport(name string, s scenario, report *bench.Report, cpuTime time.Dur
 	if s.isCold() {
 		fmt.Printf(" disk=%.0fMB/s", disk.readRate/1e6)
 	}
-	if r.Operation == bench.Upload.String() && len(s.faults) == 0 {
-		fmt.Print(formatWriteRates(disk.writeRates))
+	if r.Operation == bench.Upload.String() {
+		fmt.Print(formatWriteRates("device", disk.writeRates))
 	}
 	for _, interval := range r.Timeline {
 		for _, f := range s.faults {
 			if f.at.Seconds() == interval.Second {
 				fmt.Printf(" %s=%.1f", f.name, interval.P999)
+				fmt.Print(formatWriteRates(f.name+"-device", disk.getWriteRates(f.at, faultWindow)))
 			}
 		}
 	}

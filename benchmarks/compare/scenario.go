@@ -18,7 +18,7 @@ type scenario struct {
 }
 
 // fault is an event at one metadata node: the leader, if the system has one.
-// The report gives the p99.9 of the interval that starts with it.
+// The report gives the p99.9 and the device's write rate in the interval that starts with it.
 type fault struct {
 	name   string
 	at     time.Duration
