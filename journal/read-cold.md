@@ -65,4 +65,67 @@ and 1.0 GB/s, so its limit is nearer to a count of requests. One sample also sho
 | `7e245cf`, before the prefetch | 4,265 / 3,521 / 4,421 | 66 / 119 / 63 |
 | `5a90d86` | 3,639 / 3,564 / 4,084 | 166 / 162 / 151 |
 
-The later code has the worse tail, and perhaps the lower rate. The prefetch is the suspect, but other changes lie between the two. Limiting it to reads that are longer than one piece is untried.
+The later code has the worse tail, and perhaps the lower rate. Other changes lie between the two, so the next section tests the prefetch alone.
+
+## Is the prefetch the cause?
+
+**Not confirmed.** With and without it, rate and p99 differ by less than the noise. But the host was busy: about 45% of the
+32 cores' time was stolen, the device gave 400 to 850 MB/s, and every build's p99 was above 160 ms. That would hide the difference above.
+
+Builds of one commit, which differ in the ranges of up to 256 KiB that they prefetch:
+
+- *All*: as before.
+- *None*: no prefetch at any length.
+- *Long*: none of these, only longer reads.
+- ***First block*** (chosen): as *long*, and a range that starts in a chunk's first block. There the header and the payload are one request.
+  The second part of every range that crosses into another chunk is such a range.
+
+| `^cold-range`, HTTP, alternating runs of 3 s | Build | Ranges/s | p99, ms |
+|---|---|---|---|
+| Series 1 | All | 1,248 / 1,308 / 1,474 | 560 / 419 / 323 |
+| | None | 1,927 / 1,351 / 1,742 | 297 / 389 / 335 |
+| Series 2 | All | 2,118 / 873 / 2,562 | 377 / 847 / 231 |
+| | Long | 1,713 / 829 / 1,043 | 278 / 567 / 578 |
+| | First block | 1,541 / 1,338 / 1,516 | 319 / 359 / 345 |
+| | SeaweedFS | 2,620 | 224 |
+| Series 3 | All | 1,498 / 1,970 / 2,123 / 1,871 | 343 / 288 / 284 / 277 |
+| | Long | 1,502 / 2,163 / 1,526 / 1,783 | 280 / 182 / 297 / 289 |
+| | First block | 1,806 / 1,631 / 1,546 / 1,916 | 291 / 313 / 304 / 260 |
+| On 8 cores; the first of each beside a compilation | All | 1,663 / 2,018 / 2,136 / 1,676 | 358 / 241 / 255 / 247 |
+| | Long | 1,649 / 2,042 / 1,468 / 2,292 | 336 / 289 / 391 / 259 |
+| | First block | 976 / 2,293 / 1,689 / 2,329 | 564 / 188 / 285 / 222 |
+
+Series 1 looked like a confirmation, and series 2 like the opposite. To average the noise out, one process then read the same
+data set through `storage.Reader`, with the same eviction, and changed its policy every 0.1 to 1 s. Medians of 5 to 11 rounds:
+
+| Ranges/s (p99, ms) | All | None | First block |
+|---|---|---|---|
+| Cold, 1 reader | 1,146 (3.7) | 942 (4.4) | 1,025 (3.9) |
+| ... an earlier series | 1,120 (3.4) | 883 (4.2) | 804 (4.5) |
+| Cold, 32 readers | 2,737 (33) | 2,477 (36) | 2,435 (32) |
+| Cold, 128 readers | 2,577 (135) | 2,355 (130) | 2,388 (125) |
+| Cold, 512 readers | 2,018 (579) | 2,513 (471) | 2,364 (482) |
+| In the page cache, 4 readers | 34,436 (0.36) | 38,994 (0.26) | 38,075 (0.29) |
+| ... an earlier series | 30,850 (0.54) | 36,129 (0.39) | 35,894 (0.38) |
+| Device requests for a range, 128 readers | 1.92 | 2.33 | 2.13 |
+
+So it is a trade-off. Prefetching every range saves 0.1 to 0.2 ms on an idle device, and gains 8 to 12% at 32 and 128 readers here, which
+the whole system never showed. It costs 10 to 14% for cached pages. At 512 readers it loses 15%, partly because pages are
+evicted before they are used: the device read 292 KiB for a range, against 269. We chose *first block*, since most
+ranges then take the path that had the better tail on a quiet machine. `prefetchesShortRanges` restores *all*.
+
+Longer reads are prefetched as before:
+
+| Per second, alternating | All | First block |
+|---|---|---|
+| `^cold-1m` | 711 / 780 / 776 | 792 / 792 / 714 |
+| `^read-range`, warm | 10,119 / 4,565 / 6,257 | 5,197 / 7,791 / 9,731 |
+
+Two other ways to save requests gained nothing at 128 readers, where *first block* had 2,295/s with 2.16 requests:
+
+- Reading from the header to the range's end in one request, if the range starts in the first 128 KiB: 2,318/s, with 2.07 requests and 3% more bytes.
+- Prefetching only the ranges that cross into another chunk: 2,050/s, with 2.04 requests.
+
+Ranges thus remain slower than SeaweedFS's. An untested guess about the tail: the device has 128 tags and the scenario 128 readers. Only the
+prefetch gives a reader several requests at once, and the excess waits in `mq-deadline`, which sorts by sector.
+Repeat *all* against *first block* on a quiet host to settle it.

@@ -5,12 +5,24 @@ import "github.com/mosaic-lens/smalti/internal/vfs"
 // maxReadaheadLength bounds the content that is requested from the device before a Reader needs it.
 const maxReadaheadLength = 2 * chunkSize
 
+// prefetchesShortRanges makes Prefetch also request a range of up to MaxReadLength that starts after a
+// chunk's first block. That saves 0.1 to 0.2 ms of a cold read on an idle device. It is off because it slows reads
+// from the page cache by a tenth, and loses on an overloaded device. Turn it on if reads are rare and cold.
+// See journal/read-cold.md.
+const prefetchesShortRanges = false
+
 // Prefetch starts the device reads of the chunks in the range [offset, offset+length), up to
 // maxReadaheadLength. Call it with the rest of the range before each Next.
 //
 // Without it, Next reads each chunk's header and then each MaxReadLength of its payload in sequence.
 // The kernel's readahead cannot do this: the chunks of a file are not adjacent.
+//
+// A range of up to MaxReadLength is requested only if it starts in a chunk's first block, where
+// the header and the payload are one device request instead of two.
 func (f *Reader) Prefetch(offset, length int64) {
+	if !prefetchesShortRanges && length <= MaxReadLength && offset%chunkSize >= blockSize {
+		return
+	}
 	if offset < f.readaheadStart || offset > f.readaheadEnd {
 		f.readaheadStart, f.readaheadEnd = offset, offset
 	}

@@ -56,8 +56,9 @@ func TestPrefetchRequestsWhatNextReadsAndLittleMore(t *testing.T) {
 		maxPrefetchCount int
 	}{
 		{"one chunk", 0, chunkSize, 1},
-		{"inside a chunk", 5*chunkSize + 70000, 256 << 10, 2},
-		{"across two chunks", 3*chunkSize - 70000, 256 << 10, 3},
+		{"inside a chunk", 5*chunkSize + 70000, MaxReadLength + 1, 2},
+		{"across two chunks", 3*chunkSize - 70000, MaxReadLength + 1, 3},
+		{"short range in a first block", 5*chunkSize + blockSize - 1, MaxReadLength, 1},
 		{"whole file", 0, int64(len(content)), 8},
 		{"unaligned stream", 70000, int64(len(content)) - 70000, 24},
 		{"file record", 8 * chunkSize, 100, 0},
@@ -80,4 +81,23 @@ func TestPrefetchRequestsWhatNextReadsAndLittleMore(t *testing.T) {
 			require.LessOrEqual(t, system.prefetchCount, test.maxPrefetchCount)
 		})
 	}
+}
+
+func TestPrefetchSkipsShortRangesAfterAFirstBlock(t *testing.T) {
+	if prefetchesShortRanges {
+		t.Skip("prefetchesShortRanges is on")
+	}
+	system := &pageCacheFS{FS: vfs.NewMemory(1), pages: map[int64]bool{}}
+	r := openReplica(t, system)
+	mustStore(t, r, 1, 3*chunkSize)
+	reader, err := r.Open(1)
+	require.NoError(t, err)
+	defer reader.Close()
+
+	reader.Prefetch(blockSize, MaxReadLength)
+	reader.Prefetch(chunkSize-70000, MaxReadLength)
+	require.Zero(t, system.prefetchCount)
+
+	reader.Prefetch(chunkSize, MaxReadLength-70000) // The rest of the second range.
+	require.Equal(t, 1, system.prefetchCount)
 }
