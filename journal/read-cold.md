@@ -69,7 +69,7 @@ The later code has the worse tail, and perhaps the lower rate. Other changes lie
 
 ## Is the prefetch the cause?
 
-**Not confirmed.** With and without it, rate and p99 differ by less than the noise. But the host was busy: about 45% of the
+Of the tail, yes; see the end of this section. The first attempt could not tell: with and without it, rate and p99 differ by less than the noise. But the host was busy: about 45% of the
 32 cores' time was stolen, the device gave 400 to 850 MB/s, and every build's p99 was above 160 ms. That would hide the difference above.
 
 Builds of one commit, which differ in the ranges of up to 256 KiB that they prefetch:
@@ -128,4 +128,13 @@ Two other ways to save requests gained nothing at 128 readers, where *first bloc
 
 Ranges thus remain slower than SeaweedFS's. An untested guess about the tail: the device has 128 tags and the scenario 128 readers. Only the
 prefetch gives a reader several requests at once, and the excess waits in `mq-deadline`, which sorts by sector.
-Repeat *all* against *first block* on a quiet host to settle it.
+
+A quiet host settled which is the cause. Alternating runs of 8 s, with the device at about 2.0 GB/s in all of them:
+
+| `^cold-range`, HTTP | Ranges/s | p99, ms | p99.9, ms |
+|---|---|---|---|
+| All (`b169725`) | 7,212 / 7,589 / 6,955 / 7,787 | 66 / 61 / 73 / 57 | 104 / 104 / 102 / 89 |
+| First block (`a37e16e`) | 7,066 / 7,043 / 6,967 / 6,885 | 48 / 41 / 45 / 52 | 73 / 77 / 68 / 76 |
+
+Prefetching every range raised the p99 by a third. It did not lower the rate, as we had guessed, but raised it by 5%; the lower
+ratio to SeaweedFS probably came with the other machines' disks. Warm ranges varied from 28,000 to 71,000/s in the same runs, and showed nothing.

@@ -6,9 +6,9 @@ import "github.com/mosaic-lens/smalti/internal/vfs"
 const maxReadaheadLength = 2 * chunkSize
 
 // prefetchesShortRanges makes Prefetch also request a range of up to MaxReadLength that starts after a
-// chunk's first block. That saves 0.1 to 0.2 ms of a cold read on an idle device. It is off because it slows reads
-// from the page cache by a tenth, and loses on an overloaded device. Turn it on if reads are rare and cold.
-// See journal/read-cold.md.
+// chunk's first block. That saves 0.1 to 0.2 ms of a cold read on an idle device, and gains 5% on a saturated one.
+// It is off because it raises the p99 there by a third, and slows reads from the page cache by a tenth.
+// Turn it on if reads are rare and cold. See journal/read-cold.md.
 const prefetchesShortRanges = false
 
 // Prefetch starts the device reads of the chunks in the range [offset, offset+length), up to
