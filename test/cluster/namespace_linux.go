@@ -19,6 +19,10 @@ const (
 	loopbackMTU = "65000"
 	// childArgument is argv[0] of the test binary inside the namespaces.
 	childArgument = "smalti-test-in-namespaces"
+	// sessionNiceValue has the scheduling weight of 28 tasks. With autogrouping, see sched(7), all the
+	// nodes and the load otherwise share the weight of one, and wait for hundreds of milliseconds
+	// behind the kernel threads of their own disks. See journal/outside-check.md.
+	sessionNiceValue = "-15"
 )
 
 // RunInNamespaces is m.Run for a package whose tests use Network or Disk:
@@ -34,6 +38,9 @@ func RunInNamespaces(m *testing.M) int {
 		if output, err := exec.Command("ip", "link", "set", "lo", "mtu", loopbackMTU, "up").CombinedOutput(); err != nil {
 			fmt.Fprintf(os.Stderr, "ip link set lo up: %v\n%s", err, output)
 			return 1
+		}
+		if err := os.WriteFile("/proc/self/autogroup", []byte(sessionNiceValue), 0); err != nil {
+			fmt.Fprintf(os.Stderr, "the session keeps its scheduling weight: %v\n", err)
 		}
 	}
 	if IsInNamespaces() || os.Getenv(privilegedVariable) == "" {
@@ -56,6 +63,7 @@ func RunInNamespaces(m *testing.M) int {
 		SysProcAttr: &syscall.SysProcAttr{
 			Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS,
 			Pdeathsig:    syscall.SIGKILL,
+			Setsid:       true, // sessionNiceValue must not apply to the caller's terminal.
 		},
 	}
 	if err := child.Run(); err != nil {
