@@ -97,7 +97,36 @@ named the source. Both destinations were one server, which had just restarted an
 an incomplete replica does move off a full disk. But a sealed volume that has just been moved lacks nothing. It is bug 16, and the check is unchanged.
 The run went on for 44 minutes and 372 faults with no other report and no late answer: the longest commit took 853 ms. It was then stopped, since the fix needs a new one.
 
-### The last two runs on separate machines
+### Late answers on a slower machine
+
+The hour on `0290906` ran on another machine, whose host stole 7 to 18% of the CPU time. It was stopped after 11 minutes and 111 million
+operations, with no wrong answer but 22 late uploads (1.08 s at most) and two late refusals (1.02 s). The uploads came in two episodes,
+each during the pause of a volume server. But the median upload took 100 to 200 ms before those pauses too.
+
+| Guess | Test | Outcome |
+|---|---|---|
+| The host stops single processors | A `SCHED_FIFO` thread on each, from the tenth minute on | No stall of 100 ms. It did not cover the late uploads. |
+| The recorder's garbage collector | `gctrace` | A cycle takes 75 ms at most. |
+| The recorder's 32 threads crowd out the nodes | 8 and 5 threads | Worse: p99.9 of 548 and 1,153 ms. |
+| The client tries a paused server first, once it has marked all three replicas as slow | Reading | Possible, and costs one hedge delay. Not seen, not changed. |
+| One hot spot in the nodes | `perf` | None. Growing the stacks of new goroutines is a tenth of a volume server; reusing them is untried. |
+| **The kernel withholds the CPU** | `schedstat` | Every process waited longer than it ran, with 20% of the machine idle. |
+
+With autogrouping, a session has the scheduling weight of one task, divided over all its processors. Eleven nodes and the load were one
+session, and each kernel thread of their loop devices outweighed them on its processor. That mechanism is inferred; what we measured is the effect of the
+session's nice value. The same load for 17 s, with clock jumps as the only fault:
+
+| Uploads through the Go client | p50, ms | p99.9, ms | Stolen time, % |
+|---|---|---|---|
+| Nice 0 | 41 / 28 / 59 / 29 | 425 / 464 / 515 / 220 | 6.5 / 10.0 / 7.8 / 6.9 |
+| Nice -15, the weight of 28 tasks | 15 / 24 / 23 / 14 | 62 / 165 / 128 / 84 | 2.8 / 5.7 / 6.2 / 3.0 |
+
+The privileged tests now set that value. No limit, load or fault changed, and the hour was repeated with the seed that had failed. (It was first
+started with a new seed, as the make target does by default, and restarted after 20 s.) A reviewer who had not written the change judged the test as strict as before,
+with these reservations: less time was stolen in every run at -15; the comparison had no pause; and starvation may have exposed a slow path that
+it now hides. In the repeat, the first of those pauses gave 642 ms. Peaks of 600 to 700 ms also came four times in the first 90 s with no pause.
+
+### Two runs on separate machines
 
 Both followed one schedule of 54 faults, drawn from a seed that was fixed beforehand. One recorder ran `--rate 3000 --bulk-rate 4000`
 with moves, seals and compactions, and three ran `--rate 0 --bulk-rate 12000`; volumes had 16 MiB. A fault's nodes were excused until
@@ -125,6 +154,19 @@ failed outside an outage.
 
 Neither run met the bug that the hour on one machine found in `336c413`, a move of intact replicas off a full disk after a restart. Each
 had only two full disks. Both predate its fix.
+
+### Separate machines on `0290906`
+
+Seed 20270108 drew 59 faults, with a new kind for bug 16: a volume server restarts, and its disk is full within 1.2 s. The injection was interrupted
+after 40 faults and 20.1 minutes, 3 of them between two plans with no fault, and the load ran on to 44 minutes. For lack of time, 8 faults were dropped (2 kills, 5 power losses of
+three nodes and 1 of all), and the last 11 ran for 5.9 minutes with new recorders on the same cluster. [The results](../docs/testing.md#results) are of both parts.
+
+- Around 7 full disks, one replica left the full server, and that was an operator's move.
+- A file written without fsync beside the data was lost in all 65 power losses of a node, so they were real.
+- The commits of 940 and 922 ms were uploads through the Go client just after outages of all nodes had ended. A lookup of 885 ms had no fault; its recorder was slow to all 11 nodes
+  in that second. The read of 931 ms was not located. A monitor on each machine saw no stall of 100 ms.
+- The first part's files were audited again after the second. For the recorder with moves, the check of that audit (7 million reads) timed out and is not counted. Its live check, which knows no faults, had no
+  lost or wrong file, but 16 stale locations. The one that we examined matches the repair of the replaced server.
 
 ## Injecting faults
 

@@ -20,8 +20,8 @@ const (
 	// childArgument is argv[0] of the test binary inside the namespaces.
 	childArgument = "smalti-test-in-namespaces"
 	// sessionNiceValue has the scheduling weight of 28 tasks. With autogrouping, see sched(7), all the
-	// nodes and the load otherwise share the weight of one, and wait for hundreds of milliseconds
-	// behind the kernel threads of their own disks. See journal/outside-check.md.
+	// nodes and the load otherwise share the weight of one, as much as any single kernel
+	// thread has. That tripled their tail latency. See journal/outside-check.md.
 	sessionNiceValue = "-15"
 )
 
