@@ -57,7 +57,7 @@ most of it went to waking threads for batches of one or two requests.
 | Mixed peak, upload p99, ms | 90 / 68 / 77 | 41 / 37 / 143 |
 | Server CPU for an upload and a read, µs | 509 / 499 / 478 | 447 / 466 / 407 |
 
-The host was busy during the third run on the right. The closed-loop figures of `docs/performance.md` are 1.5 times the
+The host was busy during the third run on the right. The closed-loop figures of `docs/performance.md` were then 1.5 times the
 baseline's for 4 KiB uploads through the Go client, 1.6 over HTTP, 1.9 and 3.6 for 4 KiB reads, and 7.4 and 1.5 for
 assigns. Those were not alternating runs, and the later ones have 2 times as many requests in flight (the Go client's
 assigns: the same), so part of that gain is the load, not the code.
@@ -82,3 +82,18 @@ The host took 9 cores during the baseline's first run, and 1 during the other's.
 
 Not alternating with the baseline, whose figures are those above. In the one run of three with a quiet host, the mixed peak had a p50 of 8.9, a p99 of 21.5 and a p99.9 of 29 ms, against
 the baseline's 14, 63 and 90. So the changes since `32daac8` did not lower that latency. They gained in cold reads, video ranges and behaviour near saturation.
+
+### At `0290906`
+
+Medians against the first tables above, and for the mixed peak against the baseline's runs beside `32daac8`. These are not alternating runs: the machines differ, the closed loops
+last 20 s and not 3, and most have more requests in flight. So part of each gain is the load, and the Go client's uploads include the disk's slow phase (112,886/s in runs of 8 s).
+
+| | Baseline | `0290906` | Ratio | Server CPU, µs: before, after |
+|---|---|---|---|---|
+| Mixed peak, upload p99, ms | 64 | 28 | 0.44 | 504, 433 |
+| Upload 4 KiB, Go client | 73,154 | 73,559 | 1.0 | 168, 87 |
+| Upload 4 KiB, HTTP | 46,485 | 66,441 | 1.4 | 407, 230 |
+| Read 4 KiB, Go client | 148,288 | 349,871 | 2.4 | 111, 35 |
+| Read 4 KiB, HTTP | 56,418 | 285,265 | 5.1 | 168, 49 |
+| Assign, Go client | 460,527 | 2,273,401 | 4.9 | 1.7, 0.7 |
+| Assign, HTTP | 201,271 | 272,118 | 1.4 | 75, 38 |

@@ -117,3 +117,38 @@ starts, when it has written 15 to 18 GB: about where [the disk slows](sustained-
 closed loops during that phase (150 to 180 ms). No spike occurred in the six runs above. We then ran the peak with no fault, twice, after 16 GB of plain writes. In one, the
 device kept its rate and p99 was 26 ms. In the other it fell to 345 MB/s, with a gap of 215 ms and a p99 of 2.7 s. So the disk alone can produce the symptom. The device's rate was not recorded in the
 runs with faults, so this is the likely cause of those spikes, not a proven one.
+
+#### With the device's rate, at `0290906`
+
+"After writes" means right after 10 s of plain synced appends (16 to 18 GB), and "rested" after at least 60 s with few writes. Upload p99.9 in ms:
+
+| Run | The heal's 3 s (no fault: the worst second from 18 s on) | Device's slowest second in that window, MB/s |
+|---|---|---|
+| Faults, in memory | 13 / 8 / 18 | |
+| Faults, rested | 55 / 37 / 40 | 641 / 719 / 724 |
+| No fault, rested | 47 / 30 / 32 | |
+| Faults, after writes | **401 / 171 / 463** | 601 / 656 / 584 |
+| No fault, after writes | 30 / 41 / 31 | |
+
+That looked like the heal: three spikes of three, and none in the control. But the control was a poor one. It lasts 20 s against 21, and always ran second. So we ran both for 32 s
+after writes, in alternating order, on another machine (`--extra='--duration 32s --interval 1s'`), and read `/sys/block/vda/stat` each second. The heal is at 18 s.
+Outside the slow phase the device took 600 to 800 MB/s, with a mean write latency of 0.4 to 1.1 ms. All seconds with a p99.9 over 100 ms:
+
+| Run | Seconds | Worst p99.9, ms | Device then, MB/s | Its write latency, ms |
+|---|---|---|---|---|
+| No fault, 1 | None | 67 | | |
+| No fault, 2 | 29 to the end | 1,090 | 460 to 590 | 2.5 to 14 |
+| No fault, 3 | 30 to the end | 782 | 380 to 550 | 2.8 to 23 |
+| Faults, 1 | 20 | 116 | 670 | 0.8 |
+| Faults, 2 | 18 | 226 | 650 | 1.1 |
+| ... the same run, after 5 s at 28 to 57 ms | 24 to the end | 2,916 | 400 to 480 | 5 to 50 |
+| Faults, 3 | 20 to 22 | 1,024 | 320 at its lowest | 38 at its highest |
+
+**Every second over 250 ms coincides with the disk's slow phase, and that phase gives the same spike with no fault.** So the disk accounts for a spike of the size of 709 ms.
+No request failed in any of these runs.
+
+**The heal is not cleared.** Two spikes, of 116 and 226 ms, fell in its window while the device's means for the second were normal; a shorter stall of the device would not show in them. And after
+writes, the heal's window had a spike in six runs of six, where no run without a fault had one before 29 s. Our untested guess is that the returning node's catch-up adds writes and syncs to a disk
+that is near its limit. In memory, and on a rested disk, the heal stays within the goal. The next experiment is to move the heal to 9 s, and to sample the device ten times a second.
+
+The first rested run with faults was also the first load on its machine. It had a p99.9 of 510 ms before any fault, with the device at 600 MB/s or more. We suspect untouched memory, and did not check.
