@@ -126,6 +126,23 @@ started with a new seed, as the make target does by default, and restarted after
 with these reservations: less time was stolen in every run at -15; the comparison had no pause; and starvation may have exposed a slow path that
 it now hides. In the repeat, the first of those pauses gave 642 ms. Peaks of 600 to 700 ms also came four times in the first 90 s with no pause.
 
+The host was also quieter during the repeat (1.7% stolen on average), so the repeat does not show what the nice value did.
+
+### Late uploads after a restart of all nodes
+
+That repeat ran its whole hour, audit and reclaim check, and **failed**: after 56 minutes with no commit over 727 ms, 27 uploads took 1.00 to 1.01 s. They
+began just after a `kill all` had ended, at second 3,418.355. The two longest commits on separate machines, 940 and 922 ms, also followed such outages.
+The history shows:
+
+- The outage of 6 s left a backlog of up to 20,000 uploads in the Go clients, and new ones came on top of it.
+- The backlog went to about five volumes, most of it to volume 2813. They shared the servers `volume-1`, `volume-4` and `volume-5`; `volume-2` and `volume-3` got almost no uploads.
+- `volume-1` and `volume-4`, with 1,388 and 1,641 replicas, registered 0.5 to 0.7 s after the others. In the first second after the outage, `volume-1` took 158 ms for a mean read, and the others 31 to 61 ms.
+- Uploads to volume 2813 ended at about second 3,419.4 whenever they had begun, as in a queue that drains. The host stole under 1%.
+
+Not established: why the assigns were so uneven, and how much of the delay is the comparison of every replica at a server's start. Replica counts grow through
+the hour, which would explain why the earlier restarts passed. The late uploads of the failed start above were concentrated on a few volumes too, the first of them 0.6 s after a
+server's restart. Nothing is fixed yet, and the check is unchanged.
+
 ### Two runs on separate machines
 
 Both followed one schedule of 54 faults, drawn from a seed that was fixed beforehand. One recorder ran `--rate 3000 --bulk-rate 4000`
