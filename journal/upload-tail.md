@@ -147,8 +147,18 @@ Outside the slow phase the device took 600 to 800 MB/s, with a mean write latenc
 **Every second over 250 ms coincides with the disk's slow phase, and that phase gives the same spike with no fault.** So the disk accounts for a spike of the size of 709 ms.
 No request failed in any of these runs.
 
-**The heal is not cleared.** Two spikes, of 116 and 226 ms, fell in its window while the device's means for the second were normal; a shorter stall of the device would not show in them. And after
+**That did not clear the heal.** Two spikes, of 116 and 226 ms, fell in its window while the device's means for the second were normal; a shorter stall of the device would not show in them. And after
 writes, the heal's window had a spike in six runs of six, where no run without a fault had one before 29 s. Our untested guess is that the returning node's catch-up adds writes and syncs to a disk
-that is near its limit. In memory, and on a rested disk, the heal stays within the goal. The next experiment is to move the heal to 9 s, and to sample the device ten times a second.
+that is near its limit. In memory, and on a rested disk, the heal stays within the goal.
+
+So we reordered the faults: the partition at 3 s, the heal at 6 s, and no fault in the last window. Alternating runs after writes, on a third machine:
+
+| Order | p99.9 after the heal, ms | p99.9 from 18 s on, ms | Device's slowest second from 18 s on, MB/s |
+|---|---|---|---|
+| The heal at 18 s | 938 / 537 / 946 | the same | 436 / 573 / 563 |
+| The heal at 6 s | **23 / 33 / 45** | 44 / 404 / 483 | 714 / 577 / 582 |
+
+**The spike stays with the time and the device, not with the heal.** An early heal is within the goal, and the last window spikes with no fault in exactly
+the runs whose device fell below 600 MB/s. A heal during the slow phase may still double the spike.
 
 The first rested run with faults was also the first load on its machine. It had a p99.9 of 510 ms before any fault, with the device at 600 MB/s or more. We suspect untouched memory, and did not check.
