@@ -139,7 +139,8 @@ The history shows:
 - `volume-1` and `volume-4`, with 1,388 and 1,641 replicas, registered 0.5 to 0.7 s after the others. In the first second after the outage, `volume-1` took 158 ms for a mean read, and the others 31 to 61 ms.
 - Uploads to volume 2813 ended at about second 3,419.4 whenever they had begun, as in a queue that drains. The host stole under 1%.
 
-Not established: why the assigns were so uneven, and how much of the delay is the comparison of every replica at a server's start. Replica counts grow through
+One lead, from reading `keypool`: when the active volume has no key left, `takeRun` takes from the first source of the list, so a burst larger than the grants
+goes to one volume after another. Not established: whether that made the assigns so uneven, and how much of the delay is the comparison of every replica at a server's start. Replica counts grow through
 the hour, which would explain why the earlier restarts passed. The late uploads of the failed start above were concentrated on a few volumes too, the first of them 0.6 s after a
 server's restart. Nothing is fixed yet, and the check is unchanged.
 
