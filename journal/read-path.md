@@ -174,3 +174,16 @@ The shared machine gave only 53,400 against 57,900, in one run each. The gain de
 The ratios of 2.0 above did not hold. In alternating runs of 20 s on a quiet host, the medians over HTTP were 1.7 times SeaweedFS's at 4 KiB and 1.6 at 64 KiB, where
 its runs ranged from 70,800 to 106,600. Ranges were 1.6. The servers take 0.46 of its CPU at both sizes, but the generator's share of the machine is the same work for both systems,
 so twice the rate needs well under half. The earlier series, with 1,024, 256 and 128 connections, gave 1.6, 1.2 and 1.0.
+
+## Warm ranges vary with the run
+
+At `0290906`, warm ranges were 1.03 times SeaweedFS's, where `5a90d86` had measured 1.6 on another machine, and cold reads of 4 KiB 2.1 against 3.5.
+Neither is a regression. Alternating runs of 5 s over HTTP, in thousands a second:
+
+| | `5a90d86` | `0290906` |
+|---|---|---|
+| `^read-range` | 32 / 44 / 24 / 41 / 30 / 44 | 63 / 32 / 42 / 58 / 31 / 52 |
+| `^cold-4k` | 68 / 89 / 95 / 89 / 82 / 77 | 86 / 86 / 90 / 90 / 91 / 80 |
+
+Ranges vary twofold within one commit, and the slow runs have a low median with a p99 over 100 ms. That suggests one saturated server, which holds the
+popular ones of the 16 videos. We did not check.
