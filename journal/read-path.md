@@ -186,4 +186,5 @@ Neither is a regression. Alternating runs of 5 s over HTTP, in thousands a secon
 | `^cold-4k` | 68 / 89 / 95 / 89 / 82 / 77 | 86 / 86 / 90 / 90 / 91 / 80 |
 
 Ranges vary twofold within one commit, and the slow runs have a low median with a p99 over 100 ms. That suggests one saturated server, which holds the
-popular ones of the 16 videos. We did not check.
+popular ones of the 16 videos. One sample of `top` in each of four runs did not confirm it: the load is uneven, with 3 to 5 servers idle, but the busiest
+used 2.6 to 2.8 of its 4 threads in fast and slow runs alike. The sample may have included the end of the preload.
