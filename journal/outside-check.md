@@ -122,7 +122,7 @@ session's nice value. The same load for 17 s, with clock jumps as the only fault
 | Nice -15, the weight of 28 tasks | 15 / 24 / 23 / 14 | 62 / 165 / 128 / 84 | 2.8 / 5.7 / 6.2 / 3.0 |
 
 The privileged tests now set that value. No limit, load or fault changed, and the hour was repeated with the seed that had failed. (It was first
-started with a new seed, as the make target does by default, and restarted after 20 s.) A reviewer who had not written the change judged the test as strict as before,
+started with a new seed, as the make target does by default, and restarted after 20 s.) A model that had not written the change judged the test as strict as before,
 with these reservations: less time was stolen in every run at -15; the comparison had no pause; and starvation may have exposed a slow path that
 it now hides. In the repeat, the first of those pauses gave 642 ms. Peaks of 600 to 700 ms also came four times in the first 90 s with no pause.
 
