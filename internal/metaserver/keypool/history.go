@@ -34,8 +34,11 @@ func (h history) update(now time.Time, candidates []candidate) (next history, co
 			delay -= 4 * maxRefreshInterval
 		}
 		if found && now.Sub(volume.grantTime) >= delay {
-			volume.abandonedCount = volume.nextKey - min(volume.nextKey, c.CommittedCount)
+			volume.abandonedCount = c.countUncommitted(volume.nextKey)
 		}
+		// A server's restart voids the keys below the floor at once. Waiting for the delay would
+		// demote all its volumes in use, and leave the whole load to the few that had no grant.
+		volume.abandonedCount = max(volume.abandonedCount, c.countUncommitted(min(c.KeyFloor(), c.NextKey)))
 		if isGranted {
 			volume.grantTime = now
 		}
@@ -43,4 +46,9 @@ func (h history) update(now time.Time, candidates []candidate) (next history, co
 		next[c.ID] = volume
 	}
 	return next, commitCount
+}
+
+// countUncommitted returns a lower bound on the number of uncommitted keys below keyLimit.
+func (c *candidate) countUncommitted(keyLimit uint32) uint32 {
+	return keyLimit - min(keyLimit, c.CommittedCount)
 }

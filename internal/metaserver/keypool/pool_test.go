@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -265,6 +267,31 @@ func TestKeysBelowARestartedServersFloorAreDiscarded(t *testing.T) {
 		require.Empty(t, c.pools[0].Take(nil, 1, 1))
 		c.update(func() {})
 		require.GreaterOrEqual(t, c.pools[0].Take(nil, 1, 1)[0].FirstKey, floor)
+	})
+}
+
+// Volumes 1 to 4 cover all servers, and the restart voids the keys that would have
+// filled them. Volume 5 has no grant yet, and must not get the whole load for that.
+func TestRestartOfAllServersKeepsTheLoadSpread(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		const filesPerVolume, spreadCount = 16384, testServerCount / metadata.ReplicaCount
+		c.createVolumes(spreadCount, filesPerVolume*testFileSize)
+		c.update(func() { c.onlyPool = c.pools[0] })
+		c.runUploads(40_000, 200*time.Millisecond)
+		c.update(func() { c.isStalled = true })
+		for volume := uint32(1); volume <= spreadCount; volume++ {
+			c.Grant(volume, filesPerVolume)
+		}
+		c.createVolumes(1, filesPerVolume*testFileSize)
+		for server := uint32(1); server <= testServerCount; server++ {
+			c.Restart(server, false)
+		}
+		c.update(func() { c.isStalled = false })
+		time.Sleep(replog.RequestTimeout)
+
+		fileCounts, missCount := c.runUploads(40_000, 200*time.Millisecond)
+		require.Zero(t, missCount)
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(fileCounts))), 8000/2, "files per volume: %v", fileCounts)
 	})
 }
 
