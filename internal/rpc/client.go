@@ -57,6 +57,8 @@ type Client struct {
 	// probeAt is 0 for a responsive node. For a node that lost a hedged call, it
 	// is the time, since processStart, at which to try the node again.
 	probeAt atomic.Int64
+	// answeredAt is the time, since processStart, at which a hedged call last succeeded.
+	answeredAt atomic.Int64
 }
 
 // Address returns the node's address.

@@ -9,46 +9,23 @@ import (
 	"time"
 )
 
-const (
-	minHedgeDelay = 5 * time.Millisecond
-	maxHedgeDelay = 250 * time.Millisecond
-	// probeInterval is how often an unresponsive node gets a duplicate of a call.
-	probeInterval = 500 * time.Millisecond
-)
+// probeInterval is how often an unresponsive node gets a duplicate of a call.
+const probeInterval = 500 * time.Millisecond
 
 var processStart = time.Now()
-
-// Hedger estimates how long one kind of call may take before another node is
-// tried, as TCP estimates its retransmission timeout. The zero value is usable.
-type Hedger struct {
-	// MinDelay raises the lower bound of the delay, for calls that are costly to repeat.
-	MinDelay time.Duration
-	// OverloadDelay raises the upper bound of the delay while the mean latency is over half
-	// of that bound. Otherwise an overload would have most calls sent twice.
-	OverloadDelay time.Duration
-
-	// Racing updates may lose a sample, which is harmless.
-	mean, deviation atomic.Int64
-}
-
-// Delay returns how long to wait for one node before trying the next.
-func (h *Hedger) Delay() time.Duration {
-	twiceMean := 2 * time.Duration(h.mean.Load())
-	estimate := twiceMean + 4*time.Duration(h.deviation.Load())
-	return max(min(estimate, maxHedgeDelay), min(twiceMean, h.OverloadDelay), minHedgeDelay, h.MinDelay)
-}
-
-func (h *Hedger) observe(latency time.Duration) {
-	difference := int64(latency) - h.mean.Load()
-	h.mean.Add(difference / 16)
-	h.deviation.Add((max(difference, -difference) - h.deviation.Load()) / 16)
-}
 
 // IsResponsive reports whether the node answered its latest hedged call in time.
 func (c *Client) IsResponsive() bool { return c.probeAt.Load() == 0 }
 
 func (c *Client) markUnresponsive() {
 	c.probeAt.CompareAndSwap(0, int64(time.Since(processStart)+probeInterval))
+}
+
+// recordAnswer stores at most once a millisecond, because every call reads the same cache line.
+func (c *Client) recordAnswer(now time.Duration) {
+	if now-time.Duration(c.answeredAt.Load()) >= time.Millisecond {
+		c.answeredAt.Store(int64(now))
+	}
 }
 
 // claimProbe returns true for one caller in each probeInterval.
@@ -109,7 +86,7 @@ func orderAttempts(clients []*Client) (ordered []*Client, initialCount int) {
 }
 
 // CallHedged calls the first responsive client, then the next whenever the
-// hedger's delay passes or a call fails with a node-specific code. It returns
+// hedger allows it or a call fails with a node-specific code. It returns
 // the first other outcome, or an error once every client has failed. After
 // Misdirected the list is stale, so it waits only briefly for the rest. The
 // procedure must be safe to execute more than once.
@@ -131,16 +108,20 @@ func (p Procedure[Request, Response]) CallHedged(
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
 
-	startedCount, failedCount := 0, 0
+	var startedCount, failedCount int
+	var lastStartTime time.Time
 	startNext := func() {
 		index, startTime := startedCount, time.Now()
-		startedCount++
+		startedCount, lastStartTime = index+1, startTime
 		p.Start(clients[index], request, func(response *Response, err error) {
 			latency := time.Since(startTime)
-			if CodeOf(err) == Unavailable {
-				clients[index].markUnresponsive()
-			} else if err == nil && latency <= delay && !clients[index].IsResponsive() {
-				clients[index].probeAt.Store(0)
+			if client := clients[index]; err == nil {
+				client.recordAnswer(startTime.Sub(processStart) + latency)
+				if latency <= delay && !client.IsResponsive() {
+					client.probeAt.Store(0)
+				}
+			} else if CodeOf(err) == Unavailable {
+				client.markUnresponsive()
 			}
 			attempts <- attempt{response, err, index, latency}
 		})
@@ -148,6 +129,12 @@ func (p Procedure[Request, Response]) CallHedged(
 	for range initialCount {
 		startNext()
 	}
+	var hedgeCount int32
+	defer func() {
+		if hedgeCount > 0 {
+			hedger.hedgeCount.Add(-hedgeCount)
+		}
+	}()
 	var lastError error
 	for failedCount < len(clients) {
 		select {
@@ -171,9 +158,18 @@ func (p Procedure[Request, Response]) CallHedged(
 				lastError = result.err
 			}
 		case <-timer.C:
-			if startedCount == len(clients) && CodeOf(lastError) == Misdirected {
-				return nil, lastError
+			if startedCount == len(clients) {
+				if CodeOf(lastError) == Misdirected {
+					return nil, lastError
+				}
+				continue
 			}
+			if wait := hedger.getPostponement(clients[startedCount-1], clients[startedCount:], time.Since(lastStartTime)); wait > 0 {
+				timer.Reset(wait)
+				continue
+			}
+			hedgeCount++
+			hedger.hedgeCount.Add(1)
 		case <-ctx.Done():
 			if lastError != nil {
 				return nil, Errorf(Unavailable, "call %s: %w (last error: %v)", p.name, ctx.Err(), lastError)

@@ -1,0 +1,58 @@
+package rpc
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	minHedgeDelay = 5 * time.Millisecond
+	maxHedgeDelay = 250 * time.Millisecond
+	// maxSpeculativeCount bounds the hedges to nodes that look no better than the ones they
+	// relieve. A backlog makes all calls late at once, and would otherwise be sent to every
+	// replica before the delay has adapted (journal/restart-backlog.md).
+	maxSpeculativeCount = 128
+)
+
+// Hedger estimates how long one kind of call may take before another node is
+// tried, as TCP estimates its retransmission timeout. The zero value is usable.
+type Hedger struct {
+	// MinDelay raises the lower bound of the delay, for calls that are costly to repeat.
+	MinDelay time.Duration
+	// OverloadDelay raises the upper bound of the delay while the mean latency is over half
+	// of that bound. Otherwise an overload would have most calls sent twice.
+	OverloadDelay time.Duration
+
+	// Racing updates may lose a sample, which is harmless.
+	mean, deviation atomic.Int64
+	// hedgeCount is the number of attempts that a timeout has added to the calls in progress.
+	hedgeCount atomic.Int32
+}
+
+// Delay returns how long to wait for one node before trying the next.
+func (h *Hedger) Delay() time.Duration {
+	twiceMean := 2 * time.Duration(h.mean.Load())
+	estimate := twiceMean + 4*time.Duration(h.deviation.Load())
+	return max(min(estimate, maxHedgeDelay), min(twiceMean, h.OverloadDelay), minHedgeDelay, h.MinDelay)
+}
+
+func (h *Hedger) observe(latency time.Duration) {
+	difference := int64(latency) - h.mean.Load()
+	h.mean.Add(difference / 16)
+	h.deviation.Add((max(difference, -difference) - h.deviation.Load()) / 16)
+}
+
+// getPostponement returns how much longer a call that has waited for current must
+// wait before it tries the first of untried, or 0 if it may do so now.
+func (h *Hedger) getPostponement(current *Client, untried []*Client, waitedTime time.Duration) time.Duration {
+	delay := h.Delay()
+	hasAnsweredSince := func(other *Client) bool {
+		return time.Duration(other.answeredAt.Load()-current.answeredAt.Load()) >= delay/2
+	}
+	if h.hedgeCount.Load() < maxSpeculativeCount || slices.ContainsFunc(untried, hasAnsweredSince) {
+		return 0
+	}
+	// Doubling the wait bounds the wake-ups of a large backlog.
+	return max(0, min(waitedTime, max(delay, maxHedgeDelay)-waitedTime))
+}

@@ -1,0 +1,79 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	backlogLength  = 2000
+	testHedgeDelay = 30 * time.Millisecond
+)
+
+// startBacklog starts calls to three nodes that never answer. countAttempts
+// returns how many requests each node has after a further duration.
+func startBacklog(t *testing.T) (clients []*Client, countAttempts func(time.Duration) []int) {
+	for range 3 {
+		client := new(Client)
+		client.connection.Store(newConnection())
+		clients = append(clients, client)
+	}
+	hedger := &Hedger{MinDelay: testHedgeDelay}
+	ctx, cancel := context.WithCancel(t.Context())
+	var calls sync.WaitGroup
+	t.Cleanup(func() {
+		cancel()
+		calls.Wait()
+		require.Zero(t, hedger.hedgeCount.Load())
+	})
+	for range backlogLength {
+		calls.Go(func() { _, _ = Ping.CallHedged(ctx, hedger, clients, new(Bytes)) })
+		time.Sleep(time.Microsecond)
+	}
+	return clients, func(duration time.Duration) (counts []int) {
+		time.Sleep(duration)
+		synctest.Wait()
+		for _, client := range clients {
+			connection := client.connection.Load()
+			connection.mutex.Lock()
+			counts = append(counts, len(connection.pending))
+			connection.mutex.Unlock()
+		}
+		return counts
+	}
+}
+
+func TestBacklogAtAllNodesIsHedgedOnlyAfterTheLongestDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, countAttempts := startBacklog(t)
+		require.Equal(t, []int{backlogLength, maxSpeculativeCount, 0}, countAttempts(maxHedgeDelay-testHedgeDelay))
+		require.Equal(t, backlogLength, countAttempts(testHedgeDelay)[1])
+	})
+}
+
+func TestBacklogAtASilentNodeIsHedgedAfterOneDelay(t *testing.T) {
+	for _, healthyIndex := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			clients, countAttempts := startBacklog(t)
+			clients[healthyIndex].recordAnswer(testHedgeDelay)
+			require.Equal(t, backlogLength, countAttempts(time.Duration(healthyIndex) * testHedgeDelay)[healthyIndex])
+		})
+	}
+}
+
+func TestOnlySuccessCountsAsAnAnswer(t *testing.T) {
+	_, refusing := startServer(t, func(context.Context, *Bytes) (*Bytes, error) { return nil, Errorf(Unavailable, "no majority") })
+	_, healthy := startServer(t, handleEcho)
+	pool := newPool(t, Dialer{})
+	clients := []*Client{pool.Client(refusing), pool.Client(healthy)}
+	time.Sleep(time.Millisecond) // The resolution of answeredAt.
+	_, err := echo.CallHedged(t.Context(), new(Hedger), clients, newBytes("a"))
+	require.NoError(t, err)
+	require.Zero(t, clients[0].answeredAt.Load())
+	require.Positive(t, clients[1].answeredAt.Load())
+}
