@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -97,12 +98,12 @@ func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder
 		reply(nil, err)
 		return
 	}
-	go func() {
+	async.Go(func() {
 		defer s.buffers.Unreserve(readMemory)
 		if err := s.serveGet(responder.Context(), request, reply); err != nil {
 			reply(nil, err)
 		}
-	}()
+	})
 }
 
 // serveGet calls reply, which must not retain the response, unless it fails.
