@@ -140,3 +140,27 @@ a restart or on a full disk, but three wrong reports:
 The 101 pairs of equal or same-shape lines outside generated code are otherwise imports, declarations, message definitions and
 short idioms such as a locked getter. `deadcode -test ./...` reports nothing. 7c5b771, which moves read leases to `experiments/`,
 removes only their bookkeeping from the default path.
+
+## Fourth reading, the changes for a restart's backlog
+
+A model that did not write them read a1cd6fb, 97fe053 and 152a305 ([restart-backlog](restart-backlog.md)). It found no defect
+and changed no code. It ran no cluster, so the times below come from the code.
+
+| Question | Answer |
+|---|---|
+| Can the key floor make a volume overfill without bound? | No. A key below the floor can still be committed by the two other replicas, and then counts twice until the volume has had no grant for `abandonDelay`. The excess is at most the keys that were outstanding at the restart, and later refreshes do not add to it. |
+| Can the assignment after `abandonDelay` lose the voided keys? | No. The bound from the floor is applied after it, in every refresh. |
+| Does the floor of a move's target, `fileid.KeyLimit`, count? | No. Adding the target drains the volume in the same transition, and only writable volumes are candidates. |
+| Can `Hedger.hedgeCount` leak? | No. One deferred subtraction covers every return. |
+| Does a postponement delay the failover after an error? | No. A node-specific error starts the next attempt at once. The final wait after `Misdirected` is unchanged. |
+
+| Left | Reason |
+|---|---|
+| With 128 hedges in progress, a node that is slow but still answers keeps its calls for up to 250 ms. | The first hedge that wins marks it unresponsive, so new calls avoid it. |
+| If the first two nodes of a group are both paused or cut off, the 128 hedges all go to the second. Unless other calls have reached a later node, the third is tried after about 250 ms instead of two delays. | Its first answer releases the other calls. With two of five metadata nodes silent, the wait is at most 500 ms while the delay is at most 250 ms. |
+| A postponement uses the hedger's present delay, which an overload of the client can raise to 700 ms after the call began. | A call that begins in the overload has the same bound: [overload](overload.md). |
+| No test checks that `async.Go` grows the stack. | If a compiler removes the frame, only speed is lost. |
+
+The new tests fail under each of six mutations: no bound from the floor, no increment or no decrement of `hedgeCount`, only the
+next untried node compared, no limit on the postponement, and no recorded answer. Unchanged, those of `rpc` passed 30 runs and
+that of `keypool` 10. `go vet` and the linters report nothing in the four changed packages.
