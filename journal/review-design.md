@@ -157,10 +157,12 @@ and changed no code. It ran no cluster, so the times below come from the code.
 | Left | Reason |
 |---|---|
 | With 128 hedges in progress, a node that is slow but still answers keeps its calls for up to 250 ms. | The first hedge that wins marks it unresponsive, so new calls avoid it. |
-| If the first two nodes of a group are both paused or cut off, the 128 hedges all go to the second. Unless other calls have reached a later node, the third is tried after about 250 ms instead of two delays. | Its first answer releases the other calls. With two of five metadata nodes silent, the wait is at most 500 ms while the delay is at most 250 ms. |
 | A postponement uses the hedger's present delay, which an overload of the client can raise to 700 ms after the call began. | A call that begins in the overload has the same bound: [overload](overload.md). |
-| No test checks that `async.Go` grows the stack. | If a compiler removes the frame, only speed is lost. |
+| No test checks that `async.StartHandler` grows the stack. | If a compiler removes the frame, only speed is lost. |
 
 The new tests fail under each of six mutations: no bound from the floor, no increment or no decrement of `hedgeCount`, only the
 next untried node compared, no limit on the postponement, and no recorded answer. Unchanged, those of `rpc` passed 30 runs and
 that of `keypool` 10. `go vet` and the linters report nothing in the four changed packages.
+
+It proposed three changes, which were made. If the first two nodes of a group were both silent, the 128 hedges all went to the second,
+and the third was tried after up to 500 ms; now a call that has been hedged is never postponed again. The other two were names.

@@ -1,11 +1,11 @@
 package async
 
-// handlerFrameSize makes the stack as large as a request handler of a volume server needs.
+// handlerFrameSize makes the stack 8 KiB, which a read or a delete does not exceed.
 const handlerFrameSize = 6 << 10
 
-// Go runs handle in a goroutine whose stack has grown once, while it was empty. Growing
+// StartHandler runs handle in a goroutine whose stack has grown once, while it was empty. Growing
 // it on demand adjusts every frame of a deep call (journal/restart-backlog.md).
-func Go(handle func()) {
+func StartHandler(handle func()) {
 	go func() {
 		growStack(0)
 		handle()

@@ -129,10 +129,10 @@ func (p Procedure[Request, Response]) CallHedged(
 	for range initialCount {
 		startNext()
 	}
-	var hedgeCount int32
+	isHedged := false
 	defer func() {
-		if hedgeCount > 0 {
-			hedger.hedgeCount.Add(-hedgeCount)
+		if isHedged {
+			hedger.hedgeCount.Add(-1)
 		}
 	}()
 	var lastError error
@@ -164,11 +164,14 @@ func (p Procedure[Request, Response]) CallHedged(
 				}
 				continue
 			}
+			if isHedged {
+				break // These calls are what finds a working node behind two silent ones.
+			}
 			if wait := hedger.getPostponement(clients[startedCount-1], clients[startedCount:], time.Since(lastStartTime)); wait > 0 {
 				timer.Reset(wait)
 				continue
 			}
-			hedgeCount++
+			isHedged = true
 			hedger.hedgeCount.Add(1)
 		case <-ctx.Done():
 			if lastError != nil {

@@ -9,8 +9,8 @@ import (
 const (
 	minHedgeDelay = 5 * time.Millisecond
 	maxHedgeDelay = 250 * time.Millisecond
-	// maxSpeculativeCount bounds the hedges to nodes that look no better than the ones they
-	// relieve. A backlog makes all calls late at once, and would otherwise be sent to every
+	// maxSpeculativeCount bounds the calls that are hedged to nodes that look no better than the
+	// first. A backlog makes all calls late at once, and would otherwise be sent to every
 	// replica before the delay has adapted (journal/restart-backlog.md).
 	maxSpeculativeCount = 128
 )
@@ -26,7 +26,7 @@ type Hedger struct {
 
 	// Racing updates may lose a sample, which is harmless.
 	mean, deviation atomic.Int64
-	// hedgeCount is the number of attempts that a timeout has added to the calls in progress.
+	// hedgeCount is the number of calls in progress that a timeout has sent to a further node.
 	hedgeCount atomic.Int32
 }
 

@@ -51,7 +51,7 @@ func startBacklog(t *testing.T) (clients []*Client, countAttempts func(time.Dura
 func TestBacklogAtAllNodesIsHedgedOnlyAfterTheLongestDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, countAttempts := startBacklog(t)
-		require.Equal(t, []int{backlogLength, maxSpeculativeCount, 0}, countAttempts(maxHedgeDelay-testHedgeDelay))
+		require.Equal(t, []int{backlogLength, maxSpeculativeCount, maxSpeculativeCount}, countAttempts(maxHedgeDelay-testHedgeDelay))
 		require.Equal(t, backlogLength, countAttempts(testHedgeDelay)[1])
 	})
 }

@@ -144,6 +144,6 @@ func (p Procedure[Request, Response]) HandleInline(server *Server, handle func(*
 // ends when the caller's connection closes.
 func (p Procedure[Request, Response]) Handle(server *Server, handle func(context.Context, *Request) (*Response, error)) {
 	p.HandleInline(server, func(request *Request, responder Responder[Response]) {
-		async.Go(func() { responder.Reply(handle(responder.Context(), request)) })
+		async.StartHandler(func() { responder.Reply(handle(responder.Context(), request)) })
 	})
 }

@@ -98,7 +98,7 @@ func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder
 		reply(nil, err)
 		return
 	}
-	async.Go(func() {
+	async.StartHandler(func() {
 		defer s.buffers.Unreserve(readMemory)
 		if err := s.serveGet(responder.Context(), request, reply); err != nil {
 			reply(nil, err)

@@ -48,7 +48,7 @@ func (h history) update(now time.Time, candidates []candidate) (next history, co
 	return next, commitCount
 }
 
-// countUncommitted returns a lower bound on the number of uncommitted keys below keyLimit.
-func (c *candidate) countUncommitted(keyLimit uint32) uint32 {
-	return keyLimit - min(keyLimit, c.CommittedCount)
+// countUncommitted returns a lower bound on the number of uncommitted keys below endKey.
+func (c *candidate) countUncommitted(endKey uint32) uint32 {
+	return endKey - min(endKey, c.CommittedCount)
 }
