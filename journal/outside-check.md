@@ -139,10 +139,8 @@ The history shows:
 - `volume-1` and `volume-4`, with 1,388 and 1,641 replicas, registered 0.5 to 0.7 s after the others. In the first second after the outage, `volume-1` took 158 ms for a mean read, and the others 31 to 61 ms.
 - Uploads to volume 2813 ended at about second 3,419.4 whenever they had begun, as in a queue that drains. The host stole under 1%.
 
-One lead, from reading `keypool`: when the active volume has no key left, `takeRun` takes from the first source of the list, so a burst larger than the grants
-goes to one volume after another. Not established: whether that made the assigns so uneven, and how much of the delay is the comparison of every replica at a server's start. Replica counts grow through
-the hour, which would explain why the earlier restarts passed. The late uploads of the failed start above were concentrated on a few volumes too, the first of them 0.6 s after a
-server's restart. Nothing is fixed yet, and the check is unchanged.
+The late uploads of the failed start above were concentrated on a few volumes too, the first of them 0.6 s after a server's restart.
+[The backlog after a restart](restart-backlog.md) has the causes, the fixes and our wrong guesses. The check is unchanged.
 
 ### Two runs on separate machines
 
@@ -233,6 +231,8 @@ None lost a saved file or repeated an id. Only 14 and 15 returned a deleted file
 | 14 | The source of a move served a file just after its delete was acknowledged: twice in 26 moves. | None; `read-lease` was on | Its lease outlasted its replica. [The read barrier](read-barrier.md) has the fix. A scripted test failed five times of five before it, and passed four of four after. |
 | 15 | During a delete, an upload got 410, and reads that began afterwards got 200 at the other two replicas. | None; `read-lease` was on | The delete is committed before the lease holders know of it, which is in the design. The switch was removed from the product, and is [an experiment](../experiments/read-lease/README.md). |
 | 16 | Intact replicas moved away from a server by themselves. | A restart, and a full disk 0.6 s later | A starting server reported each replica as lacking one file until it was compared, and an incomplete replica moves off a full disk. So any restart of a full server began to empty it. Such a replica is now reported as unknown, and stays. |
+| 17 | Uploads through the Go client took 1.01 s, nearly all on volumes that shared one server. | A restart of all nodes under peak load | Keys that the restart had voided still reserved their volumes' space for 6 s, so only unused volumes ranked best. They are now [released at once](restart-backlog.md#1-voided-keys-kept-their-space). |
+| 18 | The clients sent their backlog to all three replicas. | The same | All calls were late before the hedge delay had adapted. Hedges to nodes that look no better are now [bounded](restart-backlog.md#2-the-backlog-was-sent-three-times). |
 
 Bugs 14 and 15 stayed hidden through 800 million operations because every run had used the default settings. Comparing the manual with
 the list of checks showed that no switch had been run from outside. The first 30 s with `read-lease` found 14, and the same 30 s
