@@ -184,6 +184,52 @@ three nodes and 1 of all), and the last 11 ran for 5.9 minutes with new recorder
 - The first part's files were audited again after the second. For the recorder with moves, the check of that audit (7 million reads) timed out and is not counted. Its live check, which knows no faults, had no
   lost or wrong file, but 16 stale locations. The one that we examined matches the repair of the replaced server.
 
+### Separate machines on `cb6e4da`
+
+**This run failed: in one fault, 26,519 commits and 4,549 reads took 1 s or more, up to 3.3 s.** No answer was wrong. It was not repeated.
+
+The setup, load, seed and schedule were those of `0290906`. All 59 faults ran, in 27.1 of the load's 30.2 minutes, with pauses of 37 and 50 s between the three plans. Then came the audit,
+the deletion of 80% of the data and a second audit. The four complete histories were checked together, and shared no key.
+
+| | All faults | Without the two packet delays |
+|---|---|---|
+| Operations checked | 342,882,038 | |
+| Uploads/s while faults ran: mean, median, tenth percentile | 39,600, 40,900, 40,400 | |
+| Acknowledged moves | 183 | |
+| Violations other than delays | 0 | 0 |
+| Late answers | **31,068**, of which 7,763 are implied assigns | 0 |
+| Longest commit, read, refusal | **3,335**, **3,138**, 828 ms | 740, 600, 828 ms |
+| Disk use over live bytes, from 8 s after the deletes | 3.4 | |
+
+The faults were 12 power losses of two metadata nodes and a volume server, and 5 of all nodes; 5 restarts with a full disk; 3 each of kill, graceful stop, pause and full partition; 2 each of
+crash during recovery, slow disk, full disk, partial partition, one-way partition, packet loss, packet delay and clock jump; and 1 each of empty, old and corrupt disk, replaced machine, bandwidth cap,
+kill of all nodes, kill of a metadata majority, pause of four nodes and a split with no majority.
+
+All late answers came while two metadata nodes and a volume server sent 540 to 590 ms late, for 7 s. The fault before it delayed the same metadata nodes by 431 to 481 ms, and its longest commit took 991 ms.
+On `0290906`, no request in these two faults took over 739 ms. The symptom resembles bug 13 below.
+
+- The first late call began 1.5 s after the delay. Latency was back under 1 s about 2.5 s later, with the delay still in force. No call of the Go client failed.
+- It was not only the client. All three undelayed metadata nodes refused HTTP assigns and lookups with 503, and the heartbeats of all volume servers timed out.
+- One of those three logged `log was stalled` for 807 ms and then 267 ms, the run's only such warnings on an unimpaired node. Latency had begun to rise about 0.7 s before the first stall.
+- The hosts stole 45%, 30% and 5% of those three nodes' CPU time during the fault, the most from the stalled one. On `0290906`, the two of them whose logs remain lost at most 4% in that fault.
+- Steal alone does not explain it. Two power losses left the same majority, with 47% and 21%, and 48% and 17%, stolen from the same two nodes, and no commit took over 713 ms.
+  The stalled node was at least 21% idle, and a monitor on each machine saw no stall of 100 ms in the whole run.
+- Not established: the cause, and whether the changes since `0290906` have a part in it.
+
+The restarts of all nodes had no late answer. Of the commits that began within 3 s after all nodes were ready, the longest took:
+
+| Outage, in the schedule's order | Power loss | Power loss | Kill | Power loss | Power loss | Power loss |
+|---|---|---|---|---|---|---|
+| `cb6e4da` | 272 ms | 721 ms | 691 ms | 524 ms | 164 ms | 332 ms |
+| `0290906` | Under 600 ms | 922 ms | 940 ms | Under 600 ms | At most 722 ms | Not run |
+
+Of the 2.3 million commits in those six periods, 136 were HTTP requests that failed; they were not examined.
+
+- A file written without fsync beside the data was lost in all 91 power losses of a node. In 4 of the 12 power losses of three nodes, the processes were paused together and the power
+  was then cut node by node, within 2.1 s, as on `0290906`.
+- The live check, which knows no faults, counted 50 stale locations. The check with the list of faults, which allows for the repair of lost disks, has none.
+- The recorders' time limit was 70 minutes instead of 45, and a signal ended the load. The count of replicas that left a full disk was not repeated.
+
 ## Injecting faults
 
 - **Power loss.** SIGKILL keeps the page cache, and so tests no fsync. Each node got an ext4 file system on a loop device,
