@@ -66,4 +66,4 @@ layer, where copying it means adjusting every frame. `async.StartHandler` overfl
   limited to 200 a second. The two late servers were 0.5 and 0.7 s behind, about the hedge delay of `ListVolumes`, while one metadata node was still
   catching up. That delay is within the outage, and was left.
 - **The limiter or the retry backoff held the uploads.** The limiter did hold them for half of their second, but only because the servers took 0.5 s for those ahead.
-- **More volumes alone would reproduce it.** 24 restarts with volumes of 1 MiB had no commit over 340 ms: the scheduler then keeps dozens of spare volumes with no grant.
+- **More volumes alone would reproduce it.** 24 restarts with volumes of 1 MiB had no commit over 340 ms, probably because the scheduler then keeps dozens of spare volumes with no grant.
