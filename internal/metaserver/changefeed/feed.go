@@ -38,6 +38,8 @@ type Feed struct {
 	// unsettled has the tombstones above index. They may concern a server whose
 	// replica is added by a lower slot that is not applied yet.
 	unsettled tombstoneSet
+	// lastCommand numbers the deletes. It may wrap, since it need be unique only within a slot.
+	lastCommand uint32
 }
 
 // New returns the feed of state. Call it before the log starts.
@@ -100,17 +102,22 @@ func (f *Feed) addTombstones(slot uint64, files *metadata.DeleteFiles) {
 	if slot <= f.index {
 		return
 	}
+	keysByVolume := make(map[uint32][]uint32)
 	for volumeID, key := range files.All() {
-		tombstone := change{slot: slot, volumeID: volumeID, key: key}
-		f.unsettled.add(tombstone)
+		keysByVolume[volumeID] = append(keysByVolume[volumeID], key)
+	}
+	f.lastCommand = (f.lastCommand + 1) % volumeCommand
+	for volumeID, keys := range keysByVolume {
+		tombstones := change{slot: slot, volumeID: volumeID, command: f.lastCommand, keys: keys}
+		f.unsettled.add(tombstones)
 		for server := range listServers(f.Volume(volumeID)) {
-			f.addChange(server, tombstone)
+			f.addChange(server, tombstones)
 		}
 	}
 }
 
 func (f *Feed) addVolumeChange(slot uint64, previous, current *metadata.Volume) {
-	update := change{slot: slot, key: volumeKey, volume: current}
+	update := change{slot: slot, command: volumeCommand, volume: current}
 	for server := range listServers(previous) {
 		update.volumeID = previous.ID
 		f.addChange(server, update)
@@ -121,8 +128,8 @@ func (f *Feed) addVolumeChange(slot uint64, previous, current *metadata.Volume) 
 		}
 		update.volumeID = current.ID
 		f.addChange(server, update)
-		for tombstone := range f.unsettled.listVolume(current.ID) {
-			f.addChange(server, tombstone)
+		for tombstones := range f.unsettled.listVolume(current.ID) {
+			f.addChange(server, tombstones)
 		}
 	}
 }
@@ -131,7 +138,7 @@ func (f *Feed) addChange(server uint32, added change) {
 	if f.queues[server] == nil {
 		f.queues[server] = newQueue()
 	}
-	f.queues[server].Set(added)
+	f.queues[server].add(added)
 	f.queues[server].trim(max(minChangeLimit, totalChangeLimit/len(f.queues)), f.index)
 }
 
@@ -148,8 +155,8 @@ func (f *Feed) Read(server uint32, cursor uint64, conflicts []replog.Conflict) *
 	}
 	for change := range queue.listAfter(cursor) {
 		switch {
-		case change.key != volumeKey:
-			response.Tombstones = append(response.Tombstones, protocol.PackFile(change.volumeID, change.key))
+		case change.command != volumeCommand:
+			response.Tombstones = change.appendFiles(response.Tombstones)
 		case change.volume == nil:
 			response.Volumes = append(response.Volumes, metadata.EncodeDroppedVolume(change.volumeID))
 		case change.slot <= f.index || !hasServer(change.volume, server):
@@ -170,16 +177,16 @@ func (f *Feed) listPendingDeletes(server uint32, cursor uint64, conflicts []repl
 		return cursor > f.index && (volumeID >= f.NextVolumeID() || round.FindConflictSlot(metadata.VolumeConflictKey(volumeID)) != 0)
 	}
 	for _, conflict := range conflicts {
-		volumeID, key := protocol.UnpackFile(conflict.Key)
-		if key != volumeKey && conflict.Slot > max(cursor, f.index) &&
+		volumeID, _ := protocol.UnpackFile(conflict.Key)
+		if conflict.Key != metadata.VolumeConflictKey(volumeID) && conflict.Slot > max(cursor, f.index) &&
 			(hasServer(f.Volume(volumeID), server) || mayHaveUnknownReplica(volumeID)) {
 			files = append(files, conflict.Key)
 		}
 	}
 	if cursor > f.index {
-		for tombstone := range f.unsettled.bySlot.listAfter(cursor) {
-			if mayHaveUnknownReplica(tombstone.volumeID) {
-				files = append(files, protocol.PackFile(tombstone.volumeID, tombstone.key))
+		for tombstones := range f.unsettled.bySlot.listAfter(cursor) {
+			if mayHaveUnknownReplica(tombstones.volumeID) {
+				files = tombstones.appendFiles(files)
 			}
 		}
 	}

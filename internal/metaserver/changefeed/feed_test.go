@@ -69,6 +69,29 @@ func TestTombstoneReachesAReplicaThatALowerSlotAddsLater(t *testing.T) {
 	require.Equal(t, []uint64{protocol.PackFile(1, 80), protocol.PackFile(2, 90)}, feed.Read(4, 7, nil).Tombstones)
 }
 
+func TestDeletesOfOneSlotAndVolumeAreAllKept(t *testing.T) {
+	feed, _ := newTestFeed(t)
+	feed.ApplyCommutative(7, encodeDelete(1, 70, 71))
+	feed.ApplyCommutative(7, encodeDelete(1, 70, 72))
+	require.Subset(t, feed.Read(1, startIndex, nil).Tombstones, []uint64{protocol.PackFile(1, 70), protocol.PackFile(1, 71), protocol.PackFile(1, 72)})
+}
+
+// Five insertions and removals for each tombstone saturated the log's goroutine on a slow host.
+func TestDeleteAddsOneElementForEachVolume(t *testing.T) {
+	feed, cluster := newTestFeed(t)
+	applyOrdered(feed, 6, &metadata.CreateVolumes{ExpectedNextVolume: 2, Volumes: []*metadata.NewVolume{cluster.NewVolume(1<<20, 1, 2, 3)}})
+	feed.Advance(6)
+	lengthBefore := feed.queues[1].Len()
+	files := new(metadata.DeleteFiles)
+	for key := range uint32(1000) {
+		files.Add(1+key%2, 100*key)
+	}
+	feed.ApplyCommutative(7, metadata.Encode(files))
+	require.Len(t, feed.Read(1, 6, nil).Tombstones, 1000)
+	require.Equal(t, 2, feed.queues[1].Len()-lengthBefore)
+	require.Equal(t, 2, feed.unsettled.bySlot.Len())
+}
+
 func TestAdditionWaitsForTheCursorAndRemovalDoesNot(t *testing.T) {
 	feed, cluster := newTestFeed(t)
 	addReplica(feed, 6, cluster.Place(4))
@@ -123,7 +146,7 @@ func TestCursorBelowTheTrimmedChangesIsReset(t *testing.T) {
 		feed.ApplyCommutative(slot, encodeDelete(1, keys...))
 		feed.Advance(slot)
 	}
-	require.LessOrEqual(t, feed.queues[1].Len(), totalChangeLimit/3)
+	require.LessOrEqual(t, feed.queues[1].Len()*len(keys), totalChangeLimit/3)
 	require.True(t, feed.Read(1, startIndex, nil).Reset_)
 	require.Len(t, feed.Read(1, slot-1, nil).Tombstones, len(keys))
 	require.False(t, feed.Read(4, startIndex, nil).Reset_, "a server without changes has lost none")

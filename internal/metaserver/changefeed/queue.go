@@ -7,17 +7,33 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
-// volumeKey marks a change of the volume itself, as in metadata.VolumeConflictKey.
-const volumeKey = math.MaxUint32
-
-// change is a tombstone or, if key is volumeKey, a new epoch of a volume.
+// change is the tombstones that one command adds to one volume or, if it has no keys,
+// a new epoch of a volume. An element for each tombstone would take half of the time
+// of the log's goroutine (journal/slow-peers.md).
 type change struct {
-	slot          uint64
-	volumeID, key uint32
-	// volume is nil for a tombstone and for a dropped volume.
+	slot     uint64
+	volumeID uint32
+	// command tells apart the deletes of one slot. It is volumeCommand for a new epoch.
+	command uint32
+	keys    []uint32
+	// volume is nil for tombstones and for a dropped volume.
 	volume *metadata.Volume
+}
+
+// volumeCommand orders a volume's new epochs after its tombstones of the same slot.
+const volumeCommand = math.MaxUint32
+
+// getWeight returns the change's share of a queue's limit.
+func (c change) getWeight() int { return 1 + len(c.keys) }
+
+func (c change) appendFiles(files []uint64) []uint64 {
+	for _, key := range c.keys {
+		files = append(files, protocol.PackFile(c.volumeID, key))
+	}
+	return files
 }
 
 // precedesBySlot orders the epochs of one volume within a slot, with its drop last.
@@ -27,8 +43,8 @@ func precedesBySlot(a, b change) bool {
 		return a.slot < b.slot
 	case a.volumeID != b.volumeID:
 		return a.volumeID < b.volumeID
-	case a.key != b.key:
-		return a.key < b.key
+	case a.command != b.command:
+		return a.command < b.command
 	}
 	return a.volume != nil && (b.volume == nil || a.volume.Epoch < b.volume.Epoch)
 }
@@ -67,6 +83,7 @@ func (s changeSet) removeOldest(index uint64) (change, bool) {
 type queue struct {
 	changeSet
 	trimmedSlot uint64
+	weight      int
 }
 
 func newQueue() *queue { return &queue{changeSet: newChangeSet(precedesBySlot)} }
@@ -74,15 +91,21 @@ func newQueue() *queue { return &queue{changeSet: newChangeSet(precedesBySlot)} 
 // emptyQueue stands for a server without changes, and is never modified.
 var emptyQueue = newQueue()
 
-// trim discards the oldest changes beyond limit. It keeps those above index,
-// which a server still needs after a reset.
+func (q *queue) add(added change) {
+	if _, isRepeated := q.Set(added); !isRepeated {
+		q.weight += added.getWeight()
+	}
+}
+
+// trim discards the oldest changes while the weight exceeds limit. It keeps
+// those above index, which a server still needs after a reset.
 func (q *queue) trim(limit int, index uint64) {
-	for q.Len() > limit {
+	for q.weight > limit {
 		oldest, found := q.removeOldest(index)
 		if !found {
 			return
 		}
-		q.trimmedSlot = max(q.trimmedSlot, oldest.slot)
+		q.trimmedSlot, q.weight = max(q.trimmedSlot, oldest.slot), q.weight-oldest.getWeight()
 	}
 }
 
@@ -95,9 +118,9 @@ func newTombstoneSet() tombstoneSet {
 	return tombstoneSet{newChangeSet(precedesBySlot), newChangeSet(precedesByVolume)}
 }
 
-func (s tombstoneSet) add(tombstone change) {
-	s.bySlot.Set(tombstone)
-	s.byVolume.Set(tombstone)
+func (s tombstoneSet) add(tombstones change) {
+	s.bySlot.Set(tombstones)
+	s.byVolume.Set(tombstones)
 }
 
 func (s tombstoneSet) removeUpTo(index uint64) {
@@ -112,6 +135,6 @@ func (s tombstoneSet) removeUpTo(index uint64) {
 
 func (s tombstoneSet) listVolume(volumeID uint32) iter.Seq[change] {
 	return func(yield func(change) bool) {
-		s.byVolume.Ascend(change{volumeID: volumeID}, func(tombstone change) bool { return tombstone.volumeID == volumeID && yield(tombstone) })
+		s.byVolume.Ascend(change{volumeID: volumeID}, func(found change) bool { return found.volumeID == volumeID && yield(found) })
 	}
 }
