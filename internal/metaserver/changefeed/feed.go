@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// totalChangeLimit is shared by all servers: at most 48 MiB. A server that
+	// totalWeightLimit is shared by all servers: at most 48 MiB. A server that
 	// falls further behind than its share reloads its state instead.
-	totalChangeLimit = 1 << 20
-	minChangeLimit   = 1 << 10
+	totalWeightLimit = 1 << 20
+	minWeightLimit   = 1 << 10
 )
 
 // Feed is the replog.StateMachine of a metadata node. It passes every call to a
@@ -38,8 +38,6 @@ type Feed struct {
 	// unsettled has the tombstones above index. They may concern a server whose
 	// replica is added by a lower slot that is not applied yet.
 	unsettled tombstoneSet
-	// lastCommand numbers the deletes. It may wrap, since it need be unique only within a slot.
-	lastCommand uint32
 }
 
 // New returns the feed of state. Call it before the log starts.
@@ -106,9 +104,8 @@ func (f *Feed) addTombstones(slot uint64, files *metadata.DeleteFiles) {
 	for volumeID, key := range files.All() {
 		keysByVolume[volumeID] = append(keysByVolume[volumeID], key)
 	}
-	f.lastCommand = (f.lastCommand + 1) % volumeCommand
 	for volumeID, keys := range keysByVolume {
-		tombstones := change{slot: slot, volumeID: volumeID, command: f.lastCommand, keys: keys}
+		tombstones := change{slot: slot, volumeID: volumeID, keys: keys}
 		f.unsettled.add(tombstones)
 		for server := range listServers(f.Volume(volumeID)) {
 			f.addChange(server, tombstones)
@@ -117,7 +114,7 @@ func (f *Feed) addTombstones(slot uint64, files *metadata.DeleteFiles) {
 }
 
 func (f *Feed) addVolumeChange(slot uint64, previous, current *metadata.Volume) {
-	update := change{slot: slot, command: volumeCommand, volume: current}
+	update := change{slot: slot, volume: current}
 	for server := range listServers(previous) {
 		update.volumeID = previous.ID
 		f.addChange(server, update)
@@ -139,7 +136,7 @@ func (f *Feed) addChange(server uint32, added change) {
 		f.queues[server] = newQueue()
 	}
 	f.queues[server].add(added)
-	f.queues[server].trim(max(minChangeLimit, totalChangeLimit/len(f.queues)), f.index)
+	f.queues[server].trim(max(minWeightLimit, totalWeightLimit/len(f.queues)), f.index)
 }
 
 // Read returns what changed for server after cursor. With the conflicts of a
@@ -155,7 +152,7 @@ func (f *Feed) Read(server uint32, cursor uint64, conflicts []replog.Conflict) *
 	}
 	for change := range queue.listAfter(cursor) {
 		switch {
-		case change.command != volumeCommand:
+		case len(change.keys) > 0:
 			response.Tombstones = change.appendFiles(response.Tombstones)
 		case change.volume == nil:
 			response.Volumes = append(response.Volumes, metadata.EncodeDroppedVolume(change.volumeID))

@@ -69,14 +69,18 @@ func TestTombstoneReachesAReplicaThatALowerSlotAddsLater(t *testing.T) {
 	require.Equal(t, []uint64{protocol.PackFile(1, 80), protocol.PackFile(2, 90)}, feed.Read(4, 7, nil).Tombstones)
 }
 
-func TestDeletesOfOneSlotAndVolumeAreAllKept(t *testing.T) {
+func TestDeletesOfOneSlotAndVolumeAreEachKeptOnce(t *testing.T) {
 	feed, _ := newTestFeed(t)
 	feed.ApplyCommutative(7, encodeDelete(1, 70, 71))
 	feed.ApplyCommutative(7, encodeDelete(1, 70, 72))
-	require.Subset(t, feed.Read(1, startIndex, nil).Tombstones, []uint64{protocol.PackFile(1, 70), protocol.PackFile(1, 71), protocol.PackFile(1, 72)})
+	weight := feed.queues[1].weight
+	feed.ApplyCommutative(7, encodeDelete(1, 70, 72))
+	require.Equal(t, weight, feed.queues[1].weight)
+	expected := []uint64{protocol.PackFile(1, 70), protocol.PackFile(1, 71), protocol.PackFile(1, 70), protocol.PackFile(1, 72)}
+	require.Equal(t, expected, feed.Read(1, startIndex, nil).Tombstones)
 }
 
-// Five insertions and removals for each tombstone saturated the log's goroutine on a slow host.
+// The tree operations of a delete, which run on the log's goroutine, do not grow with its keys.
 func TestDeleteAddsOneElementForEachVolume(t *testing.T) {
 	feed, cluster := newTestFeed(t)
 	applyOrdered(feed, 6, &metadata.CreateVolumes{ExpectedNextVolume: 2, Volumes: []*metadata.NewVolume{cluster.NewVolume(1<<20, 1, 2, 3)}})
@@ -146,7 +150,7 @@ func TestCursorBelowTheTrimmedChangesIsReset(t *testing.T) {
 		feed.ApplyCommutative(slot, encodeDelete(1, keys...))
 		feed.Advance(slot)
 	}
-	require.LessOrEqual(t, feed.queues[1].Len()*len(keys), totalChangeLimit/3)
+	require.Equal(t, totalWeightLimit/3/change{keys: keys}.getWeight(), feed.queues[1].Len())
 	require.True(t, feed.Read(1, startIndex, nil).Reset_)
 	require.Len(t, feed.Read(1, slot-1, nil).Tombstones, len(keys))
 	require.False(t, feed.Read(4, startIndex, nil).Reset_, "a server without changes has lost none")

@@ -2,7 +2,7 @@ package changefeed
 
 import (
 	"iter"
-	"math"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -16,18 +16,14 @@ import (
 type change struct {
 	slot     uint64
 	volumeID uint32
-	// command tells apart the deletes of one slot. It is volumeCommand for a new epoch.
-	command uint32
-	keys    []uint32
+	keys     []uint32
 	// volume is nil for tombstones and for a dropped volume.
 	volume *metadata.Volume
 }
 
-// volumeCommand orders a volume's new epochs after its tombstones of the same slot.
-const volumeCommand = math.MaxUint32
-
-// getWeight returns the change's share of a queue's limit.
-func (c change) getWeight() int { return 1 + len(c.keys) }
+// getWeight returns the change's share of a queue's limit. A unit takes at most 48 bytes,
+// and an element in a half-full node of the tree takes two.
+func (c change) getWeight() int { return 2 + len(c.keys) }
 
 func (c change) appendFiles(files []uint64) []uint64 {
 	for _, key := range c.keys {
@@ -37,14 +33,15 @@ func (c change) appendFiles(files []uint64) []uint64 {
 }
 
 // precedesBySlot orders the epochs of one volume within a slot, with its drop last.
+// Tombstones are equal only if their keys are, so a repeated command adds nothing.
 func precedesBySlot(a, b change) bool {
 	switch {
 	case a.slot != b.slot:
 		return a.slot < b.slot
 	case a.volumeID != b.volumeID:
 		return a.volumeID < b.volumeID
-	case a.command != b.command:
-		return a.command < b.command
+	case !slices.Equal(a.keys, b.keys):
+		return slices.Compare(a.keys, b.keys) < 0
 	}
 	return a.volume != nil && (b.volume == nil || a.volume.Epoch < b.volume.Epoch)
 }
@@ -83,7 +80,8 @@ func (s changeSet) removeOldest(index uint64) (change, bool) {
 type queue struct {
 	changeSet
 	trimmedSlot uint64
-	weight      int
+	// weight is the sum of getWeight. Only add and trim may modify the set.
+	weight int
 }
 
 func newQueue() *queue { return &queue{changeSet: newChangeSet(precedesBySlot)} }
@@ -105,7 +103,8 @@ func (q *queue) trim(limit int, index uint64) {
 		if !found {
 			return
 		}
-		q.trimmedSlot, q.weight = max(q.trimmedSlot, oldest.slot), q.weight-oldest.getWeight()
+		q.trimmedSlot = max(q.trimmedSlot, oldest.slot)
+		q.weight -= oldest.getWeight()
 	}
 }
 
