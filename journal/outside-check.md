@@ -279,6 +279,7 @@ None lost a saved file or repeated an id. Only 14 and 15 returned a deleted file
 | 16 | Intact replicas moved away from a server by themselves. | A restart, and a full disk 0.6 s later | A starting server reported each replica as lacking one file until it was compared, and an incomplete replica moves off a full disk. So any restart of a full server began to empty it. Such a replica is now reported as unknown, and stays. |
 | 17 | Uploads through the Go client took 1.01 s, nearly all on volumes that shared one server. | A restart of all nodes under peak load | Keys that the restart had voided still reserved their volumes' space for 6 s, so only unused volumes ranked best. They are now [released at once](restart-backlog.md#1-voided-keys-kept-their-space). |
 | 18 | The clients sent their backlog to all three replicas. | The same | All calls were late before the hedge delay had adapted. Hedges to nodes that look no better are now [bounded](restart-backlog.md#2-the-backlog-was-sent-three-times). |
+| 19 | Commits took up to 3.3 s, and a healthy metadata node's log stalled. | Two metadata nodes that send 540 ms late, while a third has 45% of its CPU stolen | The change feed spent ten tree operations on each tombstone, which saturated the log's goroutine. It now spends them [on each volume of a command](slow-peers.md). |
 
 Bugs 14 and 15 stayed hidden through 800 million operations because every run had used the default settings. Comparing the manual with
 the list of checks showed that no switch had been run from outside. The first 30 s with `read-lease` found 14, and the same 30 s

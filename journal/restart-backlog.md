@@ -59,6 +59,43 @@ those 128, for up to 250 ms. New calls avoid it as soon as one hedge wins. A bac
 layer, where copying it means adjusting every frame. `async.StartHandler` overflows it once at the start, with nothing on it. After that,
 `newstack` was not among the 130 largest entries of the profile. A pool of goroutines would do the same with a shared lock and a dependency, and was not tried.
 
+## Old against new
+
+`0290906` and `cb6e4da` ran alternately, three times each, through the Go client on one idle 32-core machine. The vCPUs waited for their host
+for 3, 1 and 0.3% of their CPU time in the three rounds. No answer was wrong, and only `^overload` had failed requests.
+
+| | `0290906` | `cb6e4da` |
+|---|---|---|
+| `^peak-faults` in memory: upload p50, ms | 3.2 / 3.0 / 2.6 | 3.3 / 3.3 / 2.7 |
+| ... p99 | 10.8 / 6.8 / 5.7 | 8.1 / 7.7 / 5.8 |
+| ... p99.9 in 3 s with no fault | 16 / 18 / 16 | 21 / 25 / 18 |
+| ... from a pause | 10 / 10 / 7 | 10 / 10 / 8 |
+| ... from a kill | 8 / 8 / 14 | 10 / 20 / 8 |
+| ... from the restart | 8 / 10 / 7 | 11 / 10 / 14 |
+| ... from a partition | 21 / 15 / 24 | 19 / 11 / 7 |
+| ... from the heal | 61 / 9 / 8 | 10 / 16 / 9 |
+| ... longest time with no upload saved, ms | 13 / 9 / 6 | 6 / 6 / 11 |
+| Reads of 4 KiB a second, for 10 s | 300,547 / 314,486 / 368,405 | 330,177 / 355,245 / 379,140 |
+| ... p99, ms | 20.4 / 21.2 / 18.2 | 16.6 / 16.2 / 14.8 |
+| ... server CPU, µs | 40.4 / 40.0 / 34.3 | 38.0 / 36.5 / 34.3 |
+| Deletes a second, for 2 s (the supply of files caps them at 199,500) | 165,084 / 175,683 / 191,625 | 156,852 / 198,634 / 198,838 |
+| ... server CPU, µs | 106 / 101 / 90 | 100 / 85 / 86 |
+| Uploads of 4 KiB a second, for 8 s | 120,508 / 127,470 / 149,198 | 129,461 / 161,061 / 133,642 |
+| ... server CPU, µs | 78 / 79 / 73 | 79 / 78 / 67 |
+| `^overload`, uploads saved a second, for 8 s | 103,966 / 121,520 / 120,652 | 115,959 / 119,102 / 123,151 |
+| ... server CPU for a saved upload, µs | 102 / 91 / 77 | 90 / 80 / 78 |
+
+The bound on hedges did not raise the tail after a pause or a partition, and no rate fell. Two medians improved beyond the old range: the p99 of reads, by 21%, and the CPU of
+a delete, by 15%. Reads were 3 to 13% faster in each pair, which is within the drift between rounds. The upload rates depend on when the disk slowed; in the run with 161,061/s it did not.
+
+Two medians are worse than the old range. The p99.9 of the first 3 s, with no fault, is 2 to 7 ms higher in each pair; at `0290906` another machine gave 15 to 18 ms there.
+The upload p50 is 0.1 to 0.3 ms higher. Neither was investigated. The series measures the three changes together.
+
+The gains of the three changes were not separated further. In single runs of the repeated restarts, the longest upload was 52 to 602 ms in 18 restarts on `0290906`, 35 to 616 ms in 11
+with the first and third change, and 64 to 230 ms in 6 with all three. The runs differed in their volume sizes, and none reproduced a full second.
+
+An hour on `cb6e4da` with the failing seed was stopped after 53 minutes, with no violation and no commit over 723 ms, because [another bug](slow-peers.md) needed the machine.
+
 ## Wrong guesses
 
 - **`takeRun` falls back to the first source.** It does so for one run of at most 64 ids, after which the exhausted source is gone.

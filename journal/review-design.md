@@ -166,3 +166,6 @@ that of `keypool` 10. `go vet` and the linters report nothing in the four change
 
 It proposed three changes, which were made. If the first two nodes of a group were both silent, the 128 hedges all went to the second,
 and the third was tried after up to 500 ms; now a call that has been hedged is never postponed again. The other two were names.
+
+Another model read 625d464, the change feed's elements, and ran nothing. It found no way to lose a tombstone, and [two defects](slow-peers.md#fix) in the use of memory,
+which 3296730 fixed as it proposed.

@@ -1,0 +1,43 @@
+# Two slow peers and a starved log
+
+## Problem
+
+[The run on separate machines at `cb6e4da`](outside-check.md#separate-machines-on-cb6e4da) had commits of up to 3.3 s while two metadata nodes and a volume
+server sent 540 ms late. The other three were the only fast majority, and their hosts stole 45, 30 and 5% of their CPU. The goroutine of one's log
+was busy for 821 ms in a single turn. Bug 13 had the same symptom, and its cause was never established.
+
+## Reproduction
+
+One machine, 40,000 uploads and deletes a second, and the same one-way delay for 5 s, three times in a run. SIGSTOP and SIGCONT starved two of the
+three other metadata nodes: each ran for 3 ms between stops. The cells are the longest upload through the Go client in each of the three faults, in ms. Each is from one run, not alternated.
+
+| Stops of the two nodes | `0290906` | `cb6e4da` | `625d464` |
+|---|---|---|---|
+| 3 and 1.7 ms | | 50 / 76 / 68 | |
+| 11 and 6 ms | | 224 / 635 / 185 | 139 / 129 / 145 |
+| 22 and 13 ms | 6,765 / 1,646 / 3,603 | 5,396 / 3,947 / 4,006 | 304 / 431 / 300 |
+
+The collapses had the same warnings, with turns of 0.3 to 1.9 s. So the changes for [a restart's backlog](restart-backlog.md) did not cause it. This machine
+needed far more starvation than the steal on the separate ones, which also had TLS and tunnels; that both are the same failure is inferred from the symptoms.
+
+## Cause
+
+With little starvation the log's goroutine took 0.3 of a core, and up to two thirds of its time went to the change feed. Each tombstone was an element of five B-trees: the
+queues of its three servers, and the two orders of the unsettled set. It was later removed from each. At 40,000 deletes a second that is 400,000 tree operations, and more
+for every delete that a hedge has committed twice. Once a member of the only fast majority is saturated, calls are late, more of them are hedged, and it has more to apply.
+
+## Fix
+
+An element now holds all the keys that one command deletes in one volume. With stops of 11 ms, the goroutine's CPU time in 4 s fell from 0.75 / 0.77 / 0.77 s to 0.33 / 0.39 / 0.34.
+`TestDeleteAddsOneElementForEachVolume` is the regression test. Deletes that are spread over as many volumes as they have keys gain nothing, and
+a server that is away keeps a third as many of those before it must reload its state, since the memory limit is unchanged.
+
+The first version told the deletes of one slot apart by a counter. A second model pointed out that the log may repeat a command, which then took its space twice, and that the limit of 48 MiB
+no longer held. The keys themselves now order the elements, and an element's own size counts toward the limit.
+
+## Wrong guesses, and what is left
+
+- We expected a flood of fetches, or `Sync` replies that grow while the total order is stalled. Neither was prominent in the profiles before a collapse.
+- During a collapse, growing a send queue took 30% of the goroutine, presumably the queues to the two slow peers. A node repeats a fetch every 10 ms, whatever the round trip. That
+  would explain why dead peers did no harm under the same steal. It was not changed.
+- The fix halves the work, and does not remove the feedback: enough starvation would still saturate the log.
