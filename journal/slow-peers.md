@@ -15,14 +15,14 @@ three other metadata nodes: each ran for 3 ms between stops. The cells are the l
 |---|---|---|---|
 | 3 and 1.7 ms | | 50 / 76 / 68 | |
 | 11 and 6 ms | | 224 / 635 / 185 | 139 / 129 / 145 |
-| 22 and 13 ms | 6,765 / 1,646 / 3,603 | 5,396 / 3,947 / 4,006 | 304 / 431 / 300 |
+| 22 and 13 ms | 6,765 / 2,433 / 3,603 | 5,396 / 3,947 / 4,006 | 304 / 431 / 300 |
 
 The collapses had the same warnings, with turns of 0.3 to 1.9 s. So the changes for [a restart's backlog](restart-backlog.md) did not cause it. This machine
 needed far more starvation than the steal on the separate ones, which also had TLS and tunnels; that both are the same failure is inferred from the symptoms.
 
 ## Cause
 
-With little starvation the log's goroutine took 0.3 of a core, and up to two thirds of its time went to the change feed. Each tombstone was an element of five B-trees: the
+With little starvation the log's goroutine took 0.3 of a core, and a quarter to a third of that went to adding tombstones to the change feed; with stops of 11 ms it was 40 to 60%. Each tombstone was an element of five B-trees: the
 queues of its three servers, and the two orders of the unsettled set. It was later removed from each. At 40,000 deletes a second that is 400,000 tree operations, and more
 for every delete that a hedge has committed twice. Once a member of the only fast majority is saturated, calls are late, more of them are hedged, and it has more to apply.
 
