@@ -97,3 +97,39 @@ last 20 s and not 3, and most have more requests in flight. So part of each gain
 | Read 4 KiB, HTTP | 56,418 | 285,265 | 5.1 | 168, 49 |
 | Assign, Go client | 460,527 | 2,273,401 | 4.9 | 1.7, 0.7 |
 | Assign, HTTP | 201,271 | 272,118 | 1.4 | 75, 38 |
+
+### At `cb6e4da`
+
+The headline figures, as medians. The columns are from different machines and did not alternate, so a difference is not a gain of the code.
+
+| | `0290906` | `cb6e4da` |
+|---|---|---|
+| Time with no upload saved after a kill, ms (SeaweedFS) | 5 (15,770) | 10 (15,597) |
+| Uploads that failed then (SeaweedFS) | 0 (44,854) | 0 (43,926) |
+| Upload p99.9 in the 3 s after a kill at the mixed peak, ms: range of six runs on disk | 18 to 45 | 17 to 38 |
+| Mixed peak, upload p99, ms: all runs | 30 / 27 / 28 | 28 / 57 / 17 |
+| Upload 4 KiB, HTTP (SeaweedFS) | 66,441 (16,148) | 72,250 (16,990) |
+| Read 4 KiB, HTTP (SeaweedFS) | 285,265 (146,166) | 303,695 (158,755) |
+| Read 4 KiB, Go client | 349,871 | 389,646 |
+| Assign, HTTP (SeaweedFS) | 272,118 (112,888) | 206,410 (87,848) |
+| Ordered commands of the log alone (etcd) | 1,020,608 (44,376) | 972,295 (40,693) |
+
+**Uploads alone looked like a regression.** Their p99 at 40,000/s was 39 / 54 / 17 ms, against 11 / 8.6 / 11 before. The vCPUs waited for their host for 6, 10 and 1% of their
+CPU time, and SeaweedFS's assigns fell by a fifth or more in the first two rounds too. But the quiet round was also worse, so we alternated the commits on another machine, in runs of 10 s:
+
+| `^peak-uploads`, Go client | `0290906` | `cb6e4da` |
+|---|---|---|
+| p50, ms | 6.6 / 6.1 / 7.7 | 5.6 / 5.9 / 7.5 |
+| p99, ms | 11.6 / 11.9 / 13.5 | 9.3 / 10.0 / 12.1 |
+| p99.9, ms | 18.5 / 17.2 / 21.9 | 12.8 / 15.8 / 16.8 |
+
+The new commit is ahead in each pair. Uploads alone over HTTP were worse too (a p99 of 115 / 328 / 49 ms against 33 / 32 / 28), and were not alternated.
+
+Other surprises:
+
+- The disk's slow phase reached a rested run of `^peak-faults`, the first on its machine: 434 MB/s in the heal's window, and a p99.9 of 1,245 ms. The three runs after 16 to 22 GB of
+  other writes stayed at 664 MB/s or more in every window, with 35 / 63 / 160 ms. So the bytes just written do not predict when that phase starts.
+- Warm ranges varied threefold, 52,496 / 61,905 / 20,967 a second, while SeaweedFS's stayed within 8%. The slow run took 657 µs of server CPU for a range, and the others 240 and 264.
+  [The cause is still unknown](read-path.md#warm-ranges-vary-with-the-run).
+- Cold ranges were 0.47 of SeaweedFS's, against 0.70 before; the two commits were not alternated.
+- Uploads of 1 GiB went from 2.0 to 3.0 times SeaweedFS's. The device's mean was 1.7 GB/s against 1.0, and no change was aimed at that path.
