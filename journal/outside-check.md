@@ -230,6 +230,55 @@ Of the 2.3 million commits in those six periods, 136 were HTTP requests that fai
 - The live check, which knows no faults, counted 50 stale locations. The check with the list of faults, which allows for the repair of lost disks, has none.
 - The recorders' time limit was 70 minutes instead of 45, and a signal ended the load. The count of replicas that left a full disk was not repeated.
 
+### Separate machines on `3296730`
+
+**This run failed: 65 uploads and 1 read took 1 s or more, up to 1.26 s.** No answer was wrong. It was not repeated. The fault that failed on `cb6e4da` had no late answer,
+but far less CPU time was stolen in it, so this run does not show that bug 19 is fixed.
+
+The setup, load, seed and schedule were those of `cb6e4da`. The same 59 faults ran, in 26.0 of the load's 27.5 minutes. Then came the audit, the deletion of 80% of the data and a
+second audit. The four complete histories were checked together, and shared no key.
+
+| | All faults |
+|---|---|
+| Operations checked | 311,806,531 |
+| Uploads/s while faults ran: mean, median, tenth percentile | 39,600, 40,900, 40,400 |
+| Acknowledged moves | 113 |
+| Violations other than delays | 0 |
+| Late answers | **131**, of which 65 are implied assigns |
+| Longest commit, read, refusal | **1,261**, **1,002**, 870 ms |
+| Disk use over live bytes, from 8 s after the deletes | 3.3 |
+
+All late answers were successful calls of the Go client, at the recorder that also runs the scenarios. At the three bulk recorders, no commit took over 454 ms. The causes are not established.
+
+- 64 uploads began within 0.28 s after the second power loss of all nodes had ended. They went to five volumes, 59 of them to three. The symptom resembles bugs 17 and 18.
+- The read began 54 ms after the fourth power loss of all nodes had ended.
+- One upload, of 1,014 ms, began as the first packet delay was applied.
+- After those two outages, that recorder's machine was only 7% and 5% idle in its busiest second, and each server at least 21%. In the packet delay it was at least 34% idle.
+  A monitor on each machine saw no stall of 100 ms.
+
+| Packet delay | Longest commit | CPU time stolen from the three undelayed metadata nodes |
+|---|---|---|
+| 431 to 481 ms | **1,014 ms**; 991 ms on `cb6e4da` | 8%, 0% and 3% |
+| 540 to 590 ms | 714 ms; 3,335 ms on `cb6e4da` | 8%, 1% and 7%; 45%, 30% and 5% on `cb6e4da` |
+
+One undelayed volume server lost 29% and 28% in these two faults. An undelayed metadata node logged one `log was stalled`, of 330 ms, 0.8 s after the second delay had ended.
+
+Of the commits that began within 3 s after all nodes were ready, the longest took:
+
+| Outage, in the schedule's order | Power loss | Power loss | Kill | Power loss | Power loss | Power loss |
+|---|---|---|---|---|---|---|
+| `3296730` | 804 ms | **1,261 ms** | 248 ms | 895 ms | 926 ms | 801 ms |
+| `cb6e4da` | 272 ms | 721 ms | 691 ms | 524 ms | 164 ms | 332 ms |
+
+All five power losses were slower than on `cb6e4da`. With one run each, on different machines, we cannot tell whether the code is the reason. Of the 2.3 million commits in those six
+periods, 373 failed; they were not examined.
+
+- The first fault came 52 s after the load began, instead of 148 s. Each later plan began 4 s after the preceding repair had ended; on `cb6e4da` the pauses were 37 and 50 s.
+- The second audit began 7 minutes after the deletes, on an idle cluster. Copies of the histories were sent to one recorder's machine and checked there during the first audit and the deletes.
+- A file written without fsync beside the data was lost in all 91 power losses of a node. In 4 of the 12 power losses of three nodes, the power was again cut node by node.
+- The live check, which knows no faults, counted 22 stale locations and 1,251 failed calls of the Go client. The check with the list of faults, which allows for outages and the repair of lost disks, has neither.
+- As before, a signal ended the load, and the replicas that left a full disk were not counted.
+
 ## Injecting faults
 
 - **Power loss.** SIGKILL keeps the page cache, and so tests no fsync. Each node got an ext4 file system on a loop device,
