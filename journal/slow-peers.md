@@ -35,6 +35,28 @@ a server that is away keeps a third as many of those before it must reload its s
 The first version told the deletes of one slot apart by a counter. A second model pointed out that the log may repeat a command, which then took its space twice, and that the limit of 48 MiB
 no longer held. The keys themselves now order the elements, and an element's own size counts toward the limit.
 
+## Old against new
+
+Alternately on an idle 32-core machine, three runs each. No request failed.
+
+| | `0290906` | `3296730` |
+|---|---|---|
+| `^peak-faults` on disk: upload p99.9 from a kill, ms | 25 / 22 / 15 | 22 / 20 / 15 |
+| ... from the heal, which meets the disk's slow phase | 36 / 295 / 201 | 27 / 165 / 17 |
+| ... in memory, with no fault | 55 / 16 / 11 | 17 / 16 / 13 |
+| ... in memory, from a kill | 17 / 8 / 7 | 7 / 7 / 6 |
+| 40,000 HTTP uploads/s for 10 s: p99, ms | 27 / 21 / 20 | 24 / 19 / 21 |
+| Deletes a second over HTTP | 143,002 / 151,125 / 159,484 | 165,494 / 180,232 / 172,238 |
+
+Deletes through the Go client seemed to regress: p99.9 was 168 to 714 ms in seven runs, against 35 to 95. But the new code had used up the benchmark's 400,000 files, and
+the generator's workers then spin. With 800,000, on another machine, this fix alone:
+
+| | `cb6e4da` | `3296730` |
+|---|---|---|
+| Deletes a second | 124,150 / 151,464 / 162,874 | 177,692 / 220,053 / 226,238 |
+| p99.9, ms | 44 / 71 / 78 | 44 / 34 / 29 |
+| Server CPU, µs | 113 / 98 / 95 | 85 / 78 / 77 |
+
 ## Wrong guesses, and what is left
 
 - We expected a flood of fetches, or `Sync` replies that grow while the total order is stalled. Neither was prominent in the profiles before a collapse.

@@ -74,7 +74,7 @@ var scenarios = []scenario{
 	{"assign", 12, onlyClient, "--mix assign --concurrency 8192", nil},
 	{"lookup", 12, everyProtocol, "--mix lookup --concurrency 1024", nil},
 	// Each system gets more files than it can delete in the time.
-	{"delete", 12, everyProtocol[:2], "--mix delete --sizes 128B --preload 400000 --concurrency 2048 --warmup 0s --duration 2s", nil},
+	{"delete", 12, everyProtocol[:2], "--mix delete --sizes 128B --preload 800000 --concurrency 2048 --warmup 0s --duration 2s", nil},
 	{"delete", 12, onlySeaweedFS, "--mix delete --sizes 128B --preload 80000 --warmup 0s --duration 2s", nil},
 }
 
