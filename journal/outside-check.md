@@ -279,6 +279,11 @@ periods, 373 failed; they were not examined.
 - The live check, which knows no faults, counted 22 stale locations and 1,251 failed calls of the Go client. The check with the list of faults, which allows for outages and the repair of lost disks, has neither.
 - As before, a signal ended the load, and the replicas that left a full disk were not counted.
 
+The history around fault 3 points to the recorder's process rather than to some volumes. Its Go uploads that began from second 117.2 to 118.4 all ended near 118.7, on
+any volume, and its Go reads near 118.4. Its HTTP uploads took at most 709 ms, but even its HTTP assigns had a median of 400 ms, while the other recorders' commits stayed under 454 ms.
+Two leads, both untested: the TLS handshakes of thousands of new HTTP connections starve that process, and the client's limiter then serves the outage's backlog before any new call.
+The run on one machine has no TLS.
+
 ## Injecting faults
 
 - **Power loss.** SIGKILL keeps the page cache, and so tests no fsync. Each node got an ext4 file system on a loop device,

@@ -62,4 +62,5 @@ the generator's workers then spin. With 800,000, on another machine, this fix al
 - We expected a flood of fetches, or `Sync` replies that grow while the total order is stalled. Neither was prominent in the profiles before a collapse.
 - During a collapse, growing a send queue took 30% of the goroutine, presumably the queues to the two slow peers. A node repeats a fetch every 10 ms, whatever the round trip. That
   would explain why dead peers did no harm under the same steal. It was not changed.
+- The repeat on separate machines passed this fault, but its hosts stole under 10%, so only the reproduction above supports the fix.
 - The fix halves the work, and does not remove the feedback: enough starvation would still saturate the log.
