@@ -142,6 +142,9 @@ The history shows:
 The late uploads of the failed start above were concentrated on a few volumes too, the first of them 0.6 s after a server's restart.
 [The backlog after a restart](restart-backlog.md) has the causes, the fixes and our wrong guesses. The check is unchanged.
 
+On `3296730`, the hour with the same seed passed: 618 million operations, 600 faults, 15 of them `kill all`, and no commit over 714 ms. The failed hour had 549 faults; the seed
+does not fix the timing, so the two schedules did not stay the same. The failed hour's totals were 615 million operations, reads of up to 790 ms and refusals of up to 860 ms.
+
 ### Two runs on separate machines
 
 Both followed one schedule of 54 faults, drawn from a seed that was fixed beforehand. One recorder ran `--rate 3000 --bulk-rate 4000`
@@ -175,7 +178,7 @@ had only two full disks. Both predate its fix.
 
 Seed 20270108 drew 59 faults, with a new kind for bug 16: a volume server restarts, and its disk is full within 1.2 s. The injection was interrupted
 after 40 faults and 20.1 minutes, 3 of them between two plans with no fault, and the load ran on to 44 minutes. For lack of time, 8 faults were dropped (2 kills, 5 power losses of
-three nodes and 1 of all), and the last 11 ran for 5.9 minutes with new recorders on the same cluster. [The results](../docs/testing.md#results) are of both parts.
+three nodes and 1 of all), and the last 11 ran for 5.9 minutes with new recorders on the same cluster. Both parts together had 567 million operations and no violation.
 
 - Around 7 full disks, one replica left the full server, and that was an operator's move.
 - A file written without fsync beside the data was lost in all 65 power losses of a node, so they were real.
