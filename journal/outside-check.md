@@ -142,8 +142,8 @@ The history shows:
 The late uploads of the failed start above were concentrated on a few volumes too, the first of them 0.6 s after a server's restart.
 [The backlog after a restart](restart-backlog.md) has the causes, the fixes and our wrong guesses. The check is unchanged.
 
-On `3296730`, the hour with the same seed passed: 618 million operations, 600 faults, 15 of them `kill all`, and no commit over 714 ms. The failed hour had 549 faults; the seed
-does not fix the timing, so the two schedules did not stay the same. The failed hour's totals were 615 million operations, reads of up to 790 ms and refusals of up to 860 ms.
+On `3296730`, the hour with the same seed passed: 618 million operations, 600 faults, 15 of them `kill all`, and no commit over 714 ms. Its first 549 faults were
+exactly those of the failed hour. The failed hour's totals were 615 million operations, reads of up to 790 ms and refusals of up to 860 ms.
 
 ### Two runs on separate machines
 
