@@ -16,6 +16,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/scheduler"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 const (
@@ -63,7 +64,7 @@ func (s *simulation) restartControllers() {
 		registry := prometheus.NewRegistry()
 		controller, err := New(Config{NodeIndex: index, NodeCount: 5, Policy: policy}, s.State, s.Cluster,
 			func(server uint32) bool { return !s.unreachable[server] },
-			node.Environment{Logger: slog.New(slog.DiscardHandler), Metrics: registry, RPC: rpc.NewServer("test", nil)})
+			node.Environment{Version: new(version.Active), Logger: slog.New(slog.DiscardHandler), Metrics: registry, RPC: rpc.NewServer("test", nil)})
 		require.NoError(s.t, err)
 		if s.controllers = append(s.controllers, controller); index == 0 {
 			s.registry = registry

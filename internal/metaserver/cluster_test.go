@@ -23,6 +23,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 const (
@@ -85,7 +86,8 @@ func startTestCluster(t *testing.T, serverCount int) *testCluster {
 
 func startTestNode(t *testing.T, config Config, listener net.Listener) (server *Server, stop func()) {
 	environment := node.Environment{
-		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), Auth: new(auth.Authority),
+		Version: new(version.Active),
+		Logger:  slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), Auth: new(auth.Authority),
 		RPC:   rpc.NewServer(testClusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil }),
 		Peers: rpc.NewPool(rpc.Dialer{ClusterID: testClusterID}), HTTP: http.DefaultClient,
 	}

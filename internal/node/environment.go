@@ -11,6 +11,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // Environment is what a node provides to its Service. No field is nil.
@@ -27,6 +28,8 @@ type Environment struct {
 	HTTP *http.Client
 	// Auth verifies tokens. The Service checks them on its own endpoints.
 	Auth *auth.Authority
+	// Version is the cluster version. The Service raises it when it learns of a higher one.
+	Version *version.Active
 }
 
 // Service is the role of a node: a metadata node or a volume server.

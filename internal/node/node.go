@@ -45,6 +45,7 @@ func (n *Node) Run(ctx context.Context) error {
 	registry := n.newRegistry(listener)
 	source, clientTLS := getSourceAddress(listener), n.credentials.newClientTLS()
 	environment := Environment{
+		Version:  new(version.Active),
 		Logger:   n.Logger,
 		Metrics:  registry,
 		Gatherer: registry,

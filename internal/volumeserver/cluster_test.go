@@ -27,6 +27,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -192,7 +193,8 @@ func (s *testServer) launch() {
 		configure(&config)
 	}
 	environment := node.Environment{
-		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Version: new(version.Active),
+		Logger:  slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		RPC: newRPCServer(), Peers: rpc.NewPool(rpc.Dialer{}), HTTP: c.http, Auth: c.authority,
 	}
 	server, err := New(config, environment)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -25,7 +26,7 @@ func failBrokenDirectory(_ vfs.Operation, name string) error {
 func TestServerStartsWithoutABrokenDisk(t *testing.T) {
 	memory := vfs.NewMemory(1)
 	memory.SetHook(failBrokenDirectory)
-	environment := node.Environment{Logger: slog.New(slog.DiscardHandler)}
+	environment := node.Environment{Version: new(version.Active), Logger: slog.New(slog.DiscardHandler)}
 	s := &Server{config: Config{FileSystem: memory, Directories: []string{"/broken", "/working"}}}
 	require.NoError(t, s.openDisks(environment))
 	require.Len(t, s.disks, 1)

@@ -1,0 +1,29 @@
+package version
+
+import "sync/atomic"
+
+// Cluster is a cluster version: the formats that nodes may write and send.
+type Cluster uint32
+
+const (
+	// Cluster1 has the formats of release 0.1.0.
+	Cluster1 Cluster = 1
+	// Cluster2 has the formats of release 0.2.0.
+	Cluster2 Cluster = 2
+)
+
+// Active is the highest cluster version that a process knows to be in force. It is safe for
+// concurrent use, and its zero value is Cluster1.
+type Active struct {
+	version atomic.Uint32
+}
+
+// Get returns the version.
+func (a *Active) Get() Cluster { return max(Cluster(a.version.Load()), Cluster1) }
+
+// Raise sets the version, unless it is already higher.
+func (a *Active) Raise(version Cluster) {
+	for current := a.version.Load(); current < uint32(version); current = a.version.Load() {
+		a.version.CompareAndSwap(current, uint32(version))
+	}
+}
