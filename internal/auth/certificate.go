@@ -21,6 +21,9 @@ const (
 	clockSkew = 24 * time.Hour
 )
 
+// SharedNodeName is in every node certificate, for a proxy that verifies all its upstream nodes under one name.
+const SharedNodeName = "node.smalti.internal"
+
 // KeyPair is a certificate and its private key, both in PEM.
 type KeyPair struct {
 	Certificate, PrivateKey []byte
@@ -40,7 +43,7 @@ func GenerateCA(clusterID string) (KeyPair, error) {
 }
 
 // IssueNodeCertificate returns a certificate with which a node serves and dials under the given host
-// names or IP addresses.
+// names or IP addresses, and under SharedNodeName.
 func IssueNodeCertificate(ca KeyPair, hosts ...string) (KeyPair, error) {
 	issuer, err := tls.X509KeyPair(ca.Certificate, ca.PrivateKey)
 	if err != nil {
@@ -59,6 +62,7 @@ func IssueNodeCertificate(ca KeyPair, hosts ...string) (KeyPair, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
+	template.DNSNames = append(template.DNSNames, SharedNodeName)
 	return createKeyPair(template, &issuer)
 }
 

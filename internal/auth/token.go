@@ -80,6 +80,9 @@ func (a *Authority) verify(token string, required Scope) (claims, error) {
 		firstKey:  binary.BigEndian.Uint32(raw[18:]),
 	}
 	now, expiry := time.Now().UTC(), time.Unix(c.expiresAt, 0).UTC()
+	if c.scope != scopeUpload {
+		a.expiries.recordUse(c.scope, c.expiresAt, now)
+	}
 	if overdue := now.Sub(expiry); overdue > 0 && (c.scope != scopeUpload || overdue > MaxClockSkew) {
 		return claims{}, rpc.Errorf(rpc.Unauthenticated, "%w at %s; this node's clock reads %s", ErrExpired, expiry.Format(time.RFC3339), now.Format(time.RFC3339))
 	}

@@ -141,13 +141,3 @@ func (s *credentials) authorizeConnection(r *http.Request) (rpc.Grant, error) {
 	}
 	return grant, err
 }
-
-// getExpiry returns the Unix time at which the first served certificate expires.
-func (s *credentials) getExpiry() float64 {
-	certificates := s.serverTLS.Load().Certificates
-	expiry := certificates[0].Leaf.NotAfter.Unix()
-	for _, certificate := range certificates[1:] {
-		expiry = min(expiry, certificate.Leaf.NotAfter.Unix())
-	}
-	return float64(expiry)
-}

@@ -136,8 +136,7 @@ func (n *Node) newRegistry(listener *limitedListener) *prometheus.Registry {
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "smalti_connections_refused_total", Help: "Connections closed because of --max-connections."},
 		func() float64 { return float64(listener.refusedCount.Load()) })
 	if n.credentials.authority.Enabled() {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "smalti_certificate_expiry_timestamp_seconds", Help: "When the first of the served certificates expires."},
-			n.credentials.getExpiry)
+		registry.MustRegister(&n.credentials)
 	}
 	return registry
 }

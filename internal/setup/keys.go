@@ -8,7 +8,10 @@ import (
 	"github.com/mosaic-lens/smalti/internal/auth"
 )
 
-const defaultTokenLifetime = 365 * 24 * time.Hour
+const day = 24 * time.Hour
+
+// tokenLifetimes differ, so that the alerts and the admin commands still work when the API token has expired.
+var tokenLifetimes = map[auth.Scope]time.Duration{auth.ScopeAPI: 365 * day, auth.ScopeAdmin: 425 * day, auth.ScopeMonitor: 485 * day}
 
 var clientScopes = []auth.Scope{auth.ScopeMonitor, auth.ScopeAPI, auth.ScopeAdmin}
 
@@ -119,7 +122,7 @@ func (d Directory) writeKeys(keys []*auth.Key) error {
 
 func (d Directory) writeTokens(keys []*auth.Key) error {
 	for _, scope := range clientScopes {
-		token := issueToken(keys, scope, defaultTokenLifetime)
+		token := issueToken(keys, scope, tokenLifetimes[scope])
 		if err := writeSecret(d.getPath(scope.String()+".token"), []byte(token+"\n")); err != nil {
 			return err
 		}

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+var (
+	certificateExpiryMetric = prometheus.NewDesc("smalti_certificate_expiry_timestamp_seconds",
+		"When the first of the served certificates expires.", nil, nil)
+	tokenExpiryMetric = prometheus.NewDesc("smalti_token_expiry_timestamp_seconds",
+		"When the first of the tokens that are in use at this node expires.", []string{"scope"}, nil)
+)
+
+// getCertificateExpiry returns when the first served certificate expires, or the zero time without credentials.
+func (s *credentials) getCertificateExpiry() (expiry time.Time) {
+	if config := s.serverTLS.Load(); config != nil {
+		for _, certificate := range config.Certificates {
+			if expiry.IsZero() || certificate.Leaf.NotAfter.Before(expiry) {
+				expiry = certificate.Leaf.NotAfter
+			}
+		}
+	}
+	return expiry
+}
+
+// Describe implements prometheus.Collector.
+func (s *credentials) Describe(output chan<- *prometheus.Desc) {
+	output <- certificateExpiryMetric
+	output <- tokenExpiryMetric
+}
+
+// Collect implements prometheus.Collector.
+func (s *credentials) Collect(output chan<- prometheus.Metric) {
+	output <- prometheus.MustNewConstMetric(certificateExpiryMetric, prometheus.GaugeValue, float64(s.getCertificateExpiry().Unix()))
+	for _, token := range s.tokenConnections.Range {
+		_, _, _ = s.authority.InspectToken(token.(string)) // Records the use: an RPC connection presents its token only once.
+	}
+	for scope, expiresAt := range s.authority.GetTokenExpiries() {
+		output <- prometheus.MustNewConstMetric(tokenExpiryMetric, prometheus.GaugeValue, float64(expiresAt), scope.String())
+	}
+}
