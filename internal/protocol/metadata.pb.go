@@ -24,6 +24,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DiskHealth int32
+
+const (
+	DiskHealth_DISK_HEALTH_HEALTHY DiskHealth = 0
+	// The disk keeps its replicas, but gets no assigns and no new replicas.
+	DiskHealth_DISK_HEALTH_SLOW DiskHealth = 1
+	// The disk is not registered, so its replicas are replaced.
+	DiskHealth_DISK_HEALTH_FAILED DiskHealth = 2
+)
+
+// Enum value maps for DiskHealth.
+var (
+	DiskHealth_name = map[int32]string{
+		0: "DISK_HEALTH_HEALTHY",
+		1: "DISK_HEALTH_SLOW",
+		2: "DISK_HEALTH_FAILED",
+	}
+	DiskHealth_value = map[string]int32{
+		"DISK_HEALTH_HEALTHY": 0,
+		"DISK_HEALTH_SLOW":    1,
+		"DISK_HEALTH_FAILED":  2,
+	}
+)
+
+func (x DiskHealth) Enum() *DiskHealth {
+	p := new(DiskHealth)
+	*p = x
+	return p
+}
+
+func (x DiskHealth) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskHealth) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_metadata_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskHealth) Type() protoreflect.EnumType {
+	return &file_internal_protocol_metadata_proto_enumTypes[0]
+}
+
+func (x DiskHealth) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskHealth.Descriptor instead.
+func (DiskHealth) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{0}
+}
+
 type VolumeState int32
 
 const (
@@ -62,11 +113,11 @@ func (x VolumeState) String() string {
 }
 
 func (VolumeState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_metadata_proto_enumTypes[0].Descriptor()
+	return file_internal_protocol_metadata_proto_enumTypes[1].Descriptor()
 }
 
 func (VolumeState) Type() protoreflect.EnumType {
-	return &file_internal_protocol_metadata_proto_enumTypes[0]
+	return &file_internal_protocol_metadata_proto_enumTypes[1]
 }
 
 func (x VolumeState) Number() protoreflect.EnumNumber {
@@ -75,7 +126,7 @@ func (x VolumeState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use VolumeState.Descriptor instead.
 func (VolumeState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{0}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{1}
 }
 
 type FileState int32
@@ -115,11 +166,11 @@ func (x FileState) String() string {
 }
 
 func (FileState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_metadata_proto_enumTypes[1].Descriptor()
+	return file_internal_protocol_metadata_proto_enumTypes[2].Descriptor()
 }
 
 func (FileState) Type() protoreflect.EnumType {
-	return &file_internal_protocol_metadata_proto_enumTypes[1]
+	return &file_internal_protocol_metadata_proto_enumTypes[2]
 }
 
 func (x FileState) Number() protoreflect.EnumNumber {
@@ -128,7 +179,7 @@ func (x FileState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileState.Descriptor instead.
 func (FileState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{2}
 }
 
 // Location is a volume server, as host:port.
@@ -621,13 +672,21 @@ func (x *RegisterResponse) GetRegistration() uint64 {
 	return 0
 }
 
+// DiskStatus describes one data directory. A heartbeat lists the failed ones too.
 type DiskStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Disk          uint64                 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
-	CapacityBytes uint64                 `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	FreeBytes     uint64                 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if this process has never opened the directory.
+	Disk          uint64     `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	CapacityBytes uint64     `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	FreeBytes     uint64     `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	Path          string     `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
+	Health        DiskHealth `protobuf:"varint,5,opt,name=health,proto3,enum=smalti.protocol.DiskHealth" json:"health,omitempty"`
+	// Why the disk is not healthy.
+	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The length of the prefix of path at which the disk's file system is mounted, or 0 if unknown.
+	MountPointLength uint32 `protobuf:"varint,7,opt,name=mount_point_length,json=mountPointLength,proto3" json:"mount_point_length,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DiskStatus) Reset() {
@@ -677,6 +736,34 @@ func (x *DiskStatus) GetCapacityBytes() uint64 {
 func (x *DiskStatus) GetFreeBytes() uint64 {
 	if x != nil {
 		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *DiskStatus) GetHealth() DiskHealth {
+	if x != nil {
+		return x.Health
+	}
+	return DiskHealth_DISK_HEALTH_HEALTHY
+}
+
+func (x *DiskStatus) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *DiskStatus) GetMountPointLength() uint32 {
+	if x != nil {
+		return x.MountPointLength
 	}
 	return 0
 }
@@ -2236,13 +2323,17 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x05disks\x18\x05 \x03(\v2\x1b.smalti.protocol.DiskStatusR\x05disks\"N\n" +
 	"\x10RegisterResponse\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
-	"\fregistration\x18\x02 \x01(\x04R\fregistration\"f\n" +
+	"\fregistration\x18\x02 \x01(\x04R\fregistration\"\xf5\x01\n" +
 	"\n" +
 	"DiskStatus\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x03 \x01(\x04R\tfreeBytes\"\xd7\x02\n" +
+	"free_bytes\x18\x03 \x01(\x04R\tfreeBytes\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\tR\x04path\x123\n" +
+	"\x06health\x18\x05 \x01(\x0e2\x1b.smalti.protocol.DiskHealthR\x06health\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12,\n" +
+	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\"\xd7\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -2349,7 +2440,12 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x0epinned_digests\x18\x05 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"+\n" +
 	"\x0fMembersResponse\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\"\a\n" +
-	"\x05Empty*v\n" +
+	"\x05Empty*S\n" +
+	"\n" +
+	"DiskHealth\x12\x17\n" +
+	"\x13DISK_HEALTH_HEALTHY\x10\x00\x12\x14\n" +
+	"\x10DISK_HEALTH_SLOW\x10\x01\x12\x16\n" +
+	"\x12DISK_HEALTH_FAILED\x10\x02*v\n" +
 	"\vVolumeState\x12\x19\n" +
 	"\x15VOLUME_STATE_WRITABLE\x10\x00\x12\x19\n" +
 	"\x15VOLUME_STATE_DRAINING\x10\x01\x12\x18\n" +
@@ -2373,71 +2469,73 @@ func file_internal_protocol_metadata_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_metadata_proto_rawDescData
 }
 
-var file_internal_protocol_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_protocol_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_protocol_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_protocol_metadata_proto_goTypes = []any{
-	(VolumeState)(0),              // 0: smalti.protocol.VolumeState
-	(FileState)(0),                // 1: smalti.protocol.FileState
-	(*Location)(nil),              // 2: smalti.protocol.Location
-	(*AssignRequest)(nil),         // 3: smalti.protocol.AssignRequest
-	(*AssignResponse)(nil),        // 4: smalti.protocol.AssignResponse
-	(*AssignedRun)(nil),           // 5: smalti.protocol.AssignedRun
-	(*LookupRequest)(nil),         // 6: smalti.protocol.LookupRequest
-	(*LookupResponse)(nil),        // 7: smalti.protocol.LookupResponse
-	(*RegisterRequest)(nil),       // 8: smalti.protocol.RegisterRequest
-	(*RegisterResponse)(nil),      // 9: smalti.protocol.RegisterResponse
-	(*DiskStatus)(nil),            // 10: smalti.protocol.DiskStatus
-	(*Volume)(nil),                // 11: smalti.protocol.Volume
-	(*Replica)(nil),               // 12: smalti.protocol.Replica
-	(*SyncRequest)(nil),           // 13: smalti.protocol.SyncRequest
-	(*SyncResponse)(nil),          // 14: smalti.protocol.SyncResponse
-	(*ListVolumesRequest)(nil),    // 15: smalti.protocol.ListVolumesRequest
-	(*ListVolumesResponse)(nil),   // 16: smalti.protocol.ListVolumesResponse
-	(*HeartbeatRequest)(nil),      // 17: smalti.protocol.HeartbeatRequest
-	(*ReplicaStatus)(nil),         // 18: smalti.protocol.ReplicaStatus
-	(*HeartbeatResponse)(nil),     // 19: smalti.protocol.HeartbeatResponse
-	(*ReportDelayRequest)(nil),    // 20: smalti.protocol.ReportDelayRequest
-	(*CommitRequest)(nil),         // 21: smalti.protocol.CommitRequest
-	(*CommitResponse)(nil),        // 22: smalti.protocol.CommitResponse
-	(*DeleteRequest)(nil),         // 23: smalti.protocol.DeleteRequest
-	(*ReportHeldRequest)(nil),     // 24: smalti.protocol.ReportHeldRequest
-	(*HeldKeys)(nil),              // 25: smalti.protocol.HeldKeys
-	(*PinnedDigest)(nil),          // 26: smalti.protocol.PinnedDigest
-	(*LookupFilesRequest)(nil),    // 27: smalti.protocol.LookupFilesRequest
-	(*LookupFilesResponse)(nil),   // 28: smalti.protocol.LookupFilesResponse
-	(*FileRecord)(nil),            // 29: smalti.protocol.FileRecord
-	(*GetFileStatesRequest)(nil),  // 30: smalti.protocol.GetFileStatesRequest
-	(*GetFileStatesResponse)(nil), // 31: smalti.protocol.GetFileStatesResponse
-	(*MembersResponse)(nil),       // 32: smalti.protocol.MembersResponse
-	(*Empty)(nil),                 // 33: smalti.protocol.Empty
+	(DiskHealth)(0),               // 0: smalti.protocol.DiskHealth
+	(VolumeState)(0),              // 1: smalti.protocol.VolumeState
+	(FileState)(0),                // 2: smalti.protocol.FileState
+	(*Location)(nil),              // 3: smalti.protocol.Location
+	(*AssignRequest)(nil),         // 4: smalti.protocol.AssignRequest
+	(*AssignResponse)(nil),        // 5: smalti.protocol.AssignResponse
+	(*AssignedRun)(nil),           // 6: smalti.protocol.AssignedRun
+	(*LookupRequest)(nil),         // 7: smalti.protocol.LookupRequest
+	(*LookupResponse)(nil),        // 8: smalti.protocol.LookupResponse
+	(*RegisterRequest)(nil),       // 9: smalti.protocol.RegisterRequest
+	(*RegisterResponse)(nil),      // 10: smalti.protocol.RegisterResponse
+	(*DiskStatus)(nil),            // 11: smalti.protocol.DiskStatus
+	(*Volume)(nil),                // 12: smalti.protocol.Volume
+	(*Replica)(nil),               // 13: smalti.protocol.Replica
+	(*SyncRequest)(nil),           // 14: smalti.protocol.SyncRequest
+	(*SyncResponse)(nil),          // 15: smalti.protocol.SyncResponse
+	(*ListVolumesRequest)(nil),    // 16: smalti.protocol.ListVolumesRequest
+	(*ListVolumesResponse)(nil),   // 17: smalti.protocol.ListVolumesResponse
+	(*HeartbeatRequest)(nil),      // 18: smalti.protocol.HeartbeatRequest
+	(*ReplicaStatus)(nil),         // 19: smalti.protocol.ReplicaStatus
+	(*HeartbeatResponse)(nil),     // 20: smalti.protocol.HeartbeatResponse
+	(*ReportDelayRequest)(nil),    // 21: smalti.protocol.ReportDelayRequest
+	(*CommitRequest)(nil),         // 22: smalti.protocol.CommitRequest
+	(*CommitResponse)(nil),        // 23: smalti.protocol.CommitResponse
+	(*DeleteRequest)(nil),         // 24: smalti.protocol.DeleteRequest
+	(*ReportHeldRequest)(nil),     // 25: smalti.protocol.ReportHeldRequest
+	(*HeldKeys)(nil),              // 26: smalti.protocol.HeldKeys
+	(*PinnedDigest)(nil),          // 27: smalti.protocol.PinnedDigest
+	(*LookupFilesRequest)(nil),    // 28: smalti.protocol.LookupFilesRequest
+	(*LookupFilesResponse)(nil),   // 29: smalti.protocol.LookupFilesResponse
+	(*FileRecord)(nil),            // 30: smalti.protocol.FileRecord
+	(*GetFileStatesRequest)(nil),  // 31: smalti.protocol.GetFileStatesRequest
+	(*GetFileStatesResponse)(nil), // 32: smalti.protocol.GetFileStatesResponse
+	(*MembersResponse)(nil),       // 33: smalti.protocol.MembersResponse
+	(*Empty)(nil),                 // 34: smalti.protocol.Empty
 }
 var file_internal_protocol_metadata_proto_depIdxs = []int32{
-	5,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
-	2,  // 1: smalti.protocol.AssignedRun.locations:type_name -> smalti.protocol.Location
-	2,  // 2: smalti.protocol.LookupResponse.locations:type_name -> smalti.protocol.Location
-	2,  // 3: smalti.protocol.RegisterRequest.location:type_name -> smalti.protocol.Location
-	10, // 4: smalti.protocol.RegisterRequest.disks:type_name -> smalti.protocol.DiskStatus
-	0,  // 5: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
-	12, // 6: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.Replica
-	2,  // 7: smalti.protocol.Replica.location:type_name -> smalti.protocol.Location
-	11, // 8: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	11, // 9: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	10, // 10: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
-	18, // 11: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	14, // 12: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	1,  // 13: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	25, // 14: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	26, // 15: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	29, // 16: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	1,  // 17: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	12, // 18: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.Replica
-	11, // 19: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	26, // 20: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
+	3,  // 1: smalti.protocol.AssignedRun.locations:type_name -> smalti.protocol.Location
+	3,  // 2: smalti.protocol.LookupResponse.locations:type_name -> smalti.protocol.Location
+	3,  // 3: smalti.protocol.RegisterRequest.location:type_name -> smalti.protocol.Location
+	11, // 4: smalti.protocol.RegisterRequest.disks:type_name -> smalti.protocol.DiskStatus
+	0,  // 5: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
+	1,  // 6: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
+	13, // 7: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.Replica
+	3,  // 8: smalti.protocol.Replica.location:type_name -> smalti.protocol.Location
+	12, // 9: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
+	12, // 10: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
+	11, // 11: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
+	19, // 12: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
+	15, // 13: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
+	2,  // 14: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
+	26, // 15: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	27, // 16: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	30, // 17: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 18: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 19: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.Replica
+	12, // 20: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	27, // 21: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_metadata_proto_init() }
@@ -2450,7 +2548,7 @@ func file_internal_protocol_metadata_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_metadata_proto_rawDesc), len(file_internal_protocol_metadata_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
