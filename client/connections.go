@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/dial"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -97,7 +98,7 @@ func (p *connectionPool) takeIdle(ctx context.Context, replica *rpc.Client) *con
 
 // dial returns a new connection that is bound to ctx.
 func (p *connectionPool) dial(ctx context.Context, replica *rpc.Client) (*connection, error) {
-	socket, err := (&net.Dialer{Timeout: pingInterval + pingTimeout}).DialContext(ctx, "tcp", replica.Address())
+	socket, err := (&dial.Dialer{Timeout: pingInterval + pingTimeout}).DialContext(ctx, "tcp", replica.Address())
 	if err != nil {
 		return nil, err
 	}

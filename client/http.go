@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io"
 	"mime"
-	"net"
 	"net/http"
 	"strings"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/dial"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -27,7 +27,7 @@ const (
 
 func newHTTPTransport(config *tls.Config) *http.Transport {
 	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		DialContext:         (&dial.Dialer{Timeout: 2 * time.Second}).DialContext,
 		TLSClientConfig:     config,
 		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     30 * time.Second,

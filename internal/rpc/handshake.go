@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"syscall"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/dial"
 )
 
 const (
@@ -45,7 +47,7 @@ type Dialer struct {
 // dial connects to address and upgrades the connection: to frames or, if stream
 // is not empty, to the byte stream of that name.
 func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, LocalAddr: d.LocalAddress, Control: d.Control}
+	dialer := dial.Dialer{Timeout: connectTimeout, LocalAddr: d.LocalAddress, Control: d.Control}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, Errorf(Unavailable, "%w", err)
