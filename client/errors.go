@@ -32,6 +32,8 @@ var (
 	// ErrUnavailable means that the cluster did not answer in time. A Put or a
 	// Delete may still take effect, and is safe to repeat.
 	ErrUnavailable = errors.New("unavailable")
+	// ErrOverloaded is an ErrUnavailable whose cause is a lack of capacity. A prompt retry adds to the load.
+	ErrOverloaded = fmt.Errorf("%w", ErrUnavailable)
 )
 
 var errorKinds = map[rpc.Code]error{
@@ -45,6 +47,7 @@ var errorKinds = map[rpc.Code]error{
 	rpc.TooLarge:         ErrTooLarge,
 	rpc.NoSpace:          ErrNoSpace,
 	rpc.Unavailable:      ErrUnavailable,
+	rpc.Overloaded:       ErrOverloaded,
 	rpc.Misdirected:      ErrUnavailable,
 	rpc.Internal:         ErrUnavailable,
 }
@@ -81,6 +84,8 @@ func parseID(text string) (fileid.ID, error) {
 const (
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 400 * time.Millisecond
+	// minOverloadRetryDelay is the least delay after Overloaded.
+	minOverloadRetryDelay = 200 * time.Millisecond
 )
 
 // retry calls attempt, with jittered exponential backoff, until its error is not
@@ -96,6 +101,9 @@ func (c *Client) retry(ctx context.Context, isRetryable func(error) bool, attemp
 			deadline = time.Now().Add(c.config.RetryTimeout)
 		} else if time.Now().After(deadline) {
 			return err
+		}
+		if rpc.CodeOf(err) == rpc.Overloaded {
+			delay = max(delay, minOverloadRetryDelay)
 		}
 		select {
 		case <-time.After(delay/2 + rand.N(delay/2)):

@@ -68,7 +68,7 @@ func (l *limiter) run(ctx context.Context, timeout time.Duration, attempt func()
 	}
 	if !l.acquire(ctx, timeout) {
 		if ctx.Err() != nil {
-			return rpc.Errorf(rpc.Unavailable, "%w: %w", errOverloaded, ctx.Err())
+			return rpc.Errorf(rpc.Overloaded, "%w: %w", errOverloaded, ctx.Err())
 		}
 		return errRefused
 	}
@@ -83,7 +83,7 @@ func (l *limiter) run(ctx context.Context, timeout time.Duration, attempt func()
 	return err
 }
 
-var errRefused = rpc.Errorf(rpc.Unavailable, "%w", errOverloaded)
+var errRefused = rpc.Errorf(rpc.Overloaded, "%w", errOverloaded)
 
 func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
 	deadline, _ := ctx.Deadline()

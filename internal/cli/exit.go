@@ -25,7 +25,7 @@ func GetExitCode(err error) int {
 		return ExitNotFound
 	case rpc.Unauthenticated, rpc.PermissionDenied:
 		return ExitDenied
-	case rpc.Unavailable, rpc.Sealed:
+	case rpc.Unavailable, rpc.Overloaded, rpc.Sealed:
 		return ExitUnavailable
 	default:
 		return ExitFailure

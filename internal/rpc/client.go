@@ -59,6 +59,8 @@ type Client struct {
 	probeAt atomic.Int64
 	// answeredAt is the time, since processStart, at which a hedged call last succeeded.
 	answeredAt atomic.Int64
+	// overloadedUntil is the time, since processStart, until which the node's last Overloaded counts.
+	overloadedUntil atomic.Int64
 }
 
 // Address returns the node's address.

@@ -134,7 +134,7 @@ func (c *connection) readResponses(socket net.Conn) error {
 		case h.tag == 0:
 			done(payload, nil)
 		default:
-			done(nil, Errorf(Code(h.tag), "%s", payload))
+			done(nil, decodeError(Code(h.tag), string(payload)))
 		}
 	}
 }

@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 )
 
 // Code classifies an error. Its value is the HTTP status that reports it.
 type Code uint16
 
-// The codes. After Unavailable, Misdirected or Internal, the same request may
+// The codes. After Unavailable, Overloaded, Misdirected or Internal, the same request may
 // succeed at another node.
 const (
 	InvalidArgument  Code = http.StatusBadRequest
@@ -29,21 +30,28 @@ const (
 	// Sealed means that a file id can no longer be uploaded to, and that the
 	// client assigns a new one. HTTP reports it as Unavailable.
 	Sealed Code = 1000
+	// Overloaded means that a node refused a request for lack of capacity. It is sent as
+	// Unavailable, with a text that starts with overloadedPrefix, which every release understands.
+	Overloaded Code = 1001
 )
 
 // SealedMarker is in the text of every Sealed error. Over HTTP, only it tells Sealed from Unavailable.
 const SealedMarker = "assign a new file id"
 
+const overloadedPrefix = "overloaded: "
+
 // HTTPStatus returns the status that reports c.
 func (c Code) HTTPStatus() int {
-	if c == Sealed {
+	if c == Sealed || c == Overloaded {
 		return int(Unavailable)
 	}
 	return int(c)
 }
 
 // IsNodeSpecific reports whether another node may answer the request differently.
-func (c Code) IsNodeSpecific() bool { return c == Unavailable || c == Misdirected || c == Internal }
+func (c Code) IsNodeSpecific() bool {
+	return c == Unavailable || c == Overloaded || c == Misdirected || c == Internal
+}
 
 // Error is an error whose code and text cross the wire.
 type Error struct {
@@ -58,6 +66,22 @@ func Errorf(code Code, format string, arguments ...any) error {
 
 func (e *Error) Error() string { return e.cause.Error() }
 func (e *Error) Unwrap() error { return e.cause }
+
+// encodeError returns the tag and the payload of the frame that reports err.
+func encodeError(err error) (tag uint16, text Bytes) {
+	if code := CodeOf(err); code != Overloaded {
+		return uint16(code), Bytes(err.Error())
+	}
+	return uint16(Unavailable), Bytes(overloadedPrefix + strings.TrimPrefix(err.Error(), overloadedPrefix))
+}
+
+// decodeError returns the error that a node reported with code and text.
+func decodeError(code Code, text string) error {
+	if code == Unavailable && strings.HasPrefix(text, overloadedPrefix) {
+		code = Overloaded
+	}
+	return &Error{Code: code, cause: errors.New(text)}
+}
 
 // CodeOf returns the code of the first *Error in err's tree. Without one, it
 // returns 0 for nil, Unavailable for an ended context, and otherwise Internal.

@@ -9,8 +9,12 @@ import (
 	"time"
 )
 
-// probeInterval is how often an unresponsive node gets a duplicate of a call.
-const probeInterval = 500 * time.Millisecond
+const (
+	// probeInterval is how often an unresponsive node gets a duplicate of a call.
+	probeInterval = 500 * time.Millisecond
+	// overloadLifetime is how long a node that answered Overloaded gets no call that another one refused.
+	overloadLifetime = time.Second
+)
 
 var processStart = time.Now()
 
@@ -26,6 +30,10 @@ func (c *Client) recordAnswer(now time.Duration) {
 	if now-time.Duration(c.answeredAt.Load()) >= time.Millisecond {
 		c.answeredAt.Store(int64(now))
 	}
+}
+
+func (c *Client) isOverloaded() bool {
+	return time.Since(processStart) < time.Duration(c.overloadedUntil.Load())
 }
 
 // claimProbe returns true for one caller in each probeInterval.
@@ -88,7 +96,8 @@ func orderAttempts(clients []*Client) (ordered []*Client, initialCount int) {
 // CallHedged calls the first responsive client, then the next whenever the
 // hedger allows it or a call fails with a node-specific code. It returns
 // the first other outcome, or an error once every client has failed. After
-// Misdirected the list is stale, so it waits only briefly for the rest. The
+// Misdirected the list is stale, so it waits only briefly for the rest. After Overloaded it
+// skips the nodes that are overloaded too, so that a refusal does not multiply the load. The
 // procedure must be safe to execute more than once.
 func (p Procedure[Request, Response]) CallHedged(
 	ctx context.Context, hedger *Hedger, clients []*Client, request *Request,
@@ -113,15 +122,19 @@ func (p Procedure[Request, Response]) CallHedged(
 	startNext := func() {
 		index, startTime := startedCount, time.Now()
 		startedCount, lastStartTime = index+1, startTime
-		p.Start(clients[index], request, func(response *Response, err error) {
+		client := clients[index]
+		p.Start(client, request, func(response *Response, err error) {
 			latency := time.Since(startTime)
-			if client := clients[index]; err == nil {
+			switch CodeOf(err) {
+			case 0:
 				client.recordAnswer(startTime.Sub(processStart) + latency)
 				if latency <= delay && !client.IsResponsive() {
 					client.probeAt.Store(0)
 				}
-			} else if CodeOf(err) == Unavailable {
+			case Unavailable:
 				client.markUnresponsive()
+			case Overloaded:
+				client.overloadedUntil.Store(int64(time.Since(processStart) + overloadLifetime))
 			}
 			attempts <- attempt{response, err, index, latency}
 		})
@@ -156,6 +169,10 @@ func (p Procedure[Request, Response]) CallHedged(
 			// A stale location is reported in preference to a transient failure.
 			if CodeOf(lastError) != Misdirected {
 				lastError = result.err
+			}
+			if CodeOf(result.err) == Overloaded {
+				untried := slices.DeleteFunc(slices.Clone(clients[startedCount:]), (*Client).isOverloaded)
+				clients = slices.Concat(clients[:startedCount], untried)
 			}
 		case <-timer.C:
 			if startedCount == len(clients) {

@@ -2,7 +2,10 @@ package rpc
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,4 +79,39 @@ func TestOnlySuccessCountsAsAnAnswer(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, clients[0].answeredAt.Load())
 	require.Positive(t, clients[1].answeredAt.Load())
+}
+
+func TestRefusedCallSkipsTheOtherOverloadedNodes(t *testing.T) {
+	var refusalCount atomic.Int32
+	pool := newPool(t, Dialer{})
+	var clients []*Client
+	for range 3 {
+		_, address := startServer(t, func(context.Context, *Bytes) (*Bytes, error) {
+			refusalCount.Add(1)
+			return nil, fmt.Errorf("save the file: %w", Errorf(Overloaded, "no memory"))
+		})
+		clients = append(clients, pool.Client(address))
+	}
+	hedger := &Hedger{MinDelay: time.Hour}
+	_, err := echo.CallHedged(t.Context(), hedger, clients, newBytes(""))
+	require.Equal(t, Overloaded, CodeOf(err))
+	require.EqualValues(t, 3, refusalCount.Swap(0))
+
+	for _, client := range clients {
+		require.NotZero(t, client.overloadedUntil.Swap(math.MaxInt64))
+	}
+	_, err = echo.CallHedged(t.Context(), hedger, clients, newBytes(""))
+	require.Equal(t, Overloaded, CodeOf(err))
+	require.EqualValues(t, 1, refusalCount.Swap(0))
+
+	_, idle := startServer(t, handleEcho)
+	_, err = echo.CallHedged(t.Context(), hedger, append(clients, pool.Client(idle)), newBytes(""))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, refusalCount.Load())
+}
+
+func TestOverloadedIsSentAsUnavailable(t *testing.T) {
+	tag, text := encodeError(Errorf(Overloaded, "overloaded: no memory"))
+	require.EqualValues(t, Unavailable, tag)
+	require.Equal(t, "overloaded: no memory", string(text))
 }

@@ -25,5 +25,5 @@ func DecodeHTTPError(response *http.Response) error {
 	case code == Unavailable && strings.Contains(reply.Error, SealedMarker):
 		code = Sealed
 	}
-	return Errorf(code, "%s", reply.Error)
+	return decodeError(code, reply.Error)
 }

@@ -45,7 +45,7 @@ func (q *sendQueue) push(h header, message Message, limit int) error {
 		q.buffer = bufferPool.Get().(*[]byte)
 		q.filled.Notify()
 	} else if len(*q.buffer) >= limit {
-		return Errorf(Unavailable, "overloaded: %d bytes are waiting to be sent", len(*q.buffer))
+		return Errorf(Unavailable, "the send queue is full: %d bytes are waiting to be sent", len(*q.buffer))
 	}
 	*q.buffer = appendFrame(*q.buffer, h, message, size)
 	return nil

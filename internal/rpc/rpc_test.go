@@ -142,7 +142,7 @@ func TestSilentPeerFailsCallsAndBoundsTheQueue(t *testing.T) {
 	for range callCount {
 		echo.Start(client, &request, func(_ *Bytes, err error) { failures <- err })
 	}
-	require.ErrorContains(t, <-failures, "overloaded")
+	require.ErrorContains(t, <-failures, "the send queue is full")
 	var last error
 	for range callCount - 1 {
 		last = <-failures

@@ -163,7 +163,7 @@ func (s *Server) dispatch(peer *session, h header, payload []byte) {
 	}
 	call := serverCall{session: peer, id: h.callID}
 	if call.id != 0 && peer.callsInFlight.Add(1) > maxCallsInFlight {
-		call.reply(nil, Errorf(Unavailable, "overloaded: the connection has %d calls in flight", maxCallsInFlight))
+		call.reply(nil, Errorf(Overloaded, "overloaded: the connection has %d calls in flight", maxCallsInFlight))
 		return
 	}
 	target, found := s.handlers[h.tag]
@@ -194,6 +194,6 @@ func (c serverCall) reply(response Message, err error) {
 		}
 	}
 	// An error is always queued: maxCallsInFlight bounds the excess.
-	text := Bytes(err.Error())
-	_ = c.session.queue.push(header{tag: uint16(CodeOf(err)), callID: c.id}, &text, math.MaxInt)
+	tag, text := encodeError(err)
+	_ = c.session.queue.push(header{tag: tag, callID: c.id}, &text, math.MaxInt)
 }
