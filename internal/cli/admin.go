@@ -26,6 +26,7 @@ type AdminCommand struct {
 	Compact      compactCommand      `cmd:"" help:"Reclaim the space of deleted files now."`
 	Pause        pauseCommand        `cmd:"" help:"Pause compaction or repair."`
 	Resume       resumeCommand       `cmd:"" help:"Resume compaction or repair."`
+	Finalize     finalizeCommand     `cmd:"" help:"End a rolling upgrade, and enable the new formats."`
 
 	JSON bool `help:"Print JSON."`
 	config.Connection

@@ -27,6 +27,7 @@ func (x *CreateVolumes) wrap() isCommand_Kind    { return &Command_CreateVolumes
 func (x *GrantKeyRanges) wrap() isCommand_Kind   { return &Command_GrantKeyRanges{x} }
 func (x *ChangeVolumes) wrap() isCommand_Kind    { return &Command_ChangeVolumes{x} }
 func (x *ConfigureCluster) wrap() isCommand_Kind { return &Command_ConfigureCluster{x} }
+func (x *RaiseVersion) wrap() isCommand_Kind     { return &Command_RaiseVersion{x} }
 
 // Encode returns body as a command of the log.
 func Encode(body Body) []byte {

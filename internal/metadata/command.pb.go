@@ -153,7 +153,7 @@ func (VolumeChange_Action) EnumDescriptor() ([]byte, []int) {
 }
 
 // Command is the envelope. A node stops at a kind that it does not know, so a
-// new kind may be proposed only once every node has been upgraded.
+// new kind needs a new cluster version.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -168,6 +168,7 @@ type Command struct {
 	//	*Command_GrantKeyRanges
 	//	*Command_ChangeVolumes
 	//	*Command_ConfigureCluster
+	//	*Command_RaiseVersion
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -300,6 +301,15 @@ func (x *Command) GetConfigureCluster() *ConfigureCluster {
 	return nil
 }
 
+func (x *Command) GetRaiseVersion() *RaiseVersion {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RaiseVersion); ok {
+			return x.RaiseVersion
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -346,6 +356,10 @@ type Command_ConfigureCluster struct {
 	ConfigureCluster *ConfigureCluster `protobuf:"bytes,10,opt,name=configure_cluster,json=configureCluster,proto3,oneof"`
 }
 
+type Command_RaiseVersion struct {
+	RaiseVersion *RaiseVersion `protobuf:"bytes,13,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
+}
+
 func (*Command_CommitFiles) isCommand_Kind() {}
 
 func (*Command_DeleteFiles) isCommand_Kind() {}
@@ -365,6 +379,8 @@ func (*Command_GrantKeyRanges) isCommand_Kind() {}
 func (*Command_ChangeVolumes) isCommand_Kind() {}
 
 func (*Command_ConfigureCluster) isCommand_Kind() {}
+
+func (*Command_RaiseVersion) isCommand_Kind() {}
 
 // CommitFiles sets committed bits, and the held bits of the two holders. The
 // arrays are parallel: bit b of words[i] is key 64*word_indexes[i] + b of volumes[i].
@@ -1263,11 +1279,66 @@ func (x *ConfigureCluster) GetRebalancing() bool {
 	return false
 }
 
+// RaiseVersion ends a rolling upgrade. Its result is nil or an error.
+type RaiseVersion struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The proposer asked the servers for their versions after this index. The command
+	// fails if one has registered since, because that may have been a rollback.
+	CheckedIndex  uint64 `protobuf:"varint,2,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseVersion) Reset() {
+	*x = RaiseVersion{}
+	mi := &file_internal_metadata_command_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseVersion) ProtoMessage() {}
+
+func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_command_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
+func (*RaiseVersion) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RaiseVersion) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *RaiseVersion) GetCheckedIndex() uint64 {
+	if x != nil {
+		return x.CheckedIndex
+	}
+	return 0
+}
+
 var File_internal_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/metadata/command.proto\x12\x0fsmalti.metadata\x1a internal/protocol/metadata.proto\"\xe2\x05\n" +
+	"\x1finternal/metadata/command.proto\x12\x0fsmalti.metadata\x1a internal/protocol/metadata.proto\"\xa8\x06\n" +
 	"\aCommand\x12A\n" +
 	"\fcommit_files\x18\x01 \x01(\v2\x1c.smalti.metadata.CommitFilesH\x00R\vcommitFiles\x12A\n" +
 	"\fdelete_files\x18\x02 \x01(\v2\x1c.smalti.metadata.DeleteFilesH\x00R\vdeleteFiles\x12>\n" +
@@ -1282,7 +1353,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x10grant_key_ranges\x18\b \x01(\v2\x1f.smalti.metadata.GrantKeyRangesH\x00R\x0egrantKeyRanges\x12G\n" +
 	"\x0echange_volumes\x18\t \x01(\v2\x1e.smalti.metadata.ChangeVolumesH\x00R\rchangeVolumes\x12P\n" +
 	"\x11configure_cluster\x18\n" +
-	" \x01(\v2!.smalti.metadata.ConfigureClusterH\x00R\x10configureClusterB\x06\n" +
+	" \x01(\v2!.smalti.metadata.ConfigureClusterH\x00R\x10configureCluster\x12D\n" +
+	"\rraise_version\x18\r \x01(\v2\x1d.smalti.metadata.RaiseVersionH\x00R\fraiseVersionB\x06\n" +
 	"\x04kind\"\xac\x01\n" +
 	"\vCommitFiles\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\x12!\n" +
@@ -1365,7 +1437,10 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\vrebalancing\x18\x03 \x01(\bH\x02R\vrebalancing\x88\x01\x01B\x14\n" +
 	"\x12_compaction_pausedB\x10\n" +
 	"\x0e_repair_pausedB\x0e\n" +
-	"\f_rebalancingB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
+	"\f_rebalancing\"\\\n" +
+	"\fRaiseVersion\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12#\n" +
+	"\rchecked_index\x18\x02 \x01(\x04R\fcheckedIndexB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_command_proto_rawDescOnce sync.Once
@@ -1380,7 +1455,7 @@ func file_internal_metadata_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_metadata_command_proto_goTypes = []any{
 	(ConfigureServer_Action)(0),       // 0: smalti.metadata.ConfigureServer.Action
 	(VolumeChange_Action)(0),          // 1: smalti.metadata.VolumeChange.Action
@@ -1400,9 +1475,10 @@ var file_internal_metadata_command_proto_goTypes = []any{
 	(*ChangeVolumes)(nil),             // 15: smalti.metadata.ChangeVolumes
 	(*VolumeChange)(nil),              // 16: smalti.metadata.VolumeChange
 	(*ConfigureCluster)(nil),          // 17: smalti.metadata.ConfigureCluster
-	(*protocol.HeldKeys)(nil),         // 18: smalti.protocol.HeldKeys
-	(*protocol.HeartbeatRequest)(nil), // 19: smalti.protocol.HeartbeatRequest
-	(*protocol.RegisterRequest)(nil),  // 20: smalti.protocol.RegisterRequest
+	(*RaiseVersion)(nil),              // 18: smalti.metadata.RaiseVersion
+	(*protocol.HeldKeys)(nil),         // 19: smalti.protocol.HeldKeys
+	(*protocol.HeartbeatRequest)(nil), // 20: smalti.protocol.HeartbeatRequest
+	(*protocol.RegisterRequest)(nil),  // 21: smalti.protocol.RegisterRequest
 }
 var file_internal_metadata_command_proto_depIdxs = []int32{
 	3,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
@@ -1415,22 +1491,23 @@ var file_internal_metadata_command_proto_depIdxs = []int32{
 	13, // 7: smalti.metadata.Command.grant_key_ranges:type_name -> smalti.metadata.GrantKeyRanges
 	15, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
 	17, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
-	18, // 10: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
-	6,  // 11: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
-	19, // 12: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
-	20, // 13: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
-	0,  // 14: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
-	11, // 15: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
-	12, // 16: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
-	14, // 17: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
-	16, // 18: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
-	1,  // 19: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
-	12, // 20: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
+	19, // 11: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
+	6,  // 12: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
+	20, // 13: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
+	21, // 14: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
+	0,  // 15: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
+	11, // 16: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
+	12, // 17: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
+	14, // 18: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
+	16, // 19: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
+	1,  // 20: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
+	12, // 21: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_command_proto_init() }
@@ -1449,6 +1526,7 @@ func file_internal_metadata_command_proto_init() {
 		(*Command_GrantKeyRanges)(nil),
 		(*Command_ChangeVolumes)(nil),
 		(*Command_ConfigureCluster)(nil),
+		(*Command_RaiseVersion)(nil),
 	}
 	file_internal_metadata_command_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_metadata_command_proto_msgTypes[15].OneofWrappers = []any{}
@@ -1458,7 +1536,7 @@ func file_internal_metadata_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_command_proto_rawDesc), len(file_internal_metadata_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // ReplicaCount is the number of replicas that a volume is created with, and
@@ -44,6 +45,8 @@ type Volume struct {
 	// Epoch grows with every change except a key grant.
 	Epoch  uint64
 	Secret [fileid.SecretSize]byte
+	// Format is the cluster version at the creation of the volume.
+	Format version.Cluster
 	// SizeLimitBytes is the size at which the volume is drained.
 	SizeLimitBytes uint64
 	// NextKey is the lowest key that has not been granted.

@@ -9,6 +9,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // restorer builds new contents. It derives the indexes as records arrive, which
@@ -71,6 +72,7 @@ func (r *restorer) Install(index uint64, commutative iter.Seq2[uint64, []byte]) 
 	r.index.Store(index)
 	r.state.current.Store(r.contents)
 	r.state.retirementVersion.Add(1)
+	r.state.notifyVersion()
 	for _, observer := range r.state.observers {
 		if observer.Restored != nil {
 			observer.Restored(index)
@@ -86,10 +88,11 @@ func (r *restorer) putCluster(value []byte) error {
 	if err := record.UnmarshalVT(value); err != nil {
 		return err
 	}
-	if record.FormatVersion < minSnapshotFormatVersion || record.FormatVersion > snapshotFormatVersion {
-		return fmt.Errorf("format version is %d, but this binary reads versions %d to %d",
-			record.FormatVersion, minSnapshotFormatVersion, snapshotFormatVersion)
+	const minVersion, maxVersion = uint32(version.Cluster1) + recordVersionOffset, uint32(version.MaxCluster) + recordVersionOffset
+	if record.FormatVersion < minVersion || record.FormatVersion > maxVersion {
+		return fmt.Errorf("format version is %d, but this binary reads versions %d to %d", record.FormatVersion, minVersion, maxVersion)
 	}
+	r.version.Raise(version.Cluster(record.FormatVersion - recordVersionOffset))
 	r.nextVolume.Store(record.NextVolume)
 	r.startedMoveCount.Store(record.StartedMoveCount)
 	r.nextServer, r.withdrawals = record.NextServer, record.Withdrawals
@@ -210,7 +213,7 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		ID: id, Epoch: record.Epoch, State: record.State, Secret: [fileid.SecretSize]byte(record.Secret),
 		SizeLimitBytes: record.SizeLimitBytes, NextKey: record.NextKey, NextReplica: record.NextReplica,
 		CompactingReplica: record.CompactingReplica, CompactionGrant: record.CompactionGrant,
-		Replicas: make([]Replica, len(record.Replicas)),
+		Format: version.DecodeCluster(record.Format), Replicas: make([]Replica, len(record.Replicas)),
 	}
 	for index, replica := range record.Replicas {
 		volume.Replicas[index] = Replica{

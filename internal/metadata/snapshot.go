@@ -7,12 +7,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/replog"
 )
 
-const (
-	// snapshotFormatVersion changes when an older binary must not read the records.
-	snapshotFormatVersion = 3
-	// minSnapshotFormatVersion differs only in having no TombstonesRecord.
-	minSnapshotFormatVersion = 2
-)
+// recordVersionOffset is ClusterRecord.FormatVersion minus the cluster version.
+const recordVersionOffset = 2
 
 // maxRecentTombstones is the length of a TombstonesRecord above which the FilesRecord
 // is rewritten instead. It minimizes the bytes written per delete in a volume of
@@ -119,7 +115,7 @@ func (c *changes) WriteTo(writer replog.RecordWriter) error {
 func (c *contents) encodeCluster() *ClusterRecord {
 	settings := c.settings.Load()
 	return &ClusterRecord{
-		FormatVersion: snapshotFormatVersion, NextVolume: c.nextVolume.Load(), NextServer: c.nextServer,
+		FormatVersion: uint32(c.version.Get()) + recordVersionOffset, NextVolume: c.nextVolume.Load(), NextServer: c.nextServer,
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
 		Withdrawals: slices.Clone(c.withdrawals), StartedMoveCount: c.startedMoveCount.Load(),
 	}

@@ -74,15 +74,16 @@ func (Withdrawal_Kind) EnumDescriptor() ([]byte, []int) {
 }
 
 type ClusterRecord struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion    uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	NextVolume       uint32                 `protobuf:"varint,2,opt,name=next_volume,json=nextVolume,proto3" json:"next_volume,omitempty"`
-	NextServer       uint32                 `protobuf:"varint,3,opt,name=next_server,json=nextServer,proto3" json:"next_server,omitempty"`
-	CompactionPaused bool                   `protobuf:"varint,4,opt,name=compaction_paused,json=compactionPaused,proto3" json:"compaction_paused,omitempty"`
-	RepairPaused     bool                   `protobuf:"varint,5,opt,name=repair_paused,json=repairPaused,proto3" json:"repair_paused,omitempty"`
-	Rebalancing      bool                   `protobuf:"varint,6,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
-	Withdrawals      []*Withdrawal          `protobuf:"bytes,7,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
-	StartedMoveCount uint64                 `protobuf:"varint,8,opt,name=started_move_count,json=startedMoveCount,proto3" json:"started_move_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster version plus 2, so a binary refuses the records of a version that it lacks.
+	FormatVersion    uint32        `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	NextVolume       uint32        `protobuf:"varint,2,opt,name=next_volume,json=nextVolume,proto3" json:"next_volume,omitempty"`
+	NextServer       uint32        `protobuf:"varint,3,opt,name=next_server,json=nextServer,proto3" json:"next_server,omitempty"`
+	CompactionPaused bool          `protobuf:"varint,4,opt,name=compaction_paused,json=compactionPaused,proto3" json:"compaction_paused,omitempty"`
+	RepairPaused     bool          `protobuf:"varint,5,opt,name=repair_paused,json=repairPaused,proto3" json:"repair_paused,omitempty"`
+	Rebalancing      bool          `protobuf:"varint,6,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	Withdrawals      []*Withdrawal `protobuf:"bytes,7,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	StartedMoveCount uint64        `protobuf:"varint,8,opt,name=started_move_count,json=startedMoveCount,proto3" json:"started_move_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -652,6 +653,7 @@ type OrderedVolumeRecord struct {
 	CompactingReplica uint32                 `protobuf:"varint,7,opt,name=compacting_replica,json=compactingReplica,proto3" json:"compacting_replica,omitempty"`
 	CompactionGrant   uint64                 `protobuf:"varint,8,opt,name=compaction_grant,json=compactionGrant,proto3" json:"compaction_grant,omitempty"`
 	Replicas          []*ReplicaRecord       `protobuf:"bytes,9,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Format            uint32                 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -747,6 +749,13 @@ func (x *OrderedVolumeRecord) GetReplicas() []*ReplicaRecord {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *OrderedVolumeRecord) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type ReplicaRecord struct {
@@ -1057,7 +1066,7 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xf5\x02\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\x8d\x03\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -1067,7 +1076,8 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\fnext_replica\x18\x06 \x01(\rR\vnextReplica\x12-\n" +
 	"\x12compacting_replica\x18\a \x01(\rR\x11compactingReplica\x12)\n" +
 	"\x10compaction_grant\x18\b \x01(\x04R\x0fcompactionGrant\x12:\n" +
-	"\breplicas\x18\t \x03(\v2\x1e.smalti.metadata.ReplicaRecordR\breplicas\"\xab\x01\n" +
+	"\breplicas\x18\t \x03(\v2\x1e.smalti.metadata.ReplicaRecordR\breplicas\x12\x16\n" +
+	"\x06format\x18\x0f \x01(\rR\x06format\"\xab\x01\n" +
 	"\rReplicaRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +

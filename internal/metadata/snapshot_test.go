@@ -71,9 +71,9 @@ func TestSnapshotFormatVersions(t *testing.T) {
 		require.NoError(t, err)
 		return metadata.New(1).NewRestorer().Put(0, record)
 	}
-	require.NoError(t, putVersion(2))
 	require.NoError(t, putVersion(3))
-	require.ErrorContains(t, putVersion(4), "format version is 4, but this binary reads versions 2 to 3")
+	require.NoError(t, putVersion(4))
+	require.ErrorContains(t, putVersion(5), "format version is 5, but this binary reads versions 3 to 4")
 }
 
 // FuzzRestore checks that a record is refused, or else restored to a state whose

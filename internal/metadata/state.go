@@ -8,6 +8,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // State is the metadata of a cluster. It implements replog.StateMachine.
@@ -39,11 +40,14 @@ type Observer struct {
 	// Restored reports that a snapshot at index replaced the state. The known
 	// commutative commands above index are then reported again.
 	Restored func(index uint64)
+	// VersionRaised reports the cluster version after a command or a snapshot has set it.
+	VersionRaised func(version.Cluster)
 }
 
 // contents is everything that a snapshot replaces.
 type contents struct {
 	index            atomic.Uint64
+	version          version.Active
 	nextVolume       atomic.Uint32
 	startedMoveCount atomic.Uint64
 	settings         atomic.Pointer[Settings]
@@ -127,6 +131,8 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 		return apply.changeVolumes(kind.ChangeVolumes)
 	case *Command_ConfigureCluster:
 		apply.configureCluster(kind.ConfigureCluster)
+	case *Command_RaiseVersion:
+		return apply.raiseVersion(kind.RaiseVersion)
 	default:
 		c.join(command)
 		s.notifyJoined(slot, command)

@@ -35,7 +35,7 @@ func (t transition) createVolume(request *NewVolume) error {
 	}
 	volume := &Volume{
 		ID: id, Epoch: 1, Secret: [fileid.SecretSize]byte(request.Secret), SizeLimitBytes: request.SizeLimitBytes,
-		NextReplica: 1, Replicas: make([]Replica, 0, ReplicaCount),
+		Format: t.version.Get(), NextReplica: 1, Replicas: make([]Replica, 0, ReplicaCount),
 	}
 	for _, target := range request.Replicas {
 		if err := t.appendReplica(volume, target, Replica{ReservedBytes: request.SizeLimitBytes}); err != nil {

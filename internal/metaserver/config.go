@@ -3,6 +3,7 @@ package metaserver
 import (
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/replog"
 )
 
@@ -32,7 +33,9 @@ type Config struct {
 // Bootstrap initializes config.Directory as a founding node of a new cluster. It runs once for each
 // node, before the first start: a node that starts on an empty directory recovers from its peers.
 func Bootstrap(config Config) error {
-	return replog.Bootstrap(config.newLogConfig())
+	logConfig := config.newLogConfig()
+	logConfig.InitialState = metadata.NewInitialState()
+	return replog.Bootstrap(logConfig)
 }
 
 func (c Config) newLogConfig() replog.Config {

@@ -32,7 +32,7 @@ func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRe
 	if !isRegistered {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "register %s: %v", request.Location.GetAddress(), result.Value)
 	}
-	return &protocol.RegisterResponse{Server: server.ID, Registration: server.Registration}, nil
+	return &protocol.RegisterResponse{Server: server.ID, Registration: server.Registration, ClusterVersion: uint32(s.state.ClusterVersion())}, nil
 }
 
 func (s *Server) serveHeartbeat(request *protocol.HeartbeatRequest, responder rpc.Responder[protocol.HeartbeatResponse]) {

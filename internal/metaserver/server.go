@@ -66,6 +66,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	if !config.OrderedCommits {
 		s.commitTemplate.Class = replog.Commutative
 	}
+	s.state.AddObserver(metadata.Observer{VersionRaised: environment.Version.Raise})
 	s.feed, s.liveness = changefeed.New(s.state), liveness.NewTracker(s.state)
 
 	logConfig := config.newLogConfig()
@@ -93,6 +94,8 @@ func (s *Server) registerProcedures() {
 	protocol.Assign.Handle(server, s.serveAssign)
 	protocol.Lookup.HandleInline(server, s.serveLookup)
 	protocol.Members.Handle(server, s.serveMembers)
+	protocol.GetNodeVersion.Handle(server, protocol.ServeNodeVersion)
+	protocol.Finalize.Handle(server, s.serveFinalize)
 	protocol.Register.Handle(server, s.serveRegister)
 	protocol.Heartbeat.HandleInline(server, s.serveHeartbeat)
 	protocol.Sync.HandleInline(server, s.serveSync)

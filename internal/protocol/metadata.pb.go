@@ -548,9 +548,11 @@ type RegisterRequest struct {
 	Host      string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	ProcessId []byte                 `protobuf:"bytes,4,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The working disks. The replicas on a disk that is no longer listed are lost.
-	Disks         []*DiskStatus `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Disks []*DiskStatus `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
+	// The highest cluster version that the server supports; 0 means 1.
+	MaxClusterVersion uint32 `protobuf:"varint,15,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
@@ -618,14 +620,23 @@ func (x *RegisterRequest) GetDisks() []*DiskStatus {
 	return nil
 }
 
+func (x *RegisterRequest) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
 type RegisterResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Server uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
 	// The slot of the registration: the major version of this process's
 	// heartbeats, and the lowest index at which its key floors are known.
-	Registration  uint64 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Registration uint64 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
+	// As in SyncResponse.
+	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegisterResponse) Reset() {
@@ -668,6 +679,13 @@ func (x *RegisterResponse) GetServer() uint32 {
 func (x *RegisterResponse) GetRegistration() uint64 {
 	if x != nil {
 		return x.Registration
+	}
+	return 0
+}
+
+func (x *RegisterResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -784,8 +802,10 @@ type Volume struct {
 	CompactingReplica uint32 `protobuf:"varint,7,opt,name=compacting_replica,json=compactingReplica,proto3" json:"compacting_replica,omitempty"`
 	CompactionGrant   uint64 `protobuf:"varint,8,opt,name=compaction_grant,json=compactionGrant,proto3" json:"compaction_grant,omitempty"`
 	SizeLimitBytes    uint64 `protobuf:"varint,9,opt,name=size_limit_bytes,json=sizeLimitBytes,proto3" json:"size_limit_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cluster version at the creation of the volume; 0 means 1. It never changes.
+	Format        uint32 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -877,6 +897,13 @@ func (x *Volume) GetCompactionGrant() uint64 {
 func (x *Volume) GetSizeLimitBytes() uint64 {
 	if x != nil {
 		return x.SizeLimitBytes
+	}
+	return 0
+}
+
+func (x *Volume) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -1029,6 +1056,8 @@ type SyncResponse struct {
 	Tombstones []uint64 `protobuf:"fixed64,4,rep,packed,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// Deletes that may have been acknowledged. A read of one needs LookupFiles.
 	PendingDeletes []uint64 `protobuf:"fixed64,5,rep,packed,name=pending_deletes,json=pendingDeletes,proto3" json:"pending_deletes,omitempty"`
+	// The cluster version, which is at least the format of every listed volume; 0 means 1.
+	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1096,6 +1125,13 @@ func (x *SyncResponse) GetPendingDeletes() []uint64 {
 		return x.PendingDeletes
 	}
 	return nil
+}
+
+func (x *SyncResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // ListVolumesRequest pages through a server's volumes in id order, at a node
@@ -2313,17 +2349,19 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\afile_id\x18\x02 \x01(\tR\x06fileId\"c\n" +
 	"\x0eLookupResponse\x127\n" +
 	"\tlocations\x18\x01 \x03(\v2\x19.smalti.protocol.LocationR\tlocations\x12\x18\n" +
-	"\adropped\x18\x02 \x01(\bR\adropped\"\xc2\x01\n" +
+	"\adropped\x18\x02 \x01(\bR\adropped\"\xf2\x01\n" +
 	"\x0fRegisterRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x04 \x01(\fR\tprocessId\x121\n" +
-	"\x05disks\x18\x05 \x03(\v2\x1b.smalti.protocol.DiskStatusR\x05disks\"N\n" +
+	"\x05disks\x18\x05 \x03(\v2\x1b.smalti.protocol.DiskStatusR\x05disks\x12.\n" +
+	"\x13max_cluster_version\x18\x0f \x01(\rR\x11maxClusterVersion\"w\n" +
 	"\x10RegisterResponse\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
-	"\fregistration\x18\x02 \x01(\x04R\fregistration\"\xf5\x01\n" +
+	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12'\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\xf5\x01\n" +
 	"\n" +
 	"DiskStatus\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12%\n" +
@@ -2333,7 +2371,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x123\n" +
 	"\x06health\x18\x05 \x01(\x0e2\x1b.smalti.protocol.DiskHealthR\x06health\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12,\n" +
-	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\"\xd7\x02\n" +
+	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\"\xef\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -2343,7 +2381,8 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\fnext_replica\x18\x06 \x01(\rR\vnextReplica\x12-\n" +
 	"\x12compacting_replica\x18\a \x01(\rR\x11compactingReplica\x12)\n" +
 	"\x10compaction_grant\x18\b \x01(\x04R\x0fcompactionGrant\x12(\n" +
-	"\x10size_limit_bytes\x18\t \x01(\x04R\x0esizeLimitBytes\"\x99\x01\n" +
+	"\x10size_limit_bytes\x18\t \x01(\x04R\x0esizeLimitBytes\x12\x16\n" +
+	"\x06format\x18\x0f \x01(\rR\x06format\"\x99\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
@@ -2352,7 +2391,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\tkey_floor\x18\x05 \x01(\rR\bkeyFloor\"=\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xb8\x01\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xe1\x01\n" +
 	"\fSyncResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
 	"\x05reset\x18\x02 \x01(\bR\x05reset\x121\n" +
@@ -2360,7 +2399,8 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x04 \x03(\x06R\n" +
 	"tombstones\x12'\n" +
-	"\x0fpending_deletes\x18\x05 \x03(\x06R\x0ependingDeletes\"\x86\x01\n" +
+	"\x0fpending_deletes\x18\x05 \x03(\x06R\x0ependingDeletes\x12'\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x86\x01\n" +
 	"\x12ListVolumesRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12!\n" +

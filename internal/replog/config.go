@@ -28,6 +28,8 @@ type NodeConfig struct {
 	Directory string
 	Limits    Limits
 	Logger    *slog.Logger
+	// InitialState is Config.InitialState.
+	InitialState Changes
 	// PaceSnapshots makes long snapshot jobs sleep on the real clock, which a simulation must not.
 	PaceSnapshots bool
 }

@@ -34,6 +34,8 @@ type Config struct {
 	Limits Limits
 	// FS is nil for the operating system's.
 	FS vfs.FS
+	// InitialState, unless nil, is the snapshot that Bootstrap starts the log from. It must be the same on every node.
+	InitialState Changes
 
 	// Bootstrap does not use the remaining fields. Logger and Metrics may be nil.
 	RPC     *rpc.Server
@@ -53,6 +55,7 @@ func (c Config) newNodeConfig() NodeConfig {
 		Limits:    c.Limits,
 		Logger:    c.Logger,
 
+		InitialState:  c.InitialState,
 		PaceSnapshots: true,
 	}
 	if c.FS == nil {

@@ -20,6 +20,9 @@ import (
 // files until it has recovered and restarted.
 const generationPrefix = "generation-"
 
+// initialIndex is the index of the snapshot of NodeConfig.InitialState.
+const initialIndex = 1
+
 // ErrBootstrapped reports that Bootstrap found a directory that a node has already used.
 var ErrBootstrapped = errors.New("directory already holds a replicated log")
 
@@ -73,6 +76,17 @@ func BootstrapNode(config NodeConfig) error {
 	}
 	defer writer.Close()
 	preamble := &SegmentPreamble{Identity: config.newIdentity()}
+	store := snapshot.Store{FS: config.FS, Directory: d.directory}
+	if manifest, err := store.ReadManifest(); err != nil || manifest.Index > initialIndex {
+		return errors.Join(errUsed, err)
+	}
+	if config.InitialState != nil {
+		preamble.SnapshotIndex = initialIndex
+		write := func(writer *snapshot.Writer) error { return config.InitialState.WriteTo(writer) }
+		if _, err := store.Append(snapshot.Manifest{}, initialIndex, write); err != nil {
+			return err
+		}
+	}
 	return writer.Rotate(d.encodeBatch(preamble, consensus.NewBootstrapWrite(config.NodeCount)), 1)
 }
 

@@ -21,14 +21,14 @@ const (
 	drainKeyCount = fileid.KeyLimit / 16 * 15
 )
 
-// isFull reports whether a writable volume has run out of bytes, keys or disk space.
+// isFull reports whether a writable volume has run out of bytes, keys or disk space, or is outdated.
 func (p *Planner) isFull(status metadata.VolumeStatus) bool {
 	for _, replica := range status.Replicas {
 		if p.getDisk(replica).isNearlyFull() {
 			return true
 		}
 	}
-	return status.SizeBytes() >= status.SizeLimitBytes || status.NextKey >= drainKeyCount
+	return status.SizeBytes() >= status.SizeLimitBytes || status.NextKey >= drainKeyCount || p.outdated[status.ID]
 }
 
 // PlanCreations returns the volumes to create, without their secrets, or nil.

@@ -54,6 +54,8 @@ type Planner struct {
 	// writable lists the volumes that stay writable after this round.
 	writable  []metadata.VolumeStatus
 	moveCount int
+	// outdated has the writable volumes that this round drains because of their format.
+	outdated map[uint32]bool
 	// unlimited lifts the job limits, to plan all of an operation at once.
 	unlimited bool
 }
@@ -74,7 +76,9 @@ func NewPlanner(config Config, state *metadata.State, getHealth func(server uint
 			p.addJobs(status)
 		}
 	}
-	for _, volume := range state.WritableVolumes() {
+	writable := state.WritableVolumes()
+	p.outdated = selectOutdatedVolumes(state, writable)
+	for _, volume := range writable {
 		if status, found := state.GetVolumeStatus(volume.ID); found {
 			p.addWritableVolume(status)
 		}

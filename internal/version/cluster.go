@@ -10,7 +10,12 @@ const (
 	Cluster1 Cluster = 1
 	// Cluster2 has the formats of release 0.2.0.
 	Cluster2 Cluster = 2
+	// MaxCluster is the highest version that this binary supports, and that of a new cluster.
+	MaxCluster = Cluster2
 )
+
+// DecodeCluster returns the version in a protobuf field. Release 0.1.0 leaves such fields at 0.
+func DecodeCluster(field uint32) Cluster { return max(Cluster(field), Cluster1) }
 
 // Active is the highest cluster version that a process knows to be in force. It is safe for
 // concurrent use, and its zero value is Cluster1.
@@ -19,7 +24,7 @@ type Active struct {
 }
 
 // Get returns the version.
-func (a *Active) Get() Cluster { return max(Cluster(a.version.Load()), Cluster1) }
+func (a *Active) Get() Cluster { return DecodeCluster(a.version.Load()) }
 
 // Raise sets the version, unless it is already higher.
 func (a *Active) Raise(version Cluster) {

@@ -144,7 +144,7 @@ func (f *Feed) addChange(server uint32, added change) {
 func (f *Feed) Read(server uint32, cursor uint64, conflicts []replog.Conflict) *protocol.SyncResponse {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
-	response := &protocol.SyncResponse{Cursor: max(cursor, f.index)}
+	response := &protocol.SyncResponse{Cursor: max(cursor, f.index), ClusterVersion: uint32(f.ClusterVersion())}
 	queue := cmp.Or(f.queues[server], emptyQueue)
 	if cursor < max(f.restoredIndex, queue.trimmedSlot) {
 		response.Reset_ = true
