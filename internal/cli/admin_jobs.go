@@ -210,6 +210,9 @@ func (c *rebalanceCommand) Run(ctx context.Context, s *adminSession) error {
 	})
 }
 
+// maxCompactionTargetCount keeps a request far below the size limit of a frame.
+const maxCompactionTargetCount = 20_000
+
 type compactCommand struct {
 	Volume     uint32  `arg:"" optional:"" help:"Only this volume."`
 	MinGarbage float64 `env:"-" default:"0.01" help:"Fraction of a replica that must be garbage."`
@@ -236,10 +239,20 @@ func (c *compactCommand) Run(ctx context.Context, s *adminSession) error {
 	if err != nil || c.DryRun {
 		return err
 	}
+	if plan.RemainingCount == 0 {
+		return s.printCompletion(nil)
+	}
 	request.DryRun = false
+	remaining := plan.Targets
 	// Each call starts as many compactions as the limits per disk allow.
 	return s.waitForCompletion(ctx, func() (progress, error) {
-		rest, err := callProcedure(ctx, s.session, protocol.Compact, request)
-		return progress{remainingCount: int(rest.GetRemainingCount()), description: humanize.IBytes(rest.GetGarbageBytes()) + " of garbage"}, err
+		request.Targets = remaining[:min(len(remaining), maxCompactionTargetCount)]
+		response, err := callProcedure(ctx, s.session, protocol.Compact, request)
+		if err != nil {
+			return progress{}, err
+		}
+		unsent := remaining[len(request.Targets):]
+		remaining = append(response.Targets, unsent...)
+		return progress{remainingCount: int(response.RemainingCount) + len(unsent), description: humanize.IBytes(response.GarbageBytes) + " of garbage"}, nil
 	})
 }

@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
@@ -101,7 +100,20 @@ func (c *Controller) drainServer(ctx context.Context, request *protocol.DrainSer
 	if request.DryRun {
 		return plan, nil
 	}
+	if !request.Cancel && c.wouldDrainStopUploads(server.ID, request.Disk) {
+		return nil, rpc.Errorf(rpc.Conflict, "the drain of %s has no target and was not started: uploads stop once %w; add a server first",
+			server.Location.Address, scheduler.ErrTooFewDomains)
+	}
 	return plan, c.configure(ctx, command)
+}
+
+func (c *Controller) wouldDrainStopUploads(server uint32, disk uint64) bool {
+	planner := c.newPlanner()
+	if errors.Is(planner.CheckCreation(), scheduler.ErrTooFewDomains) {
+		return false
+	}
+	planner.AssumeDraining(server, disk)
+	return errors.Is(planner.CheckCreation(), scheduler.ErrTooFewDomains)
 }
 
 // planDrain predicts the moves of a drain. The controllers choose the real targets later.
@@ -176,46 +188,6 @@ func (c *Controller) sealVolume(ctx context.Context, request *protocol.SealVolum
 		}
 		return []*metadata.VolumeChange{change}, nil
 	})
-}
-
-func (c *Controller) compact(ctx context.Context, request *protocol.CompactRequest) (*protocol.CompactResponse, error) {
-	if !(request.MinGarbageRatio >= 0 && request.MinGarbageRatio <= 1) {
-		return nil, rpc.Errorf(rpc.InvalidArgument, "garbage ratio %v is not between 0 and 1", request.MinGarbageRatio)
-	}
-	if err := c.catchUp(ctx); err != nil {
-		return nil, err
-	}
-	if c.state.Settings().CompactionPaused && !request.DryRun {
-		return nil, rpc.Errorf(rpc.Conflict, "compaction is paused; resume it first")
-	}
-	var volumes []*metadata.Volume
-	if request.Volume == 0 {
-		volumes = c.state.ListVolumes(0, math.MaxInt)
-	} else if status, err := c.findVolume(request.Volume); err == nil {
-		volumes = append(volumes, status.Volume)
-	} else if request.Volume >= c.state.NextVolumeID() { // A dropped volume has no garbage left.
-		return nil, err
-	}
-	response, planner := new(protocol.CompactResponse), c.newPlanner()
-	var grants []*metadata.VolumeChange
-	for _, volume := range volumes {
-		status, _ := c.state.GetVolumeStatus(volume.ID)
-		previousCount := response.RemainingCount
-		for index, report := range status.Statuses {
-			if scheduler.HasGarbage(report.ReplicaReport, request.MinGarbageRatio) && c.isAvailable(status.Replicas[index]) {
-				response.GarbageBytes += report.GarbageBytes
-				if response.RemainingCount++; response.RemainingCount <= maxPlanLength {
-					response.Compactions = append(response.Compactions, c.describeCompaction(status, index))
-				}
-			}
-		}
-		if response.RemainingCount > previousCount && !request.DryRun && len(grants) < maxChangesPerCommand {
-			grants = append(grants, planner.PlanCompaction(status, request.MinGarbageRatio)...)
-		}
-	}
-	// The caller's next request repeats the grants that fail.
-	c.proposeChanges(ctx, planner.NewCommand(grants), false)
-	return response, nil
 }
 
 func (c *Controller) pause(ctx context.Context, request *protocol.PauseRequest) (*protocol.Empty, error) {

@@ -119,6 +119,35 @@ func TestCompactGoesBelowTheThreshold(t *testing.T) {
 	requireError(t, err, rpc.InvalidArgument, "not between 0 and 1")
 }
 
+func TestCompactPassEndsWhileFilesAreDeleted(t *testing.T) {
+	s := newSimulation(t, 3)
+	volume := s.addSealedVolumes(1)[0]
+	s.Delete(volume, 0)
+	s.runFor(time.Second)
+	request := new(protocol.CompactRequest)
+	for range metadata.ReplicaCount {
+		response, err := s.controllers[0].compact(t.Context(), request)
+		require.NoError(t, err)
+		require.Len(t, response.Targets, 1)
+		request.Targets = response.Targets
+		s.runFor(roundPeriod)
+	}
+	s.Delete(volume, 1)
+	s.runFor(roundPeriod)
+	require.NotZero(t, s.getStatus().GarbageBytes)
+	response, err := s.controllers[0].compact(t.Context(), request)
+	require.NoError(t, err)
+	require.Empty(t, response.Targets)
+	require.Zero(t, response.RemainingCount)
+}
+
+func TestDrainThatWouldStopUploadsIsRefused(t *testing.T) {
+	s := newSimulation(t, 3)
+	_, err := s.controllers[0].drainServer(t.Context(), &protocol.DrainServerRequest{Server: "2"})
+	requireError(t, err, rpc.Conflict, "has no target and was not started")
+	require.False(t, s.Server(2).Draining)
+}
+
 func TestPauseHoldsCompactionUntilResumed(t *testing.T) {
 	s := newSimulation(t, 3)
 	volume, admin := s.addSealedVolumes(1)[0], s.controllers[0]

@@ -12,6 +12,7 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -65,6 +66,8 @@ type Controller struct {
 	health  *healthTracker
 	queue   *queue
 	sweep   *sweep
+	lag     lagTracker
+	totals  totalsCache
 	// drainCount is the number of volumes that stopped being writable since the last round.
 	drainCount atomic.Int64
 	outOfSpace atomic.Bool
@@ -88,7 +91,7 @@ func New(config Config, state *metadata.State, log Log, isReachable func(server 
 	c := &Controller{
 		config: config, state: state, log: log, logger: environment.Logger,
 		health: newHealthTracker(isReachable, config.Policy.RepairGracePeriod),
-		queue:  newQueue(), sweep: newSweep(state), ages: make(ageTracker),
+		queue:  newQueue(), sweep: newSweep(state), lag: lagTracker{state: state}, ages: make(ageTracker),
 	}
 	c.metrics = newMetrics(environment.Metrics, c)
 	c.observeState()
@@ -121,7 +124,7 @@ func (c *Controller) observeState() {
 				c.queue.add(status.Volume)
 			}
 		},
-		Restored: func(uint64) { c.sweep.accelerate() },
+		Restored: func(uint64) { c.sweep.requestFastPass() },
 	})
 }
 
@@ -156,7 +159,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	c.health.update(c.state.Servers(), now)
 	settings := c.state.Settings()
 	if c.settings.CompactionPaused && !settings.CompactionPaused || c.settings.RepairPaused && !settings.RepairPaused {
-		c.sweep.accelerate()
+		c.sweep.requestFastPass()
 	}
 	c.settings = settings
 	planner := c.newPlanner()
@@ -168,6 +171,9 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	creations := planner.PlanCreations(c.predictDemand(), racks...)
 	c.enqueueEvacuations(planner)
 	changes, completeReplicas := c.planVolumes(planner, now)
+	if c.roundCount%lagSampleRoundCount == 0 {
+		c.lag.takeSample(maps.Keys(c.ages))
+	}
 	balanced := false
 	if settings.Rebalancing && !settings.RepairPaused && c.roundCount%rebalanceRoundCount == 0 {
 		var moves []*metadata.VolumeChange
@@ -213,7 +219,7 @@ func (c *Controller) enqueueEvacuations(planner *scheduler.Planner) {
 
 // planVolumes plans the writable volumes, those in the queue, and the next part of the sweep.
 func (c *Controller) planVolumes(planner *scheduler.Planner, now time.Time) (changes []*metadata.VolumeChange, complete []*metadata.ReplicaName) {
-	ids := append(c.queue.take(now, maxVolumesPerRound), c.sweep.advance(c.isAvailable)...)
+	ids := append(c.queue.take(now, maxVolumesPerRound), c.sweep.advance()...)
 	for _, volume := range c.state.WritableVolumes() {
 		ids = append(ids, volume.ID)
 	}

@@ -47,15 +47,18 @@ func (m *metrics) countChanges(action string, err error, count int) {
 }
 
 func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metric) {
-	var unreachableCount, missingDiskCount, capacityBytes, freeBytes uint64
+	var unreachableCount, missingDiskCount, stuckDrainCount, capacityBytes, freeBytes uint64
 	for _, server := range status.Servers {
 		if !server.Reachable {
 			unreachableCount++
 		}
+		if server.Drain.GetStuckReason() != "" {
+			stuckDrainCount++
+		}
 		for _, disk := range server.Disks {
-			if disk.Missing {
+			if disk.Missing && disk.ReplicaCount > 0 {
 				missingDiskCount++
-			} else if server.Reachable {
+			} else if !disk.Missing && server.Reachable {
 				capacityBytes += disk.CapacityBytes
 				freeBytes += disk.FreeBytes
 			}
@@ -70,7 +73,7 @@ func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metr
 		{"missing_disks", "Failed or wiped disks whose replicas have not been replaced yet.", missingDiskCount},
 		{"capacity_bytes", "Capacity of the available disks.", capacityBytes},
 		{"free_bytes", "Free space of the available disks.", freeBytes},
-		{"stored_bytes", "Size of the available replicas.", status.StoredBytes},
+		{"stored_bytes", "Size of the replicas, as last reported.", status.StoredBytes},
 		{"garbage_bytes", "Bytes that compaction of the available replicas would free.", status.GarbageBytes},
 		{"live_files", "Files that are saved and not deleted.", status.LiveFileCount},
 		{"missing_copies", "Copies of live files that available replicas lack.", status.MissingCopyCount},
@@ -79,6 +82,10 @@ func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metr
 		{"sealed_volumes", "Volumes that refuse commits.", status.SealedVolumeCount},
 		{"unavailable_replicas", "Replicas on unreachable servers and missing disks.", status.UnavailableReplicaCount},
 		{"degraded_volumes", "Volumes without three available, up-to-date replicas.", status.DegradedVolumeCount},
+		{"two_copy_volumes", "Volumes with live files and two complete, available replicas.", status.Redundancy.TwoCopyVolumeCount},
+		{"one_copy_volumes", "Volumes with live files and one complete, available replica.", status.Redundancy.OneCopyVolumeCount},
+		{"no_copy_volumes", "Volumes with live files and no complete, available replica.", status.Redundancy.NoCopyVolumeCount},
+		{"stuck_drains", "Draining servers none of whose replicas can move.", stuckDrainCount},
 		{"moves", "Replicas that are being moved or replaced.", uint64(status.MoveCount)},
 		{"compactions", "Replicas that hold a compaction grant.", uint64(status.CompactionCount)},
 	} {

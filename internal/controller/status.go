@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 
@@ -17,30 +18,36 @@ const (
 
 // GetClusterStatus returns this node's view of the servers, volumes and jobs.
 func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
-	totals, swept, settings := c.state.Totals(), c.sweep.totals.Load(), c.state.Settings()
+	totals, sums, settings := c.state.Totals(), c.getVolumeTotals(), c.state.Settings()
 	servers := c.state.Servers()
 	status := &protocol.ClusterStatus{
 		LiveFileCount:       uint64(totals.LiveFileCount),
 		WritableVolumeCount: uint64(totals.VolumeCounts[metadata.Writable]),
 		DrainingVolumeCount: uint64(totals.VolumeCounts[metadata.Draining]),
 		SealedVolumeCount:   uint64(totals.VolumeCounts[metadata.Sealing] + totals.VolumeCounts[metadata.Sealed]),
-		StoredBytes:         swept.storedBytes, GarbageBytes: swept.garbageBytes, MissingCopyCount: swept.missingCopyCount,
-		DegradedVolumeCount: swept.degradedVolumeCount,
-		CompactionPaused:    settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
+		StoredBytes:         sums.storedBytes, GarbageBytes: sums.garbageBytes, MissingCopyCount: sums.missingCopyCount,
+		DegradedVolumeCount: sums.degradedVolumeCount, Redundancy: &sums.redundancy,
+		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
 		FailureDomain: scheduler.GetFailureDomain(servers),
+	}
+	// The reservations of writable volumes may take all the space of a small cluster.
+	if err := c.newPlanner().CheckCreation(); errors.Is(err, scheduler.ErrTooFewDomains) || err != nil && c.IsOutOfSpace() {
+		status.CreationError = err.Error()
+	}
+	departureCounts := map[uint64]uint32{} // By disk.
+	for _, volume := range c.state.BusyVolumes() {
+		if busy, found := c.state.GetVolumeStatus(volume.ID); found {
+			c.addJobs(status, busy, departureCounts)
+		}
 	}
 	for _, server := range servers {
 		described := c.describeServer(server)
+		described.Drain = c.describeDrain(server, departureCounts)
 		status.Servers = append(status.Servers, described)
 		for _, disk := range described.Disks {
 			if disk.Missing || !described.Reachable {
 				status.UnavailableReplicaCount += uint64(disk.ReplicaCount)
 			}
-		}
-	}
-	for _, volume := range c.state.BusyVolumes() {
-		if busy, found := c.state.GetVolumeStatus(volume.ID); found {
-			c.addJobs(status, busy)
 		}
 	}
 	return status
@@ -51,18 +58,20 @@ func (c *Controller) describeServer(server *metadata.Server) *protocol.ServerSta
 		Id: server.ID, Location: server.Location, Rack: server.Rack, Host: server.Host,
 		Reachable: c.health.isReachable(server.ID), Draining: server.Draining,
 	}
-	for _, disk := range server.Disks {
+	for _, disk := range c.state.ListDiskConditions(server) {
 		described.Disks = append(described.Disks, &protocol.DiskDetail{
-			Id: disk.ID, CapacityBytes: disk.CapacityBytes, FreeBytes: scheduler.GetFreeBytes(c.state, server.ID, disk),
+			Id: disk.ID, CapacityBytes: disk.CapacityBytes, FreeBytes: scheduler.GetFreeBytes(c.state, server.ID, disk.Disk),
 			ReservedBytes: disk.ReservedBytes, ReplicaCount: uint32(disk.ReplicaCount), Missing: disk.Missing, Draining: disk.Draining,
+			Path: disk.Path, Health: disk.Health, Reason: disk.Reason,
 		})
 	}
 	return described
 }
 
-func (c *Controller) addJobs(status *protocol.ClusterStatus, volume metadata.VolumeStatus) {
+func (c *Controller) addJobs(status *protocol.ClusterStatus, volume metadata.VolumeStatus, departureCounts map[uint64]uint32) {
 	for index, replica := range volume.Replicas {
 		if replica.Replaces != 0 {
+			departureCounts[volume.FindReplica(replica.Replaces).Disk]++
 			if status.MoveCount++; status.MoveCount <= maxStatusJobCount {
 				status.Moves = append(status.Moves, &protocol.Move{
 					Volume: volume.ID, Source: c.getAddress(volume.FindReplica(replica.Replaces).Server), Target: c.getAddress(replica.Server),

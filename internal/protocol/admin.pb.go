@@ -27,7 +27,7 @@ const (
 )
 
 // ClusterStatus is one node's view, without a read round, so that a node in a
-// minority can still report it. Its cost grows with the servers, not the volumes.
+// minority can still report it. Sums over the volumes are up to 50 ms old per 10,000 volumes.
 type ClusterStatus struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Servers             []*ServerStatus        `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
@@ -38,17 +38,18 @@ type ClusterStatus struct {
 	SealedVolumeCount uint64 `protobuf:"varint,5,opt,name=sealed_volume_count,json=sealedVolumeCount,proto3" json:"sealed_volume_count,omitempty"`
 	// Replicas on unreachable servers and missing disks.
 	UnavailableReplicaCount uint64 `protobuf:"varint,6,opt,name=unavailable_replica_count,json=unavailableReplicaCount,proto3" json:"unavailable_replica_count,omitempty"`
-	// The next four come from a background pass over the volumes, and lag by up
-	// to one pass: a second per 1,000 volumes.
-	StoredBytes  uint64 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// Includes unreachable servers, as they last reported.
+	StoredBytes uint64 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// In the available replicas.
 	GarbageBytes uint64 `protobuf:"varint,8,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
-	// Copies of live files that reachable replicas report as missing.
+	// Copies of live files that available replicas are known to lack, apart from uploads in flight.
 	MissingCopyCount uint64 `protobuf:"varint,9,opt,name=missing_copy_count,json=missingCopyCount,proto3" json:"missing_copy_count,omitempty"`
 	// Volumes without three available replicas that have reported, since their last
 	// start, that they lack no file. 0 means that every repair is complete.
-	DegradedVolumeCount uint64 `protobuf:"varint,18,opt,name=degraded_volume_count,json=degradedVolumeCount,proto3" json:"degraded_volume_count,omitempty"`
-	MoveCount           uint32 `protobuf:"varint,10,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
-	CompactionCount     uint32 `protobuf:"varint,11,opt,name=compaction_count,json=compactionCount,proto3" json:"compaction_count,omitempty"`
+	DegradedVolumeCount uint64      `protobuf:"varint,18,opt,name=degraded_volume_count,json=degradedVolumeCount,proto3" json:"degraded_volume_count,omitempty"`
+	Redundancy          *Redundancy `protobuf:"bytes,21,opt,name=redundancy,proto3" json:"redundancy,omitempty"`
+	MoveCount           uint32      `protobuf:"varint,10,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	CompactionCount     uint32      `protobuf:"varint,11,opt,name=compaction_count,json=compactionCount,proto3" json:"compaction_count,omitempty"`
 	// At most 100 of each.
 	Moves            []*Move       `protobuf:"bytes,12,rep,name=moves,proto3" json:"moves,omitempty"`
 	Compactions      []*Compaction `protobuf:"bytes,13,rep,name=compactions,proto3" json:"compactions,omitempty"`
@@ -57,6 +58,8 @@ type ClusterStatus struct {
 	Rebalancing      bool          `protobuf:"varint,16,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
 	// "rack", "host" or "server": no two replicas of a volume share one.
 	FailureDomain string `protobuf:"bytes,17,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	// Why no volume could be created even if every server were reachable, or empty.
+	CreationError string `protobuf:"bytes,22,opt,name=creation_error,json=creationError,proto3" json:"creation_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +164,13 @@ func (x *ClusterStatus) GetDegradedVolumeCount() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetRedundancy() *Redundancy {
+	if x != nil {
+		return x.Redundancy
+	}
+	return nil
+}
+
 func (x *ClusterStatus) GetMoveCount() uint32 {
 	if x != nil {
 		return x.MoveCount
@@ -217,6 +227,84 @@ func (x *ClusterStatus) GetFailureDomain() string {
 	return ""
 }
 
+func (x *ClusterStatus) GetCreationError() string {
+	if x != nil {
+		return x.CreationError
+	}
+	return ""
+}
+
+// Redundancy divides the degraded volumes that have live files by their copies: the
+// available replicas that are not known to lack a file.
+type Redundancy struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	NoCopyVolumeCount  uint64                 `protobuf:"varint,1,opt,name=no_copy_volume_count,json=noCopyVolumeCount,proto3" json:"no_copy_volume_count,omitempty"`
+	OneCopyVolumeCount uint64                 `protobuf:"varint,2,opt,name=one_copy_volume_count,json=oneCopyVolumeCount,proto3" json:"one_copy_volume_count,omitempty"`
+	TwoCopyVolumeCount uint64                 `protobuf:"varint,3,opt,name=two_copy_volume_count,json=twoCopyVolumeCount,proto3" json:"two_copy_volume_count,omitempty"`
+	// Three copies, one of which is on a slow disk or was not compared with the metadata since its server started.
+	UnverifiedVolumeCount uint64 `protobuf:"varint,4,opt,name=unverified_volume_count,json=unverifiedVolumeCount,proto3" json:"unverified_volume_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *Redundancy) Reset() {
+	*x = Redundancy{}
+	mi := &file_internal_protocol_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redundancy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redundancy) ProtoMessage() {}
+
+func (x *Redundancy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redundancy.ProtoReflect.Descriptor instead.
+func (*Redundancy) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Redundancy) GetNoCopyVolumeCount() uint64 {
+	if x != nil {
+		return x.NoCopyVolumeCount
+	}
+	return 0
+}
+
+func (x *Redundancy) GetOneCopyVolumeCount() uint64 {
+	if x != nil {
+		return x.OneCopyVolumeCount
+	}
+	return 0
+}
+
+func (x *Redundancy) GetTwoCopyVolumeCount() uint64 {
+	if x != nil {
+		return x.TwoCopyVolumeCount
+	}
+	return 0
+}
+
+func (x *Redundancy) GetUnverifiedVolumeCount() uint64 {
+	if x != nil {
+		return x.UnverifiedVolumeCount
+	}
+	return 0
+}
+
 type ServerStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -224,16 +312,17 @@ type ServerStatus struct {
 	Rack      string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
 	Host      string                 `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	Reachable bool                   `protobuf:"varint,5,opt,name=reachable,proto3" json:"reachable,omitempty"`
-	// The drain is complete when no disk has a replica.
-	Draining      bool          `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
-	Disks         []*DiskDetail `protobuf:"bytes,7,rep,name=disks,proto3" json:"disks,omitempty"`
+	Draining  bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	Disks     []*DiskDetail          `protobuf:"bytes,7,rep,name=disks,proto3" json:"disks,omitempty"`
+	// Set while the server or one of its disks is draining.
+	Drain         *DrainStatus `protobuf:"bytes,8,opt,name=drain,proto3" json:"drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerStatus) Reset() {
 	*x = ServerStatus{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[1]
+	mi := &file_internal_protocol_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +334,7 @@ func (x *ServerStatus) String() string {
 func (*ServerStatus) ProtoMessage() {}
 
 func (x *ServerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[1]
+	mi := &file_internal_protocol_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +347,7 @@ func (x *ServerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStatus.ProtoReflect.Descriptor instead.
 func (*ServerStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ServerStatus) GetId() uint32 {
@@ -310,23 +399,97 @@ func (x *ServerStatus) GetDisks() []*DiskDetail {
 	return nil
 }
 
+func (x *ServerStatus) GetDrain() *DrainStatus {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+type DrainStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replicas that have not left yet. The drain is complete at 0.
+	RemainingCount uint32 `protobuf:"varint,1,opt,name=remaining_count,json=remainingCount,proto3" json:"remaining_count,omitempty"`
+	MovingCount    uint32 `protobuf:"varint,2,opt,name=moving_count,json=movingCount,proto3" json:"moving_count,omitempty"`
+	// Why none of them can move, or empty.
+	StuckReason   string `protobuf:"bytes,3,opt,name=stuck_reason,json=stuckReason,proto3" json:"stuck_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainStatus) Reset() {
+	*x = DrainStatus{}
+	mi := &file_internal_protocol_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainStatus) ProtoMessage() {}
+
+func (x *DrainStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
+func (*DrainStatus) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DrainStatus) GetRemainingCount() uint32 {
+	if x != nil {
+		return x.RemainingCount
+	}
+	return 0
+}
+
+func (x *DrainStatus) GetMovingCount() uint32 {
+	if x != nil {
+		return x.MovingCount
+	}
+	return 0
+}
+
+func (x *DrainStatus) GetStuckReason() string {
+	if x != nil {
+		return x.StuckReason
+	}
+	return ""
+}
+
 type DiskDetail struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	CapacityBytes uint64                 `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	FreeBytes     uint64                 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	ReservedBytes uint64                 `protobuf:"varint,4,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
-	ReplicaCount  uint32                 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for a directory that could not be opened.
+	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	CapacityBytes uint64 `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	FreeBytes     uint64 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	ReservedBytes uint64 `protobuf:"varint,4,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	ReplicaCount  uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// The disk failed, or was wiped or unmounted.
-	Missing       bool `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"`
-	Draining      bool `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	Missing  bool `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"`
+	Draining bool `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The next three are from the server's last heartbeat. path is empty if the disk is in none of its directories.
+	Path          string     `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`
+	Health        DiskHealth `protobuf:"varint,9,opt,name=health,proto3,enum=smalti.protocol.DiskHealth" json:"health,omitempty"`
+	Reason        string     `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskDetail) Reset() {
 	*x = DiskDetail{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[2]
+	mi := &file_internal_protocol_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +501,7 @@ func (x *DiskDetail) String() string {
 func (*DiskDetail) ProtoMessage() {}
 
 func (x *DiskDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[2]
+	mi := &file_internal_protocol_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +514,7 @@ func (x *DiskDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskDetail.ProtoReflect.Descriptor instead.
 func (*DiskDetail) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskDetail) GetId() uint64 {
@@ -403,6 +566,27 @@ func (x *DiskDetail) GetDraining() bool {
 	return false
 }
 
+func (x *DiskDetail) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *DiskDetail) GetHealth() DiskHealth {
+	if x != nil {
+		return x.Health
+	}
+	return DiskHealth_DISK_HEALTH_HEALTHY
+}
+
+func (x *DiskDetail) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Move is a replica that is being copied, or would be.
 type Move struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -418,7 +602,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[3]
+	mi := &file_internal_protocol_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +614,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[3]
+	mi := &file_internal_protocol_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +627,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Move) GetVolume() uint32 {
@@ -493,7 +677,7 @@ type Compaction struct {
 
 func (x *Compaction) Reset() {
 	*x = Compaction{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[4]
+	mi := &file_internal_protocol_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +689,7 @@ func (x *Compaction) String() string {
 func (*Compaction) ProtoMessage() {}
 
 func (x *Compaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[4]
+	mi := &file_internal_protocol_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +702,7 @@ func (x *Compaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compaction.ProtoReflect.Descriptor instead.
 func (*Compaction) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Compaction) GetVolume() uint32 {
@@ -564,7 +748,7 @@ type ListVolumeDetailsRequest struct {
 
 func (x *ListVolumeDetailsRequest) Reset() {
 	*x = ListVolumeDetailsRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[5]
+	mi := &file_internal_protocol_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +760,7 @@ func (x *ListVolumeDetailsRequest) String() string {
 func (*ListVolumeDetailsRequest) ProtoMessage() {}
 
 func (x *ListVolumeDetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[5]
+	mi := &file_internal_protocol_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +773,7 @@ func (x *ListVolumeDetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumeDetailsRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumeDetailsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListVolumeDetailsRequest) GetVolume() uint32 {
@@ -623,7 +807,7 @@ type ListVolumeDetailsResponse struct {
 
 func (x *ListVolumeDetailsResponse) Reset() {
 	*x = ListVolumeDetailsResponse{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[6]
+	mi := &file_internal_protocol_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +819,7 @@ func (x *ListVolumeDetailsResponse) String() string {
 func (*ListVolumeDetailsResponse) ProtoMessage() {}
 
 func (x *ListVolumeDetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[6]
+	mi := &file_internal_protocol_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +832,7 @@ func (x *ListVolumeDetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumeDetailsResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumeDetailsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListVolumeDetailsResponse) GetVolumes() []*VolumeDetail {
@@ -679,7 +863,7 @@ type VolumeDetail struct {
 
 func (x *VolumeDetail) Reset() {
 	*x = VolumeDetail{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[7]
+	mi := &file_internal_protocol_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +875,7 @@ func (x *VolumeDetail) String() string {
 func (*VolumeDetail) ProtoMessage() {}
 
 func (x *VolumeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[7]
+	mi := &file_internal_protocol_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +888,7 @@ func (x *VolumeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeDetail.ProtoReflect.Descriptor instead.
 func (*VolumeDetail) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VolumeDetail) GetId() uint32 {
@@ -770,7 +954,7 @@ type ReplicaDetail struct {
 
 func (x *ReplicaDetail) Reset() {
 	*x = ReplicaDetail{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[8]
+	mi := &file_internal_protocol_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +966,7 @@ func (x *ReplicaDetail) String() string {
 func (*ReplicaDetail) ProtoMessage() {}
 
 func (x *ReplicaDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[8]
+	mi := &file_internal_protocol_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +979,7 @@ func (x *ReplicaDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDetail.ProtoReflect.Descriptor instead.
 func (*ReplicaDetail) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaDetail) GetId() uint32 {
@@ -886,7 +1070,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[9]
+	mi := &file_internal_protocol_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1082,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[9]
+	mi := &file_internal_protocol_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1095,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Plan) GetMoves() []*Move {
@@ -966,7 +1150,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[10]
+	mi := &file_internal_protocol_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1162,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[10]
+	mi := &file_internal_protocol_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1175,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveReplicaRequest) GetVolume() uint32 {
@@ -1044,7 +1228,7 @@ type DrainServerRequest struct {
 
 func (x *DrainServerRequest) Reset() {
 	*x = DrainServerRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[11]
+	mi := &file_internal_protocol_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1240,7 @@ func (x *DrainServerRequest) String() string {
 func (*DrainServerRequest) ProtoMessage() {}
 
 func (x *DrainServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[11]
+	mi := &file_internal_protocol_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1253,7 @@ func (x *DrainServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainServerRequest.ProtoReflect.Descriptor instead.
 func (*DrainServerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainServerRequest) GetServer() string {
@@ -1110,7 +1294,7 @@ type RemoveServerRequest struct {
 
 func (x *RemoveServerRequest) Reset() {
 	*x = RemoveServerRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[12]
+	mi := &file_internal_protocol_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1306,7 @@ func (x *RemoveServerRequest) String() string {
 func (*RemoveServerRequest) ProtoMessage() {}
 
 func (x *RemoveServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[12]
+	mi := &file_internal_protocol_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1319,7 @@ func (x *RemoveServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveServerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveServerRequest) GetServer() string {
@@ -1157,7 +1341,7 @@ type RebalanceRequest struct {
 
 func (x *RebalanceRequest) Reset() {
 	*x = RebalanceRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[13]
+	mi := &file_internal_protocol_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1353,7 @@ func (x *RebalanceRequest) String() string {
 func (*RebalanceRequest) ProtoMessage() {}
 
 func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[13]
+	mi := &file_internal_protocol_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1366,7 @@ func (x *RebalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RebalanceRequest) GetCancel() bool {
@@ -1212,7 +1396,7 @@ type SealVolumeRequest struct {
 
 func (x *SealVolumeRequest) Reset() {
 	*x = SealVolumeRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[14]
+	mi := &file_internal_protocol_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1408,7 @@ func (x *SealVolumeRequest) String() string {
 func (*SealVolumeRequest) ProtoMessage() {}
 
 func (x *SealVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[14]
+	mi := &file_internal_protocol_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1421,7 @@ func (x *SealVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealVolumeRequest.ProtoReflect.Descriptor instead.
 func (*SealVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SealVolumeRequest) GetVolume() uint32 {
@@ -1255,21 +1439,23 @@ func (x *SealVolumeRequest) GetImmediate() bool {
 }
 
 // CompactRequest grants as many compactions as the per-disk limits allow to
-// replicas with at least min_garbage_ratio garbage. The caller repeats it until
-// remaining_count is 0.
+// replicas with at least min_garbage_ratio garbage. The caller repeats it with the
+// targets of the previous response until none is left, which compacts each replica once.
 type CompactRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 means all volumes.
 	Volume          uint32  `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	MinGarbageRatio float64 `protobuf:"fixed64,2,opt,name=min_garbage_ratio,json=minGarbageRatio,proto3" json:"min_garbage_ratio,omitempty"`
 	DryRun          bool    `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Empty in the first request of a pass.
+	Targets       []*CompactionTarget `protobuf:"bytes,4,rep,name=targets,proto3" json:"targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompactRequest) Reset() {
 	*x = CompactRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[15]
+	mi := &file_internal_protocol_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1467,7 @@ func (x *CompactRequest) String() string {
 func (*CompactRequest) ProtoMessage() {}
 
 func (x *CompactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[15]
+	mi := &file_internal_protocol_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1480,7 @@ func (x *CompactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactRequest.ProtoReflect.Descriptor instead.
 func (*CompactRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CompactRequest) GetVolume() uint32 {
@@ -1318,19 +1504,81 @@ func (x *CompactRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *CompactRequest) GetTargets() []*CompactionTarget {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+// CompactionTarget is a volume whose replicas are each due until they have finished a grant after last_grant.
+type CompactionTarget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	LastGrant     uint64                 `protobuf:"varint,2,opt,name=last_grant,json=lastGrant,proto3" json:"last_grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactionTarget) Reset() {
+	*x = CompactionTarget{}
+	mi := &file_internal_protocol_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactionTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactionTarget) ProtoMessage() {}
+
+func (x *CompactionTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactionTarget.ProtoReflect.Descriptor instead.
+func (*CompactionTarget) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CompactionTarget) GetVolume() uint32 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *CompactionTarget) GetLastGrant() uint64 {
+	if x != nil {
+		return x.LastGrant
+	}
+	return 0
+}
+
 type CompactResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The available replicas that have that much garbage, and at most 1,000 of them.
 	RemainingCount uint32        `protobuf:"varint,1,opt,name=remaining_count,json=remainingCount,proto3" json:"remaining_count,omitempty"`
 	GarbageBytes   uint64        `protobuf:"varint,2,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	Compactions    []*Compaction `protobuf:"bytes,3,rep,name=compactions,proto3" json:"compactions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The volumes of all those replicas.
+	Targets       []*CompactionTarget `protobuf:"bytes,4,rep,name=targets,proto3" json:"targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompactResponse) Reset() {
 	*x = CompactResponse{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[16]
+	mi := &file_internal_protocol_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1590,7 @@ func (x *CompactResponse) String() string {
 func (*CompactResponse) ProtoMessage() {}
 
 func (x *CompactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[16]
+	mi := &file_internal_protocol_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1603,7 @@ func (x *CompactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactResponse.ProtoReflect.Descriptor instead.
 func (*CompactResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CompactResponse) GetRemainingCount() uint32 {
@@ -1379,6 +1627,13 @@ func (x *CompactResponse) GetCompactions() []*Compaction {
 	return nil
 }
 
+func (x *CompactResponse) GetTargets() []*CompactionTarget {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
 // PauseRequest changes the switches that are present. Running jobs finish.
 type PauseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1392,7 +1647,7 @@ type PauseRequest struct {
 
 func (x *PauseRequest) Reset() {
 	*x = PauseRequest{}
-	mi := &file_internal_protocol_admin_proto_msgTypes[17]
+	mi := &file_internal_protocol_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1659,7 @@ func (x *PauseRequest) String() string {
 func (*PauseRequest) ProtoMessage() {}
 
 func (x *PauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_admin_proto_msgTypes[17]
+	mi := &file_internal_protocol_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1672,7 @@ func (x *PauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
 func (*PauseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PauseRequest) GetCompaction() bool {
@@ -1438,7 +1693,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\x0fsmalti.protocol\x1a internal/protocol/metadata.proto\"\xbf\x06\n" +
+	"\x1dinternal/protocol/admin.proto\x12\x0fsmalti.protocol\x1a internal/protocol/metadata.proto\"\xa3\a\n" +
 	"\rClusterStatus\x127\n" +
 	"\aservers\x18\x01 \x03(\v2\x1d.smalti.protocol.ServerStatusR\aservers\x12&\n" +
 	"\x0flive_file_count\x18\x02 \x01(\x04R\rliveFileCount\x122\n" +
@@ -1449,7 +1704,10 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes\x12#\n" +
 	"\rgarbage_bytes\x18\b \x01(\x04R\fgarbageBytes\x12,\n" +
 	"\x12missing_copy_count\x18\t \x01(\x04R\x10missingCopyCount\x122\n" +
-	"\x15degraded_volume_count\x18\x12 \x01(\x04R\x13degradedVolumeCount\x12\x1d\n" +
+	"\x15degraded_volume_count\x18\x12 \x01(\x04R\x13degradedVolumeCount\x12;\n" +
+	"\n" +
+	"redundancy\x18\x15 \x01(\v2\x1b.smalti.protocol.RedundancyR\n" +
+	"redundancy\x12\x1d\n" +
 	"\n" +
 	"move_count\x18\n" +
 	" \x01(\rR\tmoveCount\x12)\n" +
@@ -1459,7 +1717,14 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x11compaction_paused\x18\x0e \x01(\bR\x10compactionPaused\x12#\n" +
 	"\rrepair_paused\x18\x0f \x01(\bR\frepairPaused\x12 \n" +
 	"\vrebalancing\x18\x10 \x01(\bR\vrebalancing\x12%\n" +
-	"\x0efailure_domain\x18\x11 \x01(\tR\rfailureDomain\"\xea\x01\n" +
+	"\x0efailure_domain\x18\x11 \x01(\tR\rfailureDomain\x12%\n" +
+	"\x0ecreation_error\x18\x16 \x01(\tR\rcreationError\"\xdb\x01\n" +
+	"\n" +
+	"Redundancy\x12/\n" +
+	"\x14no_copy_volume_count\x18\x01 \x01(\x04R\x11noCopyVolumeCount\x121\n" +
+	"\x15one_copy_volume_count\x18\x02 \x01(\x04R\x12oneCopyVolumeCount\x121\n" +
+	"\x15two_copy_volume_count\x18\x03 \x01(\x04R\x12twoCopyVolumeCount\x126\n" +
+	"\x17unverified_volume_count\x18\x04 \x01(\x04R\x15unverifiedVolumeCount\"\x9e\x02\n" +
 	"\fServerStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
@@ -1467,7 +1732,12 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x1c\n" +
 	"\treachable\x18\x05 \x01(\bR\treachable\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x121\n" +
-	"\x05disks\x18\a \x03(\v2\x1b.smalti.protocol.DiskDetailR\x05disks\"\xe4\x01\n" +
+	"\x05disks\x18\a \x03(\v2\x1b.smalti.protocol.DiskDetailR\x05disks\x122\n" +
+	"\x05drain\x18\b \x01(\v2\x1c.smalti.protocol.DrainStatusR\x05drain\"|\n" +
+	"\vDrainStatus\x12'\n" +
+	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\x12!\n" +
+	"\fmoving_count\x18\x02 \x01(\rR\vmovingCount\x12!\n" +
+	"\fstuck_reason\x18\x03 \x01(\tR\vstuckReason\"\xc5\x02\n" +
 	"\n" +
 	"DiskDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
@@ -1477,7 +1747,11 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x0ereserved_bytes\x18\x04 \x01(\x04R\rreservedBytes\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12\x18\n" +
 	"\amissing\x18\x06 \x01(\bR\amissing\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"\x90\x01\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\x12\x12\n" +
+	"\x04path\x18\b \x01(\tR\x04path\x123\n" +
+	"\x06health\x18\t \x01(\x0e2\x1b.smalti.protocol.DiskHealthR\x06health\x12\x16\n" +
+	"\x06reason\x18\n" +
+	" \x01(\tR\x06reason\"\x90\x01\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
@@ -1547,15 +1821,21 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"I\n" +
 	"\x11SealVolumeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x1c\n" +
-	"\timmediate\x18\x02 \x01(\bR\timmediate\"m\n" +
+	"\timmediate\x18\x02 \x01(\bR\timmediate\"\xaa\x01\n" +
 	"\x0eCompactRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12*\n" +
 	"\x11min_garbage_ratio\x18\x02 \x01(\x01R\x0fminGarbageRatio\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\x9e\x01\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12;\n" +
+	"\atargets\x18\x04 \x03(\v2!.smalti.protocol.CompactionTargetR\atargets\"I\n" +
+	"\x10CompactionTarget\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x1d\n" +
+	"\n" +
+	"last_grant\x18\x02 \x01(\x04R\tlastGrant\"\xdb\x01\n" +
 	"\x0fCompactResponse\x12'\n" +
 	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\x12#\n" +
 	"\rgarbage_bytes\x18\x02 \x01(\x04R\fgarbageBytes\x12=\n" +
-	"\vcompactions\x18\x03 \x03(\v2\x1b.smalti.protocol.CompactionR\vcompactions\"j\n" +
+	"\vcompactions\x18\x03 \x03(\v2\x1b.smalti.protocol.CompactionR\vcompactions\x12;\n" +
+	"\atargets\x18\x04 \x03(\v2!.smalti.protocol.CompactionTargetR\atargets\"j\n" +
 	"\fPauseRequest\x12#\n" +
 	"\n" +
 	"compaction\x18\x01 \x01(\bH\x00R\n" +
@@ -1576,45 +1856,54 @@ func file_internal_protocol_admin_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_admin_proto_rawDescData
 }
 
-var file_internal_protocol_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_protocol_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_protocol_admin_proto_goTypes = []any{
 	(*ClusterStatus)(nil),             // 0: smalti.protocol.ClusterStatus
-	(*ServerStatus)(nil),              // 1: smalti.protocol.ServerStatus
-	(*DiskDetail)(nil),                // 2: smalti.protocol.DiskDetail
-	(*Move)(nil),                      // 3: smalti.protocol.Move
-	(*Compaction)(nil),                // 4: smalti.protocol.Compaction
-	(*ListVolumeDetailsRequest)(nil),  // 5: smalti.protocol.ListVolumeDetailsRequest
-	(*ListVolumeDetailsResponse)(nil), // 6: smalti.protocol.ListVolumeDetailsResponse
-	(*VolumeDetail)(nil),              // 7: smalti.protocol.VolumeDetail
-	(*ReplicaDetail)(nil),             // 8: smalti.protocol.ReplicaDetail
-	(*Plan)(nil),                      // 9: smalti.protocol.Plan
-	(*MoveReplicaRequest)(nil),        // 10: smalti.protocol.MoveReplicaRequest
-	(*DrainServerRequest)(nil),        // 11: smalti.protocol.DrainServerRequest
-	(*RemoveServerRequest)(nil),       // 12: smalti.protocol.RemoveServerRequest
-	(*RebalanceRequest)(nil),          // 13: smalti.protocol.RebalanceRequest
-	(*SealVolumeRequest)(nil),         // 14: smalti.protocol.SealVolumeRequest
-	(*CompactRequest)(nil),            // 15: smalti.protocol.CompactRequest
-	(*CompactResponse)(nil),           // 16: smalti.protocol.CompactResponse
-	(*PauseRequest)(nil),              // 17: smalti.protocol.PauseRequest
-	(*Location)(nil),                  // 18: smalti.protocol.Location
-	(VolumeState)(0),                  // 19: smalti.protocol.VolumeState
+	(*Redundancy)(nil),                // 1: smalti.protocol.Redundancy
+	(*ServerStatus)(nil),              // 2: smalti.protocol.ServerStatus
+	(*DrainStatus)(nil),               // 3: smalti.protocol.DrainStatus
+	(*DiskDetail)(nil),                // 4: smalti.protocol.DiskDetail
+	(*Move)(nil),                      // 5: smalti.protocol.Move
+	(*Compaction)(nil),                // 6: smalti.protocol.Compaction
+	(*ListVolumeDetailsRequest)(nil),  // 7: smalti.protocol.ListVolumeDetailsRequest
+	(*ListVolumeDetailsResponse)(nil), // 8: smalti.protocol.ListVolumeDetailsResponse
+	(*VolumeDetail)(nil),              // 9: smalti.protocol.VolumeDetail
+	(*ReplicaDetail)(nil),             // 10: smalti.protocol.ReplicaDetail
+	(*Plan)(nil),                      // 11: smalti.protocol.Plan
+	(*MoveReplicaRequest)(nil),        // 12: smalti.protocol.MoveReplicaRequest
+	(*DrainServerRequest)(nil),        // 13: smalti.protocol.DrainServerRequest
+	(*RemoveServerRequest)(nil),       // 14: smalti.protocol.RemoveServerRequest
+	(*RebalanceRequest)(nil),          // 15: smalti.protocol.RebalanceRequest
+	(*SealVolumeRequest)(nil),         // 16: smalti.protocol.SealVolumeRequest
+	(*CompactRequest)(nil),            // 17: smalti.protocol.CompactRequest
+	(*CompactionTarget)(nil),          // 18: smalti.protocol.CompactionTarget
+	(*CompactResponse)(nil),           // 19: smalti.protocol.CompactResponse
+	(*PauseRequest)(nil),              // 20: smalti.protocol.PauseRequest
+	(*Location)(nil),                  // 21: smalti.protocol.Location
+	(DiskHealth)(0),                   // 22: smalti.protocol.DiskHealth
+	(VolumeState)(0),                  // 23: smalti.protocol.VolumeState
 }
 var file_internal_protocol_admin_proto_depIdxs = []int32{
-	1,  // 0: smalti.protocol.ClusterStatus.servers:type_name -> smalti.protocol.ServerStatus
-	3,  // 1: smalti.protocol.ClusterStatus.moves:type_name -> smalti.protocol.Move
-	4,  // 2: smalti.protocol.ClusterStatus.compactions:type_name -> smalti.protocol.Compaction
-	18, // 3: smalti.protocol.ServerStatus.location:type_name -> smalti.protocol.Location
-	2,  // 4: smalti.protocol.ServerStatus.disks:type_name -> smalti.protocol.DiskDetail
-	7,  // 5: smalti.protocol.ListVolumeDetailsResponse.volumes:type_name -> smalti.protocol.VolumeDetail
-	19, // 6: smalti.protocol.VolumeDetail.state:type_name -> smalti.protocol.VolumeState
-	8,  // 7: smalti.protocol.VolumeDetail.replicas:type_name -> smalti.protocol.ReplicaDetail
-	3,  // 8: smalti.protocol.Plan.moves:type_name -> smalti.protocol.Move
-	4,  // 9: smalti.protocol.CompactResponse.compactions:type_name -> smalti.protocol.Compaction
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 0: smalti.protocol.ClusterStatus.servers:type_name -> smalti.protocol.ServerStatus
+	1,  // 1: smalti.protocol.ClusterStatus.redundancy:type_name -> smalti.protocol.Redundancy
+	5,  // 2: smalti.protocol.ClusterStatus.moves:type_name -> smalti.protocol.Move
+	6,  // 3: smalti.protocol.ClusterStatus.compactions:type_name -> smalti.protocol.Compaction
+	21, // 4: smalti.protocol.ServerStatus.location:type_name -> smalti.protocol.Location
+	4,  // 5: smalti.protocol.ServerStatus.disks:type_name -> smalti.protocol.DiskDetail
+	3,  // 6: smalti.protocol.ServerStatus.drain:type_name -> smalti.protocol.DrainStatus
+	22, // 7: smalti.protocol.DiskDetail.health:type_name -> smalti.protocol.DiskHealth
+	9,  // 8: smalti.protocol.ListVolumeDetailsResponse.volumes:type_name -> smalti.protocol.VolumeDetail
+	23, // 9: smalti.protocol.VolumeDetail.state:type_name -> smalti.protocol.VolumeState
+	10, // 10: smalti.protocol.VolumeDetail.replicas:type_name -> smalti.protocol.ReplicaDetail
+	5,  // 11: smalti.protocol.Plan.moves:type_name -> smalti.protocol.Move
+	18, // 12: smalti.protocol.CompactRequest.targets:type_name -> smalti.protocol.CompactionTarget
+	6,  // 13: smalti.protocol.CompactResponse.compactions:type_name -> smalti.protocol.Compaction
+	18, // 14: smalti.protocol.CompactResponse.targets:type_name -> smalti.protocol.CompactionTarget
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_admin_proto_init() }
@@ -1623,14 +1912,14 @@ func file_internal_protocol_admin_proto_init() {
 		return
 	}
 	file_internal_protocol_metadata_proto_init()
-	file_internal_protocol_admin_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_protocol_admin_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_admin_proto_rawDesc), len(file_internal_protocol_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
