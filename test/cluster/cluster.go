@@ -16,6 +16,7 @@ package cluster
 import (
 	"bytes"
 	"cmp"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -53,11 +54,14 @@ type Options struct {
 	Environment []string
 }
 
-// Cluster is a running `smalti dev` and its nodes.
+// Cluster is the nodes that Start or Deploy has started.
 type Cluster struct {
 	Directory     string
 	MetadataNodes []*Node
 	VolumeServers []*Node
+	// TLS and Token, which has the admin scope, are set only by Deploy.
+	TLS   *tls.Config
+	Token string
 
 	t           testing.TB
 	environment []string
@@ -149,6 +153,7 @@ func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 	c.t.Helper()
 	command := exec.CommandContext(c.t.Context(), BuildBinary(c.t), arguments...)
 	command.Env = append(os.Environ(), "SMALTI_METADATA="+strings.Join(ListAddresses(c.MetadataNodes), ","))
+	command.Env = append(command.Env, c.ListCredentialVariables()...)
 	return command
 }
 

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -13,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// From linux/fs.h and linux/ext4.h.
+// From linux/fs.h and linux/ext4.h. XFS uses the same values.
 const (
 	ioctlFreeze          = 0xc0045877 // FIFREEZE
 	ioctlThaw            = 0xc0045878 // FITHAW
@@ -21,46 +20,104 @@ const (
 	shutdownWithoutFlush = 2          // EXT4_GOING_FLAGS_NOLOGFLUSH
 )
 
-// Disk is an ext4 file system of its own under a node's data directory. It can
-// fill up, stall and lose unsynced writes without affecting anything else.
-type Disk struct {
-	node      *Node
-	imagePath string
-}
-
-// MountDisk moves a stopped node's data to a new file system of size bytes. It
-// skips the test unless it runs in private namespaces; see RunInNamespaces.
+// MountDisk moves a stopped node's data to a new ext4 file system of size bytes.
+// It skips the test unless it runs in private namespaces; see RunInNamespaces.
 func MountDisk(node *Node, size int64) *Disk {
-	t := node.cluster.t
-	t.Helper()
-	RequireNamespaces(t)
-	d := &Disk{node: node, imagePath: filepath.Join(node.cluster.Directory, node.Name()+".img")}
-	runTool(t, "mkfs.ext4", "-q", "-b", "4096", "-m", "0", d.imagePath, fmt.Sprintf("%dk", size>>10))
+	node.cluster.t.Helper()
+	RequireNamespaces(node.cluster.t)
+	d := &Disk{
+		Directory: node.DataDirectory, MountPoint: node.DataDirectory, node: node, fileSystem: Ext4, size: size,
+		imagePath: filepath.Join(node.cluster.Directory, node.Name()+".img"),
+	}
+	node.Disks = []*Disk{d}
 	node.BackUpDisk()
-	d.mountImage()
-	t.Cleanup(func() {
-		Kill(node)
-		assert.NoError(t, unix.Unmount(node.DataDirectory, unix.MNT_DETACH))
-	})
+	d.mountNewImage()
+	node.cluster.t.Cleanup(d.release)
 	node.RollBackDisk()
 	d.Sync()
 	return d
 }
 
+// CreateDisk mounts an empty file system of size bytes, for AttachDisks.
+func CreateDisk(node *Node, name string, fileSystem FileSystem, size int64) *Disk {
+	t := node.cluster.t
+	RequireNamespaces(t)
+	mountPoint := filepath.Join(node.cluster.Directory, name)
+	d := &Disk{
+		Directory: filepath.Join(mountPoint, "smalti"), MountPoint: mountPoint,
+		node: node, fileSystem: fileSystem, size: size, imagePath: mountPoint + ".img",
+	}
+	require.NoError(t, os.Mkdir(mountPoint, 0o755))
+	d.mountNewImage()
+	t.Cleanup(d.release)
+	return d
+}
+
+func (d *Disk) mountNewImage() {
+	t := d.node.cluster.t
+	require.NoError(t, errors.Join(os.RemoveAll(d.imagePath), os.WriteFile(d.imagePath, nil, 0o600), os.Truncate(d.imagePath, d.size)))
+	options := map[FileSystem][]string{Ext4: {"-b", "4096", "-m", "0"}}[d.fileSystem]
+	runTool(t, "mkfs."+string(d.fileSystem), append(options, "-q", d.imagePath)...)
+	d.mountImage()
+	require.NoError(t, os.MkdirAll(d.Directory, 0o755))
+	d.Sync()
+}
+
 func (d *Disk) mountImage() {
-	runTool(d.node.cluster.t, "mount", "-o", "loop,discard", d.imagePath, d.node.DataDirectory)
+	runTool(d.node.cluster.t, "mount", "-o", "loop,discard", d.imagePath, d.MountPoint)
+	d.isMounted = true
+}
+
+func (d *Disk) release() {
+	Kill(d.node)
+	d.Detach()
+}
+
+// Detach removes the file system from its mount point. Open files stay usable.
+func (d *Disk) Detach() {
+	if d.isMounted {
+		assert.NoError(d.node.cluster.t, unix.Unmount(d.MountPoint, unix.MNT_DETACH))
+		d.isMounted = false
+	}
+}
+
+func (d *Disk) unmountImage() {
+	// A child that is between fork and exec can still hold the root open.
+	WaitUntil(d.node.cluster.t, startTimeout, d.MountPoint+" is unmounted", func() bool {
+		return !d.isMounted || unix.Unmount(d.MountPoint, 0) == nil
+	})
+	d.isMounted = false
+}
+
+// Remount undoes Detach or ShutDown. The node must be stopped.
+func (d *Disk) Remount() {
+	d.unmountImage()
+	d.mountImage()
+}
+
+// Replace mounts an empty file system in place of this one. The node must be stopped.
+func (d *Disk) Replace() {
+	d.unmountImage()
+	d.mountNewImage()
+}
+
+// ShutDown discards the unsynced writes, and makes all further I/O fail.
+func (d *Disk) ShutDown() {
+	root := d.openRoot()
+	err := unix.IoctlSetPointerInt(int(root.Fd()), ioctlShutdown, shutdownWithoutFlush)
+	require.NoError(d.node.cluster.t, errors.Join(err, root.Close()))
 }
 
 // openRoot opens the mount point. It fails if nothing is mounted there, since
 // an ioctl would then freeze or shut down the enclosing file system.
 func (d *Disk) openRoot() *os.File {
 	t := d.node.cluster.t
-	root, err := os.Open(d.node.DataDirectory)
+	root, err := os.Open(d.MountPoint)
 	require.NoError(t, err)
 	var rootStatus, parentStatus unix.Stat_t
 	require.NoError(t, unix.Fstat(int(root.Fd()), &rootStatus))
-	require.NoError(t, unix.Stat(filepath.Dir(d.node.DataDirectory), &parentStatus))
-	require.NotEqual(t, parentStatus.Dev, rootStatus.Dev, "%s is not a mount point", d.node.DataDirectory)
+	require.NoError(t, unix.Stat(filepath.Dir(d.MountPoint), &parentStatus))
+	require.NotEqual(t, parentStatus.Dev, rootStatus.Dev, "%s is not a mount point", d.MountPoint)
 	return root
 }
 
@@ -80,16 +137,10 @@ func CutPower(disks ...*Disk) {
 	}
 	Kill(nodes...)
 	for _, d := range disks {
-		root := d.openRoot()
-		err := unix.IoctlSetPointerInt(int(root.Fd()), ioctlShutdown, shutdownWithoutFlush)
-		require.NoError(d.node.cluster.t, errors.Join(err, root.Close()))
+		d.ShutDown()
 	}
 	for _, d := range disks {
-		// A child that is between fork and exec can still hold the root open.
-		WaitUntil(d.node.cluster.t, startTimeout, d.node.DataDirectory+" is unmounted", func() bool {
-			return unix.Unmount(d.node.DataDirectory, 0) == nil
-		})
-		d.mountImage()
+		d.Remount()
 	}
 }
 
@@ -97,7 +148,7 @@ func CutPower(disks ...*Disk) {
 // that releases it.
 func (d *Disk) Fill() (release func()) {
 	t := d.node.cluster.t
-	filler, err := os.Create(filepath.Join(d.node.DataDirectory, "filler"))
+	filler, err := os.Create(filepath.Join(d.MountPoint, "filler"))
 	require.NoError(t, err)
 	defer filler.Close()
 	var offset int64

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"io"
-	"net/http"
 	"regexp"
 	"strconv"
 
@@ -14,7 +13,7 @@ import (
 func (n *Node) ReadMetric(name string) float64 {
 	t := n.cluster.t
 	t.Helper()
-	response, err := (&http.Client{Timeout: startTimeout, Transport: readinessClient.Transport}).Get(n.URL("/metrics"))
+	response, err := n.sendGet("/metrics", startTimeout)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)

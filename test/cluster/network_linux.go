@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -13,7 +14,9 @@ import (
 type Network struct {
 	t         testing.TB
 	delayLine *delayLine
-	faults    map[*string]struct{} // the rules of each fault in force
+
+	mutex  sync.Mutex
+	faults map[*string]struct{} // the rules of each fault in force
 }
 
 // Packets are dropped on input, so the sender sees silence and no local error.
@@ -62,21 +65,17 @@ func (n *Network) DelayPackets(left, right []*Node, delay time.Duration) (heal f
 }
 
 // Heal removes all faults.
-func (n *Network) Heal() {
-	clear(n.faults)
-	n.applyFaults()
-}
+func (n *Network) Heal() { n.updateFaults(func() { clear(n.faults) }) }
 
 func (n *Network) addFault(rules string) (heal func()) {
-	n.faults[&rules] = struct{}{}
-	n.applyFaults()
-	return func() {
-		delete(n.faults, &rules)
-		n.applyFaults()
-	}
+	n.updateFaults(func() { n.faults[&rules] = struct{}{} })
+	return func() { n.updateFaults(func() { delete(n.faults, &rules) }) }
 }
 
-func (n *Network) applyFaults() {
+func (n *Network) updateFaults(update func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	update()
 	script := []string{"flush chain ip faults loss; flush chain netdev faults delay"}
 	for rules := range n.faults {
 		script = append(script, *rules)

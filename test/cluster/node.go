@@ -21,6 +21,7 @@ import (
 const (
 	RoleMetadata = "metadata"
 	RoleVolume   = "volume"
+	RoleGateway  = "gateway"
 )
 
 // Node is one entry of cluster.json. A test may change Command before a restart.
@@ -31,6 +32,8 @@ type Node struct {
 	PID           int      `json:"pid"`
 	DataDirectory string   `json:"data_dir"`
 	Command       []string `json:"command"`
+	// Disks is empty until MountDisk or AttachDisks is called.
+	Disks []*Disk `json:"-"`
 
 	cluster *Cluster
 	process *os.Process // nil while the test has the node stopped
@@ -40,7 +43,12 @@ type Node struct {
 func (n *Node) Name() string { return fmt.Sprintf("%s-%d", n.Role, n.Index) }
 
 // URL returns the node's HTTP URL for path, which starts with a slash.
-func (n *Node) URL(path string) string { return "http://" + n.Address + path }
+func (n *Node) URL(path string) string {
+	if n.cluster.TLS != nil && n.Role != RoleGateway {
+		return "https://" + n.Address + path
+	}
+	return "http://" + n.Address + path
+}
 
 // Host returns the node's IP address.
 func (n *Node) Host() string {
@@ -52,11 +60,24 @@ func (n *Node) Host() string {
 // IsRunning reports whether the node's process exists, paused or not.
 func (n *Node) IsRunning() bool { return isRunning(n.process) }
 
-var readinessClient = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+const readinessTimeout = 2 * time.Second
+
+// sendGet requests path on a new connection, with the cluster's credentials.
+func (n *Node) sendGet(path string, timeout time.Duration) (*http.Response, error) {
+	request, err := http.NewRequest(http.MethodGet, n.URL(path), nil)
+	if err != nil {
+		return nil, err
+	}
+	if n.cluster.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+n.cluster.Token)
+	}
+	transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: n.cluster.TLS}
+	return (&http.Client{Timeout: timeout, Transport: transport}).Do(request)
+}
 
 // IsReady reports whether the node answers /readyz with 200.
 func (n *Node) IsReady() bool {
-	response, err := readinessClient.Get(n.URL("/readyz"))
+	response, err := n.sendGet("/readyz", readinessTimeout)
 	if err != nil {
 		return false
 	}

@@ -1,0 +1,84 @@
+package cluster
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const deployedMetadataNodeCount = 5
+
+// Deploy configures a cluster with TLS and tokens as docs/deployment.md does, with
+// one volume server for each entry of racks. It starts no node. The nodes have
+// fixed addresses, so the test needs a network namespace; see RunInNamespaces.
+func Deploy(t testing.TB, binary string, racks []string) *Cluster {
+	t.Helper()
+	c := &Cluster{Directory: t.TempDir(), t: t, processes: startProcessGroup(t)}
+	c.environment = []string{clockFileVariable + "=" + c.getClockPath()}
+	t.Cleanup(c.shutDown)
+	for i := range deployedMetadataNodeCount {
+		c.MetadataNodes = append(c.MetadataNodes, c.newDeployedNode(binary, RoleMetadata, i, fmt.Sprintf("127.1.0.%d:9333", i+1)))
+	}
+	var placements []string
+	for i, rack := range racks {
+		server := c.newDeployedNode(binary, RoleVolume, i, fmt.Sprintf("127.2.0.%d:9400", i+1))
+		c.VolumeServers, placements = append(c.VolumeServers, server), append(placements, server.Address+"@"+rack)
+	}
+
+	runBinary := func(arguments ...string) {
+		output, err := exec.Command(binary, arguments...).CombinedOutput()
+		require.NoError(t, err, "smalti %q: %s", arguments, output)
+	}
+	runBinary("init", "--setup-dir", c.getSetupPath(),
+		"--metadata", strings.Join(ListAddresses(c.MetadataNodes), ","), "--volume", strings.Join(placements, ","))
+	for _, node := range c.MetadataNodes {
+		runBinary(append([]string{"bootstrap"}, node.Command[2:]...)...)
+	}
+	c.loadCredentials()
+	return c
+}
+
+func (c *Cluster) getSetupPath(elements ...string) string {
+	return filepath.Join(c.Directory, "setup", filepath.Join(elements...))
+}
+
+func (c *Cluster) newDeployedNode(binary, role string, index int, address string) *Node {
+	node := &Node{Role: role, Index: index, Address: address, cluster: c}
+	node.DataDirectory = filepath.Join(c.Directory, node.Name())
+	node.Command = []string{binary, role, "--config", c.getSetupPath("hosts", node.Host(), role+".toml"), "--data-dir", node.DataDirectory}
+	return node
+}
+
+func (c *Cluster) loadCredentials() {
+	certificate, err := os.ReadFile(c.getSetupPath("ca.crt"))
+	require.NoError(c.t, err)
+	token, err := os.ReadFile(c.getSetupPath("admin.token"))
+	require.NoError(c.t, err)
+	c.TLS, c.Token = &tls.Config{RootCAs: x509.NewCertPool()}, strings.TrimSpace(string(token))
+	require.True(c.t, c.TLS.RootCAs.AppendCertsFromPEM(certificate))
+}
+
+// ListCredentialVariables returns the KEY=value settings that give a smalti command
+// the cluster's credentials, if it has any.
+func (c *Cluster) ListCredentialVariables() []string {
+	if c.TLS == nil {
+		return nil
+	}
+	return []string{"SMALTI_CA_FILE=" + c.getSetupPath("ca.crt"), "SMALTI_TOKEN=" + c.Token}
+}
+
+// NewGateway returns a stopped gateway of a cluster from Deploy. It serves plain
+// HTTP on loopback, as on an application's host.
+func (c *Cluster) NewGateway(index int) *Node {
+	node := &Node{Role: RoleGateway, Index: index, Address: fmt.Sprintf("127.0.0.1:%d", 9500+index), cluster: c}
+	node.Command = []string{BuildBinary(c.t), "gateway", "--config", c.getSetupPath("api.toml"), "--listen", node.Address}
+	c.t.Cleanup(func() { Kill(node) })
+	return node
+}
