@@ -9,7 +9,6 @@ package replica
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,7 +24,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/readcache"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/session"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // Config holds what a Manager needs.
@@ -36,118 +37,98 @@ type Config struct {
 	Disks             []*storage.Disk
 	ReadCache         *readcache.Cache
 
+	Version *version.Active
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	RPC     *rpc.Server
 	Peers   *rpc.Pool
 }
 
-// Manager holds the replicas of one volume server.
+// Manager holds the replicas of one volume server. It implements session.Inventory.
 type Manager struct {
-	config    Config
-	metadata  metadataClient
-	metrics   *metrics
-	processID []byte
+	config  Config
+	session *session.Session
+	metrics *metrics
+	disks   []*disk
 
 	// ctx bounds background work, and ends when Run returns.
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	// started is closed once the replicas and their key floors are known.
-	started          chan struct{}
 	changed          async.Signal
 	compactionPaused atomic.Bool
 
-	feed       feed
-	barriers   async.Coalescer[barrier]
-	heartbeats heartbeatState
-	commits    batcher[commitItem, protocol.FileState]
-	deletes    batcher[uint64, struct{}]
-	lookups    batcher[uint64, *protocol.FileRecord]
 	reports    reportQueue
 	repairs    repairSet
 	copyHedger rpc.Hedger
 
+	// mutex is never held during disk I/O.
 	mutex    sync.RWMutex
-	replicas map[uint32]*Replica // By volume.
-	// unopened has the volumes whose replica on this server has no storage: its
-	// disk is gone, or it could not be created.
-	unopened map[uint32]*protocol.Volume
+	replicas map[uint32]*Replica   // By volume.
+	unopened map[uint32]*placement // By volume; disjoint from replicas.
 }
 
 // NewManager returns a manager that has no replicas until Run has registered the server.
 func NewManager(config Config) *Manager {
 	m := &Manager{
-		config:     config,
-		metadata:   newMetadataClient(rpc.NewGroup(config.Peers, config.MetadataAddresses)),
-		processID:  make([]byte, 16),
-		started:    make(chan struct{}),
+		config: config,
+		session: session.New(session.Config{
+			Location: config.Location, Rack: config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses,
+			Version: config.Version, Logger: config.Logger, Metrics: config.Metrics, Peers: config.Peers,
+		}),
 		changed:    async.NewSignal(),
-		heartbeats: heartbeatState{wake: async.NewSignal()},
 		copyHedger: rpc.Hedger{MinDelay: minCopyHedgeDelay},
 		replicas:   map[uint32]*Replica{},
-		unopened:   map[uint32]*protocol.Volume{},
+		unopened:   map[uint32]*placement{},
 	}
-	rand.Read(m.processID)
+	for _, opened := range config.Disks {
+		m.disks = append(m.disks, newDisk(opened))
+	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.metrics = newMetrics(m)
-	m.barriers.MaxInFlight, m.barriers.Process = 1, m.runBarrier
-	m.commits.initialize(m.ctx, m.sendCommits)
-	m.deletes.initialize(m.ctx, m.sendDeletes)
-	m.lookups.initialize(m.ctx, m.sendLookups)
 	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
 	return m
 }
 
-// Run registers the server and sends heartbeats until ctx ends.
+// Run runs the session and the workers of the disks until ctx ends.
 func (m *Manager) Run(ctx context.Context) error {
-	defer m.cancel()
-	if m.retryUntilDone(ctx, "register", m.register) && m.retryUntilDone(ctx, "list volumes", m.loadVolumes) {
-		close(m.started)
-		m.config.Logger.Info("registered", "server", m.feed.getServer(), "replica_count", len(m.ListReplicas()))
-		m.runHeartbeats(ctx)
+	var workers sync.WaitGroup
+	for _, d := range m.disks {
+		workers.Go(func() { m.runCreation(d) })
+		workers.Go(func() { m.runErasure(d) })
 	}
+	m.session.Run(ctx, m)
+	m.cancel()
+	workers.Wait()
 	return nil
 }
 
-// retryUntilDone returns false if ctx ends before step succeeds.
-func (m *Manager) retryUntilDone(ctx context.Context, name string, step func(context.Context) error) bool {
-	for attempt := 1; ; attempt++ {
-		err := step(ctx)
-		if err == nil {
-			return true
-		}
-		if ctx.Err() == nil && attempt&(attempt-1) == 0 {
-			m.config.Logger.Warn("waiting for the metadata nodes", "step", name, "attempt", attempt, "error", err)
-		}
-		if !async.Sleep(ctx, heartbeatInterval) {
-			return false
-		}
-	}
+// Leave stops the assigns to this server, and reports its last copies.
+func (m *Manager) Leave(ctx context.Context) {
+	m.session.Leave(ctx)
+	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
+	defer cancel()
+	m.flushReports(ctx)
 }
+
+// Session returns the server's session with the metadata nodes.
+func (m *Manager) Session() *session.Session { return m.session }
+
+// Assign returns one new file id, as the first id of the run.
+func (m *Manager) Assign(ctx context.Context) (*protocol.AssignedRun, error) {
+	return m.session.Assign(ctx)
+}
+
+// ReportDelay is session.Session.ReportDelay.
+func (m *Manager) ReportDelay(delay time.Duration) { m.session.ReportDelay(delay) }
 
 // CheckReady returns why the server cannot serve files, or nil.
 func (m *Manager) CheckReady(ctx context.Context) error {
 	if len(m.listWorkingDisks()) == 0 {
 		return rpc.Errorf(rpc.Unavailable, "every disk has failed")
 	}
-	if !m.isStarted() {
-		return errNotStarted
-	}
-	_, err := m.waitForBarrier(ctx, m.startBarrier(), time.Now().Add(metadataTimeout))
-	return err
+	return m.session.CheckReady(ctx)
 }
-
-func (m *Manager) isStarted() bool {
-	select {
-	case <-m.started:
-		return true
-	default:
-		return false
-	}
-}
-
-var errNotStarted = rpc.Errorf(rpc.Unavailable, "this volume server has not yet registered with the metadata nodes")
 
 // ListReplicas returns the server's replicas, in no particular order.
 func (m *Manager) ListReplicas() []*Replica {
@@ -189,22 +170,24 @@ func (m *Manager) Resolve(ctx context.Context, volume uint32) (*Replica, error) 
 	if replica := m.Get(volume); replica != nil {
 		return replica, nil
 	}
-	deadline := time.Now().Add(metadataTimeout)
+	deadline := time.Now().Add(session.RequestTimeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	select {
-	case <-m.started:
-	case <-ctx.Done():
-		return nil, errNotStarted
+	if err := m.session.WaitUntilStarted(ctx); err != nil {
+		return nil, err
 	}
 	for {
-		if _, err := m.waitForBarrier(ctx, m.startBarrier(), deadline); err != nil {
+		if _, err := m.session.WaitForBarrier(ctx, deadline); err != nil {
 			return nil, err
 		}
+		isUnopened, err := m.waitForCreation(ctx, volume)
 		if replica := m.Get(volume); replica != nil {
 			return replica, nil
 		}
-		if err := m.locateElsewhere(ctx, volume); err != nil {
+		if err == nil {
+			err = m.locateElsewhere(ctx, volume, isUnopened)
+		}
+		if err != nil {
 			return nil, err
 		}
 		// The node that serves this server's Sync calls has not applied the placement yet.
@@ -212,19 +195,32 @@ func (m *Manager) Resolve(ctx context.Context, volume uint32) (*Replica, error) 
 	}
 }
 
+// waitForCreation waits for the first attempt to create the storage of the server's replica of volume, if it has none.
+func (m *Manager) waitForCreation(ctx context.Context, volume uint32) (isUnopened bool, err error) {
+	m.mutex.RLock()
+	placed := m.unopened[volume]
+	m.mutex.RUnlock()
+	if placed == nil {
+		return false, nil
+	}
+	select {
+	case <-placed.attempted:
+		return true, nil
+	case <-ctx.Done():
+		return true, rpc.Errorf(rpc.Unavailable, "the disk has not yet created the replica of volume %d", volume)
+	}
+}
+
 // locateElsewhere returns nil if this server is about to learn of a replica of the volume.
-func (m *Manager) locateElsewhere(ctx context.Context, volume uint32) error {
-	response, err := m.metadata.lookup.call(ctx, &protocol.LookupRequest{Volume: volume})
+func (m *Manager) locateElsewhere(ctx context.Context, volume uint32, isUnopened bool) error {
+	response, err := m.session.LookupVolume(ctx, volume)
 	if err != nil {
 		return err
 	}
 	if response.Dropped {
 		return rpc.Errorf(rpc.NotFound, "volume %d was dropped: %w", volume, ErrDropped)
 	}
-	isLocal := func(location *protocol.Location) bool { return location.Address == m.config.Location.Address }
-	m.mutex.RLock()
-	_, isUnopened := m.unopened[volume]
-	m.mutex.RUnlock()
+	isLocal := func(location *protocol.Location) bool { return location.Address == m.session.Address() }
 	if !isUnopened && slices.ContainsFunc(response.Locations, isLocal) {
 		return nil
 	}
@@ -233,19 +229,4 @@ func (m *Manager) locateElsewhere(ctx context.Context, volume uint32) error {
 		return rpc.Errorf(rpc.Unavailable, "volume %d has no working replica", volume)
 	}
 	return rpc.Errorf(rpc.Misdirected, "%w", &MisdirectedError{Volume: volume, Location: others[0]})
-}
-
-// Assign returns one new file id, as the first id of the run.
-func (m *Manager) Assign(ctx context.Context) (*protocol.AssignedRun, error) {
-	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
-	defer cancel()
-	response, err := m.metadata.assign.call(ctx, &protocol.AssignRequest{IdCount: 1, BatchCount: 1})
-	if err != nil {
-		return nil, err
-	}
-	return response.Runs[0], nil
-}
-
-func (m *Manager) listWorkingDisks() []*storage.Disk {
-	return slices.DeleteFunc(slices.Clone(m.config.Disks), func(disk *storage.Disk) bool { return disk.Err() != nil })
 }

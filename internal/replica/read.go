@@ -9,6 +9,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/readcache"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/session"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
@@ -35,9 +36,9 @@ func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
 	if r.IsDeleted(key) {
 		return nil, newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
 	}
-	deadline := time.Now().Add(metadataTimeout)
+	deadline := time.Now().Add(session.RequestTimeout)
 	loading := r.startLoading()
-	barrier, err := r.manager.waitForBarrier(ctx, r.manager.startBarrier(), deadline)
+	barrier, err := r.manager.session.WaitForBarrier(ctx, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +48,7 @@ func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
 		cancel()
 	}
 	file := &File{replica: r, key: key}
-	hasPendingDelete := barrier.hasPendingDelete(r.packFile(key))
+	hasPendingDelete := barrier.HasPendingDelete(r.packFile(key))
 	if !hasPendingDelete && file.openCached() {
 		return file, nil
 	}

@@ -121,7 +121,7 @@ func (m *Manager) handleReadCopy(request *protocol.ReadCopyRequest, responder rp
 		}
 		if err != nil {
 			// Misdirected sends the caller to the next replica, without counting this server as unresponsive.
-			responder.Reply(nil, rpc.Errorf(rpc.Misdirected, "%s: %v", m.config.Location.Address, err))
+			responder.Reply(nil, rpc.Errorf(rpc.Misdirected, "%s: %v", m.session.Address(), err))
 		}
 	}()
 }

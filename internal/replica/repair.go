@@ -38,9 +38,7 @@ func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 	for index, key := range keys {
 		files[index] = r.packFile(key)
 	}
-	lookupCtx, cancel := context.WithTimeout(ctx, backgroundTimeout)
-	defer cancel()
-	records, err := r.manager.sendLookups(lookupCtx, files)
+	records, err := r.manager.session.LookupFiles(ctx, files)
 	if err != nil {
 		return err
 	}
@@ -69,7 +67,7 @@ func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 		})
 	}
 	if err = group.Wait(); len(held) > 0 {
-		err = errors.Join(err, r.manager.reportHeld(ctx, r.describeHeld(held)))
+		err = errors.Join(err, r.manager.session.ReportHeld(ctx, r.describeHeld(held)))
 	}
 	return err
 }
@@ -113,7 +111,7 @@ func (r *Replica) repairFile(ctx context.Context, key uint32, record *protocol.F
 // pinDigest commits the digest of a file before its local copy is replaced. If
 // the disk is later rolled back to that copy, the pin shows that it lost.
 func (r *Replica) pinDigest(ctx context.Context, key uint32, digest storage.Digest) error {
-	err := r.manager.reportHeld(ctx, &protocol.HeldKeys{
+	err := r.manager.session.ReportHeld(ctx, &protocol.HeldKeys{
 		Volume: r.volumeID, Replica: r.id, PinnedDigests: []*protocol.PinnedDigest{{Key: key, Digest: digest[:]}},
 	})
 	if err == nil {

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/session"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
@@ -16,18 +18,19 @@ type Replica struct {
 	manager      *Manager
 	volumeID, id uint32
 	signer       fileid.Signer
+	disk         *disk
 	store        *storage.Replica
 	volume       atomic.Pointer[protocol.Volume]
 	// isClosed is set when the replica is retired or its disk fails. From then
 	// on it gets no tombstones, so its states are stale.
 	isClosed atomic.Bool
 
-	uploadCount   atomic.Int32
-	sawUpload     atomic.Bool
-	hasRepairHint atomic.Bool
-	missingCount  atomic.Uint32
-	finishedGrant atomic.Uint64
-	heartbeat     replicaHeartbeat
+	uploadCount    atomic.Int32
+	sawUpload      atomic.Bool
+	hasRepairHint  atomic.Bool
+	missingCount   atomic.Uint32
+	finishedGrant  atomic.Uint64
+	uploadingUntil time.Time // Only DescribeReplicas uses it.
 
 	// The sets hold facts that never change, so they only grow.
 	mutex   sync.RWMutex
@@ -45,10 +48,10 @@ type Replica struct {
 	loading chan struct{}
 }
 
-func newReplica(manager *Manager, volume *protocol.Volume, store *storage.Replica) *Replica {
+func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *storage.Replica) *Replica {
 	replica := &Replica{
 		manager: manager, volumeID: volume.Id, id: store.ID().Replica,
-		signer: fileid.NewSigner(volume.Id, volume.Secret), store: store,
+		signer: fileid.NewSigner(volume.Id, volume.Secret), disk: d, store: store,
 	}
 	replica.volume.Store(volume)
 	return replica
@@ -72,7 +75,7 @@ func (r *Replica) SetMissingCount(count uint32) { r.missingCount.Store(count) }
 // FinishCompaction reports that the replica has used or given up a compaction grant.
 func (r *Replica) FinishCompaction(grant uint64) {
 	r.finishedGrant.Store(grant)
-	r.manager.heartbeats.requestHeartbeat()
+	r.manager.session.RequestHeartbeat()
 }
 
 // SetRepairHint notes that the replica probably lacks saved files, or has not reported them.
@@ -180,6 +183,33 @@ func (r *Replica) isVerifiedLocked(key uint32, digest storage.Digest) bool {
 	return r.isLoaded && r.verified.Contains(key) && (!isPinned || pinned == digest)
 }
 
+// StartCommit commits a file whose content the holders have fsynced. It calls
+// done within a second, with SAVED, DELETED or SEALED. done must not block.
+func (r *Replica) StartCommit(key uint32, holders [2]uint32, size int64, done func(protocol.FileState, error)) {
+	r.manager.session.StartCommit(session.Commit{File: r.packFile(key), Holders: holders, Size: size}, done)
+}
+
+// Delete commits a tombstone. It returns the size of the file, or 0 if no copy is left.
+func (r *Replica) Delete(ctx context.Context, key uint32) (size int64, err error) {
+	size = r.findSize(ctx, key)
+	if !r.IsDeleted(key) {
+		if err := r.manager.session.Delete(ctx, r.packFile(key)); err != nil {
+			return 0, err
+		}
+		r.markDeleted([]uint32{key})
+	}
+	return size, nil
+}
+
+// LookupFile returns the linearizable state of a file, within a second.
+func (r *Replica) LookupFile(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
+	record, err := r.manager.session.LookupFile(ctx, r.packFile(key))
+	if err == nil {
+		r.applyRecord(key, record)
+	}
+	return record, err
+}
+
 // applyRecord adds the facts in the result of a lookup.
 func (r *Replica) applyRecord(key uint32, record *protocol.FileRecord) {
 	if record.State == protocol.FileState_FILE_STATE_DELETED {
@@ -196,13 +226,10 @@ func (r *Replica) applyRecord(key uint32, record *protocol.FileRecord) {
 
 // LoadStates returns the linearizable file states of the volume. It does not write tombstones to storage.
 func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
-	defer cancel()
 	r.mutex.RLock()
 	generation := r.generation
 	r.mutex.RUnlock()
-	request := &protocol.GetFileStatesRequest{Volume: r.volumeID, Replica: r.id, MinIndex: r.manager.feed.getCursor()}
-	states, err := r.manager.metadata.getFileStates.call(ctx, request)
+	states, err := r.manager.session.GetFileStates(ctx, r.volumeID, r.id)
 	if err != nil {
 		return nil, err
 	}

@@ -224,6 +224,11 @@ func (s *testServer) launch() {
 // synchronize waits until the server has applied every change so far.
 func (s *testServer) synchronize() {
 	s.cluster.waitUntil("a ready server", func() bool { return s.CheckReady(context.Background()) == nil })
+	var hasVolume bool
+	s.cluster.metadata.update(func() { hasVolume = s.cluster.metadata.volume != nil })
+	if hasVolume {
+		_, _ = s.manager.Resolve(context.Background(), testVolume) // Waits for the storage of a new replica.
+	}
 }
 
 // copyDisk returns the synced state of the disk.

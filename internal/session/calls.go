@@ -1,4 +1,4 @@
-package replica
+package session
 
 import (
 	"context"
@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// metadataTimeout leaves time to answer 503 within a second.
-	metadataTimeout = timeouts.Request
+	// RequestTimeout leaves time to answer 503 within a second.
+	RequestTimeout = timeouts.Request
 	// backgroundTimeout bounds a metadata call that no client waits for.
 	backgroundTimeout = 5 * time.Second
 	// minAttemptTime is the least remaining time for which a request is sent again.

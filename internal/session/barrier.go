@@ -1,4 +1,4 @@
-package replica
+package session
 
 import (
 	"context"
@@ -9,13 +9,13 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
-// barrier is one Sync call, shared by the reads that arrived before it started.
+// Barrier is one Sync call, shared by the reads that arrived before it started.
 // Once it succeeds, every delete that was acknowledged before then is either
 // applied to its replica or in pendingDeletes.
 //
 // One barrier runs at a time, so the load on the metadata nodes depends on their
 // latency and not on the read rate.
-type barrier struct {
+type Barrier struct {
 	done           chan struct{}
 	pendingDeletes []uint64 // Sorted.
 	err            error
@@ -29,8 +29,8 @@ type barrier struct {
 const slowBarrierTime = 20 * time.Millisecond
 
 // startBarrier returns a barrier whose call starts after now.
-func (m *Manager) startBarrier() (joined *barrier) {
-	m.barriers.Join(func(next *barrier) {
+func (s *Session) startBarrier() (joined *Barrier) {
+	s.barriers.Join(func(next *Barrier) {
 		if joined = next; next.done == nil {
 			next.done, next.doneOrSlow = make(chan struct{}), make(chan struct{})
 			next.slowTimer = time.AfterFunc(slowBarrierTime, func() { close(next.doneOrSlow) })
@@ -39,9 +39,9 @@ func (m *Manager) startBarrier() (joined *barrier) {
 	return joined
 }
 
-func (m *Manager) runBarrier(b *barrier) {
+func (s *Session) runBarrier(b *Barrier) {
 	var changes *protocol.SyncResponse
-	if changes, b.err = m.synchronize(); b.err == nil {
+	if changes, b.err = s.synchronize(); b.err == nil {
 		b.pendingDeletes = changes.PendingDeletes
 	}
 	close(b.done)
@@ -50,17 +50,17 @@ func (m *Manager) runBarrier(b *barrier) {
 	}
 }
 
-func (m *Manager) synchronize() (*protocol.SyncResponse, error) {
-	ctx, cancel := context.WithTimeout(m.ctx, metadataTimeout)
+func (s *Session) synchronize() (*protocol.SyncResponse, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, RequestTimeout)
 	defer cancel()
 	for {
-		m.metrics.barriers.Inc()
-		request := &protocol.SyncRequest{Server: m.feed.getServer(), Cursor: m.feed.getCursor()}
-		changes, err := m.metadata.sync.call(ctx, request)
+		s.metrics.barriers.Inc()
+		request := &protocol.SyncRequest{Server: s.ServerID(), Cursor: s.feed.getCursor()}
+		changes, err := s.metadata.sync.call(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		if isComplete, err := m.applyChanges(request.Cursor, changes); isComplete || err != nil {
+		if isComplete, err := s.applyChanges(request.Cursor, changes); isComplete || err != nil {
 			slices.Sort(changes.PendingDeletes)
 			return changes, err
 		}
@@ -68,24 +68,24 @@ func (m *Manager) synchronize() (*protocol.SyncResponse, error) {
 	}
 }
 
-// waitForBarrier waits for current or, if that fails, for a later barrier. It returns the one that succeeded.
-func (m *Manager) waitForBarrier(ctx context.Context, current *barrier, deadline time.Time) (*barrier, error) {
+// WaitForBarrier returns a barrier that started after the call, and has succeeded.
+func (s *Session) WaitForBarrier(ctx context.Context, deadline time.Time) (*Barrier, error) {
 	for {
+		current := s.startBarrier()
 		if !current.wait(ctx, deadline) {
 			return nil, errNoMajority
 		}
 		if current.err == nil {
 			return current, nil
 		}
-		if !isRetryable(current.err) || time.Until(deadline) < minAttemptTime || m.ctx.Err() != nil {
+		if !isRetryable(current.err) || time.Until(deadline) < minAttemptTime || s.ctx.Err() != nil {
 			return nil, current.err
 		}
-		current = m.startBarrier()
 	}
 }
 
 // wait reports whether the barrier has ended before deadline and before ctx.
-func (b *barrier) wait(ctx context.Context, deadline time.Time) bool {
+func (b *Barrier) wait(ctx context.Context, deadline time.Time) bool {
 	<-b.doneOrSlow
 	select {
 	case <-b.done:
@@ -101,7 +101,8 @@ func (b *barrier) wait(ctx context.Context, deadline time.Time) bool {
 	return false
 }
 
-func (b *barrier) hasPendingDelete(file uint64) bool {
+// HasPendingDelete reports whether a delete of file may have been acknowledged, and is not applied yet.
+func (b *Barrier) HasPendingDelete(file uint64) bool {
 	_, found := slices.BinarySearch(b.pendingDeletes, file)
 	return found
 }

@@ -1,4 +1,4 @@
-package replica
+package session
 
 import (
 	"context"
@@ -37,14 +37,14 @@ func (b *batcher[Item, Result]) initialize(ctx context.Context, send func(contex
 	b.queue.MaxInFlight, b.queue.Process = maxBatchesInFlight, b.sendAll
 }
 
-// start calls done within metadataTimeout. done must not block.
+// start calls done within RequestTimeout. done must not block.
 func (b *batcher[Item, Result]) start(item Item, done func(Result, error)) {
 	if b.queueLength.Add(1) > maxQueueLength {
 		b.queueLength.Add(-1)
 		done(*new(Result), errQueueFull)
 		return
 	}
-	entry := batchEntry[Item, Result]{item, time.Now().Add(metadataTimeout), done}
+	entry := batchEntry[Item, Result]{item, time.Now().Add(RequestTimeout), done}
 	b.queue.Join(func(entries *[]batchEntry[Item, Result]) { *entries = append(*entries, entry) })
 }
 

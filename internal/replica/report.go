@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+const (
+	reportInterval = time.Second
+	// maxReportLength is the number of keys in one ReportHeld call.
+	maxReportLength = 8 << 10
+)
+
+// reportQueue collects the verified copies that no commit named.
+type reportQueue struct {
+	mutex sync.Mutex
+	keys  map[*Replica][]uint32 // nil while no report is scheduled.
+}
+
+func (m *Manager) queueReport(replica *Replica, key uint32) {
+	m.reports.mutex.Lock()
+	defer m.reports.mutex.Unlock()
+	if m.reports.keys == nil {
+		m.reports.keys = map[*Replica][]uint32{}
+		time.AfterFunc(reportInterval, func() { m.flushReports(m.ctx) })
+	}
+	m.reports.keys[replica] = append(m.reports.keys[replica], key)
+}
+
+// flushReports sends the queued reports once. After a failure, repair finds the same keys again.
+func (m *Manager) flushReports(ctx context.Context) {
+	m.reports.mutex.Lock()
+	queued := m.reports.keys
+	m.reports.keys = nil
+	m.reports.mutex.Unlock()
+
+	var reports []*protocol.HeldKeys
+	var keyCount int
+	var err error
+	send := func() {
+		if err == nil && keyCount > 0 {
+			err = m.session.ReportHeld(ctx, reports...)
+		}
+		reports, keyCount = nil, 0
+	}
+	for replica, keys := range queued {
+		for page := range slices.Chunk(keys, maxReportLength) {
+			if keyCount+len(page) > maxReportLength {
+				send()
+			}
+			reports, keyCount = append(reports, replica.describeHeld(page)), keyCount+len(page)
+		}
+	}
+	if send(); err != nil {
+		for replica := range queued {
+			replica.SetRepairHint()
+		}
+	}
+}
+
+// describeHeld repeats the keys' pinned digests: commands are applied in any
+// order, and no node may show this replica as a holder without them.
+func (r *Replica) describeHeld(keys []uint32) *protocol.HeldKeys {
+	report := &protocol.HeldKeys{Volume: r.volumeID, Replica: r.id, Keys: keys}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, key := range keys {
+		if digest, isPinned := r.pinned[key]; isPinned {
+			report.PinnedDigests = append(report.PinnedDigests, &protocol.PinnedDigest{Key: key, Digest: digest[:]})
+		}
+	}
+	return report
+}

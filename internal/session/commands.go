@@ -1,0 +1,104 @@
+package session
+
+import (
+	"context"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+// Commit is a file whose content two replicas have fsynced. Here and below, a file is a protocol.PackFile.
+type Commit struct {
+	File    uint64
+	Holders [2]uint32
+	Size    int64
+}
+
+// StartCommit calls done within a second, with SAVED, DELETED or SEALED. done must not block.
+func (s *Session) StartCommit(commit Commit, done func(protocol.FileState, error)) {
+	s.commits.start(commit, done)
+}
+
+func (s *Session) sendCommits(ctx context.Context, commits []Commit) ([]protocol.FileState, error) {
+	request := &protocol.CommitRequest{
+		Files: make([]uint64, len(commits)), Sizes: make([]uint64, len(commits)),
+		FirstHolders: make([]uint32, len(commits)), SecondHolders: make([]uint32, len(commits)),
+	}
+	for index, commit := range commits {
+		request.Files[index], request.Sizes[index] = commit.File, uint64(commit.Size)
+		request.FirstHolders[index], request.SecondHolders[index] = commit.Holders[0], commit.Holders[1]
+	}
+	startTime := time.Now()
+	response, err := s.metadata.commit.call(ctx, request)
+	s.metrics.commitSeconds.Observe(time.Since(startTime).Seconds())
+	return response.GetStates(), err
+}
+
+// Delete commits a tombstone, within a second.
+func (s *Session) Delete(ctx context.Context, file uint64) error {
+	_, err := s.deletes.call(ctx, file)
+	return err
+}
+
+func (s *Session) sendDeletes(ctx context.Context, files []uint64) ([]struct{}, error) {
+	_, err := s.metadata.delete.call(ctx, &protocol.DeleteRequest{Files: files})
+	return make([]struct{}, len(files)), err
+}
+
+// LookupFile returns the linearizable state of a file, within a second.
+func (s *Session) LookupFile(ctx context.Context, file uint64) (*protocol.FileRecord, error) {
+	return s.lookups.call(ctx, file)
+}
+
+// LookupFiles is LookupFile for background work.
+func (s *Session) LookupFiles(ctx context.Context, files []uint64) ([]*protocol.FileRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
+	defer cancel()
+	return s.sendLookups(ctx, files)
+}
+
+func (s *Session) sendLookups(ctx context.Context, files []uint64) ([]*protocol.FileRecord, error) {
+	s.metrics.lookups.Add(float64(len(files)))
+	response, err := s.metadata.lookupFiles.call(ctx, &protocol.LookupFilesRequest{Files: files})
+	return response.GetRecords(), err
+}
+
+// LookupVolume returns the linearizable locations of a volume. It retries until ctx ends.
+func (s *Session) LookupVolume(ctx context.Context, volume uint32) (*protocol.LookupResponse, error) {
+	return s.metadata.lookup.call(ctx, &protocol.LookupRequest{Volume: volume})
+}
+
+// GetFileStates returns the linearizable file states of a replica. They, and the
+// tombstones that the feed applies after the call has started, miss no delete.
+func (s *Session) GetFileStates(ctx context.Context, volume, replica uint32) (*protocol.GetFileStatesResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
+	defer cancel()
+	return s.metadata.getFileStates.call(ctx, &protocol.GetFileStatesRequest{Volume: volume, Replica: replica, MinIndex: s.feed.getCursor()})
+}
+
+// ReportHeld records that replicas of this server have durable, verified copies.
+func (s *Session) ReportHeld(ctx context.Context, reports ...*protocol.HeldKeys) error {
+	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
+	defer cancel()
+	_, err := s.metadata.reportHeld.call(ctx, &protocol.ReportHeldRequest{Replicas: reports})
+	return err
+}
+
+// Assign returns one new file id, as the first id of the run.
+func (s *Session) Assign(ctx context.Context) (*protocol.AssignedRun, error) {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	response, err := s.metadata.assign.call(ctx, &protocol.AssignRequest{IdCount: 1, BatchCount: 1})
+	if err != nil {
+		return nil, err
+	}
+	return response.Runs[0], nil
+}
+
+// ReportDelay asks every metadata node to assign fewer ids, the longer delay is. It does not block.
+func (s *Session) ReportDelay(delay time.Duration) {
+	request := &protocol.ReportDelayRequest{Address: s.Address(), DelayMicroseconds: uint64(delay.Microseconds())}
+	for _, client := range s.metadata.group.Clients() {
+		protocol.ReportDelay.Send(client, request)
+	}
+}

@@ -1,0 +1,131 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	// HeartbeatInterval is the usual time from one heartbeat to the next.
+	HeartbeatInterval = 300 * time.Millisecond
+	// minHeartbeatGap limits the heartbeats that are sent early.
+	minHeartbeatGap = 50 * time.Millisecond
+	// leaveDelay gives the metadata nodes time to apply a leaving heartbeat, and
+	// clients time to use the ids that were assigned before it.
+	leaveDelay = time.Second
+)
+
+// heartbeatState belongs to the goroutine of Run, except for wake and isLeaving.
+type heartbeatState struct {
+	wake      async.Signal
+	isLeaving atomic.Bool
+
+	registration        uint64
+	registeredDiskCount int
+	sequence            uint64
+	reports             reportTable
+	// wasDeferred is set if the last heartbeat was committed without its statuses.
+	wasDeferred bool
+}
+
+// DrawHeartbeatInterval returns the time from one heartbeat to the next. After a deferral the server
+// takes a random phase: servers that reconnected together would otherwise exceed the budget of
+// the metadata nodes together, and leave it unused for the rest of each interval.
+func DrawHeartbeatInterval(wasDeferred bool) time.Duration {
+	if wasDeferred {
+		return HeartbeatInterval/2 + rand.N(HeartbeatInterval)
+	}
+	return HeartbeatInterval
+}
+
+// RequestHeartbeat sends the next heartbeat early. It does not block.
+func (s *Session) RequestHeartbeat() { s.heartbeats.wake.Notify() }
+
+// Leave asks the metadata nodes to assign no more ids to this server, and waits for that to take effect.
+func (s *Session) Leave(ctx context.Context) {
+	s.heartbeats.isLeaving.Store(true)
+	s.RequestHeartbeat()
+	if s.IsStarted() {
+		async.Sleep(ctx, leaveDelay)
+	}
+}
+
+func (s *Session) runHeartbeats(ctx context.Context) {
+	var lastErr error
+	for {
+		startTime := time.Now()
+		err := s.sendHeartbeat(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil && lastErr == nil:
+			s.config.Logger.Warn("heartbeat failed", "error", err)
+		case err == nil && lastErr != nil:
+			s.config.Logger.Info("heartbeats resumed")
+		}
+		if lastErr = err; err != nil {
+			s.metrics.heartbeatFailures.Inc()
+		}
+		select {
+		case <-time.After(DrawHeartbeatInterval(s.heartbeats.wasDeferred) - time.Since(startTime)):
+		case <-s.heartbeats.wake:
+			async.Sleep(ctx, minHeartbeatGap-time.Since(startTime))
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Session) sendHeartbeat(ctx context.Context) error {
+	state := &s.heartbeats
+	statuses := s.inventory.DescribeReplicas()
+	disks := s.inventory.DescribeDisks()
+	if len(disks) != state.registeredDiskCount {
+		if err := s.register(ctx); err != nil {
+			return err
+		}
+	}
+	state.sequence++
+	request := &protocol.HeartbeatRequest{
+		Server: s.ServerID(), Registration: state.registration, Sequence: state.sequence,
+		Disks: disks, Cursor: s.feed.getCursor(), Leaving: state.isLeaving.Load(),
+	}
+	for _, status := range statuses {
+		request.ReplicaDigest ^= protocol.HashReplica(status.Volume, status.Replica)
+	}
+	changed, isComplete := state.reports.selectChanged(statuses, state.sequence)
+	for _, report := range changed {
+		request.Replicas = append(request.Replicas, report.status.encode())
+	}
+
+	// One attempt: the next heartbeat is the retry, and has newer values.
+	callCtx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	response, err := s.metadata.heartbeat.callOnce(callCtx, request)
+	state.wasDeferred = response.GetStatusesDeferred()
+	if code := rpc.CodeOf(err); code == rpc.Conflict || code == rpc.NotFound {
+		// A delayed call of an earlier process at this address has superseded the registration.
+		return errors.Join(err, s.register(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	if response.ReportAll && isComplete {
+		state.reports.markUnreported()
+	}
+	for _, report := range changed {
+		report.isReported = !response.StatusesDeferred
+	}
+	s.metadata.group.SetAddresses(response.Members)
+	s.inventory.SetCompactionPaused(response.CompactionPaused)
+	if response.Changes != nil {
+		_, err = s.applyChanges(request.Cursor, response.Changes)
+	}
+	return err
+}
