@@ -23,6 +23,8 @@ const (
 	MaxBatchCount = 255
 
 	binarySize = 12
+	// maxLeadingZeros are the hex digits before the last of the batch count, which is not 0.
+	maxLeadingZeros = 7
 )
 
 // ID identifies one file. Its fields are in range if it comes from New, Parse or
@@ -48,7 +50,8 @@ func New(volume, baseKey, batchCount, batchIndex uint32, mac uint64) (ID, error)
 	return ID{Volume: volume, BaseKey: baseKey, BatchCount: uint8(batchCount), BatchIndex: uint8(batchIndex), MAC: mac}, nil
 }
 
-// Parse parses the text form of an id. Hex digits may be in either case.
+// Parse parses the text form of an id. Hex digits may be in either case, and may lack their
+// leading zeros, as when SeaweedFS's code prints the id.
 func Parse(text string) (ID, error) {
 	volumeText, rest, found := strings.Cut(text, ",")
 	if !found {
@@ -64,6 +67,9 @@ func Parse(text string) (ID, error) {
 		if batchIndex, err = strconv.ParseUint(indexText, 10, 32); err != nil {
 			return ID{}, newSyntaxError(text, "the batch index after _ is not a decimal number")
 		}
+	}
+	if missingCount := 2*binarySize - len(digits); 0 < missingCount && missingCount <= maxLeadingZeros && !strings.HasPrefix(digits, "00") {
+		digits = strings.Repeat("0", missingCount) + digits
 	}
 	var raw [binarySize]byte
 	if len(digits) != 2*binarySize {

@@ -9,7 +9,7 @@ import (
 
 func TestParse(t *testing.T) {
 	expected := ID{Volume: 17, BaseKey: 42, BatchCount: 3, MAC: 0xc4f1e9a07b3d5528}
-	for _, text := range []string{"17,00002a03c4f1e9a07b3d5528", "17,00002A03C4F1E9A07B3D5528", "17,00002a03c4f1e9a07b3d5528_0"} {
+	for _, text := range []string{"17,00002a03c4f1e9a07b3d5528", "17,00002A03C4F1E9A07B3D5528", "17,00002a03c4f1e9a07b3d5528_0", "17,2a03c4f1e9a07b3d5528"} {
 		id, err := Parse(text)
 		require.NoError(t, err)
 		require.Equal(t, expected, id)
@@ -25,6 +25,7 @@ func TestParseNamesTheCause(t *testing.T) {
 		"":                                    "expected <volume id>",
 		"-1,00002a03c4f1e9a07b3d5528":         "volume id is not",
 		"4294967296,00002a03c4f1e9a07b3d5528": "volume id is not",
+		"17,00002a03c4f1e9a07b3d552":          "24 hex digits",
 		"17,2a":                               "24 hex digits",
 		"17,00002a03c4f1e9a07b3d552g":         "only hex digits",
 		"17,00002a00c4f1e9a07b3d5528":         "batch count 0",

@@ -27,7 +27,7 @@ func TestWriteErrorReplacesContentHeaders(t *testing.T) {
 	require.Equal(t, "1", recorder.Header().Get("Retry-After"))
 	require.Equal(t, "no-store", recorder.Header().Get("Cache-Control"))
 	require.Empty(t, recorder.Header().Get("Etag"))
-	require.JSONEq(t, `{"error": "upload: volume <3> is sealed"}`, recorder.Body.String())
+	require.JSONEq(t, `{"error": "upload: volume <3> is sealed", "code": "sealed"}`, recorder.Body.String())
 }
 
 func TestUnsupportedParametersAreRefusedByName(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,37 +19,46 @@ const maxFormSize = 4 << 10
 // unsupportedParameter describes a SeaweedFS parameter that would change the result if it were honored.
 type unsupportedParameter struct {
 	reason string
-	// neutralValues ask for what Smalti does anyway. So does the empty value.
-	neutralValues []string
+	// neutralValues, unless nil, match what Smalti does anyway. So does the empty value.
+	neutralValues *regexp.Regexp
 }
 
-var (
-	placementParameter = unsupportedParameter{reason: "the cluster chooses the placement"}
-	imageParameter     = unsupportedParameter{reason: "files are returned unchanged"}
+func (p unsupportedParameter) isNeutral(value string) bool {
+	return value == "" || p.neutralValues != nil && p.neutralValues.MatchString(value)
+}
 
+func matchValues(alternatives string) *regexp.Regexp {
+	return regexp.MustCompile(`(?i)^(?:` + alternatives + `)$`)
+}
+
+const placementReason = "the cluster chooses the placement"
+
+var (
+	diskParameter  = unsupportedParameter{placementReason, matchValues("hdd")}
+	imageParameter = unsupportedParameter{"files are returned unchanged", matchValues("0")}
+
+	// The hints for creating volumes (preallocate, writableVolumeCount, memoryMapMaxSizeMb) change no result, and pass.
 	unsupportedParameters = map[string]unsupportedParameter{
-		"ttl":                 {reason: "files do not expire"},
-		"replication":         {"every file has three copies (" + Replication + ")", []string{Replication}},
-		"collection":          {reason: "there are no collections"},
-		"dataCenter":          placementParameter,
-		"rack":                placementParameter,
-		"dataNode":            placementParameter,
-		"disk":                placementParameter,
-		"preallocate":         placementParameter,
-		"writableVolumeCount": placementParameter,
-		"memoryMapMaxSizeMb":  placementParameter,
-		"callback":            {reason: "use CORS instead of JSONP"},
-		"ts":                  {reason: "the server sets the modification time"},
-		"type":                {reason: "the server replicates every upload"},
-		"cm":                  {"large files need no chunk manifest", []string{"false"}},
-		"readDeleted":         {"a deleted file is never returned", []string{"false"}},
-		"width":               imageParameter,
-		"height":              imageParameter,
-		"mode":                imageParameter,
-		"crop_x1":             imageParameter,
-		"crop_y1":             imageParameter,
-		"crop_x2":             imageParameter,
-		"crop_y2":             imageParameter,
+		"ttl": {"files do not expire", matchValues("0+[mhdwy]?")},
+		// The digits count the additional copies in other data centers, racks and servers.
+		"replication": {"every file has three copies, as with " + Replication, matchValues("0{0,2}2|0?20|200|0?11|101|110")},
+		"collection":  {reason: "there are no collections"},
+		"dataCenter":  {placementReason, matchValues("DefaultDataCenter")},
+		"rack":        {reason: placementReason},
+		"dataNode":    {reason: placementReason},
+		"disk":        diskParameter,
+		"diskType":    diskParameter,
+		"callback":    {reason: "use CORS instead of JSONP"},
+		"type":        {reason: "the server replicates every upload"},
+		"cm":          {"large files need no chunk manifest", matchValues("false|0")},
+		"readDeleted": {"a deleted file is never returned", matchValues("false|0")},
+		"width":       imageParameter,
+		"height":      imageParameter,
+		"mode":        imageParameter,
+		"crop_x1":     imageParameter,
+		"crop_y1":     imageParameter,
+		"crop_x2":     imageParameter,
+		"crop_y2":     imageParameter,
 	}
 )
 
@@ -101,7 +111,7 @@ func parseParameters(encoded string, honoredNames ...string) (url.Values, error)
 			continue
 		}
 		for _, value := range values {
-			if value != "" && !slices.Contains(parameter.neutralValues, value) {
+			if !parameter.isNeutral(strings.TrimSpace(value)) {
 				return nil, rpc.Errorf(rpc.InvalidArgument, "parameter %s=%q is not supported: %s", name, value, parameter.reason)
 			}
 		}

@@ -53,13 +53,17 @@ func WriteEncodedJSON(w http.ResponseWriter, status int, body []byte) {
 
 // WriteError replies with the status that err's rpc.Code maps to.
 func WriteError(w http.ResponseWriter, err error) {
-	WriteErrorStatus(w, rpc.CodeOf(err).HTTPStatus(), err.Error())
+	writeErrorReply(w, rpc.CodeOf(err), err.Error())
 }
 
 // WriteErrorStatus replies with an error whose status has no rpc.Code, such as 405 or 416.
-// It removes headers that described the content which the error replaces.
 func WriteErrorStatus(w http.ResponseWriter, status int, message string) {
-	header := w.Header()
+	writeErrorReply(w, rpc.Code(status), message)
+}
+
+// writeErrorReply removes headers that described the content which the error replaces.
+func writeErrorReply(w http.ResponseWriter, code rpc.Code, message string) {
+	header, status := w.Header(), code.HTTPStatus()
 	for _, name := range []string{"Etag", "Last-Modified", "Content-Disposition", "Content-Encoding"} {
 		delete(header, name)
 	}
@@ -69,7 +73,7 @@ func WriteErrorStatus(w http.ResponseWriter, status int, message string) {
 	case http.StatusUnauthorized:
 		header.Set("WWW-Authenticate", "Bearer")
 	}
-	body, _ := json.Marshal(rpc.ErrorReply{Error: message}) // A struct of strings always encodes.
+	body, _ := json.Marshal(rpc.NewErrorReply(code, message)) // A struct of strings always encodes.
 	WriteEncodedJSON(w, status, append(body, '\n'))
 }
 

@@ -134,7 +134,7 @@ func refuseUpgrade(writer http.ResponseWriter, err error) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.WriteHeader(CodeOf(err).HTTPStatus())
-	_ = json.NewEncoder(writer).Encode(ErrorReply{err.Error()}) // The peer may have left.
+	_ = json.NewEncoder(writer).Encode(NewErrorReply(CodeOf(err), err.Error())) // The peer may have left.
 }
 
 // acceptUpgrade may discard the server's read buffer, because a client sends

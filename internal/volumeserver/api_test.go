@@ -147,9 +147,6 @@ func TestBadUploadsNameTheCauseAndStoreNothing(t *testing.T) {
 		{"", sampleText, []string{"Content-Encoding", "br"}, 400, "use gzip or none"},
 		{"", compress([]byte(sampleText))[:30], []string{"Content-Encoding", "gzip"}, 400, "truncated"},
 		{"", compress(make([]byte, 2<<20)), []string{"Content-Encoding", "gzip"}, 413, "limit of 1048576 bytes"},
-		{"", sampleText, []string{"Content-Type", "jpeg"}, 400, "not a media type"},
-		{"", sampleText, []string{"Content-Disposition", "inline; filename*=utf-8''a%0d%0aSet-Cookie%3a%20b"}, 400, "control characters"},
-		{"", sampleText, []string{"Content-Disposition", "inline; filename=" + strings.Repeat("a", 1025)}, 400, "limit of 1024"},
 		{"", file + formEnd, []string{"Content-Type", "multipart/form-data"}, 400, "no multipart boundary"},
 		{"", formEnd, []string{"Content-Type", formType}, 400, "no part"},
 		{"", file, []string{"Content-Type", formType}, 400, "truncated"},
@@ -157,7 +154,6 @@ func TestBadUploadsNameTheCauseAndStoreNothing(t *testing.T) {
 		{"", formField + "--B\r\n" + fileHeaders, []string{"Content-Type", formType}, 400, "truncated"},
 		{"", file + "--B\r\n", []string{"Content-Type", formType}, 400, "truncated"},
 		{"", formField + formatPart("Content-Disposition: form-data; name=file", sampleText) + formEnd, []string{"Content-Type", formType}, 400, "several parts"},
-		{"", formField + formatPart("Content-Disposition: form-data; name=file; filename=a b.jpg", sampleText) + formEnd, []string{"Content-Type", formType}, 400, "several parts"},
 		{"", formatPart("Content-Disposition: form-data; name=file", large) + formField + formEnd, []string{"Content-Type", formType}, 400, "several parts"},
 		{"", file + file + formEnd, []string{"Content-Type", formType}, 400, "second file"},
 		{"", formatPart(fileHeaders+"\r\nContent-MD5: "+formatMD5("other"), sampleText) + formEnd, []string{"Content-Type", formType}, 400, "MD5"},
@@ -268,7 +264,7 @@ func TestURLFormsAndHeaders(t *testing.T) {
 	c := startCluster(t)
 	id := c.assign()
 	c.a.send(http.MethodPost, id.String(), strings.NewReader(formatPart(fileHeaders, sampleText)+formEnd), "Content-Type", formType).
-		expect(http.StatusCreated, `{"name":"a.jpg","size":20,"eTag":"c40ad636","mime":"image/jpeg"}`)
+		expect(http.StatusCreated, `{"name":"a.jpg","size":20,"eTag":"c40ad636","mime":"image/jpeg","fid":"`+id.String()+`"}`)
 	slashed := strings.Replace(id.String(), ",", "/", 1)
 	for path, disposition := range map[string]string{
 		id.String() + ".png":          "inline; filename=a.jpg",
@@ -291,7 +287,7 @@ func TestURLFormsAndHeaders(t *testing.T) {
 func TestStoredPagesAreSandboxed(t *testing.T) {
 	c := startCluster(t)
 	page := []byte("<html><script>alert(1)</script>")
-	for _, contentType := range []string{"", "text/html", "image/svg+xml", "application/xhtml+xml", "image/png; a=b"} {
+	for _, contentType := range []string{"", "text/html", "image/svg+xml", "application/xhtml+xml", "image/png; a=b,text/html"} {
 		id := c.assign()
 		c.a.put(id, page, "Content-Type", contentType).expect(http.StatusCreated, "")
 		header := c.a.get(id).expectContent(page).Header

@@ -4,31 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/auth"
-	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
-
-// fileRequest is an HTTP request for a file.
-type fileRequest struct {
-	*http.Request
-	id fileid.ID
-	// pathName is the file name at the end of the URL path, if there is one.
-	pathName string
-	query    url.Values
-}
-
-// fileHandler replies unless it returns an error. byteCount is the content that it uploaded, read or deleted.
-type fileHandler func(s *Server, w http.ResponseWriter, r *fileRequest) (byteCount int64, err error)
 
 // ServeHTTP serves the HTTP API that docs/http-api.md describes.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -39,26 +24,13 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.serveStatus(w, r)
 	case path == "/" || path == "/favicon.ico" || strings.HasPrefix(path, "/dir/"):
 		httpapi.WriteError(w, rpc.Errorf(rpc.NotFound, "this is a volume server, and %.64q is not a file id", path))
-	case r.Method == http.MethodGet || r.Method == http.MethodHead:
-		s.serveFile(w, r, (*Server).serveRead, &s.metrics.reads)
-	case r.Method == http.MethodPut || r.Method == http.MethodPost:
-		s.serveFile(w, r, (*Server).serveUpload, &s.metrics.uploads)
-	case httpapi.RequireMethod(w, r, http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete):
-		s.serveFile(w, r, (*Server).serveDelete, &s.metrics.deletes)
+	default:
+		s.serveFile(w, r)
 	}
 }
 
-func (s *Server) serveFile(w http.ResponseWriter, r *http.Request, handle fileHandler, metrics *operationMetrics) {
-	startTime := time.Now()
-	request := &fileRequest{Request: r}
-	var byteCount int64
-	var err error
-	if request.id, request.pathName, err = httpapi.ParseFilePath(r.URL.Path); err == nil {
-		if request.query, err = httpapi.ParseQuery(r); err == nil {
-			byteCount, err = handle(s, w, request)
-		}
-	}
-	metrics.observe(startTime, byteCount, err)
+func (s *Server) serveFile(w http.ResponseWriter, r *http.Request) {
+	err := s.files.ServeFile(w, r)
 	if err == nil {
 		return
 	}
@@ -67,17 +39,6 @@ func (s *Server) serveFile(w http.ResponseWriter, r *http.Request, handle fileHa
 	} else {
 		httpapi.WriteError(w, err)
 	}
-}
-
-func (s *Server) serveDelete(w http.ResponseWriter, r *fileRequest) (int64, error) {
-	if err := s.auth.Authorize(r.Request, auth.ScopeAPI); err != nil {
-		return 0, err
-	}
-	size, err := s.deleteFile(r.Context(), r.id)
-	if err == nil {
-		httpapi.WriteJSON(w, r.Request, http.StatusAccepted, map[string]int64{"size": size})
-	}
-	return size, err
 }
 
 // statusReply has the fields of SeaweedFS's /status that have a meaning here.

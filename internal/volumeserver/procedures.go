@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -43,7 +44,7 @@ func encodeInfo(info *storage.FileInfo) *protocol.FileInfo {
 func (s *Server) handlePut(request *protocol.PutRequest, responder rpc.Responder[protocol.FileInfo]) {
 	startTime := time.Now()
 	reply := func(info storage.FileInfo, err error) {
-		s.metrics.uploads.observe(startTime, info.Size, err)
+		s.metrics.Uploads.Observe(startTime, info.Size, err)
 		responder.Reply(encodeInfo(&info), err)
 	}
 	reservedBytes := len(request.Content) + replication.RequestOverhead
@@ -76,7 +77,7 @@ func (s *Server) admitPut(ctx context.Context, request *protocol.PutRequest) (ta
 	if len(request.Content) > protocol.MaxInlineSize {
 		return target, rpc.Errorf(rpc.TooLarge, "content of %d bytes exceeds the limit of %d for one call: use HTTP", len(request.Content), protocol.MaxInlineSize)
 	}
-	if err := s.checkSize(int64(len(request.Content))); err != nil {
+	if err := blobapi.CheckSize(int64(len(request.Content)), s.config.MaxFileSize); err != nil {
 		return target, err
 	}
 	local, err := s.admitUpload(ctx, id, request.Token)
@@ -85,13 +86,13 @@ func (s *Server) admitPut(ctx context.Context, request *protocol.PutRequest) (ta
 	}
 	local.BeginUpload()
 	local.EndUpload() // The content is here, so the upload ends while the heartbeats still report it.
-	return makeTarget(local, id, request.Name, request.ContentType)
+	return makeTarget(local, id, blobapi.Attributes{Name: request.Name, ContentType: request.ContentType}.Normalize()), nil
 }
 
 func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder[protocol.GetResponse]) {
 	startTime := time.Now()
 	reply := func(response *protocol.GetResponse, err error) {
-		s.metrics.reads.observe(startTime, int64(len(response.GetContent())), err)
+		s.metrics.Reads.Observe(startTime, int64(len(response.GetContent())), err)
 		responder.Reply(response, err)
 	}
 	if err := s.buffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
@@ -154,8 +155,8 @@ func (s *Server) handleRemove(ctx context.Context, request *protocol.FileID) (*p
 	var size int64
 	id, err := decodeID(request)
 	if err == nil {
-		size, err = s.deleteFile(ctx, id)
+		size, err = s.DeleteFile(ctx, id)
 	}
-	s.metrics.deletes.observe(startTime, size, err)
+	s.metrics.Deletes.Observe(startTime, size, err)
 	return &protocol.RemoveResponse{Size: uint64(size)}, err
 }

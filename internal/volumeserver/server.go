@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
@@ -35,7 +36,8 @@ type Server struct {
 	replicator  *replication.Replicator
 	maintenance *maintenance.Service
 	submit      http.Handler
-	metrics     *metrics
+	files       *blobapi.Handler
+	metrics     *blobapi.Metrics
 }
 
 // New opens the disks, and registers the server's procedures.
@@ -51,7 +53,9 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	if err := s.openDisks(environment); err != nil {
 		return nil, errors.Join(err, s.closeDisks())
 	}
-	s.metrics = newMetrics(environment.Metrics, s.buffers, s.readCache)
+	registerMemoryMetrics(environment.Metrics, s.buffers, s.readCache)
+	s.metrics = blobapi.NewMetrics(environment.Metrics, "volume")
+	s.files = &blobapi.Handler{Backend: s, Buffers: s.buffers, MaxFileSize: config.MaxFileSize, ClientTimeout: config.ClientTimeout, Metrics: s.metrics}
 	s.manager = replica.NewManager(replica.Config{
 		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress},
 		Rack:     config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses, Disks: s.disks,

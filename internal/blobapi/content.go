@@ -1,0 +1,174 @@
+package blobapi
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"crypto/md5"
+	"encoding/base64"
+	"hash"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// Content reads the file in a request. It returns io.EOF only if the whole request has
+// arrived and passed every check.
+type Content struct {
+	// Attributes are normalized.
+	Attributes Attributes
+	// Size is the size of the content, or negative if that is known only at its end.
+	Size int64
+	// SizeHint is the size of the body, with any form framing and compression, or negative if it is unknown.
+	SizeHint int64
+
+	maxSize     int64
+	memory      reservation
+	body        bodyReader
+	form        *formReader // nil for a raw body.
+	source      io.Reader
+	readBytes   int64
+	md5         hash.Hash // nil without Content-MD5.
+	expectedMD5 []byte
+	err         error
+}
+
+// OpenContent reads the request up to the first byte of its file. It may be called once.
+func (u *Upload) OpenContent() (*Content, error) {
+	r, h, c := u.Request, u.handler, &u.content
+	if err := httpapi.CheckBodyLength(r); err != nil {
+		return nil, err
+	}
+	*c = Content{Size: r.ContentLength, SizeHint: r.ContentLength, maxSize: h.MaxFileSize, memory: reservation{pool: h.Buffers}, source: &c.body}
+	c.body = bodyReader{
+		body: r.Body, controller: http.NewResponseController(u.writer),
+		timeout: h.ClientTimeout, allowance: h.ClientTimeout, limitBytes: c.maxSize + maxFormOverhead,
+	}
+	open := c.openRawBody
+	if mediaType, _ := splitContentType(r.Header.Get("Content-Type")); mediaType == "multipart/form-data" {
+		open = c.openFormBody
+	}
+	if err := open(r.Header); err != nil {
+		return nil, err
+	}
+	c.Attributes.Name = cmp.Or(c.Attributes.Name, u.pathName)
+	if text := u.query.Get("ts"); text != "" {
+		c.Attributes.ModifiedAt, _ = strconv.ParseInt(strings.TrimSpace(text), 10, 64) // Normalize replaces an invalid time.
+	}
+	c.Attributes = c.Attributes.Normalize()
+	return c, nil
+}
+
+func (c *Content) openRawBody(header http.Header) error {
+	if err := CheckSize(c.Size, c.maxSize); err != nil {
+		return err
+	}
+	c.Attributes = Attributes{Name: parseFileName(header.Get("Content-Disposition")), ContentType: header.Get("Content-Type")}
+	return c.applyHeaders(header)
+}
+
+func (c *Content) openFormBody(header http.Header) (err error) {
+	if err := CheckSize(c.SizeHint-maxFormOverhead, c.maxSize); err != nil {
+		return err
+	}
+	if encoding := header.Get("Content-Encoding"); encoding != "" {
+		return rpc.Errorf(rpc.InvalidArgument, "Content-Encoding %q is not supported on a multipart body: set it on the file's part", encoding)
+	}
+	if err := c.applyHeaders(header); err != nil {
+		return err
+	}
+	if c.form, err = newFormReader(&c.body, header.Get("Content-Type"), &c.memory); err != nil {
+		return err
+	}
+	file, err := c.form.findFile()
+	if err != nil {
+		return err
+	}
+	c.source, c.Size = file.content, -1
+	c.Attributes = Attributes{Name: trimDirectory(file.name), ContentType: file.header.Get("Content-Type")}
+	return c.applyHeaders(file.header)
+}
+
+// CheckSize returns a TooLarge error if size exceeds maxSize.
+func CheckSize(size, maxSize int64) error {
+	if size > maxSize {
+		return rpc.Errorf(rpc.TooLarge, "the content exceeds the limit of %d bytes", maxSize)
+	}
+	return nil
+}
+
+func (c *Content) applyHeaders(header http.Header) error {
+	for name := range header {
+		if strings.HasPrefix(name, "Seaweed-") || name == "Content-Range" {
+			return rpc.Errorf(rpc.InvalidArgument, "header %s is not supported: a file is its whole content, a name and a content type", name)
+		}
+	}
+	if encoded := header.Get("Content-Md5"); encoded != "" {
+		expected, err := base64.StdEncoding.DecodeString(encoded)
+		if err != nil || len(expected) != md5.Size {
+			return rpc.Errorf(rpc.InvalidArgument, "Content-MD5 %q is not 16 bytes in base64", encoded)
+		}
+		c.md5, c.expectedMD5 = md5.New(), expected
+	}
+	switch encoding := header.Get("Content-Encoding"); strings.ToLower(encoding) {
+	case "", "identity":
+	case "gzip", "x-gzip":
+		if err := c.memory.grow(gzipMemory); err != nil {
+			return err
+		}
+		decompressed, err := gzip.NewReader(c.source)
+		if err != nil {
+			return describeBodyError(err)
+		}
+		c.source, c.Size = decompressed, -1
+	default:
+		return rpc.Errorf(rpc.InvalidArgument, "Content-Encoding %q is not supported: use gzip or none", encoding)
+	}
+	return nil
+}
+
+func (c *Content) Read(buffer []byte) (count int, err error) {
+	if c.err != nil {
+		return 0, c.err
+	}
+	count, err = c.source.Read(buffer)
+	c.readBytes += int64(count)
+	if c.md5 != nil {
+		c.md5.Write(buffer[:count])
+	}
+	switch sizeErr := CheckSize(c.readBytes, c.maxSize); {
+	case sizeErr != nil:
+		c.err = sizeErr
+	case err == io.EOF:
+		c.err = cmp.Or(c.checkEnd(), io.EOF)
+	case err != nil:
+		c.err = describeBodyError(err)
+	}
+	return count, c.err
+}
+
+// checkEnd reads the rest of the request, after the content.
+func (c *Content) checkEnd() error {
+	if c.form != nil {
+		if err := c.form.checkEnd(); err != nil {
+			return err
+		}
+	}
+	if c.source != &c.body {
+		if _, err := io.Copy(io.Discard, &c.body); err != nil {
+			return err
+		}
+	}
+	if c.md5 == nil {
+		return nil
+	}
+	if actual := c.md5.Sum(nil); !bytes.Equal(actual, c.expectedMD5) {
+		encode := base64.StdEncoding.EncodeToString
+		return rpc.Errorf(rpc.InvalidArgument, "Content-MD5 is %s, but the content has the MD5 %s", encode(c.expectedMD5), encode(actual))
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package blobapi
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+
+	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/httpapi"
+)
+
+// Upload is a request to save a file. It is valid until Backend.SaveFile returns.
+type Upload struct {
+	Request *http.Request
+	ID      fileid.ID
+	// Token is the request's token, which is not verified yet.
+	Token string
+
+	handler  *Handler
+	writer   http.ResponseWriter
+	pathName string
+	query    url.Values
+	content  Content
+}
+
+type uploadReply struct {
+	Name        string `json:"name"`
+	Size        int64  `json:"size"`
+	ETag        string `json:"eTag"`
+	ContentType string `json:"mime,omitempty"`
+	FileID      string `json:"fid"`
+}
+
+func (h *Handler) serveUpload(w http.ResponseWriter, r fileRequest) (int64, error) {
+	upload := &Upload{Request: r.Request, ID: r.id, Token: auth.GetToken(r.Request), handler: h, writer: w, pathName: r.pathName, query: r.query}
+	defer upload.content.memory.release()
+	info, err := h.Backend.SaveFile(r.Context(), upload)
+	if err != nil {
+		return 0, err
+	}
+	id, etag := info.ID.String(), formatETag(info.Checksum)
+	w.Header()["Etag"], w.Header()["Last-Modified"] = []string{etag}, []string{formatTime(info.ModifiedAt)}
+	httpapi.WriteJSON(w, r.Request, http.StatusCreated, &uploadReply{
+		Name: cmp.Or(info.Name, id), Size: info.Size, ETag: etag[1 : len(etag)-1], ContentType: info.ContentType, FileID: id,
+	})
+	return info.Size, nil
+}
