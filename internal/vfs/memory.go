@@ -26,6 +26,9 @@ const (
 	OperationSyncDir  Operation = "syncdir"
 	OperationRename   Operation = "rename"
 	OperationRemove   Operation = "remove"
+	OperationMkdir    Operation = "mkdir"
+	OperationStat     Operation = "stat"   // of a file or of the file system
+	OperationAdvise   Operation = "advise" // Prefetch, EvictCache and StartWriteback
 )
 
 // Hook runs before an operation on the named file, with no lock held, so it
@@ -196,12 +199,12 @@ func (m *Memory) Rename(oldName, newName string) error {
 
 // MkdirAll implements FS.
 func (m *Memory) MkdirAll(directory string) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for path := filepath.Clean(directory); m.directories[path] == nil; path = filepath.Dir(path) {
-		m.directories[path] = newMemoryDirectory()
-	}
-	return nil
+	return m.run(OperationMkdir, directory, func() error {
+		for path := filepath.Clean(directory); m.directories[path] == nil; path = filepath.Dir(path) {
+			m.directories[path] = newMemoryDirectory()
+		}
+		return nil
+	})
 }
 
 // ReadDir implements FS.
@@ -261,8 +264,15 @@ func (m *Memory) Lock(name string) (io.Closer, error) {
 }
 
 // GetSpace implements FS.
-func (m *Memory) GetSpace(string) (Space, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return Space{TotalBytes: m.capacity, AvailableBytes: max(0, m.capacity-m.usedBytes)}, nil
+func (m *Memory) GetSpace(directory string) (space Space, err error) {
+	err = m.run(OperationStat, directory, func() error {
+		space = Space{TotalBytes: m.capacity, AvailableBytes: max(0, m.capacity-m.usedBytes)}
+		return nil
+	})
+	return space, err
+}
+
+// GetMount implements FS.
+func (m *Memory) GetMount(path string) (Mount, error) {
+	return Mount{Point: "/"}, m.run(OperationStat, path, func() error { return nil })
 }

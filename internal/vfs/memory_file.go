@@ -120,12 +120,21 @@ func (f *memoryFile) Truncate(size int64) error {
 	return f.change(OperationTruncate, contentChange{kind: changeTruncate, offset: size})
 }
 
-func (f *memoryFile) Prefetch(int64, int64) error { return nil }
+func (f *memoryFile) Prefetch(int64, int64) error { return f.runInfallible(OperationAdvise, func() {}) }
 
-func (f *memoryFile) StartWriteback(int64, int64) error { return nil }
+func (f *memoryFile) StartWriteback(int64, int64) error {
+	return f.runInfallible(OperationAdvise, func() {})
+}
 
-// inspect runs action under the lock, without calling the hook.
-func (f *memoryFile) inspect(action func()) error {
+func (f *memoryFile) runInfallible(operation Operation, action func()) error {
+	return f.run(operation, func() error {
+		action()
+		return nil
+	})
+}
+
+// runWithoutHook runs action under the lock, without calling the hook.
+func (f *memoryFile) runWithoutHook(action func()) error {
 	f.memory.mutex.Lock()
 	defer f.memory.mutex.Unlock()
 	if f.isClosed() {
@@ -136,23 +145,23 @@ func (f *memoryFile) inspect(action func()) error {
 }
 
 func (f *memoryFile) Size() (size int64, err error) {
-	err = f.inspect(func() { size = f.node.current.size })
+	err = f.runInfallible(OperationStat, func() { size = f.node.current.size })
 	return size, err
 }
 
 func (f *memoryFile) AllocatedSize() (size int64, err error) {
-	err = f.inspect(func() { size = f.node.current.allocatedBytes })
+	err = f.runInfallible(OperationStat, func() { size = f.node.current.allocatedBytes })
 	return size, err
 }
 
 func (f *memoryFile) IsLinked() (isLinked bool, err error) {
-	err = f.inspect(func() { isLinked = !f.node.unlinked })
+	err = f.runInfallible(OperationStat, func() { isLinked = !f.node.unlinked })
 	return isLinked, err
 }
 
 // EvictCache reveals what a failed Sync has lost, in the whole file.
 func (f *memoryFile) EvictCache(int64, int64) error {
-	return f.inspect(func() {
+	return f.runInfallible(OperationAdvise, func() {
 		node := f.node
 		if !node.syncFailed {
 			return
@@ -179,13 +188,13 @@ func (f *memoryFile) Sync() error {
 	if err != nil {
 		// Linux marks the pages of a failed writeback clean: they stay
 		// readable, and no later sync writes them.
-		_ = f.inspect(func() { f.node.unsynced, f.node.syncFailed = nil, true })
+		_ = f.runWithoutHook(func() { f.node.unsynced, f.node.syncFailed = nil, true })
 	}
 	return err
 }
 
 func (f *memoryFile) Close() error {
-	return f.inspect(func() {
+	return f.runWithoutHook(func() {
 		f.closed = true
 		if f.holdsLock {
 			delete(f.memory.locks, filepath.Clean(f.name))

@@ -32,3 +32,9 @@ func (osFile) PunchHole(int64, int64) error      { return errors.ErrUnsupported 
 func (osFile) StartWriteback(int64, int64) error { return nil }
 func (osFile) Prefetch(int64, int64) error       { return nil }
 func (osFile) EvictCache(int64, int64) error     { return nil }
+
+func getCreationTime(path string) (int64, error) {
+	var status unix.Stat_t
+	err := unix.Stat(path, &status)
+	return status.Btim.Nano(), err
+}

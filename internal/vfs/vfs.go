@@ -35,6 +35,8 @@ type FS interface {
 	Lock(name string) (io.Closer, error)
 	// GetSpace reports on the file system that contains directory.
 	GetSpace(directory string) (Space, error)
+	// GetMount identifies the file system that contains path, or would contain it if it existed.
+	GetMount(path string) (Mount, error)
 }
 
 // File is an open file. Its methods are safe for concurrent use.

@@ -1,0 +1,188 @@
+package diskguard
+
+import (
+	"io"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+// listTime is the reference time of a directory listing. It is CPU time, in proportion to the entries.
+const listTime = 100 * time.Millisecond
+
+// runMetadataCall makes a call that transfers no content.
+func runMetadataCall[Result any](g *Guard, operation, path string, action func() (Result, error)) (result Result, err error) {
+	err = g.runUpdate(operation, path, func() (err error) {
+		result, err = action()
+		return err
+	})
+	return result, err
+}
+
+func (g *Guard) runUpdate(operation, path string, action func() error) error {
+	return g.run(&g.writes, call{operation: operation, path: path, referenceTime: syncTime}, action)
+}
+
+// OpenFile implements vfs.FS. name must be in the guard's directory.
+func (g *Guard) OpenFile(name string, flags int) (vfs.File, error) {
+	return g.openFile(&g.reads, &g.writes, name, flags)
+}
+
+func (g *Guard) openFile(reads, writes *threadPool, name string, flags int) (vfs.File, error) {
+	f := &file{guard: g, reads: reads, writes: writes, nameEntry: g.names.getEntry(name)}
+	err := g.run(writes, call{operation: "open", path: name, referenceTime: syncTime}, func() (err error) {
+		f.file, err = g.system.OpenFile(name, flags)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	f.isOpened.Store(true)
+	return f, nil
+}
+
+// Remove implements vfs.FS.
+func (g *Guard) Remove(name string) error {
+	defer g.names.beginRemoval(name)()
+	return g.runUpdate("remove", name, func() error { return g.system.Remove(name) })
+}
+
+// Rename implements vfs.FS.
+func (g *Guard) Rename(oldName, newName string) error {
+	defer g.names.beginRemoval(oldName)()
+	defer g.names.beginRemoval(newName)()
+	return g.runUpdate("rename", oldName, func() error { return g.system.Rename(oldName, newName) })
+}
+
+// MkdirAll implements vfs.FS.
+func (g *Guard) MkdirAll(directory string) error {
+	return g.runUpdate("mkdir", directory, func() error { return g.system.MkdirAll(directory) })
+}
+
+// SyncDir implements vfs.FS.
+func (g *Guard) SyncDir(directory string) error {
+	return g.runUpdate("sync", directory, func() error { return g.system.SyncDir(directory) })
+}
+
+// ReadDir implements vfs.FS.
+func (g *Guard) ReadDir(directory string) ([]string, error) {
+	return runMetadataCall(g, "readdir", directory, func() ([]string, error) { return g.system.ReadDir(directory) })
+}
+
+// Lock implements vfs.FS.
+func (g *Guard) Lock(name string) (io.Closer, error) {
+	return runMetadataCall(g, "lock", name, func() (io.Closer, error) { return g.system.Lock(name) })
+}
+
+// GetSpace implements vfs.FS.
+func (g *Guard) GetSpace(directory string) (vfs.Space, error) {
+	return runMetadataCall(g, "statfs", directory, func() (vfs.Space, error) { return g.system.GetSpace(directory) })
+}
+
+// GetMount implements vfs.FS.
+func (g *Guard) GetMount(path string) (vfs.Mount, error) {
+	return runMetadataCall(g, "stat", path, func() (vfs.Mount, error) { return g.system.GetMount(path) })
+}
+
+// file is a vfs.File whose calls go through a guard.
+type file struct {
+	*nameEntry
+	guard         *Guard
+	reads, writes *threadPool
+	file          vfs.File
+}
+
+func (f *file) ReadAt(output []byte, offset int64) (count int, err error) {
+	var isFault bool
+	err = f.guard.run(f.reads, call{operation: "read", path: f.path, referenceTime: seekTime + computeTransferTime(len(output))}, func() (err error) {
+		count, err = f.file.ReadAt(output, offset)
+		isFault = vfs.ClassifyError(err) == vfs.ClassFault
+		return err
+	})
+	if isFault {
+		err = f.guard.recordReadFault(f.path, offset, err)
+	}
+	return count, err
+}
+
+func (f *file) Prefetch(offset, length int64) error {
+	c := call{operation: "prefetch", path: f.path, referenceTime: seekTime + computeTransferTime(int(length))}
+	return f.guard.run(f.reads, c, func() error { return f.file.Prefetch(offset, length) })
+}
+
+func (f *file) WriteAt(content []byte, offset int64) (count int, err error) {
+	err = f.runWrite(len(content), func() (err error) {
+		count, err = f.file.WriteAt(content, offset)
+		return err
+	})
+	return count, err
+}
+
+func (f *file) WriteVectorAt(buffers [][]byte, offset int64) error {
+	byteCount := 0
+	for _, buffer := range buffers {
+		byteCount += len(buffer)
+	}
+	return f.runWrite(byteCount, func() error { return f.file.WriteVectorAt(buffers, offset) })
+}
+
+func (f *file) runWrite(byteCount int, action func() error) error {
+	return f.guard.run(f.writes, call{operation: "write", path: f.path, referenceTime: seekTime, writtenBytes: byteCount}, action)
+}
+
+// Sync fails for a file that has vanished, whose content would not survive the process.
+func (f *file) Sync() error {
+	return f.guard.run(f.writes, call{operation: "sync", path: f.path, referenceTime: syncTime}, func() error {
+		if err := f.file.Sync(); err != nil {
+			return err
+		}
+		isLinked, err := f.file.IsLinked()
+		if err == nil && !isLinked && !f.isRemoved.Load() {
+			return f.newVanishedError()
+		}
+		return err
+	})
+}
+
+func (f *file) Size() (int64, error) { return runMetadataCall(f.guard, "fstat", f.path, f.file.Size) }
+
+func (f *file) AllocatedSize() (int64, error) {
+	return runMetadataCall(f.guard, "fstat", f.path, f.file.AllocatedSize)
+}
+
+func (f *file) IsLinked() (bool, error) {
+	return runMetadataCall(f.guard, "fstat", f.path, f.file.IsLinked)
+}
+
+func (f *file) Truncate(size int64) error {
+	return f.guard.runUpdate("truncate", f.path, func() error { return f.file.Truncate(size) })
+}
+
+func (f *file) Allocate(offset, length int64) error {
+	return f.guard.runUpdate("allocate", f.path, func() error { return f.file.Allocate(offset, length) })
+}
+
+func (f *file) PunchHole(offset, length int64) error {
+	return f.guard.runUpdate("punch", f.path, func() error { return f.file.PunchHole(offset, length) })
+}
+
+func (f *file) StartWriteback(offset, length int64) error {
+	return f.guard.runUpdate("writeback", f.path, func() error { return f.file.StartWriteback(offset, length) })
+}
+
+func (f *file) EvictCache(offset, length int64) error {
+	return f.guard.runUpdate("evict", f.path, func() error { return f.file.EvictCache(offset, length) })
+}
+
+// Close also works after a failure, so that the file system can be unmounted.
+func (f *file) Close() error {
+	isClosed := false
+	err := f.guard.run(f.writes, call{operation: "close", path: f.path, referenceTime: syncTime}, func() error {
+		isClosed = true
+		return f.file.Close()
+	})
+	if !isClosed {
+		return f.file.Close()
+	}
+	return err
+}
