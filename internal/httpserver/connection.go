@@ -12,8 +12,10 @@ import (
 	"net/url"
 	"runtime/debug"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/deadline"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 )
@@ -28,8 +30,9 @@ const (
 
 // connection serves the requests of one client, one at a time.
 type connection struct {
-	server *Server
-	socket net.Conn
+	server   *Server
+	admitted *admission.Conn
+	socket   net.Conn // admitted, or TLS over it.
 	// isClaimed is false while the connection is idle. The next request and Shutdown compete to set it.
 	isClaimed atomic.Bool
 
@@ -50,30 +53,34 @@ type connection struct {
 	response     response
 }
 
-func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{
-		server: server, socket: socket, header: make(http.Header),
-		limited:       io.LimitedReader{R: socket, N: math.MaxInt64},
-		readDeadline:  deadline.NewCoarse(socket.SetReadDeadline),
-		writeDeadline: deadline.NewCoarse(socket.SetWriteDeadline),
-	}
-	c.reader = bufio.NewReaderSize(&c.limited, readBufferSize)
-	c.response.header = make(http.Header)
-	c.template = &http.Request{
-		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, URL: &c.url, Header: c.header, RemoteAddr: socket.RemoteAddr().String(),
+func newConnection(server *Server, admitted *admission.Conn) *connection {
+	c := &connection{server: server, admitted: admitted, socket: admitted}
+	if server.config.TLS != nil {
+		c.socket = tls.Server(admitted, server.config.TLS)
 	}
 	return c
 }
 
+// initialize allocates what requests need, which a refused handshake does not.
+func (c *connection) initialize(ctx context.Context) {
+	c.header, c.response.header = make(http.Header), make(http.Header)
+	c.limited = io.LimitedReader{R: c.socket, N: math.MaxInt64}
+	c.reader = bufio.NewReaderSize(&c.limited, readBufferSize)
+	c.readDeadline, c.writeDeadline = deadline.NewCoarse(c.socket.SetReadDeadline), deadline.NewCoarse(c.socket.SetWriteDeadline)
+	c.template = (&http.Request{
+		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, URL: &c.url, Header: c.header, RemoteAddr: c.socket.RemoteAddr().String(),
+	}).WithContext(ctx)
+	if socket, isTLS := c.socket.(*tls.Conn); isTLS {
+		c.template.TLS = new(socket.ConnectionState())
+	}
+}
+
 func (c *connection) serve() {
-	// Handlers derive contexts from this one. A parent that all connections share would be a contended lock.
-	ctx, cancel := context.WithCancel(c.server.ctx)
-	defer cancel()
-	c.template = c.template.WithContext(ctx)
 	defer func() {
 		if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
-			c.server.config.Logger.Error("handler panicked", "client", c.template.RemoteAddr, "cause", cause, "stack", string(debug.Stack()))
+			c.server.config.Logger.Error("handler panicked", "client", c.socket.RemoteAddr(), "cause", cause, "stack", string(debug.Stack()))
 		}
+		c.admitted.EndRequest()
 		if !c.isHijacked {
 			_ = c.socket.Close()
 			c.server.removeConnection(c)
@@ -82,6 +89,10 @@ func (c *connection) serve() {
 	if !c.completeHandshake() {
 		return
 	}
+	// Handlers derive contexts from this one. A parent that all connections share would be a contended lock.
+	ctx, cancel := context.WithCancel(c.admitted.NewContext(c.server.ctx))
+	defer cancel()
+	c.initialize(ctx)
 	for c.waitForRequest() && c.serveRequest() {
 		c.isClaimed.Store(false)
 	}
@@ -92,22 +103,25 @@ func (c *connection) completeHandshake() bool {
 	if !isTLS {
 		return true
 	}
-	c.readDeadline.Extend(c.server.config.HeaderTimeout)
-	c.writeDeadline.Extend(c.server.config.HeaderTimeout)
+	_ = socket.SetDeadline(time.Now().Add(c.server.config.Admission.LimitIdleTimeout(c.server.config.HeaderTimeout))) // On a closed socket, the handshake fails too.
 	err := socket.Handshake()
+	_, isNetworkError := errors.AsType[syscall.Errno](err)
 	if recordErr, ok := errors.AsType[tls.RecordHeaderError](err); ok && recordErr.Conn != nil {
-		newConnection(c.server, recordErr.Conn).refuseRequest(http.StatusBadRequest, "this port needs HTTPS")
-	} else if err != nil && !errors.Is(err, io.EOF) {
-		c.server.config.Logger.Warn("TLS handshake failed", "client", c.template.RemoteAddr, "error", err)
+		plain := &connection{server: c.server, admitted: c.admitted, socket: c.admitted}
+		plain.initialize(c.server.ctx)
+		plain.refuseRequest(http.StatusBadRequest, "this port needs HTTPS")
+	} else if err != nil && !isNetworkError && !errors.Is(err, io.EOF) && !errors.Is(err, admission.ErrHandshakeRefused) {
+		c.server.handshakeWarnings.Do(func() {
+			c.server.config.Logger.Warn("TLS handshake failed", "client", c.socket.RemoteAddr(), "error", err)
+		})
 	}
-	c.template.TLS = new(socket.ConnectionState())
 	return err == nil
 }
 
 func (c *connection) waitForRequest() bool {
 	c.readDeadline.Unpin()
 	c.writeDeadline.Unpin()
-	c.readDeadline.Extend(c.server.config.IdleTimeout)
+	c.readDeadline.Extend(c.server.config.Admission.LimitIdleTimeout(c.server.config.IdleTimeout))
 	_, err := c.reader.Peek(1)
 	return err == nil && c.isClaimed.CompareAndSwap(false, true)
 }
@@ -120,7 +134,15 @@ func (c *connection) serveRequest() bool {
 		return false
 	}
 	c.response.reset(c, request)
-	c.server.config.Handler.ServeHTTP(&c.response, request)
+	if !c.server.config.IsExempt(request.URL.Path) {
+		err = c.admitted.BeginRequest()
+	}
+	c.response.closesConnection = request.Close || c.admitted.IsReserve()
+	if err == nil {
+		c.server.config.Handler.ServeHTTP(&c.response, request)
+	} else {
+		httpapi.WriteError(&c.response, err)
+	}
 	if c.isHijacked || c.response.finish() != nil {
 		return false
 	}

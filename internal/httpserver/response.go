@@ -58,6 +58,7 @@ func (r *response) WriteHeader(status int) {
 		return
 	}
 	r.status = status
+	r.connection.admitted.EndRequest()
 	r.outputBuffers = buffersPool.Get().(*outputBuffers)
 	output := strconv.AppendInt(append(r.output[:0], "HTTP/1.1 "...), int64(status), 10)
 	output = append(append(output, ' '), http.StatusText(status)...)
@@ -233,6 +234,7 @@ func (r *response) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		return nil, nil, errors.New("httpserver: Hijack after the response has started")
 	}
 	c.isHijacked, r.err = true, http.ErrHijacked
+	c.admitted.EndRequest()
 	c.server.removeConnection(c)
 	return c.socket, bufio.NewReadWriter(c.reader, bufio.NewWriter(c.socket)), c.socket.SetDeadline(time.Time{})
 }

@@ -10,6 +10,7 @@ package httpserver
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -17,6 +18,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/mosaic-lens/smalti/internal/admission"
 )
 
 const (
@@ -27,10 +32,14 @@ const (
 	shutdownPollInterval = 10 * time.Millisecond
 )
 
-// Config describes a server. All fields are required.
+// Config describes a server. All fields but TLS are required.
 type Config struct {
 	Handler http.Handler
 	Logger  *slog.Logger
+	TLS     *tls.Config
+	// Admission limits the connections, and the requests whose path IsExempt does not accept.
+	Admission *admission.Controller
+	IsExempt  func(path string) bool
 	// MaxHeaderBytes bounds the request line and headers. It must be at least 8 KiB.
 	MaxHeaderBytes int
 	// HeaderTimeout bounds the TLS handshake, and the time from a request's first byte to the end of its headers.
@@ -41,12 +50,13 @@ type Config struct {
 	StallTimeout time.Duration
 }
 
-// Server has the methods of http.Server that a node uses.
+// Server serves the connections of one listener.
 type Server struct {
-	config    Config
-	ctx       context.Context
-	cancel    context.CancelFunc
-	isClosing atomic.Bool
+	config            Config
+	ctx               context.Context
+	cancel            context.CancelFunc
+	isClosing         atomic.Bool
+	handshakeWarnings rate.Sometimes
 
 	mutex       sync.Mutex
 	listener    net.Listener
@@ -56,10 +66,13 @@ type Server struct {
 // New returns a server that is not yet listening.
 func New(config Config) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{config: config, ctx: ctx, cancel: cancel, connections: make(map[*connection]struct{})}
+	return &Server{
+		config: config, ctx: ctx, cancel: cancel, connections: make(map[*connection]struct{}),
+		handshakeWarnings: rate.Sometimes{Interval: time.Second},
+	}
 }
 
-// Serve accepts connections until Shutdown or Close, and then returns http.ErrServerClosed.
+// Serve accepts TCP connections until Shutdown or Close, and then returns http.ErrServerClosed.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
 	s.mutex.Lock()
@@ -69,7 +82,9 @@ func (s *Server) Serve(listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.startConnection(socket)
+			if conn := s.config.Admission.Accept(socket.(*net.TCPConn), s.config.TLS != nil); conn != nil {
+				s.startConnection(conn)
+			}
 		case s.isClosing.Load():
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -81,14 +96,14 @@ func (s *Server) Serve(listener net.Listener) error {
 	return http.ErrServerClosed
 }
 
-func (s *Server) startConnection(socket net.Conn) {
+func (s *Server) startConnection(conn *admission.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ctx.Err() != nil {
-		_ = socket.Close()
+		_ = conn.Close()
 		return
 	}
-	c := newConnection(s, socket)
+	c := newConnection(s, conn)
 	s.connections[c] = struct{}{}
 	go c.serve()
 }

@@ -16,6 +16,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+
+	"github.com/mosaic-lens/smalti/internal/admission"
 )
 
 const (
@@ -29,6 +31,7 @@ func newTestConfig(handler http.HandlerFunc) Config {
 	return Config{
 		Handler: handler, Logger: slog.New(slog.DiscardHandler), MaxHeaderBytes: testHeaderLimit,
 		HeaderTimeout: time.Minute, IdleTimeout: time.Minute, StallTimeout: time.Minute,
+		Admission: admission.NewController(admission.Config{MaxConnections: 1000, ThreadCount: 1}), IsExempt: func(string) bool { return false },
 	}
 }
 
@@ -294,7 +297,8 @@ func FuzzParseSimpleRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, head string) {
 		head, _, _ = strings.Cut(head, "\r\n\r\n")
 		head = strings.TrimSuffix(head, "\r\n") + "\r\n"
-		c := newConnection(New(Config{}), new(addressOnlyConn))
+		c := &connection{socket: new(addressOnlyConn)}
+		c.initialize(t.Context())
 		if !c.parseSimpleRequest(head) {
 			return
 		}

@@ -26,8 +26,7 @@ type assignment struct {
 }
 
 func (s *Server) assignOne(ctx context.Context, batchCount uint32, rack string) (assignment, error) {
-	if err := s.shedder.admitAssign(); err != nil {
-		s.metrics.shedAssigns.Inc()
+	if err := s.assignLimiter.Admit(ctx); err != nil {
 		return assignment{}, err
 	}
 	var buffer [1]keypool.Run
@@ -36,7 +35,6 @@ func (s *Server) assignOne(ctx context.Context, batchCount uint32, rack string) 
 		return assignment{}, err
 	}
 	run := runs[0]
-	s.shedder.recordAssign(run.Route.Locations[0].Address)
 	return assignment{
 		id: run.Signer.Sign(run.FirstKey, uint8(batchCount)), route: run.Route, expiresAt: expiresAt,
 		token: s.environment.Auth.IssueUploadToken(run.Volume, run.FirstKey, expiresAt),

@@ -9,7 +9,6 @@ type metrics struct {
 	assigns, assignWaits, lookups prometheus.Counter
 	commits, deletes, syncs       prometheus.Counter
 	heartbeats, fullReports       prometheus.Counter
-	shedAssigns                   prometheus.Counter
 	commitSeconds                 prometheus.Histogram
 }
 
@@ -21,7 +20,6 @@ func (s *Server) registerMetrics() {
 	s.metrics = metrics{
 		assigns:     newCounter("assigns", "File ids assigned."),
 		assignWaits: newCounter("assign_waits", "Assigns that found no prefetched key and waited for a grant."),
-		shedAssigns: newCounter("shed_assigns", "HTTP assigns refused because most volume servers were congested."),
 		lookups:     newCounter("lookups", "Lookups of a volume or a file."),
 		commits:     newCounter("commits", "Files in answered commit calls."),
 		deletes:     newCounter("deletes", "Files in answered delete calls."),

@@ -10,9 +10,11 @@ package metaserver
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/controller"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/metadata"
@@ -44,7 +46,7 @@ type Server struct {
 	commitTemplate replog.Proposal
 	heartbeats     *heartbeatQueue
 	reports        reportSchedule
-	shedder        shedder
+	assignLimiter  *admission.AssignLimiter
 	bulkReads      chan struct{}
 	submitHandler  *httpapi.SubmitHandler
 }
@@ -78,6 +80,9 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.keys = keypool.NewSet(keypool.Config{
 		State: s.state, Log: s.log, IsReachable: s.liveness.IsReachable,
 		EncodeLocations: encodeLocations, NodeCount: len(config.Addresses),
+	})
+	s.assignLimiter = admission.NewAssignLimiter(admission.AssignConfig{
+		ListCoordinators: s.keys.Unconstrained.ListCoordinators, GetUploadRate: s.keys.Unconstrained.GetCommitRatePerNode, Metrics: environment.Metrics,
 	})
 	controllerConfig := controller.Config{NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy, ListRequestedRacks: s.keys.ListRacks}
 	if s.controller, err = controller.New(controllerConfig, s.state, s.log, s.liveness.IsReachable, environment); err != nil {
@@ -133,6 +138,11 @@ func (s *Server) CheckReady(ctx context.Context) error {
 // Drain has nothing to hand over: callers hedge to the other nodes, and those
 // fill this node's lane.
 func (s *Server) Drain(context.Context) {}
+
+func (s *Server) serveReportDelay(request *protocol.ReportDelayRequest, responder rpc.Responder[protocol.Empty]) {
+	s.assignLimiter.RecordDelay(request.Address, time.Duration(request.DelayMicroseconds)*time.Microsecond)
+	responder.Reply(new(protocol.Empty), nil)
+}
 
 func (s *Server) serveMembers(context.Context, *protocol.Empty) (*protocol.MembersResponse, error) {
 	return &protocol.MembersResponse{Members: s.listMembers()}, nil

@@ -37,11 +37,6 @@ type Config struct {
 	GCHeadroom      config.Size   `group:"Process" default:"32MiB" help:"Garbage that may accumulate between collections, in addition to the size of the live heap."`
 	LogLevel        slog.Level    `group:"Process" default:"info" help:"debug, info, warn or error."`
 	LogFormat       string        `group:"Process" default:"text" enum:"text,json" help:"text or json."`
-
-	// StandardHTTP gains net/http's long record in production, and handlers that notice a client's disconnect.
-	// It is off because it costs more CPU per request (journal/http-server.md). Turn it on to rule out
-	// package httpserver when a client misbehaves.
-	StandardHTTP bool `group:"Process" help:"Serve with Go's net/http, which is slower, instead of the built-in HTTP server."`
 }
 
 // Normalize completes the addresses, and refuses a configuration that is inconsistent or unsafe.

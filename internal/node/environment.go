@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/version"
@@ -28,6 +29,8 @@ type Environment struct {
 	HTTP *http.Client
 	// Auth verifies tokens. The Service checks them on its own endpoints.
 	Auth *auth.Authority
+	// Admission has admitted each HTTP request before the Service gets it.
+	Admission *admission.Controller
 	// Version is the cluster version. The Service raises it when it learns of a higher one.
 	Version *version.Active
 }

@@ -1,24 +1,16 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 )
 
-// limitedListener closes new connections while limit others are open.
-type limitedListener struct {
-	*net.TCPListener
-	limit                   int64
-	openCount, refusedCount atomic.Int64
-}
-
 // listen refuses an address beyond loopback unless the node has credentials.
-func listen(c *Config) (*limitedListener, error) {
+func listen(c *Config) (net.Listener, error) {
 	address, err := net.ResolveTCPAddr("tcp", c.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("listen address: %w", err)
@@ -26,34 +18,9 @@ func listen(c *Config) (*limitedListener, error) {
 	if !address.IP.IsLoopback() && !c.hasCredentials() {
 		return nil, fmt.Errorf("refusing to listen on %s without credentials, because other machines can reach it; \"smalti init\" generates them", c.Listen)
 	}
-	listener, err := net.ListenTCP("tcp", address)
-	return &limitedListener{TCPListener: listener, limit: int64(c.MaxConnections)}, err
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.AcceptTCP()
-		if err != nil {
-			return nil, err
-		}
-		if l.openCount.Load() < l.limit {
-			l.openCount.Add(1)
-			return &countedConn{TCPConn: conn, release: sync.OnceFunc(func() { l.openCount.Add(-1) })}, nil
-		}
-		l.refusedCount.Add(1)
-		_ = conn.Close()
-	}
-}
-
-// countedConn embeds the concrete type, which keeps writev and sendfile available.
-type countedConn struct {
-	*net.TCPConn
-	release func()
-}
-
-func (c *countedConn) Close() error {
-	c.release()
-	return c.TCPConn.Close()
+	config := net.ListenConfig{Control: configureListeningSocket}
+	config.SetMultipathTCP(false) // The sockets of such a listener do not inherit its options.
+	return config.Listen(context.Background(), "tcp", address.String())
 }
 
 // getSourceAddress returns the source of outgoing connections, or nil to let the kernel choose.

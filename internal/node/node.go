@@ -2,18 +2,20 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/mosaic-lens/smalti/internal/admission"
+	"github.com/mosaic-lens/smalti/internal/httpserver"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
@@ -42,7 +44,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	defer listener.Close()
 
-	registry := n.newRegistry(listener)
+	registry := n.newRegistry()
 	source, clientTLS := getSourceAddress(listener), n.credentials.newClientTLS()
 	environment := Environment{
 		Version:  new(version.Active),
@@ -53,6 +55,9 @@ func (n *Node) Run(ctx context.Context) error {
 		Peers:    rpc.NewPool(rpc.Dialer{ClusterID: n.Config.ClusterID, TLS: clientTLS, LocalAddress: source, Control: configureOutgoingSocket}),
 		HTTP:     newHTTPClient(source, clientTLS),
 		Auth:     &n.credentials.authority,
+		Admission: admission.NewController(admission.Config{
+			MaxConnections: n.Config.MaxConnections, ThreadCount: runtime.GOMAXPROCS(0), Metrics: registry,
+		}),
 	}
 	defer environment.HTTP.CloseIdleConnections()
 	defer environment.Peers.Close()
@@ -61,27 +66,22 @@ func (n *Node) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return n.serve(ctx, listener, environment.Peers, &handler{
+	return n.serve(ctx, listener, environment, &handler{
 		service: service, authority: environment.Auth, corsOrigins: n.Config.CORSOrigins,
 		upgrade: n.credentials.trackConnections(environment.RPC),
 		metrics: promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}),
 	})
 }
 
-func (n *Node) serve(ctx context.Context, listener net.Listener, peers *rpc.Pool, h *handler) error {
-	if n.credentials.authority.Enabled() {
-		listener = tls.NewListener(listener, &tls.Config{
-			GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return n.credentials.serverTLS.Load(), nil },
-		})
-	}
-	server := n.newHTTPServer(h)
+func (n *Node) serve(ctx context.Context, listener net.Listener, environment Environment, h *handler) error {
+	server := n.newHTTPServer(h, environment.Admission)
 	defer server.Close()
 	serviceCtx, stopService := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopService()
 	serviceResult, serverResult := make(chan error, 1), make(chan error, 1)
 	go func() { serviceResult <- h.service.Run(serviceCtx) }()
 	go func() { serverResult <- server.Serve(listener) }()
-	go n.diagnoseStartup(serviceCtx, h.service, peers)
+	go n.diagnoseStartup(serviceCtx, h.service, environment.Peers)
 	n.Logger.Info("listening", "address", listener.Addr(), "cluster", n.Config.ClusterID,
 		"tls", n.credentials.authority.Enabled(), "version", version.Get())
 
@@ -111,7 +111,7 @@ func (n *Node) serve(ctx context.Context, listener net.Listener, peers *rpc.Pool
 }
 
 // drain steers new requests to other nodes, and waits for those in progress.
-func (n *Node) drain(h *handler, server httpServer) {
+func (n *Node) drain(h *handler, server *httpserver.Server) {
 	n.Logger.Info("shutting down")
 	ctx, cancel := context.WithTimeout(context.Background(), n.Config.ShutdownTimeout)
 	defer cancel()
@@ -123,7 +123,7 @@ func (n *Node) drain(h *handler, server httpServer) {
 	}
 }
 
-func (n *Node) newRegistry(listener *limitedListener) *prometheus.Registry {
+func (n *Node) newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(registry)
@@ -131,10 +131,6 @@ func (n *Node) newRegistry(listener *limitedListener) *prometheus.Registry {
 		Name: "smalti_build_info", Help: "Always 1; the labels identify the binary and the cluster.",
 		ConstLabels: prometheus.Labels{"version": version.Get(), "cluster": n.Config.ClusterID},
 	}).Set(1)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "smalti_connections", Help: "Open incoming connections."},
-		func() float64 { return float64(listener.openCount.Load()) })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "smalti_connections_refused_total", Help: "Connections closed because of --max-connections."},
-		func() float64 { return float64(listener.refusedCount.Load()) })
 	if n.credentials.authority.Enabled() {
 		registry.MustRegister(&n.credentials)
 	}

@@ -303,32 +303,24 @@ func TestCORS(t *testing.T) {
 	require.Equal(t, "Origin", header.Get("Vary"))
 }
 
-func TestConnectionLimit(t *testing.T) {
+func TestConnectionLimitSparesPeersAndProbes(t *testing.T) {
 	config := newTestConfig(t)
 	config.MaxConnections = 1
 	n := startNode(t, config)
 	first, err := net.Dial("tcp", config.Address)
 	require.NoError(t, err)
-	isServed := func() bool {
-		response, err := n.client.Get(n.url + "/healthz")
-		return err == nil && response.Body.Close() == nil
-	}
-	require.False(t, isServed())
+	isServed := func() bool { return n.getStatus(t, "/echo", "") == http.StatusOK }
+	require.Equal(t, http.StatusServiceUnavailable, n.getStatus(t, "/echo", ""))
+	require.Equal(t, http.StatusOK, n.getStatus(t, "/healthz", ""))
+	require.Equal(t, http.StatusOK, n.getStatus(t, "/metrics", ""))
+	require.NoError(t, n.environment.Peers.Client(config.Address).Probe(t.Context(), waitTimeout))
+	n.environment.Peers.Close()
 	require.NoError(t, first.Close())
 	require.Eventually(t, isServed, waitTimeout, pollInterval)
 }
 
 func TestShutdownFinishesRequestsInProgress(t *testing.T) {
-	for name, isStandard := range map[string]bool{"httpserver": false, "net/http": true} {
-		t.Run(name, func(t *testing.T) {
-			config := newTestConfig(t)
-			config.StandardHTTP = isStandard
-			checkShutdown(t, startNode(t, config))
-		})
-	}
-}
-
-func checkShutdown(t *testing.T, n *testNode) {
+	n := startNode(t, newTestConfig(t))
 	body, bodyWriter := io.Pipe()
 	replies := make(chan string, 1)
 	go func() {

@@ -1,14 +1,15 @@
 package node
 
 import (
-	"context"
-	"log/slog"
-	"net"
+	"crypto/tls"
 	"net/http"
+	"strings"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/httpserver"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 const (
@@ -17,28 +18,24 @@ const (
 	idleTimeout    = 30 * time.Second
 )
 
-type httpServer interface {
-	Serve(net.Listener) error
-	Shutdown(context.Context) error
-	Close() error
+func (n *Node) newHTTPServer(handler http.Handler, controller *admission.Controller) *httpserver.Server {
+	config := httpserver.Config{
+		Handler: handler, Logger: n.Logger, Admission: controller, IsExempt: isExemptFromAdmission, MaxHeaderBytes: maxHeaderBytes,
+		HeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: httpapi.StallTimeout,
+	}
+	if n.credentials.serverTLS.Load() != nil {
+		config.TLS = &tls.Config{
+			GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return n.credentials.serverTLS.Load(), nil },
+		}
+	}
+	return httpserver.New(config)
 }
 
-func (n *Node) newHTTPServer(handler http.Handler) httpServer {
-	if !n.Config.StandardHTTP {
-		return httpserver.New(httpserver.Config{
-			Handler: handler, Logger: n.Logger, MaxHeaderBytes: maxHeaderBytes,
-			HeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: httpapi.StallTimeout,
-		})
+// isExemptFromAdmission accepts the paths that peers and operators need most during an overload.
+func isExemptFromAdmission(path string) bool {
+	switch path {
+	case rpc.Path, "/healthz", "/readyz", "/metrics", "/cluster/healthz":
+		return true
 	}
-	return &http.Server{
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.ContentLength != 0 {
-				// A handler that streams a long body extends this deadline as it makes progress.
-				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(httpapi.StallTimeout))
-			}
-			handler.ServeHTTP(w, r)
-		}),
-		ErrorLog:       slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
-		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
-	}
+	return strings.HasPrefix(path, pprofPrefix)
 }

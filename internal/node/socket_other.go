@@ -5,3 +5,5 @@ package node
 import "syscall"
 
 func configureOutgoingSocket(_, _ string, _ syscall.RawConn) error { return nil }
+
+func configureListeningSocket(_, _ string, _ syscall.RawConn) error { return nil }

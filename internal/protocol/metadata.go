@@ -22,7 +22,7 @@ var (
 	LookupFiles   = rpc.Declare[LookupFilesRequest, LookupFilesResponse](17, "LookupFiles", rpc.RoleNode)
 	GetFileStates = rpc.Declare[GetFileStatesRequest, GetFileStatesResponse](18, "GetFileStates", rpc.RoleNode)
 	// ReportDelay has no response, and any report may be lost.
-	ReportDelay = rpc.Declare[ReportDelayRequest, Empty](19, "ReportDelay", rpc.RoleNode)
+	ReportDelay = rpc.Declare[ReportDelayRequest, Empty](150, "ReportDelay", rpc.RoleNode)
 )
 
 // UnknownMissingCount is the ReplicaStatus.MissingCount of a replica that has not been compared

@@ -19,6 +19,9 @@ const (
 	// Path is the URL path at which a node serves its Server.
 	Path = "/rpc"
 
+	// ALPNProtocol is offered in the TLS handshake, and never selected. It lets a busy node put that handshake first.
+	ALPNProtocol = "smalti-rpc"
+
 	// protocolName carries the wire format's version.
 	protocolName  = "smalti-rpc/1"
 	clusterHeader = "Smalti-Cluster"
@@ -63,7 +66,7 @@ func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, er
 
 	conn := socket
 	if d.TLS != nil {
-		conn = NewTLSClient(socket, d.TLS, address)
+		conn = NewTLSClient(socket, d.TLS, address, ALPNProtocol, "http/1.1")
 	}
 	err = d.upgrade(conn, address, stream)
 	if !stop() {
@@ -78,8 +81,9 @@ func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, er
 
 // NewTLSClient secures a socket that was dialed to address. Unless config names
 // a server, the certificate must be that of the address's host.
-func NewTLSClient(socket net.Conn, config *tls.Config, address string) *tls.Conn {
+func NewTLSClient(socket net.Conn, config *tls.Config, address string, protocols ...string) *tls.Conn {
 	config = config.Clone()
+	config.NextProtos = protocols
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has parsed address.
 	}

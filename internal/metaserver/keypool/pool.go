@@ -201,3 +201,21 @@ func (p *Pool) CountKeys() int {
 	defer p.mutex.Unlock()
 	return max(0, p.heldCount-p.takenCount)
 }
+
+// ListCoordinators returns the addresses of the servers to which assigns send uploads.
+func (p *Pool) ListCoordinators() (addresses []string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, source := range p.sources[:p.countActiveSources()] {
+		routes := source.target.routes
+		addresses = append(addresses, routes[source.routeIndex%len(routes)].Locations[0].Address)
+	}
+	return addresses
+}
+
+// GetCommitRatePerNode returns the files that the cluster commits per second, divided by the number of nodes.
+func (p *Pool) GetCommitRatePerNode() float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.demand.commitsPerSecond / float64(p.config.NodeCount)
+}

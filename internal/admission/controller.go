@@ -1,0 +1,105 @@
+// Package admission decides what a node works on when it cannot do everything. In order of priority:
+//
+//  1. Calls of peers, health checks and metrics, which never wait behind the rest.
+//  2. Requests on open connections, of which a bounded number is in progress (requests.go).
+//  3. TLS handshakes, within a share of the CPU (handshakes.go).
+//
+// Without the last limit, a delay makes clients open connections, whose handshakes cost twelve times
+// as much as a request and cause more delay. The cheapest point at which to refuse an upload is its
+// assign, so volume servers report their queueing delay (uploads.go), and the metadata nodes pace
+// assigns by it (assigns.go). Package bufferpool bounds the memory of content.
+//
+// Excess work first waits (queue.go), and is refused with rpc.Overloaded only if the overload lasts.
+// journal/admission.md has the measurements.
+package admission
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	// reserveConnectionCount connections beyond the limit are accepted, for exempt requests only.
+	reserveConnectionCount = 1024
+	// minIdleTimeout applies at the limit of connections.
+	minIdleTimeout = 2 * time.Second
+)
+
+// Config has the limits of a node.
+type Config struct {
+	MaxConnections int
+	// ThreadCount is the number of threads that run Go code.
+	ThreadCount int
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// Controller admits the connections and the HTTP requests of one node. It is safe for concurrent use.
+type Controller struct {
+	maxConnectionCount    int64
+	connectionCount       atomic.Int64
+	errTooManyConnections error
+	refusedConnections    prometheus.Counter
+
+	requests   *requestLimiter
+	handshakes *handshakeLimiter
+}
+
+// NewController returns a controller, and registers its metrics.
+func NewController(config Config) *Controller {
+	factory := promauto.With(config.Metrics)
+	c := &Controller{
+		maxConnectionCount:    int64(config.MaxConnections),
+		errTooManyConnections: rpc.Errorf(rpc.Overloaded, "overloaded: the node has reached --max-connections of %d", config.MaxConnections),
+		refusedConnections: factory.NewCounter(prometheus.CounterOpts{
+			Name: "smalti_connections_refused_total", Help: "Connections closed because of --max-connections.",
+		}),
+		requests: newRequestLimiter(config),
+	}
+	c.handshakes = newHandshakeLimiter(config, c.requests.isBusy)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "smalti_connections", Help: "Open incoming connections."},
+		func() float64 { return float64(c.connectionCount.Load()) })
+	return c
+}
+
+// Accept returns the connection through which socket must be used, below TLS if isTLS. It closes
+// socket and returns nil if too many are open.
+func (c *Controller) Accept(socket *net.TCPConn, isTLS bool) *Conn {
+	conn := &Conn{TCPConn: socket, controller: c, awaitsHello: isTLS}
+	count := c.connectionCount.Add(1)
+	if count > c.maxConnectionCount+reserveConnectionCount {
+		c.refusedConnections.Inc()
+		conn.reset()
+		return nil
+	}
+	conn.isReserve = count > c.maxConnectionCount
+	return conn
+}
+
+// LimitIdleTimeout shortens timeout once half of the connections are open, so that idle ones make room.
+func (c *Controller) LimitIdleTimeout(timeout time.Duration) time.Duration {
+	freeCount := c.maxConnectionCount - c.connectionCount.Load()
+	return min(timeout, max(minIdleTimeout, 2*timeout/time.Duration(c.maxConnectionCount)*time.Duration(freeCount)))
+}
+
+// newRefusalCounter registers the counter of a stage: handshake, request, assign or upload.
+func newRefusalCounter(metrics prometheus.Registerer, stage string) prometheus.Counter {
+	return promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+		Name: "smalti_admission_refused_total", Help: "Work that was refused in an overload, or whose client left while it waited.",
+		ConstLabels: prometheus.Labels{"stage": stage},
+	})
+}
+
+// initialize registers the metrics of the queue of a stage.
+func (q *queue) initialize(r resource, metrics prometheus.Registerer, stage string) {
+	q.resource, q.refusals = r, newRefusalCounter(metrics, stage)
+	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "smalti_admission_waiting", Help: "Work that waits to be admitted.", ConstLabels: prometheus.Labels{"stage": stage},
+	}, func() float64 { return float64(q.length.Load()) })
+}

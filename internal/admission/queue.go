@@ -1,0 +1,201 @@
+package admission
+
+import (
+	"container/list"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	// congestionLossCount is the number of waiters that must time out or disconnect, with no
+	// moment between them at which the queue is empty, before it is congested.
+	congestionLossCount = 16
+	// minDisconnectCheckAge spares short waits a system call.
+	minDisconnectCheckAge = 10 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// priority orders the waiters of a queue. A lower value is served first.
+type priority int
+
+const (
+	priorityPeer priority = iota
+	priorityFirstOfSource
+	priorityDefault
+	priorityCount
+)
+
+// resource is what the waiters of a queue need. Its methods run under the queue's mutex.
+type resource interface {
+	// acquire takes one unit and returns 0, or returns the time until another attempt may succeed.
+	acquire(now time.Time) time.Duration
+	// getTimeout returns the longest wait.
+	getTimeout(priority) time.Duration
+	// acquireOverdue reports whether a waiter that has timed out takes a unit beyond the limit.
+	// queueAge is the time since the queue was last empty.
+	acquireOverdue(queueAge time.Duration) bool
+}
+
+// queue holds the callers that wait for a resource. It serves the oldest first, so a burst or a
+// closed loop is only delayed. Once it is congested, and until it is empty, it serves the newest
+// first: the oldest are about to time out, and work on them would be lost.
+type queue struct {
+	resource resource
+	refusals prometheus.Counter
+	length   atomic.Int32
+
+	mutex sync.Mutex
+	// waiters has lists of *waiter, oldest first.
+	waiters   [priorityCount]list.List
+	startTime time.Time
+	lossCount int
+	timer     *time.Timer
+	// timerExpiry is in the past while the timer is not running.
+	timerExpiry time.Time
+}
+
+type waiter struct {
+	conn        *Conn
+	arrivalTime time.Time
+	// isChecked is set once conn has been checked for a disconnect.
+	isChecked  bool
+	isAdmitted chan bool
+}
+
+// wait reports whether it has acquired a unit of the resource for conn.
+func (q *queue) wait(conn *Conn, p priority) bool {
+	q.mutex.Lock()
+	now := time.Now()
+	if q.length.Load() == 0 {
+		if q.resource.acquire(now) == 0 {
+			q.mutex.Unlock()
+			return true
+		}
+		q.startTime, q.lossCount = now, 0
+	}
+	w := &waiter{conn: conn, arrivalTime: now, isAdmitted: make(chan bool, 1)}
+	waiters := &q.waiters[p]
+	waiters.PushBack(w)
+	q.length.Add(1)
+	if q.isCongested() && waiters.Len() > conn.getQueueLimit() {
+		q.complete(waiters, waiters.Front(), false)
+	}
+	q.dispatchLocked(now)
+	q.mutex.Unlock()
+
+	conn.suspendRequest()
+	defer conn.resumeRequest()
+	isAdmitted := <-w.isAdmitted
+	if !isAdmitted {
+		q.refusals.Inc()
+	}
+	return isAdmitted
+}
+
+// dispatch completes the waiters that can acquire the resource or have timed out.
+func (q *queue) dispatch() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.dispatchLocked(time.Now())
+}
+
+// getDelay returns how long the oldest waiter of priorityDefault has waited.
+func (q *queue) getDelay() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if oldest := q.waiters[priorityDefault].Front(); oldest != nil {
+		return time.Since(oldest.Value.(*waiter).arrivalTime)
+	}
+	return 0
+}
+
+// The other methods need the mutex.
+
+func (q *queue) isCongested() bool { return q.lossCount >= congestionLossCount }
+
+func (q *queue) dispatchLocked(now time.Time) {
+	delay := min(q.admitWaiters(now), q.expireWaiters(now))
+	if delay == never || q.timerExpiry.After(now) && q.timerExpiry.Sub(now) <= delay {
+		return
+	}
+	q.timerExpiry = now.Add(delay)
+	if q.timer == nil {
+		q.timer = time.AfterFunc(delay, q.dispatch)
+	} else {
+		q.timer.Reset(delay)
+	}
+}
+
+// admitWaiters returns the time until the resource may have another unit.
+func (q *queue) admitWaiters(now time.Time) time.Duration {
+	for p := range priorityCount {
+		for waiters := &q.waiters[p]; waiters.Len() > 0; {
+			next := waiters.Front()
+			if q.isCongested() {
+				next = waiters.Back()
+			}
+			w := next.Value.(*waiter)
+			if !w.isChecked && now.Sub(w.arrivalTime) >= minDisconnectCheckAge {
+				w.isChecked = true
+				if w.conn.isDisconnected() {
+					q.lossCount++
+					q.complete(waiters, next, false)
+					continue
+				}
+			}
+			if delay := q.resource.acquire(now); delay > 0 {
+				return delay
+			}
+			q.complete(waiters, next, true)
+		}
+	}
+	return never
+}
+
+// expireWaiters returns the time until the next waiter times out.
+func (q *queue) expireWaiters(now time.Time) time.Duration {
+	delay := never
+	for p := range priorityCount {
+		for waiters := &q.waiters[p]; waiters.Len() > 0; {
+			oldest := waiters.Front()
+			if remaining := q.resource.getTimeout(p) - now.Sub(oldest.Value.(*waiter).arrivalTime); remaining > 0 {
+				delay = min(delay, remaining)
+				break
+			}
+			isAdmitted := q.resource.acquireOverdue(now.Sub(q.startTime))
+			if !isAdmitted {
+				q.lossCount++
+			}
+			q.complete(waiters, oldest, isAdmitted)
+		}
+	}
+	return delay
+}
+
+func (q *queue) complete(waiters *list.List, element *list.Element, isAdmitted bool) {
+	q.length.Add(-1)
+	waiters.Remove(element).(*waiter).isAdmitted <- isAdmitted
+}
+
+// tokenBucket paces a resource whose rate changes with each call.
+type tokenBucket struct {
+	tokenCount float64
+	updateTime time.Time
+}
+
+// take is resource.acquire for a bucket that holds the tokens of burstDuration, and at least one.
+func (b *tokenBucket) take(now time.Time, tokensPerSecond float64, burstDuration time.Duration) time.Duration {
+	capacity := max(1, tokensPerSecond*burstDuration.Seconds())
+	b.tokenCount = min(b.tokenCount+tokensPerSecond*now.Sub(b.updateTime).Seconds(), capacity)
+	b.updateTime = now
+	if b.tokenCount < 1 {
+		return time.Duration(math.Ceil((1 - b.tokenCount) / tokensPerSecond * float64(time.Second)))
+	}
+	b.tokenCount--
+	return 0
+}

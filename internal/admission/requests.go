@@ -1,0 +1,70 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
+)
+
+const (
+	// A thread serves about 10,000 requests a second, and a saturated cluster takes 25 ms for each.
+	maxRequestsPerThread = 256
+	minRequestLimit      = 1024
+	// busyRequestsPerThread is the number in progress from which handshakes yield to requests.
+	busyRequestsPerThread = 8
+	// requestTimeout leaves a request that has waited the time to be answered as promised.
+	requestTimeout = timeouts.Promised - timeouts.Request - 50*time.Millisecond
+)
+
+var errTooManyRequests = rpc.Errorf(rpc.Overloaded, "overloaded: requests arrive faster than the node can serve them")
+
+// requestLimiter bounds the HTTP requests that the node is working on. The Go scheduler has no
+// priorities, but the requests that wait here use no CPU, which leaves it to the calls of peers.
+type requestLimiter struct {
+	limit, busyCount int32
+	runningCount     atomic.Int32
+	queue            queue
+}
+
+func newRequestLimiter(config Config) *requestLimiter {
+	l := &requestLimiter{
+		limit:     int32(max(minRequestLimit, maxRequestsPerThread*config.ThreadCount)),
+		busyCount: int32(busyRequestsPerThread * config.ThreadCount),
+	}
+	l.queue.initialize(l, config.Metrics, "request")
+	return l
+}
+
+func (l *requestLimiter) admit(conn *Conn) bool {
+	return l.queue.length.Load() == 0 && l.acquire(time.Time{}) == 0 || l.queue.wait(conn, priorityDefault)
+}
+
+func (l *requestLimiter) release() {
+	if l.runningCount.Add(-1) < l.limit && l.queue.length.Load() > 0 {
+		l.queue.dispatch()
+	}
+}
+
+func (l *requestLimiter) isBusy() bool { return l.runningCount.Load() >= l.busyCount }
+
+// acquire also runs without the queue's mutex. Racing calls may exceed the limit slightly.
+func (l *requestLimiter) acquire(time.Time) time.Duration {
+	if l.runningCount.Load() >= l.limit {
+		return never
+	}
+	l.runningCount.Add(1)
+	return 0
+}
+
+func (l *requestLimiter) getTimeout(priority) time.Duration { return requestTimeout }
+
+// acquireOverdue refuses nothing during a stall that the promises allow, such as a metadata node's failure.
+func (l *requestLimiter) acquireOverdue(queueAge time.Duration) bool {
+	if queueAge >= timeouts.Promised {
+		return false
+	}
+	l.runningCount.Add(1)
+	return true
+}
