@@ -10,6 +10,7 @@
 package protocol
 
 import (
+	history "github.com/mosaic-lens/smalti/internal/history"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -551,8 +552,10 @@ type RegisterRequest struct {
 	Disks []*DiskStatus `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
 	// The highest cluster version that the server supports; 0 means 1.
 	MaxClusterVersion uint32 `protobuf:"varint,15,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// See WitnessRequest.
+	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
@@ -627,6 +630,13 @@ func (x *RegisterRequest) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *RegisterRequest) GetSeenHistory() []*history.Position {
+	if x != nil {
+		return x.SeenHistory
+	}
+	return nil
+}
+
 type RegisterResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Server uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
@@ -635,8 +645,10 @@ type RegisterResponse struct {
 	Registration uint64 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
 	// As in SyncResponse.
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See WitnessResponse.
+	History       *history.Position `protobuf:"bytes,14,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterResponse) Reset() {
@@ -688,6 +700,13 @@ func (x *RegisterResponse) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *RegisterResponse) GetHistory() *history.Position {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 // DiskStatus describes one data directory. A heartbeat lists the failed ones too.
@@ -803,9 +822,12 @@ type Volume struct {
 	CompactionGrant   uint64 `protobuf:"varint,8,opt,name=compaction_grant,json=compactionGrant,proto3" json:"compaction_grant,omitempty"`
 	SizeLimitBytes    uint64 `protobuf:"varint,9,opt,name=size_limit_bytes,json=sizeLimitBytes,proto3" json:"size_limit_bytes,omitempty"`
 	// The cluster version at the creation of the volume; 0 means 1. It never changes.
-	Format        uint32 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Format uint32 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
+	// The volume took commits when a majority of the metadata nodes restarted. Those may have lost
+	// the last commits unnoticed, so only a tombstone permits the erasure of a file's last copy.
+	KeepsUncommitted bool `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -908,6 +930,13 @@ func (x *Volume) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Volume) GetKeepsUncommitted() bool {
+	if x != nil {
+		return x.KeepsUncommitted
+	}
+	return false
+}
+
 type Replica struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -990,9 +1019,11 @@ func (x *Replica) GetKeyFloor() uint32 {
 // The node runs a read round, so the response covers every delete that was
 // acknowledged before the call, even if the node has not reached cursor yet.
 type SyncRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Server        uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
-	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Server uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
+	Cursor uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// See WitnessRequest.
+	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1072,13 @@ func (x *SyncRequest) GetCursor() uint64 {
 	return 0
 }
 
+func (x *SyncRequest) GetSeenHistory() []*history.Position {
+	if x != nil {
+		return x.SeenHistory
+	}
+	return nil
+}
+
 // SyncResponse may repeat changes. Responses may be applied in any order.
 type SyncResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1058,8 +1096,10 @@ type SyncResponse struct {
 	PendingDeletes []uint64 `protobuf:"fixed64,5,rep,packed,name=pending_deletes,json=pendingDeletes,proto3" json:"pending_deletes,omitempty"`
 	// The cluster version, which is at least the format of every listed volume; 0 means 1.
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See WitnessResponse.
+	History       *history.Position `protobuf:"bytes,14,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
@@ -1134,6 +1174,13 @@ func (x *SyncResponse) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *SyncResponse) GetHistory() *history.Position {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 // ListVolumesRequest pages through a server's volumes in id order, at a node
 // that has applied the log up to min_index.
 type ListVolumesRequest struct {
@@ -1144,7 +1191,9 @@ type ListVolumesRequest struct {
 	// If set, these volumes are returned instead, whether or not the server still
 	// has a replica of them: a server asks about the replicas on its disks that
 	// the pages did not list. Ids that were never created are omitted.
-	Volumes       []uint32 `protobuf:"varint,4,rep,packed,name=volumes,proto3" json:"volumes,omitempty"`
+	Volumes []uint32 `protobuf:"varint,4,rep,packed,name=volumes,proto3" json:"volumes,omitempty"`
+	// See WitnessRequest.
+	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,13 +1256,22 @@ func (x *ListVolumesRequest) GetVolumes() []uint32 {
 	return nil
 }
 
+func (x *ListVolumesRequest) GetSeenHistory() []*history.Position {
+	if x != nil {
+		return x.SeenHistory
+	}
+	return nil
+}
+
 type ListVolumesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Volumes []*Volume              `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	More    bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	// The volumes were read at or below this log index. The server serves them
 	// once its Sync cursor has reached it.
-	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// See WitnessResponse.
+	History       *history.Position `protobuf:"bytes,14,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,6 +1327,13 @@ func (x *ListVolumesResponse) GetIndex() uint64 {
 	return 0
 }
 
+func (x *ListVolumesResponse) GetHistory() *history.Position {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 // HeartbeatRequest carries absolute values, versioned by (registration, sequence).
 // After Conflict or NotFound, the server registers again.
 type HeartbeatRequest struct {
@@ -1285,7 +1350,9 @@ type HeartbeatRequest struct {
 	// The Sync cursor, which heartbeats advance on a server that has no reads.
 	Cursor uint64 `protobuf:"varint,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The server is shutting down, and should get no more assigns.
-	Leaving       bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// See WitnessRequest.
+	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1374,6 +1441,13 @@ func (x *HeartbeatRequest) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetSeenHistory() []*history.Position {
+	if x != nil {
+		return x.SeenHistory
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -1626,7 +1700,9 @@ type CommitRequest struct {
 	FirstHolders  []uint32 `protobuf:"varint,2,rep,packed,name=first_holders,json=firstHolders,proto3" json:"first_holders,omitempty"`
 	SecondHolders []uint32 `protobuf:"varint,3,rep,packed,name=second_holders,json=secondHolders,proto3" json:"second_holders,omitempty"`
 	// Content lengths: a hint for the fill rate of volumes.
-	Sizes         []uint64 `protobuf:"varint,4,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	Sizes []uint64 `protobuf:"varint,4,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// See WitnessRequest.
+	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,10 +1765,19 @@ func (x *CommitRequest) GetSizes() []uint64 {
 	return nil
 }
 
+func (x *CommitRequest) GetSeenHistory() []*history.Position {
+	if x != nil {
+		return x.SeenHistory
+	}
+	return nil
+}
+
 // CommitResponse has one of SAVED, DELETED and SEALED for each file.
 type CommitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	States        []FileState            `protobuf:"varint,1,rep,packed,name=states,proto3,enum=smalti.protocol.FileState" json:"states,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	States []FileState            `protobuf:"varint,1,rep,packed,name=states,proto3,enum=smalti.protocol.FileState" json:"states,omitempty"`
+	// See WitnessResponse.
+	History       *history.Position `protobuf:"bytes,14,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1730,6 +1815,13 @@ func (*CommitResponse) Descriptor() ([]byte, []int) {
 func (x *CommitResponse) GetStates() []FileState {
 	if x != nil {
 		return x.States
+	}
+	return nil
+}
+
+func (x *CommitResponse) GetHistory() *history.Position {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -2103,10 +2195,12 @@ func (x *FileRecord) GetPinnedDigest() []byte {
 // node that has applied the log up to min_index. With min_index set to the Sync
 // cursor, the response and later Sync responses together miss no tombstone.
 type GetFileStatesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	Replica       uint32                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
-	MinIndex      uint64                 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Volume   uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Replica  uint32                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	MinIndex uint64                 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// See WitnessRequest.
+	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2160,6 +2254,13 @@ func (x *GetFileStatesRequest) GetMinIndex() uint64 {
 		return x.MinIndex
 	}
 	return 0
+}
+
+func (x *GetFileStatesRequest) GetSeenHistory() []*history.Position {
+	if x != nil {
+		return x.SeenHistory
+	}
+	return nil
 }
 
 // Key k is bit k%64 of word k/64; missing words are zero.
@@ -2326,7 +2427,7 @@ var File_internal_protocol_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/metadata.proto\x12\x0fsmalti.protocol\"K\n" +
+	" internal/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\"K\n" +
 	"\bLocation\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\"_\n" +
@@ -2349,7 +2450,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\afile_id\x18\x02 \x01(\tR\x06fileId\"c\n" +
 	"\x0eLookupResponse\x127\n" +
 	"\tlocations\x18\x01 \x03(\v2\x19.smalti.protocol.LocationR\tlocations\x12\x18\n" +
-	"\adropped\x18\x02 \x01(\bR\adropped\"\xf2\x01\n" +
+	"\adropped\x18\x02 \x01(\bR\adropped\"\xaf\x02\n" +
 	"\x0fRegisterRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -2357,11 +2458,13 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x04 \x01(\fR\tprocessId\x121\n" +
 	"\x05disks\x18\x05 \x03(\v2\x1b.smalti.protocol.DiskStatusR\x05disks\x12.\n" +
-	"\x13max_cluster_version\x18\x0f \x01(\rR\x11maxClusterVersion\"w\n" +
+	"\x13max_cluster_version\x18\x0f \x01(\rR\x11maxClusterVersion\x12;\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xab\x01\n" +
 	"\x10RegisterResponse\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\xf5\x01\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xf5\x01\n" +
 	"\n" +
 	"DiskStatus\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12%\n" +
@@ -2371,7 +2474,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x123\n" +
 	"\x06health\x18\x05 \x01(\x0e2\x1b.smalti.protocol.DiskHealthR\x06health\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12,\n" +
-	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\"\xef\x02\n" +
+	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\"\x9c\x03\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -2382,16 +2485,18 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x12compacting_replica\x18\a \x01(\rR\x11compactingReplica\x12)\n" +
 	"\x10compaction_grant\x18\b \x01(\x04R\x0fcompactionGrant\x12(\n" +
 	"\x10size_limit_bytes\x18\t \x01(\x04R\x0esizeLimitBytes\x12\x16\n" +
-	"\x06format\x18\x0f \x01(\rR\x06format\"\x99\x01\n" +
+	"\x06format\x18\x0f \x01(\rR\x06format\x12+\n" +
+	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\"\x99\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x125\n" +
 	"\blocation\x18\x04 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x1b\n" +
-	"\tkey_floor\x18\x05 \x01(\rR\bkeyFloor\"=\n" +
+	"\tkey_floor\x18\x05 \x01(\rR\bkeyFloor\"z\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xe1\x01\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12;\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\x95\x02\n" +
 	"\fSyncResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
 	"\x05reset\x18\x02 \x01(\bR\x05reset\x121\n" +
@@ -2400,16 +2505,19 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"tombstones\x18\x04 \x03(\x06R\n" +
 	"tombstones\x12'\n" +
 	"\x0fpending_deletes\x18\x05 \x03(\x06R\x0ependingDeletes\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x86\x01\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xc3\x01\n" +
 	"\x12ListVolumesRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12!\n" +
 	"\fafter_volume\x18\x03 \x01(\rR\vafterVolume\x12\x18\n" +
-	"\avolumes\x18\x04 \x03(\rR\avolumes\"r\n" +
+	"\avolumes\x18\x04 \x03(\rR\avolumes\x12;\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xa6\x01\n" +
 	"\x13ListVolumesResponse\x121\n" +
 	"\avolumes\x18\x01 \x03(\v2\x17.smalti.protocol.VolumeR\avolumes\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xb2\x02\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x122\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xef\x02\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -2418,7 +2526,8 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x1e.smalti.protocol.ReplicaStatusR\breplicas\x12%\n" +
 	"\x0ereplica_digest\x18\x06 \x01(\x06R\rreplicaDigest\x12\x16\n" +
 	"\x06cursor\x18\a \x01(\x04R\x06cursor\x12\x18\n" +
-	"\aleaving\x18\b \x01(\bR\aleaving\"\xa3\x02\n" +
+	"\aleaving\x18\b \x01(\bR\aleaving\x12;\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xa3\x02\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x1d\n" +
@@ -2439,14 +2548,16 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x11statuses_deferred\x18\x05 \x01(\bR\x10statusesDeferred\"]\n" +
 	"\x12ReportDelayRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
-	"\x12delay_microseconds\x18\x02 \x01(\x04R\x11delayMicroseconds\"\x87\x01\n" +
+	"\x12delay_microseconds\x18\x02 \x01(\x04R\x11delayMicroseconds\"\xc4\x01\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\x12#\n" +
 	"\rfirst_holders\x18\x02 \x03(\rR\ffirstHolders\x12%\n" +
 	"\x0esecond_holders\x18\x03 \x03(\rR\rsecondHolders\x12\x14\n" +
-	"\x05sizes\x18\x04 \x03(\x04R\x05sizes\"D\n" +
+	"\x05sizes\x18\x04 \x03(\x04R\x05sizes\x12;\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"x\n" +
 	"\x0eCommitResponse\x122\n" +
-	"\x06states\x18\x01 \x03(\x0e2\x1a.smalti.protocol.FileStateR\x06states\"%\n" +
+	"\x06states\x18\x01 \x03(\x0e2\x1a.smalti.protocol.FileStateR\x06states\x122\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"%\n" +
 	"\rDeleteRequest\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\"J\n" +
 	"\x11ReportHeldRequest\x125\n" +
@@ -2467,11 +2578,12 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"FileRecord\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.smalti.protocol.FileStateR\x05state\x122\n" +
 	"\aholders\x18\x02 \x03(\v2\x18.smalti.protocol.ReplicaR\aholders\x12#\n" +
-	"\rpinned_digest\x18\x03 \x01(\fR\fpinnedDigest\"e\n" +
+	"\rpinned_digest\x18\x03 \x01(\fR\fpinnedDigest\"\xa2\x01\n" +
 	"\x14GetFileStatesRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x1b\n" +
-	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\"\xda\x01\n" +
+	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12;\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xda\x01\n" +
 	"\x15GetFileStatesResponse\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x03(\x06R\tcommitted\x12\x18\n" +
@@ -2547,6 +2659,7 @@ var file_internal_protocol_metadata_proto_goTypes = []any{
 	(*GetFileStatesResponse)(nil), // 32: smalti.protocol.GetFileStatesResponse
 	(*MembersResponse)(nil),       // 33: smalti.protocol.MembersResponse
 	(*Empty)(nil),                 // 34: smalti.protocol.Empty
+	(*history.Position)(nil),      // 35: smalti.history.Position
 }
 var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
@@ -2554,28 +2667,38 @@ var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	3,  // 2: smalti.protocol.LookupResponse.locations:type_name -> smalti.protocol.Location
 	3,  // 3: smalti.protocol.RegisterRequest.location:type_name -> smalti.protocol.Location
 	11, // 4: smalti.protocol.RegisterRequest.disks:type_name -> smalti.protocol.DiskStatus
-	0,  // 5: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
-	1,  // 6: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
-	13, // 7: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.Replica
-	3,  // 8: smalti.protocol.Replica.location:type_name -> smalti.protocol.Location
-	12, // 9: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	12, // 10: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	11, // 11: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
-	19, // 12: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	15, // 13: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	2,  // 14: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	26, // 15: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	27, // 16: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	30, // 17: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	2,  // 18: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 19: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.Replica
-	12, // 20: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	27, // 21: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	35, // 5: smalti.protocol.RegisterRequest.seen_history:type_name -> smalti.history.Position
+	35, // 6: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
+	0,  // 7: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
+	1,  // 8: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
+	13, // 9: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.Replica
+	3,  // 10: smalti.protocol.Replica.location:type_name -> smalti.protocol.Location
+	35, // 11: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
+	12, // 12: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
+	35, // 13: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
+	35, // 14: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 15: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
+	35, // 16: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
+	11, // 17: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
+	19, // 18: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
+	35, // 19: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
+	15, // 20: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
+	35, // 21: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	2,  // 22: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
+	35, // 23: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	26, // 24: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	27, // 25: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	30, // 26: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 27: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 28: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.Replica
+	35, // 29: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 30: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	27, // 31: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_metadata_proto_init() }

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/readcache"
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -70,11 +71,12 @@ type Manager struct {
 
 // NewManager returns a manager that has no replicas until Run has registered the server.
 func NewManager(config Config) *Manager {
+	witness := new(history.Witness)
 	m := &Manager{
 		config: config,
 		session: session.New(session.Config{
 			Location: config.Location, Rack: config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses,
-			Version: config.Version, Logger: config.Logger, Metrics: config.Metrics, Peers: config.Peers,
+			Version: config.Version, Witness: witness, Logger: config.Logger, Metrics: config.Metrics, Peers: config.Peers,
 		}),
 		changed:    async.NewSignal(),
 		copyHedger: rpc.Hedger{MinDelay: minCopyHedgeDelay},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/timeouts"
@@ -28,18 +29,28 @@ func isRetryable(err error) bool { return rpc.CodeOf(err).IsNodeSpecific() }
 type metadataCall[Request, Response any] struct {
 	procedure rpc.Procedure[Request, Response]
 	group     *rpc.Group
+	witness   *history.Witness
 	hedger    rpc.Hedger
 }
 
 func newCall[Request, Response any](
-	group *rpc.Group, procedure rpc.Procedure[Request, Response], minHedgeDelay time.Duration,
+	group *rpc.Group, witness *history.Witness, procedure rpc.Procedure[Request, Response], minHedgeDelay time.Duration,
 ) *metadataCall[Request, Response] {
-	return &metadataCall[Request, Response]{procedure: procedure, group: group, hedger: rpc.Hedger{MinDelay: minHedgeDelay}}
+	return &metadataCall[Request, Response]{procedure: procedure, group: group, witness: witness, hedger: rpc.Hedger{MinDelay: minHedgeDelay}}
 }
 
 // callOnce tries each node at most once.
 func (c *metadataCall[Request, Response]) callOnce(ctx context.Context, request *Request) (*Response, error) {
-	return c.procedure.CallHedged(ctx, &c.hedger, c.group.Clients(), request)
+	var seen []*history.Position
+	if witnessed, isWitnessed := any(request).(protocol.WitnessRequest); isWitnessed {
+		seen = c.witness.ListPositions()
+		witnessed.SetSeenHistory(seen)
+	}
+	response, err := c.procedure.CallHedged(ctx, &c.hedger, c.group.Clients(), request)
+	if witnessed, isWitnessed := any(response).(protocol.WitnessResponse); isWitnessed && witnessed.GetHistory() != nil {
+		c.witness.Advance(seen, witnessed.GetHistory())
+	}
+	return response, err
 }
 
 // call tries all nodes again until ctx ends.
@@ -73,19 +84,19 @@ type metadataClient struct {
 
 // newMetadataClient hedges large and background calls late. An early hedge would
 // multiply their cost, and move the uploads away from a node that is healthy.
-func newMetadataClient(group *rpc.Group) metadataClient {
+func newMetadataClient(group *rpc.Group, witness *history.Witness) metadataClient {
 	return metadataClient{
 		group:         group,
-		assign:        newCall(group, protocol.Assign, 0),
-		commit:        newCall(group, protocol.Commit, 0),
-		delete:        newCall(group, protocol.Delete, 0),
-		sync:          newCall(group, protocol.Sync, 0),
-		lookup:        newCall(group, protocol.Lookup, 0),
-		lookupFiles:   newCall(group, protocol.LookupFiles, 0),
-		getFileStates: newCall(group, protocol.GetFileStates, 50*time.Millisecond),
-		reportHeld:    newCall(group, protocol.ReportHeld, 120*time.Millisecond),
-		heartbeat:     newCall(group, protocol.Heartbeat, 120*time.Millisecond), // Nodes collect them for 50 ms.
-		register:      newCall(group, protocol.Register, 250*time.Millisecond),
-		listVolumes:   newCall(group, protocol.ListVolumes, 500*time.Millisecond),
+		assign:        newCall(group, witness, protocol.Assign, 0),
+		commit:        newCall(group, witness, protocol.Commit, 0),
+		delete:        newCall(group, witness, protocol.Delete, 0),
+		sync:          newCall(group, witness, protocol.Sync, 0),
+		lookup:        newCall(group, witness, protocol.Lookup, 0),
+		lookupFiles:   newCall(group, witness, protocol.LookupFiles, 0),
+		getFileStates: newCall(group, witness, protocol.GetFileStates, 50*time.Millisecond),
+		reportHeld:    newCall(group, witness, protocol.ReportHeld, 120*time.Millisecond),
+		heartbeat:     newCall(group, witness, protocol.Heartbeat, 120*time.Millisecond), // Nodes collect them for 50 ms.
+		register:      newCall(group, witness, protocol.Register, 250*time.Millisecond),
+		listVolumes:   newCall(group, witness, protocol.ListVolumes, 500*time.Millisecond),
 	}
 }

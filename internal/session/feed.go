@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 const (
@@ -40,6 +41,7 @@ func (f *feed) getCursor() uint64 {
 // applyChanges applies the response to a request with requestCursor. It reports
 // whether the response covered all of the server's replicas.
 func (s *Session) applyChanges(requestCursor uint64, changes *protocol.SyncResponse) (isComplete bool, err error) {
+	s.config.Version.Raise(version.DecodeCluster(changes.ClusterVersion))
 	if changes.Reset_ {
 		s.feed.reloadMutex.Lock()
 		defer s.feed.reloadMutex.Unlock()
@@ -89,6 +91,7 @@ func (s *Session) reloadVolumes(ctx context.Context, cursor uint64) error {
 	listPage := func() (more bool, err error) {
 		page, err := s.metadata.listVolumes.call(ctx, request)
 		for _, volume := range page.GetVolumes() {
+			s.config.Version.Raise(volume.FormatVersion())
 			volumes[volume.Id], request.AfterVolume = volume, volume.Id
 		}
 		request.MinIndex = max(request.MinIndex, page.GetIndex())

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // ServerID returns the server's id, or 0 before it has registered.
@@ -15,10 +16,12 @@ func (s *Session) register(ctx context.Context) error {
 	disks := s.inventory.DescribeDisks()
 	response, err := s.metadata.register.call(ctx, &protocol.RegisterRequest{
 		Location: s.config.Location, Rack: s.config.Rack, Host: s.config.Host, ProcessId: s.processID, Disks: disks,
+		MaxClusterVersion: uint32(version.MaxCluster),
 	})
 	if err != nil {
 		return err
 	}
+	s.config.Version.Raise(version.DecodeCluster(response.ClusterVersion))
 	if response.Registration != s.heartbeats.registration {
 		// A report under an earlier registration does not confirm that a replica is intact.
 		s.heartbeats.reports.markUnreported()

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/version"
@@ -25,6 +26,8 @@ type Config struct {
 	MetadataAddresses []string
 
 	Version *version.Active
+	// Witness has the history that the metadata nodes must have. The session advances it.
+	Witness *history.Witness
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	Peers   *rpc.Pool
@@ -76,7 +79,7 @@ type Session struct {
 func New(config Config) *Session {
 	s := &Session{
 		config:     config,
-		metadata:   newMetadataClient(rpc.NewGroup(config.Peers, config.MetadataAddresses)),
+		metadata:   newMetadataClient(rpc.NewGroup(config.Peers, config.MetadataAddresses), config.Witness),
 		processID:  make([]byte, 16),
 		started:    make(chan struct{}),
 		heartbeats: heartbeatState{wake: async.NewSignal(), reports: reportTable{}},

@@ -59,8 +59,8 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.manager = replica.NewManager(replica.Config{
 		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress},
 		Rack:     config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses, Disks: s.disks,
-		ReadCache: s.readCache,
-		Logger:    environment.Logger, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
+		ReadCache: s.readCache, Version: environment.Version,
+		Logger: environment.Logger, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
 	})
 	s.replicator = replication.New(replication.Config{
 		Manager: s.manager, Buffers: s.buffers, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
@@ -69,6 +69,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.maintenance = maintenance.New(s.manager, config.Maintenance, environment.Logger, environment.Metrics)
 	s.submit = &httpapi.SubmitHandler{Auth: environment.Auth, Client: environment.HTTP, Assign: s.assign}
 	s.registerProcedures(environment.RPC)
+	protocol.GetNodeVersion.Handle(environment.RPC, protocol.ServeNodeVersion)
 	return s, nil
 }
 

@@ -1,0 +1,135 @@
+// Package history identifies prefixes of the replicated log, so that a process can tell whether
+// the log still has what it, or another process, saw earlier.
+//
+// Consensus keeps one log only while a majority of the disks keeps its votes. After a restore from
+// a copy, the log continues from an earlier prefix with other batches. The continuation starts with
+// a new process, and therefore with a new era. So the list of eras decides for a position of any
+// age whether it is in the log. Recent positions are also compared by digest, which finds a
+// divergence of any other cause.
+package history
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// maxEraCount is the number of starts of metadata nodes for which old positions can be checked.
+	maxEraCount = 1024
+	// recentDigestCount covers several seconds at peak load, and most of an hour in an idle cluster.
+	recentDigestCount = 1 << 16
+)
+
+// Chain follows the applied prefix of a log. It is safe for concurrent use, and its zero value is empty.
+type Chain struct {
+	mutex  sync.Mutex
+	record Record
+	// recent is a ring of the digests of the prefixes from the length recentStart on.
+	recent      []uint64
+	recentStart uint64
+}
+
+// Append adds the batch at slot, which a process of the owner of lane proposed.
+func (c *Chain) Append(slot uint64, lane int, process [16]byte, data []byte) {
+	proposer := xxh3.Hash(process[:])
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	r := &c.record
+	r.Length++
+	r.Digest = xxh3.HashSeed(data, r.Digest+proposer+slot)
+	r.Incarnation = cmp.Or(r.Incarnation, r.Digest)
+	for len(r.Proposers) <= lane {
+		r.Proposers = append(r.Proposers, 0)
+	}
+	if r.Proposers[lane] != proposer {
+		r.Proposers[lane] = proposer
+		r.Eras = append(r.Eras[max(0, len(r.Eras)+1-maxEraCount):], &Era{Id: r.Digest, Start: r.Length})
+	}
+	if len(c.recent) == 0 {
+		c.recentStart = r.Length
+	}
+	if len(c.recent) < recentDigestCount {
+		c.recent = append(c.recent, 0)
+	}
+	c.recent[(r.Length-c.recentStart)%recentDigestCount] = r.Digest
+}
+
+// GetPosition returns the end of the chain, or nil if it is empty.
+func (c *Chain) GetPosition() *Position {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	r := &c.record
+	if len(r.Eras) == 0 {
+		return nil
+	}
+	return &Position{Incarnation: r.Incarnation, Length: r.Length, Digest: r.Digest, Era: r.Eras[len(r.Eras)-1].Id}
+}
+
+// Relation is how a position compares with a Chain. A higher value is a greater difference.
+type Relation uint8
+
+const (
+	// Contained is a prefix of the chain, or of an incarnation that the chain's replaced.
+	Contained Relation = iota
+	// AheadInEra is longer than the chain, and in its current era.
+	AheadInEra
+	// Ahead is longer than the chain, and in another era.
+	Ahead
+	// Diverged has a batch that the chain will never have.
+	Diverged
+	// Foreign is from an incarnation that the chain does not know.
+	Foreign
+)
+
+// Compare returns the relation of position to the chain. nil is contained in every chain.
+func (c *Chain) Compare(position *Position) Relation {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	r := &c.record
+	switch {
+	case position == nil || slices.Contains(r.Predecessors, position.Incarnation):
+		return Contained
+	case r.Incarnation != 0 && position.Incarnation != r.Incarnation:
+		return Foreign
+	case position.Length <= r.Length && c.hasPrefix(position):
+		return Contained
+	case position.Length <= r.Length:
+		return Diverged
+	case len(r.Eras) > 0 && position.Era == r.Eras[len(r.Eras)-1].Id:
+		return AheadInEra
+	}
+	return Ahead
+}
+
+// hasPrefix accepts a position that is older than every era, since nothing can refute it.
+func (c *Chain) hasPrefix(position *Position) bool {
+	r := &c.record
+	if r.Length-position.Length < uint64(len(c.recent)) {
+		return c.recent[(position.Length-c.recentStart)%recentDigestCount] == position.Digest
+	}
+	if position.Length == r.Length {
+		return position.Digest == r.Digest
+	}
+	next, _ := slices.BinarySearchFunc(r.Eras, position.Length+1, func(era *Era, start uint64) int { return cmp.Compare(era.Start, start) })
+	return next == 0 || r.Eras[next-1].Id == position.Era
+}
+
+// Encode returns the chain's Record.
+func (c *Chain) Encode() []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	encoded, _ := c.record.MarshalVT() // Generated proto3 code does not fail.
+	return encoded
+}
+
+// Restore replaces the chain with the result of Encode.
+func (c *Chain) Restore(encoded []byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.record.Reset()
+	c.recent = nil
+	return c.record.UnmarshalVT(encoded)
+}

@@ -1,0 +1,56 @@
+package history
+
+import (
+	"slices"
+	"sync"
+)
+
+// Witness holds the history that a volume server has seen. It is safe for concurrent use, and its
+// zero value has seen nothing.
+type Witness struct {
+	mutex sync.Mutex
+	// newest is from a metadata node, and unchecked are from disks.
+	newest    *Position
+	unchecked []*Position
+}
+
+// AddStored adds a position that was read from a disk. Disks may come from different servers, so
+// none of their positions stands for another.
+func (w *Witness) AddStored(position *Position) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.unchecked = append(w.unchecked, position)
+}
+
+// ListPositions returns the positions that a metadata node must have in its history.
+func (w *Witness) ListPositions() []*Position {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.newest == nil {
+		return slices.Clone(w.unchecked)
+	}
+	return append(slices.Clip(w.unchecked), w.newest)
+}
+
+// Advance records the position of a metadata node that has found checked in its history.
+func (w *Witness) Advance(checked []*Position, position *Position) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.unchecked = slices.DeleteFunc(w.unchecked, func(stored *Position) bool { return slices.Contains(checked, stored) })
+	switch {
+	case w.newest == nil,
+		position.Incarnation == w.newest.Incarnation && position.Length > w.newest.Length,
+		position.Incarnation != w.newest.Incarnation && slices.Contains(checked, w.newest):
+		w.newest = position
+	}
+}
+
+// GetNewest returns a position that includes all that were added, or nil until a metadata node has checked them.
+func (w *Witness) GetNewest() *Position {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.unchecked) > 0 {
+		return nil
+	}
+	return w.newest
+}
