@@ -9,14 +9,14 @@ import (
 
 const (
 	// idsPerSample bounds the lookups of a refresh.
-	idsPerSample = 64
+	idsPerSample = 16
 	// sampleLifetime ends the wait for an id that is abandoned, or uploaded much later.
 	sampleLifetime = 500 * time.Millisecond
 )
 
-// backlog estimates how many ids of one volume this pool has assigned that are not
-// committed yet. A volume on a slow host has more of them, so assigns that prefer
-// the smaller backlog load each volume in proportion to its speed.
+// backlog estimates how many ids of one route this pool has assigned that are not committed
+// yet. A busy coordinator or a slow disk has more of them, so assigns that prefer
+// the smaller backlog load each server in proportion to its speed.
 type backlog struct {
 	samples []sample
 	idCount uint32

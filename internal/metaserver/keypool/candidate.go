@@ -20,7 +20,7 @@ const (
 	rankOvercommitted
 	// The volume has reached its size limit, and is about to be drained.
 	rankFull
-	// One replica is unreachable or out of space.
+	// One replica is unreachable, out of space or on a slow disk.
 	rankDegraded
 	// Fewer than two replicas are known to be reachable. That is also how all
 	// volumes look after a restart or a partition, so their keys are a last resort.
@@ -39,7 +39,7 @@ type candidate struct {
 	keyLimit uint32
 	// abandonedCount is the number of granted keys that are not expected to bring a file.
 	abandonedCount uint32
-	// available has a bit for each replica that is reachable and has space.
+	// available has a bit for each replica that is reachable, on a healthy disk with space.
 	available uint8
 }
 
@@ -112,7 +112,7 @@ func (p *Pool) rankCandidate(c *candidate) bool {
 			continue
 		}
 		intactCount++
-		if p.config.IsReachable(replica.Server) {
+		if p.config.IsReachable(replica.Server) && p.config.State.GetDiskHealth(replica.Server, replica.Disk) == metadata.DiskHealthy {
 			availableCount++
 			c.available |= 1 << index
 		}
@@ -148,19 +148,22 @@ func (p *Pool) updateTarget(previous *Target, c *candidate) *Target {
 		return previous
 	}
 	var coordinators, others, unavailable []*protocol.Location
+	var hosts []string
 	for offset := range c.Replicas {
 		// The rotation by volume id spreads the coordinators over the servers.
 		index := (int(c.ID) + offset) % len(c.Replicas)
-		switch location := p.config.State.Server(c.Replicas[index].Server).Location; {
+		server := p.config.State.Server(c.Replicas[index].Server)
+		switch location := server.Location; {
 		case c.available&(1<<index) == 0:
 			unavailable = append(unavailable, location)
 		case p.isInRack(c.Replicas[index]):
-			coordinators = append(coordinators, location)
+			coordinators, hosts = append(coordinators, location), append(hosts, server.Host)
 		default:
 			others = append(others, location)
 		}
 	}
 	target := &Target{Volume: c.ID, Signer: fileid.NewSigner(c.ID, c.Secret[:]), epoch: c.Epoch, available: c.available}
+	target.spansHosts = len(slices.Compact(hosts)) > 1
 	for first := range max(1, len(coordinators)) {
 		locations := slices.Concat(coordinators[first:], coordinators[:first], others, unavailable)
 		target.routes = append(target.routes, Route{locations, p.config.EncodeLocations(locations)})

@@ -21,6 +21,10 @@ const (
 	filesPerSecondPerVolume = 10_000
 	bytesPerSecondPerVolume = 64 << 20
 	minActiveCount          = 2
+	// From largeFileSize on, the transfer costs a hard disk as much as the fsync, and an upload waits
+	// for those ahead of it. Such files are spread until each disk spends a tenth of its time on them.
+	largeFileSize                = 256 << 10
+	largeBytesPerSecondPerVolume = 16 << 20
 	// Below lightLoadFilesPerSecond, few uploads would share an fsync anyway. They are
 	// spread over more volumes, because they may be large and their reads may be many.
 	lightLoadFilesPerSecond = 500
@@ -82,7 +86,11 @@ func (d *demand) getTargetCount() int {
 // getActiveCount returns the number of volumes to rotate over.
 func (d *demand) getActiveCount() int {
 	filesPerSecond := max(d.keysPerSecond, d.commitsPerSecond)
-	volumeCount := int(math.Ceil(max(filesPerSecond/filesPerSecondPerVolume, filesPerSecond*d.fileSize/bytesPerSecondPerVolume)))
+	bytesPerVolume := float64(bytesPerSecondPerVolume)
+	if d.fileSize >= largeFileSize {
+		bytesPerVolume = largeBytesPerSecondPerVolume
+	}
+	volumeCount := int(math.Ceil(max(filesPerSecond/filesPerSecondPerVolume, filesPerSecond*d.fileSize/bytesPerVolume)))
 	if filesPerSecond < lightLoadFilesPerSecond {
 		return max(lightLoadActiveCount, volumeCount)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
@@ -19,6 +20,8 @@ type Target struct {
 	routes    []Route
 	epoch     uint64
 	available uint8
+	// spansHosts is set if the routes start on more than one host.
+	spansHosts bool
 }
 
 // Route is an order of a volume's replicas, the available ones first. Clients
@@ -36,9 +39,29 @@ type keyRange struct{ first, end uint32 }
 type holding struct {
 	target *Target
 	ranges []keyRange
-	// routeIndex selects one of target.routes, modulo their number.
+	// backlogs has an element for each of target.routes.
+	backlogs [metadata.ReplicaCount]backlog
+	// routeIndex is that of the last run.
 	routeIndex int
-	backlog    backlog
+}
+
+func (h *holding) countBacklog() (idCount uint32) {
+	for index := range h.backlogs {
+		idCount += h.backlogs[index].idCount
+	}
+	return idCount
+}
+
+// chooseRoute selects the one of the first routeCount routes with the smallest backlog. Equal ones take turns.
+func (h *holding) chooseRoute(routeCount int) *Route {
+	first := (h.routeIndex + 1) % routeCount
+	h.routeIndex = first
+	for offset := 1; offset < routeCount; offset++ {
+		if index := (first + offset) % routeCount; h.backlogs[index].idCount < h.backlogs[h.routeIndex].idCount {
+			h.routeIndex = index
+		}
+	}
+	return &h.target.routes[h.routeIndex]
 }
 
 func (h *holding) add(added keyRange) {
@@ -65,7 +88,7 @@ func (h *holding) take(idCount, batchCount, keyLimit uint32) (firstKey, takenCou
 			continue
 		}
 		firstKey = r.first
-		h.backlog.add(firstKey, takenCount)
+		h.backlogs[h.routeIndex].add(firstKey, takenCount)
 		if r.first += takenCount * batchCount; r.first == r.end {
 			h.ranges = slices.Delete(h.ranges, position, position+1)
 		}

@@ -57,8 +57,7 @@ type Pool struct {
 	sources     []source
 	activeCount int
 	rotation    int
-	// isSaturated is set when the load exceeds one active volume per disk. One
-	// coordinator per volume batches best, but then all replicas take turns.
+	// isSaturated is set when the load exceeds one active volume per disk.
 	isSaturated bool
 	// These describe the calls since the last refresh.
 	takenCount, missedCount, largestBatch int
@@ -137,7 +136,7 @@ func (p *Pool) chooseActiveSource() int {
 	p.rotation++
 	activeCount := p.countActiveSources()
 	next, other := p.rotation%activeCount, rand.IntN(activeCount)
-	if p.sources[other].backlog.idCount < p.sources[next].backlog.idCount {
+	if p.sources[other].countBacklog() < p.sources[next].countBacklog() {
 		return other
 	}
 	return next
@@ -149,10 +148,7 @@ func (p *Pool) takeFromSource(position int, idCount, batchCount uint32) (run Run
 	// A new epoch may be a drain, a move or a key floor; the next refresh decides.
 	current := p.config.State.Volume(source.target.Volume)
 	if current != nil && current.Epoch == source.target.epoch {
-		if p.isSaturated {
-			source.routeIndex++
-		}
-		run.Target, run.Route = source.target, &source.target.routes[source.routeIndex%len(source.target.routes)]
+		run.Target, run.Route = source.target, source.chooseRoute(p.countRoutes(source.target))
 		run.FirstKey, run.IDCount = source.take(min(idCount, maxRunLength), batchCount, source.keyLimit)
 		if source.hasKeyBelow(source.keyLimit) {
 			return run, false
@@ -160,6 +156,15 @@ func (p *Pool) takeFromSource(position int, idCount, batchCount uint32) (run Run
 	}
 	p.sources = slices.Delete(p.sources, position, position+1)
 	return run, true
+}
+
+// countRoutes returns how many routes of target are in use. A coordinator does most of an upload's
+// work. A single one batches best, but leaves the cores of the other replicas' hosts idle.
+func (p *Pool) countRoutes(target *Target) int {
+	if p.isSaturated || target.spansHosts {
+		return min(len(target.routes), metadata.ReplicaCount)
+	}
+	return 1
 }
 
 func (p *Pool) countActiveSources() int {
@@ -207,8 +212,9 @@ func (p *Pool) ListCoordinators() (addresses []string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, source := range p.sources[:p.countActiveSources()] {
-		routes := source.target.routes
-		addresses = append(addresses, routes[source.routeIndex%len(routes)].Locations[0].Address)
+		for _, route := range source.target.routes[:p.countRoutes(source.target)] {
+			addresses = append(addresses, route.Locations[0].Address)
+		}
 	}
 	return addresses
 }

@@ -40,6 +40,7 @@ type testCluster struct {
 	fullDisks   map[uint32]bool
 	// fullFreeBytes is the free space that fullDisks report.
 	fullFreeBytes uint64
+	slowDisk      uint32
 	// Only the test's goroutine uses these.
 	assigned   map[uint64]bool
 	fileCounts map[uint32]uint32
@@ -47,14 +48,16 @@ type testCluster struct {
 	onlyPool *Pool
 }
 
-func runWithCluster(t *testing.T, test func(c *testCluster)) {
+func runWithCluster(t *testing.T, test func(c *testCluster)) { runWithHosts(t, 1, test) }
+
+func runWithHosts(t *testing.T, hostCount int, test func(c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
 			t: t, Cluster: metadatatest.New(t), unreachable: map[uint32]bool{}, fullDisks: map[uint32]bool{},
 			assigned: map[uint64]bool{}, fileCounts: map[uint32]uint32{},
 		}
 		for index := range testServerCount {
-			c.AddServer(fmt.Sprint("rack", index%testRackCount), "host", 1<<50)
+			c.AddServer(fmt.Sprint("rack", index%testRackCount), fmt.Sprint("host", index%hostCount), 1<<50)
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		var group sync.WaitGroup
@@ -114,6 +117,9 @@ func (c *testCluster) sendHeartbeats() (drainCount int) {
 	command := new(metadata.Heartbeats)
 	for server := uint32(1); server <= testServerCount; server++ {
 		disk := &protocol.DiskStatus{Disk: uint64(server), FreeBytes: 1 << 40}
+		if server == c.slowDisk {
+			disk.Health = metadata.DiskSlow
+		}
 		if c.fullDisks[server] {
 			disk.FreeBytes = c.fullFreeBytes
 		}

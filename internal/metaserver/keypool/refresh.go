@@ -70,7 +70,9 @@ func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
 		if volume := p.config.State.Volume(id); volume == nil || volume.State != metadata.Writable || len(holding.ranges) == 0 {
 			delete(p.holdings, id)
 		} else {
-			holding.backlog.update(now, p.config.State, id)
+			for index := range holding.backlogs {
+				holding.backlogs[index].update(now, p.config.State, id)
+			}
 		}
 	}
 	p.rebuildSources(candidates)

@@ -11,11 +11,11 @@ import (
 // Its order depends on replicated state alone, and a larger count only extends
 // it, so all nodes prefer the same volumes.
 type spreader struct {
-	state       *metadata.State
-	candidates  []candidate
-	chosenCount int
-	diskLoads   map[uint64]int
-	hostLoads   map[string]int
+	state *metadata.State
+	// The best-ranked candidates move from remaining to chosen.
+	chosen, remaining []*candidate
+	diskLoads         map[uint64]int
+	hostLoads         map[string]int
 }
 
 const (
@@ -32,23 +32,35 @@ const (
 // as many hosts as possible. If there are too few, the cluster is saturated, and it
 // activates the set that leaves the least load on the busiest disk.
 func spreadCandidates(state *metadata.State, candidates []candidate, desiredCount int) (activeCount int, isSaturated bool) {
-	s := spreader{state: state, candidates: candidates, diskLoads: make(map[uint64]int), hostLoads: make(map[string]int)}
+	s := spreader{state: state, diskLoads: make(map[uint64]int), hostLoads: make(map[string]int)}
+	original := slices.Clone(candidates)
+	for index := 0; index < len(original) && original[index].rank == original[0].rank; index++ {
+		s.remaining = append(s.remaining, &original[index])
+	}
+	activeCount, isSaturated = s.chooseActive(desiredCount)
+	for index, c := range append(s.chosen, s.remaining...) {
+		candidates[index] = *c
+	}
+	return activeCount, isSaturated
+}
+
+func (s *spreader) chooseActive(desiredCount int) (activeCount int, isSaturated bool) {
 	for hostLimit := 1; hostLimit <= maxSpreadHostLoad; hostLimit++ {
 		s.choose(hostSpreadFactor*desiredCount, 1, hostLimit)
 	}
-	desiredCount = max(desiredCount, s.chosenCount)
+	desiredCount = max(desiredCount, len(s.chosen))
 	for _, hostLimit := range []int{maxSpreadHostLoad, 4, 6, 8, math.MaxInt} {
 		s.choose(desiredCount+standbyCount, 1, hostLimit)
 	}
-	if s.chosenCount >= desiredCount {
+	if len(s.chosen) >= desiredCount {
 		return desiredCount, false
 	}
-	activeCount, diskLoad := s.chosenCount, 1
+	activeCount, diskLoad := len(s.chosen), 1
 	for diskLimit := 2; diskLimit <= maxDiskLoad; diskLimit++ {
 		s.choose(desiredCount, diskLimit, math.MaxInt)
 		// Each additional volume on a disk costs fsyncs, so it must gain over a tenth.
-		if 10*s.chosenCount*diskLoad > 11*activeCount*diskLimit {
-			activeCount, diskLoad = s.chosenCount, diskLimit
+		if 10*len(s.chosen)*diskLoad > 11*activeCount*diskLimit {
+			activeCount, diskLoad = len(s.chosen), diskLimit
 		}
 	}
 	return activeCount, true
@@ -59,20 +71,15 @@ func (s *spreader) choose(count, diskLimit, hostLimit int) {
 	isLoaded := func(replica metadata.Replica) bool {
 		return s.diskLoads[replica.Disk] >= diskLimit || s.hostLoads[s.state.Server(replica.Server).Host] >= hostLimit
 	}
-	for position := s.chosenCount; position < len(s.candidates) && s.chosenCount < count; position++ {
-		if s.candidates[position].rank != s.candidates[0].rank {
-			return
+	s.remaining = slices.DeleteFunc(s.remaining, func(c *candidate) bool {
+		if len(s.chosen) >= count || slices.ContainsFunc(c.Replicas, isLoaded) {
+			return false
 		}
-		if slices.ContainsFunc(s.candidates[position].Replicas, isLoaded) {
-			continue
-		}
-		chosen := s.candidates[position]
-		for _, replica := range chosen.Replicas {
+		for _, replica := range c.Replicas {
 			s.diskLoads[replica.Disk]++
 			s.hostLoads[s.state.Server(replica.Server).Host]++
 		}
-		copy(s.candidates[s.chosenCount+1:position+1], s.candidates[s.chosenCount:position])
-		s.candidates[s.chosenCount] = chosen
-		s.chosenCount++
-	}
+		s.chosen = append(s.chosen, c)
+		return true
+	})
 }
