@@ -111,7 +111,6 @@ type volumeCommand struct {
 	MaxFileSize    config.Size `default:"16GiB" help:"Largest file. A larger upload gets 413."`
 	MemoryLimit    config.Size `default:"512MiB" help:"Limit on file content in memory. Requests past it get 503."`
 	ReadCacheSize  config.Size `default:"128MiB" help:"Limit on the verified copies of popular content in memory. 0 keeps none."`
-	ShedAssigns    bool        `help:"Have the metadata nodes refuse HTTP assigns while uploads queue at most servers. An overload then saves more, but a passing stall causes 503s too. Set it on all servers."`
 	RepairRate     config.Size `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
 	CompactionRate config.Size `default:"12MiB" help:"Bytes per second and disk that compaction may copy."`
 	ScrubRate      config.Size `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
@@ -151,7 +150,7 @@ func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
 		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host),
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
 		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(c.MemoryLimit),
-		ReadCacheSize: int64(c.ReadCacheSize), ShedAssigns: c.ShedAssigns,
+		ReadCacheSize:  int64(c.ReadCacheSize),
 		DisableJournal: c.DisableJournal, DirectLargeFiles: c.DirectLargeFiles,
 		Maintenance: maintenance.Config{RepairRate: int64(c.RepairRate), CompactionRate: int64(c.CompactionRate), ScrubRate: int64(c.ScrubRate)},
 	}, nil

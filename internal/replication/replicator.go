@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replica"
@@ -34,8 +35,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 	RPC     *rpc.Server
 	Peers   *rpc.Pool
-	// ShedAssigns is volumeserver.Config.ShedAssigns.
-	ShedAssigns bool
+	// Admission limits the uploads of StartUpload.
+	Admission *admission.UploadLimiter
 }
 
 // Replicator coordinates this server's uploads, and votes on those of other servers.
@@ -46,7 +47,7 @@ type Replicator struct {
 	// incarnation identifies this process in its votes.
 	incarnation  uint64
 	peers        sync.Map // Address to *peer.
-	admission    admission
+	admission    *admission.UploadLimiter
 	missedCopies prometheus.Counter
 	// commitCount counts the commits that a majority of the metadata nodes answered.
 	commitCount atomic.Uint64
@@ -58,14 +59,11 @@ type Replicator struct {
 // New returns a Replicator, and registers its procedures.
 func New(config Config) *Replicator {
 	r := &Replicator{
-		manager: config.Manager, buffers: config.Buffers, clients: config.Peers, incarnation: rand.Uint64(),
+		manager: config.Manager, buffers: config.Buffers, clients: config.Peers, admission: config.Admission, incarnation: rand.Uint64(),
 		missedCopies: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "smalti_volume_missed_copies_total",
 			Help: "Copies of saved uploads that a replica did not confirm, and must fetch later.",
 		}),
-	}
-	if config.ShedAssigns {
-		r.admission.monitor = &delayMonitor{reportDelay: config.Manager.ReportDelay}
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	protocol.Replicate.HandleInline(config.RPC, r.handleReplicate)

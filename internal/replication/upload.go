@@ -47,6 +47,8 @@ type upload struct {
 	// done is called once, with nil if the file is saved.
 	done   func(error)
 	isDone atomic.Bool
+	// votingTime is the time.Duration from waitStartTime to the end of the voting.
+	votingTime atomic.Int64
 
 	mutex  sync.Mutex
 	phase  phase
@@ -84,7 +86,7 @@ func (r *Replicator) newUpload(target Target) *upload {
 // blocking. It calls release when it no longer needs content, and done with the
 // outcome, in either order. Neither may block.
 func (r *Replicator) StartUpload(target Target, content []byte, release func(), done func(storage.FileInfo, error)) {
-	if err := r.admission.begin(); err != nil {
+	if err := r.admission.Begin(); err != nil {
 		release()
 		done(storage.FileInfo{}, err)
 		return
@@ -96,7 +98,7 @@ func (r *Replicator) StartUpload(target Target, content []byte, release func(), 
 	u := r.newUpload(target)
 	u.size = info.Size
 	u.done = func(err error) {
-		r.admission.end(time.Since(u.waitStartTime))
+		r.admission.End(time.Duration(u.votingTime.Load()))
 		if !errors.Is(err, errNoQuorum) {
 			done(info, err)
 			return
@@ -156,6 +158,7 @@ func (u *upload) recordVote(index int, result ballot) {
 		u.mutex.Unlock()
 		return
 	}
+	u.votingTime.Store(int64(time.Since(u.waitStartTime)))
 	if failure != nil {
 		u.stopWatchdogLocked()
 		u.mutex.Unlock()

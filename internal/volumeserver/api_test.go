@@ -407,12 +407,3 @@ func TestProcedures(t *testing.T) {
 	_, err = protocol.Get.Call(t.Context(), c.b.getClient(), &protocol.GetRequest{})
 	require.Equal(t, rpc.InvalidArgument, rpc.CodeOf(err))
 }
-
-func TestShedAssignsReportsTheDelayOfUploads(t *testing.T) {
-	c := startCluster(t, func(config *Config) { config.ShedAssigns = true })
-	c.save(makeContent(1, smallSize))
-	c.waitUntil("a report", func() (isReported bool) {
-		c.metadata.update(func() { isReported = c.metadata.callCounts["ReportDelay"] > 0 })
-		return isReported
-	})
-}

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/node"
@@ -196,6 +197,7 @@ func (s *testServer) launch() {
 		Version: new(version.Active),
 		Logger:  slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		RPC: newRPCServer(), Peers: rpc.NewPool(rpc.Dialer{}), HTTP: c.http, Auth: c.authority,
+		Admission: admission.NewController(admission.Config{MaxConnections: 1000, ThreadCount: 1}),
 	}
 	server, err := New(config, environment)
 	require.NoError(c.t, err)

@@ -46,13 +46,6 @@ type Config struct {
 	ClientTimeout time.Duration
 	// DisableJournal and DirectLargeFiles are those of storage.Options. Optional.
 	DisableJournal, DirectLargeFiles bool
-	// ShedAssigns makes the metadata nodes refuse HTTP assigns once small uploads queue for
-	// 50 ms at most servers. At twice the peak load, HTTP callers that have no limit in flight
-	// and obey Retry-After then keep about 80% of the throughput instead of under 15%, if they
-	// and the metadata nodes have cores of their own. It is off because a passing stall, or a
-	// bulk load, then causes 503s too. Turn it on, on all servers, if such callers can exceed
-	// the capacity. See journal/overload.md.
-	ShedAssigns bool
 	// Maintenance limits repair, compaction and scrub. Optional.
 	Maintenance maintenance.Config
 	// FileSystem is replaced by tests. Optional; the default is vfs.OS.

@@ -64,7 +64,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	})
 	s.replicator = replication.New(replication.Config{
 		Manager: s.manager, Buffers: s.buffers, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
-		ShedAssigns: config.ShedAssigns,
+		Admission: environment.Admission.NewUploadLimiter(environment.Metrics, s.manager.ReportDelay),
 	})
 	s.maintenance = maintenance.New(s.manager, config.Maintenance, environment.Logger, environment.Metrics)
 	s.submit = &httpapi.SubmitHandler{Auth: environment.Auth, Client: environment.HTTP, Assign: s.assign}
