@@ -19,7 +19,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -51,6 +50,9 @@ type Config struct {
 	TLS *tls.Config
 	// RetryTimeout is how long after its first failure a call is retried.
 	RetryTimeout time.Duration
+	// SpoolLimit bounds the total bytes of the temporary files from which long streams are
+	// sent again (see Upload). 0 means no limit, and a negative value no files.
+	SpoolLimit int64
 	// HTTPOnly moves the content of small files over HTTP/1.1 too, so that they
 	// appear in HTTP traces. It is off because multiplexed frames are faster and
 	// are hedged within milliseconds (journal/client-transport.md).
@@ -89,8 +91,6 @@ type Client struct {
 	config   Config
 	pool     *rpc.Pool
 	metadata *rpc.Group
-	http     *http.Transport
-	scheme   string
 
 	assigns    assignQueues
 	prefetcher prefetcher
@@ -99,9 +99,11 @@ type Client struct {
 
 	connections connectionPool
 	readSizes   sizePredictor
+	spoolBudget spoolBudget
+	photoHedger photoHedger
 
-	putHedger, getHedger, removeHedger rpc.Hedger
-	putLimiter, getLimiter             limiter
+	putHedger, getHedger, removeHedger   rpc.Hedger
+	putLimiter, photoLimiter, getLimiter limiter
 
 	// ctx ends at Close, and bounds the work that no caller owns.
 	ctx    context.Context
@@ -128,16 +130,8 @@ func New(config Config) (*Client, error) {
 	config.Token = strings.TrimSpace(config.Token)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
 
-	c := &Client{
-		config: config,
-		pool:   rpc.NewPool(rpc.Dialer{Token: config.Token, TLS: config.TLS}),
-		http:   newHTTPTransport(config.TLS),
-		scheme: "http",
-	}
-	if config.TLS != nil {
-		c.scheme = "https"
-	}
-	c.connections.tls = config.TLS
+	c := &Client{config: config, pool: rpc.NewPool(rpc.Dialer{Token: config.Token, TLS: config.TLS})}
+	c.connections.tls, c.spoolBudget.limitBytes = config.TLS, config.SpoolLimit
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
 	c.assigns.initialize(c)
 	c.putLimiter.competitor, c.getLimiter.competitor = &c.getLimiter, &c.putLimiter
@@ -156,7 +150,6 @@ func (c *Client) Close() error {
 	c.abandoned.close()
 	c.cancel()
 	c.pool.Close()
-	c.http.CloseIdleConnections()
 	c.connections.close()
 	return nil
 }

@@ -39,7 +39,9 @@ type mockCluster struct {
 	abortCount  atomic.Int32
 	abortOffset int64
 	// stallsHTTP makes HTTP requests wait until their client leaves.
-	stallsHTTP     atomic.Bool
+	stallsHTTP atomic.Bool
+	// stallsNextPut does that to one upload.
+	stallsNextPut  atomic.Bool
 	framedGetCount atomic.Int32
 	lastHTTPHost   atomic.Value
 	servers        []*httptest.Server
@@ -101,6 +103,11 @@ func (m *mockCluster) register(server *rpc.Server) {
 }
 
 func (m *mockCluster) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodPut && m.stallsNextPut.Swap(false) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		<-request.Context().Done()
+		return
+	}
 	if m.stallsHTTP.Load() {
 		<-request.Context().Done()
 		return
@@ -157,7 +164,7 @@ func requireRange(t *testing.T, store *Client, id string, offset, length int64, 
 
 func TestEverySizeAndKindOfReaderRoundTrips(t *testing.T) {
 	_, store := startMockCluster(t)
-	for _, size := range []int{0, 1, protocol.MaxInlineSize, protocol.MaxInlineSize + 1, maxBufferedSize, maxBufferedSize + 1} {
+	for _, size := range []int{0, 1, protocol.MaxInlineSize, protocol.MaxInlineSize + 1, maxHedgedSize, maxHedgedSize + 1} {
 		content := newContent(size)
 		for _, reader := range []io.Reader{bytes.NewReader(content), bytes.NewBuffer(content)} {
 			info, err := store.Upload(t.Context(), reader, Attributes{})
@@ -223,8 +230,8 @@ func TestLongStreamIsSentAgainFromItsSpool(t *testing.T) {
 	directory := t.TempDir()
 	t.Setenv("TMPDIR", directory)
 	cluster, store := startMockCluster(t)
-	content := newContent(3 * maxBufferedSize)
-	cluster.abortOffset = 2 * maxBufferedSize
+	content := newContent(3 * maxHedgedSize)
+	cluster.abortOffset = 2 * maxHedgedSize
 	cluster.abortCount.Store(4)
 	info, err := store.Upload(t.Context(), bytes.NewBuffer(content), Attributes{})
 	require.NoError(t, err)
@@ -238,14 +245,14 @@ func TestLongStreamIsSentAgainFromItsSpool(t *testing.T) {
 func TestLongStreamWithoutASpoolIsSentOnce(t *testing.T) {
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
 	cluster, store := startMockCluster(t)
-	cluster.abortOffset = maxBufferedSize + 1
+	cluster.abortOffset = maxHedgedSize + 1
 	cluster.abortCount.Store(1)
-	_, err := store.Upload(t.Context(), bytes.NewBuffer(newContent(2*maxBufferedSize)), Attributes{})
+	_, err := store.Upload(t.Context(), bytes.NewBuffer(newContent(2*maxHedgedSize)), Attributes{})
 	require.ErrorIs(t, err, ErrUnavailable)
 	for key := range cluster.files.Range {
 		t.Errorf("key %d was saved", key)
 	}
-	content := newContent(2 * maxBufferedSize)
+	content := newContent(2 * maxHedgedSize)
 	info, err := store.Upload(t.Context(), bytes.NewBuffer(content), Attributes{})
 	require.NoError(t, err)
 	requireRange(t, store, info.ID, 0, -1, content)
@@ -254,7 +261,7 @@ func TestLongStreamWithoutASpoolIsSentOnce(t *testing.T) {
 func TestFailureOfTheCallersReaderIsReturned(t *testing.T) {
 	_, store := startMockCluster(t)
 	failure := errors.New("disk failure")
-	for _, size := range []int{10, maxBufferedSize + 10} {
+	for _, size := range []int{10, maxHedgedSize + 10} {
 		_, err := store.Upload(t.Context(), io.MultiReader(bytes.NewReader(newContent(size)), iotest.ErrReader(failure)), Attributes{})
 		require.ErrorIs(t, err, failure)
 		require.NotErrorIs(t, err, ErrUnavailable)

@@ -2,15 +2,18 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/dial"
@@ -18,21 +21,26 @@ import (
 )
 
 const (
-	// maxPooledConnections bounds the connections that no download needs, over all servers.
+	// A read that outlasts pingInterval fails if its server misses a ping.
+	// A limit on progress would blame the server for a slow caller.
+	pingInterval = 100 * time.Millisecond
+	pingTimeout  = 600 * time.Millisecond
+
+	// maxPooledConnections bounds the connections that no transfer needs, over all servers.
 	maxPooledConnections = 2048
 	maxSpareDials        = 32
 	// A connection is closed after one to two idleCheckIntervals without use, before its server would close it.
 	idleCheckInterval = 10 * time.Second
 )
 
-// connection is an HTTP/1.1 connection for one download at a time. Unlike those of net/http,
+// connection is an HTTP/1.1 connection for one transfer at a time. Unlike those of net/http,
 // it has no goroutines, so content goes from the socket to the caller's buffer without a handoff.
 type connection struct {
 	replica *rpc.Client
 	socket  *watchedSocket
 	stream  net.Conn // socket, or TLS over it.
 	reader  *bufio.Reader
-	// stopClosing undoes the closing of socket at the end of the download's context.
+	// stopClosing undoes the closing of socket at the end of the transfer's context.
 	stopClosing func() bool
 	idleSince   time.Time
 }
@@ -45,6 +53,8 @@ type watchedSocket struct {
 	ctx     context.Context
 	// timeout, if not zero, bounds each read in place of the pings.
 	timeout time.Duration
+	// canGiveUp, if not nil, says whether a missed ping may fail the read.
+	canGiveUp func() bool
 }
 
 func (s *watchedSocket) Read(buffer []byte) (int, error) {
@@ -58,7 +68,7 @@ func (s *watchedSocket) Read(buffer []byte) (int, error) {
 		if err == nil || s.timeout > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
-		if err := s.replica.Probe(s.ctx, pingTimeout); err != nil {
+		if err := s.replica.Probe(s.ctx, pingTimeout); err != nil && (s.canGiveUp == nil || s.canGiveUp()) {
 			return 0, fmt.Errorf("the server stopped answering: %s", err.Error())
 		}
 	}
@@ -79,6 +89,30 @@ type connectionPool struct {
 	idle      map[*rpc.Client][]*connection // Least recently used first.
 	idleCheck *time.Timer                   // nil while idle is.
 	isClosed  bool
+}
+
+// use calls exchange, which releases or discards its connection. The server may have closed an
+// idle connection, which says nothing about a new one, so exchange is then called again.
+func (p *connectionPool) use(ctx context.Context, replica *rpc.Client, exchange func(*connection) error) error {
+	for c := p.takeIdle(ctx, replica); c != nil; c = p.takeIdle(ctx, replica) {
+		if err := exchange(c); !isClosedByServer(err) {
+			return err
+		}
+	}
+	return p.useNew(ctx, replica, exchange)
+}
+
+// useNew is like use, with a new connection.
+func (p *connectionPool) useNew(ctx context.Context, replica *rpc.Client, exchange func(*connection) error) error {
+	c, err := p.dial(ctx, replica)
+	if err != nil {
+		return rpc.Errorf(rpc.Unavailable, "connect to %s: %w", replica.Address(), cmp.Or(ctx.Err(), err))
+	}
+	return exchange(c)
+}
+
+func isClosedByServer(err error) bool {
+	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 // takeIdle returns a connection that is bound to ctx, or nil.

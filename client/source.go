@@ -1,21 +1,28 @@
 package client
 
 import (
-	"bytes"
 	"fmt"
 	"io"
-	"sync/atomic"
 
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
-// maxBufferedSize is how much of a stream is kept in memory to be sent again.
-const maxBufferedSize = 16 << 20
+// maxHedgedSize is the largest content that may be sent to two replicas at once.
+// A stream of up to this size is read into memory.
+const maxHedgedSize = 8 << 20
+
+// sourceBuffers has no effective limit: the callers bound their uploads in progress.
+var sourceBuffers = bufferpool.New(1 << 50)
 
 // source is the content of an upload, in a form that can be sent more than once.
 type source struct {
+	// size is -1 if it is unknown.
+	size int64
 	// head is the whole content, unless tail is set.
 	head *io.SectionReader
+	// buffered is the memory behind head, or nil.
+	buffered *bufferpool.Content
 	// tail is the rest of a long stream.
 	tail *spool
 }
@@ -25,33 +32,43 @@ type randomAccessReader interface {
 	io.Seeker
 }
 
-func newSource(content io.Reader) (*source, error) {
+// sizedStream is a reader that states its length, or -1 for a long one of unknown length.
+type sizedStream interface{ ContentLength() int64 }
+
+// newSource returns a source that the caller closes.
+func (c *Client) newSource(content io.Reader) (*source, error) {
 	if file, ok := content.(randomAccessReader); ok {
 		// An *os.File that is a pipe has the methods, and fails to seek.
 		if start, err := file.Seek(0, io.SeekCurrent); err == nil {
 			if end, err := file.Seek(0, io.SeekEnd); err == nil && end > start {
-				return &source{head: io.NewSectionReader(file, start, end-start)}, nil
+				return &source{size: end - start, head: io.NewSectionReader(file, start, end-start)}, nil
 			}
 		}
 	}
-	head, err := io.ReadAll(io.LimitReader(content, maxBufferedSize))
-	if err != nil {
+	s, bufferedSize := &source{size: -1}, maxHedgedSize+1
+	if stream, ok := content.(sizedStream); ok {
+		if s.size = stream.ContentLength(); s.size < 0 || s.size > maxHedgedSize {
+			bufferedSize = 0
+		}
+	}
+	s.buffered = sourceBuffers.NewContent(s.size)
+	switch err := s.buffered.Fill(content, bufferedSize); {
+	case err == nil:
+		s.tail = newSpool(content, &c.spoolBudget)
+	case err == io.EOF: //nolint:errorlint // A wrapped io.EOF is a truncation.
+		s.size = max(s.size, int64(s.buffered.Size())) // sourceReader reports a stream that is shorter than stated.
+	default:
+		s.close()
 		return nil, &sourceError{err}
 	}
-	buffered := &source{head: io.NewSectionReader(bytes.NewReader(head), 0, int64(len(head)))}
-	if len(head) == maxBufferedSize {
-		buffered.tail = newSpool(content)
-	}
-	return buffered, nil
+	s.head = io.NewSectionReader(s.buffered, 0, int64(s.buffered.Size()))
+	return s, nil
 }
 
-// getSize returns the length of the content, or -1 if it is unknown.
-func (s *source) getSize() int64 {
-	if s.tail != nil {
-		return -1
-	}
-	return s.head.Size()
-}
+// isInline reports whether the content fits in one frame.
+func (s *source) isInline() bool { return s.tail == nil && s.size <= protocol.MaxInlineSize }
+
+func (s *source) isHedgeable() bool { return s.tail == nil && s.size <= maxHedgedSize }
 
 func (s *source) isRepeatable() bool { return s.tail == nil || s.tail.getLoss() == nil }
 
@@ -64,6 +81,9 @@ func (s *source) describeFailure(err error) error {
 }
 
 func (s *source) close() {
+	if s.buffered != nil {
+		s.buffered.Release()
+	}
 	if s.tail != nil {
 		s.tail.close()
 	}
@@ -75,29 +95,39 @@ type sourceError struct{ cause error }
 func (e *sourceError) Error() string { return fmt.Sprintf("read the content: %v", e.cause) }
 func (e *sourceError) Unwrap() error { return e.cause }
 
-// sourceReader reads a source from its start.
+// sourceReader reads a source from its start. Its errors are io.EOF and *sourceError.
 type sourceReader struct {
-	source  *source
-	offset  int64
-	failure atomic.Pointer[sourceError]
+	source *source
+	offset int64
 }
 
 func (r *sourceReader) Read(buffer []byte) (int, error) {
 	count, err := r.readNext(buffer)
 	r.offset += int64(count)
+	if size := r.source.size; r.source.tail != nil && size >= 0 && r.offset >= size && (err == nil || err == io.EOF) { //nolint:errorlint // See below.
+		err = r.checkEnd()
+	}
 	// An error that only wraps io.EOF is a truncation, not the end of the content.
-	if err == io.EOF { //nolint:errorlint // See above.
-		if r.offset >= r.source.head.Size() {
-			return count, io.EOF
-		}
+	if err == io.EOF && r.offset < r.source.size { //nolint:errorlint // See above.
 		err = io.ErrUnexpectedEOF
 	}
-	if err == nil {
-		return count, nil
+	if err != nil && err != io.EOF { //nolint:errorlint // See above.
+		return 0, &sourceError{err}
 	}
-	failure := &sourceError{err}
-	r.failure.Store(failure)
-	return count, failure
+	return count, err
+}
+
+// checkEnd returns io.EOF if the content ends at its stated size. A server saves the file when it
+// has the last bytes, so those wait for a stream's last chance to fail, as on a wrong checksum.
+func (r *sourceReader) checkEnd() error {
+	count, err := 0, error(nil)
+	for count == 0 && err == nil {
+		count, err = r.readNext(make([]byte, 1))
+	}
+	if count > 0 || r.offset > r.source.size {
+		return fmt.Errorf("it exceeds its ContentLength of %d bytes", r.source.size)
+	}
+	return err
 }
 
 func (r *sourceReader) readNext(buffer []byte) (int, error) {
@@ -109,10 +139,4 @@ func (r *sourceReader) readNext(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	return source.tail.readAt(buffer, r.offset-source.head.Size())
-}
-
-// isInline reports whether the content is known to fit in one frame.
-func (s *source) isInline() bool {
-	size := s.getSize()
-	return size >= 0 && size <= protocol.MaxInlineSize
 }

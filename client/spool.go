@@ -1,56 +1,50 @@
 package client
 
 import (
+	"fmt"
 	"io"
 	"os"
-	"sync"
 	"sync/atomic"
 )
 
+// spoolBudget bounds the temporary files of a Client.
+type spoolBudget struct {
+	// limitBytes is Config.SpoolLimit.
+	limitBytes int64
+	usedBytes  atomic.Int64
+}
+
 // spool copies a stream to a temporary file as it is read, so that it can be read
 // again. If the file fails, for example on a full disk, the stream can still be read once.
-//
-// It is safe for concurrent use, because net/http may still read the body of a
-// failed request while the next attempt runs.
+// Only getLoss is safe for concurrent use.
 type spool struct {
-	file *os.File // nil if fileErr is set from the start.
-	// isLinked is set on systems that cannot remove an open file.
-	isLinked bool
-	// spooledBytes is the prefix of the stream that the file has.
-	spooledBytes atomic.Int64
-	// loss is fileErr, once bytes have been read that the file does not have.
-	loss atomic.Pointer[error]
-
-	// mutex is held while the stream is read.
-	mutex     sync.Mutex
 	stream    io.Reader
 	readBytes int64
 	streamErr error
-	fileErr   error
+
+	budget *spoolBudget
+	file   *os.File // nil before the first bytes, and after a loss.
+	// isLinked is set on systems that cannot remove an open file.
+	isLinked bool
+	// spooledBytes is the prefix of the stream that the file has.
+	spooledBytes int64
+	// loss is why bytes have been read that the file does not have.
+	loss atomic.Pointer[error]
 }
 
-func newSpool(stream io.Reader) *spool {
-	s := &spool{stream: stream}
-	if s.file, s.fileErr = os.CreateTemp("", "smalti-upload-"); s.fileErr == nil {
-		s.isLinked = os.Remove(s.file.Name()) != nil
-	}
-	return s
+func newSpool(stream io.Reader, budget *spoolBudget) *spool {
+	return &spool{stream: stream, budget: budget}
 }
 
 // readAt is Read at offset, which is at most the number of bytes read so far.
 func (s *spool) readAt(buffer []byte, offset int64) (int, error) {
-	if offset >= s.spooledBytes.Load() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if offset == s.readBytes {
-			return s.readStream(buffer)
-		}
+	if offset == s.readBytes {
+		return s.readStream(buffer)
 	}
-	remainingBytes := s.spooledBytes.Load() - offset
-	if remainingBytes <= 0 {
-		return 0, s.getLoss()
+	if loss := s.getLoss(); loss != nil {
+		return 0, loss
 	}
-	count, err := s.file.ReadAt(buffer[:min(remainingBytes, int64(len(buffer)))], offset)
+	count, err := s.file.ReadAt(buffer[:min(s.spooledBytes-offset, int64(len(buffer)))], offset)
 	if err == io.EOF { // The file is shorter than what was written to it.
 		err = io.ErrUnexpectedEOF
 	}
@@ -61,18 +55,29 @@ func (s *spool) readStream(buffer []byte) (count int, err error) {
 	if s.streamErr == nil {
 		count, s.streamErr = s.stream.Read(buffer)
 	}
-	if count == 0 {
-		return 0, s.streamErr
-	}
-	if s.fileErr == nil {
-		_, s.fileErr = s.file.WriteAt(buffer[:count], s.readBytes)
-	}
-	if s.readBytes += int64(count); s.fileErr == nil {
-		s.spooledBytes.Store(s.readBytes)
-	} else if s.loss.CompareAndSwap(nil, new(s.fileErr)) {
-		s.close() // Frees the space for others.
+	s.readBytes += int64(count)
+	if count > 0 && s.getLoss() == nil {
+		if err := s.appendToFile(buffer[:count]); err != nil {
+			s.loss.Store(&err)
+			s.close() // Frees the space for others.
+		}
 	}
 	return count, s.streamErr
+}
+
+func (s *spool) appendToFile(content []byte) (err error) {
+	s.spooledBytes += int64(len(content))
+	if usedBytes, limit := s.budget.usedBytes.Add(int64(len(content))), s.budget.limitBytes; limit != 0 && usedBytes > limit {
+		return fmt.Errorf("the temporary files would exceed the limit of %d bytes", max(limit, 0))
+	}
+	if s.file == nil {
+		if s.file, err = os.CreateTemp("", "smalti-upload-"); err != nil {
+			return err
+		}
+		s.isLinked = os.Remove(s.file.Name()) != nil
+	}
+	_, err = s.file.Write(content)
+	return err
 }
 
 // getLoss returns why the stream cannot be read again, or nil.
@@ -87,4 +92,6 @@ func (s *spool) close() {
 	if s.file != nil && s.file.Close() == nil && s.isLinked {
 		_ = os.Remove(s.file.Name()) // The upload's outcome does not depend on it.
 	}
+	s.budget.usedBytes.Add(-s.spooledBytes)
+	s.file, s.spooledBytes = nil, 0
 }

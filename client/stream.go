@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -12,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
@@ -105,23 +103,12 @@ func (r *rangeReader) Close() error {
 }
 
 // open requests the range from replica, as request does.
-func (r *rangeReader) open(replica *rpc.Client) (FileInfo, error) {
-	pool := &r.client.connections
-	for c := pool.takeIdle(r.ctx, replica); c != nil; c = pool.takeIdle(r.ctx, replica) {
-		// The server may have closed an idle connection, which says nothing about a new one.
-		if info, err := r.request(c, 0); !isClosedByServer(err) {
-			return info, err
-		}
-	}
-	c, err := pool.dial(r.ctx, replica)
-	if err != nil {
-		return FileInfo{}, r.describeFailure(replica, err)
-	}
-	return r.request(c, 0)
-}
-
-func isClosedByServer(err error) bool {
-	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+func (r *rangeReader) open(replica *rpc.Client) (info FileInfo, err error) {
+	err = r.client.connections.use(r.ctx, replica, func(c *connection) (err error) {
+		info, err = r.request(c, 0)
+		return err
+	})
+	return info, err
 }
 
 // request asks for the range on c, which it takes over, clamps the range to the file, and describes the file.

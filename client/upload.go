@@ -19,10 +19,12 @@ const attemptsPerID = 2
 //
 // Content that implements io.ReaderAt and io.Seeker, such as a file, is sent from
 // its current offset, and sent again after a failure. Of any other reader, the
-// first 16 MiB are kept in memory for that purpose, and the rest in a temporary
+// first 8 MiB are kept in memory for that purpose, and the rest in a temporary
 // file. If that file cannot be written, a failure of the receiving server is an error.
+// A reader with the method ContentLength() int64 keeps nothing in memory if that
+// returns more than 8 MiB, or -1 for a long stream of unknown length.
 func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attributes) (FileInfo, error) {
-	body, err := newSource(content)
+	body, err := c.newSource(content)
 	if err != nil {
 		return FileInfo{}, exportError("upload", err)
 	}
@@ -69,12 +71,15 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 	return info, exportError("upload", err)
 }
 
-// limitUpload exempts streamed content, whose latency depends on its size.
+// limitUpload exempts streamed content, whose latency depends on its size and its source.
 func (c *Client) limitUpload(ctx context.Context, body *source, attempt func() error) error {
-	if !body.isInline() {
-		return attempt()
+	switch {
+	case body.isInline():
+		return c.putLimiter.run(ctx, c.config.RetryTimeout, attempt)
+	case body.isHedgeable():
+		return c.photoLimiter.run(ctx, c.config.RetryTimeout, attempt)
 	}
-	return c.putLimiter.run(ctx, c.config.RetryTimeout, attempt)
+	return attempt()
 }
 
 func needsNewID(err error) bool {
@@ -89,7 +94,7 @@ func (c *Client) Put(ctx context.Context, assignment Assignment, content io.Read
 	if err != nil {
 		return FileInfo{}, exportError("put", err)
 	}
-	body, err := newSource(content)
+	body, err := c.newSource(content)
 	if err != nil {
 		return FileInfo{}, exportError("put "+assignment.ID, err)
 	}
@@ -112,7 +117,7 @@ func (c *Client) put(ctx context.Context, to target, body *source, attributes At
 	if !body.isInline() || c.config.HTTPOnly {
 		return c.putOverHTTP(ctx, to, body, attributes)
 	}
-	buffer := bytepool.Get(int(body.getSize()))
+	buffer := bytepool.Get(int(body.size))
 	defer bytepool.Put(buffer)
 	content := *buffer
 	if _, err := io.ReadFull(&sourceReader{source: body}, content); err != nil {

@@ -1,0 +1,118 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	// stallCheckInterval is both the period and the timeout of the pings that detect a stalled coordinator.
+	stallCheckInterval = 30 * time.Millisecond
+
+	// An upload is late after lateFactor times the mean latency for its size, and at least minLateDelay.
+	lateFactor   = 5
+	minLateDelay = 200 * time.Millisecond
+	// fixedCostBytes is the content that takes as long to save as the round trips and syncs of any upload.
+	fixedCostBytes = 2 << 20
+	// maxLateHedges bounds the second attempts in progress for uploads that are only late.
+	maxLateHedges = 2
+)
+
+// photoHedger hedges uploads of up to maxHedgedSize bytes over HTTP.
+//
+// A second attempt costs megabytes, and cannot help with a slow disk: every coordinator waits for
+// the same two fastest. So it is for a coordinator that has stalled, and only a few are for one that is late.
+// The zero value is ready to use.
+type photoHedger struct {
+	// meanCost is the moving average of the latency in picoseconds for each byte, or 0 before the first upload.
+	meanCost       atomic.Int64
+	lateHedgeCount atomic.Int32
+}
+
+// send returns the first outcome that is not transient, or the last one. No attempt outlives it.
+func (h *photoHedger) send(ctx context.Context, replicas []*rpc.Client, request *putRequest) (FileInfo, error) {
+	type outcome struct {
+		info FileInfo
+		err  error
+	}
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	untried, runningCount := rpc.OrderByResponsiveness(replicas), 0
+	outcomes, last := make(chan outcome, len(replicas)), outcome{err: errNoReplica}
+	for len(untried) > 0 || runningCount > 0 {
+		hedge := async.NewSignal()
+		if len(untried) > 0 {
+			current, others := untried[0], untried[1:]
+			untried, runningCount = others, runningCount+1
+			goroutines.Go(func() {
+				startTime := time.Now()
+				info, err := request.sendTo(ctx, current)
+				if err == nil {
+					h.recordLatency(request.body.size, time.Since(startTime))
+				}
+				outcomes <- outcome{info, err}
+			})
+			if len(others) > 0 {
+				goroutines.Go(func() { h.watchAttempt(ctx, current, others[0], request.body.size, hedge) })
+			}
+		}
+		select {
+		case <-hedge:
+		case last = <-outcomes:
+			runningCount--
+			if !isTransient(last.err) {
+				return last.info, last.err
+			}
+		}
+	}
+	return FileInfo{}, last.err
+}
+
+// watchAttempt notifies hedge if the upload should also go to next. It returns at the latest when ctx ends.
+func (h *photoHedger) watchAttempt(ctx context.Context, current, next *rpc.Client, size int64, hedge async.Signal) {
+	for startTime := time.Now(); async.Sleep(ctx, stallCheckInterval); {
+		if isStalled(ctx, current, next) {
+			hedge.Notify()
+			return
+		}
+		if h.isLate(size, time.Since(startTime)) && h.lateHedgeCount.Load() < maxLateHedges {
+			h.lateHedgeCount.Add(1)
+			hedge.Notify()
+			<-ctx.Done()
+			h.lateHedgeCount.Add(-1)
+		}
+	}
+}
+
+// isStalled reports whether current misses a ping before and after next answers
+// one. A busy client or network makes both miss theirs.
+func isStalled(ctx context.Context, current, next *rpc.Client) bool {
+	answersPing := func(replica *rpc.Client) bool {
+		ctx, cancel := context.WithTimeout(ctx, stallCheckInterval)
+		defer cancel()
+		_, err := rpc.Ping.Call(ctx, replica, new(rpc.Bytes))
+		return err == nil
+	}
+	return !answersPing(current) && answersPing(next) && current.Probe(ctx, stallCheckInterval) != nil
+}
+
+func (h *photoHedger) isLate(size int64, elapsed time.Duration) bool {
+	meanLatency := time.Duration(h.meanCost.Load() * (size + fixedCostBytes) / 1000)
+	return meanLatency > 0 && elapsed > max(lateFactor*meanLatency, minLateDelay)
+}
+
+// recordLatency may lose a sample to a racing call, which is harmless.
+func (h *photoHedger) recordLatency(size int64, latency time.Duration) {
+	cost := int64(latency) * 1000 / (size + fixedCostBytes)
+	if !h.meanCost.CompareAndSwap(0, cost) {
+		h.meanCost.Add((cost - h.meanCost.Load()) / 16)
+	}
+}

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"net/http/httputil"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/bytepool"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const maxReplySize = 64 << 10
+
+// putRequest is an HTTP upload that can be sent to any replica, also to several at once unless its body is a stream.
+type putRequest struct {
+	pool *connectionPool
+	// requestLine and header are the request's head, except for the Host field between them.
+	requestLine string
+	header      []byte
+	body        *source
+	// info has what is known of the file before the reply.
+	info FileInfo
+}
+
+func (c *Client) putOverHTTP(ctx context.Context, to target, body *source, attributes Attributes) (info FileInfo, err error) {
+	request := &putRequest{pool: &c.connections, body: body, info: FileInfo{ID: to.id.String(), Attributes: attributes}}
+	request.requestLine = "PUT /" + request.info.ID + " HTTP/1.1\r\n"
+	if request.header, err = encodePutHeader(to.token, body.size, attributes); err != nil {
+		return info, err
+	}
+	if body.isHedgeable() {
+		return c.photoHedger.send(ctx, to.replicas, request)
+	}
+	err = tryEach(to.replicas, func(replica *rpc.Client) (err error) {
+		info, err = request.sendTo(ctx, replica)
+		return body.describeFailure(err)
+	})
+	return info, err
+}
+
+func encodePutHeader(token string, size int64, attributes Attributes) ([]byte, error) {
+	header := http.Header{}
+	if size >= 0 {
+		header.Set("Content-Length", strconv.FormatInt(size, 10))
+	} else {
+		header.Set("Transfer-Encoding", "chunked")
+	}
+	if token != "" {
+		header.Set("Authorization", "Bearer "+token)
+	}
+	if attributes.Name != "" {
+		header.Set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": attributes.Name}))
+	}
+	if strings.ContainsAny(attributes.ContentType, "\r\n\x00") {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "content type %q contains a control character", attributes.ContentType)
+	} else if attributes.ContentType != "" {
+		header.Set("Content-Type", attributes.ContentType)
+	}
+	var encoded bytes.Buffer
+	_ = header.Write(&encoded) // A Buffer does not fail. Write replaces line breaks in values.
+	return append(encoded.Bytes(), "\r\n"...), nil
+}
+
+func (r *putRequest) sendTo(ctx context.Context, replica *rpc.Client) (info FileInfo, err error) {
+	use := r.pool.use
+	if r.body.tail != nil {
+		use = r.pool.useNew // A stream may have only one attempt.
+	}
+	err = use(ctx, replica, func(c *connection) (err error) {
+		if info, err = r.exchange(c); err == nil {
+			r.pool.release(c)
+		} else {
+			r.pool.discard(c)
+		}
+		return err
+	})
+	if failure, found := errors.AsType[*sourceError](err); found {
+		return info, failure
+	}
+	if _, isReply := errors.AsType[*rpc.Error](err); err != nil && !isReply {
+		err = rpc.Errorf(rpc.Unavailable, "PUT at %s: %w", replica.Address(), cmp.Or(ctx.Err(), err))
+	}
+	return info, err
+}
+
+// exchange reads the body on the calling goroutine. Another waits for the reply meanwhile,
+// and interrupts the request if the server refuses it early or stops answering.
+func (r *putRequest) exchange(c *connection) (FileInfo, error) {
+	var (
+		info     FileInfo
+		reader   sync.WaitGroup
+		firstErr atomic.Pointer[error]
+	)
+	fail := func(err error) {
+		firstErr.CompareAndSwap(nil, &err)
+		_ = c.socket.Close()
+	}
+	c.socket.canGiveUp = r.body.isRepeatable
+	reader.Go(func() {
+		var err error
+		if info, err = r.readReply(c); err != nil {
+			fail(err)
+		}
+	})
+	// After any other error the connection is broken, and the reader gets the reply or the cause.
+	if failure, found := errors.AsType[*sourceError](r.writeRequest(c)); found {
+		fail(failure)
+	}
+	reader.Wait()
+	c.socket.canGiveUp = nil
+	if err := firstErr.Load(); err != nil {
+		return FileInfo{}, *err
+	}
+	return info, nil
+}
+
+func (r *putRequest) writeRequest(c *connection) error {
+	if _, err := fmt.Fprintf(c.stream, "%sHost: %s\r\n%s", r.requestLine, c.replica.Address(), r.header); err != nil {
+		return err
+	}
+	buffer := bytepool.Get(bufferpool.SegmentSize)
+	defer bytepool.Put(buffer)
+	content := &sourceReader{source: r.body}
+	if r.body.size >= 0 {
+		_, err := io.CopyBuffer(c.stream, content, *buffer)
+		return err
+	}
+	if _, err := io.CopyBuffer(httputil.NewChunkedWriter(c.stream), content, *buffer); err != nil {
+		return err
+	}
+	_, err := io.WriteString(c.stream, "0\r\n\r\n")
+	return err
+}
+
+func (r *putRequest) readReply(c *connection) (FileInfo, error) {
+	response, err := http.ReadResponse(c.reader, nil) //nolint:bodyclose // Close would read the rest of a failed reply.
+	if err != nil {
+		return FileInfo{}, err
+	}
+	if response.StatusCode != http.StatusCreated {
+		return FileInfo{}, rpc.DecodeHTTPError(response)
+	}
+	var reply struct {
+		Fid, Name, Mime, ETag string
+		Size                  int64
+	}
+	encoded, err := io.ReadAll(io.LimitReader(response.Body, maxReplySize))
+	if err := cmp.Or(err, json.Unmarshal(encoded, &reply)); err != nil {
+		return FileInfo{}, fmt.Errorf("read the reply: %w", err)
+	}
+	info := r.info
+	info.Size, info.ETag, info.ModifiedAt = reply.Size, reply.ETag, parseLastModified(response)
+	info.ID, info.ContentType = cmp.Or(reply.Fid, info.ID), reply.Mime
+	if info.Name != "" { // Otherwise the reply has the id as the name.
+		info.Name = reply.Name
+	}
+	return info, nil
+}
