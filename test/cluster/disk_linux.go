@@ -193,3 +193,23 @@ func (d *Disk) Stall(stallDuration time.Duration) (release func()) {
 	t.Cleanup(release)
 	return release
 }
+
+// BackUp copies the data directory. restore, which may be called once, puts that
+// copy back. The node must be stopped for both.
+func (d *Disk) BackUp() (restore func()) {
+	t := d.node.cluster.t
+	directory, err := os.MkdirTemp(d.node.cluster.Directory, "backup-")
+	require.NoError(t, err)
+	d.node.copyDirectory(d.Directory, directory)
+	return func() {
+		d.Overwrite(directory)
+		require.NoError(t, os.RemoveAll(directory))
+	}
+}
+
+// Overwrite replaces the data directory of a disk from CreateDisk with a copy of source.
+func (d *Disk) Overwrite(source string) {
+	require.NoError(d.node.cluster.t, os.RemoveAll(d.Directory))
+	d.node.copyDirectory(source, d.Directory)
+	d.Sync()
+}

@@ -160,10 +160,19 @@ func Restart(nodes ...*Node) {
 	WaitUntilReady(nodes...)
 }
 
-// MeasureDiskUsage returns the bytes allocated to the node's data directory.
+// MeasureDiskUsage returns the bytes allocated to the node's data directories.
 func (n *Node) MeasureDiskUsage() int64 {
-	var usedBytes int64
-	err := filepath.Walk(n.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
+	usedBytes := n.measureDirectory(n.DataDirectory)
+	for _, disk := range n.Disks {
+		if disk.Directory != n.DataDirectory {
+			usedBytes += n.measureDirectory(disk.Directory)
+		}
+	}
+	return usedBytes
+}
+
+func (n *Node) measureDirectory(directory string) (usedBytes int64) {
+	err := filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
 		if errors.Is(err, fs.ErrNotExist) { // the node removed it during the walk
 			return nil
 		}

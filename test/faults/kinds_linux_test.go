@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mosaic-lens/smalti/test/cluster"
@@ -14,11 +15,16 @@ import (
 type faultKind struct {
 	name                  string
 	needsRoot, needsClock bool
+	// losesCopies marks a fault after which a volume can need a repair.
+	losesCopies bool
+	impairsRack bool
 	// settleTime extends the excuse of the impaired nodes only. After packet
 	// loss, their TCP connections stay silent until the next retransmission.
 	settleTime time.Duration
 	inject     func(s *schedule, f *Fault) (heal func())
 }
+
+func (k faultKind) isOutage() bool { return strings.HasPrefix(k.name, "outage: ") }
 
 const retransmissionTime = time.Second
 
@@ -28,9 +34,9 @@ var tolerableKinds = []faultKind{
 	{name: "graceful stop", inject: (*schedule).stopNodes},
 	{name: "pause", inject: (*schedule).pauseNodes},
 	{name: "crash during recovery", inject: (*schedule).crashRepeatedly},
-	{name: "empty disk", inject: (*schedule).wipeDisks},
-	{name: "old disk", inject: (*schedule).rollBackDisks},
-	{name: "corrupt disk", inject: (*schedule).corruptDisks},
+	{name: "empty disk", losesCopies: true, inject: (*schedule).wipeDisks},
+	{name: "old disk", losesCopies: true, inject: (*schedule).rollBackDisks},
+	{name: "corrupt disk", losesCopies: true, inject: (*schedule).corruptDisks},
 	{name: "clock jump", needsClock: true, inject: (*schedule).stepClocks},
 	{name: "power loss", needsRoot: true, inject: (*schedule).cutPower},
 	{name: "slow disk", needsRoot: true, inject: (*schedule).stallDisks},
@@ -103,18 +109,17 @@ func (s *schedule) replaceDisks(f *Fault, replace func(*cluster.Node)) func() {
 	heal := s.killNodes(f)
 	for _, node := range f.nodes {
 		replace(node)
-		if disk := s.disks[node]; disk != nil {
+		for _, disk := range node.Disks {
 			disk.Sync()
 		}
 	}
 	return heal
 }
 
-// stepClocks moves each wall clock by a second to a year, either way, and back.
+// stepClocks moves each wall clock by one of clockOffsets, either way, and back.
 func (s *schedule) stepClocks(f *Fault) func() {
-	offsets := []time.Duration{time.Second, time.Minute, time.Hour, 24 * time.Hour, 365 * 24 * time.Hour}
 	for _, node := range f.nodes {
-		node.SetClockOffset(offsets[s.random.IntN(len(offsets))] * time.Duration(1-2*s.random.IntN(2)))
+		node.SetClockOffset(s.clockOffsets[s.random.IntN(len(s.clockOffsets))] * time.Duration(1-2*s.random.IntN(2)))
 	}
 	return func() {
 		for _, node := range f.nodes {
@@ -123,22 +128,21 @@ func (s *schedule) stepClocks(f *Fault) func() {
 	}
 }
 
-func (s *schedule) listDisks(f *Fault) []*cluster.Disk {
-	disks := make([]*cluster.Disk, len(f.nodes))
-	for i, node := range f.nodes {
-		disks[i] = s.disks[node]
+func listDisks(nodes []*cluster.Node) (disks []*cluster.Disk) {
+	for _, node := range nodes {
+		disks = append(disks, node.Disks...)
 	}
 	return disks
 }
 
 func (s *schedule) cutPower(f *Fault) func() {
-	cluster.CutPower(s.listDisks(f)...)
+	cluster.CutPower(listDisks(f.nodes)...)
 	return func() { cluster.Launch(f.nodes...) }
 }
 
 func (s *schedule) stallDisks(f *Fault) func() {
 	var releases []func()
-	for _, disk := range s.listDisks(f) {
+	for _, disk := range listDisks(f.nodes) {
 		releases = append(releases, disk.Stall(s.pickDuration(3*time.Second)))
 	}
 	return chainCalls(releases...)
@@ -149,7 +153,7 @@ func (s *schedule) stallDisks(f *Fault) func() {
 func (s *schedule) fillDisks(f *Fault) func() {
 	var releases []func()
 	for _, node := range f.nodes {
-		releases = append(releases, s.disks[node].Fill())
+		releases = append(releases, node.Disks[0].Fill())
 		if node.Role == cluster.RoleMetadata {
 			releases = append(releases, func() {
 				cluster.KillIfRunning(node)

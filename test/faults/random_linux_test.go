@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/test/cluster"
+	"github.com/mosaic-lens/smalti/test/history"
 	"github.com/mosaic-lens/smalti/test/workload"
 )
 
@@ -34,19 +35,15 @@ const (
 	volumeServerCount = 6
 	// diskSize is the size of each node's own file system. Its image is sparse.
 	diskSize = 2 << 30
-	// fixedBytesPerServer allows for the space that does not depend on the data.
-	fixedBytesPerServer = 4 << 20
+	// fixedBytesPerDisk allows for the space that does not depend on the data.
+	fixedBytesPerDisk = 4 << 20
 )
 
 func TestMain(m *testing.M) { os.Exit(cluster.RunInNamespaces(m)) }
 
 // TestRandomFaults checks every promise under a random schedule of faults.
 func TestRandomFaults(t *testing.T) {
-	seed := *seedFlag
-	if seed == 0 {
-		seed = rand.Uint64()
-	}
-	t.Logf("seed %d", seed)
+	seed := pickSeed(t)
 	c := cluster.Start(t, cluster.Options{
 		VolumeServerCount: volumeServerCount, VolumeSize: *volumeSizeFlag, DistinctAddresses: cluster.IsInNamespaces(),
 		ExtraArguments: []string{"--repair-grace-period", graceFlag.String()},
@@ -60,23 +57,37 @@ func TestRandomFaults(t *testing.T) {
 	for deadline := time.Now().Add(*durationFlag); time.Now().Before(deadline); {
 		s.runRound()
 	}
+	finishRun(t, s.run)
+}
 
-	if *reclaimFlag {
-		s.run.StopLoad()
-		require.NoError(t, s.run.Audit())
-		requireSpaceIsReclaimed(t, s.run)
+func pickSeed(t *testing.T) uint64 {
+	seed := *seedFlag
+	if seed == 0 {
+		seed = rand.Uint64()
 	}
-	report := s.run.Finish()
+	t.Logf("seed %d", seed)
+	return seed
+}
+
+func finishRun(t *testing.T, run *Run) *history.Report {
+	if *reclaimFlag {
+		run.StopLoad()
+		require.NoError(t, run.Audit())
+		requireSpaceIsReclaimed(t, run)
+	}
+	report := run.Finish()
 	if *delaysFlag {
 		assert.Empty(t, report.ListViolations())
 	}
+	return report
 }
 
 // requireSpaceIsReclaimed deletes 80% of the data. With no operator command, the
 // volume servers' disks must then shrink to 1.5 times three copies of the rest.
 func requireSpaceIsReclaimed(t *testing.T, run *Run) {
 	require.NoError(t, run.DeleteFiles(run.GetLiveBytes()/5))
-	limit := run.GetLiveBytes()*3*3/2 + volumeServerCount*fixedBytesPerServer
+	servers := run.Cluster.VolumeServers
+	limit := run.GetLiveBytes()*3*3/2 + int64(max(len(servers), len(listDisks(servers))))*fixedBytesPerDisk
 	start := time.Now()
 	var usedBytes int64
 	defer func() {
@@ -102,7 +113,7 @@ func newSchedule(t *testing.T, c *cluster.Cluster, seed uint64) *schedule {
 		repairsEagerly:   *graceFlag < 2**faultDurationFlag,
 		tolerableKinds:   selectKinds(t, c, tolerableKinds),
 		outageKinds:      selectKinds(t, c, outageKinds),
-		disks:            map[*cluster.Node]*cluster.Disk{},
+		clockOffsets:     []time.Duration{time.Second, time.Minute, time.Hour, 24 * time.Hour, 365 * 24 * time.Hour},
 	}
 	require.NotEmpty(t, slices.Concat(s.tolerableKinds, s.outageKinds), "-kinds=%q selects no available fault", *kindsFlag)
 
@@ -113,14 +124,14 @@ func newSchedule(t *testing.T, c *cluster.Cluster, seed uint64) *schedule {
 	for _, node := range c.Nodes() {
 		node.BackUpDisk()
 		if cluster.IsInNamespaces() {
-			s.disks[node] = cluster.MountDisk(node, diskSize)
+			cluster.MountDisk(node, diskSize)
 		}
 	}
 	cluster.Restart(c.Nodes()...)
 	return s
 }
 
-func selectKinds(t *testing.T, c *cluster.Cluster, kinds []faultKind) []faultKind {
+func selectKinds(t testing.TB, c *cluster.Cluster, kinds []faultKind) []faultKind {
 	pattern, err := regexp.Compile(*kindsFlag)
 	require.NoError(t, err)
 	return slices.DeleteFunc(slices.Clone(kinds), func(kind faultKind) bool {

@@ -44,11 +44,12 @@ type Run struct {
 	report      *history.Report
 }
 
-// StartRun starts the load in the background. It fills in config's addresses.
+// StartRun starts the load in the background. It fills in config's addresses and credentials.
 func StartRun(t testing.TB, c *cluster.Cluster, config workload.Config) *Run {
 	t.Helper()
 	config.MetadataAddresses = cluster.ListAddresses(c.MetadataNodes)
 	config.VolumeAddresses = cluster.ListAddresses(c.VolumeServers)
+	config.TLS, config.Token, config.AdminEnvironment = c.TLS, c.Token, c.ListCredentialVariables()
 	load, err := workload.New(config)
 	require.NoError(t, err)
 	for _, node := range c.Nodes() {
@@ -177,10 +178,17 @@ func (f *Fault) ExpectRepair() {
 // End waits until the fault's nodes are ready, and ends their excuse.
 func (f *Fault) End() {
 	f.run.t.Helper()
-	cluster.WaitUntilReady(f.nodes...)
 	if f.entry.CausesRepair {
+		cluster.WaitUntilReady(f.nodes...)
 		f.run.WaitForRepair()
 	}
+	f.endWhenServing()
+}
+
+// endWhenServing is End without the wait for a repair.
+func (f *Fault) endWhenServing() {
+	f.run.t.Helper()
+	cluster.WaitUntilReady(f.nodes...)
 	if f.entry.Outage {
 		f.run.WaitForUploads(10)
 	}

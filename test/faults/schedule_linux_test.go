@@ -26,6 +26,7 @@ type schedule struct {
 	run              *Run
 	random           *rand.Rand
 	maxFaultDuration time.Duration
+	clockOffsets     []time.Duration
 	// repairsEagerly is set if a fault can outlast the repair grace period.
 	repairsEagerly              bool
 	tolerableKinds, outageKinds []faultKind
@@ -33,7 +34,8 @@ type schedule struct {
 	// Without private namespaces there is no network and there are no disks,
 	// and the faults that need them are left out.
 	network *cluster.Network
-	disks   map[*cluster.Node]*cluster.Disk
+	// site is nil in a schedule of rounds.
+	*site
 }
 
 // event is a step of a round, at a time from the round's start.

@@ -17,32 +17,38 @@ type ViolationKind string
 
 // Violations of safety: wrong answers, whatever the machine's speed.
 const (
-	LostFile         ViolationKind = "lost file"
-	ReappearedFile   ViolationKind = "deleted file reappeared"
-	WrongContent     ViolationKind = "wrong content"
-	UnstableFile     ViolationKind = "unacknowledged file appeared and vanished"
-	UnfoundedAnswer  ViolationKind = "answer without a cause"
-	DuplicateFileID  ViolationKind = "file id issued twice"
-	ReusedVolumeID   ViolationKind = "volume id issued twice"
-	UnknownVolume    ViolationKind = "assigned volume unknown"
-	StaleLocation    ViolationKind = "stale location after a move"
-	MinorityWrite    ViolationKind = "write accepted without a majority"
-	UnexpectedAnswer ViolationKind = "answer outside the interface"
+	LostFile           ViolationKind = "lost file"
+	ReappearedFile     ViolationKind = "deleted file reappeared"
+	WrongContent       ViolationKind = "wrong content"
+	UnstableFile       ViolationKind = "unacknowledged file appeared and vanished"
+	UnfoundedAnswer    ViolationKind = "answer without a cause"
+	DuplicateFileID    ViolationKind = "file id issued twice"
+	ReusedVolumeID     ViolationKind = "volume id issued twice"
+	UnknownVolume      ViolationKind = "assigned volume unknown"
+	StaleLocation      ViolationKind = "stale location after a move"
+	MinorityWrite      ViolationKind = "write accepted without a majority"
+	UnexpectedAnswer   ViolationKind = "answer outside the interface"
+	UnauthorizedAccess ViolationKind = "request served without permission"
+	MissingCopies      ViolationKind = "status healthy with missing copies"
+	FailingUploads     ViolationKind = "status healthy with failing uploads"
+	UnreportedDisk     ViolationKind = "failed disk not in the status"
 	// IgnoredTimeout counts as a wrong answer because the answer cannot be judged.
 	IgnoredTimeout ViolationKind = "call outlasted its timeout"
 )
 
 // Violations of availability, which an overloaded test machine can also cause.
 const (
-	SlowCommit    ViolationKind = "commit delayed by 1 s"
-	SlowRead      ViolationKind = "read delayed by 1 s"
-	SlowRefusal   ViolationKind = "refusal delayed by 1 s"
-	ClientFailure ViolationKind = "Go client call failed"
+	SlowCommit     ViolationKind = "commit delayed by 1 s"
+	SlowRead       ViolationKind = "read delayed by 1 s"
+	SlowRefusal    ViolationKind = "refusal delayed by 1 s"
+	ClientFailure  ViolationKind = "Go client call failed"
+	GatewayFailure ViolationKind = "gateway request failed"
+	BrokenTransfer ViolationKind = "long transfer failed"
 )
 
 // IsSafety reports whether the violation is a wrong answer, not a late one.
 func (k ViolationKind) IsSafety() bool {
-	return k != SlowCommit && k != SlowRead && k != SlowRefusal && k != ClientFailure
+	return !slices.Contains([]ViolationKind{SlowCommit, SlowRead, SlowRefusal, ClientFailure, GatewayFailure, BrokenTransfer}, k)
 }
 
 const (
@@ -227,10 +233,12 @@ func (c *Checker) describeSymptom(kind ViolationKind, o *Operation) string {
 	protocol := "HTTP"
 	if o.Node == GoClient {
 		protocol = "Go"
+	} else if o.Flags&ViaGateway != 0 {
+		protocol = "gateway"
 	}
 	symptom := fmt.Sprintf("%s: %s %s %s %.60s", kind, protocol, o.Kind, o.Outcome, c.latest.Details[o.Detail])
 	for i := range c.latest.Faults {
-		if fault := &c.latest.Faults[i]; !kind.IsSafety() && fault.Start <= o.End && o.Start <= fault.End {
+		if fault := &c.latest.Faults[i]; !kind.IsSafety() && fault.overlaps(o) {
 			symptom += fmt.Sprintf(" | %s %v", fault.Kind, c.latest.listNodeNames(fault.Nodes))
 		}
 	}

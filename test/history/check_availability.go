@@ -12,17 +12,18 @@ const MaxDelay = time.Second
 // stream is a class of requests in which one success shows that a client that
 // retries would have been served.
 type stream struct {
-	kind Kind
-	node NodeID
+	kind       Kind
+	node       NodeID
+	viaGateway bool
 }
 
 // getStream returns o's stream. Each metadata node must serve by itself, but a
 // replica may refuse a file, for example once its volume is sealed.
 func getStream(o *Operation) stream {
 	if o.Kind == Assign || o.Kind == LookupFile || o.Kind == LookupVolume {
-		return stream{o.Kind, o.Node}
+		return stream{kind: o.Kind, node: o.Node}
 	}
-	return stream{kind: o.Kind}
+	return stream{kind: o.Kind, viaGateway: o.Flags&ViaGateway != 0}
 }
 
 // checkAvailability checks which requests of a window were served, and how
@@ -40,6 +41,8 @@ func (c *Checker) checkAvailability(window []Operation) {
 			c.addViolation(UnexpectedAnswer, nil, o)
 		}
 		switch {
+		case o.Kind >= CheckStatus:
+			c.checkProbe(o)
 		case o.Kind == Move && o.Outcome != OK:
 			c.countFailure(o)
 		case o.Kind == Move || o.Outcome == Redirected:
@@ -51,7 +54,10 @@ func (c *Checker) checkAvailability(window []Operation) {
 			if first := c.firstFailures[getStream(o)]; first != nil && isImpaired(first.Node, o.End, faults) {
 				delete(c.firstFailures, getStream(o))
 			}
+		case o.Flags&LongTransfer != 0:
+			c.checkSuccess(o)
 		default:
+			c.checkSuccess(o)
 			c.checkDelay(o)
 		}
 	}
@@ -81,18 +87,37 @@ func (c *Checker) checkRefusal(o *Operation) {
 	if isGrantedAssign(o) {
 		c.addViolation(MinorityWrite, nil, o)
 	}
-	if o.Node == GoClient { // retries for as long as its caller allows
+	if o.isRetried() || o.Flags&LongTransfer != 0 {
 		return
 	}
 	c.report.RefusalCount++
-	c.report.LongestRefusal = max(c.report.LongestRefusal, o.End-o.Start)
-	if o.End-o.Start >= MaxDelay {
+	delay := o.End - o.Start - o.SendDuration
+	c.report.LongestRefusal = max(c.report.LongestRefusal, delay)
+	if delay >= MaxDelay {
 		c.addViolation(SlowRefusal, nil, o)
 	}
 }
 
 func (c *Checker) countFailure(o *Operation) {
 	c.report.Failures[o.Kind.String()+": "+c.latest.Details[o.Detail]]++
+}
+
+// checkSuccess checks a request that the cluster had to serve. Only a short request
+// to a node may fail, since its client can repeat it at another.
+func (c *Checker) checkSuccess(o *Operation) {
+	if o.Outcome.IsDefinite() {
+		return
+	}
+	c.countFailure(o)
+	switch {
+	case o.Flags&NeedsNewID != 0:
+	case o.Node == GoClient:
+		c.addViolation(ClientFailure, nil, o)
+	case o.Flags&ViaGateway != 0:
+		c.addViolation(GatewayFailure, nil, o)
+	case o.Flags&LongTransfer != 0:
+		c.addViolation(BrokenTransfer, nil, o)
+	}
 }
 
 // checkDelay checks a request that the cluster had to serve. Its delay counts
@@ -104,10 +129,6 @@ func (c *Checker) checkDelay(o *Operation) {
 		delete(c.firstFailures, key)
 	} else {
 		c.firstFailures[key] = first
-		c.countFailure(o)
-		if o.Node == GoClient {
-			c.addViolation(ClientFailure, nil, o)
-		}
 	}
 
 	kind, longest := SlowRead, &c.report.LongestReadDelay

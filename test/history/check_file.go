@@ -83,6 +83,7 @@ func (c *Checker) checkFile(operations []*Operation) {
 	c.checkLifetime(operations, uploadStart)
 	c.checkWriteHadMajority(operations, Upload)
 	c.checkWriteHadMajority(operations, Delete)
+	c.checkCopies(operations)
 }
 
 // checkContent checks that the file has one content, which a client uploaded.

@@ -51,7 +51,7 @@ func newOperation(start, end int, kind Kind, outcome Outcome) Operation {
 	switch {
 	case kind == Assign || kind == LookupFile || kind == LookupVolume:
 		o.Node, o.Count = metadata1, 1
-	case kind == Upload || kind == Read && outcome == OK:
+	case kind == Upload || kind == CountCopies || kind == Read && outcome == OK:
 		o.Content = 1
 	}
 	return o
@@ -60,6 +60,7 @@ func newOperation(start, end int, kind Kind, outcome Outcome) Operation {
 func (o Operation) withContent(content uint64) Operation { o.Content = content; return o }
 func (o Operation) withNode(node NodeID) Operation       { o.Node = node; return o }
 func (o Operation) withReplicas(s ReplicaSet) Operation  { o.Replicas = s; return o }
+func (o Operation) withFlags(flags Flags) Operation      { o.Flags = flags; return o }
 func (o Operation) withKeys(key uint64, count uint16) Operation {
 	o.Key, o.Count = key, count
 	return o
@@ -72,6 +73,12 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 	isolation := Fault{Start: 0, CutStart: time.Second, CutEnd: 8 * time.Second, End: 9 * time.Second, Nodes: []NodeID{metadata1}}
 	outage := isolation
 	outage.Nodes, outage.Outage = nil, true
+	deadDisk := Fault{Start: 4 * time.Second, End: 34 * time.Second, Nodes: []NodeID{server2}, ImpairsStorage: true}
+	probe := func(start, end int, kind Kind, outcome Outcome) []Operation {
+		o := op(start, end, kind, outcome).withNode(GoClient)
+		o.Volume = 0
+		return []Operation{o}
+	}
 
 	tests := []struct {
 		name       string
@@ -145,6 +152,30 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 		{"Go client fails", ClientFailure, []Operation{op(2000, 2001, Upload, Failed).withNode(GoClient)}, []Fault{isolation}},
 		{"call never times out", IgnoredTimeout, []Operation{op(0, 50000, Upload, OK), op(45000, 45001, Assign, OK)}, nil},
 		{"undocumented status", UnexpectedAnswer, []Operation{op(0, 1, Upload, Unexpected)}, nil},
+
+		{"gateway fails", GatewayFailure, []Operation{op(2000, 2001, Upload, Refused).withFlags(ViaGateway)}, []Fault{isolation}},
+		{"gateway is slow", SlowCommit, []Operation{op(2000, 3000, Upload, OK).withFlags(ViaGateway)}, []Fault{isolation}},
+		{"gateway reports a sealed volume", "", []Operation{op(2000, 2001, Upload, Refused).withFlags(ViaGateway | NeedsNewID)}, nil},
+		{"gateway retries in an outage", "", []Operation{op(2000, 7000, Upload, Refused).withFlags(ViaGateway)}, []Fault{outage}},
+		{"gateway assigns in an outage", MinorityWrite, []Operation{op(2000, 2001, Assign, OK).withFlags(ViaGateway)}, []Fault{outage}},
+		{"video takes seconds", "", []Operation{op(0, 9000, Upload, OK).withFlags(LongTransfer)}, nil},
+		{"video fails with another server's disk", BrokenTransfer, []Operation{op(0, 9000, Upload, Refused).withFlags(LongTransfer)}, []Fault{deadDisk}},
+		{"video fails with its server's disk", "", []Operation{op(0, 9000, Upload, Refused).withFlags(LongTransfer).withNode(server2)}, []Fault{deadDisk}},
+
+		{"saved file lacks a copy", MissingCopies, []Operation{saved, op(5000, 5100, CountCopies, Failed)}, []Fault{isolation}},
+		{"file lacks a copy before its delete", MissingCopies, []Operation{saved, op(5000, 5100, CountCopies, Failed), op(5200, 5201, Delete, OK)}, nil},
+		{"copy is on a disk that failed long ago", MissingCopies, []Operation{saved, op(35000, 35100, CountCopies, Failed)}, []Fault{deadDisk}},
+		{"copy is on a disk that just failed", "", []Operation{saved, op(5000, 5100, CountCopies, Failed)}, []Fault{deadDisk}},
+		{"third copy is in flight", "", []Operation{saved, op(100, 200, CountCopies, Failed)}, nil},
+		{"delete races the scan", "", []Operation{saved, op(5000, 5100, CountCopies, Failed), op(5050, 5200, Delete, Failed)}, nil},
+		{"losing content lacks copies", "", []Operation{saved, op(5000, 5100, CountCopies, Failed).withContent(2)}, nil},
+		{"healthy status without uploads", FailingUploads, probe(5000, 6000, CheckStatus, Failed), []Fault{outage}},
+		{"outage begins just before the status", "", probe(100, 6000, CheckStatus, Failed), []Fault{outage}},
+		{"status reports a problem", "", probe(0, 2000, CheckStatus, Refused), nil},
+		{"status omits a failed disk", UnreportedDisk, probe(4000, 34000, FindFailedDisk, NotFound), []Fault{deadDisk}},
+		{"status names a failed disk", "", probe(4000, 9000, FindFailedDisk, OK), []Fault{deadDisk}},
+		{"request without permission is served", UnauthorizedAccess, probe(2000, 2001, ProbeAccess, OK), []Fault{outage}},
+		{"request without permission is refused", "", probe(0, 1, ProbeAccess, Failed), nil},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {

@@ -48,11 +48,25 @@ const (
 	LookupFile
 	LookupVolume
 	Move
+	// CheckStatus is `smalti status --check` and, if that passes, an upload. It is
+	// Refused if the check does not pass, and Failed if only the upload fails.
+	CheckStatus
+	// CountCopies lasts from the start of a CheckStatus that passed to the end of a
+	// scan of the disks. Each scan has one that is OK, and one that is Failed for each
+	// content that is on too few servers.
+	CountCopies
+	// FindFailedDisk is NotFound if the status did not name a failed disk in time.
+	FindFailedDisk
+	// ProbeAccess is a request without the permission for it. It is OK if it was served.
+	ProbeAccess
 	kindCount
 )
 
 func (k Kind) String() string {
-	return [...]string{"assign", "upload", "read", "delete", "lookup-file", "lookup-volume", "move"}[k]
+	return [...]string{
+		"assign", "upload", "read", "delete", "lookup-file", "lookup-volume", "move",
+		"check-status", "count-copies", "find-disk", "probe-access",
+	}[k]
 }
 
 // Outcome is what an operation's answer means.
@@ -79,6 +93,20 @@ func (o Outcome) String() string {
 // IsDefinite reports whether the outcome states something about the store.
 func (o Outcome) IsDefinite() bool { return o >= OK }
 
+// Flags select the promises of availability that apply to an operation.
+type Flags uint8
+
+// The flags of an operation.
+const (
+	// ViaGateway marks a request to a gateway, which hides failures as the Go client does.
+	ViaGateway Flags = 1 << iota
+	// LongTransfer marks the transfer of a video, or one of a slow client. It has no
+	// bound on its delay, but the failure of another node must not end it.
+	LongTransfer
+	// NeedsNewID marks an upload that was told to assign another id.
+	NeedsNewID
+)
+
 // ReplicaSet lists the servers of a volume, padded with zeros. Each of the
 // three replicas can have a second server while it is being moved.
 type ReplicaSet [6]NodeID
@@ -89,6 +117,8 @@ func (s ReplicaSet) contains(node NodeID) bool { return node != 0 && slices.Cont
 // garbage collector need not scan a long history.
 type Operation struct {
 	Start, End time.Duration
+	// SendDuration is how long the body of a photo took to send, which a refusal may wait for.
+	SendDuration time.Duration
 	// Key is the part of the file id that is unique within Volume. It leaves
 	// out the signature and the size of the batch, which would hide a repeated key.
 	Key uint64
@@ -99,13 +129,18 @@ type Operation struct {
 	Replicas ReplicaSet
 	// Volume is 0 if the operation failed before it had a file id.
 	Volume uint32
-	// Count is the number of consecutive keys that an assign granted.
+	// Count is the number of consecutive keys that an assign granted, or of the
+	// servers that hold a content.
 	Count   uint16
 	Node    NodeID
 	Detail  uint16
 	Kind    Kind
 	Outcome Outcome
+	Flags   Flags
 }
+
+// isRetried reports whether o's receiver retries it until its caller's timeout.
+func (o *Operation) isRetried() bool { return o.Node == GoClient || o.Flags&ViaGateway != 0 }
 
 // Fault is a period in which some nodes are impaired. It covers the injection,
 // and lasts until those nodes are ready again. An end that is yet to come is Never.
@@ -120,6 +155,9 @@ type Fault struct {
 	Outage bool
 	// CausesRepair marks a fault after which the cluster moves replicas by itself.
 	CausesRepair bool
+	// ImpairsStorage marks a fault of a volume server or its disks, of which the status
+	// need not know yet.
+	ImpairsStorage bool
 	// From CutStart to CutEnd, Nodes were certainly unable to reach a metadata
 	// majority; in an Outage, all nodes were. Both are 0 for other faults.
 	CutStart, CutEnd time.Duration
@@ -127,10 +165,12 @@ type Fault struct {
 
 func (f *Fault) affects(node NodeID) bool { return f.Outage || slices.Contains(f.Nodes, node) }
 
+func (f *Fault) overlaps(o *Operation) bool { return f.Start <= o.End && o.Start <= f.End }
+
 func (s *Segment) formatOperation(o *Operation) string {
 	text := fmt.Sprintf("[%.6f, %.6f] %s %d/%x on %s: %s", o.Start.Seconds(), o.End.Seconds(),
 		o.Kind, o.Volume, o.Key, s.NodeNames[o.Node], o.Outcome)
-	if o.Count > 1 {
+	if o.Count > 1 || o.Kind == CountCopies {
 		text += fmt.Sprintf(" count=%d", o.Count)
 	}
 	if o.Content != 0 {
@@ -138,6 +178,9 @@ func (s *Segment) formatOperation(o *Operation) string {
 	}
 	if o.Replicas != (ReplicaSet{}) {
 		text += fmt.Sprintf(" replicas=%v", s.listNodeNames(o.Replicas[:]))
+	}
+	if o.Flags&LongTransfer != 0 {
+		text += " long"
 	}
 	if o.Detail != 0 {
 		text += " (" + s.Details[o.Detail] + ")"

@@ -16,7 +16,13 @@ type Report struct {
 	Duration       time.Duration
 	OperationCount int
 	OutcomeCounts  [kindCount][outcomeCount]int
-	FaultCounts    map[string]int
+	// HTTPCount counts the operations that were sent over HTTP, to nodes or gateways.
+	HTTPCount   int
+	FaultCounts map[string]int
+	// OutageDuration is the time in which no node had to serve.
+	OutageDuration time.Duration
+	// ScanCount counts the healthy statuses that were compared with the disks.
+	ScanCount int
 	// UploadRates counts the acknowledged uploads of each second, up to the last upload.
 	UploadRates []int
 
@@ -51,6 +57,9 @@ func (r *Report) countSegment(segment *Segment) {
 		o := &segment.Operations[i]
 		r.OutcomeCounts[o.Kind][o.Outcome]++
 		r.Duration = max(r.Duration, o.End)
+		if o.Node != GoClient {
+			r.HTTPCount++
+		}
 		if isAcknowledgedUpload(o) {
 			second := int(o.End / time.Second)
 			for len(r.UploadRates) <= second {
@@ -59,9 +68,12 @@ func (r *Report) countSegment(segment *Segment) {
 			r.UploadRates[second]++
 		}
 	}
-	r.FaultCounts = map[string]int{}
+	r.FaultCounts, r.OutageDuration = map[string]int{}, 0
 	for _, fault := range segment.Faults {
 		r.FaultCounts[fault.Kind]++
+		if fault.Outage {
+			r.OutageDuration += max(0, min(fault.End, segment.EndTime)-fault.Start)
+		}
 	}
 }
 
@@ -84,7 +96,8 @@ func (r *Report) ListSafetyViolations() []ViolationKind {
 
 func (r *Report) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d operations in %v\n", r.OperationCount, r.Duration.Round(time.Second))
+	fmt.Fprintf(&text, "%d operations in %v, %d over HTTP; %v of outages; %d healthy statuses compared with the disks\n",
+		r.OperationCount, r.Duration.Round(time.Second), r.HTTPCount, r.OutageDuration.Round(time.Second), r.ScanCount)
 	for kind, counts := range r.OutcomeCounts {
 		fmt.Fprintf(&text, "  %-14s", Kind(kind))
 		for outcome, count := range counts {
@@ -130,6 +143,6 @@ func writeCounts[Name ~string](text *strings.Builder, title string, counts map[N
 	}
 	fmt.Fprintf(text, "%s: %d\n", title, total)
 	for _, name := range names[:min(len(names), maxCount)] {
-		fmt.Fprintf(text, "  %7d %.160s\n", counts[name], strings.ReplaceAll(string(name), "\n", " "))
+		fmt.Fprintf(text, "  %7d %.240s\n", counts[name], strings.ReplaceAll(string(name), "\n", " "))
 	}
 }

@@ -25,17 +25,20 @@ const (
 func (w *Workload) Audit() error {
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(w.getAuditConcurrency())
-	refreshed := map[uint32]bool{}
-	for _, f := range w.files.listFiles() {
-		if ctx.Err() != nil {
-			break
+	for _, table := range w.listTables() {
+		refreshed := map[uint32]bool{}
+		for _, f := range table.listFiles() {
+			if ctx.Err() != nil {
+				break
+			}
+			s := w.newScenario()
+			s.files = table
+			if !refreshed[f.volume] {
+				refreshed[f.volume] = true
+				s.refreshReplicas(f, history.LookupVolume)
+			}
+			group.Go(func() error { return s.auditFile(f) })
 		}
-		s := w.newScenario()
-		if !refreshed[f.volume] {
-			refreshed[f.volume] = true
-			s.refreshReplicas(f, history.LookupVolume)
-		}
-		group.Go(func() error { return s.auditFile(f) })
 	}
 	return group.Wait()
 }
@@ -68,7 +71,10 @@ func (w *Workload) DeleteFiles(liveBytes int64) error {
 				if time.Now().After(deadline) {
 					return fmt.Errorf("%d live bytes remain after the timeout, expected at most %d", w.GetLiveBytes(), liveBytes)
 				}
-				w.newScenario().deleteLiveFile()
+				s := w.newScenario()
+				for _, s.files = range w.listTables() {
+					s.deleteLiveFile()
+				}
 			}
 			return nil
 		})

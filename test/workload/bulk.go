@@ -3,13 +3,14 @@ package workload
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/mosaic-lens/smalti/test/history"
 )
 
 // The bulk load brings the request rate to its peak with the cheapest requests:
-// small files through the Go client. Each is read just before its delete, which
+// small files, through the Go client or over HTTP. Each is read just before its delete, which
 // comes after a random time, so every saved file is verified and few are stored.
 
 const (
@@ -91,41 +92,103 @@ func (t *bulkTable) pickFile(random *rand.Rand) *file {
 	return packed.unpack()
 }
 
-// takeLiveFiles empties the table.
-func (t *bulkTable) takeLiveFiles() []packedFile {
+func (t *bulkTable) listLiveFiles() []*file {
+	t.mutex.Lock()
+	live := slices.Clone(t.live)
+	t.mutex.Unlock()
+	files := make([]*file, len(live))
+	for i := range live {
+		files[i] = live[i].unpack()
+	}
+	return files
+}
+
+// takeLiveFiles empties the table. The bulk load must have ended.
+func (t *bulkTable) takeLiveFiles() []*file {
+	files := t.listLiveFiles()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	live := t.live
 	t.live = nil
-	return live
+	return files
+}
+
+// bulkClient is the Go client, or an application that speaks HTTP.
+type bulkClient interface {
+	// upload returns nil on failure.
+	upload(content) *file
+	read(*file, byteRange) history.Outcome
+	delete(*file) history.Outcome
+}
+
+// httpApplication repeats a failed request at the next replica.
+type httpApplication struct{ *scenario }
+
+func (a httpApplication) tryReplicas(replicas []string, send func(address string) history.Outcome) history.Outcome {
+	first := a.random.IntN(len(replicas))
+	if outcome := send(replicas[first]); outcome.IsDefinite() {
+		return outcome
+	}
+	return send(replicas[(first+1)%len(replicas)])
+}
+
+func (a httpApplication) upload(c content) *file {
+	files, replicas := a.assignFiles(1)
+	if files == nil {
+		return nil
+	}
+	f := files[0]
+	f.content = c
+	if a.tryReplicas(replicas, func(address string) history.Outcome { return a.http.upload(address, f, c, false) }) != history.OK {
+		a.files.addFile(f) // it may still be saved
+		return nil
+	}
+	return f
+}
+
+func (a httpApplication) read(f *file, part byteRange) history.Outcome {
+	return a.tryReplicas(a.findReplicas(f), func(address string) history.Outcome { return a.http.read(address, f, part) })
+}
+
+func (a httpApplication) delete(f *file) history.Outcome {
+	return a.tryReplicas(a.findReplicas(f), func(address string) history.Outcome { return a.http.delete(address, f) })
+}
+
+func (s *scenario) pickBulkClient() bulkClient {
+	if s.config.BulkHTTPPercent == 0 || s.random.IntN(100) >= s.config.BulkHTTPPercent {
+		return s.goClient
+	}
+	s.pickRoute()
+	s.http.omitsReplicas = true
+	return httpApplication{s}
 }
 
 // replaceBulkFile uploads one file and deletes another.
 func (s *scenario) replaceBulkFile() {
+	client := s.pickBulkClient()
 	size := minBulkFileSize + s.random.IntN(maxBulkFileSize-minBulkFileSize+1)
-	f := s.goClient.upload(content{seed: s.random.Uint64(), size: size})
+	f := client.upload(content{seed: s.random.Uint64(), size: size})
 	if f == nil {
 		return
 	}
-	s.files.savedCount.Add(1)
+	s.savedCount.Add(1)
 	evicted := s.bulk.addFile(f, s.random)
 	if s.random.IntN(4) == 0 {
-		s.goClient.read(s.bulk.pickFile(s.random), byteRange{})
+		client.read(s.bulk.pickFile(s.random), byteRange{})
 	}
 	if evicted != nil {
-		s.deleteBulkFile(evicted)
+		s.deleteBulkFile(client, evicted)
 	}
 }
 
 // deleteBulkFile leaves a file that it cannot verify and delete to the other
 // scenarios and the audit.
-func (s *scenario) deleteBulkFile(f *file) {
-	if s.goClient.read(f, byteRange{}) != history.OK || s.goClient.delete(f) != history.OK {
+func (s *scenario) deleteBulkFile(client bulkClient, f *file) {
+	if client.read(f, byteRange{}) != history.OK || client.delete(f) != history.OK {
 		s.files.addFile(f)
 		return
 	}
 	if s.random.IntN(8) == 0 {
-		s.goClient.read(f, byteRange{})
+		client.read(f, byteRange{})
 	}
 	if s.random.IntN(auditSampleInterval) == 0 {
 		s.files.addDeletedFile(f)

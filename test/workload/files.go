@@ -2,13 +2,16 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
+
+	"github.com/mosaic-lens/smalti/test/history"
 )
 
 // file is a file id and the content that the workload sends to it.
@@ -22,6 +25,17 @@ type file struct {
 	// rival is other content that races for the same id; its size is 0 if
 	// there is none, and otherwise that of content.
 	rival content
+}
+
+func (f *file) newOperation(kind history.Kind) history.Operation {
+	return history.Operation{Kind: kind, Volume: f.volume, Key: f.key}
+}
+
+func (f *file) listContents() []content {
+	if f.rival.size == 0 {
+		return []content{f.content}
+	}
+	return []content{f.content, f.rival}
 }
 
 const keyDigitCount, countDigitCount, signatureDigitCount = 6, 2, 16
@@ -50,26 +64,22 @@ func parseFile(id string) (*file, error) {
 // byteRange is a part of a file; the zero value is the whole file.
 type byteRange struct{ offset, length int }
 
+func (f *file) getReadSize(part byteRange) int { return cmp.Or(part.length, f.content.size) }
+
 // identifyContent returns the digest of the whole content of which data is the
 // given part. For unknown data it returns a digest that matches no upload.
 func (f *file) identifyContent(data []byte, part byteRange) uint64 {
 	if part.length == 0 {
 		return computeDigest(data)
 	}
-	var digests []uint64
-	for _, candidate := range []content{f.content, f.rival} {
-		whole := candidate.generateBytes()
-		if len(whole) >= part.offset+part.length && bytes.Equal(data, whole[part.offset:][:part.length]) {
-			digests = append(digests, computeDigest(whole))
-		}
-	}
-	switch len(digests) {
+	matches := slices.DeleteFunc(f.listContents(), func(c content) bool { return !bytes.Equal(data, c.generateRange(part)) })
+	switch len(matches) {
 	case 0:
 		return computeDigest(append(data, "corrupt"...))
-	case 1:
-		return digests[0]
-	default: // a short range can be the same in both, and is then right for either
+	case len(f.listContents()): // right, whichever content was saved
 		return 0
+	default:
+		return computeDigest(matches[0].generateBytes())
 	}
 }
 
@@ -81,10 +91,9 @@ func (f *file) identifySize(size int64) uint64 {
 	return computeDigest(fmt.Appendf(nil, "wrong size %d", size))
 }
 
-// fileTable holds every file that the scenarios tried to upload, and those
-// that the bulk load leaves to them.
+// fileTable holds every file of one class that the scenarios tried to upload.
 type fileTable struct {
-	savedCount atomic.Int64
+	pickContent func(*rand.Rand) content
 
 	mutex     sync.Mutex
 	all       []*file // append-only, oldest first
@@ -95,7 +104,9 @@ type fileTable struct {
 	replicas map[uint32][]string
 }
 
-func newFileTable() *fileTable { return &fileTable{replicas: map[uint32][]string{}} }
+func newFileTable(pickContent func(*rand.Rand) content) *fileTable {
+	return &fileTable{pickContent: pickContent, replicas: map[uint32][]string{}}
+}
 
 func (t *fileTable) addFile(f *file) {
 	t.addDeletedFile(f)
@@ -162,6 +173,12 @@ func (t *fileTable) listFiles() []*file {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.all
+}
+
+func (t *fileTable) listLiveFiles() []*file {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.live)
 }
 
 func (t *fileTable) getLiveBytes() int64 {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/test/history"
@@ -30,8 +29,8 @@ func (d *goClientDriver) close() error { return d.client.Close() }
 
 // recordCall records call, which completes the operation from its result and
 // may set its End.
-func (d *goClientDriver) recordCall(operation history.Operation, call func(context.Context, *history.Operation) error) history.Outcome {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+func (d *goClientDriver) recordCall(operation history.Operation, transferSize int, call func(context.Context, *history.Operation) error) history.Outcome {
+	ctx, cancel := newRequestContext(&operation, transferSize > maxPhotoSize)
 	defer cancel()
 	operation.Start = d.recorder.Now()
 	err := call(ctx, &operation)
@@ -61,7 +60,7 @@ func classifyError(err error) history.Outcome {
 // upload returns nil on failure.
 func (d *goClientDriver) upload(c content) (f *file) {
 	data := c.generateBytes()
-	d.recordCall(history.Operation{Kind: history.Upload, Content: computeDigest(data)}, func(ctx context.Context, operation *history.Operation) error {
+	d.recordCall(history.Operation{Kind: history.Upload, Content: computeDigest(data)}, c.size, func(ctx context.Context, operation *history.Operation) error {
 		info, err := d.client.Upload(ctx, bytes.NewReader(data), client.Attributes{})
 		if err != nil {
 			return err
@@ -74,7 +73,7 @@ func (d *goClientDriver) upload(c content) (f *file) {
 }
 
 func (d *goClientDriver) read(f *file, part byteRange) history.Outcome {
-	return d.recordCall(f.newOperation(history.Read), func(ctx context.Context, operation *history.Operation) (err error) {
+	return d.recordCall(f.newOperation(history.Read), f.getReadSize(part), func(ctx context.Context, operation *history.Operation) (err error) {
 		var body *client.File
 		if part.length == 0 {
 			body, err = d.client.Get(ctx, f.id)
@@ -85,7 +84,8 @@ func (d *goClientDriver) read(f *file, part byteRange) history.Outcome {
 			return err
 		}
 		defer body.Close()
-		data, err := io.ReadAll(body)
+		data, err := readBody(body, f.getReadSize(part))
+		operation.End = d.recorder.Now()
 		if err == nil {
 			operation.Content = f.identifyContent(data, part)
 		}
@@ -94,7 +94,7 @@ func (d *goClientDriver) read(f *file, part byteRange) history.Outcome {
 }
 
 func (d *goClientDriver) stat(f *file) history.Outcome {
-	return d.recordCall(f.newOperation(history.Read), func(ctx context.Context, operation *history.Operation) error {
+	return d.recordCall(f.newOperation(history.Read), 0, func(ctx context.Context, operation *history.Operation) error {
 		info, err := d.client.Stat(ctx, f.id)
 		if err == nil {
 			operation.Content = f.identifySize(info.Size)
@@ -104,7 +104,7 @@ func (d *goClientDriver) stat(f *file) history.Outcome {
 }
 
 func (d *goClientDriver) delete(f *file) history.Outcome {
-	return d.recordCall(f.newOperation(history.Delete), func(ctx context.Context, _ *history.Operation) error {
+	return d.recordCall(f.newOperation(history.Delete), 0, func(ctx context.Context, _ *history.Operation) error {
 		return d.client.Delete(ctx, f.id)
 	})
 }

@@ -2,29 +2,20 @@ package workload
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
 	"mime/multipart"
 	"net/http"
-	"net/url"
 	"strconv"
-	"sync"
 
 	"github.com/mosaic-lens/smalti/test/history"
 )
 
 const submitPath = "/submit"
 
-// maxRequestsPerNode bounds the connections to a node that does not answer.
-const maxRequestsPerNode = 256
-
 // The statuses that the HTTP interface allows for each request, besides 503.
 var (
-	assignOutcomes = map[int]history.Outcome{http.StatusOK: history.OK}
 	submitOutcomes = map[int]history.Outcome{http.StatusCreated: history.OK, http.StatusInsufficientStorage: history.Failed}
 	lookupOutcomes = map[int]history.Outcome{http.StatusOK: history.OK, http.StatusNotFound: history.NotFound}
 	uploadOutcomes = map[int]history.Outcome{
@@ -41,128 +32,6 @@ var (
 	}
 )
 
-// httpDriver sends each request to one named node and records it. It never
-// retries, and it records a redirect and its follow-up as two operations.
-type httpDriver struct {
-	recorder *history.Recorder
-	client   *http.Client
-	scheme   string
-	token    string
-	slots    sync.Map // node address to chan struct{}
-}
-
-func newHTTPDriver(config Config, recorder *history.Recorder) *httpDriver {
-	scheme := "http://"
-	if config.TLS != nil {
-		scheme = "https://"
-	}
-	return &httpDriver{recorder: recorder, scheme: scheme, token: config.Token, client: &http.Client{
-		Timeout:       requestTimeout,
-		Transport:     &http.Transport{MaxIdleConnsPerHost: maxRequestsPerNode, DisableCompression: true, TLSClientConfig: config.TLS},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
-}
-
-// exchange is one HTTP request and how to interpret its answer.
-type exchange struct {
-	operation history.Operation
-	method    string
-	path      string
-	header    http.Header
-	token     string // overrides the driver's
-	body      []byte
-	outcomes  map[int]history.Outcome
-	// parseSuccess completes the operation from a successful answer.
-	parseSuccess func(operation *history.Operation, response *http.Response, body []byte) error
-}
-
-func (f *file) newOperation(kind history.Kind) history.Operation {
-	return history.Operation{Kind: kind, Volume: f.volume, Key: f.key}
-}
-
-// send performs the exchange with a node, and follows one redirect.
-func (d *httpDriver) send(address string, e exchange) history.Outcome {
-	outcome, location := d.sendOnce(address, e)
-	if outcome == history.Redirected {
-		outcome, _ = d.sendOnce(location.Host, e)
-	}
-	return outcome
-}
-
-func (d *httpDriver) sendOnce(address string, e exchange) (outcome history.Outcome, location *url.URL) {
-	slots := d.getSlots(address)
-	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
-	default:
-		return history.Failed, nil // never sent, so not recorded
-	}
-
-	operation := e.operation
-	operation.Node, operation.Start = d.recorder.IdentifyNode(address), d.recorder.Now()
-	response, body, err := d.roundTrip(address, e) //nolint:bodyclose // roundTrip has closed it
-	operation.End = d.recorder.Now()
-	if err != nil {
-		d.recorder.Record(operation, "error "+err.Error())
-		return history.Failed, nil
-	}
-
-	var isAllowed bool
-	switch operation.Outcome, isAllowed = e.outcomes[response.StatusCode]; {
-	case response.StatusCode == http.StatusServiceUnavailable && response.Header.Get("Retry-After") != "":
-		operation.Outcome = history.Refused
-	case !isAllowed:
-		operation.Outcome = history.Unexpected
-	case operation.Outcome == history.Redirected:
-		location, err = response.Location()
-	case operation.Outcome == history.OK && e.parseSuccess != nil:
-		err = e.parseSuccess(&operation, response, body)
-	}
-	if err != nil {
-		operation.Outcome, body = history.Unexpected, []byte(err.Error())
-	}
-	d.recorder.Record(operation, describeAnswer(e.path, operation.Outcome, response.StatusCode, body))
-	return operation.Outcome, location
-}
-
-// describeAnswer returns an operation's detail.
-func describeAnswer(path string, outcome history.Outcome, status int, body []byte) string {
-	var detail string
-	if path == submitPath {
-		detail = submitPath + ":"
-	}
-	if outcome != history.OK {
-		detail += fmt.Sprintf("%d %.300s", status, bytes.TrimSpace(body))
-	}
-	return detail
-}
-
-func (d *httpDriver) getSlots(address string) chan struct{} {
-	slots, exists := d.slots.Load(address)
-	if !exists {
-		slots, _ = d.slots.LoadOrStore(address, make(chan struct{}, maxRequestsPerNode))
-	}
-	return slots.(chan struct{})
-}
-
-func (d *httpDriver) roundTrip(address string, e exchange) (*http.Response, []byte, error) {
-	request, err := http.NewRequest(e.method, d.scheme+address+e.path, bytes.NewReader(e.body))
-	if err != nil {
-		return nil, nil, err
-	}
-	maps.Copy(request.Header, e.header)
-	if token := cmp.Or(e.token, d.token); token != "" {
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
-	response, err := d.client.Do(request)
-	if err != nil {
-		return nil, nil, errors.Unwrap(err) // drops the URL
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	return response, body, err
-}
-
 type location struct {
 	URL string `json:"url"`
 }
@@ -177,7 +46,12 @@ func (d *httpDriver) describeReplicas(locations []location) (addresses []string,
 	}
 	for i, location := range locations {
 		addresses = append(addresses, location.URL)
-		set[i] = d.recorder.IdentifyNode(location.URL)
+		if d.gateway != "" && location.URL != d.gateway {
+			return nil, set, fmt.Errorf("the gateway names the location %s", location.URL)
+		}
+		if d.gateway == "" && !d.omitsReplicas {
+			set[i] = d.recorder.IdentifyNode(location.URL)
+		}
 	}
 	return addresses, set, nil
 }
@@ -186,10 +60,11 @@ func (d *httpDriver) describeReplicas(locations []location) (addresses []string,
 func (d *httpDriver) assign(address string, count int) (files []*file, replicas []string) {
 	outcome := d.send(address, exchange{
 		operation: history.Operation{Kind: history.Assign},
-		method:    http.MethodPost, path: "/dir/assign?count=" + strconv.Itoa(count), outcomes: assignOutcomes,
+		method:    http.MethodPost, path: "/dir/assign?count=" + strconv.Itoa(count), outcomes: d.assignOutcomes,
 		parseSuccess: func(operation *history.Operation, _ *http.Response, body []byte) (err error) {
 			var answer struct {
 				FileID   string     `json:"fid"`
+				FileIDs  []string   `json:"fids"`
 				URL      string     `json:"url"`
 				Token    string     `json:"auth"`
 				Count    int        `json:"count"`
@@ -201,7 +76,10 @@ func (d *httpDriver) assign(address string, count int) (files []*file, replicas 
 			if answer.Count != count {
 				return fmt.Errorf("count is %d, expected %d", answer.Count, count)
 			}
-			if files, err = parseBatch(answer.FileID, count); err != nil {
+			if answer.FileIDs == nil || count%2 == 1 { // both spellings must work
+				answer.FileIDs = listSuffixedIDs(answer.FileID, count)
+			}
+			if files, err = parseBatch(answer.FileIDs, count); err != nil {
 				return err
 			}
 			for _, f := range files {
@@ -218,16 +96,27 @@ func (d *httpDriver) assign(address string, count int) (files []*file, replicas 
 	return files, replicas
 }
 
-func parseBatch(firstID string, count int) ([]*file, error) {
+func listSuffixedIDs(firstID string, count int) []string {
+	ids := []string{firstID}
+	for i := 1; i < count; i++ {
+		ids = append(ids, firstID+"_"+strconv.Itoa(i))
+	}
+	return ids
+}
+
+// parseBatch requires count ids with consecutive keys, as the history records them.
+func parseBatch(ids []string, count int) ([]*file, error) {
+	if len(ids) != count {
+		return nil, fmt.Errorf("fids has %d ids, expected %d", len(ids), count)
+	}
 	files := make([]*file, count)
-	for i := range files {
-		id := firstID
-		if i > 0 {
-			id += "_" + strconv.Itoa(i)
-		}
+	for i, id := range ids {
 		var err error
 		if files[i], err = parseFile(id); err != nil {
 			return nil, err
+		}
+		if files[i].volume != files[0].volume || files[i].key != files[0].key+uint64(i) {
+			return nil, fmt.Errorf("id %d of the batch %s is %s", i, ids[0], id)
 		}
 	}
 	return files, nil
@@ -257,7 +146,7 @@ func (d *httpDriver) lookUp(address string, f *file, kind history.Kind) (outcome
 }
 
 func (d *httpDriver) upload(address string, f *file, c content, useMultipart bool) history.Outcome {
-	e := exchange{operation: f.newOperation(history.Upload), method: http.MethodPut, path: "/" + f.id, body: c.generateBytes(), outcomes: uploadOutcomes}
+	e := exchange{operation: f.newOperation(history.Upload), transferSize: c.size, method: http.MethodPut, path: "/" + f.id, body: c.generateBytes(), outcomes: uploadOutcomes}
 	e.operation.Content, e.token = computeDigest(e.body), f.uploadToken
 	if useMultipart {
 		e.method = http.MethodPost
@@ -271,8 +160,9 @@ func (d *httpDriver) submit(address string, c content) (f *file) {
 	data := c.generateBytes()
 	body, header := encodeMultipart(data)
 	d.send(address, exchange{
-		operation: history.Operation{Kind: history.Upload, Content: computeDigest(data)},
-		method:    http.MethodPost, path: submitPath, header: header, body: body, outcomes: submitOutcomes,
+		operation:    history.Operation{Kind: history.Upload, Content: computeDigest(data)},
+		transferSize: c.size,
+		method:       http.MethodPost, path: submitPath, header: header, body: body, outcomes: submitOutcomes,
 		parseSuccess: func(operation *history.Operation, _ *http.Response, body []byte) (err error) {
 			var answer struct {
 				FileID string `json:"fid"`
@@ -316,8 +206,9 @@ func (d *httpDriver) read(address string, f *file, part byteRange) history.Outco
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", part.offset, part.offset+part.length-1))
 	}
 	return d.send(address, exchange{
-		operation: f.newOperation(history.Read),
-		method:    http.MethodGet, path: "/" + f.id, header: header, outcomes: readOutcomes,
+		operation:    f.newOperation(history.Read),
+		transferSize: f.getReadSize(part),
+		method:       http.MethodGet, path: "/" + f.id, header: header, outcomes: readOutcomes,
 		parseSuccess: func(operation *history.Operation, response *http.Response, body []byte) error {
 			if response.StatusCode == http.StatusOK {
 				part = byteRange{}

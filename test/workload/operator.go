@@ -40,9 +40,9 @@ func (s *scenario) operateOnVolume(ctx context.Context) {
 	// Seals and compactions change no answer, so they are not in the history.
 	switch volume := strconv.Itoa(int(f.volume)); s.random.IntN(8) {
 	case 0:
-		_, _ = s.runAdminCommand(ctx, "seal", volume)
+		_, _ = s.runCommand(ctx, "admin", "seal", volume)
 	case 1, 2, 3:
-		_, _ = s.runAdminCommand(ctx, "compact", volume)
+		_, _ = s.runCommand(ctx, "admin", "compact", volume)
 	default:
 		s.moveReplica(ctx, f)
 	}
@@ -60,7 +60,7 @@ func (s *scenario) moveReplica(ctx context.Context, f *file) {
 		Replicas: history.ReplicaSet{s.Recorder.IdentifyNode(source), s.Recorder.IdentifyNode(destination)},
 	}
 	var detail string
-	if output, err := s.runAdminCommand(ctx, "move", "--immediate", strconv.Itoa(int(f.volume)), source, destination); err != nil {
+	if output, err := s.runCommand(ctx, "admin", "move", "--immediate", strconv.Itoa(int(f.volume)), source, destination); err != nil {
 		operation.Outcome, detail = history.Failed, "admin "+err.Error()+": "+string(output)
 	}
 	operation.End = s.Recorder.Now()
@@ -72,9 +72,10 @@ func (s *scenario) moveReplica(ctx context.Context, f *file) {
 	s.readEveryReplica(f)
 }
 
-func (s *scenario) runAdminCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+func (s *scenario) runCommand(ctx context.Context, name string, arguments ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
-	arguments = append([]string{"admin", "--metadata", s.pickMetadataNode()}, arguments...)
-	return exec.CommandContext(ctx, s.config.AdminBinary, arguments...).CombinedOutput()
+	command := exec.CommandContext(ctx, s.config.AdminBinary, append([]string{name, "--metadata", s.pickMetadataNode()}, arguments...)...)
+	command.Env = append(command.Environ(), s.config.AdminEnvironment...)
+	return command.CombinedOutput()
 }

@@ -13,6 +13,8 @@ import (
 type scenario struct {
 	*Workload
 	random   *rand.Rand
+	files    *fileTable
+	http     httpDriver
 	goClient *goClientDriver
 }
 
@@ -33,6 +35,7 @@ var scenarioMix = []struct {
 }
 
 func (s *scenario) runRandomScenario() {
+	s.pickRoute()
 	draw := s.random.IntN(100)
 	for _, entry := range scenarioMix {
 		if draw -= entry.percent; draw < 0 {
@@ -42,6 +45,13 @@ func (s *scenario) runRandomScenario() {
 	}
 	if s.files.getLiveBytes() > s.config.MaxLiveBytes {
 		s.deleteLiveFile()
+	}
+}
+
+// pickRoute sends the HTTP requests of half the scenarios through a gateway, if there is one.
+func (s *scenario) pickRoute() {
+	if len(s.config.GatewayAddresses) > 0 && s.random.IntN(2) == 0 {
+		s.http.gateway = s.pickAddress(s.config.GatewayAddresses)
 	}
 }
 
@@ -68,16 +78,22 @@ func (s *scenario) refreshReplicas(f *file, kind history.Kind) []string {
 	if outcome != history.OK {
 		return nil
 	}
-	s.files.setReplicas(f.volume, replicas)
+	s.cacheReplicas(f, replicas)
 	return replicas
+}
+
+func (s *scenario) cacheReplicas(f *file, replicas []string) {
+	if s.http.gateway == "" {
+		s.files.setReplicas(f.volume, replicas)
+	}
 }
 
 // assignFiles returns count files with their content, or none on failure.
 func (s *scenario) assignFiles(count int) ([]*file, []string) {
 	files, replicas := s.http.assign(s.pickMetadataNode(), count)
 	for _, f := range files {
-		f.content = pickContent(s.random, s.config.MaxFileSize)
-		s.files.setReplicas(f.volume, replicas)
+		f.content = s.files.pickContent(s.random)
+		s.cacheReplicas(f, replicas)
 	}
 	return files, replicas
 }
@@ -100,25 +116,25 @@ func (s *scenario) uploadOverHTTP() {
 			outcome = s.http.upload(s.pickAddress(replicas), f, f.content, useMultipart)
 		}
 		if outcome == history.OK {
-			s.files.savedCount.Add(1)
+			s.savedCount.Add(1)
 		}
 		s.observeFile(f)
 	}
 }
 
 func (s *scenario) uploadThroughClient() {
-	s.addSavedFile(s.goClient.upload(pickContent(s.random, s.config.MaxFileSize)))
+	s.addSavedFile(s.goClient.upload(s.files.pickContent(s.random)))
 }
 
 func (s *scenario) submitFile() {
 	address := s.pickAddress(slices.Concat(s.config.MetadataAddresses, s.config.VolumeAddresses))
-	s.addSavedFile(s.http.submit(address, pickContent(s.random, s.config.MaxFileSize)))
+	s.addSavedFile(s.http.submit(address, s.files.pickContent(s.random)))
 }
 
 func (s *scenario) addSavedFile(f *file) {
 	if f != nil {
 		s.files.addFile(f)
-		s.files.savedCount.Add(1)
+		s.savedCount.Add(1)
 		s.observeFile(f)
 	}
 }
@@ -129,14 +145,18 @@ func (s *scenario) raceUploads() {
 	for _, f := range files {
 		f.content.size = max(f.content.size, 16)
 		f.rival = content{seed: s.random.Uint64(), size: f.content.size}
-		s.files.addFile(f)
-		first, second := s.pickAddress(replicas), s.pickAddress(replicas)
-		runConcurrently(
-			func() { s.http.upload(first, f, f.content, false) },
-			func() { s.http.upload(second, f, f.rival, false) },
-		)
-		s.readEveryReplica(f)
+		s.raceContents(f, replicas)
 	}
+}
+
+func (s *scenario) raceContents(f *file, replicas []string) {
+	s.files.addFile(f)
+	first, second := s.pickAddress(replicas), s.pickAddress(replicas)
+	runConcurrently(
+		func() { s.http.upload(first, f, f.content, false) },
+		func() { s.http.upload(second, f, f.rival, false) },
+	)
+	s.readEveryReplica(f)
 }
 
 // raceUploadAndDelete ends with a late retry of the upload, which must not
@@ -224,8 +244,11 @@ func (s *scenario) newLookup(f *file) func() {
 	return func() { s.http.lookUp(address, f, history.LookupFile) }
 }
 
+// readEveryReplica reads directly and at full speed, whatever the scenario's route.
 func (s *scenario) readEveryReplica(f *file) {
-	sendToEach(s.findReplicas(f), func(address string) history.Outcome { return s.http.read(address, f, byteRange{}) })
+	direct := *s
+	direct.http = s.directHTTP
+	sendToEach(direct.findReplicas(f), func(address string) history.Outcome { return direct.http.read(address, f, byteRange{}) })
 }
 
 func sendToEach(addresses []string, send func(address string) history.Outcome) []history.Outcome {

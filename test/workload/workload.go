@@ -24,6 +24,8 @@ const (
 	// requestTimeout is well above the promised delays, so that a slow answer
 	// is measured and not cut short.
 	requestTimeout = 10 * time.Second
+	// longRequestTimeout is for videos and slow clients.
+	longRequestTimeout = 30 * time.Second
 	// maxRunningScenarios bounds memory while the whole cluster is paused.
 	maxRunningScenarios = 4096
 	// A site spreads its peak load over several clients.
@@ -40,6 +42,8 @@ const (
 type Config struct {
 	// The HTTP addresses (host:port) of the nodes.
 	MetadataAddresses, VolumeAddresses []string
+	// GatewayAddresses are gateways on loopback, which get half of the HTTP scenarios.
+	GatewayAddresses []string
 	// TLS and Token are the credentials of a cluster that has them. The token
 	// needs the api scope.
 	TLS   *tls.Config
@@ -53,28 +57,40 @@ type Config struct {
 	// uploads, reads and later deletes. The default is 0; any other rate also
 	// sets the process's GC percent.
 	BulkRate int
+	// BulkHTTPPercent is the share of BulkRate that uses HTTP instead of the Go client.
+	BulkHTTPPercent int
+	// MediaRate is the number of further scenarios per second on photos and videos, a
+	// quarter of them from slow clients. Any rate but 0 also adds an archive of
+	// such files, which are read throughout the run and never deleted.
+	MediaRate int
 	// MaxLiveBytes is the stored size above which each upload is followed by
-	// deletes. The default is 256 MiB.
+	// deletes. Small files, media and the archive each have that much. The default is 256 MiB.
 	MaxLiveBytes int64
+	// MayRunOutOfSpace allows 507 as the answer to an assign.
+	MayRunOutOfSpace bool
 	// MaxFileSize caps the file size; the default is 1 MiB. The mean is 5 KiB.
 	MaxFileSize int
 	// AdminBinary is the path of the smalti binary. If it is set, the load
 	// includes moves, seals and compactions; the binary takes its credentials
-	// from the environment.
-	AdminBinary string
+	// from the environment, to which AdminEnvironment adds KEY=value settings.
+	AdminBinary      string
+	AdminEnvironment []string
 }
 
 // Workload is the load on one cluster and the record of it.
 type Workload struct {
 	Recorder *history.Recorder
 
-	config    Config
-	files     *fileTable
-	bulk      *bulkTable
-	http      *httpDriver
-	goClients []*goClientDriver
+	config Config
+	// smallFiles also holds the files that the bulk load leaves to the scenarios.
+	smallFiles, mediaFiles, archivedFiles *fileTable
+	bulk                                  *bulkTable
+	directHTTP                            httpDriver
+	goClients                             []*goClientDriver
 	// scenarioCount seeds each scenario's random source.
 	scenarioCount atomic.Uint64
+	savedCount    atomic.Int64
+	hasProbes     atomic.Bool
 }
 
 // New returns an idle workload, which the caller must close.
@@ -90,7 +106,11 @@ func New(config Config) (*Workload, error) {
 		config.Rate = cmp.Or(config.Rate, 200)
 	}
 	recorder := history.NewRecorder()
-	w := &Workload{Recorder: recorder, config: config, files: newFileTable(), bulk: newBulkTable(config.BulkRate), http: newHTTPDriver(config, recorder)}
+	w := &Workload{
+		Recorder: recorder, config: config, bulk: newBulkTable(config.BulkRate), directHTTP: newHTTPDriver(config, recorder),
+		smallFiles: newFileTable(func(random *rand.Rand) content { return pickContent(random, config.MaxFileSize) }),
+		mediaFiles: newFileTable(pickMediaContent), archivedFiles: newFileTable(pickMediaContent),
+	}
 	for range 1 + config.BulkRate/maxBulkRatePerClient {
 		goClient, err := newGoClientDriver(config, recorder)
 		if err != nil {
@@ -103,7 +123,8 @@ func New(config Config) (*Workload, error) {
 
 // Close releases the workload's connections.
 func (w *Workload) Close() (err error) {
-	w.http.client.CloseIdleConnections()
+	w.directHTTP.client.CloseIdleConnections()
+	w.directHTTP.slowClient.CloseIdleConnections()
 	for _, goClient := range w.goClients {
 		err = errors.Join(err, goClient.close())
 	}
@@ -114,13 +135,17 @@ func (w *Workload) Close() (err error) {
 func (w *Workload) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	context.AfterFunc(ctx, func() { w.directHTTP.isStopping.Store(true) })
 	if w.config.AdminBinary != "" {
 		running.Go(func() { w.runOperators(ctx) })
 	}
 	running.Go(func() { w.runOpenLoop(ctx, w.config.Rate, (*scenario).runRandomScenario) })
+	running.Go(func() { w.runOpenLoop(ctx, w.config.MediaRate, (*scenario).runMediaScenario) })
+	running.Go(func() { w.runOpenLoop(ctx, (w.config.MediaRate+1)/2, (*scenario).runArchiveScenario) })
+	running.Go(func() { w.runOpenLoop(ctx, probeRate, (*scenario).runProbes) })
 	w.runOpenLoop(ctx, w.config.BulkRate, (*scenario).replaceBulkFile)
-	for _, packed := range w.bulk.takeLiveFiles() {
-		w.files.addFile(packed.unpack())
+	for _, f := range w.bulk.takeLiveFiles() {
+		w.smallFiles.addFile(f)
 	}
 }
 
@@ -148,12 +173,37 @@ func (w *Workload) runOpenLoop(ctx context.Context, rate int, run func(*scenario
 
 func (w *Workload) newScenario() *scenario {
 	random := rand.New(rand.NewPCG(w.config.Seed, w.scenarioCount.Add(1)))
-	return &scenario{Workload: w, random: random, goClient: w.goClients[random.IntN(len(w.goClients))]}
+	return &scenario{Workload: w, random: random, files: w.smallFiles, http: w.directHTTP, goClient: w.goClients[random.IntN(len(w.goClients))]}
+}
+
+func (w *Workload) listTables() []*fileTable {
+	return []*fileTable{w.smallFiles, w.mediaFiles, w.archivedFiles}
+}
+
+// newRequestContext returns the context of operation's request, and flags a long transfer.
+func newRequestContext(operation *history.Operation, isLong bool) (context.Context, context.CancelFunc) {
+	if !isLong {
+		return context.WithTimeout(context.Background(), requestTimeout)
+	}
+	operation.Flags |= history.LongTransfer
+	return context.WithTimeout(context.Background(), longRequestTimeout)
+}
+
+// ShareRequests sends half of the HTTP requests for address to otherAddress, as a
+// load balancer or a name with two records would, until stop is called.
+func (w *Workload) ShareRequests(address, otherAddress string) (stop func()) {
+	w.directHTTP.aliases.Store(address, otherAddress)
+	return func() { w.directHTTP.aliases.Delete(address) }
 }
 
 // GetLiveBytes returns the size of the files that may be saved and are not
 // known to be deleted.
-func (w *Workload) GetLiveBytes() int64 { return w.files.getLiveBytes() }
+func (w *Workload) GetLiveBytes() (liveBytes int64) {
+	for _, table := range w.listTables() {
+		liveBytes += table.getLiveBytes()
+	}
+	return liveBytes
+}
 
 // GetSavedCount returns the number of files whose upload was acknowledged.
-func (w *Workload) GetSavedCount() int64 { return w.files.savedCount.Load() }
+func (w *Workload) GetSavedCount() int64 { return w.savedCount.Load() }
