@@ -41,8 +41,9 @@ func ParseScope(name string) (Scope, bool) {
 // Authority issues and verifies tokens. It is safe for concurrent use.
 // The zero value has no keys and allows every request, which is the mode of a loopback cluster.
 type Authority struct {
-	keys     atomic.Pointer[[]*Key]
-	expiries expiryTracker
+	keys              atomic.Pointer[[]*Key]
+	expiries          expiryTracker
+	certificateExpiry atomic.Int64
 }
 
 // SetKeys replaces the keys. The first key signs, and all of them verify. It panics if keys is empty.

@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"crypto/tls"
+	"slices"
 	"sync"
 	"time"
 )
@@ -53,3 +55,12 @@ func (a *Authority) GetTokenExpiries() map[Scope]int64 {
 	}
 	return expiries
 }
+
+// SetCertificateExpiry records when the first of the node's certificates expires.
+func (a *Authority) SetCertificateExpiry(certificates []tls.Certificate) {
+	first := slices.MinFunc(certificates, func(x, y tls.Certificate) int { return x.Leaf.NotAfter.Compare(y.Leaf.NotAfter) })
+	a.certificateExpiry.Store(first.Leaf.NotAfter.Unix())
+}
+
+// GetCertificateExpiry returns that time in Unix seconds, or 0 for a node without credentials.
+func (a *Authority) GetCertificateExpiry() int64 { return a.certificateExpiry.Load() }

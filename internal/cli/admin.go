@@ -134,31 +134,6 @@ func describeReplica(replica *protocol.ReplicaDetail) string {
 	}
 }
 
-type disksCommand struct{}
-
-func (disksCommand) Run(ctx context.Context, s *adminSession) error {
-	status, err := s.getClusterStatus(ctx)
-	if err != nil {
-		return err
-	}
-	return s.printResult(status, func() error {
-		t := newTable("SERVER", "DISK", "STATE", "REPLICAS", "RESERVED", "FREE", "CAPACITY")
-		for _, server := range status.Servers {
-			for _, disk := range server.Disks {
-				state := describeServer(server)
-				if disk.Missing {
-					state = "missing"
-				} else if disk.Draining && server.Reachable {
-					state = "draining"
-				}
-				t.addRow(server.Location.GetAddress(), fmt.Sprintf("0x%016x", disk.Id), state, disk.ReplicaCount,
-					humanize.IBytes(disk.ReservedBytes), humanize.IBytes(disk.FreeBytes), humanize.IBytes(disk.CapacityBytes))
-			}
-		}
-		return t.Flush()
-	})
-}
-
 type removeServerCommand struct {
 	Server string `arg:"" help:"Id or address."`
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/config"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/statuspage"
 )
 
@@ -20,14 +21,14 @@ const overviewTimeout = 3 * time.Second
 
 // StatusCommand is "smalti status".
 type StatusCommand struct {
-	Check bool `env:"-" help:"Exit with 1 if the cluster has a problem."`
+	Check bool `env:"-" help:"Exit with 1 unless uploads work, every file has three copies, and nothing else is wrong."`
 	JSON  bool `help:"Print JSON."`
 	config.Connection
 }
 
 // Help returns the details for --help.
 func (*StatusCommand) Help() string {
-	return `It works without a majority, and then shows the view of the node that answered.
+	return `It works without a majority, and then shows what a node last knew.
 
 Examples:
 
@@ -42,15 +43,7 @@ func (c *StatusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer s.pool.Close()
-	scheme := "http://"
-	if s.dialer.TLS != nil {
-		scheme = "https://"
-	}
-	httpClient := &http.Client{Timeout: overviewTimeout, Transport: &http.Transport{TLSClientConfig: s.dialer.TLS}}
-	var overview statuspage.Overview
-	err = s.tryNodes(ctx, func(ctx context.Context, address string) error {
-		return statuspage.FetchJSON(ctx, httpClient, scheme+address+statuspage.OverviewPath, s.dialer.Token, &overview)
-	})
+	overview, err := s.fetchOverview(ctx)
 	if err != nil {
 		return err
 	}
@@ -60,22 +53,59 @@ func (c *StatusCommand) Run(ctx context.Context) error {
 		err = printOverview(overview)
 	}
 	if err == nil && c.Check && len(overview.Problems) > 0 {
-		return errors.New(overview.Problems[0])
+		return errors.New(quoteText(overview.Problems[0]))
 	}
 	return err
 }
 
-func printOverview(overview statuspage.Overview) error {
+var errStaleOverview = rpc.Errorf(rpc.Unavailable, "the node's view is not current")
+
+// fetchOverview returns the view of a ready node or, if there is none, of the first that answers.
+func (s *session) fetchOverview(ctx context.Context) (*statuspage.Overview, error) {
+	scheme := "http://"
+	if s.dialer.TLS != nil {
+		scheme = "https://"
+	}
+	httpClient := &http.Client{Timeout: overviewTimeout, Transport: &http.Transport{TLSClientConfig: s.dialer.TLS}}
+	var best *statuspage.Overview
+	err := s.tryNodes(ctx, func(ctx context.Context, address string) error {
+		overview := new(statuspage.Overview)
+		if err := statuspage.FetchJSON(ctx, httpClient, scheme+address+statuspage.OverviewPath, s.dialer.Token, overview); err != nil {
+			return err
+		}
+		if !overview.IsCurrent {
+			best = cmp.Or(best, overview)
+			return errStaleOverview
+		}
+		best = overview
+		return nil
+	})
+	if best == nil {
+		return nil, err
+	}
+	return best, nil
+}
+
+func printOverview(overview *statuspage.Overview) error {
 	health := "healthy"
 	if len(overview.Problems) > 0 {
 		health = "NOT HEALTHY"
 	}
 	fmt.Printf("Cluster %s is %s, as seen from %s\n", quoteText(overview.ClusterID), health, overview.Address)
-	for _, problem := range overview.Problems {
-		fmt.Println("  !", quoteText(problem))
+	causes := slices.Clone(overview.Problems)
+	for _, question := range overview.ListQuestions() {
+		fmt.Printf("%-8s %s\n", question.Subject, quoteText(cmp.Or(question.Summary, "not reported by this node's release")))
+		causes = slices.DeleteFunc(causes, func(problem string) bool { return problem == question.String() })
+	}
+	for _, cause := range causes {
+		fmt.Println("  !", quoteText(cause))
 	}
 	storage := overview.Storage.ClusterStatus
-	fmt.Printf("\nFiles    %s in %s of replicas, of which %s is garbage\n",
+	fmt.Println()
+	if !overview.IsCurrent {
+		fmt.Println("These are the last values that the node knew.")
+	}
+	fmt.Printf("Files    %s in %s of replicas, of which %s is garbage\n",
 		humanize.Comma(int64(storage.LiveFileCount)), humanize.IBytes(storage.StoredBytes), humanize.IBytes(storage.GarbageBytes))
 	fmt.Printf("Volumes  %d writable, %d draining, %d sealed; failure domain: %s\n",
 		storage.WritableVolumeCount, storage.DrainingVolumeCount, storage.SealedVolumeCount, storage.FailureDomain)
@@ -103,7 +133,8 @@ func printOverview(overview statuspage.Overview) error {
 				total.CapacityBytes += disk.CapacityBytes
 			}
 		}
-		t.addRow(server.Id, server.Location.GetAddress(), describeServer(server), cmp.Or(server.Rack, "-"), diskCount,
+		state := cmp.Or(overview.ServerStates[server.Id], statuspage.AssessServer(server))
+		t.addRow(server.Id, server.Location.GetAddress(), state.Summary, cmp.Or(server.Rack, "-"), diskCount,
 			total.ReplicaCount, humanize.IBytes(total.FreeBytes), humanize.IBytes(total.CapacityBytes))
 	}
 	return t.Flush()
@@ -115,17 +146,6 @@ func describeNode(node statuspage.MetadataNode) string {
 		return "not ready"
 	case node.Revoked:
 		return "lane revoked"
-	default:
-		return "ready"
-	}
-}
-
-func describeServer(server *protocol.ServerStatus) string {
-	switch {
-	case !server.Reachable:
-		return "unreachable"
-	case server.Draining:
-		return "draining"
 	default:
 		return "ready"
 	}

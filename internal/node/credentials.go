@@ -56,6 +56,7 @@ func (s *credentials) load(c *Config) error {
 		served = append(served, public)
 	}
 	s.authority.SetKeys(keys)
+	s.authority.SetCertificateExpiry(served)
 	s.serverTLS.Store(&tls.Config{
 		Certificates: served,
 		// Nodes and clients share the port. Only nodes have certificates.

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -13,18 +11,6 @@ var (
 		"When the first of the tokens that are in use at this node expires.", []string{"scope"}, nil)
 )
 
-// getCertificateExpiry returns when the first served certificate expires, or the zero time without credentials.
-func (s *credentials) getCertificateExpiry() (expiry time.Time) {
-	if config := s.serverTLS.Load(); config != nil {
-		for _, certificate := range config.Certificates {
-			if expiry.IsZero() || certificate.Leaf.NotAfter.Before(expiry) {
-				expiry = certificate.Leaf.NotAfter
-			}
-		}
-	}
-	return expiry
-}
-
 // Describe implements prometheus.Collector.
 func (s *credentials) Describe(output chan<- *prometheus.Desc) {
 	output <- certificateExpiryMetric
@@ -33,7 +19,7 @@ func (s *credentials) Describe(output chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector.
 func (s *credentials) Collect(output chan<- prometheus.Metric) {
-	output <- prometheus.MustNewConstMetric(certificateExpiryMetric, prometheus.GaugeValue, float64(s.getCertificateExpiry().Unix()))
+	output <- prometheus.MustNewConstMetric(certificateExpiryMetric, prometheus.GaugeValue, float64(s.authority.GetCertificateExpiry()))
 	for _, token := range s.tokenConnections.Range {
 		_, _, _ = s.authority.InspectToken(token.(string)) // Records the use: an RPC connection presents its token only once.
 	}

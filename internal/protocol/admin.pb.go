@@ -315,9 +315,11 @@ type ServerStatus struct {
 	Draining  bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	Disks     []*DiskDetail          `protobuf:"bytes,7,rep,name=disks,proto3" json:"disks,omitempty"`
 	// Set while the server or one of its disks is draining.
-	Drain         *DrainStatus `protobuf:"bytes,8,opt,name=drain,proto3" json:"drain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Drain *DrainStatus `protobuf:"bytes,8,opt,name=drain,proto3" json:"drain,omitempty"`
+	// 0 in a cluster without credentials.
+	CertificateExpiryUnix int64 `protobuf:"varint,9,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ServerStatus) Reset() {
@@ -404,6 +406,13 @@ func (x *ServerStatus) GetDrain() *DrainStatus {
 		return x.Drain
 	}
 	return nil
+}
+
+func (x *ServerStatus) GetCertificateExpiryUnix() int64 {
+	if x != nil {
+		return x.CertificateExpiryUnix
+	}
+	return 0
 }
 
 type DrainStatus struct {
@@ -1724,7 +1733,7 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x14no_copy_volume_count\x18\x01 \x01(\x04R\x11noCopyVolumeCount\x121\n" +
 	"\x15one_copy_volume_count\x18\x02 \x01(\x04R\x12oneCopyVolumeCount\x121\n" +
 	"\x15two_copy_volume_count\x18\x03 \x01(\x04R\x12twoCopyVolumeCount\x126\n" +
-	"\x17unverified_volume_count\x18\x04 \x01(\x04R\x15unverifiedVolumeCount\"\x9e\x02\n" +
+	"\x17unverified_volume_count\x18\x04 \x01(\x04R\x15unverifiedVolumeCount\"\xd6\x02\n" +
 	"\fServerStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
@@ -1733,7 +1742,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\treachable\x18\x05 \x01(\bR\treachable\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x121\n" +
 	"\x05disks\x18\a \x03(\v2\x1b.smalti.protocol.DiskDetailR\x05disks\x122\n" +
-	"\x05drain\x18\b \x01(\v2\x1c.smalti.protocol.DrainStatusR\x05drain\"|\n" +
+	"\x05drain\x18\b \x01(\v2\x1c.smalti.protocol.DrainStatusR\x05drain\x126\n" +
+	"\x17certificate_expiry_unix\x18\t \x01(\x03R\x15certificateExpiryUnix\"|\n" +
 	"\vDrainStatus\x12'\n" +
 	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\x12!\n" +
 	"\fmoving_count\x18\x02 \x01(\rR\vmovingCount\x12!\n" +

@@ -25,3 +25,8 @@ func (p *Planner) CheckCreation() error {
 	}
 	return nil
 }
+
+// IsOutOfSpace reports whether space is the only reason that no volume is writable.
+func (p *Planner) IsOutOfSpace() bool {
+	return len(p.writable) == 0 && errors.Is(p.CheckCreation(), ErrNoVolumeSpace)
+}

@@ -152,15 +152,6 @@ func (p *Planner) hasTooManyIdleDisks(isIdle func(*disk) bool) bool {
 	return idleCount > eligibleCount/idleDiskDivisor
 }
 
-// IsOutOfSpace reports whether space is the only reason that no volume is
-// writable: none could be created even if every server were reachable.
-func (p *Planner) IsOutOfSpace() bool {
-	canPlace := func(isEligible func(*disk) bool) bool {
-		return len(p.extendCopyset(nil, isEligible)) == metadata.ReplicaCount
-	}
-	return len(p.writable) == 0 && !canPlace((*disk).canTakeVolume) && canPlace((*disk).isInService)
-}
-
 // hasMoveTarget reports whether an empty replica could move to a disk beside peers.
 func (p *Planner) hasMoveTarget(peers []*disk) bool {
 	return len(p.extendCopyset(peers, func(d *disk) bool { return d.canTakeMove(0) })) > len(peers)

@@ -1,10 +1,6 @@
 package statuspage
 
 import (
-	"fmt"
-	"slices"
-	"strings"
-
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -14,18 +10,36 @@ import (
 // OverviewPath is where a metadata node serves its Overview.
 const OverviewPath = "/cluster/overview"
 
-// lowSpaceFraction is the fraction of free bytes below which a disk is a problem.
-const lowSpaceFraction = 0.05
-
 // Overview is one metadata node's view of the cluster. The page and "smalti status" display it.
 type Overview struct {
 	ClusterID string `json:"clusterId"`
 	// Address is the node that answered.
 	Address string `json:"address"`
+	// IsCurrent is set if that node is ready. Otherwise Storage is what it last knew, and no server looks reachable.
+	IsCurrent bool `json:"isCurrent"`
+	// Uploads and Reads say whether requests work, and Data whether files are at risk.
+	Uploads Verdict `json:"uploads"`
+	Reads   Verdict `json:"reads"`
+	Data    Verdict `json:"data"`
 	// Problems is empty in a healthy cluster.
 	Problems []string       `json:"problems"`
 	Metadata []MetadataNode `json:"metadata"`
 	Storage  Storage        `json:"storage"`
+	// ServerStates has an entry for each server id in Storage.
+	ServerStates map[uint32]Verdict `json:"serverStates"`
+}
+
+// Question is a Verdict with its subject.
+type Question struct {
+	Subject string
+	Verdict
+}
+
+func (q Question) String() string { return q.Subject + ": " + q.Summary }
+
+// ListQuestions returns the verdicts in the order of their display.
+func (o *Overview) ListQuestions() []Question {
+	return []Question{{"Uploads", o.Uploads}, {"Reads", o.Reads}, {"Data", o.Data}}
 }
 
 // MetadataNode is a member of the log and its lane.
@@ -33,7 +47,11 @@ type MetadataNode struct {
 	replog.MemberStatus
 	// Report is nil if the node did not answer.
 	Report *NodeReport `json:"report"`
+	// HasExpiredCertificate is set if that is why.
+	HasExpiredCertificate bool `json:"hasExpiredCertificate"`
 }
+
+func (n *MetadataNode) isReady() bool { return n.Report != nil && n.Report.NotReady == "" }
 
 // NodeReport is what a metadata node says about itself.
 type NodeReport struct {
@@ -42,6 +60,8 @@ type NodeReport struct {
 	NotReady     string `json:"notReady"`
 	AppliedIndex uint64 `json:"appliedIndex"`
 	WALBytes     int64  `json:"walBytes"`
+	// CertificateExpiryUnix is 0 in a cluster without credentials.
+	CertificateExpiryUnix int64 `json:"certificateExpiryUnix"`
 	// Counters has the totals of assigns, commits, deletes and lookups at UnixMilli.
 	Counters  map[string]float64 `json:"counters"`
 	UnixMilli int64              `json:"unixMilli"`
@@ -68,57 +88,4 @@ func (s Storage) MarshalJSON() ([]byte, error) {
 func (s *Storage) UnmarshalJSON(text []byte) error {
 	s.ClusterStatus = new(protocol.ClusterStatus)
 	return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(text, s.ClusterStatus)
-}
-
-// findProblems lists what needs an operator's attention, the most serious first.
-func findProblems(nodes []MetadataNode, storage *protocol.ClusterStatus) []string {
-	problems := []string{}
-	report := func(isPresent bool, format string, arguments ...any) {
-		if isPresent {
-			problems = append(problems, fmt.Sprintf(format, arguments...))
-		}
-	}
-	reportEach := func(description string, addresses []string) {
-		const maxNameCount = 5
-		names := strings.Join(addresses[:min(len(addresses), maxNameCount)], ", ")
-		if len(addresses) > maxNameCount {
-			names += fmt.Sprintf(" and %d more", len(addresses)-maxNameCount)
-		}
-		report(len(addresses) > 0, "%s: %s", description, names)
-	}
-	var silentNodes, unreadyNodes, silentServers, missingDisks, fullDisks []string
-	for _, node := range nodes {
-		if node.Report == nil {
-			silentNodes = append(silentNodes, node.Address)
-		} else if node.Report.NotReady != "" {
-			unreadyNodes = append(unreadyNodes, node.Address)
-		}
-	}
-	for _, server := range storage.Servers {
-		address := server.Location.GetAddress()
-		switch {
-		case !server.Reachable:
-			silentServers = append(silentServers, address)
-		case slices.ContainsFunc(server.Disks, func(disk *protocol.DiskDetail) bool { return disk.Missing && disk.ReplicaCount > 0 }):
-			missingDisks = append(missingDisks, address)
-		case slices.ContainsFunc(server.Disks, isLowOnSpace):
-			fullDisks = append(fullDisks, address)
-		}
-	}
-	readyCount, reachableCount := len(nodes)-len(silentNodes)-len(unreadyNodes), len(storage.Servers)-len(silentServers)
-	report(readyCount <= len(nodes)/2, "No majority: %d of %d metadata nodes are ready", readyCount, len(nodes))
-	report(reachableCount < 3, "New volumes need 3 volume servers, and %d are reachable", reachableCount)
-	reportEach("Metadata nodes that do not answer", silentNodes)
-	reportEach("Metadata nodes that are not ready", unreadyNodes)
-	reportEach("Unreachable volume servers", silentServers)
-	reportEach("Volume servers with a failed or missing disk", missingDisks)
-	reportEach("Volume servers with a nearly full disk", fullDisks)
-	report(storage.DegradedVolumeCount > 0, "Volumes without three complete replicas: %d", storage.DegradedVolumeCount)
-	report(storage.RepairPaused, "Repair is paused")
-	report(storage.CompactionPaused, "Compaction is paused")
-	return problems
-}
-
-func isLowOnSpace(disk *protocol.DiskDetail) bool {
-	return !disk.Missing && float64(disk.FreeBytes) < lowSpaceFraction*float64(disk.CapacityBytes)
 }

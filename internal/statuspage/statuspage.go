@@ -3,7 +3,9 @@ package statuspage
 
 import (
 	"context"
+	"crypto/x509"
 	"embed"
+	"errors"
 	"net/http"
 	"path"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
@@ -23,6 +26,8 @@ const (
 	// A node without a majority must still report in time, so its readiness check ends earlier.
 	reportTimeout    = 700 * time.Millisecond
 	readinessTimeout = 400 * time.Millisecond
+	// probeTimeout lets a volume server name the replica or the metadata nodes that it waited for in vain.
+	probeTimeout = timeouts.Promised
 )
 
 //go:embed assets
@@ -33,6 +38,8 @@ type MetadataService interface {
 	node.Service
 	GetLogStatus() replog.Status
 	GetClusterStatus() *protocol.ClusterStatus
+	// ProbeUploads returns the results of dry runs of uploads to some writable volumes.
+	ProbeUploads(ctx context.Context) []error
 }
 
 type service struct {
@@ -47,18 +54,18 @@ func Wrap(metadata MetadataService, clusterID string, environment node.Environme
 }
 
 func (s *service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	switch r.URL.Path {
-	case "/", "/status.css", "/status.js":
+	switch name, isAsset := strings.CutPrefix(r.URL.Path, "/assets/"); {
+	case isAsset || name == "/":
 		if httpapi.RequireMethod(w, r, http.MethodGet, http.MethodHead) {
 			// The assets hold no data, so they need no token.
 			w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
 			w.Header().Set("Cache-Control", "no-cache")
-			http.ServeFileFS(w, r, assets, path.Join("assets", r.URL.Path))
+			http.ServeFileFS(w, r, assets, path.Join("assets", name))
 		}
-	case OverviewPath, reportPath:
+	case name == OverviewPath || name == reportPath:
 		if err := s.environment.Auth.Authorize(r, auth.ScopeMonitor); err != nil {
 			httpapi.WriteError(w, err)
-		} else if r.URL.Path == reportPath {
+		} else if name == reportPath {
 			httpapi.WriteJSON(w, r, http.StatusOK, s.buildReport(r.Context()))
 		} else {
 			httpapi.WriteJSON(w, r, http.StatusOK, s.buildOverview(r))
@@ -84,14 +91,20 @@ func (s *service) buildOverview(r *http.Request) Overview {
 		}
 		group.Go(func() {
 			var report NodeReport
-			if FetchJSON(ctx, s.environment.HTTP, scheme+"://"+member.Address+reportPath, token, &report) == nil {
+			err := FetchJSON(ctx, s.environment.HTTP, scheme+"://"+member.Address+reportPath, token, &report)
+			if err == nil {
 				entry.Report = &report
+			} else if invalid, found := errors.AsType[x509.CertificateInvalidError](err); found {
+				entry.HasExpiredCertificate = invalid.Reason == x509.Expired
 			}
 		})
 	}
+	probeCtx, cancelProbe := context.WithTimeout(r.Context(), probeTimeout)
+	defer cancelProbe()
+	probeResults := s.ProbeUploads(probeCtx)
 	group.Wait()
 	overview.Storage = Storage{s.GetClusterStatus()}
-	overview.Problems = findProblems(overview.Metadata, overview.Storage.ClusterStatus)
+	overview.assess(probeResults)
 	return overview
 }
 
@@ -100,6 +113,7 @@ func (s *service) buildReport(ctx context.Context) *NodeReport {
 	report := &NodeReport{
 		Version: version.Get(), AppliedIndex: status.AppliedIndex, WALBytes: status.WALBytes,
 		Counters: make(map[string]float64), UnixMilli: time.Now().UnixMilli(),
+		CertificateExpiryUnix: s.environment.Auth.GetCertificateExpiry(),
 	}
 	families, _ := s.environment.Gatherer.Gather() // After an error, the other families are still valid.
 	for _, family := range families {

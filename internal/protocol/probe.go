@@ -1,0 +1,19 @@
+package protocol
+
+import (
+	"context"
+	fmt "fmt"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// ProbeUpload is a procedure of a volume server.
+var ProbeUpload = rpc.Declare[ProbeUploadRequest, Empty](160, "ProbeUpload", rpc.RoleNode)
+
+// CallProbeUpload calls ProbeUpload. A server of release 0.1.0 lacks it, and passes if it answers.
+func CallProbeUpload(ctx context.Context, peers *rpc.Pool, address string, request *ProbeUploadRequest) error {
+	if _, err := ProbeUpload.Call(ctx, peers.Client(address), request); err != nil && rpc.CodeOf(err) != rpc.Unimplemented {
+		return fmt.Errorf("%s: %w", address, err)
+	}
+	return nil
+}

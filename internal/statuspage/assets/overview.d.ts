@@ -1,0 +1,25 @@
+// The JSON of /cluster/overview, as far as the page reads it. 64-bit integers of protobuf messages are strings.
+
+interface Overview {
+  clusterId: string; address: string; isCurrent: boolean;
+  uploads: Verdict; reads: Verdict; data: Verdict; problems: string[];
+  metadata: MetadataNode[]; storage: ClusterStatus; serverStates: Record<string, Verdict>;
+}
+interface Verdict { level: "ok" | "warning" | "failing" | "unknown"; summary: string }
+interface MetadataNode { index: number; address: string; revoked: boolean; chosenIndex: number; report: NodeReport | null }
+interface NodeReport {
+  version: string; notReady: string; appliedIndex: number; walBytes: number; unixMilli: number;
+  counters: Record<string, number>; commitLatency: Bucket[]; commitCount: number;
+}
+interface Bucket { seconds: number; count: number }
+interface ClusterStatus {
+  servers: ServerStatus[]; failureDomain: string;
+  liveFileCount: string; missingCopyCount: string; storedBytes: string; garbageBytes: string;
+  writableVolumeCount: string; drainingVolumeCount: string; sealedVolumeCount: string;
+  moveCount: number; moves: Move[]; compactionCount: number; compactions: Compaction[];
+  rebalancing: boolean; repairPaused: boolean; compactionPaused: boolean;
+}
+interface ServerStatus { id: number; location: { address: string }; rack: string; reachable: boolean; disks: DiskDetail[] }
+interface DiskDetail { capacityBytes: string; freeBytes: string; replicaCount: number; missing: boolean; path: string; reason: string }
+interface Move { volume: number; source: string; target: string; sizeBytes: string; copiedBytes: string }
+interface Compaction { volume: number; server: string; sizeBytes: string; garbageBytes: string }
