@@ -69,6 +69,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.maintenance = maintenance.New(s.manager, config.Maintenance, environment.Logger, environment.Metrics)
 	s.submit = &httpapi.SubmitHandler{Auth: environment.Auth, Client: environment.HTTP, Assign: s.assign}
 	s.registerProcedures(environment.RPC)
+	protocol.ProbeUpload.Handle(environment.RPC, uploadProber{s.manager, environment.Peers}.probeUpload)
 	protocol.GetNodeVersion.Handle(environment.RPC, protocol.ServeNodeVersion)
 	return s, nil
 }
