@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -8,51 +9,72 @@ import (
 )
 
 const (
-	// maxQueuedBytes bounds the appends of a disk that wait for their sync.
-	maxQueuedBytes = 256 << 20
-	// requestOverhead is what an append counts toward that bound besides its content.
+	defaultMaxQueuedBytes = 256 << 20
+	// requestOverhead is what an append counts toward Options.MaxQueuedBytes besides its content.
 	requestOverhead = 1024
 )
 
-// StartAppend stores content, at most MaxAppendSize bytes, without blocking.
-// It calls done once: when the file is durable, or with the error. done must
-// not block, and content must not change until then.
-func (r *Replica) StartAppend(upload Upload, content []byte, done func(FileInfo, error)) {
-	if len(content) > MaxAppendSize {
-		done(FileInfo{}, fmt.Errorf("%w: an append has %d bytes, more than %d", ErrTooLarge, len(content), MaxAppendSize))
-		return
+// StartAppendVector stores the concatenation of content, at most MaxAppendSize bytes,
+// without blocking. It calls done once: when the file is durable, or with the
+// error. done must not block, and content must not change until then.
+func (r *Replica) StartAppendVector(upload Upload, content [][]byte, done func(FileInfo, error)) {
+	switch size := sumLengths(content); {
+	case size > MaxAppendSize:
+		done(FileInfo{}, fmt.Errorf("%w: an append has %d bytes, more than %d", ErrTooLarge, size, MaxAppendSize))
+	case size > chunkRecordSize && !r.disk.writesCurrentFormat():
+		r.startChunkedAppend(upload, content, done)
+	default:
+		if upload.Digest == (Digest{}) {
+			upload.Digest = ComputeDigest(bytes.Join(content, nil))
+		}
+		r.startStore(&upload, &headerFields{kind: kindFile}, content, done)
 	}
-	r.startStore(&upload, &headerFields{digest: ComputeDigest(content)}, content, done)
 }
 
-// Append is the blocking form of StartAppend.
-func (r *Replica) Append(upload Upload, content []byte) (FileInfo, error) {
-	return async.Await(context.Background(), func(done func(FileInfo, error)) { r.StartAppend(upload, content, done) })
+// StartAppend is StartAppendVector for one buffer.
+func (r *Replica) StartAppend(upload Upload, content []byte, done func(FileInfo, error)) {
+	r.StartAppendVector(upload, [][]byte{content}, done)
+}
+
+// Append is the blocking form of StartAppendVector.
+func (r *Replica) Append(upload Upload, content ...[]byte) (FileInfo, error) {
+	return async.Await(context.Background(), func(done func(FileInfo, error)) { r.StartAppendVector(upload, content, done) })
 }
 
 // startStore commits a file record. fields describe the content; the rest comes from upload.
-func (r *Replica) startStore(upload *Upload, fields *headerFields, payload []byte, done func(FileInfo, error)) {
-	if err := upload.validate(fields.digest); err != nil {
+func (r *Replica) startStore(upload *Upload, fields *headerFields, payload [][]byte, done func(FileInfo, error)) {
+	fields.key, fields.attributes, fields.digest = upload.Key, upload.Attributes, upload.Digest
+	h := encodeHeader(fields, payload...)
+	queuedBytes := int64(h.payloadLength() + requestOverhead)
+	err := upload.validate(upload.Digest, h.getFinalChecksum())
+	if err == nil {
+		err = r.disk.admitAppend(queuedBytes)
+	}
+	if err != nil {
 		done(FileInfo{}, err)
 		return
 	}
-	queuedBytes := int64(len(payload) + requestOverhead)
-	if r.disk.queuedBytes.Load() > maxQueuedBytes {
-		done(FileInfo{}, ErrOverloaded)
-		return
-	}
-	r.disk.addQueuedBytes(queuedBytes)
-	fields.kind, fields.key, fields.attributes = kindFile, upload.Key, upload.Attributes
-	h := encodeHeader(fields, payload)
 	r.committer.submit(&request{
 		operation:   operationStore,
 		mode:        upload.Mode,
 		header:      h,
 		payload:     payload,
 		queuedBytes: queuedBytes,
-		info:        FileInfo{upload.Attributes, h.getFileSize(), h.getFinalChecksum(), fields.digest},
+		info:        FileInfo{upload.Attributes, h.getFileSize(), h.getFinalChecksum(), upload.Digest},
 		done:        done,
 	})
+}
+
+// admitAppend counts byteCount as queued, unless the disk has failed or its queue is full.
+func (d *Disk) admitAppend(byteCount int64) error {
+	if err := d.Err(); err != nil {
+		return err
+	}
+	if d.queuedBytes.Load() > d.options.MaxQueuedBytes {
+		return ErrOverloaded
+	}
+	d.addQueuedBytes(byteCount)
+	return nil
 }
 
 func (d *Disk) addQueuedBytes(delta int64) {

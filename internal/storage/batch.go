@@ -27,7 +27,7 @@ type request struct {
 	operation   operation
 	mode        Mode
 	header      header
-	payload     []byte
+	payload     [][]byte
 	key         uint32   // of operationMove and operationDiscard
 	source      location // of operationMove
 	queuedBytes int64
@@ -51,21 +51,23 @@ type batch struct {
 	tombstones []uint32
 	requests   []*request
 
-	changes   map[uint32]change
-	headers   []header
-	buffers   [][]byte // the records
-	length    int64
-	fileCount int
-	needsSync bool
+	changes map[uint32]change
+	headers []header
+	buffers [][]byte // the records
+	length  int64
+	// largeBytes is the part of length in new records of over maxCachedRecordLength.
+	largeBytes int64
+	fileCount  int
+	needsSync  bool
 
-	segment  *segment
-	start    location
-	writeErr error
+	segment    *segment
+	start, end location
+	writeErr   error
 }
 
 var batchPool = sync.Pool{New: func() any { return &batch{changes: map[uint32]change{}} }}
 
-// write decides each request, and appends the resulting records with one system call.
+// write decides each request, and appends the resulting records.
 func (b *batch) write() {
 	b.stageTombstones(b.tombstones)
 	for _, q := range b.requests {
@@ -74,7 +76,8 @@ func (b *batch) write() {
 	if b.length == 0 {
 		return
 	}
-	if b.segment, b.start, b.writeErr = b.replica.allocate(kindFile, b.length); b.writeErr != nil {
+	isDirect := b.replica.disk.options.DirectLargeFiles && 2*b.largeBytes > b.length
+	if b.segment, b.start, b.end, b.writeErr = b.replica.allocateRecords(b.length, isDirect); b.writeErr != nil {
 		return
 	}
 	at := b.start
@@ -82,7 +85,11 @@ func (b *batch) write() {
 		h.bind(b.replica.salt, at)
 		at += location(h.recordLength())
 	}
-	b.writeErr = b.segment.records.writeAt(b.start.offset(), b.buffers...)
+	if isDirect {
+		b.writeErr = b.segment.records.writeStaged(b.start.offset(), b.buffers)
+	} else {
+		b.writeErr = b.segment.records.writeAt(b.start.offset(), b.buffers...)
+	}
 }
 
 // finish publishes the changes, completes the requests and recycles the batch.
@@ -129,7 +136,7 @@ func (b *batch) publish(isDurable bool) {
 		}
 	}
 	if isDurable && b.length > 0 {
-		r.logEnd = b.start + location(b.length)
+		r.logEnd = b.end
 		r.disk.options.Metrics.appendedFiles.Add(float64(b.fileCount))
 	}
 	if len(b.changes) > 0 {
@@ -200,11 +207,17 @@ func (b *batch) stageStore(q *request) error {
 		return err
 	}
 	state := staged.next.state
-	if state != stateDeleted && q.mode == Replace || state == stateFree && q.mode == Claim {
+	if state != stateDeleted && q.mode == Replace || state == stateFree && q.mode != Confirm {
+		if err := b.replica.disk.upgradeFormat(); err != nil {
+			return err
+		}
 		return b.stageFile(q, staged, forUpload)
 	}
 	if err := staged.next.checkStored(); err != nil {
 		return err
+	}
+	if q.mode == Create {
+		return ErrConflict
 	}
 	var stored FileInfo
 	if staged.record != nil {
@@ -212,7 +225,7 @@ func (b *batch) stageStore(q *request) error {
 	} else if stored, err = b.replica.Stat(key); err != nil {
 		return err
 	}
-	if stored.Digest != q.info.Digest || stored.Size != q.info.Size {
+	if stored.Digest != q.info.Digest || stored.Size != q.info.Size || stored.Checksum != q.info.Checksum {
 		return ErrConflict
 	}
 	q.info = stored
@@ -232,24 +245,29 @@ func (b *batch) stageMove(q *request) error {
 }
 
 func (b *batch) stageFile(q *request, staged change, class spaceClass) error {
-	next := makeStoredEntry(q.header, location(b.length))
+	next := b.replica.disk.makeStoredEntry(q.header, location(b.length))
 	if err := b.stageRecord(q.header, q.payload, class); err != nil {
 		return err
 	}
 	b.changes[q.header.key()] = change{previous: staged.previous, next: next, record: q.header}
 	b.fileCount++
-	// The source of a move stays until a checkpoint has synced the copy.
-	b.needsSync = b.needsSync || q.operation != operationMove
+	if q.operation == operationMove {
+		return nil // Its source stays until a checkpoint has synced the copy.
+	}
+	b.needsSync = true
+	if next.recordLength > maxCachedRecordLength {
+		b.largeBytes += int64(next.recordLength)
+	}
 	return nil
 }
 
-func (b *batch) stageRecord(h header, payload []byte, class spaceClass) error {
+func (b *batch) stageRecord(h header, payload [][]byte, class spaceClass) error {
 	length := int64(h.recordLength())
 	if err := b.replica.disk.space.reserve(length, class); err != nil {
 		return err
 	}
 	b.headers = append(b.headers, h)
-	b.buffers = append(b.buffers, h, payload)
+	b.buffers = append(append(b.buffers, h), payload...)
 	b.length += length
 	return nil
 }

@@ -12,13 +12,20 @@ import (
 const (
 	bufferSlack      = 4096
 	minBufferBits    = 12
-	bufferClassCount = 10 // up to 2 MiB, which holds any record
+	bufferClassCount = 13 // up to 16 MiB, which holds any record
 )
 
 var bufferPools [bufferClassCount]sync.Pool
 
 func alignDown(offset int64) int64 { return offset &^ (vfs.PageSize - 1) }
 func alignUp(offset int64) int64   { return alignDown(offset + vfs.PageSize - 1) }
+
+func sumLengths(buffers [][]byte) (length int) {
+	for _, part := range buffers {
+		length += len(part)
+	}
+	return length
+}
 
 // buffer is a pooled byte slice.
 type buffer struct {
@@ -35,6 +42,18 @@ func getBuffer(length int) *buffer {
 	}
 	pooled.bytes = pooled.bytes[:length]
 	return pooled
+}
+
+// appendBytes returns b with content appended, or a larger buffer that replaces b.
+func (b *buffer) appendBytes(content []byte) *buffer {
+	if length := len(b.bytes) + len(content); length > cap(b.bytes) {
+		larger := getBuffer(length)
+		larger.bytes = append(larger.bytes[:0], b.bytes...)
+		b.release()
+		b = larger
+	}
+	b.bytes = append(b.bytes, content...)
+	return b
 }
 
 // release returns the buffer, which may be nil, to its pool.

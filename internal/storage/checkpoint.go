@@ -10,7 +10,7 @@ import (
 // These limits bound that memory and the log tail that recovery reads.
 const (
 	checkpointEntryCount  = 8192
-	checkpointByteCount   = 64 << 20
+	checkpointByteCount   = 512 << 20
 	checkpointDelay       = 10 * time.Second
 	checkpointConcurrency = 2 // per disk
 )

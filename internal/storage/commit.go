@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/async"
@@ -12,8 +13,8 @@ import (
 // a batch, and starts the next batch when that one is finished. Batches are the
 // only writers of entries, so none needs a lock between deciding and publishing.
 //
-// A batch runs on a goroutine of its own and syncs the log, or is one of
-// several that the disk's journal makes durable together.
+// A batch with uploads shares its sync with those of the disk's other replicas,
+// in the journal or in the commit cycle. Any other runs on a goroutine of its own.
 type committer struct {
 	replica *Replica
 
@@ -94,31 +95,36 @@ func (c *committer) stop() {
 
 // dispatchLocked arranges for the next batch.
 func (c *committer) dispatchLocked() {
-	if len(c.queue) == 0 || !c.replica.disk.journal.adopt(c) {
-		go func() { c.commitInLog(c.takeBatch()) }()
+	b, disk := batchPool.Get().(*batch), c.replica.disk
+	b.replica = c.replica
+	if !slices.ContainsFunc(c.queue, func(q *request) bool { return q.operation == operationStore }) {
+		c.idle.Go(func() {
+			b.takeRequests()
+			b.write()
+			b.commitInLog()
+		})
+	} else if !disk.journal.tryEnqueue(b) {
+		disk.cycle.enqueue(b)
 	}
 }
 
-func (c *committer) takeBatch() *batch {
-	b := batchPool.Get().(*batch)
+// takeRequests adds the queued work of the replica to a batch that is not yet written.
+func (b *batch) takeRequests() {
+	c := &b.replica.committer
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	b.replica = c.replica
-	b.requests, c.queue = c.queue, b.requests
-	b.tombstones, c.tombstones = c.tombstones, nil
-	return b
+	b.requests, b.tombstones = append(b.requests, c.queue...), append(b.tombstones, c.tombstones...)
+	clear(c.queue)
+	c.queue, c.tombstones = c.queue[:0], nil
 }
 
-// commitInLog makes a batch durable without the journal.
-func (c *committer) commitInLog(b *batch) {
-	if b.measureForJournal() > 0 {
-		c.replica.disk.journal.countBatch()
-	}
+// commitInLog makes a written batch durable without the journal, and finishes it.
+func (b *batch) commitInLog() {
 	var err error
-	if b.write(); b.needsSync {
-		err = c.replica.syncLog()
+	if b.needsSync {
+		err = b.replica.syncLog()
 	}
-	c.finishBatch(b, err)
+	b.replica.committer.finishBatch(b, err)
 }
 
 func (c *committer) finishBatch(b *batch, syncErr error) {
@@ -131,4 +137,14 @@ func (c *committer) finishBatch(b *batch, syncErr error) {
 	}
 	c.running, c.queue = false, nil
 	c.idle.Done()
+}
+
+// startTask runs task on a goroutine that stop waits for, or returns false if the committer has stopped.
+func (c *committer) startTask(task func()) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.stopped {
+		c.idle.Go(task)
+	}
+	return !c.stopped
 }

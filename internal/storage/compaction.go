@@ -132,7 +132,7 @@ func (c *compaction) moveOpenWriters(ctx context.Context) error {
 	r.mutex.RUnlock()
 	for _, w := range writers {
 		for c.moveWriterChunk(w) {
-			if err := c.pace(ctx, chunkSize); err != nil {
+			if err := c.pace(ctx, w.kind.getChunkSize()); err != nil {
 				return err
 			}
 		}
@@ -151,7 +151,7 @@ func (c *compaction) moveWriterChunk(w *Writer) bool {
 	if w.err != nil || index < 0 {
 		return false
 	}
-	w.chunks[index], w.err = c.moveChunk(w.chunks[index])
+	w.chunks[index], w.err = c.replica.copyChunk(w.getAllocatedChunkLocked(index))
 	return true
 }
 
@@ -227,13 +227,13 @@ func (c *compaction) measureSpace(neededBytes int64, files []keyedEntry) (Space,
 // corrupt block stays detectable and the other blocks stay readable.
 func (c *compaction) moveFile(ctx context.Context, file keyedEntry) error {
 	move := &request{operation: operationMove, key: file.key, source: file.location}
-	rec, err := c.replica.readFileRecord(file.key, file.entry, int(file.recordLength))
+	rec, err := c.readWholeRecord(file)
 	c.records = append(c.records, rec)
 	if err != nil && !isUnrecoverable(err) {
 		return err
 	}
 	if err == nil && len(rec.prefetched) == rec.header.payloadLength() {
-		move.header, move.payload = rec.header, rec.prefetched
+		move.header, move.payload = rec.header, [][]byte{rec.prefetched}
 		if err := c.moveChunks(ctx, rec.header); err != nil {
 			return err
 		}
@@ -245,6 +245,19 @@ func (c *compaction) moveFile(ctx context.Context, file keyedEntry) error {
 	return nil
 }
 
+// readWholeRecord reads with the kernel's readahead, since files are moved in log order.
+func (c *compaction) readWholeRecord(file keyedEntry) (record, error) {
+	s, err := c.replica.findSegment(file.location)
+	if err != nil {
+		return record{}, err
+	}
+	rec, err := c.replica.readRecordFrom(s.records.cachedFile, file.location, int(file.recordLength))
+	if err == nil {
+		err = rec.header.checkFileOf(file.key, file.location)
+	}
+	return rec, err
+}
+
 // isUnrecoverable reports whether a record is damaged, as opposed to an I/O
 // error, after which its bytes may still be there.
 func isUnrecoverable(err error) bool {
@@ -254,36 +267,23 @@ func isUnrecoverable(err error) bool {
 // moveChunks moves the old chunks of a file, and updates its header.
 func (c *compaction) moveChunks(ctx context.Context, h header) error {
 	for index := range h.chunkCount() {
-		if !c.isOld(h.getChunk(index)) {
+		source := h.getChunk(index)
+		if !c.isOld(source.location) {
 			continue
 		}
-		if err := c.pace(ctx, h.getChunkLength(index)); err != nil {
+		if err := c.pace(ctx, source.length); err != nil {
 			return err
 		}
-		at, err := c.moveChunk(h.getChunk(index))
+		at, err := c.replica.copyChunk(source)
 		if err != nil && !isUnrecoverable(err) {
 			return err
 		}
-		h.setChunk(index, at)
+		h.setChunkLocation(index, at)
 	}
 	if h.chunkCount() == 0 {
 		return nil
 	}
 	return c.replica.syncChunks()
-}
-
-func (c *compaction) moveChunk(source location) (location, error) {
-	rec, err := c.replica.readRecord(kindChunk, source, maxChunkHeaderSize)
-	if err != nil {
-		return 0, err
-	}
-	defer rec.release()
-	chunk := getChunkBuffer()
-	defer chunk.release()
-	if err := c.replica.readPayload(&rec, 0, chunk.getPayload()[:rec.header.payloadLength()]); err != nil {
-		return 0, err
-	}
-	return c.replica.appendChunk(rec.header, chunk, forMaintenance)
 }
 
 // commitMoves submits the collected requests and waits until they are visible.

@@ -78,7 +78,7 @@ func TestCompactionFreesDeletedFiles(t *testing.T) {
 }
 
 func TestCompactionOnAFullDisk(t *testing.T) {
-	for _, size := range []int{1000, 50_000, 3 * chunkSize / 2} {
+	for _, size := range []int{1000, 50_000, 3 * chunkRecordSize / 2} {
 		for _, limit := range []string{"file system", "option"} {
 			t.Run(fmt.Sprint(size, " bytes, limited by ", limit), func(t *testing.T) {
 				capacity := int64(max(2<<20, 10*size))
@@ -139,7 +139,7 @@ func TestCompactionDoesNotUndoConcurrentChanges(t *testing.T) {
 	r := openReplica(t, vfs.NewMemory(1))
 	mustStore(t, r, 1, 100)
 	mustStore(t, r, 2, 100)
-	large := mustStore(t, r, 3, 2*chunkSize)
+	large := mustStore(t, r, 3, 2*chunkRecordSize)
 	reader, err := r.Open(3)
 	require.NoError(t, err)
 	defer reader.Close()
@@ -168,7 +168,7 @@ func TestConcurrentUseDuringCompactions(t *testing.T) {
 	const workerCount, filesPerWorker = 6, 100
 	getSize := func(key uint32) int {
 		if key%25 == 0 {
-			return 2*chunkSize + int(key)
+			return 2*chunkRecordSize + int(key)
 		}
 		return int(key * 37 % 9000)
 	}

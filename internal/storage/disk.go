@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -38,10 +39,14 @@ type Options struct {
 	Directory string
 	// ClusterID is recorded on a new disk, and must match on an existing one.
 	ClusterID string
+	// ClusterVersion keeps the disk readable by release 0.1.0 while it is version.Cluster1, which is the default.
+	ClusterVersion *version.Active
 	// CapacityBytes limits the disk's files. Zero leaves that to the file system.
 	CapacityBytes int64
 	// MaxOpenFiles defaults to 1024.
 	MaxOpenFiles int
+	// MaxQueuedBytes bounds the appends that wait for their sync. It defaults to 256 MiB.
+	MaxQueuedBytes int64
 	// DisableJournal syncs every batch in its own replica. That writes small
 	// files once instead of twice, which matters on flash with little write
 	// endurance. It is off because it multiplies the syncs, and so the latency,
@@ -60,12 +65,17 @@ type Options struct {
 // those of its replicas, are safe for concurrent use.
 type Disk struct {
 	options  Options
-	identity identity
+	identity identity // as it was loaded; see getIdentity
+	format   diskFormat
 	lock     io.Closer
 	files    fileCache
 	space    spaceAccount
 	journal  journal
+	cycle    commitCycle
 	disposer disposer
+
+	// chunkWriteMutex keeps streams from having more than one chunk ahead of a sync in the device's queue.
+	chunkWriteMutex sync.Mutex
 
 	failure         atomic.Pointer[error]
 	queuedBytes     atomic.Int64
@@ -91,6 +101,8 @@ func OpenDisk(options Options) (*Disk, error) {
 	if options.Metrics == nil {
 		options.Metrics = NewMetrics(nil)
 	}
+	options.ClusterVersion = cmp.Or(options.ClusterVersion, &version.Active{})
+	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, defaultMaxQueuedBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default()).With("disk", options.Directory)
 	d := &Disk{
 		options:         options,
@@ -140,6 +152,7 @@ func (d *Disk) load() (err error) {
 	if err != nil {
 		return err
 	}
+	d.format.isCurrent.Store(d.identity.FormatVersion == currentFormatVersion)
 	segments := map[ReplicaID][]uint32{}
 	for _, name := range names {
 		if id, segment, ok := parseFileName(name); ok {
@@ -313,5 +326,7 @@ func (d *Disk) Close() error {
 			return nil
 		})
 	}
-	return errors.Join(journalErr, group.Wait(), d.lock.Close())
+	closeErr := group.Wait()
+	d.cycle.goroutine.Wait()
+	return errors.Join(journalErr, closeErr, d.lock.Close())
 }

@@ -29,7 +29,7 @@ func TestOpenDiskChecksIdentity(t *testing.T) {
 	_, err = OpenDisk(options)
 	require.ErrorContains(t, err, `belongs to cluster "test", not to "other"`)
 
-	for version, message := range map[string]string{"3": "format version 3 is newer", "1": "format version 1 is older"} {
+	for version, message := range map[string]string{"4": "format version 4 is newer", "1": "format version 1 is older"} {
 		clone := memory.Clone()
 		for _, path := range []string{identityPath, identityCopyPath} {
 			editFile(t, clone, path, func([]byte) []byte { return []byte(`{"format_version":` + version + `}`) })
@@ -164,7 +164,7 @@ func TestEraseFreesEverything(t *testing.T) {
 	options.CapacityBytes = 64 << 20
 	r := openReplicaWith(t, options)
 	empty := r.Disk().GetSpace()
-	mustStore(t, r, 1, 2*chunkSize)
+	mustStore(t, r, 1, 2*chunkRecordSize)
 	require.NoError(t, r.checkpoint())
 	require.Equal(t, empty.FreeBytes-r.GetStats().SizeBytes, r.Disk().GetSpace().FreeBytes)
 	reader, err := r.Open(1)
@@ -177,7 +177,7 @@ func TestEraseFreesEverything(t *testing.T) {
 	require.Empty(t, r.Disk().ListReplicas())
 	_, err = reader.Next(0, 10)
 	require.ErrorIs(t, err, ErrClosed)
-	_, err = storeFile(r, Upload{Key: 2}, make([]byte, 2*chunkSize))
+	_, err = storeFile(r, Upload{Key: 2}, make([]byte, 2*chunkRecordSize))
 	require.ErrorIs(t, err, ErrClosed)
 	require.ErrorIs(t, r.Compact(t.Context(), nil), ErrClosed)
 	names, err := memory.ReadDir(testDirectory)
@@ -204,7 +204,7 @@ func fillReplica(t testing.TB, r *Replica, firstKey, fileCount uint32, size int)
 	var pending sync.WaitGroup
 	for key := firstKey; key < firstKey+fileCount; key++ {
 		pending.Add(1)
-		r.StartAppend(Upload{Key: key}, content, func(_ FileInfo, err error) {
+		r.StartAppendVector(Upload{Key: key}, [][]byte{content}, func(_ FileInfo, err error) {
 			if err != nil {
 				t.Error(err)
 			}

@@ -21,11 +21,18 @@ type entry struct {
 	location       location
 	recordLength   uint32
 	chunkPageCount uint32
-	state          entryState
+	// headerLength is 0 unless the record has the whole content and the disk has the current format.
+	headerLength uint16
+	state        entryState
 }
 
-func makeStoredEntry(h header, at location) entry {
-	return entry{at, uint32(h.recordLength()), uint32(computeChunkSpace(h.precedingLength()) / vfs.PageSize), stateStored}
+func (d *Disk) makeStoredEntry(h header, at location) entry {
+	chunkBytes := int64(h.chunkCount())*vfs.PageSize + alignUp(h.precedingLength())
+	e := entry{location: at, recordLength: uint32(h.recordLength()), chunkPageCount: uint32(chunkBytes / vfs.PageSize), state: stateStored}
+	if chunkBytes == 0 && d.format.isCurrent.Load() {
+		e.headerLength = uint16(len(h))
+	}
+	return e
 }
 
 // toTombstone keeps the location, from which Stat describes a deleted file.

@@ -17,7 +17,9 @@ const (
 	testDirectory   = "/disk"
 	testSegmentPath = "/disk/7-2.1.data"
 	testChunksPath  = "/disk/7-2.1.chunks"
-	testIndexPath   = "/disk/7-2.index"
+	// maxUnchunkedLength is the longest content that storeFile does not stream.
+	maxUnchunkedLength = 256 << 10
+	testIndexPath      = "/disk/7-2.index"
 )
 
 var testReplicaID = ReplicaID{Volume: 7, Replica: 2}
@@ -62,7 +64,7 @@ func storeFile(r *Replica, upload Upload, content []byte) (FileInfo, error) {
 	}
 	w := r.NewWriter()
 	defer w.Close()
-	if _, err := w.ReadFrom(bytes.NewReader(content)); err != nil {
+	if _, err := w.Write(content); err != nil {
 		return FileInfo{}, err
 	}
 	return w.Commit(upload)

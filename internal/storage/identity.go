@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// formatVersion covers every file of a disk.
-	formatVersion    = 2
 	identityFileName = "disk.json"
 	// A second copy keeps one bad sector from costing the whole disk.
 	identityCopyName = "disk.copy.json"
@@ -27,7 +25,7 @@ const (
 	lockFileName = "lock"
 )
 
-// identity is written once, when a directory becomes a disk.
+// identity is written when a directory becomes a disk, and when its format is upgraded.
 type identity struct {
 	FormatVersion int    `json:"format_version"`
 	ClusterID     string `json:"cluster_id"`
@@ -65,28 +63,33 @@ func loadIdentity(options *Options, names []string) (identity, error) {
 		id, paths = duplicate, paths[:1]
 	default:
 		if id, err = recoverIdentity(options, names, err, duplicateErr); errors.Is(err, errUnknownIdentity) {
-			id, isNew, err = newIdentity(options.ClusterID), true, orphanFiles(options, names)
+			id, isNew, err = newIdentity(options), true, orphanFiles(options, names)
 		}
 		if err != nil {
 			return id, err
 		}
 	}
 	switch {
-	case id.FormatVersion != formatVersion:
+	case !slices.Contains(readableFormatVersions, id.FormatVersion):
 		return id, describeVersionMismatch(id.FormatVersion)
 	case id.ClusterID != options.ClusterID:
 		return id, fmt.Errorf("the disk belongs to cluster %q, not to %q", id.ClusterID, options.ClusterID)
 	}
-	encoded, err := json.Marshal(id)
-	for _, path := range paths {
-		if err == nil {
-			err = vfs.WriteFileAtomic(options.FS, path, append(encoded, '\n'))
-		}
-	}
+	err = writeIdentity(options.FS, id, paths...)
 	if !isNew && isOutOfSpace(err) {
 		return id, nil // a full disk must start, and has a good copy
 	}
 	return id, err
+}
+
+func writeIdentity(system vfs.FS, id identity, paths ...string) error {
+	encoded, err := json.Marshal(id)
+	for _, path := range paths {
+		if err == nil {
+			err = vfs.WriteFileAtomic(system, path, append(encoded, '\n'))
+		}
+	}
+	return err
 }
 
 // recoverIdentity finds the identity in the header of an index. copyErrors say why its own files are unusable.
@@ -108,7 +111,8 @@ func recoverIdentity(options *Options, names []string, copyErrors ...error) (ide
 		if err != nil {
 			failure = err
 		} else if id := h.getIdentity(); h.isValid(id.deriveSalt(replica)) {
-			if id.ClusterID = options.ClusterID; id.Checksum != id.computeChecksum() {
+			id.ClusterID = options.ClusterID
+			if id.FormatVersion = id.inferFormatVersion(); id.FormatVersion == 0 {
 				return id, fmt.Errorf("the disk belongs to another cluster than %q", options.ClusterID)
 			}
 			options.Logger.Warn("restoring the disk's identity from an index", "error", errors.Join(copyErrors...))
@@ -159,35 +163,22 @@ func readIdentity(system vfs.FS, path string) (id identity, err error) {
 		return id, err
 	}
 	err = json.Unmarshal(encoded, &id)
-	supported := id
-	supported.FormatVersion = formatVersion
 	switch {
 	case err == nil && id.Checksum == id.computeChecksum():
 		return id, nil
-	case id.FormatVersion > 0 && id.FormatVersion != formatVersion && id.Checksum != supported.computeChecksum():
+	case id.FormatVersion > 0 && !slices.Contains(readableFormatVersions, id.FormatVersion) && id.inferFormatVersion() == 0:
 		return id, describeVersionMismatch(id.FormatVersion) // it may have another checksum
 	default:
 		return id, fmt.Errorf("%w: %s is invalid", ErrCorrupt, filepath.Base(path))
 	}
 }
 
-func describeVersionMismatch(version int) error {
-	relation := "newer"
-	if version < formatVersion {
-		relation = "older"
-	}
-	return fmt.Errorf("format version %d is %s than %d, which this program supports", version, relation, formatVersion)
-}
-
-func newIdentity(clusterID string) identity {
+func newIdentity(options *Options) identity {
 	var random [16]byte
 	rand.Read(random[:])
-	id := identity{
-		FormatVersion: formatVersion,
-		ClusterID:     clusterID,
-		DiskID:        max(1, binary.LittleEndian.Uint64(random[:])),
-		Salt:          binary.LittleEndian.Uint64(random[8:]),
-	}
-	id.Checksum = id.computeChecksum()
-	return id
+	return identity{
+		ClusterID: options.ClusterID,
+		DiskID:    max(1, binary.LittleEndian.Uint64(random[:])),
+		Salt:      binary.LittleEndian.Uint64(random[8:]),
+	}.withFormatVersion(options.getAllowedFormatVersion())
 }

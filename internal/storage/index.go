@@ -78,7 +78,7 @@ func (x *index) writeHeader(c checkpoint) error {
 	for _, field := range []uint64{
 		indexVersion, uint64(c.logLocation), uint64(c.totals.liveBytes), uint64(c.totals.fileCount), uint64(c.totals.tombstoneCount),
 		uint64(x.keyLimit), uint64(x.directorySector), uint64(len(x.blocks)), x.hash(x.encodeDirectory()),
-		x.disk.identity.DiskID, x.disk.identity.Salt, uint64(x.disk.identity.Checksum),
+		x.disk.identity.DiskID, x.disk.identity.Salt, uint64(x.disk.getIdentity().Checksum),
 	} {
 		encoded = binary.LittleEndian.AppendUint64(encoded, field)
 	}
@@ -86,16 +86,16 @@ func (x *index) writeHeader(c checkpoint) error {
 	return x.writeAt(0, encoded)
 }
 
-// indexHeader is an encoded header of any index version.
+// indexHeader is an encoded header.
 type indexHeader []byte
 
 func (h indexHeader) getField(number int) uint64 { return binary.LittleEndian.Uint64(h[number*8:]) }
 
 func (h indexHeader) isValid(s salt) bool { return h.getField(0) == xxh3.HashSeed(h[8:], uint64(s)) }
 
-// getIdentity returns the copy of the disk's identity, which lacks the cluster id.
+// getIdentity returns the copy of the disk's identity, which lacks the format version and the cluster id.
 func (h indexHeader) getIdentity() identity {
-	return identity{FormatVersion: formatVersion, DiskID: h.getField(10), Salt: h.getField(11), Checksum: uint32(h.getField(12))}
+	return identity{DiskID: h.getField(10), Salt: h.getField(11), Checksum: uint32(h.getField(12))}
 }
 
 // load reads the header and the directory. It fails with ErrCorrupt if the file

@@ -2,10 +2,7 @@ package storage
 
 import (
 	"errors"
-	"io/fs"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,7 +25,10 @@ func TestIndexMatchesAMap(t *testing.T) {
 			for range random.IntN(1 << random.IntN(12)) {
 				e := entry{state: entryState(random.IntN(4))}
 				if e.state == stateStored || e.state == stateDeleted && random.IntN(2) == 0 {
-					e = entry{makeLocation(1+random.Uint32N(1<<24-1), random.Int64N(maxSegmentSize)), random.Uint32N(1 << 22), random.Uint32N(1 << 24), e.state}
+					e = entry{makeLocation(1+random.Uint32N(1<<24-1), random.Int64N(maxSegmentSize)), random.Uint32N(1 << 24), random.Uint32N(headerLengthPrefix), 0, e.state}
+					if random.IntN(2) == 0 {
+						e.chunkPageCount, e.headerLength = 0, uint16(random.Uint32())
+					}
 				}
 				key := random.Uint32N(keyCount)
 				if changes[key], expected[key] = e, e; e.state == stateFree {
@@ -208,46 +208,4 @@ func TestLookupsDuringIndexWrites(t *testing.T) {
 	}
 	require.NoError(t, finish())
 	require.Zero(t, testutil.ToFloat64(r.disk.options.Metrics.rebuiltIndexes))
-}
-
-// testdata/dense was written by the last program that used index version 1.
-func TestDenseIndexIsConverted(t *testing.T) {
-	for _, isFull := range []bool{false, true} {
-		memory := vfs.NewMemory(1)
-		require.NoError(t, memory.MkdirAll(testDirectory))
-		paths, err := fs.Glob(os.DirFS("testdata"), "dense/*")
-		require.NoError(t, err)
-		for _, path := range paths {
-			content, err := os.ReadFile(filepath.Join("testdata", path))
-			require.NoError(t, err)
-			require.NoError(t, vfs.WriteFileAtomic(memory, filepath.Join(testDirectory, filepath.Base(path)), content))
-		}
-		if isFull {
-			memory.SetCapacity(getUsedBytes(memory))
-		}
-		crashes := []*vfs.Memory{}
-		memory.SetHook(func(operation vfs.Operation, _ string) error {
-			if operation != vfs.OperationRead {
-				crashes = append(crashes, crashClone(memory, vfs.TearUnsynced))
-			}
-			return nil
-		})
-		converted := openReplica(t, memory)
-		memory.SetHook(nil)
-		replicas := []*Replica{converted}
-		for _, crashed := range crashes {
-			replicas = append(replicas, openReplica(t, crashed))
-		}
-		for _, r := range replicas {
-			for _, key := range []uint32{0, 10, 40, 90} {
-				require.NoError(t, checkFile(r, key, makeContent(key, int(key))))
-			}
-			requireReadError(t, r, 20, ErrDeleted)
-			requireReadError(t, r, 25, ErrDeleted)
-			if !isFull { // only the index knows that key 30 was discarded
-				requireReadError(t, r, 30, ErrNotFound)
-				require.Equal(t, 8, r.GetStats().FileCount)
-			}
-		}
-	}
 }

@@ -15,7 +15,8 @@ import (
 //	4  tags          a uvarint per entry: (distance from the previous key) << 2 | tag
 //	   zeros         at least one
 //	   values        from the end backward, one per entry that has a record:
-//	                 location (8), record length (3), pages of chunks (3)
+//	                 location (8), record length (3), and pages of chunks (3)
+//	                 or header length (2) and 0xff
 //
 // The first distance is from the key before the block's first key, so none is zero.
 const (
@@ -24,6 +25,8 @@ const (
 
 	// tagTombstone is stateDeleted without a record. The other tags are the entry's state.
 	tagTombstone = 0
+	// headerLengthPrefix is above the page count of the longest file.
+	headerLengthPrefix = 0xff << 16
 )
 
 // keyedEntry is an entry and its key.
@@ -70,10 +73,13 @@ func (b indexBlock) encode(s salt, at blockAddress, entries []keyedEntry) (count
 		}
 		tagsEnd += copy(b[tagsEnd:], encoded[:tagLength])
 		if valuesStart -= valueLength; valueLength > 0 {
-			value := b[valuesStart:]
+			value, lastField := b[valuesStart:], e.chunkPageCount
+			if e.headerLength > 0 {
+				lastField = headerLengthPrefix | uint32(e.headerLength)
+			}
 			binary.LittleEndian.PutUint64(value, uint64(e.location))
-			binary.LittleEndian.PutUint32(value[8:], e.recordLength|e.chunkPageCount<<24)
-			binary.LittleEndian.PutUint16(value[12:], uint16(e.chunkPageCount>>8))
+			binary.LittleEndian.PutUint32(value[8:], e.recordLength|lastField<<24)
+			binary.LittleEndian.PutUint16(value[12:], uint16(lastField>>8))
 		}
 		previousKey = e.key
 		count++
@@ -120,12 +126,16 @@ func (c *blockCursor) getEntry() entry {
 		return entry{state: stateLost}
 	default:
 		value := c.block[c.valuesStart:]
-		return entry{
+		e := entry{
 			location:       location(binary.LittleEndian.Uint64(value)),
 			recordLength:   binary.LittleEndian.Uint32(value[8:]) & (1<<24 - 1),
 			chunkPageCount: binary.LittleEndian.Uint32(value[10:]) >> 8,
 			state:          c.tag,
 		}
+		if e.chunkPageCount >= headerLengthPrefix {
+			e.chunkPageCount, e.headerLength = 0, uint16(e.chunkPageCount)
+		}
+		return e
 	}
 }
 

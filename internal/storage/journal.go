@@ -36,9 +36,9 @@ type journal struct {
 	disk *Disk
 
 	mutex sync.Mutex
-	ring  *ring // nil unless batches are adopted
-	// ready are the committers of the next cycle.
-	ready   []*committer
+	ring  *ring // nil unless the journal takes batches
+	// ready are the batches of the next cycle.
+	ready   []*batch
 	running bool // of run
 	// isBusy is set from the decision to open a ring until its file is removed.
 	isBusy      bool
@@ -144,15 +144,15 @@ func (j *journal) close() error {
 	return retired.remove()
 }
 
-// adopt reports whether the journal's next cycle takes the committer's next batch.
-func (j *journal) adopt(c *committer) bool {
+// tryEnqueue reports whether the journal's next cycle takes the batch.
+func (j *journal) tryEnqueue(b *batch) bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	current := j.ring
 	if current == nil {
 		return false
 	}
-	j.ready = append(j.ready, c)
+	j.ready = append(j.ready, b)
 	if !j.running {
 		j.running = true
 		j.cycles.Go(func() { j.run(current) })
@@ -160,24 +160,23 @@ func (j *journal) adopt(c *committer) bool {
 	return true
 }
 
-// run commits cycles until no committer is ready.
+// run commits cycles until no batch is ready.
 func (j *journal) run(current *ring) {
-	var committers []*committer
-	var batches []*batch
+	var ready, batches []*batch
 	for {
 		j.mutex.Lock()
 		j.batchCount += len(batches)
-		committers, j.ready = j.ready, committers[:0]
-		j.running = len(committers) > 0
+		ready, j.ready = j.ready, ready[:0]
+		j.running = len(ready) > 0
 		j.mutex.Unlock()
-		if len(committers) == 0 {
+		if len(ready) == 0 {
 			return
 		}
 		batches = batches[:0]
-		for _, c := range committers {
-			b := c.takeBatch()
+		for _, b := range ready {
+			b.takeRequests()
 			if length := b.measureForJournal(); length == 0 || !current.makeRoom(length) {
-				go c.commitInLog(b)
+				j.disk.cycle.enqueue(b)
 				continue
 			}
 			if b.write(); b.needsSync && b.writeErr == nil {

@@ -8,8 +8,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
-// extent is a range of a segment's record file or chunk file.
-type extent struct {
+// byteRange is a range of a segment's record file or chunk file.
+type byteRange struct {
 	start  location
 	length int64
 }
@@ -21,7 +21,7 @@ func (c *compaction) punchGarbage(files []keyedEntry) error {
 	if err := r.saveCheckpoint(); err != nil {
 		return err
 	}
-	records, chunks, err := r.listExtents(files)
+	records, chunks, err := r.listRanges(files)
 	if err != nil {
 		return err
 	}
@@ -38,10 +38,10 @@ func (c *compaction) punchGarbage(files []keyedEntry) error {
 	return nil
 }
 
-// listExtents returns the ranges that files occupy, in log order. files are in that order.
-func (r *Replica) listExtents(files []keyedEntry) (records, chunks []extent, err error) {
+// listRanges returns the ranges that files occupy, in log order. files are in that order.
+func (r *Replica) listRanges(files []keyedEntry) (records, chunks []byteRange, err error) {
 	for _, file := range files {
-		records = append(records, extent{file.location, int64(file.recordLength)})
+		records = append(records, byteRange{file.location, int64(file.recordLength)})
 		if file.chunkPageCount == 0 {
 			continue
 		}
@@ -53,17 +53,16 @@ func (r *Replica) listExtents(files []keyedEntry) (records, chunks []extent, err
 			return nil, nil, err
 		}
 		for index := range rec.header.chunkCount() {
-			firstPage := rec.header.getChunk(index) &^ (vfs.PageSize - 1)
-			chunks = append(chunks, extent{firstPage, computeChunkSpace(int64(rec.header.getChunkLength(index)))})
+			chunks = append(chunks, rec.header.getChunk(index).getPages())
 		}
 		rec.release()
 	}
-	slices.SortFunc(chunks, func(a, b extent) int { return cmp.Compare(a.start, b.start) })
+	slices.SortFunc(chunks, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
 	return records, chunks, nil
 }
 
-// punchBetween frees the whole pages of a segment's file that no extent touches.
-func (r *Replica) punchBetween(f *segmentFile, segment uint32, extents []extent) error {
+// punchBetween frees the whole pages of a segment's file that none of liveRanges touches.
+func (r *Replica) punchBetween(f *segmentFile, segment uint32, liveRanges []byteRange) error {
 	size, err := r.measureFile(f)
 	var start int64
 	punchUntil := func(end int64) {
@@ -71,7 +70,7 @@ func (r *Replica) punchBetween(f *segmentFile, segment uint32, extents []extent)
 			err = f.use(func(file vfs.File) error { return file.PunchHole(first, last-first) })
 		}
 	}
-	for _, live := range extents {
+	for _, live := range liveRanges {
 		if live.start.segment() == segment {
 			punchUntil(live.start.offset())
 			start = max(start, live.start.offset()+live.length)

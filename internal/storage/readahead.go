@@ -2,54 +2,65 @@ package storage
 
 import "github.com/mosaic-lens/smalti/internal/vfs"
 
-// maxReadaheadLength bounds the content that is requested from the device before a Reader needs it.
-const maxReadaheadLength = 2 * chunkSize
+// minReadaheadLength is how much requested content a Reader has left when it requests more.
+const minReadaheadLength = 1 << 20
 
-// prefetchesShortRanges makes Prefetch also request a range of up to MaxReadLength that starts after a
-// chunk's first block. That saves 0.1 to 0.2 ms of a cold read on an idle device, and gains 5% on a saturated one.
-// It is off because it raises the p99 there by a third, and slows reads from the page cache by a tenth.
-// Turn it on if reads are rare and cold. See journal/read-cold.md.
-const prefetchesShortRanges = false
-
-// Prefetch starts the device reads of the chunks in the range [offset, offset+length), up to
-// maxReadaheadLength. Call it with the rest of the range before each Next.
+// Prefetch starts the device reads of the range [offset, offset+length): all that is in the file record, or
+// else up to a multiple of ExtentSize. Call it with the rest of the range before each Next.
 //
-// Without it, Next reads each chunk's header and then each MaxReadLength of its payload in sequence.
-// The kernel's readahead cannot do this: the chunks of a file are not adjacent.
-//
-// A range of up to MaxReadLength is requested only if it starts in a chunk's first block, where
-// the header and the payload are one device request instead of two.
+// Without it, Next reads each MaxReadLength by itself, and a hard disk seeks to other work in between.
+// The kernel's readahead cannot do this: it knows neither where a file ends nor where its next chunk is.
 func (f *Reader) Prefetch(offset, length int64) {
-	if !prefetchesShortRanges && length <= MaxReadLength && offset%chunkSize >= blockSize {
+	if length = min(length, f.info.Size-offset); offset < 0 || length <= MaxReadLength {
 		return
 	}
 	if offset < f.readaheadStart || offset > f.readaheadEnd {
 		f.readaheadStart, f.readaheadEnd = offset, offset
 	}
-	if offset < 0 || f.readaheadEnd-offset > maxReadaheadLength-chunkSize {
-		return // Waiting until a whole chunk fits keeps the requests large.
+	h, end := f.file.header, offset+length
+	if h.chunkCount() == 0 {
+		f.prefetchPayload(end)
+		return
 	}
-	end := min(offset+min(length, maxReadaheadLength), f.file.header.precedingLength())
+	end = min(end, ((offset+minReadaheadLength)/ExtentSize+1)*ExtentSize, h.precedingLength())
 	for f.readaheadEnd < end {
-		index := int(f.readaheadEnd / chunkSize)
-		chunkStart := int64(index) * chunkSize
-		payloadEnd := min(countBlocks(int(end-chunkStart))*blockSize, f.file.header.getChunkLength(index))
-		f.replica.prefetchChunk(f.file.header.getChunk(index), (f.readaheadEnd-chunkStart)/blockSize*blockSize, int64(payloadEnd))
-		f.readaheadEnd = chunkStart + int64(payloadEnd)
+		c := h.findChunk(f.readaheadEnd)
+		chunkEnd := min(int(end-c.start), c.length)
+		f.replica.prefetchChunk(c, int(f.readaheadEnd-c.start), chunkEnd)
+		f.readaheadEnd = c.start + int64(chunkEnd)
 	}
 }
 
-// prefetchChunk requests the header of the chunk at a location, and the range [start, end) of its payload.
-func (r *Replica) prefetchChunk(at location, start, end int64) {
-	s, err := r.findSegment(at)
-	if err != nil {
-		return // Compaction has moved the file, and Next follows it.
-	}
-	headerPage := alignDown(at.offset()) // See chunkBuffer.
-	if start == 0 {
-		s.chunks.prefetch(headerPage, vfs.PageSize+end)
+// prefetchPayload requests the file record's payload from readaheadEnd to end.
+func (f *Reader) prefetchPayload(end int64) {
+	if f.readaheadEnd >= end {
 		return
 	}
-	s.chunks.prefetch(headerPage, vfs.PageSize)
-	s.chunks.prefetch(headerPage+vfs.PageSize+start, end-start)
+	h := f.file.header
+	blocks := coverWithBlocks(int(f.readaheadEnd), int(end), h.payloadLength(), blockSize)
+	f.replica.prefetchRange(kindFile, f.file.location+location(len(h)+blocks.blocksStart), blocks.blocksEnd-blocks.blocksStart)
+	f.readaheadEnd = end
+}
+
+// prefetchChunk requests what is needed to read the range [start, end) of a chunk's content.
+func (r *Replica) prefetchChunk(c chunk, start, end int) {
+	if c.isExtent {
+		blocks := coverWithBlocks(start, end, c.length, extentBlockSize)
+		r.prefetchRange(kindChunk, c.location+location(locateChecksum(blocks.blocksStart)), measureExtent(blocks.blocksEnd-blocks.blocksStart))
+		return
+	}
+	blocks, headerPage := coverWithBlocks(start, end, c.length, blockSize), c.getPages().start
+	if blocks.blocksStart == 0 {
+		r.prefetchRange(kindChunk, headerPage, vfs.PageSize+blocks.blocksEnd)
+		return
+	}
+	r.prefetchRange(kindChunk, headerPage, vfs.PageSize)
+	r.prefetchRange(kindChunk, headerPage+location(vfs.PageSize+blocks.blocksStart), blocks.blocksEnd-blocks.blocksStart)
+}
+
+// prefetchRange requests length bytes at a location in the file for kind, unless compaction has removed that file.
+func (r *Replica) prefetchRange(kind recordKind, at location, length int) {
+	if s, err := r.findSegment(at); err == nil {
+		s.getFile(kind).random.prefetch(at.offset(), int64(length))
+	}
 }

@@ -49,19 +49,18 @@ func (f pageCacheFile) ReadAt(output []byte, offset int64) (int, error) {
 func TestPrefetchRequestsWhatNextReadsAndLittleMore(t *testing.T) {
 	system := &pageCacheFS{FS: vfs.NewMemory(1)}
 	r := openReplica(t, system)
-	content := mustStore(t, r, 1, 8*chunkSize+100)
+	content := mustStore(t, r, 1, 8*chunkRecordSize+100)
 	for _, test := range []struct {
 		name             string
 		offset, length   int64
 		maxPrefetchCount int
 	}{
-		{"one chunk", 0, chunkSize, 1},
-		{"inside a chunk", 5*chunkSize + 70000, MaxReadLength + 1, 2},
-		{"across two chunks", 3*chunkSize - 70000, MaxReadLength + 1, 3},
-		{"short range in a first block", 5*chunkSize + blockSize - 1, MaxReadLength, 1},
+		{"one chunk", 0, chunkRecordSize, 1},
+		{"inside a chunk", 5*chunkRecordSize + 70000, MaxReadLength + 1, 2},
+		{"across two chunks", 3*chunkRecordSize - 70000, MaxReadLength + 1, 3},
 		{"whole file", 0, int64(len(content)), 8},
 		{"unaligned stream", 70000, int64(len(content)) - 70000, 24},
-		{"file record", 8 * chunkSize, 100, 0},
+		{"file record", 8 * chunkRecordSize, 100, 0},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			system.pages, system.prefetchCount, system.missCount = map[int64]bool{}, 0, 0
@@ -71,7 +70,7 @@ func TestPrefetchRequestsWhatNextReadsAndLittleMore(t *testing.T) {
 			const maxOverhead = 2*blockSize + 9*vfs.PageSize // Partial blocks, and chunk headers.
 			for offset, end := test.offset, test.offset+test.length; offset < end; {
 				reader.Prefetch(offset, end-offset)
-				require.LessOrEqual(t, int64(len(system.pages))*vfs.PageSize, min(offset+maxReadaheadLength, end)-test.offset+maxOverhead)
+				require.LessOrEqual(t, int64(len(system.pages))*vfs.PageSize, min(offset+minReadaheadLength+ExtentSize, end)-test.offset+maxOverhead)
 				prefix, err := reader.Next(offset, end-offset)
 				require.NoError(t, err)
 				require.Equal(t, content[offset:][:len(prefix)], prefix)
@@ -81,23 +80,4 @@ func TestPrefetchRequestsWhatNextReadsAndLittleMore(t *testing.T) {
 			require.LessOrEqual(t, system.prefetchCount, test.maxPrefetchCount)
 		})
 	}
-}
-
-func TestPrefetchSkipsShortRangesAfterAFirstBlock(t *testing.T) {
-	if prefetchesShortRanges {
-		t.Skip("prefetchesShortRanges is on")
-	}
-	system := &pageCacheFS{FS: vfs.NewMemory(1), pages: map[int64]bool{}}
-	r := openReplica(t, system)
-	mustStore(t, r, 1, 3*chunkSize)
-	reader, err := r.Open(1)
-	require.NoError(t, err)
-	defer reader.Close()
-
-	reader.Prefetch(blockSize, MaxReadLength)
-	reader.Prefetch(chunkSize-70000, MaxReadLength)
-	require.Zero(t, system.prefetchCount)
-
-	reader.Prefetch(chunkSize, MaxReadLength-70000) // The rest of the second range.
-	require.Equal(t, 1, system.prefetchCount)
 }

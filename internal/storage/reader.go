@@ -36,8 +36,12 @@ func (r *Replica) readRecord(kind recordKind, at location, prefetchLength int) (
 	if err != nil {
 		return record{}, err
 	}
+	return r.readRecordFrom(s.getFile(kind).random, at, prefetchLength)
+}
+
+func (r *Replica) readRecordFrom(file *cachedFile, at location, prefetchLength int) (record, error) {
 	data := getBuffer(max(prefetchLength, fixedHeaderSize))
-	count, err := s.getFile(kind).readAvailable(at.offset(), data.bytes)
+	count, err := file.readAvailable(at.offset(), data.bytes)
 	length, ok := header(data.bytes[:count]).parseLength(r.salt)
 	switch {
 	case err != nil:
@@ -45,7 +49,7 @@ func (r *Replica) readRecord(kind recordKind, at location, prefetchLength int) (
 		return record{at, data.bytes[:length], data.bytes[length:count], data}, nil
 	case ok && length > count && count == len(data.bytes):
 		data.release()
-		return r.readRecord(kind, at, length)
+		return r.readRecordFrom(file, at, length)
 	default:
 		err = fmt.Errorf("%w: invalid record header at %v", ErrCorrupt, at)
 	}
@@ -59,7 +63,7 @@ func (r *Replica) readPayload(rec *record, offset int, output []byte) error {
 	if err != nil {
 		return err
 	}
-	return s.getFile(rec.header.kind()).readAt(rec.location.offset()+int64(len(rec.header)+offset), output)
+	return s.getFile(rec.header.kind()).random.readAt(rec.location.offset()+int64(len(rec.header)+offset), output)
 }
 
 // readFileRecord reads the file record of key at the location in e.
@@ -73,27 +77,16 @@ func (r *Replica) readFileRecord(key uint32, e entry, prefetchLength int) (recor
 	return rec, err
 }
 
-// readChunkHeader reads the header of one of the chunks that file lists.
-func (r *Replica) readChunkHeader(file header, index int) (record, error) {
-	rec, err := r.readRecord(kindChunk, file.getChunk(index), maxChunkHeaderSize)
-	if err == nil {
-		if err = rec.header.checkChunkOf(file, index); err != nil {
-			rec.release()
-		}
-	}
-	return rec, err
-}
-
 // Reader reads one file, and returns only bytes whose checksums match. It
 // holds no lock and no open file, and follows the file if compaction moves it.
 // It is for one goroutine at a time.
 type Reader struct {
-	replica *Replica
-	key     uint32
-	info    FileInfo
-	file    record
-	chunk   record // the last one that was read
-	window  *buffer
+	replica     *Replica
+	key         uint32
+	info        FileInfo
+	file        record
+	chunkRecord record // the last one that was read
+	window      *buffer
 	// Prefetch has requested the content in [readaheadStart, readaheadEnd).
 	readaheadStart, readaheadEnd int64
 }
@@ -120,6 +113,15 @@ func (r *Replica) Stat(key uint32) (FileInfo, error) {
 	}
 	defer file.release()
 	return file.header.getFileInfo(), nil
+}
+
+// GetSize is like Stat for the size alone, which the index has for most files.
+func (r *Replica) GetSize(key uint32) (int64, error) {
+	if e, err := r.findEntry(key); err == nil && e.headerLength > 0 {
+		return int64(e.recordLength) - int64(e.headerLength), e.checkStored()
+	}
+	info, err := r.Stat(key)
+	return info.Size, err
 }
 
 func (r *Replica) describeDeletedFile(key uint32) FileInfo {
@@ -150,7 +152,7 @@ func (r *Replica) openRecord(key uint32, wholeLength int) (record, error) {
 		if e == failed {
 			return record{}, readErr
 		}
-		prefetchLength := headerPrefetchLength + countChunks(e.getStoredBytes())*locationSize
+		prefetchLength := e.estimateHeaderLength()
 		if e.chunkPageCount == 0 && int(e.recordLength) <= wholeLength {
 			prefetchLength = wholeLength
 		}
@@ -160,6 +162,14 @@ func (r *Replica) openRecord(key uint32, wholeLength int) (record, error) {
 		}
 		failed = e // compaction may have moved the record since the lookup
 	}
+}
+
+// estimateHeaderLength returns the length of a read that usually covers the header of the entry's record.
+func (e entry) estimateHeaderLength() int {
+	if e.headerLength > 0 {
+		return int(e.headerLength)
+	}
+	return headerPrefetchLength + kindFile.countChunks(e.getStoredBytes())*locationSize
 }
 
 func (r *Replica) describeReadError(key uint32, err error) error {
@@ -172,6 +182,9 @@ func (r *Replica) describeReadError(key uint32, err error) error {
 
 // Info returns the description of the file.
 func (f *Reader) Info() FileInfo { return f.info }
+
+// IsBuffered reports whether Next needs no I/O for any range, because Open has read the whole file.
+func (f *Reader) IsBuffered() bool { return int64(len(f.file.prefetched)) == f.info.Size }
 
 // Next returns a prefix of the range [offset, offset+length), clamped to the
 // file. The prefix is empty only if the range is, and is valid until the next
@@ -186,8 +199,8 @@ func (f *Reader) Next(offset, length int64) ([]byte, error) {
 	}
 	for {
 		content, readErr := f.readRange(offset, length)
-		if readErr == nil {
-			return content, nil
+		if readErr == nil || f.file.location == 0 { // The content of a Writer has no entry to follow.
+			return content, readErr
 		}
 		if err := f.followMove(readErr); err != nil {
 			return nil, f.replica.describeReadError(f.key, err)
@@ -207,50 +220,78 @@ func (f *Reader) followMove(readErr error) error {
 		err = ErrConflict
 	default:
 		f.file, current = current, f.file
-		f.chunk.release()
+		f.chunkRecord.release()
 	}
 	current.release()
 	return err
 }
 
+// readRange returns a prefix of a range that is inside the file.
 func (f *Reader) readRange(offset, length int64) ([]byte, error) {
-	source := &f.file
-	if offset < f.file.header.precedingLength() {
-		index := int(offset / chunkSize)
-		if at := f.file.header.getChunk(index); f.chunk.header == nil || f.chunk.location != at {
-			f.chunk.release()
-			var err error
-			if f.chunk, err = f.replica.readChunkHeader(f.file.header, index); err != nil {
-				return nil, err
-			}
+	h := f.file.header
+	if offset >= h.precedingLength() {
+		return f.readFromRecord(&f.file, offset, length)
+	}
+	c := h.findChunk(offset)
+	if c.isExtent {
+		return f.readFromExtent(c, offset, length)
+	}
+	if f.chunkRecord.header == nil || f.chunkRecord.location != c.location {
+		f.chunkRecord.release()
+		var err error
+		if f.chunkRecord, err = f.replica.readChunkHeader(c); err != nil {
+			return nil, err
 		}
-		source = &f.chunk
 	}
-	start := int(offset - source.header.precedingLength())
-	firstBlock := start / blockSize
-	blocksStart := firstBlock * blockSize
+	return f.readFromRecord(&f.chunkRecord, offset, length)
+}
+
+// blockRange is a range of a payload or an extent, and the whole blocks that hold it.
+type blockRange struct{ start, end, blocksStart, blocksEnd int }
+
+// coverWithBlocks returns the range [start, end) of content that has contentLength bytes.
+func coverWithBlocks(start, end, contentLength, blockLength int) blockRange {
+	return blockRange{start, end, start - start%blockLength, min((end+blockLength-1)/blockLength*blockLength, contentLength)}
+}
+
+// planRead returns the part of length bytes from start that one read takes.
+func planRead(start int, length int64, contentLength, blockLength int) blockRange {
 	if length > MaxReadLength {
-		length = int64(blocksStart + MaxReadLength - start) // The next read then starts at a block.
+		length = int64(MaxReadLength - start%blockLength) // The next read then starts at a block.
 	}
-	end := min(start+int(length), source.header.payloadLength())
-	blocksEnd := min(countBlocks(end)*blockSize, source.header.payloadLength())
-	blocks, err := f.getPayload(source, blocksStart, blocksEnd)
+	return coverWithBlocks(start, min(start+int(length), contentLength), contentLength, blockLength)
+}
+
+// trimBlocks returns the range from the content of its blocks.
+func (b blockRange) trimBlocks(blocks []byte) []byte {
+	return blocks[b.start-b.blocksStart : b.end-b.blocksStart]
+}
+
+// resizeWindow returns the reader's buffer with the given length and arbitrary content.
+func (f *Reader) resizeWindow(length int) []byte {
+	f.window.release()
+	f.window = getBuffer(length)
+	return f.window.bytes
+}
+
+func (f *Reader) readFromRecord(source *record, offset, length int64) ([]byte, error) {
+	read := planRead(int(offset-source.header.precedingLength()), length, source.header.payloadLength(), blockSize)
+	blocks, err := f.getPayload(source, read.blocksStart, read.blocksEnd)
 	if err != nil {
 		return nil, err
 	}
-	if !source.header.verifyBlocks(firstBlock, blocks) {
+	if !source.header.verifyBlocks(read.blocksStart/blockSize, blocks) {
 		return nil, fmt.Errorf("%w: checksum mismatch near content offset %d", ErrCorrupt, offset)
 	}
-	return blocks[start-blocksStart : end-blocksStart], nil
+	return read.trimBlocks(blocks), nil
 }
 
 func (f *Reader) getPayload(source *record, start, end int) ([]byte, error) {
 	if end <= len(source.prefetched) {
 		return source.prefetched[start:end], nil
 	}
-	f.window.release()
-	f.window = getBuffer(end - start)
-	return f.window.bytes, f.replica.readPayload(source, start, f.window.bytes)
+	window := f.resizeWindow(end - start)
+	return window, f.replica.readPayload(source, start, window)
 }
 
 // ReadAt implements io.ReaderAt, except that calls must not be concurrent.
@@ -287,7 +328,7 @@ func (f *Reader) WriteRange(output io.Writer, offset, length int64) (int64, erro
 // Close releases the reader's buffers.
 func (f *Reader) Close() error {
 	f.file.release()
-	f.chunk.release()
+	f.chunkRecord.release()
 	f.window.release()
 	f.window = nil
 	return nil

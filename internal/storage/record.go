@@ -38,24 +38,25 @@ const (
 	keySize         = 4
 
 	blockSize = 16 << 10
-	// chunkSize is the payload of all but the last chunk of a file, and the limit for any payload.
-	chunkSize          = 1 << 20
-	maxChunkHeaderSize = fixedHeaderSize + chunkSize/blockSize*checksumSize
 
-	maxTombstonesPerRecord = chunkSize / keySize
+	maxTombstonesPerRecord = 1 << 20 / keySize
 )
 
 type recordKind uint8
 
 const (
-	// kindFile has the attributes of a file and the end of its content.
+	// kindFile has the attributes of a file and its content, or the end of that
+	// content after the chunk records that it lists.
 	kindFile recordKind = iota + 1
-	// kindChunk is part of a large file. It has no key: it belongs to the file
-	// record that lists its location.
+	// kindChunk is a chunk record (chunkrecord.go). It has no key.
 	kindChunk
 	// kindTombstones has deleted keys as its payload.
 	kindTombstones
+	// kindExtentFile is like kindFile, but its chunks are extents (extent.go).
+	kindExtentFile
 )
+
+func (k recordKind) isFile() bool { return k == kindFile || k == kindExtentFile }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -108,16 +109,15 @@ type headerFields struct {
 
 func countBlocks(length int) int { return (length + blockSize - 1) / blockSize }
 
-func countChunks(length int64) int { return int((length + chunkSize - 1) / chunkSize) }
-
 // encodeHeader checksums payload and returns a header that is not yet bound to a location.
-func encodeHeader(fields *headerFields, payload []byte) header {
+func encodeHeader(fields *headerFields, payload ...[]byte) header {
+	payloadLength := sumLengths(payload)
 	name, contentType := fields.attributes.Name, fields.attributes.ContentType
 	h := make([]byte, fixedHeaderSize, fixedHeaderSize+len(name)+len(contentType)+
-		len(fields.chunks)*locationSize+countBlocks(len(payload))*checksumSize)
+		len(fields.chunks)*locationSize+countBlocks(payloadLength)*checksumSize)
 	binary.LittleEndian.PutUint64(h[8:], uint64(fields.kind)|uint64(fields.precedingLength)<<8)
 	binary.LittleEndian.PutUint32(h[16:], fields.key)
-	binary.LittleEndian.PutUint32(h[20:], uint32(len(payload)))
+	binary.LittleEndian.PutUint32(h[20:], uint32(payloadLength))
 	binary.LittleEndian.PutUint32(h[24:], fields.precedingChecksum)
 	binary.LittleEndian.PutUint32(h[28:], fields.uploadID)
 	binary.LittleEndian.PutUint16(h[32:], uint16(len(name)))
@@ -125,13 +125,19 @@ func encodeHeader(fields *headerFields, payload []byte) header {
 	binary.LittleEndian.PutUint64(h[36:], uint64(fields.attributes.ModifiedAt))
 	copy(h[44:], fields.digest[:])
 	h = append(append(h, name...), contentType...)
-	for _, chunk := range fields.chunks {
-		h = binary.LittleEndian.AppendUint64(h, uint64(chunk))
+	for _, at := range fields.chunks {
+		h = binary.LittleEndian.AppendUint64(h, uint64(at))
 	}
-	checksum := fields.precedingChecksum
-	for start := 0; start < len(payload); start += blockSize {
-		checksum = crc32.Update(checksum, castagnoli, payload[start:min(start+blockSize, len(payload))])
-		h = binary.LittleEndian.AppendUint32(h, checksum)
+	checksum, offset := fields.precedingChecksum, 0
+	for _, part := range payload {
+		for len(part) > 0 {
+			count := min(len(part), blockSize-offset%blockSize)
+			checksum = crc32.Update(checksum, castagnoli, part[:count])
+			part, offset = part[count:], offset+count
+			if offset%blockSize == 0 || offset == payloadLength {
+				h = binary.LittleEndian.AppendUint32(h, checksum)
+			}
+		}
 	}
 	return h
 }
@@ -144,19 +150,19 @@ func (h header) uploadID() uint32       { return binary.LittleEndian.Uint32(h[28
 func (h header) nameLength() int        { return int(binary.LittleEndian.Uint16(h[32:])) }
 func (h header) contentTypeLength() int { return int(binary.LittleEndian.Uint16(h[34:])) }
 func (h header) digest() Digest         { return Digest(h[44:fixedHeaderSize]) }
-func (h header) chunkCount() int        { return countChunks(h.precedingLength()) }
+func (h header) chunkCount() int        { return h.kind().countChunks(h.precedingLength()) }
 func (h header) recordLength() int      { return len(h) + h.payloadLength() }
 
 // parseLength returns the length of the header whose fixed part starts h, or
 // false if those bytes cannot start a record of this replica.
 func (h header) parseLength(s salt) (int, bool) {
 	if len(h) < fixedHeaderSize || binary.LittleEndian.Uint32(h) != s.marker() || h.key() > MaxKey ||
-		h.payloadLength() > chunkSize || h.precedingLength() > MaxFileSize ||
+		h.payloadLength() > MaxAppendSize || h.precedingLength() > MaxFileSize ||
 		max(h.nameLength(), h.contentTypeLength()) > MaxAttributeLength {
 		return 0, false
 	}
 	length := h.locationsOffset() + countBlocks(h.payloadLength())*checksumSize
-	if h.kind() == kindFile {
+	if h.kind().isFile() {
 		length += h.chunkCount() * locationSize
 	}
 	return length, true
@@ -178,35 +184,14 @@ func (h header) isBound(s salt, at location) bool {
 
 // checkFileOf returns an ErrCorrupt unless h, which was read at a location, is a file record of key.
 func (h header) checkFileOf(key uint32, at location) error {
-	if h.kind() != kindFile || h.key() != key {
+	if !h.kind().isFile() || h.key() != key {
 		return fmt.Errorf("%w: the record at %v belongs to another key", ErrCorrupt, at)
-	}
-	return nil
-}
-
-// checkChunkOf returns an ErrCorrupt unless h is the chunk that file lists at index.
-func (h header) checkChunkOf(file header, index int) error {
-	if h.kind() != kindChunk || h.uploadID() != file.uploadID() ||
-		h.precedingLength() != int64(index)*chunkSize || h.payloadLength() != file.getChunkLength(index) {
-		return fmt.Errorf("%w: the record at %v is not chunk %d of this file", ErrCorrupt, file.getChunk(index), index)
 	}
 	return nil
 }
 
 func (h header) locationsOffset() int {
 	return fixedHeaderSize + h.nameLength() + h.contentTypeLength()
-}
-
-func (h header) getChunk(index int) location {
-	return location(binary.LittleEndian.Uint64(h[h.locationsOffset()+index*locationSize:]))
-}
-
-func (h header) getChunkLength(index int) int {
-	return int(min(h.precedingLength()-int64(index)*chunkSize, chunkSize))
-}
-
-func (h header) setChunk(index int, at location) {
-	binary.LittleEndian.PutUint64(h[h.locationsOffset()+index*locationSize:], uint64(at))
 }
 
 // getChecksumBefore returns the CRC-32C of the content before a block of the payload.
@@ -247,12 +232,12 @@ func (h header) getFileInfo() FileInfo {
 }
 
 // encodeTombstones returns a record for at most maxTombstonesPerRecord keys.
-func encodeTombstones(keys []uint32) (header, []byte) {
+func encodeTombstones(keys []uint32) (header, [][]byte) {
 	payload := make([]byte, 0, len(keys)*keySize)
 	for _, key := range keys {
 		payload = binary.LittleEndian.AppendUint32(payload, key)
 	}
-	return encodeHeader(&headerFields{kind: kindTombstones}, payload), payload
+	return encodeHeader(&headerFields{kind: kindTombstones}, payload), [][]byte{payload}
 }
 
 // computeTombstoneBytes returns the space that keyCount tombstones take after a compaction.

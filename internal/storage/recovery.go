@@ -39,13 +39,11 @@ func (r *Replica) loadIndex() (checkpoint, error) {
 	loaded, c, err := r.index.load()
 	if err == nil {
 		r.setIndex(loaded)
-	} else if errors.Is(err, ErrCorrupt) {
-		c, err = r.convertDenseIndex()
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return checkpoint{}, nil
-	case errors.Is(err, ErrCorrupt), errors.Is(err, ErrNoSpace):
+	case errors.Is(err, ErrCorrupt):
 		return checkpoint{}, r.removeIndex(err)
 	default:
 		return c, err
@@ -64,10 +62,11 @@ func (r *Replica) removeIndex(cause error) error {
 }
 
 // redoWrites repeats the journaled writes from start on. The replay of the log then syncs them.
+// A missing file is left to recoverIndex: written here, it would seem to have all that the index refers to.
 func (r *Replica) redoWrites(entries []journalEntry, start location) error {
 	for _, e := range entries {
 		if s, err := r.findSegment(e.location); err == nil && e.location >= start {
-			if err := s.records.writeAt(e.location.offset(), e.records); err != nil {
+			if err := s.records.writeAt(e.location.offset(), e.records); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}
@@ -170,7 +169,7 @@ type logVisitor func(at location, key uint32, next entry) error
 func (r *Replica) scanLog(s *segmentFile, from, end location, visit logVisitor) (location, error) {
 	validEnd := from
 	for at := from; at < end; {
-		rec, err := r.readRecord(kindFile, at, replayPrefetchLength)
+		rec, err := r.readRecordFrom(s.cachedFile, at, replayPrefetchLength)
 		if errors.Is(err, ErrCorrupt) {
 			if at, err = r.findMarker(s, at+1, end); err == nil {
 				continue
@@ -212,6 +211,9 @@ func (r *Replica) findMarker(s *segmentFile, from, end location) (location, erro
 // visitRecord visits the keys of a record unless its payload is torn.
 func (r *Replica) visitRecord(rec *record, visit logVisitor) (isIntact bool, err error) {
 	h := rec.header
+	if !h.kind().isFile() && h.kind() != kindTombstones {
+		return false, fmt.Errorf("%w: the record at %v has the unknown kind %d", ErrNewerFormat, rec.location, h.kind())
+	}
 	payload := rec.prefetched[:min(len(rec.prefetched), h.payloadLength())]
 	if len(payload) < h.payloadLength() {
 		data := getBuffer(h.payloadLength())
@@ -225,8 +227,8 @@ func (r *Replica) visitRecord(rec *record, visit logVisitor) (isIntact bool, err
 	if err != nil {
 		return false, err
 	}
-	if h.kind() == kindFile {
-		return true, visit(rec.location, h.key(), makeStoredEntry(h, rec.location))
+	if h.kind().isFile() {
+		return true, visit(rec.location, h.key(), r.disk.makeStoredEntry(h, rec.location))
 	}
 	for ; len(payload) >= keySize && err == nil; payload = payload[keySize:] {
 		err = visit(rec.location, binary.LittleEndian.Uint32(payload)&MaxKey, entry{state: stateDeleted})

@@ -24,7 +24,7 @@ func TestRecoveryFromDamagedFiles(t *testing.T) {
 	for key := range uint32(40) {
 		files[key] = mustStore(t, r, key, int(key)*100)
 		if key == 20 {
-			files[100] = mustStore(t, r, 100, chunkSize+10)
+			files[100] = mustStore(t, r, 100, chunkRecordSize+10)
 			require.NoError(t, r.Delete([]uint32{3}))
 			require.NoError(t, r.checkpoint())
 		}
@@ -90,14 +90,14 @@ func TestRecoveryReadsOnlyTheTail(t *testing.T) {
 	mustStore(t, r, 100, 1000)
 	unfinished := r.NewWriter()
 	defer unfinished.Close()
-	_, err := unfinished.Write(make([]byte, 5*chunkSize))
+	_, err := unfinished.Write(make([]byte, 5*chunkRecordSize))
 	require.NoError(t, err)
 
 	system := &countingFS{FS: crashClone(memory, vfs.KeepUnsynced)}
 	stats := openReplica(t, system).GetStats()
 	require.Less(t, system.readBytes.Load(), int64(64<<10))
 	require.Equal(t, 101, stats.FileCount)
-	require.Equal(t, computeChunkSpace(5*chunkSize), stats.GarbageBytes)
+	require.Equal(t, 5*computeChunkSpace(chunkRecordSize), stats.GarbageBytes)
 }
 
 // crashModel is what has been acknowledged to the user of a replica.
@@ -235,7 +235,7 @@ func runCrashSteps(t *testing.T, seed uint64, skipped skippedSync) (violation er
 			store(key*40, Claim, int(key)*3000)
 		}
 	})
-	runStep("large append", func() { store(5, Claim, maxUnchunkedLength+1) })
+	runStep("large append", func() { store(5, Claim, chunkRecordSize+1) })
 	runStep("first checkpoint", func() { require.NoError(t, errors.Join(r.checkpoint(), r.index.sync(), memory.SyncDir(testDirectory))) })
 	model.hasIntactIndex = true
 	runStep("replace and delete", func() {
@@ -250,7 +250,7 @@ func runCrashSteps(t *testing.T, seed uint64, skipped skippedSync) (violation er
 		var appends []*request
 		for key := uint32(firstKey); key < firstKey+fileCount; key++ {
 			h := encodeHeader(&headerFields{kind: kindFile, key: key}, []byte("small"))
-			keys, appends = append(keys, key), append(appends, &request{header: h, payload: []byte("small")})
+			keys, appends = append(keys, key), append(appends, &request{header: h, payload: [][]byte{[]byte("small")}})
 		}
 		model.change(t, []byte("small"), keys, func() error { return r.committer.commitAll(appends) })
 		require.NoError(t, r.checkpoint())

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,7 +26,7 @@ func testRoundTrips(t *testing.T, isDirect bool) {
 	options.Directory, options.DirectLargeFiles = t.TempDir(), isDirect
 	r := openReplicaWith(t, options)
 	sizes := []int{0, 1, blockSize - 1, blockSize, blockSize + 1, 64 << 10, maxUnchunkedLength, maxUnchunkedLength + 1,
-		chunkSize - 1, chunkSize, chunkSize + 1, 2 * chunkSize, 2*chunkSize + 600_000, 3*chunkSize + 12345}
+		chunkRecordSize - 1, chunkRecordSize, chunkRecordSize + 1, 2 * chunkRecordSize, 2*chunkRecordSize + 600_000, 3*chunkRecordSize + 12345}
 	attributes := Attributes{Name: strings.Repeat("é", 2000), ContentType: "image/jpeg", ModifiedAt: 1_800_000_000}
 	checkFiles := func() {
 		random := rand.New(rand.NewPCG(1, 1))
@@ -56,9 +55,8 @@ func testRoundTrips(t *testing.T, isDirect bool) {
 		w := r.NewWriter()
 		_, err := w.Write(content[:size/2])
 		require.NoError(t, err)
-		_, err = w.ReadFrom(iotest.DataErrReader(bytes.NewReader(content[size/2:])))
+		_, err = w.Write(content[size/2:])
 		require.NoError(t, err)
-		require.Equal(t, crc32.Checksum(content, castagnoli), w.Checksum())
 		_, err = w.Commit(Upload{Key: uint32(key), Attributes: attributes, ExpectedDigest: ComputeDigest(content)})
 		require.NoError(t, err)
 		require.NoError(t, w.Close())
@@ -66,7 +64,7 @@ func testRoundTrips(t *testing.T, isDirect bool) {
 	checkFiles()
 	stats := r.GetStats()
 	require.Equal(t, len(sizes), stats.FileCount)
-	require.Zero(t, stats.GarbageBytes)
+	require.Less(t, stats.GarbageBytes, int64(len(sizes)*vfs.PageSize), "more than the padding of direct writes")
 	require.NoError(t, r.Disk().Close())
 	r = openReplicaWith(t, options)
 	checkFiles()
@@ -125,8 +123,8 @@ func TestLimitsAreEnforced(t *testing.T) {
 	require.ErrorIs(t, err, ErrTooLarge)
 	w := r.NewWriter()
 	defer w.Close()
-	w.chunksLength = MaxFileSize - chunkSize
-	_, err = w.Write(make([]byte, chunkSize+1))
+	w.size.Store(MaxFileSize - chunkRecordSize)
+	_, err = w.Write(make([]byte, chunkRecordSize+1))
 	require.ErrorIs(t, err, ErrTooLarge)
 	_, err = w.Commit(Upload{})
 	require.ErrorIs(t, err, ErrTooLarge)
@@ -155,7 +153,7 @@ func TestQueuedAppendsShareOneSync(t *testing.T) {
 	var storedCount, conflictCount int
 	startAppend := func(key uint32, content []byte) {
 		pending.Add(1)
-		r.StartAppend(Upload{Key: key}, content, func(_ FileInfo, err error) {
+		r.StartAppendVector(Upload{Key: key}, [][]byte{content}, func(_ FileInfo, err error) {
 			if err == nil {
 				storedCount++
 			} else if errors.Is(err, ErrConflict) {
@@ -183,13 +181,13 @@ func TestQueuedAppendsShareOneSync(t *testing.T) {
 func TestAppendQueueIsBounded(t *testing.T) {
 	memory := vfs.NewMemory(1)
 	r := openReplica(t, memory)
-	content := mustStore(t, r, 0, chunkSize)
+	content := mustStore(t, r, 0, chunkRecordSize)
 	started, release, _ := blockNextSync(memory)
-	r.StartAppend(Upload{Key: 1}, nil, func(FileInfo, error) {})
+	r.StartAppendVector(Upload{Key: 1}, nil, func(FileInfo, error) {})
 	<-started
 	var refusedCount atomic.Int64
-	for range maxQueuedBytes/chunkSize + 10 {
-		r.StartAppend(Upload{Key: 0}, content, func(_ FileInfo, err error) {
+	for range defaultMaxQueuedBytes/chunkRecordSize + 10 {
+		r.StartAppendVector(Upload{Key: 0}, [][]byte{content}, func(_ FileInfo, err error) {
 			if errors.Is(err, ErrOverloaded) {
 				refusedCount.Add(1)
 			}
@@ -203,27 +201,27 @@ func TestAppendQueueIsBounded(t *testing.T) {
 
 func TestStalledUploadBlocksNobody(t *testing.T) {
 	r := openReplica(t, vfs.NewMemory(1))
-	content := makeContent(1, 3*chunkSize)
+	content := makeContent(1, 3*chunkRecordSize)
 	stalled, losing := r.NewWriter(), r.NewWriter()
 	defer stalled.Close()
 	defer losing.Close()
-	_, err := stalled.Write(content[:2*chunkSize+5])
+	_, err := stalled.Write(content[:2*chunkRecordSize+5])
 	require.NoError(t, err)
 	_, err = losing.Write(content[1:])
 	require.NoError(t, err)
 	require.Zero(t, r.GetStats().GarbageBytes)
 
-	mustStore(t, r, 1, 3*chunkSize)
+	mustStore(t, r, 1, 3*chunkRecordSize)
 	require.NoError(t, r.Compact(t.Context(), nil))
 	_, err = losing.Commit(Upload{Key: 1})
 	require.ErrorIs(t, err, ErrConflict)
-	_, err = stalled.Write(content[2*chunkSize+5:])
+	_, err = stalled.Write(content[2*chunkRecordSize+5:])
 	require.NoError(t, err)
 	_, err = stalled.Commit(Upload{Key: 2})
 	require.NoError(t, err)
 	requireFiles(t, r, map[uint32][]byte{1: content, 2: content})
 	require.NoError(t, losing.Close())
-	require.EqualValues(t, computeChunkSpace(2*chunkSize)+computeChunkSpace(chunkSize-1), r.GetStats().GarbageBytes)
+	require.EqualValues(t, 2*computeChunkSpace(chunkRecordSize), r.GetStats().GarbageBytes)
 }
 
 // countingFS counts the reads of the files that it opens.
@@ -262,7 +260,7 @@ func TestReadsCostWhatTheyReturn(t *testing.T) {
 	system := &countingFS{FS: vfs.NewMemory(1)}
 	r := openReplica(t, system)
 	small := mustStore(t, r, 1, 64<<10)
-	large := mustStore(t, r, 2, 8*chunkSize)
+	large := mustStore(t, r, 2, 8*chunkRecordSize)
 	require.NoError(t, r.checkpoint())
 
 	system.readCount.Store(0)
@@ -273,18 +271,18 @@ func TestReadsCostWhatTheyReturn(t *testing.T) {
 	reader, err := r.Open(2)
 	require.NoError(t, err)
 	defer reader.Close()
-	content, err := reader.Next(5*chunkSize+100, 1000)
+	content, err := reader.Next(5*chunkRecordSize+100, 1000)
 	require.NoError(t, err)
-	require.Equal(t, large[5*chunkSize+100:][:1000], content)
+	require.Equal(t, large[5*chunkRecordSize+100:][:1000], content)
 	require.Less(t, system.readBytes.Load(), int64(blockSize+2048))
 }
 
 func TestCorruptBytesAreNeverReturned(t *testing.T) {
 	memory := vfs.NewMemory(1)
 	r := openReplica(t, memory)
-	small, large, badHeader := mustStore(t, r, 1, 1000), mustStore(t, r, 2, 3*chunkSize), mustStore(t, r, 3, 1000)
+	small, large, badHeader := mustStore(t, r, 1, 1000), mustStore(t, r, 2, 3*chunkRecordSize), mustStore(t, r, 3, 1000)
 	flipByte(t, memory, testSegmentPath, small[:32], 500)
-	flipByte(t, memory, testChunksPath, large[chunkSize+blockSize:][:32], 0)
+	flipByte(t, memory, testChunksPath, large[chunkRecordSize+blockSize:][:32], 0)
 	flipByte(t, memory, testSegmentPath, badHeader[:32], -10)
 
 	for range 2 {
@@ -293,11 +291,11 @@ func TestCorruptBytesAreNeverReturned(t *testing.T) {
 		}
 		reader, err := r.Open(2)
 		require.NoError(t, err)
-		_, err = reader.Next(chunkSize+blockSize+100, 1)
+		_, err = reader.Next(chunkRecordSize+blockSize+100, 1)
 		require.ErrorIs(t, err, ErrCorrupt)
-		intact, err := reader.Next(chunkSize+2*blockSize, 100)
+		intact, err := reader.Next(chunkRecordSize+2*blockSize, 100)
 		require.NoError(t, err)
-		require.Equal(t, large[chunkSize+2*blockSize:][:100], intact)
+		require.Equal(t, large[chunkRecordSize+2*blockSize:][:100], intact)
 		require.NoError(t, reader.Close())
 		_, err = r.Append(Upload{Key: 3}, []byte("other"))
 		require.ErrorIs(t, err, ErrCorrupt, "a key whose digest is unreadable must not be claimed again")
@@ -316,11 +314,11 @@ func TestCorruptBytesAreNeverReturned(t *testing.T) {
 func TestChunkOfAnotherFileIsRejected(t *testing.T) {
 	memory := vfs.NewMemory(1)
 	r := openReplica(t, memory)
-	mustStore(t, r, 1, chunkSize)
+	mustStore(t, r, 1, chunkRecordSize)
 	require.NoError(t, r.Disk().Close())
 	require.NoError(t, memory.Remove(testChunksPath))
 	r = openReplica(t, memory)
-	require.NoError(t, checkFile(r, 2, mustStore(t, r, 2, chunkSize))) // at the location of the lost chunk
+	require.NoError(t, checkFile(r, 2, mustStore(t, r, 2, chunkRecordSize))) // at the location of the lost chunk
 	requireReadError(t, r, 1, ErrCorrupt)
 }
 

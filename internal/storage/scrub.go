@@ -12,7 +12,7 @@ import (
 
 const (
 	// scrubReadBytes bounds one read of the device, and so how long it delays a sync. Four of them hold a chunk.
-	scrubReadBytes = chunkSize/4 + vfs.PageSize
+	scrubReadBytes = chunkRecordSize/4 + vfs.PageSize
 	// maxScrubGapBytes is the longest gap between two records that share a read.
 	maxScrubGapBytes = 32 << 10
 	// scrubBatchFileCount is the number of entries that a scrub keeps in memory, and sorts into log order.
@@ -111,21 +111,30 @@ func (s *scrubber) verifyFile(ctx context.Context, file keyedEntry, following []
 		return err
 	}
 	for index := range h.chunkCount() {
-		payloadLength := h.getChunkLength(index)
-		chunk, err := s.verifyRecord(ctx, kindChunk, h.getChunk(index), fixedHeaderSize+countBlocks(payloadLength)*checksumSize+payloadLength, nil)
-		if err != nil {
-			return err
-		}
-		if err := chunk.checkChunkOf(h, index); err != nil {
+		if err := s.verifyChunk(ctx, h.getChunk(index)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// verifyRecord returns the header of the intact record of length bytes at a location.
-// The header is valid until the next call for the same kind.
-func (s *scrubber) verifyRecord(ctx context.Context, kind recordKind, at location, length int, following []keyedEntry) (header, error) {
+func (s *scrubber) verifyChunk(ctx context.Context, c chunk) error {
+	if c.isExtent {
+		encoded, err := s.readRange(ctx, kindChunk, c.location, measureExtent(c.length), nil)
+		if err != nil {
+			return err
+		}
+		return c.verifyExtentBlocks(s.replica.salt, 0, encoded)
+	}
+	h, err := s.verifyRecord(ctx, kindChunk, c.location, fixedHeaderSize+countBlocks(c.length)*checksumSize+c.length, nil)
+	if err != nil {
+		return err
+	}
+	return c.checkHeader(h)
+}
+
+// readRange returns length bytes at a location. They are valid until the next call for the same kind.
+func (s *scrubber) readRange(ctx context.Context, kind recordKind, at location, length int, following []keyedEntry) ([]byte, error) {
 	window, end := &s.records, at+location(length)
 	if kind == kindChunk {
 		window = &s.chunks
@@ -136,9 +145,18 @@ func (s *scrubber) verifyRecord(ctx context.Context, kind recordKind, at locatio
 		}
 	}
 	if end > window.getEnd() {
-		return nil, fmt.Errorf("%w: the file ends inside the record at %v", ErrCorrupt, at)
+		return nil, fmt.Errorf("%w: the file ends inside the %d bytes at %v", ErrCorrupt, length, at)
 	}
-	data := window.bytes[at-window.start:][:length]
+	return window.bytes[at-window.start:][:length], nil
+}
+
+// verifyRecord returns the header of the intact record of length bytes at a location.
+// The header is valid until the next call for the same kind.
+func (s *scrubber) verifyRecord(ctx context.Context, kind recordKind, at location, length int, following []keyedEntry) (header, error) {
+	data, err := s.readRange(ctx, kind, at, length, following)
+	if err != nil {
+		return nil, err
+	}
 	headerLength, ok := header(data).parseLength(s.replica.salt)
 	if !ok || headerLength+header(data).payloadLength() != length || !header(data[:headerLength]).isBound(s.replica.salt, at) {
 		return nil, fmt.Errorf("%w: invalid record header at %v", ErrCorrupt, at)

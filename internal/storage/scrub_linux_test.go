@@ -43,7 +43,7 @@ func TestScrubReadsTheDeviceAndLeavesThePageCacheUnchanged(t *testing.T) {
 	options.Directory = t.TempDir()
 	r := openReplicaWith(t, options)
 	fillReplica(t, r, 0, 100, 20_001)
-	mustStore(t, r, 100, 2*chunkSize+1)
+	mustStore(t, r, 100, 2*chunkRecordSize+1)
 	require.NoError(t, r.checkpoint())
 	records, chunks := r.segments[0].records, r.segments[0].chunks
 	require.NoError(t, chunks.use(func(file vfs.File) error { return file.EvictCache(0, 0) }))
@@ -57,7 +57,7 @@ func TestScrubReadsTheDeviceAndLeavesThePageCacheUnchanged(t *testing.T) {
 	require.Greater(t, hotPageCount, 100)
 	before = getDeviceReadBytes(t)
 	require.Len(t, runScrub(t, r, nil).intactKeys, 101)
-	require.GreaterOrEqual(t, getDeviceReadBytes(t)-before, int64(100*20_001+2*chunkSize))
+	require.GreaterOrEqual(t, getDeviceReadBytes(t)-before, int64(100*20_001+2*chunkRecordSize))
 	require.Equal(t, hotPageCount, countCachedPages(t, records.path))
 	require.Equal(t, coldPageCount, countCachedPages(t, chunks.path))
 }

@@ -42,7 +42,7 @@ func runScrub(t *testing.T, r *Replica, beforeRead func(readIndex int)) (result 
 func TestScrubReportsExactlyTheCorruptFiles(t *testing.T) {
 	memory := vfs.NewMemory(1)
 	r := openReplica(t, memory)
-	sizes := []int{0, 100, 100, 100, maxUnchunkedLength, maxUnchunkedLength, 3 * chunkSize, 3 * chunkSize, 2*chunkSize + 1, 2*chunkSize + 1, 100}
+	sizes := []int{0, 100, 100, 100, maxUnchunkedLength, maxUnchunkedLength, 3 * chunkRecordSize, 3 * chunkRecordSize, 2*chunkRecordSize + 1, 2*chunkRecordSize + 1, 100}
 	var contents [][]byte
 	for key, size := range sizes {
 		contents = append(contents, mustStore(t, r, uint32(key), size))
@@ -52,8 +52,8 @@ func TestScrubReportsExactlyTheCorruptFiles(t *testing.T) {
 	flipByte(t, memory, testSegmentPath, contents[1], -10) // the header
 	flipByte(t, memory, testSegmentPath, contents[3], 99)
 	flipByte(t, memory, testSegmentPath, contents[5][:32], maxUnchunkedLength-1)
-	flipByte(t, memory, testChunksPath, contents[7][chunkSize:][:32], chunkSize-1)
-	flipByte(t, memory, testChunksPath, contents[9][chunkSize:][:32], -10) // a chunk's header
+	flipByte(t, memory, testChunksPath, contents[7][chunkRecordSize:][:32], chunkRecordSize-1)
+	flipByte(t, memory, testChunksPath, contents[9][chunkRecordSize:][:32], -10) // a chunk's header
 	editFile(t, memory, testSegmentPath, func(log []byte) []byte { return log[:len(log)-1] })
 	result := runScrub(t, r, nil)
 	require.Equal(t, []uint32{1, 3, 5, 7, 9, 10}, result.corruptKeys)
@@ -66,7 +66,7 @@ func TestScrubReadsInLogOrderAndInBoundedSteps(t *testing.T) {
 	for index := range uint32(fileCount) {
 		mustStore(t, r, index^511, 1000)
 	}
-	mustStore(t, r, 10_000, 3*chunkSize)
+	mustStore(t, r, 10_000, 3*chunkRecordSize)
 	result := runScrub(t, r, nil)
 	require.Len(t, result.intactKeys, fileCount+1)
 	var readBytes int64
@@ -83,8 +83,8 @@ func TestScrubFollowsCompactionAndSkipsDeletedFiles(t *testing.T) {
 	for compactionReadIndex := range 5 {
 		r := openReplica(t, vfs.NewMemory(1))
 		mustStore(t, r, 1, 100)
-		mustStore(t, r, 3, 2*chunkSize)
-		mustStore(t, r, 2, 2*chunkSize)
+		mustStore(t, r, 3, 2*chunkRecordSize)
+		mustStore(t, r, 2, 2*chunkRecordSize)
 		result := runScrub(t, r, func(readIndex int) {
 			if readIndex == compactionReadIndex {
 				require.NoError(t, r.Delete([]uint32{2}))

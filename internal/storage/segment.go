@@ -4,24 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync"
 	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // segment is one generation of a replica's log. Chunks have a file of their
-// own, so that small files neither wait for their writeback nor share pages with
-// their direct writes, and so that recovery need not step over them.
+// own, so that a batch does not sync them and recovery need not step over them.
 type segment struct {
 	number uint32
 	// records has the file records and the tombstones.
 	records segmentFile
-	// chunks is created with the first chunk, and is written through chunkWriter.
-	chunks      segmentFile
-	chunkWriter *cachedFile
-	// chunkWriteMutex serializes buffered writes, which would otherwise spin on the kernel's lock of the inode.
-	chunkWriteMutex sync.Mutex
+	// chunks is created with the first chunk.
+	chunks segmentFile
 	// chunksEnd is where the next chunk goes. Guarded by Replica.mutex.
 	chunksEnd int64
 	// chunksCreationNumber is the Disk.createdCount of the chunk file, or 0 before this process needs it.
@@ -30,26 +25,35 @@ type segment struct {
 	writeback writeback
 }
 
+// segmentFile is one of a segment's two files. Its embedded handle reads ahead, and syncs for all three.
 type segmentFile struct {
 	*cachedFile
+	// random reads a file's content, since the pages after it usually belong to another.
+	random *cachedFile
+	// direct writes whole pages past the page cache.
+	direct *cachedFile
 	// usedBytes is its length minus punched holes. Guarded by Replica.mutex.
 	usedBytes int64
 }
 
 func (r *Replica) newSegment(number uint32) *segment {
-	chunksName := formatSegmentName(r.id, number, chunksSuffix)
-	s := &segment{
-		number:      number,
-		records:     segmentFile{cachedFile: r.disk.newCachedFile(formatSegmentName(r.id, number, segmentSuffix))},
-		chunks:      segmentFile{cachedFile: r.disk.newCachedFile(chunksName)},
-		chunkWriter: r.disk.newCachedFile(chunksName),
+	return &segment{
+		number:  number,
+		records: r.disk.newSegmentFile(formatSegmentName(r.id, number, segmentSuffix)),
+		chunks:  r.disk.newSegmentFile(formatSegmentName(r.id, number, chunksSuffix)),
 	}
-	// The pages after a chunk usually belong to another file.
-	s.chunks.flags = vfs.NoReadahead
-	if r.disk.options.DirectLargeFiles {
-		s.chunkWriter.flags = vfs.Direct
-	}
-	return s
+}
+
+func (d *Disk) newSegmentFile(name string) segmentFile {
+	f := segmentFile{cachedFile: d.newCachedFile(name), random: d.newCachedFile(name), direct: d.newCachedFile(name)}
+	f.random.flags, f.direct.flags = vfs.NoReadahead, vfs.Direct
+	return f
+}
+
+func (f *segmentFile) close() {
+	f.cachedFile.close()
+	f.random.close()
+	f.direct.close()
 }
 
 // getFile returns the file that has the records of a kind.
@@ -63,7 +67,6 @@ func (s *segment) getFile(kind recordKind) *segmentFile {
 func (s *segment) close() {
 	s.records.close()
 	s.chunks.close()
-	s.chunkWriter.close()
 }
 
 func (r *Replica) findSegment(at location) (*segment, error) {
@@ -80,31 +83,57 @@ func (r *Replica) findSegment(at location) (*segment, error) {
 	return nil, fmt.Errorf("%w: segment %d does not exist", ErrCorrupt, at.segment())
 }
 
-// allocate returns a range at the end of the log, for which the caller has
-// reserved space. Ranges are never reused while the replica is open.
-func (r *Replica) allocate(kind recordKind, length int64) (*segment, location, error) {
+// allocateRecords returns a range at the end of the log, for whose length the caller has
+// reserved space. With isPageAligned, padding makes it start and end at a page boundary.
+func (r *Replica) allocateRecords(length int64, isPageAligned bool) (last *segment, start, end location, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if last, err = r.getSegmentWithRoomLocked(length); err != nil {
+		return nil, 0, 0, err
+	}
+	start, end = r.tail, r.tail+location(length)
+	if isPageAligned {
+		start = makeLocation(last.number, alignUp(r.tail.offset()))
+		end = start + location(alignUp(length))
+		r.disk.space.adjust(int64(end-r.tail) - length)
+		length = int64(end - r.tail)
+	}
+	r.tail = end
+	r.bytesSinceCheckpoint += length
+	last.records.usedBytes += length
+	r.disk.options.Metrics.writtenBytes.Add(float64(length))
+	return last, start, end, nil
+}
+
+// allocateChunkPages returns a range at the end of the chunk file, for which the caller has reserved space.
+func (r *Replica) allocateChunkPages(length int64) (*segment, location, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	last, err := r.getSegmentWithRoomLocked(length)
+	if err != nil {
+		return nil, 0, err
+	}
+	start := makeLocation(last.number, last.chunksEnd)
+	last.chunksEnd += length
+	last.chunks.usedBytes += length
+	r.disk.options.Metrics.writtenBytes.Add(float64(length))
+	return last, start, nil
+}
+
+// getSegmentWithRoomLocked returns the segment to append length bytes to, or releases
+// their reservation. Its ranges are never reused while the replica is open.
+func (r *Replica) getSegmentWithRoomLocked(length int64) (*segment, error) {
 	if r.closed {
 		r.disk.space.adjust(-length)
-		return nil, 0, ErrClosed
+		return nil, ErrClosed
 	}
+	const maxPadding = 2 * vfs.PageSize
 	last := r.segments[len(r.segments)-1]
-	if max(r.tail.offset(), last.chunksEnd)+length > maxSegmentSize {
+	if max(r.tail.offset(), last.chunksEnd)+length+maxPadding > maxSegmentSize {
 		r.disk.space.adjust(-length)
-		return nil, 0, fmt.Errorf("%w: replica %v would exceed %d bytes", ErrNoSpace, r.id, int64(maxSegmentSize))
+		return nil, fmt.Errorf("%w: replica %v would exceed %d bytes", ErrNoSpace, r.id, int64(maxSegmentSize))
 	}
-	at := r.tail
-	if kind == kindChunk {
-		at = makeLocation(last.number, last.chunksEnd)
-		last.chunksEnd += length
-	} else {
-		r.tail += location(length)
-		r.bytesSinceCheckpoint += length
-	}
-	last.getFile(kind).usedBytes += length
-	r.disk.options.Metrics.writtenBytes.Add(float64(length))
-	return last, at, nil
+	return last, nil
 }
 
 // syncLog makes all completed writes of file records and tombstones durable.
@@ -115,7 +144,7 @@ func (r *Replica) syncLog() error {
 // syncChunks makes all completed writes of chunks durable. That precedes the
 // record that lists them, so recovery never reads a chunk.
 func (r *Replica) syncChunks() error {
-	return r.syncSegments(func(s *segment) (*cachedFile, int64) { return s.chunkWriter, s.chunksCreationNumber.Load() })
+	return r.syncSegments(func(s *segment) (*cachedFile, int64) { return s.chunks.cachedFile, s.chunksCreationNumber.Load() })
 }
 
 func (r *Replica) syncSegments(selectFile func(*segment) (file *cachedFile, creationNumber int64)) error {

@@ -33,26 +33,28 @@ const (
 	// MaxFileSize is the longest content that a Writer accepts.
 	MaxFileSize = 32 << 30
 	// MaxAppendSize is the longest content that Append accepts.
-	MaxAppendSize = chunkSize
+	MaxAppendSize = 1 << 20
 	// MaxAttributeLength is the longest name or content type, in bytes.
 	MaxAttributeLength = 4096
 )
 
 // Errors, to be matched with errors.Is.
 var (
-	ErrNotFound       = errors.New("file is not stored")
-	ErrDeleted        = errors.New("file is deleted")
-	ErrConflict       = errors.New("key holds different content")
-	ErrCorrupt        = errors.New("stored data is corrupt")
-	ErrDigestMismatch = errors.New("content does not match its digest")
-	ErrNoSpace        = errors.New("no space left on the disk")
-	ErrTooLarge       = errors.New("limit exceeded")
-	ErrOverloaded     = errors.New("append queue of the disk is full")
-	ErrClosed         = errors.New("replica is closed")
-	ErrDiskFailed     = errors.New("disk is out of service")
+	ErrNotFound         = errors.New("file is not stored")
+	ErrDeleted          = errors.New("file is deleted")
+	ErrConflict         = errors.New("key holds different content")
+	ErrCorrupt          = errors.New("stored data is corrupt")
+	ErrDigestMismatch   = errors.New("content does not match its digest")
+	ErrChecksumMismatch = errors.New("content does not match its checksum")
+	ErrNewerFormat      = errors.New("data was written by a newer release")
+	ErrNoSpace          = errors.New("no space left on the disk")
+	ErrTooLarge         = errors.New("limit exceeded")
+	ErrOverloaded       = errors.New("append queue of the disk is full")
+	ErrClosed           = errors.New("replica is closed")
+	ErrDiskFailed       = errors.New("disk is out of service")
 )
 
-// Digest identifies content: its XXH3-128 hash, big-endian.
+// Digest identifies content. The caller computes it; this package stores and compares it.
 type Digest [16]byte
 
 // ComputeDigest returns the digest of content.
@@ -97,18 +99,23 @@ const (
 	Confirm
 	// Replace stores the content even if the key holds a copy.
 	Replace
+	// Create is like Claim, but fails with ErrConflict whatever content the key holds.
+	Create
 )
 
 // Upload describes a file to store.
 type Upload struct {
 	Key uint32
 	Attributes
-	Mode Mode
+	Mode   Mode
+	Digest Digest
+	// ExpectedChecksum, unless it is nil, must be the CRC-32C of the content.
+	ExpectedChecksum *uint32
 	// ExpectedDigest, unless it is zero, must be the digest of the content.
 	ExpectedDigest Digest
 }
 
-func (upload *Upload) validate(digest Digest) error {
+func (upload *Upload) validate(digest Digest, checksum uint32) error {
 	switch {
 	case upload.Key > MaxKey:
 		return fmt.Errorf("%w: key %d is above %d", ErrTooLarge, upload.Key, MaxKey)
@@ -116,6 +123,8 @@ func (upload *Upload) validate(digest Digest) error {
 		return fmt.Errorf("%w: name has %d bytes, more than %d", ErrTooLarge, len(upload.Name), MaxAttributeLength)
 	case len(upload.ContentType) > MaxAttributeLength:
 		return fmt.Errorf("%w: content type has %d bytes, more than %d", ErrTooLarge, len(upload.ContentType), MaxAttributeLength)
+	case upload.ExpectedChecksum != nil && *upload.ExpectedChecksum != checksum:
+		return fmt.Errorf("%w: expected CRC-32C %08x, computed %08x", ErrChecksumMismatch, *upload.ExpectedChecksum, checksum)
 	case upload.ExpectedDigest != Digest{} && upload.ExpectedDigest != digest:
 		return fmt.Errorf("%w: expected %x, computed %x", ErrDigestMismatch, upload.ExpectedDigest, digest)
 	}

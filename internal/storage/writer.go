@@ -1,150 +1,168 @@
 package storage
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/mosaic-lens/smalti/internal/async"
 )
 
-const (
-	// initialWriterBufferSize keeps a slow upload small until it has sent this much.
-	initialWriterBufferSize = 64 << 10
-	// maxUnchunkedLength is the longest end of a file that goes into its file
-	// record. A chunk is written outside the group commit, but costs a page and a sync.
-	maxUnchunkedLength = 256 << 10
-)
-
 var errWriterFinished = errors.New("writer is committed or closed")
 
-// Writer streams a file of any length into a replica, in 1 MiB of memory.
-// Until Commit it holds no key and no lock, so a stalled upload blocks nobody.
-// It is for one goroutine at a time.
+// Writer streams a file of any length into a replica. Until Commit it holds no key and no lock,
+// so a stalled upload blocks nobody, and keeps about 12 KiB of memory (1 MiB in format version 2).
+// It is safe for concurrent use.
 type Writer struct {
 	replica  *Replica
 	uploadID uint32
-	hasher   xxh3.Hasher
-	// pending is the content after the chunks. It is in initial until it outgrows that, and then in chunk.
-	pending    []byte
-	initial    *buffer
-	chunk      *chunkBuffer
-	isComplete bool
+	// kind is that of the file record, and so decides the layout of the chunks.
+	kind    recordKind
+	maxSize int64
+	size    atomic.Int64
+
+	// mutex is also taken by compaction, which moves the chunks of open writers.
+	mutex  sync.Mutex
+	hasher xxh3.Hasher
+	// Content goes to the chunks in units of unitSize. pending has the rest, which becomes the file record's payload.
+	unitSize int
+	pending  *buffer
+	extent   openExtent
+	chunks   []location
 	// The length and the CRC-32C of the content before pending.
 	chunksLength   int64
 	chunksChecksum uint32
+	// allocatedLength is the content that chunks have room for, and allocatedBytes their share of Replica.uploadingBytes.
+	allocatedLength, allocatedBytes int64
 
-	// mutex is shared with compaction, which moves the chunks of open writers.
-	mutex  sync.Mutex
-	chunks []location
-	err    error
+	isComplete bool
+	committed  *Upload // from a successful Commit until Close
+	err        error
 }
 
 // NewWriter starts an upload. The caller must call Close.
 func (r *Replica) NewWriter() *Writer {
-	initial := getBuffer(initialWriterBufferSize)
-	return &Writer{replica: r, uploadID: rand.Uint32(), initial: initial, pending: initial.bytes[:0]}
+	w := &Writer{replica: r, uploadID: rand.Uint32(), kind: kindExtentFile, maxSize: MaxFileSize, unitSize: extentBlockSize, pending: getBuffer(0)}
+	if !r.disk.writesCurrentFormat() {
+		w.kind, w.unitSize = kindFile, chunkRecordSize
+	}
+	return w
+}
+
+// NewSizedWriter is NewWriter for content of a known size. If one record can hold it, it stays in memory until Commit.
+func (r *Replica) NewSizedWriter(size int64) *Writer {
+	w := r.NewWriter()
+	if size <= MaxAppendSize && w.kind == kindExtentFile {
+		w.pending.release()
+		w.pending = getBuffer(int(size))
+		w.pending.bytes = w.pending.bytes[:0]
+		w.kind, w.unitSize, w.maxSize = kindFile, MaxAppendSize+1, MaxAppendSize
+	}
+	return w
 }
 
 // Write implements io.Writer. After an error, Commit fails too.
 func (w *Writer) Write(content []byte) (int, error) {
-	if w.isComplete {
-		return 0, errWriterFinished
-	}
-	written := 0
-	for written < len(content) {
-		count := copy(w.getFreeSpace(), content[written:])
-		if err := w.advance(count); err != nil {
-			return written, err
-		}
-		written += count
-	}
-	return written, nil
-}
-
-// ReadFrom implements io.ReaderFrom. It reads straight into the writer's buffer.
-func (w *Writer) ReadFrom(source io.Reader) (int64, error) {
-	if w.isComplete {
-		return 0, errWriterFinished
-	}
-	for start := w.Size(); ; {
-		count, readErr := source.Read(w.getFreeSpace())
-		if err := w.advance(count); err != nil || readErr == io.EOF {
-			return w.Size() - start, err
-		}
-		if readErr != nil {
-			return w.Size() - start, readErr
-		}
-	}
-}
-
-func (w *Writer) getFreeSpace() []byte {
-	if len(w.pending) == cap(w.pending) {
-		w.chunk = getChunkBuffer()
-		w.pending = append(w.chunk.getPayload()[:0], w.pending...)
-		w.initial.release()
-		w.initial = nil
-	}
-	return w.pending[len(w.pending):cap(w.pending)]
-}
-
-// advance accepts count bytes that were copied to the free space.
-func (w *Writer) advance(count int) error {
-	w.pending = w.pending[:len(w.pending)+count]
-	_, _ = w.hasher.Write(w.pending[len(w.pending)-count:]) // never fails
-	if len(w.pending) < chunkSize && w.Size() <= MaxFileSize {
-		return nil
-	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.Size() > MaxFileSize {
-		w.err = cmp.Or(w.err, fmt.Errorf("%w: the content is longer than %d bytes", ErrTooLarge, int64(MaxFileSize)))
+	if w.isComplete {
+		return 0, errWriterFinished
 	}
-	w.flushChunkLocked()
-	return w.err
+	if w.err == nil && w.Size()+int64(len(content)) > w.maxSize {
+		w.err = fmt.Errorf("%w: the content is longer than %d bytes", ErrTooLarge, w.maxSize)
+	}
+	_, _ = w.hasher.Write(content) // never fails
+	for rest := content; len(rest) > 0 && w.err == nil; {
+		unit := rest[:min(len(rest), w.unitSize-len(w.pending.bytes))]
+		rest = rest[len(unit):]
+		if len(unit) < w.unitSize {
+			if w.pending = w.pending.appendBytes(unit); len(w.pending.bytes) < w.unitSize {
+				break
+			}
+			unit, w.pending.bytes = w.pending.bytes, w.pending.bytes[:0]
+		}
+		if w.kind == kindExtentFile {
+			w.err = w.appendExtentBlockLocked(unit)
+		} else {
+			w.err = w.appendChunkRecordLocked(unit)
+		}
+	}
+	if w.err != nil {
+		return 0, w.err
+	}
+	w.size.Add(int64(len(content)))
+	return len(content), nil
 }
 
-func (w *Writer) flushChunkLocked() {
-	payload := w.pending
-	if w.pending = w.pending[:0]; w.err != nil {
-		return
-	}
-	h := encodeHeader(w.describeContent(kindChunk), payload)
-	w.chunksLength, w.chunksChecksum = w.chunksLength+int64(len(payload)), h.getFinalChecksum()
+// allocateChunkLocked returns the first page of the writer's next chunk.
+func (w *Writer) allocateChunkLocked(contentLength int) (location, error) {
+	r, space := w.replica, computeChunkSpace(contentLength)
+	w.allocatedLength, w.allocatedBytes = w.allocatedLength+int64(contentLength), w.allocatedBytes+space
 	// Registering first lets a compaction find every chunk in its old segments.
-	w.replica.registerChunk(w, len(payload))
-	var at location
-	at, w.err = w.replica.appendChunk(h, w.chunk, forUpload)
-	w.chunks = append(w.chunks, at)
+	r.mutex.Lock()
+	if r.writers == nil {
+		r.writers = map[*Writer]struct{}{}
+	}
+	r.writers[w] = struct{}{}
+	r.uploadingBytes += space
+	r.mutex.Unlock()
+	return r.allocateChunk(contentLength, forUpload)
 }
 
-func (w *Writer) describeContent(kind recordKind) *headerFields {
-	return &headerFields{kind: kind, uploadID: w.uploadID, precedingLength: w.chunksLength, precedingChecksum: w.chunksChecksum}
+// getAllocatedChunkLocked describes a chunk with the room that is not yet written.
+func (w *Writer) getAllocatedChunkLocked(index int) chunk {
+	return w.kind.describeChunk(w.chunks[index], w.uploadID, index, w.allocatedLength)
 }
 
-// Size returns the length of the content so far.
-func (w *Writer) Size() int64 { return w.chunksLength + int64(len(w.pending)) }
+func (w *Writer) describeChunksLocked() *headerFields {
+	return &headerFields{kind: w.kind, uploadID: w.uploadID, precedingLength: w.chunksLength, precedingChecksum: w.chunksChecksum, chunks: w.chunks}
+}
 
-// Digest returns the digest of the content so far.
-func (w *Writer) Digest() Digest { return w.hasher.Sum128().Bytes() }
+// Size returns the length of the content so far. It does not wait for a Write in progress.
+func (w *Writer) Size() int64 { return w.size.Load() }
 
-// Checksum returns the CRC-32C of the content so far. It is invalid after Close.
-func (w *Writer) Checksum() uint32 { return crc32.Update(w.chunksChecksum, castagnoli, w.pending) }
+// ReadAt implements io.ReaderAt for the content so far, also after Commit. It verifies what it reads from the disk.
+func (w *Writer) ReadAt(output []byte, offset int64) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	reader, err := w.openReaderLocked()
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	reader.Prefetch(offset, reader.info.Size-offset) // A replica that catches up reads to the end.
+	return reader.ReadAt(output, offset)
+}
+
+func (w *Writer) openReaderLocked() (*Reader, error) {
+	if w.committed != nil {
+		reader, err := w.replica.Open(w.committed.Key)
+		if err == nil && reader.info.Digest != w.committed.Digest {
+			return nil, errors.Join(ErrConflict, reader.Close())
+		}
+		return reader, err
+	}
+	w.flushExtentLocked()
+	if w.err != nil {
+		return nil, w.err
+	}
+	h := encodeHeader(w.describeChunksLocked(), w.pending.bytes)
+	return &Reader{replica: w.replica, info: h.getFileInfo(), file: record{header: h, prefetched: w.pending.bytes}}, nil
+}
 
 // Commit ends the content, stores it under upload.Key, and returns when it is
 // durable. If it fails, it may be called again, for example in another mode.
 func (w *Writer) Commit(upload Upload) (FileInfo, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isComplete = true; len(w.pending) > maxUnchunkedLength {
-		w.flushChunkLocked()
+	w.isComplete = true
+	if w.err == nil {
+		w.err = w.finishExtentLocked()
 	}
 	if w.err == nil && len(w.chunks) > 0 {
 		w.err = w.replica.syncChunks()
@@ -152,11 +170,15 @@ func (w *Writer) Commit(upload Upload) (FileInfo, error) {
 	if w.err != nil {
 		return FileInfo{}, w.err
 	}
-	fields := w.describeContent(kindFile)
-	fields.chunks, fields.digest = w.chunks, w.Digest()
-	info, err := async.Await(context.Background(), func(done func(FileInfo, error)) { w.replica.startStore(&upload, fields, w.pending, done) })
+	if upload.Digest == (Digest{}) {
+		upload.Digest = w.hasher.Sum128().Bytes()
+	}
+	info, err := async.Await(context.Background(), func(done func(FileInfo, error)) {
+		w.replica.startStore(&upload, w.describeChunksLocked(), [][]byte{w.pending.bytes}, done)
+	})
 	if err == nil {
 		w.finishLocked()
+		w.committed = &upload
 	}
 	return info, err
 }
@@ -166,28 +188,18 @@ func (w *Writer) Close() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.finishLocked()
-	w.initial.release()
-	w.chunk.release()
-	w.initial, w.chunk, w.pending, w.isComplete = nil, nil, nil, true
+	w.committed = nil
 	return nil
 }
 
 func (w *Writer) finishLocked() {
-	if r := w.replica; len(w.chunks) > 0 {
+	if r := w.replica; w.allocatedBytes > 0 {
 		r.mutex.Lock()
 		delete(r.writers, w)
-		r.uploadingBytes -= computeChunkSpace(w.chunksLength)
+		r.uploadingBytes -= w.allocatedBytes
 		r.mutex.Unlock()
 	}
-	w.chunks, w.err = nil, errWriterFinished
-}
-
-func (r *Replica) registerChunk(w *Writer, length int) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.writers == nil {
-		r.writers = map[*Writer]struct{}{}
-	}
-	r.writers[w] = struct{}{}
-	r.uploadingBytes += computeChunkSpace(int64(length))
+	w.extent.releaseStaging()
+	w.pending.release()
+	w.pending, w.chunks, w.allocatedBytes, w.isComplete, w.err = nil, nil, 0, true, errWriterFinished
 }

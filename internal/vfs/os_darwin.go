@@ -38,3 +38,5 @@ func getCreationTime(path string) (int64, error) {
 	err := unix.Stat(path, &status)
 	return status.Btim.Nano(), err
 }
+
+func adviseHugePages([]byte) {}

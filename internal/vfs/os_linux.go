@@ -32,9 +32,17 @@ func openFile(name string, flags int, isDirect, hasNoReadahead bool) (File, erro
 
 func getBlockSize(status *unix.Statfs_t) int64 { return int64(status.Frsize) } //nolint:unconvert // 32 bits on some architectures
 
-func (f osFile) Prefetch(offset, length int64) error {
-	return f.advise(offset, length, unix.FADV_WILLNEED)
+// Prefetch repeats the advice, because Linux cuts each to the larger of the device's request size and its readahead.
+func (f osFile) Prefetch(offset, length int64) (err error) {
+	const stepLength = 1 << 20
+	for ; length > 0 && err == nil; offset, length = offset+stepLength, length-stepLength {
+		err = f.advise(offset, length, unix.FADV_WILLNEED)
+	}
+	return err
 }
+
+// adviseHugePages ignores a kernel without transparent huge pages.
+func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 
 func (f osFile) EvictCache(offset, length int64) error {
 	return f.advise(offset, length, unix.FADV_DONTNEED)

@@ -18,7 +18,7 @@ import (
 )
 
 // chunkedSize is the shortest content that storage writes to a chunk file.
-const chunkedSize = 256<<10 + 1
+const chunkedSize = storage.MaxAppendSize + 1
 
 // powerLossModes are applied at each crash point. Each tear draws a new seed from the disk.
 var powerLossModes = []vfs.CrashMode{vfs.DropUnsynced, vfs.TearUnsynced, vfs.TearUnsynced, vfs.TearUnsynced}

@@ -151,7 +151,7 @@ func (c *appendCommand) runOpenLoop(s *store, duration time.Duration) *measureme
 				time.Sleep(time.Until(due))
 				replica, key, content := s.locateFile(index)
 				pending.Add(1)
-				replica.StartAppend(storage.Upload{Key: key}, content, func(_ storage.FileInfo, err error) {
+				replica.StartAppendVector(storage.Upload{Key: key}, [][]byte{content}, func(_ storage.FileInfo, err error) {
 					m.record(due, len(content), err)
 					pending.Done()
 				})

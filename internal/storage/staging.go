@@ -1,0 +1,74 @@
+package storage
+
+import (
+	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+const (
+	// maxCachedRecordLength separates thumbnails, which are cheap to cache and soon read,
+	// from photos. A batch that consists mostly of longer records is written with direct I/O.
+	maxCachedRecordLength = 256<<10 + bufferSlack
+	// stagingBuffersPerWrite bounds the memory of a direct write, and keeps several requests in the device's queue.
+	stagingBuffersPerWrite = 4
+)
+
+// stagingPool has the buffers from which whole pages are written. Each holds one extent.
+var stagingPool = sync.Pool{New: func() any { return vfs.NewHugeBuffer(int(computeChunkSpace(ExtentSize))) }}
+
+func getStagingBuffer() *vfs.HugeBuffer { return stagingPool.Get().(*vfs.HugeBuffer) }
+
+// padToPage extends content, which starts at a page of a staging buffer, with zeros to the end of its last page.
+func padToPage(content []byte) []byte {
+	pages := content[:alignUp(int64(len(content)))]
+	clear(pages[len(content):])
+	return pages
+}
+
+// writeStaged writes the concatenation of buffers at a page boundary with direct I/O, padded to
+// whole pages. Copying them to huge pages costs less than pinning their own pages would.
+func (f *segmentFile) writeStaged(offset int64, buffers [][]byte) error {
+	remainingLength := sumLengths(buffers)
+	staged := make([][]byte, min(stagingBuffersPerWrite, (remainingLength+ExtentSize-1)/ExtentSize))
+	for i := range staged {
+		staging := getStagingBuffer()
+		defer stagingPool.Put(staging)
+		staged[i] = staging.Bytes[:ExtentSize]
+	}
+	source := bufferCursor{buffers: buffers}
+	for ; remainingLength > 0; offset += int64(len(staged)) * ExtentSize {
+		count := 0
+		for ; count < len(staged) && remainingLength > 0; count++ {
+			content := staged[count][:min(ExtentSize, remainingLength)]
+			source.copyTo(content)
+			staged[count], remainingLength = padToPage(content), remainingLength-len(content)
+		}
+		if err := f.writeDirect(offset, staged[:count]...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *segmentFile) writeDirect(offset int64, pages ...[]byte) error {
+	defer f.isDirty.Store(true)
+	return f.direct.writeAt(offset, pages...)
+}
+
+// bufferCursor is a position in the concatenation of buffers.
+type bufferCursor struct {
+	buffers [][]byte
+	offset  int // in the first buffer
+}
+
+// copyTo fills output with the next bytes.
+func (c *bufferCursor) copyTo(output []byte) {
+	for len(output) > 0 {
+		count := copy(output, c.buffers[0][c.offset:])
+		output, c.offset = output[count:], c.offset+count
+		if c.offset == len(c.buffers[0]) {
+			c.buffers, c.offset = c.buffers[1:], 0
+		}
+	}
+}
