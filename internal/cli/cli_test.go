@@ -5,11 +5,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
 )
 
 func TestExtractID(t *testing.T) {
@@ -22,6 +24,27 @@ func TestExtractID(t *testing.T) {
 	}
 	for _, text := range []string{"", "photos/2026/" + otherID, "17,2a", "%"} {
 		require.Equal(t, text, extractID(text))
+	}
+}
+
+func TestListsAreReadAsUsersWriteThem(t *testing.T) {
+	const id = "17,00002a01c4f1e9a07b3d5528"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(id + "\tphotos/a b.jpg\r\n")
+	require.NoError(t, err)
+	for _, list := range []string{
+		id + "\tphotos/a b.jpg\n", id + "\tphotos/a b.jpg\t\n", id + "\tphotos/a b.jpg\t2048\timage/jpeg", " " + id + " \t photos/a b.jpg \r\n",
+		"\uFEFF\n\n" + id + "\t/photos/a b.jpg\n\t\n", `"` + id + "\"\t\"photos/a b.jpg\"\t\"x\"", utf16,
+	} {
+		lines := slices.Collect(newLineReader(strings.NewReader(list)).listLines)
+		require.Len(t, lines, 1, "%q", list)
+		path, err := extractRelativePath(lines[0], id)
+		require.NoError(t, err)
+		require.Equal(t, [2]string{id, "photos/a b.jpg"}, [2]string{extractID(lines[0]), path}, "%q", list)
+	}
+	for _, expected := range []string{"a.jpg ", " a", "a\tb", `"a"`} {
+		path, err := extractRelativePath(id+"\t"+quoteText(expected), id)
+		require.NoError(t, err)
+		require.Equal(t, expected, path)
 	}
 }
 

@@ -8,11 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 
 	"github.com/mosaic-lens/smalti/client"
-	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 const parallelDownloadCount = 128
@@ -56,21 +53,4 @@ func createFile(path string, content io.Reader, size int64) error {
 		return errors.Join(fmt.Errorf("write %s: %w", path, err), os.Remove(path))
 	}
 	return nil
-}
-
-// extractRelativePath returns the path in a line of put's output, or else id. As tar
-// does, it removes a leading slash and refuses a path that leaves the directory.
-func extractRelativePath(line, id string) (string, error) {
-	_, path, _ := strings.Cut(strings.TrimLeft(line, " \t"), "\t")
-	if unquoted, err := strconv.Unquote(path); err == nil && strings.HasPrefix(path, `"`) {
-		path = unquoted
-	}
-	if path == "" || path == "-" {
-		return id, nil
-	}
-	relative := strings.TrimLeft(path, "/")
-	if !filepath.IsLocal(relative) || filepath.Clean(relative) == "." {
-		return "", rpc.Errorf(rpc.InvalidArgument, "%s: path %q is not inside the output directory", id, path)
-	}
-	return relative, nil
 }

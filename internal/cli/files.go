@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -17,7 +15,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/config"
-	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -39,42 +36,6 @@ func newFileRecord(info client.FileInfo, path string) fileRecord {
 	return fileRecord{
 		ID: info.ID, Path: path, Name: info.Name, ContentType: info.ContentType,
 		Size: info.Size, ETag: info.ETag, ModifiedAt: info.ModifiedAt.UTC(),
-	}
-}
-
-// extractID returns the file id in an argument or in a line of put's output. Every form of a
-// file's URL is accepted too. It returns other text unchanged, for the client to refuse.
-func extractID(text string) string {
-	text, _, _ = strings.Cut(strings.TrimSpace(strings.TrimPrefix(text, "\uFEFF")), "\t")
-	path, _, _ := strings.Cut(strings.TrimSpace(text), "?")
-	if _, rest, hasScheme := strings.Cut(path, "://"); hasScheme {
-		path = rest
-	}
-	path, _ = url.PathUnescape(path) // After an error it is empty, and no id.
-	// The fileUrl of /submit has a host and no scheme.
-	_, withoutHost, _ := strings.Cut(path, "/")
-	for _, candidate := range []string{path, withoutHost} {
-		if id, _, err := httpapi.ParseFilePath(candidate); err == nil {
-			return id.String()
-		}
-	}
-	return text
-}
-
-// lineReader reads a list of file ids, such as the output of put.
-type lineReader struct{ *bufio.Scanner }
-
-func newLineReader(input io.Reader) lineReader { return lineReader{bufio.NewScanner(input)} }
-
-// listLines skips blank lines.
-func (r lineReader) listLines(yield func(string) bool) {
-	for r.Scan() {
-		// With bare CR line ends, the other ids would pass for the path of the first.
-		for line := range strings.SplitSeq(r.Text(), "\r") {
-			if strings.TrimSpace(line) != "" && !yield(line) {
-				return
-			}
-		}
 	}
 }
 

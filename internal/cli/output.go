@@ -17,8 +17,9 @@ import (
 func printJSON(value any) error { return json.NewEncoder(os.Stdout).Encode(value) }
 
 // quoteText keeps text from users or peers on its line, and keeps escape sequences out of the terminal.
+// It also quotes spaces at either end, which a reader of the output would trim.
 func quoteText(text string) string {
-	if quoted := strconv.Quote(text); quoted[1:len(quoted)-1] != text {
+	if quoted := strconv.Quote(text); quoted[1:len(quoted)-1] != text || strings.TrimSpace(text) != text {
 		return quoted
 	}
 	return text
