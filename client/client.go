@@ -113,14 +113,14 @@ type Client struct {
 // New returns a client. It connects in the background.
 func New(config Config) (*Client, error) {
 	if len(config.Addresses) == 0 {
-		return nil, errors.New("smalti: Config.Addresses is empty: expected host:port of a metadata node")
+		return nil, errors.New("Config.Addresses is empty: expected host:port of a metadata node")
 	}
 	config.Addresses = slices.Clone(config.Addresses)
 	for index, text := range config.Addresses {
 		address, isSecure := strings.CutPrefix(strings.ToLower(strings.TrimSpace(text)), "https://")
 		address = strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/")
 		if _, _, err := net.SplitHostPort(address); err != nil {
-			return nil, fmt.Errorf("smalti: expected host:port of a metadata node: %w", err)
+			return nil, fmt.Errorf("expected host:port of a metadata node: %w", err)
 		}
 		if isSecure && config.TLS == nil {
 			config.TLS = &tls.Config{}

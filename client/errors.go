@@ -58,9 +58,9 @@ func exportError(operation string, err error) error {
 		return nil
 	}
 	if coded, found := errors.AsType[*rpc.Error](err); found && errorKinds[coded.Code] != nil {
-		return fmt.Errorf("smalti: %s: %w: %w", operation, errorKinds[coded.Code], err)
+		return fmt.Errorf("%s: %w: %w", operation, errorKinds[coded.Code], err)
 	}
-	return fmt.Errorf("smalti: %s: %w", operation, err)
+	return fmt.Errorf("%s: %w", operation, err)
 }
 
 // errNotRepeatable accompanies the failure of an upload whose content cannot be sent again.

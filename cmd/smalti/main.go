@@ -83,7 +83,7 @@ func main() {
 		os.Exit(cli.ExitUsage)
 	}
 	if err := command.Run(); err != nil {
-		parser.Errorf("%s", cli.FormatError(err))
+		parser.Errorf("%s", err)
 		os.Exit(cli.GetExitCode(err))
 	}
 }

@@ -54,7 +54,7 @@ func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount
 		return errors.Join(failures...)
 	}
 	for _, err := range failures {
-		fmt.Fprintln(os.Stderr, quoteText(FormatError(err)))
+		fmt.Fprintln(os.Stderr, quoteText(err.Error()))
 	}
 	if fatalErr == nil && len(failures) > 0 {
 		return fmt.Errorf("%d of %d failed, first: %w", len(failures), itemCount, failures[0])

@@ -2,8 +2,6 @@
 package cli
 
 import (
-	"strings"
-
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -39,6 +37,3 @@ func MarkUsageError(err error) error {
 	}
 	return rpc.Errorf(rpc.InvalidArgument, "%w", err)
 }
-
-// FormatError returns the text of err without the client library's prefix, which is the program's name.
-func FormatError(err error) string { return strings.ReplaceAll(err.Error(), "smalti: ", "") }

@@ -155,6 +155,14 @@ func TestAdminCommands(t *testing.T) {
 	decodeJSON[map[string]any](t, c.RunCommand("admin", "compact", "--json"))
 }
 
+func TestErrorsKeepAPathThatEndsWithTheProgramName(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{MetadataNodeCount: 1, VolumeServerCount: 3})
+	path := filepath.Join(t.TempDir(), "smalti")
+	_, diagnostics := requireExit(t, cli.ExitFailure, c.NewCommand("put", path))
+	require.Equal(t, "smalti: error: stat "+path+": no such file or directory\n", diagnostics)
+}
+
 func TestStatusNamesFailedNodes(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
