@@ -30,9 +30,10 @@ type site struct {
 	spare *cluster.Node
 	// metadataLocks gives each metadata node to one fault at a time.
 	metadataLocks []sync.Mutex
-	comparesDisks bool
 	// directories lists the data directories of each server that are not known to have failed.
 	directories atomic.Pointer[[][]string]
+	// listDirectories is nil until the status is to be compared with the disks.
+	listDirectories func() [][]string
 }
 
 func (s *schedule) runEpisode() {
@@ -159,15 +160,8 @@ func (s *schedule) publishDirectories(failedDisk *cluster.Disk) {
 	s.directories.Store(&directories)
 }
 
-func (s *schedule) checkStatus() (output []byte, isHealthy bool) {
-	if !s.comparesDisks {
-		return s.run.CheckStatus(nil)
-	}
-	return s.run.CheckStatus(func() [][]string { return *s.directories.Load() })
-}
-
 func (s *schedule) waitUntilHealthy() {
-	s.repeatUntilSuccess("status --check", s.checkStatus)
+	s.repeatUntilSuccess("status --check", func() ([]byte, bool) { return s.run.CheckStatus(s.listDirectories) })
 }
 
 // repeatCommand runs a smalti command until it succeeds.

@@ -28,7 +28,6 @@ const (
 	rackCount, serversPerRack, disksPerServer = 4, 2, 3
 	// bulkHTTPPercent exceeds half, since an upload of the Go client counts twice in a history.
 	bulkHTTPPercent = 55
-	statusInterval  = 3 * time.Second
 )
 
 // TestOverlappingFaults checks every promise on a cluster that is deployed as a site's is:
@@ -106,14 +105,10 @@ func getRackName(serverIndex int) string { return fmt.Sprint("rack", serverIndex
 
 // startStatusChecks compares the status with the disks in the background.
 func (s *schedule) startStatusChecks() (stop func()) {
-	s.comparesDisks = true
+	s.listDirectories = func() [][]string { return *s.directories.Load() }
 	s.publishDirectories(nil)
 	ctx, cancel := context.WithCancel(s.run.t.Context())
 	var running sync.WaitGroup
-	running.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(statusInterval) {
-			s.checkStatus()
-		}
-	})
+	running.Go(func() { s.run.PollStatus(ctx, s.listDirectories) })
 	return chainCalls(cancel, running.Wait)
 }

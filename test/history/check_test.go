@@ -198,15 +198,19 @@ func TestCheckerReportsALostFileBeforeTheEnd(t *testing.T) {
 	require.Equal(t, map[ViolationKind]int{LostFile: 1}, checker.Finish().ViolationCounts)
 }
 
-func TestCountSharedKeysFindsIDsIssuedToTwoRecorders(t *testing.T) {
-	checkAssign := func(key uint64, count uint16) *Checker {
+func TestCountSharedFindsIDsIssuedToTwoRecorders(t *testing.T) {
+	checkAssign := func(key uint64, count uint16) GrantedKeys {
 		checker := NewChecker()
 		checker.AddSegment(newSegment([]Operation{newOperation(0, 1, Assign, OK).withKeys(key, count)}, nil, time.Second))
 		checker.Finish()
-		return checker
+		path := filepath.Join(t.TempDir(), "keys")
+		require.NoError(t, checker.GetGrantedKeys().WriteFile(path))
+		keys, err := ReadGrantedKeys(path)
+		require.NoError(t, err)
+		return keys
 	}
-	require.Equal(t, 10, checkAssign(1, 69).CountSharedKeys(checkAssign(60, 20)))
-	require.Zero(t, checkAssign(1, 59).CountSharedKeys(checkAssign(60, 20)))
+	require.Equal(t, 10, checkAssign(1, 69).CountShared(checkAssign(60, 20)))
+	require.Zero(t, checkAssign(1, 59).CountShared(checkAssign(60, 20)))
 }
 
 func TestMonitorSavesWhatItChecks(t *testing.T) {

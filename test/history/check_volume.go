@@ -2,7 +2,6 @@ package history
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 )
@@ -20,12 +19,6 @@ type volumeState struct {
 }
 
 func newVolumeState() *volumeState { return &volumeState{grantedKeys: keySet{}, deletedKeys: keySet{}} }
-
-// keySet is a sparse bitmap.
-type keySet map[uint64]uint64
-
-func (s keySet) add(key uint64)           { s[key/64] |= 1 << (key % 64) }
-func (s keySet) contains(key uint64) bool { return s[key/64]&(1<<(key%64)) != 0 }
 
 func isGrantedAssign(o *Operation) bool { return o.Kind == Assign && o.Outcome == OK }
 
@@ -65,20 +58,6 @@ func (c *Checker) checkUniqueKeys(volume *volumeState, assign *Operation) {
 	if !isUnique {
 		c.addViolation(DuplicateFileID, nil, assign)
 	}
-}
-
-// CountSharedKeys returns the number of file ids that were issued in both
-// histories, which clients with separate clocks recorded on one cluster. Both
-// checkers must have finished.
-func (c *Checker) CountSharedKeys(other *Checker) (keyCount int) {
-	for id, volume := range c.volumes {
-		if otherVolume := other.volumes[id]; otherVolume != nil {
-			for index, word := range volume.grantedKeys {
-				keyCount += bits.OnesCount64(word & otherVolume.grantedKeys[index])
-			}
-		}
-	}
-	return keyCount
 }
 
 // checkVolume checks the existence and the locations of a volume.

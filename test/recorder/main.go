@@ -14,28 +14,32 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/test/history"
 	"github.com/mosaic-lens/smalti/test/workload"
 )
 
 type recordCommand struct {
-	Metadata  []string      `required:"" help:"HTTP addresses of all metadata nodes."`
-	Volume    []string      `required:"" help:"HTTP addresses of all volume servers."`
-	CAFile    string        `name:"ca-file" type:"existingfile" env:"SMALTI_CA_FILE" help:"Certificate authority of the cluster. Enables TLS."`
-	Token     string        `env:"SMALTI_TOKEN" help:"A token with the api scope, or with admin for --binary."`
-	Duration  time.Duration `default:"20m" help:"How long to load the cluster; SIGINT ends the load early."`
-	Rate      int           `default:"2000" help:"Scenarios per second, of about 3 requests each."`
-	BulkRate  int           `help:"Further small files per second that the Go client uploads, reads and deletes."`
-	LiveBytes int64         `default:"1073741824" help:"Stored size above which uploads are followed by deletes."`
-	Seed      uint64        `default:"1" help:"Seed of the load."`
-	Binary    string        `type:"existingfile" help:"The smalti binary. If set, the load includes moves, seals and compactions, with the credentials in the environment."`
-	History   string        `arg:"" help:"Path of the history to write."`
+	Metadata        []string      `required:"" help:"HTTP addresses of all metadata nodes."`
+	Volume          []string      `required:"" help:"HTTP addresses of all volume servers."`
+	Gateway         []string      `help:"Addresses of gateways on loopback, which get half of the HTTP requests."`
+	CAFile          string        `name:"ca-file" type:"existingfile" env:"SMALTI_CA_FILE" help:"Certificate authority of the cluster. Enables TLS."`
+	Token           string        `env:"SMALTI_TOKEN" help:"A token with the api scope, or with admin for --binary."`
+	Duration        time.Duration `default:"20m" help:"How long to load the cluster; SIGINT ends the load early."`
+	Rate            int           `default:"2000" help:"Scenarios per second, of about 3 requests each."`
+	BulkRate        int           `help:"Further small files per second that are uploaded, read and deleted."`
+	BulkHTTPPercent int           `name:"bulk-http-percent" help:"Share of --bulk-rate that uses HTTP instead of the Go client."`
+	MediaRate       int           `help:"Further scenarios per second on photos and videos."`
+	Probes          bool          `help:"Also send colliding contents and requests without permission, and with --binary check the status."`
+	LiveBytes       int64         `default:"1073741824" help:"Stored size above which uploads are followed by deletes."`
+	Seed            uint64        `default:"1" help:"Seed of the load."`
+	Binary          string        `type:"existingfile" help:"The smalti binary. If set, the load includes moves, seals and compactions, with the credentials in the environment."`
+	History         string        `arg:"" help:"Path of the history to write."`
 }
 
 // Run loads the cluster, then reads every file from each of its replicas. The
@@ -47,8 +51,9 @@ func (c *recordCommand) Run() error {
 	}
 	load, err := workload.New(workload.Config{
 		TLS: tlsConfig, Token: c.Token,
-		MetadataAddresses: c.Metadata, VolumeAddresses: c.Volume, Seed: c.Seed,
-		Rate: c.Rate, BulkRate: c.BulkRate, MaxLiveBytes: c.LiveBytes, AdminBinary: c.Binary,
+		MetadataAddresses: c.Metadata, VolumeAddresses: c.Volume, GatewayAddresses: c.Gateway, Seed: c.Seed,
+		Rate: c.Rate, BulkRate: c.BulkRate, BulkHTTPPercent: c.BulkHTTPPercent, MediaRate: c.MediaRate,
+		MaxLiveBytes: c.LiveBytes, AdminBinary: c.Binary,
 	})
 	if err != nil {
 		return err
@@ -61,7 +66,15 @@ func (c *recordCommand) Run() error {
 	defer stop()
 	ctx, cancel := context.WithTimeout(ctx, c.Duration)
 	defer cancel()
+	var running sync.WaitGroup
+	if c.Probes {
+		load.EnableProbes()
+		if c.Binary != "" {
+			running.Go(func() { load.PollStatus(ctx, nil) })
+		}
+	}
 	load.Run(ctx)
+	running.Wait()
 	auditErr := load.Audit()
 	_, err = monitor.Finish()
 	return errors.Join(auditErr, err, load.Close())
@@ -83,8 +96,9 @@ func (c *recordCommand) loadTLSConfig() (*tls.Config, error) {
 }
 
 type checkCommand struct {
-	Histories []string `arg:"" type:"existingfile" help:"The history of each recorder that loaded the cluster."`
-	Faults    string   `type:"existingfile" help:"JSON array of {kind, start, end, addresses, outage, causes_repair, cut_start, cut_end}, with Unix times. Without it, only safety is checked."`
+	History  string `arg:"" type:"existingfile" help:"A history that record wrote."`
+	KeysFile string `help:"Where to save the issued file ids, for compare."`
+	Faults   string `type:"existingfile" help:"JSON array of {kind, start, end, addresses, outage, causes_repair, cut_start, cut_end}, with Unix times. Without it, only safety is checked."`
 }
 
 // externalFault is a history.Fault with Unix times and node addresses.
@@ -99,7 +113,7 @@ type externalFault struct {
 	CutEnd       float64  `json:"cut_end"`
 }
 
-// Run prints the reports, and fails if they have violations.
+// Run prints the report, and fails if it has violations.
 func (c *checkCommand) Run() error {
 	listViolations := (*history.Report).ListSafetyViolations
 	var faults []externalFault
@@ -113,36 +127,44 @@ func (c *checkCommand) Run() error {
 			return fmt.Errorf("--faults %s: %w", c.Faults, err)
 		}
 	}
-	checkers := make([]*history.Checker, len(c.Histories))
-	var readers errgroup.Group
-	for i, path := range c.Histories {
-		checkers[i] = history.NewChecker()
-		readers.Go(func() error {
-			return history.ReadSegments(path, func(segment *history.Segment) error {
-				addFaults(segment, faults)
-				checkers[i].AddSegment(segment)
-				return nil
-			})
-		})
-	}
-	if err := readers.Wait(); err != nil {
+	checker := history.NewChecker()
+	err := history.ReadSegments(c.History, func(segment *history.Segment) error {
+		addFaults(segment, faults)
+		checker.AddSegment(segment)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
+	report := checker.Finish()
+	fmt.Print(report)
+	if c.KeysFile != "" {
+		err = checker.GetGrantedKeys().WriteFile(c.KeysFile)
+	}
+	if violations := listViolations(report); len(violations) > 0 {
+		err = errors.Join(err, fmt.Errorf("violations: %q", violations))
+	}
+	return err
+}
 
-	var violations []history.ViolationKind
-	for i, checker := range checkers {
-		report := checker.Finish()
-		fmt.Printf("%s: %s", c.Histories[i], report)
-		violations = append(violations, listViolations(report)...)
-		for j, other := range checkers[:i] {
-			if keyCount := checker.CountSharedKeys(other); keyCount > 0 {
-				fmt.Printf("VIOLATION: %d file ids are also in %s\n", keyCount, c.Histories[j])
-				violations = append(violations, history.DuplicateFileID)
+type compareCommand struct {
+	KeysFiles []string `arg:"" type:"existingfile" help:"The --keys-file of each recorder that loaded the cluster."`
+}
+
+// Run fails if a file id was issued to two recorders.
+func (c *compareCommand) Run() error {
+	var sets []history.GrantedKeys
+	for _, path := range c.KeysFiles {
+		keys, err := history.ReadGrantedKeys(path)
+		if err != nil {
+			return err
+		}
+		for i, other := range sets {
+			if keyCount := keys.CountShared(other); keyCount > 0 {
+				return fmt.Errorf("%s: %d are in both %s and %s", history.DuplicateFileID, keyCount, c.KeysFiles[i], path)
 			}
 		}
-	}
-	if len(violations) > 0 {
-		return fmt.Errorf("violations: %q", violations)
+		sets = append(sets, keys)
 	}
 	return nil
 }
@@ -181,9 +203,10 @@ func (c *printCommand) Run() error {
 
 func main() {
 	var commands struct {
-		Record recordCommand `cmd:"" help:"Load a cluster and record its answers."`
-		Check  checkCommand  `cmd:"" help:"Check a history against the promises."`
-		Print  printCommand  `cmd:"" help:"Print a history as text."`
+		Record  recordCommand  `cmd:"" help:"Load a cluster and record its answers."`
+		Check   checkCommand   `cmd:"" help:"Check a history against the promises."`
+		Compare compareCommand `cmd:"" help:"Check that no file id was issued to two recorders."`
+		Print   printCommand   `cmd:"" help:"Print a history as text."`
 	}
 	parsed := kong.Parse(&commands)
 	parsed.FatalIfErrorf(parsed.Run())

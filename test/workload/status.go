@@ -12,6 +12,7 @@ const (
 	// statusUploadTimeout is how long an upload may take after a healthy status.
 	statusUploadTimeout = 5 * time.Second
 	statusUploadSize    = 4 << 10
+	statusPollInterval  = 3 * time.Second
 	diskPollInterval    = 500 * time.Millisecond
 )
 
@@ -21,7 +22,9 @@ const (
 func (w *Workload) CheckStatus(listDirectories func() [][]string) (output []byte, isHealthy bool) {
 	s := w.newScenario()
 	operation := history.Operation{Kind: history.CheckStatus, Outcome: history.Refused, Start: w.Recorder.Now()}
-	output, err := s.runStatusCommand("--check")
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	output, err := s.runCommand(ctx, "status", "--check")
 	if err != nil {
 		operation.End = w.Recorder.Now()
 		w.Recorder.Record(operation, "")
@@ -35,10 +38,11 @@ func (w *Workload) CheckStatus(listDirectories func() [][]string) (output []byte
 	return output, true
 }
 
-func (s *scenario) runStatusCommand(arguments ...string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
-	defer cancel()
-	return s.runCommand(ctx, "status", arguments...)
+// PollStatus repeats CheckStatus until ctx ends.
+func (w *Workload) PollStatus(ctx context.Context, listDirectories func() [][]string) {
+	for ; ctx.Err() == nil; time.Sleep(statusPollInterval) {
+		w.CheckStatus(listDirectories)
+	}
 }
 
 func (s *scenario) recordStatusUpload(status history.Operation) {
