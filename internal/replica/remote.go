@@ -2,19 +2,26 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 const (
 	minCopyHedgeDelay = 20 * time.Millisecond
-	copyTimeout       = 5 * time.Second
+	// hedgedCopyTimeout ends the attempt that asks one replica after another.
+	hedgedCopyTimeout = 300 * time.Millisecond
+	// copyTimeout is the wait for a replica that answers pings, and whose disk is busy.
+	copyTimeout = 5 * time.Second
 	// sizeTimeout bounds how long a delete asks other replicas for the size in its reply.
 	sizeTimeout = 50 * time.Millisecond
 )
@@ -48,8 +55,8 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 	for _, holder := range record.Holders {
 		request.Holders = append(request.Holders, holder.Id)
 	}
-	response, err := r.readCopy(ctx, sources, request)
-	if err != nil && prefetch {
+	response, err := r.readCopy(ctx, sources, request, timeouts.Request-timeouts.Ping)
+	if err != nil && prefetch && !errors.Is(err, errNoAnswer) {
 		// The holders' first blocks may be corrupt. With the digest, any replica is a source.
 		return r.openRemote(ctx, key, record, false)
 	}
@@ -66,7 +73,7 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 func (f *File) fetch(ctx context.Context, offset, length int64) error {
 	response, err := f.replica.readCopy(ctx, f.replica.Volume().Replicas, &protocol.ReadCopyRequest{
 		Volume: f.replica.volumeID, Key: f.key, Offset: uint64(offset), Length: uint64(length), Digest: f.Info.Digest[:],
-	})
+	}, copyTimeout)
 	if err != nil {
 		return err
 	}
@@ -77,23 +84,68 @@ func (f *File) fetch(ctx context.Context, offset, length int64) error {
 	return nil
 }
 
-func (r *Replica) readCopy(ctx context.Context, sources []*protocol.Replica, request *protocol.ReadCopyRequest) (*protocol.ReadCopyResponse, error) {
+var errNoAnswer = errors.New("does not answer")
+
+// readCopy asks the other replicas among sources. It waits at most answerTimeout for one that does not answer at all.
+func (r *Replica) readCopy(
+	ctx context.Context, sources []*protocol.Replica, request *protocol.ReadCopyRequest, answerTimeout time.Duration,
+) (*protocol.ReadCopyResponse, error) {
 	var clients []*rpc.Client
 	for _, source := range sources {
 		if client := r.manager.config.Peers.BulkClient(source.Location.GetAddress()); source.Id != r.id && !slices.Contains(clients, client) {
 			clients = append(clients, client)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	answerDeadline := time.Now().Add(answerTimeout)
+	hedgedCtx, cancel := context.WithTimeout(ctx, hedgedCopyTimeout)
 	defer cancel()
-	response, err := protocol.ReadCopy.CallHedged(ctx, &r.manager.copyHedger, clients, request)
+	response, err := protocol.ReadCopy.CallHedged(hedgedCtx, &r.manager.copyHedger, clients, request)
+	if err != nil && len(clients) > 0 && ctx.Err() == nil {
+		response, err = r.manager.readFirstCopy(ctx, clients, request, answerDeadline)
+	}
 	if err == nil && len(response.Digest) != len(storage.Digest{}) {
 		err = errors.New("the response has no digest")
 	}
 	if err != nil {
-		return nil, rpc.Errorf(rpc.Unavailable, "no reachable replica has an intact copy of key %d of volume %d: %v", request.Key, r.volumeID, err)
+		return nil, rpc.Errorf(rpc.Unavailable, "no reachable replica has an intact copy of key %d of volume %d: %w", request.Key, r.volumeID, err)
 	}
 	return response, nil
+}
+
+// readFirstCopy asks all clients at once. It gives up on each one that has not answered a ping by answerDeadline.
+func (m *Manager) readFirstCopy(
+	ctx context.Context, clients []*rpc.Client, request *protocol.ReadCopyRequest, answerDeadline time.Time,
+) (*protocol.ReadCopyResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	responses, failures := make([]*protocol.ReadCopyResponse, len(clients)), make([]error, len(clients))
+	var calls sync.WaitGroup
+	for index, client := range clients {
+		ctx, cancelCall := context.WithCancelCause(ctx)
+		calls.Go(func() {
+			// The ping does not share a connection with content.
+			if err := m.config.Peers.Client(client.Address()).Probe(ctx, time.Until(answerDeadline)); err != nil {
+				cancelCall(fmt.Errorf("%s %w", client.Address(), errNoAnswer))
+			}
+		})
+		calls.Go(func() {
+			defer cancelCall(nil)
+			switch response, err := protocol.ReadCopy.Call(ctx, client, request); {
+			case err == nil:
+				responses[index] = response
+				cancel()
+			case errors.Is(context.Cause(ctx), errNoAnswer):
+				failures[index] = context.Cause(ctx)
+			default:
+				failures[index] = err
+			}
+		})
+	}
+	calls.Wait()
+	if response := cmp.Or(responses...); response != nil {
+		return response, nil
+	}
+	return nil, errors.Join(failures...)
 }
 
 // findSize returns the size of any replica's copy, or 0.
@@ -108,7 +160,7 @@ func (r *Replica) findSize(ctx context.Context, key uint32) int64 {
 	for _, member := range members {
 		request.Holders = append(request.Holders, member.Id)
 	}
-	response, _ := r.readCopy(ctx, members, request) // The size is informational.
+	response, _ := r.readCopy(ctx, members, request, sizeTimeout) // The size is informational.
 	return int64(response.GetSize())
 }
 

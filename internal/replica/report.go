@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	reportInterval = time.Second
+	// reportInterval is how long a third copy is stored but cannot be served if the other two are lost.
+	// It limits a server to 25 calls a second, a third of its commit calls at the reference rate.
+	reportInterval = 40 * time.Millisecond
 	// maxReportLength is the number of keys in one ReportHeld call.
 	maxReportLength = 8 << 10
 )
