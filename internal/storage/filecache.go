@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/diskguard"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -25,8 +25,7 @@ type fileCache struct {
 }
 
 // cachedFile is a file of a disk that is opened on demand. It turns I/O errors
-// into the errors of this package, and takes the disk out of service when a
-// write or a sync fails.
+// into the errors of this package.
 type cachedFile struct {
 	disk      *Disk
 	path      string
@@ -193,7 +192,11 @@ func (f *cachedFile) readAvailable(offset int64, output []byte) (count int, err 
 	switch {
 	case err == nil, errors.Is(err, io.EOF):
 		return count, nil
-	case !errors.Is(err, ErrDiskFailed) && (errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrNotExist)):
+	case errors.Is(err, ErrDiskFailed), errors.Is(err, ErrClosed):
+		return 0, err
+	case errors.Is(err, diskguard.ErrQueueFull), vfs.ClassifyError(err) == vfs.ClassShortage:
+		return 0, fmt.Errorf("%w: %w", ErrOverloaded, err)
+	case errors.Is(err, fs.ErrNotExist), vfs.ClassifyError(err) == vfs.ClassFault:
 		return 0, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	default:
 		return 0, err
@@ -241,6 +244,4 @@ func (f *cachedFile) sync() error {
 	})
 }
 
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
+func isOutOfSpace(err error) bool { return vfs.ClassifyError(err) == vfs.ClassNoSpace }

@@ -37,6 +37,7 @@ type spaceAccount struct {
 	directory     string
 	capacityBytes int64 // zero if only the file system limits the disk
 
+	// mutex is not held during a system call, because adjust is called under the mutex of a replica.
 	mutex     sync.Mutex
 	usedBytes int64
 	// uncheckedBytes may be reserved without measuring the free space again.
@@ -51,13 +52,13 @@ func computeHeadroom(totalBytes int64, class spaceClass) int64 {
 }
 
 func (a *spaceAccount) measure(class spaceClass) (Space, error) {
+	system, err := a.fs.GetSpace(a.directory)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.measureLocked(class)
+	return a.computeSpaceLocked(system, class), err
 }
 
-func (a *spaceAccount) measureLocked(class spaceClass) (Space, error) {
-	system, err := a.fs.GetSpace(a.directory)
+func (a *spaceAccount) computeSpaceLocked(system vfs.Space, class spaceClass) Space {
 	space := Space{
 		CapacityBytes: a.usedBytes + system.AvailableBytes,
 		FreeBytes:     system.AvailableBytes - computeHeadroom(system.TotalBytes, class),
@@ -67,7 +68,7 @@ func (a *spaceAccount) measureLocked(class spaceClass) (Space, error) {
 		space.FreeBytes = min(space.FreeBytes, a.capacityBytes-a.usedBytes-computeHeadroom(a.capacityBytes, class))
 	}
 	space.FreeBytes = max(space.FreeBytes, 0)
-	return space, err
+	return space
 }
 
 // reserve counts byteCount as used, or fails with ErrNoSpace.
@@ -75,10 +76,13 @@ func (a *spaceAccount) reserve(byteCount int64, class spaceClass) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if byteCount > a.uncheckedBytes {
-		space, err := a.measureLocked(class)
+		a.mutex.Unlock()
+		system, err := a.fs.GetSpace(a.directory)
+		a.mutex.Lock()
 		if err != nil {
 			return err
 		}
+		space := a.computeSpaceLocked(system, class)
 		if byteCount > space.FreeBytes {
 			return fmt.Errorf("%w: %d bytes needed, %d free", ErrNoSpace, byteCount, space.FreeBytes)
 		}
