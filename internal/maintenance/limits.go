@@ -19,8 +19,8 @@ const (
 
 // diskLimits bound the background work on one disk.
 type diskLimits struct {
-	repairRate, compactionRate, scrubRate *limiter
-	repairSlots, compactionSlots          slots
+	repairRate, compactionRate, scrubRate    *limiter
+	checkSlots, repairSlots, compactionSlots slots
 }
 
 func newDiskLimits(config Config) *diskLimits {
@@ -28,6 +28,7 @@ func newDiskLimits(config Config) *diskLimits {
 		repairRate:      newLimiter(config.RepairRate),
 		compactionRate:  newLimiter(config.CompactionRate),
 		scrubRate:       newLimiter(config.ScrubRate),
+		checkSlots:      make(slots, checkConcurrency),
 		repairSlots:     make(slots, repairConcurrency),
 		compactionSlots: make(slots, compactionConcurrency),
 	}

@@ -172,11 +172,14 @@ func (s *Service) newTask(ctx context.Context, replica Replica, now time.Time) *
 	if s.disks[disk] == nil {
 		s.disks[disk] = newDiskLimits(s.config)
 		limits := s.disks[disk]
-		s.workers.Go(func() { s.runScrubs(ctx, limits) })
+		s.workers.Go(func() {
+			s.runScrubs(ctx, disk, limits)
+			s.update(func() { delete(s.disks, disk) })
+		})
 	}
 	t := &task{replica: replica, limits: s.disks[disk]}
 	t.ctx, t.cancel = context.WithCancel(ctx)
-	t.reconciliation.due = now.Add(suspectInterval) // a sealed replica is due at once
+	t.reconciliation.due = now.Add(recheckInterval) // a sealed replica is due at once
 	return t
 }
 

@@ -169,7 +169,7 @@ func TestReplicaCatchesUpOnWritesAndDeletes(t *testing.T) {
 		f.addKeys(&f.committed, 10, 30)
 		f.addKeys(&f.deleted, 5, 15)
 		f.storeFiles(29, 30) // stored, but never reported
-		advanceTime(idleInterval + suspectInterval + time.Second)
+		advanceTime(idleInterval + recheckInterval + time.Second)
 		require.EqualValues(t, 14, f.fetchCount.Load(), "deleted and stored files must not be fetched")
 		require.Equal(t, 20, f.store.GetStats().FileCount)
 		require.True(t, f.held.Contains(29))
@@ -181,7 +181,7 @@ func TestReplicaCatchesUpOnWritesAndDeletes(t *testing.T) {
 func TestCopyInFlightIsNotFetched(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.addKeys(&f.committed, 0, 1)
-		advanceTime(suspectInterval + time.Second)
+		advanceTime(recheckInterval + time.Second)
 		require.EqualValues(t, 1, f.loadCount.Load())
 		f.saveFiles(0, 1)
 		advanceTime(time.Minute)

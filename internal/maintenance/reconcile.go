@@ -20,8 +20,8 @@ const (
 	// An unsealed replica is polled, because it cannot know what it has missed.
 	activeInterval = 5 * time.Second
 	idleInterval   = 15 * time.Second
-	// suspectInterval is long enough for a third copy in flight to arrive and be reported.
-	suspectInterval = 1500 * time.Millisecond
+	// recheckInterval is long enough for a third copy in flight to arrive and be reported.
+	recheckInterval = 1500 * time.Millisecond
 
 	minRetryDelay = 500 * time.Millisecond
 	maxRetryDelay = 10 * time.Second
@@ -40,7 +40,8 @@ type reconciliation struct {
 	missingCount int
 
 	// These belong to the run in progress.
-	suspects       storage.Bitmap // not held in the previous run
+	previousUnheld storage.Bitmap
+	hasCompared    bool
 	committedCount int
 	retryDelay     time.Duration
 }
@@ -59,9 +60,10 @@ func (s *Service) scheduleReconciliation(t *task, now time.Time) time.Time {
 		return time.Time{}
 	}
 	if t.replica.TakeRepairHint() {
-		r.request(r.lastEnd.Add(suspectInterval)) // in the past before the first run
+		r.request(r.lastEnd.Add(recheckInterval)) // in the past before the first run
 	}
 	if t.replica.Store().TakeLossHint() {
+		t.replica.SetMissingCount(protocol.UnknownMissingCount)
 		r.request(now)
 	}
 	if !r.sawSeal && isSealed(t.replica.Volume()) {
@@ -92,7 +94,7 @@ func (s *Service) scheduleReconciliation(t *task, now time.Time) time.Time {
 }
 
 func (s *Service) reportFailure(t *task, message string, err error, count func()) {
-	if t.ctx.Err() == nil && !errors.Is(err, storage.ErrClosed) {
+	if t.ctx.Err() == nil && !errors.Is(err, storage.ErrClosed) && !errors.Is(err, storage.ErrDiskFailed) {
 		count()
 		s.logger.Warn(message, "volume", t.replica.Store().ID().Volume, "error", err)
 	}
@@ -109,6 +111,8 @@ type difference struct {
 	live storage.Bitmap
 	// absent are the live files without a local copy.
 	absent storage.Bitmap
+	// lost are those of them that the replica has held.
+	lost storage.Bitmap
 	// unheld adds those whose copy the metadata does not know to be the committed content.
 	unheld         storage.Bitmap
 	committedCount int
@@ -125,22 +129,28 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 	}
 	needed, interval := d.unheld, time.Duration(0)
 	if !d.isSealed {
-		// The third copy of a recent upload is usually on its way.
-		needed = d.unheld.Intersect(r.suspects)
+		// The third copy of a recent upload is usually in flight.
+		needed = d.unheld.Intersect(r.previousUnheld)
+		needed.AddAll(d.lost)
 		switch {
 		case d.absent.Subtract(needed).Count() > 0:
-			interval = suspectInterval
+			interval = recheckInterval
 		case d.committedCount != r.committedCount || d.unheld.Count() > 0:
 			interval = activeInterval
 		default:
 			interval = idleInterval
 		}
-		r.suspects, r.committedCount = d.unheld, d.committedCount
+		r.previousUnheld, r.committedCount = d.unheld, d.committedCount
 	} else {
-		r.suspects = nil
+		r.previousUnheld = nil
 	}
 	corrupt = slices.DeleteFunc(corrupt, func(key uint32) bool { return !d.live.Contains(key) })
-	missingCount := d.absent.Intersect(needed).Count() + len(corrupt)
+	missing := d.absent.Intersect(needed)
+	if !r.hasCompared {
+		// The replica may have been offline, so nothing shows that an absent file is in flight.
+		missing, r.hasCompared = d.absent, true
+	}
+	missingCount := missing.Count() + len(corrupt)
 	reduceMissing := func(repairedCount int) {
 		missingCount -= repairedCount
 		t.replica.SetMissingCount(uint32(missingCount))
@@ -191,39 +201,51 @@ func countContained(set storage.Bitmap, keys []uint32) (count int) {
 // compare returns what the replica lacks, and turns what it has in excess into
 // garbage: deleted files and, once the seal is final, files never committed.
 func (s *Service) compare(ctx context.Context, t *task) (d difference, err error) {
-	err = s.checkSlots.run(ctx, func() error {
-		if err := s.checkRate.wait(ctx, 1); err != nil {
-			return err
-		}
-		states, err := t.replica.LoadStates(ctx)
-		if err != nil {
-			return err
-		}
-		store := t.replica.Store()
-		stored, tombstones, err := store.ListKeys()
-		if err != nil {
-			return err
-		}
-		committed, deleted := storage.Bitmap(states.Committed), storage.Bitmap(states.Deleted)
-		d = difference{isSealed: isSealed(states.Volume), live: committed.Subtract(deleted), committedCount: committed.Count()}
-		d.absent, d.unheld = d.live.Subtract(stored), d.live.Subtract(stored.Intersect(states.Held))
-
-		unmarked := deleted.Subtract(tombstones)
-		if d.isSealed {
-			// No upload can claim a key, so only a record needs a tombstone.
-			store.ReleaseTombstones()
-			unmarked = deleted.Intersect(stored)
-		}
-		if keys := slices.Collect(unmarked.Keys()); len(keys) > 0 {
-			if err := store.Delete(keys); err != nil {
-				return err
+	// A slot of the server is not held during disk I/O, or one hung disk would stop all comparisons.
+	err = t.limits.checkSlots.run(ctx, func() error {
+		var states *protocol.GetFileStatesResponse
+		err := s.checkSlots.run(ctx, func() (err error) {
+			if err = s.checkRate.wait(ctx, 1); err == nil {
+				states, err = t.replica.LoadStates(ctx)
 			}
+			return err
+		})
+		if err != nil {
+			return err
 		}
-		if abandoned := slices.Collect(stored.Subtract(committed).Subtract(deleted).Keys()); d.isSealed && len(abandoned) > 0 {
-			s.metrics.abandonedFiles.Add(float64(len(abandoned)))
-			return store.Discard(abandoned)
+		if d, err = s.compareStore(t.replica.Store(), states); err != nil {
+			t.replica.SetMissingCount(protocol.UnknownMissingCount)
+			s.update(func() { t.reconciliation.request(time.Now().Add(maxRetryDelay)) })
 		}
-		return nil
+		return err
 	})
 	return d, err
+}
+
+func (s *Service) compareStore(store *storage.Replica, states *protocol.GetFileStatesResponse) (difference, error) {
+	stored, tombstones, err := store.ListKeys()
+	if err != nil {
+		return difference{}, err
+	}
+	committed, deleted := storage.Bitmap(states.Committed), storage.Bitmap(states.Deleted)
+	d := difference{isSealed: isSealed(states.Volume), live: committed.Subtract(deleted), committedCount: committed.Count()}
+	d.absent, d.unheld = d.live.Subtract(stored), d.live.Subtract(stored.Intersect(states.Held))
+	d.lost = d.absent.Intersect(states.Held)
+
+	unmarked := deleted.Subtract(tombstones)
+	if d.isSealed {
+		// No upload can claim a key, so only a record needs a tombstone.
+		store.ReleaseTombstones()
+		unmarked = deleted.Intersect(stored)
+	}
+	if keys := slices.Collect(unmarked.Keys()); len(keys) > 0 {
+		if err := store.Delete(keys); err != nil {
+			return d, err
+		}
+	}
+	if abandoned := slices.Collect(stored.Subtract(committed).Subtract(deleted).Keys()); d.isSealed && len(abandoned) > 0 {
+		s.metrics.abandonedFiles.Add(float64(len(abandoned)))
+		return d, store.Discard(abandoned)
+	}
+	return d, nil
 }

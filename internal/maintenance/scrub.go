@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
 const (
@@ -18,16 +19,16 @@ const (
 	maxScrubPause    = 24 * time.Hour
 )
 
-// runScrubs verifies every file on the disk that limits belongs to, over and over.
-func (s *Service) runScrubs(ctx context.Context, limits *diskLimits) {
-	for pause := firstScrubDelay; async.Sleep(ctx, pause); {
+// runScrubs verifies every file of a disk repeatedly, until it fails.
+func (s *Service) runScrubs(ctx context.Context, disk *storage.Disk, limits *diskLimits) {
+	for pause := firstScrubDelay; async.Sleep(ctx, pause) && disk.Err() == nil; {
 		start := time.Now()
 		for _, t := range s.listTasks(limits) {
 			if err := s.scrub(t); err != nil {
 				s.reportFailure(t, "scrub failed", err, s.metrics.scrubFailures.Inc)
 			}
 		}
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && disk.Err() == nil {
 			s.metrics.scrubPasses.Inc()
 		}
 		pause = min(max(scrubPauseFactor*time.Since(start), minScrubPause), maxScrubPause)
