@@ -58,16 +58,17 @@ type Log interface {
 
 // Controller turns the state of a cluster into the commands that maintain it.
 type Controller struct {
-	config  Config
-	state   *metadata.State
-	log     Log
-	logger  *slog.Logger
-	metrics *metrics
-	health  *healthTracker
-	queue   *queue
-	sweep   *sweep
-	lag     lagTracker
-	totals  totalsCache
+	config     Config
+	state      *metadata.State
+	log        Log
+	logger     *slog.Logger
+	metrics    *metrics
+	health     *healthTracker
+	diskFaults diskFaultTracker
+	queue      *queue
+	sweep      *sweep
+	lag        lagTracker
+	totals     totalsCache
 	// drainCount is the number of volumes that stopped being writable since the last round.
 	drainCount atomic.Int64
 	outOfSpace atomic.Bool
@@ -148,7 +149,7 @@ func (c *Controller) Run(ctx context.Context) error {
 func (c *Controller) IsOutOfSpace() bool { return c.outOfSpace.Load() }
 
 func (c *Controller) newPlanner() *scheduler.Planner {
-	return scheduler.NewPlanner(c.config.Policy, c.state, c.health.getHealth, rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	return scheduler.NewPlanner(c.config.Policy, c.state, c.health.getHealth, c.diskFaults.getFaultAge, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 }
 
 // runRound plans from the local state, and waits for its proposals so that the
@@ -157,6 +158,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	started := time.Now()
 	c.roundCount++
 	c.health.update(c.state.Servers(), now)
+	c.diskFaults.update(c.state, now)
 	settings := c.state.Settings()
 	if c.settings.CompactionPaused && !settings.CompactionPaused || c.settings.RepairPaused && !settings.RepairPaused {
 		c.sweep.requestFastPass()

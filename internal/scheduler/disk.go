@@ -8,6 +8,8 @@ type disk struct {
 	server  *metadata.Server
 	health  Health
 	domains [domainLevelCount]int
+	// These are set by assessDiskFaults.
+	isAvoided, needsReplacement bool
 
 	// sizeLimitBytes is the size limit of the largest new volume.
 	sizeLimitBytes, headroomBytes uint64
@@ -62,6 +64,17 @@ func (d *disk) isAvailable() bool { return d.health == Reachable && !d.Missing }
 func (d *disk) isInService() bool { return !d.Missing && !d.Draining }
 func (d *disk) isEvacuated() bool { return d.health == Dead || !d.isInService() }
 
+// getPlacementHealth treats an avoided disk like one that is expected to return.
+func (d *disk) getPlacementHealth() Health {
+	if d.isAvoided {
+		return Unreachable
+	}
+	return d.health
+}
+
+// takesUploads reports whether assigns prefer the disk's volumes.
+func (d *disk) takesUploads() bool { return d.isAvailable() && !d.isAvoided }
+
 // getBytesAvailableForMove returns the size of the largest replica that can move
 // to the disk. Moves have priority over uploads that may never arrive: isFull
 // drains the writable volumes before they take the space of a copy. The reported
@@ -84,7 +97,7 @@ func (d *disk) isNearlyFull() bool {
 }
 
 func (d *disk) canTakeMove(sizeBytes uint64) bool {
-	return d.health == Reachable && d.getBytesAvailableForMove() > sizeBytes
+	return d.getPlacementHealth() == Reachable && d.getBytesAvailableForMove() > sizeBytes
 }
 
 // canTakeVolume reports whether a new volume of a useful size fits.

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,6 +25,8 @@ type fixture struct {
 	config Config
 	health map[uint32]Health
 	random *rand.Rand
+	// faultAge applies to every slow or failed disk.
+	faultAge time.Duration
 }
 
 func newFixture(t *testing.T, serverCount int) *fixture {
@@ -35,7 +38,7 @@ func newFixture(t *testing.T, serverCount int) *fixture {
 }
 
 func (f *fixture) newPlanner() *Planner {
-	return NewPlanner(f.config, f.State, func(server uint32) Health { return f.health[server] }, f.random)
+	return NewPlanner(f.config, f.State, func(server uint32) Health { return f.health[server] }, func(uint64) time.Duration { return f.faultAge }, f.random)
 }
 
 // createVolumes applies the planned creations, and returns the new volumes.

@@ -49,7 +49,7 @@ func (v *volumePlanner) planMoves() {
 		d, isIncomplete := v.getDisk(replica), v.isIncomplete(index)
 		// After a start, every replica is incomplete until it is compared. That must not empty a full disk.
 		cannotCatchUp := isIncomplete && v.Statuses[index].MissingCount != protocol.UnknownMissingCount && d.isNearlyFull()
-		if !d.isEvacuated() && !v.isMisplaced(replica) && !cannotCatchUp {
+		if !d.needsReplacement && !v.isMisplaced(replica) && !cannotCatchUp {
 			if isIncomplete {
 				// A disk that fills up changes no state of the volume.
 				v.revisitAfter(retryDelay)
@@ -79,7 +79,7 @@ func (v *volumePlanner) isTargetUnusable(target metadata.Replica) bool {
 	isOutOfSpace := d.isAvailable() && d.freeBytes < min(d.headroomBytes/2, d.pendingCopyBytes) && v.state.CountUnheldFiles(v.ID, target.ID) > 0
 	sourceDisk, peers := v.getDisk(source), v.listPeerDisks(target)
 	isSourceBetter := !sourceDisk.isEvacuated() && d.sharesDomain(peers, v.level) && !sourceDisk.sharesDomain(peers, v.level)
-	return d.isEvacuated() || isOutOfSpace || sourceDisk.isAvailable() && (source.Server == target.Server || isSourceBetter)
+	return d.needsReplacement || isOutOfSpace || sourceDisk.isAvailable() && (source.Server == target.Server || isSourceBetter)
 }
 
 // isIntact reports whether a replica is available and has every live file, both

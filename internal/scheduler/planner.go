@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 )
@@ -61,12 +62,16 @@ type Planner struct {
 }
 
 // NewPlanner returns a planner for the current state. config must be resolved.
-func NewPlanner(config Config, state *metadata.State, getHealth func(server uint32) Health, random *rand.Rand) *Planner {
+// getFaultAge returns for how long this node has seen a disk slow or failed.
+func NewPlanner(
+	config Config, state *metadata.State, getHealth func(server uint32) Health, getFaultAge func(disk uint64) time.Duration, random *rand.Rand,
+) *Planner {
 	p := &Planner{
 		config: config, state: state, settings: state.Settings(),
 		nextVolume: state.NextVolumeID(), startedMoveCount: state.StartedMoveCount(),
 	}
 	p.addDisks(getHealth)
+	p.assessDiskFaults(getFaultAge)
 	random.Shuffle(len(p.disks), func(i, j int) { p.disks[i], p.disks[j] = p.disks[j], p.disks[i] })
 	numberDomains(p.disks)
 	p.chooseLevels()
@@ -163,6 +168,7 @@ func (p *Planner) IgnoreJobLimits() { p.unlimited = true }
 func (p *Planner) AssumeDraining(server uint32, disk uint64) {
 	for _, d := range p.disks {
 		d.Draining = d.Draining || d.server.ID == server && (disk == 0 || d.ID == disk)
+		d.needsReplacement = d.needsReplacement || d.Draining
 	}
 	p.chooseLevels()
 }
@@ -171,7 +177,7 @@ func (p *Planner) AssumeDraining(server uint32, disk uint64) {
 func (p *Planner) ListEvacuatedDisks() map[uint64]uint32 {
 	evacuated := make(map[uint64]uint32)
 	for _, d := range p.disks {
-		if d.isEvacuated() {
+		if d.needsReplacement {
 			evacuated[d.ID] = d.server.ID
 		}
 	}
