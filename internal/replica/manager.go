@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/history"
@@ -62,6 +63,7 @@ type Manager struct {
 	reports    reportQueue
 	repairs    repairSet
 	copyHedger rpc.Hedger
+	diskHedges *semaphore.Weighted
 
 	// mutex is never held during disk I/O.
 	mutex    sync.RWMutex
@@ -80,6 +82,7 @@ func NewManager(config Config) *Manager {
 		}),
 		changed:    async.NewSignal(),
 		copyHedger: rpc.Hedger{MinDelay: minCopyHedgeDelay},
+		diskHedges: semaphore.NewWeighted(maxDiskHedgeCount),
 		replicas:   map[uint32]*Replica{},
 		unopened:   map[uint32]*placement{},
 	}

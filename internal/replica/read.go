@@ -14,7 +14,7 @@ import (
 )
 
 // File is a saved file that is open for reading. It reads the read cache or the local copy, and
-// other replicas' if that is missing or turns out to be corrupt.
+// other replicas' if that is missing, turns out to be corrupt, or is on a slow disk.
 // It is not safe for concurrent use.
 type File struct {
 	Info storage.FileInfo
@@ -53,7 +53,13 @@ func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
 		return file, nil
 	}
 	// The read follows the barrier, so that its bytes are still in the processor's cache when they are verified and sent.
-	localErr := file.openLocal()
+	isLocal, localErr := file.openHedged(ctx)
+	if !isLocal {
+		if localErr != nil {
+			return nil, file.explainMissingCopies(ctx, localErr)
+		}
+		return file, nil
+	}
 	if localErr != nil || hasPendingDelete || !r.isLive(key, file.Info.Digest) {
 		if err := file.resolve(ctx, deadline, localErr); err != nil {
 			file.Close()
@@ -77,14 +83,6 @@ func newNotFoundError(state protocol.FileState) error {
 	return rpc.Errorf(rpc.NotFound, "the file was never saved")
 }
 
-func (f *File) openLocal() error {
-	local, err := f.replica.store.Open(f.key)
-	if err == nil {
-		f.local, f.Info = local, local.Info()
-	}
-	return err
-}
-
 // resolve asks the metadata tier whether the file is saved, and a holder what its content is.
 func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) error {
 	r := f.replica
@@ -98,7 +96,11 @@ func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) 
 		return err
 	}
 	if errors.Is(localErr, storage.ErrNotFound) {
-		localErr = f.openLocal() // The upload may have finished since the first attempt.
+		// The upload may have finished since the first attempt.
+		var isLocal bool
+		if isLocal, localErr = f.openHedged(ctx); !isLocal {
+			return localErr
+		}
 	}
 	if f.local != nil && r.isVerified(f.key, f.Info.Digest) {
 		return nil
@@ -136,13 +138,10 @@ func (f *File) Next(ctx context.Context, offset, length int64) ([]byte, error) {
 }
 
 func (f *File) readUncached(ctx context.Context, offset, length int64) ([]byte, error) {
-	if f.local != nil {
-		f.local.Prefetch(offset, length)
-		content, err := f.local.Next(offset, length)
-		if err == nil {
-			return content, nil
+	if f.isLocal() {
+		if content, err := f.readLocal(ctx, offset, length); content != nil || err != nil {
+			return content, err
 		}
-		f.abandonLocal(err)
 	}
 	if offset < f.fetchedOffset || offset >= f.fetchedOffset+int64(len(f.fetched)) {
 		if err := f.fetch(ctx, offset, length); err != nil {
@@ -151,13 +150,6 @@ func (f *File) readUncached(ctx context.Context, offset, length int64) ([]byte, 
 	}
 	content := f.fetched[offset-f.fetchedOffset:]
 	return content[:min(int64(len(content)), length)], nil
-}
-
-// abandonLocal makes later reads go to other replicas.
-func (f *File) abandonLocal(cause error) {
-	f.Close()
-	f.replica.manager.metrics.remoteReads.Inc()
-	f.replica.startRepair(f.key, cause)
 }
 
 // explainMissingCopies returns NotFound if the file is deleted, since its holders then drop their copies, and otherwise err.

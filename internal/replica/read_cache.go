@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"github.com/mosaic-lens/smalti/internal/readcache"
-	"github.com/mosaic-lens/smalti/internal/storage"
-)
+import "github.com/mosaic-lens/smalti/internal/readcache"
 
 func (f *File) getCacheKey(index uint32) readcache.Key {
 	return readcache.Key{Volume: f.replica.volumeID, File: f.key, Block: index}
@@ -24,37 +21,22 @@ func (f *File) openCached() bool {
 func (f *File) findCached(offset, length int64) (start, end int, found bool) {
 	index, start := uint32(offset/readcache.BlockSize), int(offset%readcache.BlockSize)
 	end = int(min(int64(start)+length, readcache.BlockSize))
-	if f.cached == nil && f.local == nil {
-		return 0, 0, false // The file is read from other replicas.
+	if !f.isLocal() {
+		return 0, 0, false
 	}
 	if f.cached != nil && f.cachedIndex == index {
 		return start, end, true
 	}
-	block := f.loadBlock(index, end-start)
-	if block != nil {
-		f.cached.Release()
-		f.cached, f.cachedIndex = block, index
+	block := f.replica.manager.config.ReadCache.Get(f.getCacheKey(index))
+	if block == nil || block.Info.Digest != f.Info.Digest {
+		block.Release()
+		return 0, 0, false
 	}
-	return start, end, block != nil
+	f.setCached(block, index)
+	return start, end, true
 }
 
-// loadBlock returns a block that is cached or has become popular. Otherwise it leaves the local copy open, if that is usable.
-func (f *File) loadBlock(index uint32, readLength int) *readcache.Block {
-	cache, key := f.replica.manager.config.ReadCache, f.getCacheKey(index)
-	block := cache.Get(key)
-	if block != nil && block.Info.Digest == f.Info.Digest {
-		return block
-	}
-	block.Release()
-	if f.local == nil {
-		var err error
-		if f.local, err = f.replica.store.Open(f.key); err == nil && f.local.Info().Digest != f.Info.Digest {
-			err = storage.ErrConflict
-		}
-		if err != nil {
-			f.abandonLocal(err)
-			return nil
-		}
-	}
-	return cache.RecordMiss(key, min(readLength, storage.MaxReadLength), &f.Info, f.local)
+func (f *File) setCached(block *readcache.Block, index uint32) {
+	f.cached.Release()
+	f.cached, f.cachedIndex = block, index
 }

@@ -32,10 +32,18 @@ func (r *Replica) FindSavedDigest(ctx context.Context, key uint32, record *proto
 		return digest, nil
 	}
 	r.startLoading()
-	if local, err := r.store.Stat(key); err == nil && r.waitUntilLoaded(ctx) && r.isVerified(key, local.Digest) {
-		return local.Digest, nil
+	var remote *File
+	readRemote := func(ctx context.Context) (err error) {
+		remote, err = r.openRemote(ctx, key, record, false)
+		return err
 	}
-	remote, err := r.openRemote(ctx, key, record, false)
+	local, isLocal, err := r.statHedged(ctx, key, readRemote)
+	if isLocal {
+		if err == nil && r.waitUntilLoaded(ctx) && r.isVerified(key, local.Digest) {
+			return local.Digest, nil
+		}
+		err = readRemote(ctx)
+	}
 	if err != nil {
 		return storage.Digest{}, err
 	}
@@ -149,10 +157,22 @@ func (m *Manager) readFirstCopy(
 }
 
 // findSize returns the size of any replica's copy, or 0.
-func (r *Replica) findSize(ctx context.Context, key uint32) int64 {
-	if local, err := r.store.Stat(key); err == nil || errors.Is(err, storage.ErrDeleted) {
-		return local.Size
+func (r *Replica) findSize(ctx context.Context, key uint32) (size int64) {
+	readRemote := func(ctx context.Context) error {
+		size = r.findRemoteSize(ctx, key)
+		return nil
 	}
+	switch local, isLocal, err := r.statHedged(ctx, key, readRemote); {
+	case !isLocal:
+		return size
+	case err == nil || errors.Is(err, storage.ErrDeleted):
+		return local.Size
+	default:
+		return r.findRemoteSize(ctx, key)
+	}
+}
+
+func (r *Replica) findRemoteSize(ctx context.Context, key uint32) int64 {
 	ctx, cancel := context.WithTimeout(ctx, sizeTimeout)
 	defer cancel()
 	members := r.Volume().Replicas

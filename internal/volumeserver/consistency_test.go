@@ -191,7 +191,7 @@ func TestReadThatOpenedLosingContentDoesNotServeItAfterTheRepair(t *testing.T) {
 	defer releaseRead()
 	var hasRead atomic.Bool
 	c.c.disk.SetHook(func(operation vfs.Operation, name string) error {
-		isRequest := bytes.Contains(debug.Stack(), []byte("serveGet")) // The background repair reads too.
+		isRequest := bytes.Contains(debug.Stack(), []byte("openHedged")) // The background repair reads too.
 		if isRequest && operation == vfs.OperationRead && strings.HasSuffix(name, ".data") && !hasRead.Swap(true) {
 			<-repaired
 		}

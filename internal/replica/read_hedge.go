@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+const (
+	// A read of the local disk is also sent to other replicas after this long.
+	diskHedgeDelay = 250 * time.Millisecond
+	// maxDiskHedgeCount bounds the load that a server adds to others when all disks are busy.
+	maxDiskHedgeCount = 64
+)
+
+// hedgedRead is a read that either the local disk or another replica can serve.
+type hedgedRead struct {
+	// readLocal runs in a goroutine of its own, because a system call cannot be interrupted.
+	readLocal func()
+	// discardLocal releases the resources of a readLocal that was not waited for, or never started.
+	discardLocal func()
+	readRemote   func(context.Context) error
+}
+
+// runHedged reports whether readLocal has returned. Otherwise readRemote has succeeded, unless there is an error.
+func (r *Replica) runHedged(ctx context.Context, read hedgedRead) (isLocal bool, err error) {
+	// localCtx ends when readLocal returns.
+	localCtx, endLocal := context.WithCancel(context.Background())
+	readLocal := read.readLocal
+	go func() {
+		defer endLocal()
+		readLocal()
+	}()
+	timer := time.NewTimer(diskHedgeDelay)
+	defer timer.Stop()
+	select {
+	case <-localCtx.Done():
+		return true, nil
+	case <-timer.C:
+	}
+
+	remoteCtx, cancelRemote := context.WithCancel(ctx)
+	defer cancelRemote()
+	context.AfterFunc(localCtx, cancelRemote)
+	if err = r.manager.runHedge(remoteCtx, read.readRemote); !isDefinite(err) {
+		select {
+		case <-localCtx.Done():
+			return true, nil
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	context.AfterFunc(localCtx, read.discardLocal)
+	return false, err
+}
+
+// isDefinite reports whether the local disk could not improve on the outcome of a remote read.
+func isDefinite(err error) bool { return err == nil || rpc.CodeOf(err) == rpc.NotFound }
+
+func (m *Manager) runHedge(ctx context.Context, readRemote func(context.Context) error) error {
+	if err := m.diskHedges.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer m.diskHedges.Release(1)
+	m.metrics.hedgedReads.Inc()
+	return readRemote(ctx)
+}
+
+// statHedged describes the local copy of key, unless readRemote succeeds while the disk is slow to do that.
+func (r *Replica) statHedged(ctx context.Context, key uint32, readRemote func(context.Context) error) (info storage.FileInfo, isLocal bool, err error) {
+	var localInfo storage.FileInfo
+	var localErr error
+	if isLocal, err = r.runHedged(ctx, hedgedRead{
+		readLocal: func() { localInfo, localErr = r.store.Stat(key) }, discardLocal: func() {}, readRemote: readRemote,
+	}); isLocal {
+		return localInfo, true, localErr
+	}
+	return storage.FileInfo{}, false, err
+}
