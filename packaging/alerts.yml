@@ -14,7 +14,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} does not vote", runbook: Replace a metadata node's disk}
       - alert: SmaltiNoSpareMetadataNode
-        expr: count(smalti_log_voting == 1) <= floor(count(up{job="smalti-metadata"}) / 2) + 1
+        expr: count(smalti_log_voting == 1 and smalti_log_has_quorum == 1) <= floor(count(up{job="smalti-metadata"}) / 2) + 1
         for: 1m
         labels: {severity: page}
         annotations: {summary: The loss of one more metadata node stops the cluster, runbook: Replace a metadata node's disk}
@@ -41,9 +41,38 @@ groups:
         expr: smalti_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
         annotations: {summary: "A certificate of {{ $labels.instance }} expires within 30 days", runbook: Renew certificates and tokens}
+      # A token counts once it has been in use for a day, which excludes the short ones that clients renew by themselves.
+      - alert: SmaltiTokenExpiring
+        expr: min by (scope) (smalti_token_expiry_timestamp_seconds == smalti_token_expiry_timestamp_seconds offset 1d) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A token of scope {{ $labels.scope }} is in use and expires within 30 days", runbook: Renew certificates and tokens}
+
+  - name: smalti-disks
+    interval: 5s
+    rules:
+      - alert: SmaltiDiskFailed
+        expr: smalti_disk_health == 2
+        labels: {severity: ticket}
+        annotations: {summary: "The disk at {{ $labels.path }} of {{ $labels.instance }} has failed", runbook: Replace a volume server's disk}
+      - alert: SmaltiDiskSlow
+        expr: smalti_disk_health == 1
+        for: 10s
+        labels: {severity: ticket}
+        annotations: {summary: "The disk at {{ $labels.path }} of {{ $labels.instance }} is slow or hangs", runbook: Replace a volume server's disk}
 
   - name: smalti-durability
     rules:
+      # A node without a majority gets no heartbeats, so its counts are excluded.
+      - alert: SmaltiFilesUnavailable
+        expr: min(smalti_cluster_no_copy_volumes and smalti_log_has_quorum == 1) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} volumes have no complete, available replica", runbook: Replace a volume server}
+      - alert: SmaltiLastCopy
+        expr: min(smalti_cluster_one_copy_volumes and smalti_log_has_quorum == 1) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} volumes have one complete, available replica", runbook: Replace a volume server}
       - alert: SmaltiDegradedVolumes
         expr: min(smalti_cluster_degraded_volumes) > 0
         for: 6h
@@ -54,10 +83,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} volume servers are unreachable", runbook: Replace a volume server}
-      - alert: SmaltiDiskFailed
-        expr: smalti_storage_failed_disks > 0
+      - alert: SmaltiDrainStuck
+        expr: min(smalti_cluster_stuck_drains) > 0
+        for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} has taken a disk out of service", runbook: Replace a volume server's disk}
+        annotations: {summary: A draining server's replicas cannot move, runbook: Drain and remove a volume server}
       - alert: SmaltiCorruptionFound
         expr: increase(smalti_maintenance_scrub_errors_total[1h]) > 0 or increase(smalti_storage_corrupt_reads_total[1h]) > 0
         labels: {severity: ticket}

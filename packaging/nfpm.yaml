@@ -11,7 +11,11 @@ contents:
   - {src: dist/smalti, dst: /usr/bin/smalti}
   - {src: packaging/*.service, dst: /lib/systemd/system/}
   - {src: packaging/alerts.yml, dst: /usr/share/smalti/alerts.yml}
-  - {src: docs/*.md, dst: /usr/share/doc/smalti/}
+  - {src: packaging/dashboard.json, dst: /usr/share/smalti/dashboard.json}
+  # The manual keeps the layout of the repository, so that its links and images work.
+  - {src: "*.md", dst: /usr/share/doc/smalti/}
+  - {src: docs, dst: /usr/share/doc/smalti/docs, type: tree}
+  - {src: /usr/share/smalti, dst: /usr/share/doc/smalti/packaging, type: symlink}
   - {src: LICENSE, dst: /usr/share/doc/smalti/copyright}
 scripts:
   postinstall: packaging/postinst
