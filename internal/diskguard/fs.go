@@ -71,7 +71,9 @@ func (g *Guard) ReadDir(directory string) ([]string, error) {
 
 // Lock implements vfs.FS.
 func (g *Guard) Lock(name string) (io.Closer, error) {
-	return runMetadataCall(g, "lock", name, func() (io.Closer, error) { return g.system.Lock(name) })
+	lock, err := runMetadataCall(g, "lock", name, func() (io.Closer, error) { return g.system.Lock(name) })
+	g.names.getEntry(name).isOpened.Store(err == nil)
+	return lock, err
 }
 
 // GetSpace implements vfs.FS.

@@ -9,8 +9,12 @@ import (
 )
 
 const (
-	// A read of the local disk is also sent to other replicas after this long.
-	diskHedgeDelay = 250 * time.Millisecond
+	// A read of the local disk is also sent to other replicas after this long. The
+	// shorter delay still lets a slow disk serve what is in the page cache.
+	diskHedgeDelay     = 250 * time.Millisecond
+	slowDiskHedgeDelay = 5 * time.Millisecond
+	// A slow disk with this many calls in flight is read only if no other replica answers.
+	slowDiskCallLimit = 8
 	// maxDiskHedgeCount bounds the load that a server adds to others when all disks are busy.
 	maxDiskHedgeCount = 64
 )
@@ -26,6 +30,15 @@ type hedgedRead struct {
 
 // runHedged reports whether readLocal has returned. Otherwise readRemote has succeeded, unless there is an error.
 func (r *Replica) runHedged(ctx context.Context, read hedgedRead) (isLocal bool, err error) {
+	guard, delay := r.store.Disk().Guard(), diskHedgeDelay
+	if guard.IsSlow() {
+		if delay = slowDiskHedgeDelay; guard.GetStats().CallsInFlight >= slowDiskCallLimit {
+			if err := r.manager.runHedge(ctx, read.readRemote); isDefinite(err) {
+				read.discardLocal()
+				return false, err
+			}
+		}
+	}
 	// localCtx ends when readLocal returns.
 	localCtx, endLocal := context.WithCancel(context.Background())
 	readLocal := read.readLocal
@@ -33,7 +46,7 @@ func (r *Replica) runHedged(ctx context.Context, read hedgedRead) (isLocal bool,
 		defer endLocal()
 		readLocal()
 	}()
-	timer := time.NewTimer(diskHedgeDelay)
+	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	select {
 	case <-localCtx.Done():
@@ -48,6 +61,8 @@ func (r *Replica) runHedged(ctx context.Context, read hedgedRead) (isLocal bool,
 		select {
 		case <-localCtx.Done():
 			return true, nil
+		case <-guard.Failed():
+			err = rpc.Errorf(rpc.Unavailable, "no other replica has answered, and the local %w", guard.Err())
 		case <-ctx.Done():
 			err = ctx.Err()
 		}

@@ -7,9 +7,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
-// wholeReadSize is the size up to which storage.Replica.Open reads all of a file.
-const wholeReadSize = 64 << 10
-
 // isLocal reports whether the file is read from this server's disk and read cache.
 func (f *File) isLocal() bool { return f.local != nil || f.cached != nil }
 
@@ -49,7 +46,7 @@ func (f *File) readLocal(ctx context.Context, offset, length int64) (content []b
 	local, isLocal := &localRead{reader: f.local}, true
 	f.local = nil
 	r, cacheKey, info := f.replica, f.getCacheKey(uint32(offset/readcache.BlockSize)), f.Info
-	if local.reader != nil && info.Size <= wholeReadSize {
+	if local.reader != nil && local.reader.IsBuffered() {
 		local.readRange(r, cacheKey, info, offset, length)
 	} else {
 		isLocal, err = r.runHedged(ctx, hedgedRead{

@@ -43,11 +43,10 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 	targetCount := minWritableCount + spareCount
 	var healthyCount, usableCount int
 	for _, status := range p.writable {
-		availableCount := p.CountAvailableReplicas(status.Volume)
-		if availableCount >= metadata.ReplicaCount {
+		if !slices.ContainsFunc(status.Replicas, func(replica metadata.Replica) bool { return !p.getDisk(replica).takesUploads() }) {
 			healthyCount++
 		}
-		if availableCount >= metadata.ReplicaCount-1 {
+		if p.CountAvailableReplicas(status.Volume) >= metadata.ReplicaCount-1 {
 			usableCount++
 		}
 	}
@@ -96,7 +95,7 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 // is marked. Assigns choose volumes the same way, in the order of their ids, so a
 // saturated cluster loads the marked disks equally and may leave the others idle.
 func markIfDisjoint(disks []*disk) {
-	if !slices.ContainsFunc(disks, func(d *disk) bool { return d.hasDisjointVolume || !d.isAvailable() }) {
+	if !slices.ContainsFunc(disks, func(d *disk) bool { return d.hasDisjointVolume || !d.takesUploads() }) {
 		for _, d := range disks {
 			d.hasDisjointVolume = true
 		}
@@ -110,7 +109,7 @@ func (p *Planner) chooseDisjointCopyset() []*disk {
 	if !p.hasTooManyIdleDisks(isIdle) {
 		return nil
 	}
-	disks := p.extendCopyset(nil, func(d *disk) bool { return isIdle(d) && d.health == Reachable && d.canTakeVolume() })
+	disks := p.extendCopyset(nil, func(d *disk) bool { return isIdle(d) && d.getPlacementHealth() == Reachable && d.canTakeVolume() })
 	if len(disks) < metadata.ReplicaCount {
 		return nil
 	}
@@ -125,7 +124,7 @@ func (p *Planner) chooseDisjointCopyset() []*disk {
 // chooseRackCopyset returns a replica set with a disk in rack, or nil if there is
 // none or an available disk of that rack has a writable volume.
 func (p *Planner) chooseRackCopyset(rack string) []*disk {
-	isInRack := func(d *disk) bool { return d.server.Rack == rack && d.isAvailable() }
+	isInRack := func(d *disk) bool { return d.server.Rack == rack && d.takesUploads() }
 	if slices.ContainsFunc(p.disks, func(d *disk) bool { return isInRack(d) && d.writableCount > 0 }) {
 		return nil
 	}
@@ -142,7 +141,7 @@ func (p *Planner) chooseRackCopyset(rack string) []*disk {
 func (p *Planner) hasTooManyIdleDisks(isIdle func(*disk) bool) bool {
 	var eligibleCount, idleCount int
 	for _, d := range p.disks {
-		if d.health == Reachable && d.isInService() && d.canTakeVolume() {
+		if d.getPlacementHealth() == Reachable && d.isInService() && d.canTakeVolume() {
 			eligibleCount++
 			if isIdle(d) {
 				idleCount++
@@ -159,7 +158,7 @@ func (p *Planner) hasMoveTarget(peers []*disk) bool {
 
 // chooseCopyset extends disks with disks of the given health that have room.
 func (p *Planner) chooseCopyset(disks []*disk, health Health) []*disk {
-	return p.extendCopyset(disks, func(d *disk) bool { return d.health == health && d.canTakeVolume() })
+	return p.extendCopyset(disks, func(d *disk) bool { return d.getPlacementHealth() == health && d.canTakeVolume() })
 }
 
 // extendCopyset adds as many eligible disks as it can, up to a full replica set.

@@ -54,3 +54,19 @@ func TestFaultyDiskIsReplacedAfterADelay(t *testing.T) {
 		})
 	}
 }
+
+func TestNewVolumesAvoidASlowDiskUnlessAllAreSlow(t *testing.T) {
+	for _, test := range []struct {
+		serverCount, slowCount uint32
+		isUsed                 bool
+	}{{8, 1, false}, {3, 1, true}, {8, 8, true}} {
+		f := newFixture(t, int(test.serverCount))
+		for server := uint32(1); server <= test.slowCount; server++ {
+			status := &protocol.DiskStatus{Disk: uint64(server), FreeBytes: diskSize, Health: metadata.DiskSlow}
+			f.Heartbeat(&protocol.HeartbeatRequest{Server: server, Disks: []*protocol.DiskStatus{status}})
+		}
+		require.GreaterOrEqual(t, len(f.createVolumes(0)), minWritableCount, test)
+		require.Empty(t, f.createVolumes(0), test)
+		require.Equal(t, test.isUsed, f.countReplicas(1) > 0, test)
+	}
+}

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/diskguard"
 	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
@@ -35,6 +36,8 @@ const (
 type Options struct {
 	// FS defaults to the operating system's.
 	FS vfs.FS
+	// Guard makes every call of the disk. The default is a guard of FS that nothing watches.
+	Guard *diskguard.Guard
 	// Directory is created if it does not exist.
 	Directory string
 	// ClusterID is recorded on a new disk, and must match on an existing one.
@@ -77,7 +80,6 @@ type Disk struct {
 	// chunkWriteMutex keeps streams from having more than one chunk ahead of a sync in the device's queue.
 	chunkWriteMutex sync.Mutex
 
-	failure         atomic.Pointer[error]
 	queuedBytes     atomic.Int64
 	checkpointSlots chan struct{}
 
@@ -92,12 +94,15 @@ type Disk struct {
 }
 
 // OpenDisk locks a directory and recovers its replicas. It reads only the
-// records that were written after each replica's last checkpoint. An I/O error
-// or a read-only file system is an ErrDiskFailed.
+// records that were written after each replica's last checkpoint.
 func OpenDisk(options Options) (*Disk, error) {
 	if options.FS == nil {
 		options.FS = vfs.OS{}
 	}
+	if options.Guard == nil {
+		options.Guard = diskguard.New(options.FS, options.Directory)
+	}
+	options.FS = options.Guard
 	if options.Metrics == nil {
 		options.Metrics = NewMetrics(nil)
 	}
@@ -113,9 +118,6 @@ func OpenDisk(options Options) (*Disk, error) {
 	}
 	d.journal.disk = d
 	if err := d.load(); err != nil {
-		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
-			err = d.fail(err)
-		}
 		for _, replica := range d.replicas {
 			replica.close()
 		}
@@ -217,33 +219,26 @@ func (d *Disk) GetSpace() Space {
 	return space
 }
 
-// Err returns nil while the disk is in service, and then an ErrDiskFailed.
-func (d *Disk) Err() error {
-	if failure := d.failure.Load(); failure != nil {
-		return *failure
-	}
-	return nil
-}
+// Guard returns the guard that has the disk's health.
+func (d *Disk) Guard() *diskguard.Guard { return d.options.Guard }
 
-// fail takes the disk out of service. A sync is never retried, because the
-// kernel may have dropped the pages that it could not write.
-func (d *Disk) fail(cause error) error {
-	err := fmt.Errorf("%w: %w", ErrDiskFailed, cause)
-	if d.failure.CompareAndSwap(nil, &err) {
-		d.options.Logger.Error("disk is out of service", "error", cause)
-		d.options.Metrics.failedDisks.Inc()
-	}
-	return d.Err()
-}
+// Err returns nil while the disk is in service, and then an ErrDiskFailed.
+func (d *Disk) Err() error { return d.options.Guard.Err() }
+
+// fail takes the disk out of service. A sync is never retried, whatever its error,
+// because the kernel may have dropped the pages that it could not write.
+func (d *Disk) fail(cause error) error { return d.options.Guard.Fail(cause) }
 
 // checkWrite classifies the result of a write.
 func (d *Disk) checkWrite(err error) error {
 	switch {
-	case err == nil:
-		return nil
+	case err == nil, errors.Is(err, ErrDiskFailed):
+		return err
 	case isOutOfSpace(err):
 		d.space.adjust(0) // the next reservation measures the free space
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)
+	case vfs.ClassifyError(err) == vfs.ClassShortage:
+		return fmt.Errorf("%w: %w", ErrOverloaded, err)
 	default:
 		return d.fail(err)
 	}

@@ -43,6 +43,14 @@ func (id identity) deriveSalt(replica ReplicaID) salt {
 	return salt(salt(id.Salt).hash(uint64(replica.Volume)<<32 | uint64(replica.Replica)))
 }
 
+// ContainsDisk reports whether a directory with the given file names has been a disk.
+func ContainsDisk(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		_, _, isReplicaFile := parseFileName(name)
+		return isReplicaFile || name == identityFileName || name == identityCopyName
+	})
+}
+
 // errUnknownIdentity means that no file of a directory says which disk it is.
 var errUnknownIdentity = errors.New("no intact copy of the disk's identity")
 

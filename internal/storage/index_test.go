@@ -131,6 +131,7 @@ func (f badPageFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 
 func TestUnreadableIndexPageIsRebuiltFromTheLog(t *testing.T) {
 	const fileCount = 1000
+	var system *badPageFS
 	for name, trigger := range map[string]func(*testing.T, *Replica) *Replica{
 		"listing": func(t *testing.T, r *Replica) *Replica {
 			stored, _, err := r.ListKeys()
@@ -148,15 +149,15 @@ func TestUnreadableIndexPageIsRebuiltFromTheLog(t *testing.T) {
 			return r
 		},
 		"restart": func(t *testing.T, r *Replica) *Replica {
-			system := r.disk.options.FS.(*badPageFS)
 			restarted := &badPageFS{FS: crashClone(system.FS.(*vfs.Memory), vfs.DropUnsynced)}
 			restarted.page.Store(system.page.Load())
-			return openReplica(t, restarted)
+			system = restarted
+			return openReplica(t, system)
 		},
 	} {
 		for page := range int64(2) { // the first has the header too
 			t.Run(name, func(t *testing.T) {
-				system := &badPageFS{FS: vfs.NewMemory(1)}
+				system = &badPageFS{FS: vfs.NewMemory(1)}
 				system.page.Store(-1)
 				r := openReplica(t, system)
 				files := map[uint32][]byte{}
@@ -177,7 +178,7 @@ func TestUnreadableIndexPageIsRebuiltFromTheLog(t *testing.T) {
 				requireReadError(t, r, later, ErrDeleted)
 				require.Equal(t, totals{(fileCount - 2) * (fixedHeaderSize + checksumSize + 10), fileCount - 2, 2}, r.totals)
 				require.NoError(t, errors.Join(r.checkpoint(), r.Disk().Err()))
-				require.Negative(t, r.disk.options.FS.(*badPageFS).page.Load(), "the file must be replaced")
+				require.Negative(t, system.page.Load(), "the file must be replaced")
 			})
 		}
 	}

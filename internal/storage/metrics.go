@@ -14,7 +14,6 @@ type Metrics struct {
 	queuedBytes    prometheus.Gauge
 	corruptReads   prometheus.Counter
 	rebuiltIndexes prometheus.Counter
-	failedDisks    prometheus.Gauge
 }
 
 // NewMetrics registers the storage metrics with registerer, unless it is nil.
@@ -38,6 +37,5 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		queuedBytes:    newGauge("smalti_storage_queued_bytes", "Bytes of appends that wait for their fdatasync."),
 		corruptReads:   newCounter("smalti_storage_corrupt_reads_total", "Reads that found a corrupt copy."),
 		rebuiltIndexes: newCounter("smalti_storage_rebuilt_indexes_total", "Damaged indexes that were rebuilt from the log."),
-		failedDisks:    newGauge("smalti_storage_failed_disks", "Disks taken out of service after a failed write or sync."),
 	}
 }

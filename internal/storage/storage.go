@@ -24,6 +24,8 @@ import (
 	"fmt"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/mosaic-lens/smalti/internal/diskguard"
 )
 
 // Limits on files.
@@ -49,9 +51,9 @@ var (
 	ErrNewerFormat      = errors.New("data was written by a newer release")
 	ErrNoSpace          = errors.New("no space left on the disk")
 	ErrTooLarge         = errors.New("limit exceeded")
-	ErrOverloaded       = errors.New("append queue of the disk is full")
+	ErrOverloaded       = errors.New("disk is overloaded")
 	ErrClosed           = errors.New("replica is closed")
-	ErrDiskFailed       = errors.New("disk is out of service")
+	ErrDiskFailed       = diskguard.ErrFailed
 )
 
 // Digest identifies content. The caller computes it; this package stores and compares it.

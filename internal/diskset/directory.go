@@ -1,0 +1,247 @@
+package diskset
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/diskguard"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+const (
+	// A directory that does not open is tried again after minRetryDelay. The delay doubles with each
+	// failure of an open disk, so that an unreliable one stays out, until it has worked for maxRetryDelay.
+	minRetryDelay = 5 * time.Second
+	maxRetryDelay = time.Hour
+	// A mount or an unmount ends the delay.
+	mountPollInterval = time.Second
+
+	spaceInterval = 300 * time.Millisecond
+	// maxReasonLength bounds a reason, which every heartbeat repeats.
+	maxReasonLength = 400
+
+	// newDiskFileName makes an empty directory a new disk, wherever it was mounted before.
+	newDiskFileName = "new-disk"
+)
+
+var (
+	errNotInitialized = errors.New("the directory is empty, and the metadata nodes have not yet said where it was mounted")
+	errDuplicate      = errors.New("are copies of one disk")
+	errRefused        = errors.New("the metadata nodes have refused the disk")
+)
+
+// directory is one configured path, and the disks that it has in turn.
+type directory struct {
+	set  *Set
+	path string
+	// stopped receives the result of run.
+	stopped chan error
+
+	// These belong to the goroutine of run: the file system at the last attempt, and at the last successful one.
+	attemptedMount, openedMount vfs.Mount
+
+	// Guarded by Set.mutex. After the first attempt, exactly one of disk and err is set.
+	disk  *storage.Disk
+	err   error
+	space storage.Space
+	// guard, diskID and mountPoint are those of the last disk. The latter two may be from an earlier process.
+	guard      *diskguard.Guard
+	diskID     uint64
+	mountPoint string
+}
+
+// run keeps the disk open until ctx ends, and returns the error of closing it then.
+func (d *directory) run(ctx context.Context) error {
+	for failureDelay := minRetryDelay; ; {
+		guard, startTime := diskguard.New(d.set.options.FS, d.path), time.Now()
+		wasOpened, closeErr := d.runAttempt(ctx, guard)
+		delay := minRetryDelay
+		switch {
+		case ctx.Err() != nil:
+			return closeErr
+		case errors.Is(guard.Err(), errNotInitialized):
+			select {
+			case <-d.set.initialized:
+				continue
+			case <-ctx.Done():
+			}
+		case errors.Is(guard.Err(), errRefused), errors.Is(guard.Err(), errDuplicate):
+			delay = math.MaxInt64
+		case time.Since(startTime) > maxRetryDelay:
+			failureDelay = minRetryDelay
+		case wasOpened:
+			delay, failureDelay = failureDelay, min(2*failureDelay, maxRetryDelay)
+		}
+		guard.WaitForCalls() // A late write must not reach the files of the next attempt.
+		if !d.waitForRetry(ctx, delay) {
+			return nil
+		}
+	}
+}
+
+// runAttempt opens the disk, and closes it when guard fails or ctx ends.
+func (d *directory) runAttempt(ctx context.Context, guard *diskguard.Guard) (wasOpened bool, closeErr error) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	// This goroutine makes no call, so it can report a hang of the others.
+	tasks.Go(func() {
+		if guard.Watch(ctx, d.set.isStallShared); ctx.Err() == nil {
+			d.setError(guard.Cause())
+		}
+	})
+	disk, err := d.openDisk(guard)
+	if err != nil {
+		_ = guard.Fail(err) // The caller reads guard.Err.
+		return false, nil
+	}
+	if err := d.publishDisk(disk); err != nil {
+		_ = guard.Fail(err)
+		return false, closeDisk(disk)
+	}
+	tasks.Go(func() { guard.RunProbes(ctx) })
+	for async.Sleep(ctx, spaceInterval) && guard.Err() == nil {
+		d.measureSpace(disk)
+	}
+	tasks.Wait() // A probe needs the lock that Close releases.
+	return true, closeDisk(disk)
+}
+
+// closeDisk ignores the error of a disk that had already failed.
+func closeDisk(disk *storage.Disk) error {
+	hadFailed := disk.Err() != nil
+	if err := disk.Close(); !hadFailed {
+		return err
+	}
+	return nil
+}
+
+func (d *directory) openDisk(guard *diskguard.Guard) (disk *storage.Disk, err error) {
+	if d.attemptedMount, err = guard.GetMount(d.path); err != nil {
+		return nil, err
+	}
+	names, err := guard.ReadDir(d.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	isMarkedNew := slices.Contains(names, newDiskFileName)
+	if !storage.ContainsDisk(names) && !isMarkedNew {
+		if err := d.checkNewDisk(); err != nil {
+			return nil, err
+		}
+	}
+	options := d.set.options
+	options.Directory, options.Guard = d.path, guard
+	if disk, err = storage.OpenDisk(options); err == nil && d.openedMount != (vfs.Mount{}) {
+		guard.Probe() // Opening may have read only the cache of a disk that has failed before.
+	}
+	return disk, err
+}
+
+// checkNewDisk returns why the directory, which is empty, must not become a new disk.
+func (d *directory) checkNewDisk() error {
+	d.set.mutex.Lock()
+	defer d.set.mutex.Unlock()
+	markerPath := filepath.Join(d.path, newDiskFileName)
+	switch {
+	case !d.set.isInitialized():
+		return errNotInitialized
+	case len(d.attemptedMount.Point) < len(d.mountPoint):
+		return fmt.Errorf("no file system is mounted at %s; mount one, or create the file %s to do without", d.mountPoint, markerPath)
+	case d.attemptedMount == d.openedMount:
+		return fmt.Errorf("the files in %s were removed; restart the server or create the file %s to make it a new disk", d.path, markerPath)
+	}
+	return nil
+}
+
+// publishDisk puts disk into service.
+func (d *directory) publishDisk(disk *storage.Disk) error {
+	if d.measureSpace(disk); disk.Err() != nil {
+		return disk.Err()
+	}
+	d.set.mutex.Lock()
+	defer d.set.mutex.Unlock()
+	if other := d.set.findDirectoryLocked(disk.ID()); other != nil {
+		return fmt.Errorf("directories %s and %s %w", other.path, d.path, errDuplicate)
+	}
+	if d.err != nil && !errors.Is(d.err, errNotInitialized) {
+		d.set.options.Logger.Info("disk is in service", "disk", d.path, "is_new", disk.ID() != d.diskID)
+	}
+	d.openedMount = d.attemptedMount
+	d.disk, d.err, d.guard, d.diskID, d.mountPoint = disk, nil, disk.Guard(), disk.ID(), d.openedMount.Point
+	d.set.changed.Notify()
+	return nil
+}
+
+// findDirectoryLocked returns the directory in which a disk is open, or nil.
+func (s *Set) findDirectoryLocked(diskID uint64) *directory {
+	for _, d := range s.directories {
+		if d.disk != nil && d.diskID == diskID {
+			return d
+		}
+	}
+	return nil
+}
+
+func (d *directory) measureSpace(disk *storage.Disk) {
+	space := disk.GetSpace()
+	d.set.mutex.Lock()
+	defer d.set.mutex.Unlock()
+	d.space = space
+}
+
+func (d *directory) setError(err error) {
+	d.set.mutex.Lock()
+	defer d.set.mutex.Unlock()
+	if !errors.Is(err, errNotInitialized) && (d.err == nil || d.err.Error() != err.Error()) {
+		d.set.options.Logger.Error("disk is out of service", "disk", d.path, "error", err)
+	}
+	d.disk, d.err = nil, err
+	d.set.changed.Notify()
+}
+
+// waitForRetry returns after delay, or earlier if the directory's file system changes. It returns false if ctx ends.
+func (d *directory) waitForRetry(ctx context.Context, delay time.Duration) bool {
+	for startTime := time.Now(); async.Sleep(ctx, mountPollInterval); {
+		if mount, err := d.set.options.FS.GetMount(d.path); err == nil && mount != d.attemptedMount || time.Since(startTime) >= delay {
+			return true
+		}
+	}
+	return false
+}
+
+// getFailureLocked returns why the directory has no disk in service, or nil.
+func (d *directory) getFailureLocked() error {
+	if d.disk == nil {
+		return cmp.Or(d.err, errNotInitialized)
+	}
+	return d.guard.Cause()
+}
+
+func (d *directory) describeLocked() *protocol.DiskStatus {
+	status := &protocol.DiskStatus{Disk: d.diskID, Path: d.path, MountPointLength: uint32(len(d.mountPoint))}
+	if d.disk == nil && d.set.findDirectoryLocked(d.diskID) != nil {
+		status.Disk = 0 // The disk has moved to another directory.
+	}
+	if err := d.getFailureLocked(); err != nil {
+		reason := err.Error()
+		status.Health, status.Reason = protocol.DiskHealth_DISK_HEALTH_FAILED, strings.ToValidUTF8(reason[:min(len(reason), maxReasonLength)], "")
+		return status
+	}
+	status.CapacityBytes, status.FreeBytes = uint64(d.space.CapacityBytes), uint64(d.space.FreeBytes)
+	if status.Reason = d.guard.GetSlowReason(); status.Reason != "" {
+		status.Health = protocol.DiskHealth_DISK_HEALTH_SLOW
+	}
+	return status
+}
