@@ -152,7 +152,7 @@ func TestAppendsContinueIfTheJournalCannotBeCreated(t *testing.T) {
 	var attemptCount atomic.Int64
 	memory.SetHook(func(operation vfs.Operation, name string) error {
 		if operation == vfs.OperationOpen && name == testJournalPath && attemptCount.Add(1) > 1 {
-			return syscall.EINVAL
+			return syscall.EOPNOTSUPP
 		}
 		return nil
 	})
