@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -20,6 +21,8 @@ const maxIDsPerCall = 4096
 // serialized and passed to another process.
 type Assignment struct {
 	ID string
+	// IDs has a separately signed id for each file of a batch, and is otherwise empty. ID gives access to all of them.
+	IDs []string
 	// Locations is shared between assignments, and must not be modified.
 	Locations []Location
 	// Token authorizes the upload; it is empty in a cluster without credentials.
@@ -30,17 +33,78 @@ type Assignment struct {
 // Assign returns a file id that has never been issued before. A majority of the
 // metadata nodes has confirmed it after the call began.
 func (c *Client) Assign(ctx context.Context) (Assignment, error) {
-	var assigned target
-	err := c.retry(ctx, isTransient, func() (err error) {
-		assigned, err = c.assign(ctx)
+	return c.AssignWithOptions(ctx, AssignOptions{})
+}
+
+// AssignOptions modify an assign. All fields are optional.
+type AssignOptions struct {
+	// Count, up to 255, assigns a batch of files that share one token.
+	Count int
+	// Rack selects a volume with a replica in this rack.
+	Rack string
+	// MaxSize restricts the token to files of at most this many bytes.
+	MaxSize int64
+	// ContentTypes restrict the token to these types, such as image/jpeg or image/*.
+	ContentTypes []string
+	// AllowPrefetched lets a busy client return an id that was assigned up to 200 ms before the call.
+	AllowPrefetched bool
+}
+
+// AssignWithOptions is Assign with options.
+func (c *Client) AssignWithOptions(ctx context.Context, options AssignOptions) (Assignment, error) {
+	limits, err := auth.NewLimits(options.MaxSize, options.ContentTypes)
+	if options.Count < 0 || options.Count > fileid.MaxBatchCount {
+		err = rpc.Errorf(rpc.InvalidArgument, "count %d is not between 1 and %d", options.Count, fileid.MaxBatchCount)
+	}
+	if err != nil {
+		return Assignment{}, exportError("assign", err)
+	}
+	var assignment Assignment
+	err = c.retry(ctx, isTransient, func() (err error) {
+		if options.Count > 1 || options.Rack != "" {
+			assignment, err = c.assignSeparately(ctx, uint8(max(options.Count, 1)), options.Rack)
+		} else {
+			assignment, err = c.assignCoalesced(ctx, options.AllowPrefetched)
+		}
 		return err
 	})
 	if err != nil {
 		return Assignment{}, exportError("assign", err)
 	}
-	return Assignment{
-		ID: assigned.id.String(), Locations: assigned.locations, Token: assigned.token, ExpiresAt: assigned.expiresAt,
-	}, nil
+	assignment.Token = limits.Restrict(assignment.Token)
+	return assignment, nil
+}
+
+func (c *Client) assignCoalesced(ctx context.Context, allowPrefetched bool) (Assignment, error) {
+	assign := c.assign
+	if allowPrefetched {
+		assign = c.assignAhead
+	}
+	assigned, err := assign(ctx)
+	if err != nil {
+		return Assignment{}, err
+	}
+	return Assignment{ID: assigned.id.String(), Locations: assigned.locations, Token: assigned.token, ExpiresAt: assigned.expiresAt}, nil
+}
+
+// assignSeparately makes a call that other assigns cannot share.
+func (c *Client) assignSeparately(ctx context.Context, batchCount uint8, rack string) (Assignment, error) {
+	response, err := protocol.Assign.CallAny(ctx, c.metadata, &protocol.AssignRequest{IdCount: 1, BatchCount: uint32(batchCount), Rack: rack})
+	if err != nil {
+		return Assignment{}, err
+	}
+	run := response.Runs[0]
+	assignment := Assignment{
+		ID:        fileid.ID{Volume: run.Volume, BaseKey: run.FirstKey, BatchCount: batchCount, MAC: run.Macs[0]}.String(),
+		Locations: newLocations(run.Locations), ExpiresAt: time.Unix(response.ExpiresAtUnix, 0),
+	}
+	if len(run.Tokens) > 0 {
+		assignment.Token = run.Tokens[0]
+	}
+	for index, mac := range run.KeyMacs {
+		assignment.IDs = append(assignment.IDs, fileid.ID{Volume: run.Volume, BaseKey: run.FirstKey + uint32(index), BatchCount: 1, MAC: mac}.String())
+	}
+	return assignment, nil
 }
 
 // target is a parsed Assignment.

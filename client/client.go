@@ -59,11 +59,17 @@ type Config struct {
 	HTTPOnly bool
 }
 
-// Attributes are stored with a file, and returned with it. Both are optional.
+// Attributes are stored with a file, and returned with it. All are optional. The cluster repairs
+// a value that a header cannot hold, and the FileInfo of the upload has the result.
 type Attributes struct {
 	Name        string
 	ContentType string
+	// Timestamp, unless zero or in the future, replaces the time of the upload. It is returned as FileInfo.ModifiedAt.
+	Timestamp time.Time
 }
+
+// getUnixTimestamp returns 0 for the time of the upload.
+func (a *Attributes) getUnixTimestamp() int64 { return max(a.Timestamp.Unix(), 0) }
 
 // FileInfo describes a saved file.
 type FileInfo struct {
@@ -77,6 +83,10 @@ type FileInfo struct {
 }
 
 func newFileInfo(id string, info *protocol.FileInfo) FileInfo {
+	if encoded := info.GetSeparateId(); encoded != nil {
+		separateID, _ := encoded.Decode() // The server has encoded a valid id.
+		id = separateID.String()
+	}
 	return FileInfo{
 		ID:         id,
 		Attributes: Attributes{Name: info.GetName(), ContentType: info.GetContentType()},
@@ -153,6 +163,9 @@ func (c *Client) Close() error {
 	c.connections.close()
 	return nil
 }
+
+// MetadataNodes is for the packages of this module, which alone can use its result.
+func (c *Client) MetadataNodes() *rpc.Group { return c.metadata }
 
 // followMembers keeps the configured addresses beside the reported ones, which
 // may not be reachable from here.

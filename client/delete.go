@@ -16,25 +16,33 @@ const maxAbandonedIDs = 16384
 // Delete deletes a file, or an assigned id that was never uploaded to. When it
 // returns without an error, no replica serves the file again. It may be repeated.
 func (c *Client) Delete(ctx context.Context, id string) error {
-	parsed, err := parseID(id)
-	if err != nil {
-		return exportError("delete", err)
-	}
-	if err := c.remove(ctx, parsed); err != nil {
-		return exportError("delete "+id, err)
-	}
-	return nil
+	_, err := c.DeleteAndGetSize(ctx, id)
+	return err
 }
 
-func (c *Client) remove(ctx context.Context, id fileid.ID) error {
-	err := c.callReplicas(ctx, id, func(replicas []*rpc.Client) error {
-		_, err := protocol.Remove.CallHedged(ctx, &c.removeHedger, replicas, protocol.EncodeFileID(id))
+// DeleteAndGetSize is Delete, and returns the size of the file, or 0 if no copy is left.
+func (c *Client) DeleteAndGetSize(ctx context.Context, id string) (int64, error) {
+	parsed, err := parseID(id)
+	if err != nil {
+		return 0, exportError("delete", err)
+	}
+	size, err := c.remove(ctx, parsed)
+	if err != nil {
+		return 0, exportError("delete "+id, err)
+	}
+	return size, nil
+}
+
+func (c *Client) remove(ctx context.Context, id fileid.ID) (size int64, err error) {
+	err = c.callReplicas(ctx, id, func(replicas []*rpc.Client) error {
+		response, err := protocol.Remove.CallHedged(ctx, &c.removeHedger, replicas, protocol.EncodeFileID(id))
+		size = int64(response.GetSize())
 		return err
 	})
 	if errors.Is(err, errVolumeDropped) {
-		return nil
+		return 0, nil
 	}
-	return err
+	return size, err
 }
 
 // abandonedSet tracks the background deletes.
@@ -56,7 +64,7 @@ func (c *Client) abandon(id fileid.ID) {
 	}
 	set.count++
 	set.running.Go(func() {
-		_ = c.remove(c.ctx, id) // A failure costs only space, and has no caller to report to.
+		_, _ = c.remove(c.ctx, id) // A failure costs only space, and has no caller to report to.
 		set.mutex.Lock()
 		defer set.mutex.Unlock()
 		set.count--

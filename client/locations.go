@@ -23,7 +23,7 @@ type Location struct {
 func newLocations(locations []*protocol.Location) []Location {
 	converted := make([]Location, len(locations))
 	for index, location := range locations {
-		converted[index] = Location{Address: location.GetAddress(), PublicAddress: location.GetPublicAddress()}
+		converted[index] = Location{Address: location.GetAddress(), PublicAddress: location.GetPublicHost()}
 	}
 	return converted
 }
@@ -34,13 +34,22 @@ func (c *Client) Lookup(ctx context.Context, id string) ([]Location, error) {
 	if err != nil {
 		return nil, exportError("lookup", err)
 	}
+	return c.findLocations(ctx, id, &protocol.LookupRequest{Volume: parsed.Volume, FileId: id})
+}
+
+// LookupVolume returns the replicas of a volume, or ErrNotFound. It is linearizable.
+func (c *Client) LookupVolume(ctx context.Context, volume uint32) ([]Location, error) {
+	return c.findLocations(ctx, "volume", &protocol.LookupRequest{Volume: volume})
+}
+
+func (c *Client) findLocations(ctx context.Context, subject string, request *protocol.LookupRequest) ([]Location, error) {
 	var response *protocol.LookupResponse
-	err = c.retry(ctx, isTransient, func() (err error) {
-		response, err = c.lookUp(ctx, &protocol.LookupRequest{Volume: parsed.Volume, FileId: id})
+	err := c.retry(ctx, isTransient, func() (err error) {
+		response, err = c.lookUp(ctx, request)
 		return err
 	})
 	if err != nil {
-		return nil, exportError("lookup "+id, err)
+		return nil, exportError("lookup "+subject, err)
 	}
 	return newLocations(response.Locations), nil
 }

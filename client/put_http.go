@@ -36,7 +36,11 @@ type putRequest struct {
 
 func (c *Client) putOverHTTP(ctx context.Context, to target, body *source, attributes Attributes) (info FileInfo, err error) {
 	request := &putRequest{pool: &c.connections, body: body, info: FileInfo{ID: to.id.String(), Attributes: attributes}}
-	request.requestLine = "PUT /" + request.info.ID + " HTTP/1.1\r\n"
+	path := "/" + request.info.ID
+	if timestamp := attributes.getUnixTimestamp(); timestamp != 0 {
+		path += "?ts=" + strconv.FormatInt(timestamp, 10)
+	}
+	request.requestLine = "PUT " + path + " HTTP/1.1\r\n"
 	if request.header, err = encodePutHeader(to.token, body.size, attributes); err != nil {
 		return info, err
 	}

@@ -125,7 +125,7 @@ func (c *Client) put(ctx context.Context, to target, body *source, attributes At
 	}
 	info, err := protocol.Put.CallHedged(ctx, &c.putHedger, to.replicas, &protocol.PutRequest{
 		Id: protocol.EncodeFileID(to.id), Token: to.token,
-		Name: attributes.Name, ContentType: attributes.ContentType, Content: content,
+		Name: attributes.Name, ContentType: attributes.ContentType, ModifiedAtUnix: attributes.getUnixTimestamp(), Content: content,
 	})
 	if err != nil {
 		return FileInfo{}, err

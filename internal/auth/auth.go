@@ -13,7 +13,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
-// Scope is what a token permits. ScopeAdmin includes ScopeAPI, which includes ScopeMonitor.
+// Scope is what a token permits. ScopeAdmin includes ScopeAPI, which includes ScopeMonitor and ScopeAssign.
 type Scope byte
 
 // The scopes. Their values are part of the token format.
@@ -22,16 +22,30 @@ const (
 	ScopeMonitor Scope = 2 // metrics and status
 	ScopeAPI     Scope = 3 // assign, submit and delete
 	ScopeAdmin   Scope = 4 // admin calls and pprof
+	ScopeAssign  Scope = 5 // assign and submit
+	scopeDelete  Scope = 6 // DELETE of one file
 )
 
-var scopeNames = map[Scope]string{scopeUpload: "upload", ScopeMonitor: "monitor", ScopeAPI: "api", ScopeAdmin: "admin"}
+// TokenParameter is SeaweedFS's query parameter for a token.
+const TokenParameter = "jwt"
+
+var scopeNames = map[Scope]string{
+	scopeUpload: "upload", ScopeMonitor: "monitor", ScopeAPI: "api", ScopeAdmin: "admin", ScopeAssign: "assign", scopeDelete: "delete",
+}
+
+// isForFiles reports whether tokens of the scope name their files, and expire within minutes.
+func (s Scope) isForFiles() bool { return s == scopeUpload || s == scopeDelete }
+
+func (s Scope) includes(other Scope) bool {
+	return s == other || other != scopeUpload && (s == ScopeAdmin || s == ScopeAPI && other != ScopeAdmin)
+}
 
 func (s Scope) String() string { return scopeNames[s] }
 
-// ParseScope returns the scope with the given name: monitor, api or admin.
+// ParseScope returns the scope with the given name: monitor, assign, api or admin.
 func ParseScope(name string) (Scope, bool) {
 	for scope, scopeName := range scopeNames {
-		if scope != scopeUpload && name == scopeName {
+		if !scope.isForFiles() && name == scopeName {
 			return scope, true
 		}
 	}
@@ -66,7 +80,12 @@ func (a *Authority) IssueToken(scope Scope, expiresAt time.Time) string {
 // enabled. firstKey is the key in the file id's hex digits, which fid, fid_1, ... share.
 // An assign returns it as "Authorization: Bearer <token>" and in the JSON field "auth".
 func (a *Authority) IssueUploadToken(volumeID, firstKey uint32, expiresAt time.Time) string {
-	return a.sign(claims{scope: scopeUpload, expiresAt: expiresAt.Unix(), volumeID: volumeID, firstKey: firstKey})
+	return a.IssueBatchToken(volumeID, firstKey, 1, expiresAt)
+}
+
+// IssueBatchToken is IssueUploadToken for the ids whose hex digits have one of keyCount consecutive keys.
+func (a *Authority) IssueBatchToken(volumeID, firstKey uint32, keyCount uint8, expiresAt time.Time) string {
+	return a.sign(claims{scope: scopeUpload, expiresAt: expiresAt.Unix(), volumeID: volumeID, firstKey: firstKey, extraKeyCount: keyCount - 1})
 }
 
 // Authorize returns nil if the request's token includes the required scope.
@@ -87,7 +106,7 @@ func (a *Authority) VerifyToken(token string, required Scope) error {
 	if err != nil {
 		return err
 	}
-	if verified.scope < required {
+	if !verified.scope.includes(required) {
 		return newScopeError(verified.scope, required)
 	}
 	return nil
@@ -101,21 +120,43 @@ func (a *Authority) InspectToken(token string) (Scope, time.Time, error) {
 
 // VerifyUploadToken returns nil if token is the upload token of the given assign.
 // Otherwise it returns an *rpc.Error that maps to 401 or 403.
-func (a *Authority) VerifyUploadToken(token string, volumeID, firstKey uint32) error {
+func (a *Authority) VerifyUploadToken(token string, volumeID, baseKey uint32) error {
+	_, err := a.verifyForFile(token, scopeUpload, volumeID, baseKey)
+	return err
+}
+
+// VerifyDeleteToken returns nil if token includes ScopeAPI, or is a result of NarrowDeleteToken for the file.
+func (a *Authority) VerifyDeleteToken(token string, volumeID, key uint32) error {
+	_, err := a.verifyForFile(token, ScopeAPI, volumeID, key)
+	return err
+}
+
+// NarrowDeleteToken verifies token, and returns one that permits only the delete of the file, for MaxClockSkew.
+func (a *Authority) NarrowDeleteToken(token string, volumeID, key uint32) (string, error) {
+	if scope, err := a.verifyForFile(token, ScopeAPI, volumeID, key); err != nil || scope == scopeDelete {
+		return token, err
+	}
+	return a.sign(claims{scope: scopeDelete, expiresAt: time.Now().Unix(), volumeID: volumeID, firstKey: key}), nil
+}
+
+// verifyForFile returns the token's scope. required is scopeUpload or, for a delete, ScopeAPI.
+func (a *Authority) verifyForFile(token string, required Scope, volumeID, key uint32) (Scope, error) {
 	if !a.Enabled() {
-		return nil
+		return 0, nil
 	}
-	verified, err := a.verify(token, scopeUpload)
-	if err != nil {
-		return err
+	verified, err := a.verify(token, required)
+	if required == ScopeAPI && verified.scope == scopeDelete {
+		required = scopeDelete
 	}
-	if verified.scope != scopeUpload {
-		return newScopeError(verified.scope, scopeUpload)
+	switch {
+	case err != nil:
+		return 0, err
+	case !verified.scope.includes(required):
+		return 0, newScopeError(verified.scope, required)
+	case required.isForFiles() && !verified.coversKey(volumeID, key):
+		return 0, rpc.Errorf(rpc.PermissionDenied, "%s token was issued for another file id", required)
 	}
-	if verified.volumeID != volumeID || verified.firstKey != firstKey {
-		return rpc.Errorf(rpc.PermissionDenied, "upload token was issued for another file id")
-	}
-	return nil
+	return verified.scope, nil
 }
 
 func newScopeError(actual, required Scope) error {
@@ -131,5 +172,5 @@ func GetToken(r *http.Request) string {
 	if r.URL.RawQuery == "" {
 		return ""
 	}
-	return r.URL.Query().Get("jwt")
+	return r.URL.Query().Get(TokenParameter)
 }

@@ -5,29 +5,31 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"strings"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 // A token is the unpadded base64url encoding of 42 bytes, with big-endian integers:
 //
-//	0         1       2        6            14          18          22    42
-//	+---------+-------+--------+------------+-----------+-----------+-----+
-//	| version | scope | key id | expires at | volume id | first key | MAC |
-//	+---------+-------+--------+------------+-----------+-----------+-----+
+//	0         1       2        6            14          18           19          22    42
+//	+---------+-------+--------+------------+-----------+------------+-----------+-----+
+//	| version | scope | key id | expires at | volume id | extra keys | first key | MAC |
+//	+---------+-------+--------+------------+-----------+------------+-----------+-----+
 //
 // The MAC is HMAC-SHA-256 of the preceding bytes, truncated. The expiry is in Unix seconds.
-// Volume id and first key are zero except in upload tokens. See journal/tokens.md for why this is not a JWT.
+// Bytes 14 to 21 are zero except in tokens for files. Limits may follow the token.
+// See journal/tokens.md for why this is not a JWT.
 const (
-	tokenVersion = 1
-	claimsSize   = 22
-	macSize      = 20
-	tokenSize    = claimsSize + macSize
-	tokenLength  = tokenSize / 3 * 4
+	claimsSize  = 22
+	macSize     = 20
+	tokenSize   = claimsSize + macSize
+	tokenLength = tokenSize / 3 * 4
 )
 
-// MaxClockSkew is how long after its expiry an upload token is still accepted. It is issued for one minute
+// MaxClockSkew is how long after its expiry a token for files is still accepted. It is issued for one minute
 // by one node and verified by another, so without this leeway one wrong clock would fail uploads.
 const MaxClockSkew = 5 * time.Minute
 
@@ -35,6 +37,20 @@ type claims struct {
 	scope              Scope
 	expiresAt          int64
 	volumeID, firstKey uint32
+	// extraKeyCount is the number of keys after firstKey that the token also covers.
+	extraKeyCount uint8
+}
+
+func (c claims) coversKey(volumeID, key uint32) bool {
+	return c.volumeID == volumeID && c.firstKey <= key && key <= c.firstKey+uint32(c.extraKeyCount)
+}
+
+// getTokenVersion makes release 0.1.0 refuse the scopes above ScopeAdmin, which it would take to include all others.
+func getTokenVersion(scope Scope) byte {
+	if scope > ScopeAdmin {
+		return 2
+	}
+	return 1
 }
 
 func (a *Authority) sign(c claims) string {
@@ -44,11 +60,12 @@ func (a *Authority) sign(c claims) string {
 	}
 	key := (*keys)[0]
 	var raw [tokenSize]byte
-	raw[0], raw[1] = tokenVersion, byte(c.scope)
+	raw[0], raw[1] = getTokenVersion(c.scope), byte(c.scope)
 	binary.BigEndian.PutUint32(raw[2:], key.id)
 	binary.BigEndian.PutUint64(raw[6:], uint64(c.expiresAt))
 	binary.BigEndian.PutUint32(raw[14:], c.volumeID)
 	binary.BigEndian.PutUint32(raw[18:], c.firstKey)
+	raw[18] = c.extraKeyCount
 	mac := key.computeMAC([claimsSize]byte(raw[:]))
 	copy(raw[claimsSize:], mac[:])
 	var text [tokenLength]byte
@@ -62,7 +79,8 @@ func (a *Authority) verify(token string, required Scope) (claims, error) {
 		return claims{}, rpc.Errorf(rpc.Unauthenticated, "missing token: send \"Authorization: Bearer <token>\" with scope %q", required)
 	}
 	var raw [tokenSize]byte
-	if !decodeToken(&raw, token) {
+	token, encodedLimits, isRestricted := strings.Cut(token, limitsSeparator)
+	if !decodeToken(&raw, token) || isRestricted && Scope(raw[1]) != scopeUpload {
 		return claims{}, rpc.Errorf(rpc.Unauthenticated, "malformed token")
 	}
 	keyID := binary.BigEndian.Uint32(raw[2:])
@@ -70,20 +88,25 @@ func (a *Authority) verify(token string, required Scope) (claims, error) {
 	if key == nil {
 		return claims{}, rpc.Errorf(rpc.Unauthenticated, "token was signed by key %08x, which is retired or belongs to another cluster", keyID)
 	}
-	if mac := key.computeMAC([claimsSize]byte(raw[:])); !hmac.Equal(mac[:], raw[claimsSize:]) {
+	mac := key.computeMAC([claimsSize]byte(raw[:]))
+	if isRestricted {
+		mac = chainMAC(mac, encodedLimits)
+	}
+	if !hmac.Equal(mac[:], raw[claimsSize:]) {
 		return claims{}, rpc.Errorf(rpc.Unauthenticated, "token has an invalid signature")
 	}
 	c := claims{
-		scope:     Scope(raw[1]),
-		expiresAt: int64(binary.BigEndian.Uint64(raw[6:])),
-		volumeID:  binary.BigEndian.Uint32(raw[14:]),
-		firstKey:  binary.BigEndian.Uint32(raw[18:]),
+		scope:         Scope(raw[1]),
+		expiresAt:     int64(binary.BigEndian.Uint64(raw[6:])),
+		volumeID:      binary.BigEndian.Uint32(raw[14:]),
+		firstKey:      binary.BigEndian.Uint32(raw[18:]) % fileid.KeyLimit,
+		extraKeyCount: raw[18],
 	}
 	now, expiry := time.Now().UTC(), time.Unix(c.expiresAt, 0).UTC()
-	if c.scope != scopeUpload {
+	if !c.scope.isForFiles() {
 		a.expiries.recordUse(c.scope, c.expiresAt, now)
 	}
-	if overdue := now.Sub(expiry); overdue > 0 && (c.scope != scopeUpload || overdue > MaxClockSkew) {
+	if overdue := now.Sub(expiry); overdue > 0 && (!c.scope.isForFiles() || overdue > MaxClockSkew) {
 		return claims{}, rpc.Errorf(rpc.Unauthenticated, "%w at %s; this node's clock reads %s", ErrExpired, expiry.Format(time.RFC3339), now.Format(time.RFC3339))
 	}
 	return c, nil
@@ -99,7 +122,7 @@ func decodeToken(raw *[tokenSize]byte, token string) bool {
 	var text [tokenLength]byte
 	copy(text[:], token)
 	size, err := base64.RawURLEncoding.Decode(raw[:], text[:])
-	return err == nil && size == tokenSize && raw[0] == tokenVersion
+	return err == nil && size == tokenSize && raw[0] == getTokenVersion(Scope(raw[1]))
 }
 
 func (a *Authority) findKey(id uint32) *Key {

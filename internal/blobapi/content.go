@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -43,7 +44,11 @@ func (u *Upload) OpenContent() (*Content, error) {
 	if err := httpapi.CheckBodyLength(r); err != nil {
 		return nil, err
 	}
-	*c = Content{Size: r.ContentLength, SizeHint: r.ContentLength, maxSize: h.MaxFileSize, memory: reservation{pool: h.Buffers}, source: &c.body}
+	limits := auth.GetLimits(u.Token)
+	*c = Content{
+		Size: r.ContentLength, SizeHint: r.ContentLength,
+		maxSize: GetMaxSize(h.MaxFileSize, limits), memory: reservation{pool: h.Buffers}, source: &c.body,
+	}
 	c.body = bodyReader{
 		body: r.Body, controller: http.NewResponseController(u.writer),
 		timeout: h.ClientTimeout, allowance: h.ClientTimeout, limitBytes: c.maxSize + maxFormOverhead,
@@ -60,7 +65,7 @@ func (u *Upload) OpenContent() (*Content, error) {
 		c.Attributes.ModifiedAt, _ = strconv.ParseInt(strings.TrimSpace(text), 10, 64) // Normalize replaces an invalid time.
 	}
 	c.Attributes = c.Attributes.Normalize()
-	return c, nil
+	return c, c.Attributes.EnforceType(limits)
 }
 
 func (c *Content) openRawBody(header http.Header) error {
@@ -91,14 +96,6 @@ func (c *Content) openFormBody(header http.Header) (err error) {
 	c.source, c.Size = file.content, -1
 	c.Attributes = Attributes{Name: trimDirectory(file.name), ContentType: file.header.Get("Content-Type")}
 	return c.applyHeaders(file.header)
-}
-
-// CheckSize returns a TooLarge error if size exceeds maxSize.
-func CheckSize(size, maxSize int64) error {
-	if size > maxSize {
-		return rpc.Errorf(rpc.TooLarge, "the content exceeds the limit of %d bytes", maxSize)
-	}
-	return nil
 }
 
 func (c *Content) applyHeaders(header http.Header) error {

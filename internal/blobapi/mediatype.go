@@ -79,11 +79,13 @@ func isTypeName(name string) bool {
 	return name != "" && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789!#$&-^_.+") == ""
 }
 
-// isPassive reports whether a browser runs no script in a document of the type. Browsers take the last of
-// a comma-separated list of types, so parameters with a slash could hide another type.
+// isPassive reports whether a browser runs no script in a document of the type.
 func isPassive(contentType string) bool {
 	mediaType, parameters := splitContentType(contentType)
 	topLevelType, subtype, _ := strings.Cut(mediaType, "/")
 	isMedia := topLevelType == "image" || topLevelType == "video" || topLevelType == "audio" || mediaType == "application/ogg"
-	return (isMedia || mediaType == binaryType) && isTypeName(subtype) && !strings.Contains(subtype, "xml") && !strings.Contains(parameters, "/")
+	return (isMedia || mediaType == binaryType) && isTypeName(subtype) && !strings.Contains(subtype, "xml") && !mayHideType(parameters)
 }
+
+// mayHideType reports whether parameters may hold a second type. Browsers take the last of a comma-separated list.
+func mayHideType(parameters string) bool { return strings.Contains(parameters, "/") }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -54,6 +55,23 @@ func ParseAddress(address string, defaultPort int) (string, error) {
 		return "", fmt.Errorf("invalid address %q: expected host or host:port", address)
 	}
 	return net.JoinHostPort(host, strconv.FormatUint(number, 10)), nil
+}
+
+// ParsePublicAddress parses host[:port] as ParseAddress does. It keeps a URL as it is, with its default
+// port and its path, but omits the scheme if that is ownScheme.
+func ParsePublicAddress(address string, defaultPort int, ownScheme string) (string, error) {
+	if !strings.Contains(address, "://") {
+		return ParseAddress(address, defaultPort)
+	}
+	parsed, err := url.Parse(strings.TrimSpace(address))
+	if err == nil {
+		_, err = ParseAddress(parsed.Host, defaultPort)
+	}
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || strings.ContainsAny(address, "@?#") {
+		return "", fmt.Errorf("invalid URL %q: expected http[s]://host[:port][/path]", address)
+	}
+	normalized := parsed.Scheme + "://" + strings.ToLower(parsed.Host) + strings.TrimRight(parsed.EscapedPath(), "/")
+	return strings.TrimPrefix(normalized, ownScheme+"://"), nil
 }
 
 // ParseAddresses applies ParseAddress to a list, and refuses duplicates.

@@ -48,6 +48,7 @@ var (
 		"dataNode":    {reason: placementReason},
 		"disk":        diskParameter,
 		"diskType":    diskParameter,
+		"maxSize":     {reason: "it restricts the token of /dir/assign"},
 		"callback":    {reason: "use CORS instead of JSONP"},
 		"type":        {reason: "the server replicates every upload"},
 		"cm":          {"large files need no chunk manifest", matchValues("false|0")},

@@ -95,11 +95,3 @@ func GetScheme(r *http.Request) string {
 	}
 	return "http"
 }
-
-// Redirect sends the client to the same path and query at address (host:port), keeping the method.
-func Redirect(w http.ResponseWriter, r *http.Request, address string) {
-	header := w.Header()
-	header.Set("Location", GetScheme(r)+"://"+address+r.URL.RequestURI())
-	header["Cache-Control"] = noStore
-	w.WriteHeader(http.StatusTemporaryRedirect)
-}

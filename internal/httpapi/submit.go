@@ -24,12 +24,6 @@ const (
 	maxAssignCount = 2
 )
 
-// Location is the address of a replica, as host:port.
-type Location struct {
-	URL       string `json:"url"`
-	PublicURL string `json:"publicUrl"`
-}
-
 // Assignment is a new file id and what is needed to upload it.
 type Assignment struct {
 	FileID string

@@ -102,7 +102,12 @@ func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignReques
 			key := run.FirstKey + position*batchCount
 			assigned.Macs[position] = run.Signer.Sign(key, uint8(batchCount)).MAC
 			if s.environment.Auth.Enabled() {
-				assigned.Tokens = append(assigned.Tokens, s.environment.Auth.IssueUploadToken(run.Volume, key, expiresAt))
+				assigned.Tokens = append(assigned.Tokens, s.issueBatchToken(run.Volume, key, batchCount, expiresAt))
+			}
+		}
+		if batchCount > 1 {
+			for position := range run.IDCount * batchCount {
+				assigned.KeyMacs = append(assigned.KeyMacs, run.Signer.Sign(run.FirstKey+position, 1).MAC)
 			}
 		}
 		response.Runs[index] = assigned

@@ -1,11 +1,8 @@
 package metaserver
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
-	"strconv"
-	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/fileid"
@@ -21,7 +18,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "/dir/assign":
 		serve = s.serveHTTPAssign
 	case "/dir/lookup":
-		serve = s.serveHTTPLookup
+		serve = func(w http.ResponseWriter, r *http.Request) error { return httpapi.ServeLookup(w, r, s) }
 	case "/dir/status":
 		serve = s.serveTopology
 	case "/cluster/status":
@@ -39,57 +36,25 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-type lookupReply struct {
-	VolumeOrFileID string             `json:"volumeOrFileId,omitempty"`
-	Locations      []httpapi.Location `json:"locations,omitempty"`
-	Error          string             `json:"error,omitempty"`
+// LocateFile implements httpapi.Locator.
+func (s *Server) LocateFile(r *http.Request, id string) ([]httpapi.Location, error) {
+	response, err := s.lookUp(r.Context(), &protocol.LookupRequest{FileId: id})
+	return convertLocations(response.GetLocations()), err
 }
 
-func (s *Server) serveHTTPLookup(w http.ResponseWriter, r *http.Request) error {
-	if !httpapi.RequireMethod(w, r, http.MethodGet, http.MethodHead, http.MethodPost) {
-		return nil
-	}
-	parameters, err := httpapi.ParseForm(r)
-	if err != nil {
-		return err
-	}
-	var response *protocol.LookupResponse
-	volumeText := strings.TrimSpace(parameters.Get("volumeId"))
-	if fileText := strings.TrimSpace(parameters.Get("fileId")); fileText != "" {
-		volumeText, _, _ = strings.Cut(fileText, ",")
-		response, err = s.lookUp(r.Context(), &protocol.LookupRequest{FileId: fileText})
-	} else {
-		volumeText, _, _ = strings.Cut(volumeText, ",")
-		response, err = s.lookUpVolumeText(r.Context(), volumeText)
-	}
-	switch {
-	case rpc.CodeOf(err) == rpc.NotFound:
-		httpapi.WriteJSON(w, r, http.StatusNotFound, lookupReply{VolumeOrFileID: volumeText, Error: err.Error()})
-	case err != nil:
-		return err
-	default:
-		httpapi.WriteJSON(w, r, http.StatusOK, lookupReply{VolumeOrFileID: volumeText, Locations: convertLocations(response.Locations)})
-	}
-	return nil
-}
-
-// lookUpVolumeText answers NotFound, as SeaweedFS does, for all text that names no existing volume.
-func (s *Server) lookUpVolumeText(ctx context.Context, text string) (*protocol.LookupResponse, error) {
-	id, err := strconv.ParseUint(text, 10, 32)
-	if err != nil {
-		return nil, rpc.Errorf(rpc.NotFound, "expected the parameter fileId, or a decimal volumeId instead of %.64q", text)
-	}
-	response, err := s.lookUp(ctx, &protocol.LookupRequest{Volume: uint32(id)})
+// LocateVolume implements httpapi.Locator.
+func (s *Server) LocateVolume(r *http.Request, volume uint32) ([]httpapi.Location, error) {
+	response, err := s.lookUp(r.Context(), &protocol.LookupRequest{Volume: volume})
 	if response.GetDropped() {
-		return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found: it was dropped after its last file was deleted", id)
+		return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found: it was dropped after its last file was deleted", volume)
 	}
-	return response, err
+	return convertLocations(response.GetLocations()), err
 }
 
 func convertLocations(locations []*protocol.Location) []httpapi.Location {
 	converted := make([]httpapi.Location, len(locations))
 	for index, location := range locations {
-		converted[index] = httpapi.Location{URL: location.Address, PublicURL: location.PublicAddress}
+		converted[index] = httpapi.Location{URL: location.Address, PublicURL: location.GetPublicHost()}
 	}
 	return converted
 }
@@ -113,8 +78,7 @@ func (s *Server) serveRedirect(w http.ResponseWriter, r *http.Request) error {
 	case response.Dropped:
 		return s.serveDroppedFile(w, r, id)
 	}
-	httpapi.Redirect(w, r, response.Locations[0].PublicAddress)
-	return nil
+	return httpapi.Redirector{Auth: s.environment.Auth, Version: s.environment.Version}.Redirect(w, r, response.Locations[0].PublicAddress)
 }
 
 func (s *Server) serveDroppedFile(w http.ResponseWriter, r *http.Request, id fileid.ID) error {

@@ -98,6 +98,8 @@ func (s *Server) registerProcedures() {
 	server := s.environment.RPC
 	protocol.Assign.Handle(server, s.serveAssign)
 	protocol.Lookup.HandleInline(server, s.serveLookup)
+	protocol.VerifyToken.Handle(server, s.serveVerifyToken)
+	protocol.IssueUploadToken.Handle(server, s.serveIssueUploadToken)
 	protocol.Members.Handle(server, s.serveMembers)
 	protocol.GetNodeVersion.Handle(server, protocol.ServeNodeVersion)
 	protocol.Finalize.Handle(server, s.serveFinalize)

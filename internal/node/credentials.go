@@ -135,6 +135,8 @@ func (s *credentials) authorizeConnection(r *http.Request) (rpc.Grant, error) {
 	}
 	grant := rpc.Grant{Role: rpc.RoleAnonymous, ExpiresAt: expiresAt}
 	switch scope {
+	case auth.ScopeAssign:
+		grant.Role = rpc.RoleAssigner
 	case auth.ScopeAPI:
 		grant.Role = rpc.RoleClient
 	case auth.ScopeAdmin:

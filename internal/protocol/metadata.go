@@ -8,7 +8,7 @@ import (
 
 // The procedures of a metadata node, numbered 1 to 39.
 var (
-	Assign  = rpc.Declare[AssignRequest, AssignResponse](1, "Assign", rpc.RoleClient)
+	Assign  = rpc.Declare[AssignRequest, AssignResponse](1, "Assign", rpc.RoleAssigner)
 	Lookup  = rpc.Declare[LookupRequest, LookupResponse](2, "Lookup", rpc.RoleAnonymous)
 	Members = rpc.Declare[Empty, MembersResponse](3, "Members", rpc.RoleAnonymous)
 

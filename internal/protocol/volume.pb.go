@@ -109,8 +109,10 @@ type FileInfo struct {
 	Name           string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	ContentType    string `protobuf:"bytes,4,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
 	ModifiedAtUnix int64  `protobuf:"varint,5,opt,name=modified_at_unix,json=modifiedAtUnix,proto3" json:"modified_at_unix,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the response to a Put with the id of a batch: the separately signed id.
+	SeparateId    *FileID `protobuf:"bytes,6,opt,name=separate_id,json=separateId,proto3" json:"separate_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileInfo) Reset() {
@@ -178,15 +180,24 @@ func (x *FileInfo) GetModifiedAtUnix() int64 {
 	return 0
 }
 
+func (x *FileInfo) GetSeparateId() *FileID {
+	if x != nil {
+		return x.SeparateId
+	}
+	return nil
+}
+
 type PutRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *FileID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	ContentType   string                 `protobuf:"bytes,4,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
-	Content       []byte                 `protobuf:"bytes,5,opt,name=content,proto3" json:"content,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          *FileID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Token       string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Name        string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	ContentType string                 `protobuf:"bytes,4,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
+	Content     []byte                 `protobuf:"bytes,5,opt,name=content,proto3" json:"content,omitempty"`
+	// 0 for the time of the upload.
+	ModifiedAtUnix int64 `protobuf:"varint,6,opt,name=modified_at_unix,json=modifiedAtUnix,proto3" json:"modified_at_unix,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
@@ -252,6 +263,13 @@ func (x *PutRequest) GetContent() []byte {
 		return x.Content
 	}
 	return nil
+}
+
+func (x *PutRequest) GetModifiedAtUnix() int64 {
+	if x != nil {
+		return x.ModifiedAtUnix
+	}
+	return 0
 }
 
 // GetRequest reads the bytes [offset, offset+length), clamped to the file.
@@ -425,20 +443,23 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"batchCount\x12\x10\n" +
 	"\x03mac\x18\x04 \x01(\x06R\x03mac\x12\x1f\n" +
 	"\vbatch_index\x18\x05 \x01(\rR\n" +
-	"batchIndex\"\x9b\x01\n" +
+	"batchIndex\"\xd5\x01\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
 	"\fcontent_type\x18\x04 \x01(\tR\vcontentType\x12(\n" +
-	"\x10modified_at_unix\x18\x05 \x01(\x03R\x0emodifiedAtUnix\"\x9c\x01\n" +
+	"\x10modified_at_unix\x18\x05 \x01(\x03R\x0emodifiedAtUnix\x128\n" +
+	"\vseparate_id\x18\x06 \x01(\v2\x17.smalti.protocol.FileIDR\n" +
+	"separateId\"\xc6\x01\n" +
 	"\n" +
 	"PutRequest\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.smalti.protocol.FileIDR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
 	"\fcontent_type\x18\x04 \x01(\tR\vcontentType\x12\x18\n" +
-	"\acontent\x18\x05 \x01(\fR\acontent\"e\n" +
+	"\acontent\x18\x05 \x01(\fR\acontent\x12(\n" +
+	"\x10modified_at_unix\x18\x06 \x01(\x03R\x0emodifiedAtUnix\"e\n" +
 	"\n" +
 	"GetRequest\x12'\n" +
 	"\x02id\x18\x01 \x01(\v2\x17.smalti.protocol.FileIDR\x02id\x12\x16\n" +
@@ -472,14 +493,15 @@ var file_internal_protocol_volume_proto_goTypes = []any{
 	(*RemoveResponse)(nil), // 5: smalti.protocol.RemoveResponse
 }
 var file_internal_protocol_volume_proto_depIdxs = []int32{
-	0, // 0: smalti.protocol.PutRequest.id:type_name -> smalti.protocol.FileID
-	0, // 1: smalti.protocol.GetRequest.id:type_name -> smalti.protocol.FileID
-	1, // 2: smalti.protocol.GetResponse.info:type_name -> smalti.protocol.FileInfo
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 0: smalti.protocol.FileInfo.separate_id:type_name -> smalti.protocol.FileID
+	0, // 1: smalti.protocol.PutRequest.id:type_name -> smalti.protocol.FileID
+	0, // 2: smalti.protocol.GetRequest.id:type_name -> smalti.protocol.FileID
+	1, // 3: smalti.protocol.GetResponse.info:type_name -> smalti.protocol.FileInfo
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_volume_proto_init() }

@@ -20,12 +20,15 @@ type Role uint8
 // The roles, in increasing order of privilege.
 const (
 	RoleAnonymous Role = iota
+	RoleAssigner
 	RoleClient
 	RoleAdmin
 	RoleNode
 )
 
-func (r Role) String() string { return [...]string{"anonymous", "client", "admin", "node"}[r] }
+func (r Role) String() string {
+	return [...]string{"anonymous", "assigner", "client", "admin", "node"}[r]
+}
 
 // Message is the part of vtprotobuf's generated code that this package uses.
 // MarshalToSizedBufferVT gets a buffer of exactly SizeVT bytes.

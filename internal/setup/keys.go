@@ -18,7 +18,7 @@ var clientScopes = []auth.Scope{auth.ScopeMonitor, auth.ScopeAPI, auth.ScopeAdmi
 // TokenCommand is "smalti token".
 type TokenCommand struct {
 	Directory
-	Scope    string        `arg:"" enum:"monitor,api,admin" help:"monitor: metrics and status. api: also assign and delete. admin: everything."`
+	Scope    string        `arg:"" enum:"monitor,assign,api,admin" help:"monitor: metrics and status. assign: assign and submit. api: both, and delete. admin: everything."`
 	ValidFor time.Duration `default:"8760h" help:"Lifetime of the token."`
 }
 

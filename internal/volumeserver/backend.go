@@ -62,8 +62,8 @@ func convertInfo(info *storage.FileInfo) blobapi.FileInfo {
 }
 
 // AuthorizeDelete implements blobapi.Backend.
-func (s *Server) AuthorizeDelete(r *http.Request, _ fileid.ID) error {
-	return s.auth.Authorize(r, auth.ScopeAPI)
+func (s *Server) AuthorizeDelete(r *http.Request, id fileid.ID) error {
+	return s.auth.VerifyDeleteToken(auth.GetToken(r), id.Volume, id.Key())
 }
 
 // SaveFile implements blobapi.Backend.

@@ -31,12 +31,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) serveFile(w http.ResponseWriter, r *http.Request) {
 	err := s.files.ServeFile(w, r)
-	if err == nil {
-		return
-	}
 	if misdirected, found := errors.AsType[*replica.MisdirectedError](err); found {
-		httpapi.Redirect(w, r, misdirected.Location.PublicAddress)
-	} else {
+		err = s.redirector.Redirect(w, r, misdirected.Location.PublicAddress)
+	}
+	if err != nil {
 		httpapi.WriteError(w, err)
 	}
 }

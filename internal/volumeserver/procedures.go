@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/fileid"
@@ -43,9 +44,12 @@ func encodeInfo(info *storage.FileInfo) *protocol.FileInfo {
 // handlePut starts the upload on the connection's goroutine, unless it must wait to learn of the volume.
 func (s *Server) handlePut(request *protocol.PutRequest, responder rpc.Responder[protocol.FileInfo]) {
 	startTime := time.Now()
+	var separateID *protocol.FileID
 	reply := func(info storage.FileInfo, err error) {
 		s.metrics.Uploads.Observe(startTime, info.Size, err)
-		responder.Reply(encodeInfo(&info), err)
+		response := encodeInfo(&info)
+		response.SeparateId = separateID
+		responder.Reply(response, err)
 	}
 	reservedBytes := len(request.Content) + replication.RequestOverhead
 	if err := s.buffers.Reserve(reservedBytes, bufferpool.ShareRequest); err != nil {
@@ -59,6 +63,9 @@ func (s *Server) handlePut(request *protocol.PutRequest, responder rpc.Responder
 			release()
 			reply(storage.FileInfo{}, err)
 			return
+		}
+		if id, _ := request.Id.Decode(); id.BatchCount > 1 { // admitPut has checked the id.
+			separateID = protocol.EncodeFileID(signSeparately(target.Replica, id))
 		}
 		s.replicator.StartUpload(target, request.Content, release, reply)
 	}
@@ -77,7 +84,8 @@ func (s *Server) admitPut(ctx context.Context, request *protocol.PutRequest) (ta
 	if len(request.Content) > protocol.MaxInlineSize {
 		return target, rpc.Errorf(rpc.TooLarge, "content of %d bytes exceeds the limit of %d for one call: use HTTP", len(request.Content), protocol.MaxInlineSize)
 	}
-	if err := blobapi.CheckSize(int64(len(request.Content)), s.config.MaxFileSize); err != nil {
+	limits := auth.GetLimits(request.Token)
+	if err := blobapi.CheckSize(int64(len(request.Content)), blobapi.GetMaxSize(s.config.MaxFileSize, limits)); err != nil {
 		return target, err
 	}
 	local, err := s.admitUpload(ctx, id, request.Token)
@@ -86,7 +94,9 @@ func (s *Server) admitPut(ctx context.Context, request *protocol.PutRequest) (ta
 	}
 	local.BeginUpload()
 	local.EndUpload() // The content is here, so the upload ends while the heartbeats still report it.
-	return makeTarget(local, id, blobapi.Attributes{Name: request.Name, ContentType: request.ContentType}.Normalize()), nil
+	attributes := blobapi.Attributes{Name: request.Name, ContentType: request.ContentType, ModifiedAt: request.ModifiedAtUnix}.Normalize()
+	err = attributes.EnforceType(limits)
+	return makeTarget(local, id, attributes), err
 }
 
 func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder[protocol.GetResponse]) {

@@ -36,6 +36,7 @@ type Server struct {
 	replicator  *replication.Replicator
 	maintenance *maintenance.Service
 	submit      http.Handler
+	redirector  httpapi.Redirector
 	files       *blobapi.Handler
 	metrics     *blobapi.Metrics
 }
@@ -55,6 +56,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	}
 	registerMemoryMetrics(environment.Metrics, s.buffers, s.readCache)
 	s.metrics = blobapi.NewMetrics(environment.Metrics, "volume")
+	s.redirector = httpapi.Redirector{Auth: environment.Auth, Version: environment.Version}
 	s.files = &blobapi.Handler{Backend: s, Buffers: s.buffers, MaxFileSize: config.MaxFileSize, ClientTimeout: config.ClientTimeout, Metrics: s.metrics}
 	s.manager = replica.NewManager(replica.Config{
 		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress},

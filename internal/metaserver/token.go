@@ -1,0 +1,37 @@
+package metaserver
+
+import (
+	"context"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+func (s *Server) serveVerifyToken(_ context.Context, request *protocol.VerifyTokenRequest) (*protocol.VerifyTokenResponse, error) {
+	authority, response := s.environment.Auth, &protocol.VerifyTokenResponse{}
+	if upload := request.Upload; upload != nil {
+		return response, authority.VerifyUploadToken(request.Token, upload.Volume, upload.BaseKey)
+	}
+	if err := authority.VerifyToken(request.Token, auth.Scope(request.Scope)); err != nil || !authority.Enabled() {
+		return response, err
+	}
+	_, expiresAt, err := authority.InspectToken(request.Token)
+	response.RemainingMilliseconds = time.Until(expiresAt).Milliseconds()
+	return response, err
+}
+
+func (s *Server) serveIssueUploadToken(_ context.Context, target *protocol.UploadTarget) (*protocol.IssueUploadTokenResponse, error) {
+	expiresAt := time.Now().Add(s.policy.AssignLifetime)
+	return &protocol.IssueUploadTokenResponse{Token: s.environment.Auth.IssueUploadToken(target.Volume, target.BaseKey, expiresAt)}, nil
+}
+
+// issueBatchToken returns the upload token of an assign. Release 0.1.0 knows only tokens for one base key, which
+// fid, fid_1, ... share, so until the upgrade is final, the separately signed ids are only for reads and deletes.
+func (s *Server) issueBatchToken(volume, firstKey, batchCount uint32, expiresAt time.Time) string {
+	if s.environment.Version.Get() < version.Cluster2 {
+		batchCount = 1
+	}
+	return s.environment.Auth.IssueBatchToken(volume, firstKey, uint8(batchCount), expiresAt)
+}
