@@ -53,6 +53,8 @@ type Config struct {
 	// SpoolLimit bounds the total bytes of the temporary files from which long streams are
 	// sent again (see Upload). 0 means no limit, and a negative value no files.
 	SpoolLimit int64
+	// LocalAddress, unless nil, is the source address of connections.
+	LocalAddress net.Addr
 	// HTTPOnly moves the content of small files over HTTP/1.1 too, so that they
 	// appear in HTTP traces. It is off because multiplexed frames are faster and
 	// are hedged within milliseconds (journal/client-transport.md).
@@ -140,8 +142,9 @@ func New(config Config) (*Client, error) {
 	config.Token = strings.TrimSpace(config.Token)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
 
-	c := &Client{config: config, pool: rpc.NewPool(rpc.Dialer{Token: config.Token, TLS: config.TLS})}
+	c := &Client{config: config, pool: rpc.NewPool(rpc.Dialer{Token: config.Token, TLS: config.TLS, LocalAddress: config.LocalAddress})}
 	c.connections.tls, c.spoolBudget.limitBytes = config.TLS, config.SpoolLimit
+	c.connections.localAddress = config.LocalAddress
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
 	c.assigns.initialize(c)
 	c.putLimiter.competitor, c.getLimiter.competitor = &c.getLimiter, &c.putLimiter
@@ -163,6 +166,9 @@ func (c *Client) Close() error {
 	c.connections.close()
 	return nil
 }
+
+// SetToken replaces Config.Token for new connections. A node closes a connection when its token expires or is revoked.
+func (c *Client) SetToken(token string) { c.pool.SetToken(strings.TrimSpace(token)) }
 
 // MetadataNodes is for the packages of this module, which alone can use its result.
 func (c *Client) MetadataNodes() *rpc.Group { return c.metadata }

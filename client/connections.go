@@ -80,8 +80,9 @@ func (c *connection) bind(ctx context.Context) {
 	c.stopClosing = context.AfterFunc(ctx, func() { _ = c.socket.Close() })
 }
 
-// connectionPool holds the idle connections to volume servers. Only tls must be set.
+// connectionPool holds the idle connections to volume servers. Only localAddress and tls must be set.
 type connectionPool struct {
+	localAddress              net.Addr
 	tls                       *tls.Config
 	openCount, spareDialCount atomic.Int32
 
@@ -132,7 +133,7 @@ func (p *connectionPool) takeIdle(ctx context.Context, replica *rpc.Client) *con
 
 // dial returns a new connection that is bound to ctx.
 func (p *connectionPool) dial(ctx context.Context, replica *rpc.Client) (*connection, error) {
-	socket, err := (&dial.Dialer{Timeout: pingInterval + pingTimeout}).DialContext(ctx, "tcp", replica.Address())
+	socket, err := (&dial.Dialer{Timeout: pingInterval + pingTimeout, LocalAddr: p.localAddress}).DialContext(ctx, "tcp", replica.Address())
 	if err != nil {
 		return nil, err
 	}

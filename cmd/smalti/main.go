@@ -23,6 +23,7 @@ type commands struct {
 	Dev      devcluster.Command `cmd:"" group:"Run" help:"Start a whole cluster on this machine."`
 	Metadata metadataCommand    `cmd:"" group:"Run" help:"Run a metadata node."`
 	Volume   volumeCommand      `cmd:"" group:"Run" help:"Run a volume server."`
+	Gateway  gatewayCommand     `cmd:"" group:"Run" help:"Serve the HTTP API to applications, with failover."`
 
 	Put  cli.PutCommand    `cmd:"" group:"Files" help:"Save files or directories."`
 	Get  cli.GetCommand    `cmd:"" group:"Files" help:"Read files."`

@@ -105,7 +105,7 @@ type volumeCommand struct {
 	node.Config
 	DataDir        []string    `required:"" type:"path" placeholder:"DIR" help:"Data directories, one for each disk."`
 	DiskSize       config.Size `placeholder:"SIZE" help:"Capacity of each data directory. Default: the file system's free space."`
-	PublicAddress  string      `placeholder:"HOST[:PORT]" help:"Address for browsers, returned as publicUrl. Default: --address."`
+	PublicAddress  string      `placeholder:"HOST[:PORT]" help:"Address or URL for browsers, used in publicUrl and in redirects. Default: --address."`
 	Rack           string      `help:"Rack of this server. Replicas are placed in different racks."`
 	Host           string      `help:"Machine of this server, the failure domain when there are no racks. Default: the host of --address."`
 	MaxFileSize    config.Size `default:"16GiB" help:"Largest file. A larger upload gets 413."`
@@ -133,7 +133,7 @@ func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
 	}
 	host, port, _ := net.SplitHostPort(c.Address)
 	portNumber, _ := strconv.Atoi(port)
-	publicAddress, err := config.ParseAddress(cmp.Or(c.PublicAddress, c.Address), portNumber)
+	publicAddress, err := config.ParsePublicAddress(cmp.Or(c.PublicAddress, c.Address), portNumber, c.GetScheme())
 	if err != nil {
 		return volumeserver.Config{}, fmt.Errorf("--public-address: %w", err)
 	}

@@ -22,6 +22,8 @@ import (
 type Content struct {
 	// Attributes are normalized.
 	Attributes Attributes
+	// HasTimestamp means that the request states Attributes.ModifiedAt.
+	HasTimestamp bool
 	// Size is the size of the content, or negative if that is known only at its end.
 	Size int64
 	// SizeHint is the size of the body, with any form framing and compression, or negative if it is unknown.
@@ -49,6 +51,11 @@ func (u *Upload) OpenContent() (*Content, error) {
 		Size: r.ContentLength, SizeHint: r.ContentLength,
 		maxSize: GetMaxSize(h.MaxFileSize, limits), memory: reservation{pool: h.Buffers}, source: &c.body,
 	}
+	if c.SizeHint < 0 {
+		if expected, err := strconv.ParseUint(r.Header.Get("X-Expected-Entity-Length"), 10, 63); err == nil {
+			c.SizeHint = int64(expected)
+		}
+	}
 	c.body = bodyReader{
 		body: r.Body, controller: http.NewResponseController(u.writer),
 		timeout: h.ClientTimeout, allowance: h.ClientTimeout, limitBytes: c.maxSize + maxFormOverhead,
@@ -62,6 +69,7 @@ func (u *Upload) OpenContent() (*Content, error) {
 	}
 	c.Attributes.Name = cmp.Or(c.Attributes.Name, u.pathName)
 	if text := u.query.Get("ts"); text != "" {
+		c.HasTimestamp = true
 		c.Attributes.ModifiedAt, _ = strconv.ParseInt(strings.TrimSpace(text), 10, 64) // Normalize replaces an invalid time.
 	}
 	c.Attributes = c.Attributes.Normalize()

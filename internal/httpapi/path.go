@@ -24,3 +24,11 @@ func ParseFilePath(path string) (id fileid.ID, name string, err error) {
 	}
 	return id, name, nil
 }
+
+// CheckFilePath returns NotFound for a path that does not start with a volume id.
+func CheckFilePath(path string) error {
+	if len(path) < 2 || path[1] < '0' || path[1] > '9' {
+		return rpc.Errorf(rpc.NotFound, "path %.64q is neither an endpoint nor a file id", path)
+	}
+	return nil
+}

@@ -61,8 +61,8 @@ func convertLocations(locations []*protocol.Location) []httpapi.Location {
 
 // serveRedirect sends a request for a file to a replica, which checks the id and the token.
 func (s *Server) serveRedirect(w http.ResponseWriter, r *http.Request) error {
-	if path := r.URL.Path; len(path) < 2 || path[1] < '0' || path[1] > '9' {
-		return rpc.Errorf(rpc.NotFound, "path %.64q is neither an endpoint nor a file id", path)
+	if err := httpapi.CheckFilePath(r.URL.Path); err != nil {
+		return err
 	}
 	if !httpapi.RequireMethod(w, r, http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete) {
 		return nil

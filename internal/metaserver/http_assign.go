@@ -16,6 +16,7 @@ import (
 type assignment struct {
 	id        fileid.ID
 	route     *keypool.Route
+	signer    fileid.Signer
 	token     string
 	expiresAt time.Time
 }
@@ -31,7 +32,7 @@ func (s *Server) assignOne(ctx context.Context, batchCount uint32, rack string) 
 	}
 	run := runs[0]
 	return assignment{
-		id: run.Signer.Sign(run.FirstKey, uint8(batchCount)), route: run.Route, expiresAt: expiresAt,
+		id: run.Signer.Sign(run.FirstKey, uint8(batchCount)), route: run.Route, signer: run.Signer, expiresAt: expiresAt,
 		token: s.issueBatchToken(run.Volume, run.FirstKey, batchCount, expiresAt),
 	}, nil
 }
@@ -65,7 +66,7 @@ func (s *Server) serveHTTPAssign(w http.ResponseWriter, r *http.Request) error {
 	}
 	if parameters.Count > 1 {
 		for index := range parameters.Count {
-			reply.FileIDs = append(reply.FileIDs, assigned.route.Signer.Sign(assigned.id.BaseKey+index, 1).String())
+			reply.FileIDs = append(reply.FileIDs, assigned.signer.Sign(assigned.id.BaseKey+index, 1).String())
 		}
 	}
 	reply.Write(w, r)

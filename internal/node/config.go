@@ -15,7 +15,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/config"
 )
 
-// Config has the flags that both roles share.
+// Config has the flags that metadata nodes and volume servers share. A gateway is no member of the
+// cluster, and sets only Listen, the public certificate and ProcessConfig.
 type Config struct {
 	File      config.File `name:"config" short:"c" placeholder:"FILE" help:"TOML file whose keys are these flags."`
 	ClusterID string      `required:"" placeholder:"ID" help:"Name of the cluster. A peer or a disk with another id is refused."`
@@ -23,13 +24,19 @@ type Config struct {
 	Metadata  []string    `required:"" placeholder:"HOST[:PORT]" help:"Addresses of all metadata nodes, in the same order on each of them."`
 	Listen    string      `placeholder:"[IP]:PORT" help:"Address to listen on, such as :9333 for all interfaces. Default: --address."`
 
-	CAFile         string   `group:"Security" type:"path" placeholder:"FILE" help:"Certificate authority of the cluster."`
-	CertFile       string   `group:"Security" type:"path" placeholder:"FILE" help:"Certificate of this node."`
-	KeyFile        string   `group:"Security" type:"path" placeholder:"FILE" help:"Private key of --cert-file."`
-	TokenKeyFile   string   `group:"Security" type:"path" placeholder:"FILE" help:"Keys that sign and verify tokens."`
-	PublicCertFile string   `group:"Security" type:"path" placeholder:"FILE" help:"Certificate for browsers, served under the names that --cert-file does not have."`
-	PublicKeyFile  string   `group:"Security" type:"path" placeholder:"FILE" help:"Private key of --public-cert-file."`
-	CORSOrigins    []string `group:"Security" placeholder:"ORIGIN" help:"Origins whose scripts may call this node, such as https://example.com, or * for all."`
+	CAFile         string `group:"Security" type:"path" placeholder:"FILE" help:"Certificate authority of the cluster."`
+	CertFile       string `group:"Security" type:"path" placeholder:"FILE" help:"Certificate of this node."`
+	KeyFile        string `group:"Security" type:"path" placeholder:"FILE" help:"Private key of --cert-file."`
+	TokenKeyFile   string `group:"Security" type:"path" placeholder:"FILE" help:"Keys that sign and verify tokens."`
+	PublicCertFile string `group:"Security" type:"path" placeholder:"FILE" help:"Certificate for browsers, served under the names that --cert-file does not have."`
+	PublicKeyFile  string `group:"Security" type:"path" placeholder:"FILE" help:"Private key of --public-cert-file."`
+
+	ProcessConfig
+}
+
+// ProcessConfig has the flags of every server process.
+type ProcessConfig struct {
+	CORSOrigins []string `group:"Security" placeholder:"ORIGIN" help:"Origins whose scripts may call this node, such as https://example.com, or * for all."`
 
 	MaxConnections  int           `group:"Process" default:"16384" help:"Limit on open incoming connections."`
 	ShutdownTimeout time.Duration `group:"Process" default:"30s" help:"How long requests in progress may delay a shutdown."`
@@ -51,12 +58,6 @@ func (c *Config) Normalize(defaultPort int) error {
 	if c.Listen == "" {
 		c.Listen = c.Address
 	}
-	for i, origin := range c.CORSOrigins {
-		c.CORSOrigins[i] = strings.ToLower(strings.TrimSuffix(strings.TrimSpace(origin), "/"))
-		if c.CORSOrigins[i] != "*" && !strings.Contains(origin, "://") {
-			return fmt.Errorf("--cors-origins: %q has no scheme, expected an origin such as https://example.com", origin)
-		}
-	}
 	host, _, _ := net.SplitHostPort(c.Address)
 	if ip, err := netip.ParseAddr(host); err == nil && ip.IsUnspecified() {
 		return fmt.Errorf("--address %s does not identify this node: pass it as --listen instead", c.Address)
@@ -64,15 +65,37 @@ func (c *Config) Normalize(defaultPort int) error {
 	switch {
 	case c.ClusterID == "" || len(c.Metadata) == 0:
 		return errors.New("--cluster-id and --metadata must not be empty")
-	case c.MaxConnections < 1:
-		return fmt.Errorf("--max-connections is %d, expected at least 1", c.MaxConnections)
 	case (c.PublicCertFile == "") != (c.PublicKeyFile == ""):
 		return errors.New("--public-cert-file and --public-key-file must be set together")
 	case c.hasCredentials() && (c.CAFile == "" || c.CertFile == "" || c.KeyFile == "" || c.TokenKeyFile == ""):
 		return errors.New("--ca-file, --cert-file, --key-file and --token-key-file must be set together; \"smalti init\" generates them")
 	}
+	return c.NormalizeProcess()
+}
+
+// NormalizeProcess is the part of Config.Normalize for these flags.
+func (c *ProcessConfig) NormalizeProcess() error {
+	for i, origin := range c.CORSOrigins {
+		c.CORSOrigins[i] = strings.ToLower(strings.TrimSuffix(strings.TrimSpace(origin), "/"))
+		if c.CORSOrigins[i] != "*" && !strings.Contains(origin, "://") {
+			return fmt.Errorf("--cors-origins: %q has no scheme, expected an origin such as https://example.com", origin)
+		}
+	}
+	if c.MaxConnections < 1 {
+		return fmt.Errorf("--max-connections is %d, expected at least 1", c.MaxConnections)
+	}
 	return nil
 }
+
+// GetScheme returns the scheme of the node's own URLs.
+func (c *Config) GetScheme() string {
+	if c.hasCredentials() {
+		return "https"
+	}
+	return "http"
+}
+
+func (c *Config) isMember() bool { return c.ClusterID != "" }
 
 func (c *Config) hasCredentials() bool {
 	return c.CAFile+c.CertFile+c.KeyFile+c.TokenKeyFile+c.PublicCertFile != ""

@@ -22,6 +22,8 @@ type credentials struct {
 	authority auth.Authority
 	// serverTLS is nil in a cluster without credentials. Its first certificate is the node's.
 	serverTLS atomic.Pointer[tls.Config]
+	// publicTLS has only the public certificate, and is nil unless serverTLS has both.
+	publicTLS atomic.Pointer[tls.Config]
 	// tokenConnections maps each net.Conn that a token has authorized to that token.
 	tokenConnections sync.Map
 }
@@ -29,6 +31,20 @@ type credentials struct {
 // load reads the files that c names. If one is invalid, it changes nothing.
 func (s *credentials) load(c *Config) error {
 	if !c.hasCredentials() {
+		return nil
+	}
+	var public []tls.Certificate
+	if c.PublicCertFile != "" {
+		certificate, err := tls.LoadX509KeyPair(c.PublicCertFile, c.PublicKeyFile)
+		if err != nil {
+			return fmt.Errorf("read %s and %s: %w", c.PublicCertFile, c.PublicKeyFile, err)
+		}
+		public = append(public, certificate)
+	}
+	publicTLS := &tls.Config{Certificates: public, NextProtos: []string{"http/1.1"}}
+	if !c.isMember() {
+		s.authority.SetCertificateExpiry(public)
+		s.serverTLS.Store(publicTLS)
 		return nil
 	}
 	keys, err := auth.ReadKeys(c.TokenKeyFile)
@@ -47,27 +63,36 @@ func (s *credentials) load(c *Config) error {
 	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: authorities, DNSName: host}); err != nil {
 		return fmt.Errorf("peers would refuse %s for --address %s and --ca-file %s: %w", c.CertFile, c.Address, c.CAFile, err)
 	}
-	served := []tls.Certificate{certificate}
-	if c.PublicCertFile != "" {
-		public, err := tls.LoadX509KeyPair(c.PublicCertFile, c.PublicKeyFile)
-		if err != nil {
-			return fmt.Errorf("read %s and %s: %w", c.PublicCertFile, c.PublicKeyFile, err)
-		}
-		served = append(served, public)
-	}
+	served := append([]tls.Certificate{certificate}, public...)
 	s.authority.SetKeys(keys)
 	s.authority.SetCertificateExpiry(served)
+	if public != nil {
+		s.publicTLS.Store(publicTLS)
+	}
 	s.serverTLS.Store(&tls.Config{
 		Certificates: served,
 		// Nodes and clients share the port. Only nodes have certificates.
 		ClientAuth: tls.VerifyClientCertIfGiven,
 		ClientCAs:  authorities,
-		NextProtos: []string{"http/1.1"},
+		NextProtos: publicTLS.NextProtos,
 	})
 	for conn, token := range s.tokenConnections.Range {
 		s.closeIfRevoked(conn.(net.Conn), token.(string))
 	}
 	return nil
+}
+
+// selectServerTLS requests no client certificate under a name that only the public certificate has,
+// because a browser would prompt its user for one.
+func (s *credentials) selectServerTLS(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	hasName := func(config *tls.Config) bool {
+		return config.Certificates[0].Leaf.VerifyHostname(hello.ServerName) == nil
+	}
+	own, public := s.serverTLS.Load(), s.publicTLS.Load()
+	if public != nil && hasName(public) && !hasName(own) {
+		return public, nil
+	}
+	return own, nil
 }
 
 func (s *credentials) closeIfRevoked(conn net.Conn, token string) {

@@ -4,7 +4,9 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
+	"net"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,7 +17,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
-// Environment is what a node provides to its Service. No field is nil.
+// Environment is what a node provides to its Service. Only SourceAddress and ClientTLS may be nil.
 type Environment struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -27,6 +29,9 @@ type Environment struct {
 	Peers *rpc.Pool
 	// HTTP is Peers for HTTP requests. It does not follow redirects.
 	HTTP *http.Client
+	// SourceAddress and ClientTLS are what Peers dials with.
+	SourceAddress net.Addr
+	ClientTLS     *tls.Config
 	// Auth verifies tokens. The Service checks them on its own endpoints.
 	Auth *auth.Authority
 	// Admission has admitted each HTTP request before the Service gets it.
@@ -35,7 +40,7 @@ type Environment struct {
 	Version *version.Active
 }
 
-// Service is the role of a node: a metadata node or a volume server.
+// Service is the role of a node: a metadata node, a volume server or a gateway.
 type Service interface {
 	// ServeHTTP gets every request that the node does not answer itself. It may be called before Run.
 	// It must not use the request, its header map or the ResponseWriter after it returns.
@@ -48,4 +53,14 @@ type Service interface {
 	// Drain starts a graceful shutdown: it steers new work to other nodes, and returns when that has taken
 	// effect or ctx expires. The node then finishes the requests in progress and cancels Run.
 	Drain(ctx context.Context)
+}
+
+// Authorizer checks the requests for metrics and profiles. A Service that implements it replaces Environment.Auth there.
+type Authorizer interface {
+	Authorize(r *http.Request, required auth.Scope) error
+}
+
+// Reloader is a Service with credentials of its own, which it reads again when the node does.
+type Reloader interface {
+	Reload() error
 }

@@ -22,8 +22,8 @@ const (
 // handler serves the endpoints that every node has, and passes the rest to the service.
 type handler struct {
 	service     Service
-	authority   *auth.Authority
-	upgrade     http.Handler
+	authorizer  Authorizer
+	upgrade     http.Handler // nil in a gateway.
 	metrics     http.Handler
 	corsOrigins []string
 	isDraining  atomic.Bool
@@ -34,7 +34,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	switch path := r.URL.Path; {
-	case path == rpc.Path:
+	case path == rpc.Path && h.upgrade != nil:
 		h.upgrade.ServeHTTP(w, r)
 	case path == "/healthz":
 		httpapi.WriteJSON(w, r, http.StatusOK, map[string]bool{"alive": true})
@@ -50,7 +50,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *handler) serveAuthorized(w http.ResponseWriter, r *http.Request, scope auth.Scope, serve http.HandlerFunc) {
-	if err := h.authority.Authorize(r, scope); err != nil {
+	if err := h.authorizer.Authorize(r, scope); err != nil {
 		httpapi.WriteError(w, err)
 		return
 	}

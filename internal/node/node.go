@@ -47,14 +47,16 @@ func (n *Node) Run(ctx context.Context) error {
 	registry := n.newRegistry()
 	source, clientTLS := getSourceAddress(listener), n.credentials.newClientTLS()
 	environment := Environment{
-		Version:  new(version.Active),
-		Logger:   n.Logger,
-		Metrics:  registry,
-		Gatherer: registry,
-		RPC:      rpc.NewServer(n.Config.ClusterID, n.credentials.authorizeConnection),
-		Peers:    rpc.NewPool(rpc.Dialer{ClusterID: n.Config.ClusterID, TLS: clientTLS, LocalAddress: source, Control: configureOutgoingSocket}),
-		HTTP:     newHTTPClient(source, clientTLS),
-		Auth:     &n.credentials.authority,
+		Version:       new(version.Active),
+		Logger:        n.Logger,
+		Metrics:       registry,
+		Gatherer:      registry,
+		RPC:           rpc.NewServer(n.Config.ClusterID, n.credentials.authorizeConnection),
+		Peers:         rpc.NewPool(rpc.Dialer{ClusterID: n.Config.ClusterID, TLS: clientTLS, LocalAddress: source, Control: configureOutgoingSocket}),
+		HTTP:          newHTTPClient(source, clientTLS),
+		SourceAddress: source,
+		ClientTLS:     clientTLS,
+		Auth:          &n.credentials.authority,
 		Admission: admission.NewController(admission.Config{
 			MaxConnections: n.Config.MaxConnections, ThreadCount: runtime.GOMAXPROCS(0), Metrics: registry,
 		}),
@@ -66,11 +68,25 @@ func (n *Node) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return n.serve(ctx, listener, environment, &handler{
-		service: service, authority: environment.Auth, corsOrigins: n.Config.CORSOrigins,
-		upgrade: n.credentials.trackConnections(environment.RPC),
+	h := &handler{
+		service: service, authorizer: environment.Auth, corsOrigins: n.Config.CORSOrigins,
 		metrics: promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}),
-	})
+	}
+	if authorizer, isAuthorizer := service.(Authorizer); isAuthorizer {
+		h.authorizer = authorizer
+	}
+	if n.Config.isMember() {
+		h.upgrade = n.credentials.trackConnections(environment.RPC)
+	}
+	return n.serve(ctx, listener, environment, h)
+}
+
+func (n *Node) reloadCredentials(service Service) error {
+	err := n.credentials.load(n.Config)
+	if reloader, isReloader := service.(Reloader); isReloader && err == nil {
+		return reloader.Reload()
+	}
+	return err
 }
 
 func (n *Node) serve(ctx context.Context, listener net.Listener, environment Environment, h *handler) error {
@@ -83,12 +99,12 @@ func (n *Node) serve(ctx context.Context, listener net.Listener, environment Env
 	go func() { serverResult <- server.Serve(listener) }()
 	go n.diagnoseStartup(serviceCtx, h.service, environment.Peers)
 	n.Logger.Info("listening", "address", listener.Addr(), "cluster", n.Config.ClusterID,
-		"tls", n.credentials.authority.Enabled(), "version", version.Get())
+		"tls", n.Config.hasCredentials(), "version", version.Get())
 
 	for {
 		select {
 		case <-n.Reload:
-			if err := n.credentials.load(n.Config); err != nil {
+			if err := n.reloadCredentials(h.service); err != nil {
 				n.Logger.Error("reload failed; the previous credentials stay in use", "error", err)
 			} else {
 				n.Logger.Info("reloaded the credentials")
@@ -131,7 +147,7 @@ func (n *Node) newRegistry() *prometheus.Registry {
 		Name: "smalti_build_info", Help: "Always 1; the labels identify the binary and the cluster.",
 		ConstLabels: prometheus.Labels{"version": version.Get(), "cluster": n.Config.ClusterID},
 	}).Set(1)
-	if n.credentials.authority.Enabled() {
+	if n.Config.hasCredentials() {
 		registry.MustRegister(&n.credentials)
 	}
 	return registry

@@ -70,7 +70,7 @@ func newTestConfig(t *testing.T) *Config {
 	require.NoError(t, err)
 	defer listener.Close()
 	address := listener.Addr().String()
-	return &Config{ClusterID: "test", Address: address, Metadata: []string{address}, MaxConnections: 100, ShutdownTimeout: waitTimeout}
+	return &Config{ClusterID: "test", Address: address, Metadata: []string{address}, ProcessConfig: ProcessConfig{MaxConnections: 100, ShutdownTimeout: waitTimeout}}
 }
 
 // newSecureConfig generates credentials as an operator does.

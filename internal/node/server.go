@@ -24,9 +24,7 @@ func (n *Node) newHTTPServer(handler http.Handler, controller *admission.Control
 		HeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: httpapi.StallTimeout,
 	}
 	if n.credentials.serverTLS.Load() != nil {
-		config.TLS = &tls.Config{
-			GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return n.credentials.serverTLS.Load(), nil },
-		}
+		config.TLS = &tls.Config{GetConfigForClient: n.credentials.selectServerTLS}
 	}
 	return httpserver.New(config)
 }

@@ -12,7 +12,7 @@ const redialDelay = 20 * time.Millisecond
 
 // Pool holds a process's clients, by address.
 type Pool struct {
-	dialer  Dialer
+	dialer  atomic.Pointer[Dialer]
 	clients sync.Map // clientKey to *Client
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -26,7 +26,16 @@ type clientKey struct {
 // NewPool returns an empty pool.
 func NewPool(dialer Dialer) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{dialer: dialer, ctx: ctx, cancel: cancel}
+	pool := &Pool{ctx: ctx, cancel: cancel}
+	pool.dialer.Store(&dialer)
+	return pool
+}
+
+// SetToken replaces Dialer.Token for new connections.
+func (p *Pool) SetToken(token string) {
+	dialer := *p.dialer.Load()
+	dialer.Token = token
+	p.dialer.Store(&dialer)
 }
 
 // Close fails all calls, present and future.

@@ -86,7 +86,7 @@ func (c *connection) takePending(callID uint64) func([]byte, error) {
 }
 
 func (c *connection) run(pool *Pool, address string) {
-	socket, err := pool.dialer.dial(pool.ctx, address, "")
+	socket, err := pool.dialer.Load().dial(pool.ctx, address, "")
 	if err != nil {
 		c.fail(err)
 		return

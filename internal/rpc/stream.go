@@ -14,7 +14,7 @@ type streamHandler func(context.Context, net.Conn)
 
 // Open connects to the stream's handler at the client's node. The caller closes the connection.
 func (s Stream) Open(ctx context.Context, client *Client) (net.Conn, error) {
-	return client.pool.dialer.dial(ctx, client.address, string(s))
+	return client.pool.dialer.Load().dial(ctx, client.address, string(s))
 }
 
 // Handle registers the stream's handler. The connection closes when it returns.

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cli"
+	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/gateway"
+	"github.com/mosaic-lens/smalti/internal/node"
+)
+
+const minGatewayMemory = config.Size(4 << 20)
+
+type gatewayCommand struct {
+	config.Connection
+	Listen        string        `default:"127.0.0.1:9380" placeholder:"[IP]:PORT" help:"Address to listen on. One beyond loopback needs --public-cert-file. Default: ${default}."`
+	PublicAddress string        `placeholder:"HOST[:PORT]" help:"Address or URL for browsers, returned as publicUrl. Default: the request's Host."`
+	RetryTimeout  time.Duration `default:"10s" help:"How long after its first failure a request is retried."`
+	MemoryLimit   config.Size   `default:"1GiB" help:"Limit on file content in memory. Requests past it get 503."`
+	SpoolLimit    config.Size   `default:"16GiB" help:"Limit on the files in $$TMPDIR from which long uploads are sent again if their server fails. 0 keeps none."`
+
+	RequireToken   bool   `group:"Security" help:"Do not lend the gateway's token to local callers. Set it behind a reverse proxy."`
+	PublicCertFile string `group:"Security" type:"path" placeholder:"FILE" help:"Certificate to serve HTTPS with."`
+	PublicKeyFile  string `group:"Security" type:"path" placeholder:"FILE" help:"Private key of --public-cert-file."`
+	node.ProcessConfig
+}
+
+func (*gatewayCommand) Help() string {
+	return `Run one on each application host, and send all requests to it. It hedges and retries them, so the failure of a node is not an error. SIGTERM shuts it down gracefully. SIGHUP reloads its token and its certificate.
+
+Example:
+
+    smalti gateway --config /etc/smalti/gateway.toml`
+}
+
+func (c *gatewayCommand) newServerConfig() (serverConfig gateway.Config, err error) {
+	address, err := net.ResolveTCPAddr("tcp", c.Listen)
+	switch {
+	case err != nil:
+		return serverConfig, fmt.Errorf("--listen: %w", err)
+	case (c.PublicCertFile == "") != (c.PublicKeyFile == ""):
+		return serverConfig, errors.New("--public-cert-file and --public-key-file must be set together")
+	case !address.IP.IsLoopback() && (c.CAFile == "" || c.PublicCertFile == ""):
+		return serverConfig, fmt.Errorf("refusing to listen on %s without --ca-file and --public-cert-file, because other machines can reach it", c.Listen)
+	case c.MemoryLimit < minGatewayMemory:
+		return serverConfig, fmt.Errorf("--memory-limit is %s, expected at least %s", c.MemoryLimit, minGatewayMemory)
+	case c.RetryTimeout <= 0:
+		return serverConfig, fmt.Errorf("--retry-timeout is %s, expected a positive duration", c.RetryTimeout)
+	}
+	serverConfig = gateway.Config{
+		Address: address.String(), RequireToken: c.RequireToken, MemoryLimit: int64(c.MemoryLimit),
+		ReadToken: func() (string, error) {
+			_, token, _, err := c.Resolve()
+			return token, err
+		},
+	}
+	if c.PublicAddress != "" {
+		publicAddress, err := config.ParsePublicAddress(c.PublicAddress, address.Port, "https")
+		if err != nil {
+			return serverConfig, fmt.Errorf("--public-address: %w", err)
+		}
+		serverConfig.PublicAddress = strings.TrimPrefix(publicAddress, "http://")
+	}
+	serverConfig.Client, err = cli.NewClientConfig(&c.Connection)
+	serverConfig.Client.RetryTimeout, serverConfig.Client.SpoolLimit = c.RetryTimeout, cmp.Or(int64(c.SpoolLimit), -1)
+	return serverConfig, err
+}
+
+func (c *gatewayCommand) Run(ctx context.Context) error {
+	serverConfig, err := c.newServerConfig()
+	if err := cmp.Or(err, c.NormalizeProcess()); err != nil {
+		return cli.MarkUsageError(err)
+	}
+	nodeConfig := &node.Config{Listen: serverConfig.Address, PublicCertFile: c.PublicCertFile, PublicKeyFile: c.PublicKeyFile, ProcessConfig: c.ProcessConfig}
+	return runNode(ctx, nodeConfig, func(environment node.Environment) (node.Service, error) {
+		return gateway.New(serverConfig, environment)
+	})
+}

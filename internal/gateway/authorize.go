@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/blobapi"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+const (
+	// verificationLifetime bounds how long a token outlives the retirement of its key.
+	verificationLifetime = 5 * time.Second
+	maxVerificationCount = 4096
+	maxUnverifiedLength  = 16 << 10
+)
+
+// authorizer decides for which callers the gateway uses its own token. The gateway runs on application
+// hosts, so it holds no token key, and has the metadata nodes verify the tokens of its callers.
+type authorizer struct {
+	metadata *rpc.Group
+	// isSecured is false for a cluster without credentials, which permits everything.
+	isSecured     bool
+	requiresToken bool
+	port          string
+	ownToken      atomic.Pointer[string]
+
+	mutex         sync.RWMutex
+	verifiedUntil map[verification]time.Time
+}
+
+type verification struct {
+	token string
+	scope auth.Scope
+}
+
+func newAuthorizer(config Config, metadata *rpc.Group) *authorizer {
+	a := &authorizer{metadata: metadata, isSecured: config.Client.TLS != nil, requiresToken: config.RequireToken, verifiedUntil: map[verification]time.Time{}}
+	_, a.port, _ = net.SplitHostPort(config.Address) // The gateway listens on it.
+	a.ownToken.Store(&config.Client.Token)
+	return a
+}
+
+// Authorize implements node.Authorizer. A request is judged by its token, if it has one.
+func (a *authorizer) Authorize(r *http.Request, scope auth.Scope) error {
+	if !a.isSecured {
+		return nil
+	}
+	token := auth.GetToken(r)
+	if token == "" {
+		return a.checkLocal(r)
+	}
+	isVerifiedOnUse := scope == auth.ScopeAssign || scope == auth.ScopeAPI
+	if isVerifiedOnUse && subtle.ConstantTimeCompare([]byte(token), []byte(*a.ownToken.Load())) == 1 {
+		return nil
+	}
+	return a.verifyToken(r.Context(), verification{token, scope})
+}
+
+// AuthorizeDelete implements blobapi.Backend.
+func (a *authorizer) AuthorizeDelete(r *http.Request, _ fileid.ID) error {
+	return a.Authorize(r, auth.ScopeAPI)
+}
+
+func (a *authorizer) verifyToken(ctx context.Context, key verification) error {
+	a.mutex.RLock()
+	expiry := a.verifiedUntil[key]
+	a.mutex.RUnlock()
+	now := time.Now()
+	if now.Before(expiry) {
+		return nil
+	}
+	response, err := protocol.VerifyToken.CallAny(ctx, a.metadata, &protocol.VerifyTokenRequest{Token: key.token, Scope: uint32(key.scope)})
+	if err != nil {
+		return err
+	}
+	key.token = strings.Clone(key.token) // It is a substring of the request's headers.
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.verifiedUntil) >= maxVerificationCount {
+		clear(a.verifiedUntil)
+	}
+	a.verifiedUntil[key] = now.Add(min(verificationLifetime, time.Duration(response.RemainingMilliseconds)*time.Millisecond))
+	return nil
+}
+
+// getUploadToken returns the token that the replicas will verify. It verifies that of a remote
+// caller at once if the content is long, so that a caller without one cannot fill the buffers.
+func (a *authorizer) getUploadToken(ctx context.Context, upload *blobapi.Upload) (string, error) {
+	length := upload.Request.ContentLength
+	if isShort := 0 <= length && length <= maxUnverifiedLength; !a.isSecured || isShort && upload.Token != "" {
+		return upload.Token, nil
+	}
+	target, localErr := &protocol.UploadTarget{Volume: upload.ID.Volume, BaseKey: upload.ID.BaseKey}, a.checkLocal(upload.Request)
+	switch {
+	case upload.Token == "" && localErr == nil:
+		response, err := protocol.IssueUploadToken.CallAny(ctx, a.metadata, target)
+		return response.GetToken(), attributeRefusal(err)
+	case upload.Token != "" && localErr != nil:
+		_, err := protocol.VerifyToken.CallAny(ctx, a.metadata, &protocol.VerifyTokenRequest{Token: upload.Token, Upload: target})
+		return upload.Token, err
+	}
+	return upload.Token, localErr
+}
+
+// checkLocal returns nil if the request may borrow the gateway's token.
+func (a *authorizer) checkLocal(r *http.Request) error {
+	reason := "it runs with --require-token"
+	if !a.requiresToken {
+		if reason = findRemoteEvidence(r, a.port); reason == "" {
+			return nil
+		}
+	}
+	return rpc.Errorf(rpc.Unauthenticated, "missing token: send \"Authorization: Bearer <token>\"; the gateway does not lend its own, because %s", reason)
+}
+
+// relayHeaderPrefixes match what reverse proxies and browsers add. A page cannot remove Sec-Fetch-Site.
+var relayHeaderPrefixes = []string{"Forwarded", "X-Forwarded-", "X-Real-Ip", "Via", "Cdn-Loop", "Origin", "Referer", "Sec-Fetch-Site"}
+
+// findRemoteEvidence returns why a request may not come from a program on this host, or "".
+func findRemoteEvidence(r *http.Request, ownPort string) string {
+	if peer, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !peer.Addr().IsLoopback() {
+		return "the request comes from another host"
+	}
+	// A proxy passes on the name and the port that its client used. So does a page whose name was rebound to loopback.
+	host := url.URL{Host: r.Host}
+	ip, _ := netip.ParseAddr(host.Hostname()) // The zero address is not a loopback address.
+	if isLoopback := ip.IsLoopback() || strings.EqualFold(host.Hostname(), "localhost"); !isLoopback || host.Port() != ownPort {
+		return "the Host header is not a loopback address with port " + ownPort
+	}
+	if !r.ProtoAtLeast(1, 1) {
+		return "the request uses HTTP/1.0, as nginx does"
+	}
+	for name := range r.Header {
+		if slices.ContainsFunc(relayHeaderPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+			return "the header " + name + " indicates a proxy or a browser"
+		}
+	}
+	return ""
+}
+
+// attributeRefusal distinguishes a refusal of the gateway's token from one of the caller's.
+func attributeRefusal(err error) error {
+	if errors.Is(err, client.ErrUnauthorized) {
+		return fmt.Errorf("the cluster refused the gateway's own token (--token-file): %w", err)
+	}
+	return err
+}

@@ -1,0 +1,135 @@
+// Package gateway serves the HTTP API through the Go client, so that an ordinary HTTP client gets its
+// hedging and retries. It keeps no state.
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/blobapi"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/node"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// Config describes a gateway.
+type Config struct {
+	Client client.Config
+	// ReadToken returns the gateway's token, for a reload.
+	ReadToken func() (string, error)
+	// Address is the host:port on which the gateway listens.
+	Address string
+	// PublicAddress is returned as publicUrl. Optional; the default is the request's Host.
+	PublicAddress string
+	// RequireToken keeps the gateway from lending its token to local callers.
+	RequireToken bool
+	// MemoryLimit bounds the bytes of content in memory. A quarter is for reads, and the rest for uploads.
+	MemoryLimit int64
+}
+
+// Server is the node.Service of a gateway.
+type Server struct {
+	config Config
+	client *client.Client
+	*authorizer
+	uploader                     uploader
+	readBuffers                  *bufferpool.Pool
+	files                        *blobapi.Handler
+	assignMetrics, lookupMetrics blobapi.OperationMetrics
+	// lastLocation saves encoding the same location for each assign.
+	lastLocation atomic.Pointer[encodedLocation]
+}
+
+// New returns a gateway. It connects in the background.
+func New(config Config, environment node.Environment) (*Server, error) {
+	config.Client.LocalAddress = environment.SourceAddress
+	store, err := client.New(config.Client)
+	if err != nil {
+		return nil, err
+	}
+	readLimit := config.MemoryLimit / 4
+	s := &Server{
+		config: config, client: store, authorizer: newAuthorizer(config, store.MetadataNodes()),
+		uploader: uploader{client: store, buffers: bufferpool.New(config.MemoryLimit - readLimit)}, readBuffers: bufferpool.New(readLimit),
+	}
+	s.files = &blobapi.Handler{
+		Backend: s, Buffers: s.uploader.buffers, MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout,
+		Metrics: blobapi.NewMetrics(environment.Metrics, "gateway"),
+	}
+	promauto.With(environment.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "smalti_gateway_request_memory_bytes", Help: "Memory of the requests in progress, which the memory limit bounds.",
+	}, func() float64 { return float64(s.uploader.buffers.GetUsedBytes() + s.readBuffers.GetUsedBytes()) })
+	s.assignMetrics, s.lookupMetrics = s.files.Metrics.AddOperation("assign"), s.files.Metrics.AddOperation("lookup")
+	return s, nil
+}
+
+// ServeHTTP serves the HTTP API that docs/http-api.md describes.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var err error
+	switch path, startTime := r.URL.Path, time.Now(); path {
+	case "/dir/assign":
+		err = s.serveAssign(w, r)
+		s.assignMetrics.Observe(startTime, 0, err)
+	case "/dir/lookup":
+		err = httpapi.ServeLookup(w, r, s)
+		s.lookupMetrics.Observe(startTime, 0, err)
+	case "/submit":
+		err = s.files.ServeSubmit(w, r, s)
+	case "/cluster/healthz":
+		err = s.CheckReady(r.Context())
+	case "/cluster/status":
+		// SeaweedFS's clients send their requests to the leader that this names.
+		httpapi.WriteJSON(w, r, http.StatusOK, map[string]any{"IsLeader": true, "Leader": s.getLocation(r).URL, "Peers": []string{}})
+	default:
+		if err = httpapi.CheckFilePath(path); err == nil {
+			err = s.files.ServeFile(w, r)
+		}
+	}
+	if err != nil {
+		writeError(w, err)
+	}
+}
+
+// writeError reports an error of the client. A stale location is not the caller's mistake.
+func writeError(w http.ResponseWriter, err error) {
+	if rpc.CodeOf(err) == rpc.Misdirected {
+		err = rpc.Errorf(rpc.Unavailable, "%w", err)
+	}
+	httpapi.WriteError(w, err)
+}
+
+// Run closes the client when ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	<-ctx.Done()
+	return s.client.Close()
+}
+
+// CheckReady returns nil if a majority of the metadata nodes confirms a lookup.
+func (s *Server) CheckReady(ctx context.Context) error {
+	_, err := protocol.Lookup.CallAny(ctx, s.client.MetadataNodes(), &protocol.LookupRequest{})
+	if rpc.CodeOf(err) == rpc.NotFound {
+		return nil
+	}
+	return err
+}
+
+// Drain has nothing to hand over.
+func (s *Server) Drain(context.Context) {}
+
+// Reload implements node.Reloader.
+func (s *Server) Reload() error {
+	token, err := s.config.ReadToken()
+	if err == nil {
+		s.client.SetToken(token)
+		s.ownToken.Store(&token)
+	}
+	return err
+}

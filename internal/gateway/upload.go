@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/blobapi"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+)
+
+const (
+	// unlimitedSize leaves the limit on a file's size to the volume servers.
+	unlimitedSize = 1 << 60
+	// maxBufferedSize is the largest content that the client hedges.
+	maxBufferedSize = 8 << 20
+	// requestMemory covers the goroutine and the call of a request.
+	requestMemory = 8 << 10
+	// streamMemory covers the client's buffer and connection.
+	streamMemory = bufferpool.SegmentSize + 64<<10
+)
+
+// uploader passes the content of requests to the client, in bounded memory.
+type uploader struct {
+	client  *client.Client
+	buffers *bufferpool.Pool
+}
+
+// SaveFile implements blobapi.Backend.
+func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.FileInfo, error) {
+	token, err := s.getUploadToken(ctx, upload)
+	if err != nil {
+		return blobapi.FileInfo{}, err
+	}
+	return s.uploader.forwardContent(upload, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
+		return s.client.Put(ctx, client.Assignment{ID: upload.ID.String(), Token: token}, content, attributes)
+	})
+}
+
+// SubmitFile implements blobapi.Submitter.
+func (s *Server) SubmitFile(ctx context.Context, upload *blobapi.Upload) (info blobapi.FileInfo, publicAddress string, err error) {
+	if err = s.Authorize(upload.Request, auth.ScopeAssign); err == nil {
+		info, err = s.uploader.saveUnderNewID(ctx, upload)
+	}
+	return info, s.getLocation(upload.Request).PublicURL, attributeRefusal(err)
+}
+
+func (u uploader) saveUnderNewID(ctx context.Context, upload *blobapi.Upload) (blobapi.FileInfo, error) {
+	return u.forwardContent(upload, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
+		return u.client.Upload(ctx, content, attributes)
+	})
+}
+
+// forwardContent buffers the content if it can, which lets the client hedge it, and streams it otherwise.
+func (u uploader) forwardContent(upload *blobapi.Upload, save func(io.Reader, client.Attributes) (client.FileInfo, error)) (info blobapi.FileInfo, err error) {
+	if err := u.buffers.Reserve(requestMemory, bufferpool.ShareRequest); err != nil {
+		return info, err
+	}
+	defer u.buffers.Unreserve(requestMemory)
+	content, err := upload.OpenContent()
+	if err != nil {
+		return info, err
+	}
+	prefix := u.buffers.NewContent(content.SizeHint)
+	defer prefix.Release()
+	err = u.fillPrefix(prefix, content)
+	var source io.Reader = io.NewSectionReader(prefix, 0, int64(prefix.Size()))
+	switch {
+	case err == nil:
+		if err := u.buffers.Reserve(streamMemory, bufferpool.ShareStream); err != nil {
+			return info, err
+		}
+		defer u.buffers.Unreserve(streamMemory)
+		source = stream{io.MultiReader(source, content), content}
+	case !errors.Is(err, io.EOF):
+		return info, err
+	}
+	attributes := client.Attributes{Name: content.Attributes.Name, ContentType: content.Attributes.ContentType}
+	if content.HasTimestamp {
+		attributes.Timestamp = time.Unix(content.Attributes.ModifiedAt, 0)
+	}
+	saved, err := save(source, attributes)
+	if err != nil {
+		return info, err
+	}
+	info = convertInfo(&saved)
+	info.ID, err = fileid.Parse(saved.ID)
+	return info, err
+}
+
+// fillPrefix returns io.EOF if prefix has the whole content, and nil if that is too long or memory is short.
+func (u uploader) fillPrefix(prefix *bufferpool.Content, content *blobapi.Content) error {
+	if content.SizeHint > maxBufferedSize {
+		return nil
+	}
+	for {
+		err := prefix.Fill(content, prefix.Size()+bufferpool.SegmentSize)
+		if err != nil || prefix.Size() > maxBufferedSize || !u.buffers.HasRoom(bufferpool.ShareOptional) {
+			return err
+		}
+	}
+}
+
+// stream is content that the client must not keep in memory.
+type stream struct {
+	io.Reader
+	content *blobapi.Content
+}
+
+func (s stream) ContentLength() int64 {
+	if s.content.Size <= maxBufferedSize {
+		return -1
+	}
+	return s.content.Size
+}
+
+func (s stream) ExpectedLength() int64 { return s.content.SizeHint }
+
+func convertInfo(info *client.FileInfo) blobapi.FileInfo {
+	checksum, _ := strconv.ParseUint(info.ETag, 16, 32) // A volume server has formatted it.
+	return blobapi.FileInfo{
+		Attributes: blobapi.Attributes{Name: info.Name, ContentType: info.ContentType, ModifiedAt: info.ModifiedAt.Unix()},
+		Size:       info.Size, Checksum: uint32(checksum),
+	}
+}
