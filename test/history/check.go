@@ -238,7 +238,7 @@ func (c *Checker) describeSymptom(kind ViolationKind, o *Operation) string {
 	}
 	symptom := fmt.Sprintf("%s: %s %s %s %.60s", kind, protocol, o.Kind, o.Outcome, c.latest.Details[o.Detail])
 	for i := range c.latest.Faults {
-		if fault := &c.latest.Faults[i]; !kind.IsSafety() && fault.overlaps(o) {
+		if fault := &c.latest.Faults[i]; !kind.IsSafety() && fault.overlaps(o) && (fault.Outage || len(fault.Nodes) > 0) {
 			symptom += fmt.Sprintf(" | %s %v", fault.Kind, c.latest.listNodeNames(fault.Nodes))
 		}
 	}

@@ -110,7 +110,7 @@ func (c *Checker) checkSuccess(o *Operation) {
 	}
 	c.countFailure(o)
 	switch {
-	case o.Flags&NeedsNewID != 0:
+	case o.Flags&Excused != 0:
 	case o.Node == GoClient:
 		c.addViolation(ClientFailure, nil, o)
 	case o.Flags&ViaGateway != 0:

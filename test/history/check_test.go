@@ -155,7 +155,7 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 
 		{"gateway fails", GatewayFailure, []Operation{op(2000, 2001, Upload, Refused).withFlags(ViaGateway)}, []Fault{isolation}},
 		{"gateway is slow", SlowCommit, []Operation{op(2000, 3000, Upload, OK).withFlags(ViaGateway)}, []Fault{isolation}},
-		{"gateway reports a sealed volume", "", []Operation{op(2000, 2001, Upload, Refused).withFlags(ViaGateway | NeedsNewID)}, nil},
+		{"gateway reports a sealed volume", "", []Operation{op(2000, 2001, Upload, Refused).withFlags(ViaGateway | Excused)}, nil},
 		{"gateway retries in an outage", "", []Operation{op(2000, 7000, Upload, Refused).withFlags(ViaGateway)}, []Fault{outage}},
 		{"gateway assigns in an outage", MinorityWrite, []Operation{op(2000, 2001, Assign, OK).withFlags(ViaGateway)}, []Fault{outage}},
 		{"video takes seconds", "", []Operation{op(0, 9000, Upload, OK).withFlags(LongTransfer)}, nil},

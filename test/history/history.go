@@ -103,8 +103,9 @@ const (
 	// LongTransfer marks the transfer of a video, or one of a slow client. It has no
 	// bound on its delay, but the failure of another node must not end it.
 	LongTransfer
-	// NeedsNewID marks an upload that was told to assign another id.
-	NeedsNewID
+	// Excused marks an upload that was told to assign another id, and a download that
+	// was cut short after the delete of its file had begun.
+	Excused
 )
 
 // ReplicaSet lists the servers of a volume, padded with zeros. Each of the

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,12 +36,22 @@ func (w *Workload) Audit() error {
 			s.files = table
 			if !refreshed[f.volume] {
 				refreshed[f.volume] = true
-				s.refreshReplicas(f, history.LookupVolume)
+				s.refreshAuditedReplicas(f)
 			}
 			group.Go(func() error { return s.auditFile(f) })
 		}
 	}
 	return group.Wait()
+}
+
+// refreshAuditedReplicas keeps the last known replicas of a dropped volume, except
+// for servers that ran only during a fault.
+func (s *scenario) refreshAuditedReplicas(f *file) {
+	if s.refreshReplicas(f, history.LookupVolume) == nil {
+		s.files.setReplicas(f.volume, slices.DeleteFunc(slices.Clone(s.files.getReplicas(f.volume)), func(address string) bool {
+			return !slices.Contains(s.config.VolumeAddresses, address)
+		}))
+	}
 }
 
 // getAuditConcurrency grows with the rate, as the number of files does.

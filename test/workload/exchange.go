@@ -84,12 +84,14 @@ type exchange struct {
 	operation history.Operation
 	// transferSize is the size of the content that is sent or asked for.
 	transferSize int
-	method       string
-	path         string
-	header       http.Header
-	token        string // overrides the driver's
-	body         []byte
-	outcomes     map[int]history.Outcome
+	// file is the file that is uploaded or downloaded, if its id is known.
+	file     *file
+	method   string
+	path     string
+	header   http.Header
+	token    string // overrides the driver's
+	body     []byte
+	outcomes map[int]history.Outcome
 	// parseSuccess completes the operation from a successful answer.
 	parseSuccess func(operation *history.Operation, response *http.Response, body []byte) error
 }
@@ -106,6 +108,11 @@ func (d *httpDriver) send(address string, e exchange) history.Outcome {
 		outcome, _ = d.sendOnce(location.Host, e)
 	}
 	return outcome
+}
+
+func (d *httpDriver) hasAlias(address string) bool {
+	_, exists := d.aliases.Load(address)
+	return exists
 }
 
 func (d *httpDriver) sendOnce(address string, e exchange) (outcome history.Outcome, location *url.URL) {
@@ -130,6 +137,9 @@ func (d *httpDriver) sendOnce(address string, e exchange) (outcome history.Outco
 	response, body, err := d.roundTrip(ctx, address, &e) //nolint:bodyclose // roundTrip has closed it
 	operation.SendDuration, operation.End = time.Duration(sendDuration.Load()), d.recorder.Now()
 	if err != nil {
+		if response != nil && operation.Kind == history.Read && e.file != nil {
+			e.file.excuseDownload(operation)
+		}
 		d.recorder.Record(*operation, "error "+err.Error())
 		return history.Failed, nil
 	}
@@ -149,7 +159,7 @@ func (d *httpDriver) sendOnce(address string, e exchange) (outcome history.Outco
 		operation.Outcome, body = history.Unexpected, []byte(err.Error())
 	}
 	if response.StatusCode == http.StatusInsufficientStorage || operation.Outcome == history.Refused && bytes.Contains(body, []byte("assign a new")) {
-		operation.Flags |= history.NeedsNewID
+		operation.Flags |= history.Excused
 	}
 	d.recorder.Record(*operation, describeAnswer(&e, response.StatusCode, body))
 	return operation.Outcome, location
@@ -162,6 +172,8 @@ func describeAnswer(e *exchange, status int, body []byte) string {
 		detail = submitPath + ":"
 	} else if e.operation.Kind == history.ProbeAccess {
 		detail = e.method + ":"
+	} else if e.file != nil && e.file.content.collisionIndex > 0 {
+		detail = "collision:"
 	}
 	if e.operation.Outcome != history.OK {
 		detail += fmt.Sprintf("%d %.300s", status, bytes.TrimSpace(body))

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/test/history"
 )
@@ -24,11 +25,19 @@ type file struct {
 	content     content
 	// rival is other content that races for the same id; its size is 0 if
 	// there is none, and otherwise that of content.
-	rival content
+	rival      content
+	isDeleting atomic.Bool
 }
 
 func (f *file) newOperation(kind history.Kind) history.Operation {
 	return history.Operation{Kind: kind, Volume: f.volume, Key: f.key}
+}
+
+// excuseDownload is for a download of f that has ended early.
+func (f *file) excuseDownload(operation *history.Operation) {
+	if f.isDeleting.Load() {
+		operation.Flags |= history.Excused
+	}
 }
 
 func (f *file) listContents() []content {

@@ -88,6 +88,8 @@ func (d *goClientDriver) read(f *file, part byteRange) history.Outcome {
 		operation.End = d.recorder.Now()
 		if err == nil {
 			operation.Content = f.identifyContent(data, part)
+		} else {
+			f.excuseDownload(operation)
 		}
 		return err
 	})
@@ -104,6 +106,7 @@ func (d *goClientDriver) stat(f *file) history.Outcome {
 }
 
 func (d *goClientDriver) delete(f *file) history.Outcome {
+	f.isDeleting.Store(true)
 	return d.recordCall(f.newOperation(history.Delete), 0, func(ctx context.Context, _ *history.Operation) error {
 		return d.client.Delete(ctx, f.id)
 	})

@@ -146,7 +146,7 @@ func (d *httpDriver) lookUp(address string, f *file, kind history.Kind) (outcome
 }
 
 func (d *httpDriver) upload(address string, f *file, c content, useMultipart bool) history.Outcome {
-	e := exchange{operation: f.newOperation(history.Upload), transferSize: c.size, method: http.MethodPut, path: "/" + f.id, body: c.generateBytes(), outcomes: uploadOutcomes}
+	e := exchange{operation: f.newOperation(history.Upload), file: f, transferSize: c.size, method: http.MethodPut, path: "/" + f.id, body: c.generateBytes(), outcomes: uploadOutcomes}
 	e.operation.Content, e.token = computeDigest(e.body), f.uploadToken
 	if useMultipart {
 		e.method = http.MethodPost
@@ -184,8 +184,8 @@ func recordImplicitAssign(recorder *history.Recorder, upload *history.Operation,
 		return nil, err
 	}
 	f.content, upload.Volume, upload.Key = c, f.volume, f.key
-	assign := f.newOperation(history.Assign)
-	assign.Start, assign.End, assign.Node, assign.Outcome, assign.Count = upload.Start, upload.End, upload.Node, history.OK, 1
+	assign := *upload
+	assign.Kind, assign.Outcome, assign.Count, assign.Content = history.Assign, history.OK, 1, 0
 	recorder.Record(assign, "implicit")
 	return f, nil
 }
@@ -206,9 +206,9 @@ func (d *httpDriver) read(address string, f *file, part byteRange) history.Outco
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", part.offset, part.offset+part.length-1))
 	}
 	return d.send(address, exchange{
-		operation:    f.newOperation(history.Read),
-		transferSize: f.getReadSize(part),
-		method:       http.MethodGet, path: "/" + f.id, header: header, outcomes: readOutcomes,
+		operation: f.newOperation(history.Read),
+		file:      f, transferSize: f.getReadSize(part),
+		method: http.MethodGet, path: "/" + f.id, header: header, outcomes: readOutcomes,
 		parseSuccess: func(operation *history.Operation, response *http.Response, body []byte) error {
 			if response.StatusCode == http.StatusOK {
 				part = byteRange{}
@@ -240,6 +240,7 @@ func (d *httpDriver) revalidate(address string, f *file) history.Outcome {
 }
 
 func (d *httpDriver) delete(address string, f *file) history.Outcome {
+	f.isDeleting.Store(true)
 	return d.send(address, exchange{
 		operation: f.newOperation(history.Delete),
 		method:    http.MethodDelete, path: "/" + f.id, outcomes: deleteOutcomes,

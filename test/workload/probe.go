@@ -19,13 +19,15 @@ var accessOutcomes = map[int]history.Outcome{
 	http.StatusNotFound: history.Failed, http.StatusTemporaryRedirect: history.Redirected,
 }
 
-// EnableProbes adds colliding contents and requests without permission to the load.
+// EnableProbes adds colliding contents, more races, and requests without permission to the load.
 // The cluster must have tokens, and its upgrade from 0.1.0 must be finalized.
 func (w *Workload) EnableProbes() { w.hasProbes.Store(true) }
 
 func (s *scenario) runProbes() {
 	if s.hasProbes.Load() {
 		s.uploadCollidingContents()
+		s.raceUploads()
+		s.readDeletedFileEverywhere()
 		s.probeAccess()
 	}
 }
@@ -38,6 +40,19 @@ func (s *scenario) uploadCollidingContents() {
 		f.rival = content{seed: f.content.seed, size: collidingContentSize, collisionIndex: 2}
 		s.raceContents(f, replicas)
 	}
+}
+
+// readDeletedFileEverywhere also reaches a server that wrongly takes itself for a replica.
+func (s *scenario) readDeletedFileEverywhere() {
+	f := s.files.takeLiveFile(s.random)
+	if f == nil {
+		return
+	}
+	s.readEveryReplica(f)
+	if !s.goClient.delete(f).IsDefinite() {
+		s.files.addLiveFile(f)
+	}
+	sendToEach(s.config.VolumeAddresses, func(address string) history.Outcome { return s.http.read(address, f, byteRange{}) })
 }
 
 // probeAccess tries to use the id and the upload token of one file for more than that file.

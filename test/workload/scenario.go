@@ -152,6 +152,9 @@ func (s *scenario) raceUploads() {
 func (s *scenario) raceContents(f *file, replicas []string) {
 	s.files.addFile(f)
 	first, second := s.pickAddress(replicas), s.pickAddress(replicas)
+	if index := slices.IndexFunc(replicas, s.http.hasAlias); index >= 0 { // two processes may be that replica
+		first, second = replicas[index], replicas[index]
+	}
 	runConcurrently(
 		func() { s.http.upload(first, f, f.content, false) },
 		func() { s.http.upload(second, f, f.rival, false) },
