@@ -5,6 +5,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // Config describes one metadata node. A zero value selects the default where one is named.
@@ -12,6 +13,8 @@ type Config struct {
 	ClusterID string
 	// Directory holds the write-ahead log and the snapshots.
 	Directory string
+	// FileSystem is nil for the operating system's.
+	FileSystem vfs.FS
 	// Addresses lists all metadata nodes as host:port, in the same order on every node.
 	Addresses []string
 	// NodeIndex is the index of this node in Addresses.
@@ -39,5 +42,5 @@ func Bootstrap(config Config) error {
 }
 
 func (c Config) newLogConfig() replog.Config {
-	return replog.Config{ClusterID: c.ClusterID, Directory: c.Directory, Addresses: c.Addresses, NodeIndex: c.NodeIndex}
+	return replog.Config{ClusterID: c.ClusterID, FS: c.FileSystem, Directory: c.Directory, Addresses: c.Addresses, NodeIndex: c.NodeIndex}
 }

@@ -45,20 +45,30 @@ type Dialer struct {
 	LocalAddress net.Addr
 	// Control, if not nil, sets the options of a socket before it connects.
 	Control func(network, address string, socket syscall.RawConn) error
+	// Connect, if not nil, replaces TCP, as a simulated network does.
+	Connect func(ctx context.Context, address string) (net.Conn, error)
+}
+
+func (d *Dialer) connect(ctx context.Context, address, stream string) (net.Conn, error) {
+	if d.Connect != nil {
+		return d.Connect(ctx, address)
+	}
+	dialer := dial.Dialer{Timeout: connectTimeout, LocalAddr: d.LocalAddress, Control: d.Control}
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err == nil && stream == "" {
+		// Calls on a closed connection have failed. Without this, the kernel would
+		// still deliver them, seconds late, when a partition heals.
+		_ = socket.(*net.TCPConn).SetLinger(0)
+	}
+	return socket, err
 }
 
 // dial connects to address and upgrades the connection: to frames or, if stream
 // is not empty, to the byte stream of that name.
 func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, error) {
-	dialer := dial.Dialer{Timeout: connectTimeout, LocalAddr: d.LocalAddress, Control: d.Control}
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+	socket, err := d.connect(ctx, address, stream)
 	if err != nil {
 		return nil, Errorf(Unavailable, "%w", err)
-	}
-	if stream == "" {
-		// Calls on a closed connection have failed. Without this, the kernel would
-		// still deliver them, seconds late, when a partition heals.
-		_ = socket.(*net.TCPConn).SetLinger(0)
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
