@@ -91,8 +91,9 @@ func ParseAddresses(addresses []string, defaultPort int) ([]string, error) {
 	return parsed, nil
 }
 
-// The default ports of the two roles.
+// The default ports of the roles.
 const (
 	DefaultMetadataPort = 9333
+	DefaultGatewayPort  = 9380
 	DefaultVolumePort   = 9400
 )

@@ -82,7 +82,12 @@ func (c *Command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	processes := slices.Concat(metadata, volumes)
+	gateways, err := startProcesses(c.planGateways(metadataNodes), logDirectory)
+	defer stopProcesses(gateways)
+	if err != nil {
+		return err
+	}
+	processes := slices.Concat(metadata, volumes, gateways)
 	if err := waitUntilServing(ctx, processes, metadata); err != nil {
 		if ctx.Err() != nil {
 			return nil
@@ -94,22 +99,27 @@ func (c *Command) Run(ctx context.Context) error {
 		nodes = append(nodes, p.node)
 		go p.reportExit(ctx)
 	}
-	if err := writeJSON(clusterFile, map[string]any{"nodes": nodes}); err != nil {
+	memberCount := len(metadata) + len(volumes)
+	if err := writeJSON(clusterFile, map[string]any{"nodes": nodes[:memberCount], "gateways": nodes[memberCount:]}); err != nil {
 		return err
 	}
 	fmt.Printf("%d metadata nodes and %d volume servers are ready after %s.\n",
 		len(metadata), len(volumes), time.Since(startTime).Round(10*time.Millisecond))
+	for _, gateway := range gateways {
+		fmt.Printf("  Gateway              http://%s/\n", gateway.node.HTTPAddress)
+	}
 	fmt.Printf("  API and status page  http://%s/\n  Nodes                %s\nPress Ctrl-C to stop.\n", nodes[0].HTTPAddress, clusterFile)
 	<-ctx.Done()
 	return nil
 }
 
-// prepareNodes plans the nodes, bootstraps them if the cluster is new, and stores the layout.
+// prepareNodes completes and stores the layout, plans the nodes, and bootstraps them if the cluster is new.
 func (c *Command) prepareNodes(ctx context.Context) (metadata, volumes []Node, err error) {
 	layout, isNew, err := resolveLayout(c.Dir, c.Layout)
 	if err != nil {
 		return nil, nil, err
 	}
+	c.Layout = layout
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, nil, err

@@ -21,6 +21,8 @@ import (
 
 const (
 	volumePortOffset   = config.DefaultVolumePort - config.DefaultMetadataPort
+	gatewayPortOffset  = config.DefaultGatewayPort - config.DefaultMetadataPort
+	maxGatewayCount    = volumePortOffset - gatewayPortOffset
 	addressesPerSubnet = 250
 	maxMetadataCount   = 9
 	minVolumeCount     = 3
@@ -31,6 +33,7 @@ const (
 type Layout struct {
 	MetadataNodes     int           `json:"metadata_nodes" placeholder:"5" help:"Number of metadata nodes."`
 	VolumeServers     int           `json:"volume_servers" placeholder:"6" help:"Number of volume servers."`
+	Gateways          *int          `json:"gateways" placeholder:"1" help:"Number of gateways. The first listens 47 ports above --base-port."`
 	Racks             int           `json:"racks" placeholder:"N" help:"Number of racks to spread the volume servers over. Default: no racks."`
 	VolumeSize        config.Size   `json:"volume_size" placeholder:"1GiB" help:"Size at which a volume stops taking uploads. Small disks lower it."`
 	DiskSize          config.Size   `json:"disk_size" placeholder:"SIZE" help:"Capacity of each volume server. Default: the file system's free space."`
@@ -49,7 +52,7 @@ type Node struct {
 	Index       int      `json:"index"`
 	HTTPAddress string   `json:"http_address"`
 	PID         int      `json:"pid"`
-	DataDir     string   `json:"data_dir"`
+	DataDir     string   `json:"data_dir,omitempty"`
 	Command     []string `json:"command"`
 }
 
@@ -59,7 +62,7 @@ func (n Node) getName() string { return n.Role + "-" + strconv.Itoa(n.Index) }
 func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, err error) {
 	stored := Layout{
 		MetadataNodes: 5, VolumeServers: 6, VolumeSize: 1 << 30, BasePort: config.DefaultMetadataPort,
-		DistinctAddresses: new(false), ClusterID: "dev-" + strings.ToLower(rand.Text()[:12]),
+		Gateways: new(1), DistinctAddresses: new(false), ClusterID: "dev-" + strings.ToLower(rand.Text()[:12]),
 	}
 	path := filepath.Join(directory, layoutFileName)
 	text, err := os.ReadFile(path)
@@ -71,6 +74,7 @@ func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, e
 	layout = Layout{
 		MetadataNodes:     cmp.Or(flags.MetadataNodes, stored.MetadataNodes),
 		VolumeServers:     cmp.Or(flags.VolumeServers, stored.VolumeServers),
+		Gateways:          cmp.Or(flags.Gateways, stored.Gateways),
 		Racks:             cmp.Or(flags.Racks, stored.Racks),
 		VolumeSize:        cmp.Or(flags.VolumeSize, stored.VolumeSize),
 		DiskSize:          cmp.Or(flags.DiskSize, stored.DiskSize),
@@ -94,6 +98,8 @@ func (l Layout) validate() error {
 		return fmt.Errorf("--metadata-nodes is %d, expected 1 to %d", l.MetadataNodes, maxMetadataCount)
 	case l.VolumeServers < minVolumeCount:
 		return fmt.Errorf("--volume-servers is %d, but three replicas need at least %d", l.VolumeServers, minVolumeCount)
+	case *l.Gateways < 0 || *l.Gateways > maxGatewayCount:
+		return fmt.Errorf("--gateways is %d, expected 0 to %d", *l.Gateways, maxGatewayCount)
 	case l.Racks < 0:
 		return fmt.Errorf("--racks is %d, expected a positive number", l.Racks)
 	case l.BasePort < 1 || l.VolumeServers > math.MaxUint16+1-volumePortOffset-l.BasePort:
@@ -146,6 +152,21 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 		volumes = append(volumes, newNode("volume", j, l.formatAddress(host, volumePortOffset+j), volumeThreadCount, arguments...))
 	}
 	return metadata, volumes
+}
+
+func (l Layout) planGateways(metadata []Node) (gateways []Node) {
+	var addresses []string
+	for _, node := range metadata {
+		addresses = append(addresses, node.HTTPAddress)
+	}
+	_, threadCount := l.countThreads(runtime.GOMAXPROCS(0))
+	for i := range *l.Gateways {
+		address := l.formatAddress(fmt.Sprintf("127.3.0.%d", i+1), gatewayPortOffset+i)
+		gateways = append(gateways, Node{Role: "gateway", Index: i, HTTPAddress: address, Command: []string{
+			metadata[0].Command[0], "gateway", "--listen", address, "--metadata", strings.Join(addresses, ","), "--threads", strconv.Itoa(threadCount),
+		}})
+	}
+	return gateways
 }
 
 // countThreads divides the cores of the machine among the nodes (journal/upload-tail.md). Idle threads cost

@@ -21,13 +21,14 @@ import (
 )
 
 const (
-	clusterIDFile  = "cluster-id"
-	caFile         = "ca.crt"
-	caKeyFile      = "ca.key"
-	certFile       = "node.crt"
-	keyFile        = "node.key"
-	tokenKeyFile   = "token.key"
-	hostsDirectory = "hosts"
+	clusterIDFile    = "cluster-id"
+	caFile           = "ca.crt"
+	caKeyFile        = "ca.key"
+	certFile         = "node.crt"
+	keyFile          = "node.key"
+	tokenKeyFile     = "token.key"
+	hostsDirectory   = "hosts"
+	gatewayDirectory = "gateway"
 )
 
 // Directory is the flag that all setup commands share.
@@ -113,10 +114,17 @@ func (c *InitCommand) Run() error {
 		}
 	}
 	for _, scope := range clientScopes {
-		file := configFile{Metadata: metadata, CAFile: caFile, TokenFile: scope.String() + ".token"}
+		file := configFile{Metadata: metadata, CAFile: caFile, TokenFile: getTokenFileName(scope)}
 		if err := createConfigFile(c.getPath(scope.String()+".toml"), file); err != nil {
 			return err
 		}
+	}
+	gatewayConfig := configFile{Metadata: metadata, CAFile: caFile, TokenFile: getTokenFileName(auth.ScopeAPI)}
+	if err := errors.Join(
+		createConfigFile(c.getPath(gatewayDirectory, "gateway.toml"), gatewayConfig),
+		writeSecret(c.getPath(gatewayDirectory, caFile), ca.Certificate),
+	); err != nil {
+		return err
 	}
 	keys, err := auth.ReadKeys(c.getPath(tokenKeyFile))
 	if err != nil {
@@ -127,6 +135,7 @@ func (c *InitCommand) Run() error {
 	}
 	fmt.Printf("Wrote the files of cluster %s to %s. Keep that directory secret.\n", clusterID, c.SetupDir)
 	fmt.Printf("  %s/HOST  goes to /etc/smalti on each host\n", hostsDirectory)
+	fmt.Printf("  %s  goes to /etc/smalti on each application host\n", gatewayDirectory)
 	fmt.Println("  api.toml, admin.toml, monitor.toml  are for --config of the other commands")
 	return nil
 }

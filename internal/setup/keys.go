@@ -123,9 +123,17 @@ func (d Directory) writeKeys(keys []*auth.Key) error {
 func (d Directory) writeTokens(keys []*auth.Key) error {
 	for _, scope := range clientScopes {
 		token := issueToken(keys, scope, tokenLifetimes[scope])
-		if err := writeSecret(d.getPath(scope.String()+".token"), []byte(token+"\n")); err != nil {
-			return err
+		directories := []string{"."}
+		if scope == auth.ScopeAPI {
+			directories = append(directories, gatewayDirectory)
+		}
+		for _, directory := range directories {
+			if err := writeSecret(d.getPath(directory, getTokenFileName(scope)), []byte(token+"\n")); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
+
+func getTokenFileName(scope auth.Scope) string { return scope.String() + ".token" }
