@@ -2,11 +2,13 @@ package admission
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -28,16 +30,15 @@ const (
 	// minUploadShare of the cluster's uploads is left to HTTP callers while Go clients, which limit themselves, keep it saturated.
 	minUploadShare      = 0.3
 	assignBurstDuration = 20 * time.Millisecond
-	// assignTimeout is below the timeouts of most clients, which would close the connection.
-	assignTimeout = 400 * time.Millisecond
 
+	// A report counts for reportLifetime plus its delay, because a server reports only when uploads end.
 	reportLifetime = 10 * delayWindow
 	// limitLifetime is how long the limit stays after it last delayed an assign.
 	limitLifetime      = time.Second
 	loadUpdateInterval = 10 * time.Millisecond
 )
 
-var errClusterCongested = rpc.Errorf(rpc.Overloaded, "overloaded: uploads are queued at most volume servers")
+var errClusterCongested = rpc.Errorf(rpc.Overloaded, "overloaded: uploads are queued at the volume servers")
 
 // AssignConfig has the dependencies of an AssignLimiter.
 type AssignConfig struct {
@@ -48,7 +49,7 @@ type AssignConfig struct {
 	Metrics       prometheus.Registerer
 }
 
-// AssignLimiter paces the HTTP assigns of a metadata node, from when most of the servers that get
+// AssignLimiter paces the HTTP assigns of a metadata node, from when over a third of the servers that get
 // them report a queue until the callers ask for less than the limit. It is safe for concurrent use.
 type AssignLimiter struct {
 	config AssignConfig
@@ -61,20 +62,27 @@ type AssignLimiter struct {
 	assignTime       time.Time
 	limitedTime      time.Time
 
-	reportTime, loadTime time.Time
-	factor, minRate      float64
-	isCongested          bool
+	loadTime        time.Time
+	factor, minRate float64
+	isCongested     bool
 }
 
 type delayReport struct {
-	time  time.Time
-	delay time.Duration
+	delay     time.Duration
+	expiresAt time.Time
 }
 
 // NewAssignLimiter returns a limiter, and registers its metrics.
 func NewAssignLimiter(config AssignConfig) *AssignLimiter {
 	l := &AssignLimiter{config: config, reports: make(map[string]delayReport)}
-	l.queue.initialize(l, config.Metrics, "assign")
+	l.queue.initialize(l, config.Metrics, "assign", &l.queue.length)
+	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "smalti_admission_upload_delay_seconds", Help: "Queueing delay of small uploads that over a third of their coordinators have reached.",
+	}, func() float64 {
+		l.queue.mutex.Lock()
+		defer l.queue.mutex.Unlock()
+		return l.getClusterDelay(time.Now()).Seconds()
+	})
 	return l
 }
 
@@ -82,8 +90,7 @@ func NewAssignLimiter(config AssignConfig) *AssignLimiter {
 func (l *AssignLimiter) RecordDelay(address string, delay time.Duration) {
 	l.queue.mutex.Lock()
 	defer l.queue.mutex.Unlock()
-	l.reportTime = time.Now()
-	l.reports[address] = delayReport{l.reportTime, delay}
+	l.reports[address] = delayReport{delay, time.Now().Add(reportLifetime + delay)}
 }
 
 type connKey struct{}
@@ -121,33 +128,32 @@ func (l *AssignLimiter) acquire(now time.Time) time.Duration {
 }
 
 func (l *AssignLimiter) updateLoad(now time.Time) {
-	delay := l.getMedianDelay(now)
+	delay := l.getClusterDelay(now)
 	l.loadTime, l.isCongested = now, delay > congestionDelay
 	l.factor = max(math.Exp2(float64(targetDelay-delay)/float64(halvingDelay)), minFactor)
 	l.minRate = max(minAssignsPerSecond, minUploadShare*l.config.GetUploadRate())
 }
 
-// getMedianDelay returns the delay that more than half of the coordinators have reached, so that
-// one slow server limits nothing.
-func (l *AssignLimiter) getMedianDelay(now time.Time) time.Duration {
-	if now.Sub(l.reportTime) >= reportLifetime {
-		clear(l.reports)
+// getClusterDelay returns the delay that more than a third of the coordinators have reached, and at
+// least two. One slow server limits nothing, because assigns avoid it.
+func (l *AssignLimiter) getClusterDelay(now time.Time) time.Duration {
+	maps.DeleteFunc(l.reports, func(_ string, report delayReport) bool { return !now.Before(report.expiresAt) })
+	if len(l.reports) < 2 {
 		return 0
 	}
 	addresses := l.config.ListCoordinators()
-	if len(addresses) == 0 {
+	slices.Sort(addresses)
+	var delays []time.Duration
+	for _, address := range slices.Compact(addresses) {
+		delays = append(delays, l.reports[address].delay)
+	}
+	if len(delays) < 2 {
 		return 0
 	}
-	delays := make([]time.Duration, len(addresses))
-	for index, address := range addresses {
-		if report := l.reports[address]; now.Sub(report.time) < reportLifetime {
-			delays[index] = report.delay
-		}
-	}
 	slices.Sort(delays)
-	return delays[(len(delays)-1)/2]
+	return delays[len(delays)-1-max(1, len(delays)/3)]
 }
 
-func (l *AssignLimiter) getTimeout(priority) time.Duration { return assignTimeout }
+func (l *AssignLimiter) getTimeout(bool) time.Duration { return requestTimeout }
 
 func (l *AssignLimiter) acquireOverdue(time.Duration) bool { return false }

@@ -5,12 +5,10 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-// ErrHandshakeRefused is the error of the first read of a TLS connection that was not admitted.
-var ErrHandshakeRefused = errors.New("overloaded: no CPU time is left for the TLS handshake")
+// ErrConnectionRefused is the error of the first read of a connection that was not admitted.
+var ErrConnectionRefused = errors.New("overloaded: the connection was not admitted in time")
 
 // The states of a connection's request.
 const (
@@ -23,16 +21,27 @@ const (
 // Conn is an accepted connection. It embeds the concrete type, which keeps writev and sendfile available.
 type Conn struct {
 	*net.TCPConn
-	controller   *Controller
-	isReserve    bool
-	isClosed     atomic.Bool
-	requestState atomic.Int32
+	controller       *Controller
+	isTLS, isReserve bool
+	isClosed         atomic.Bool
+	requestState     atomic.Int32
 
-	// These change only during the TLS handshake, whose first read returns the ClientHello.
-	// The key exchange and the signature lie between the last read of that and the first write.
-	awaitsHello      bool
+	// These change only during the TLS handshake, which one goroutine runs.
+	phase            handshakePhase
 	computationStart time.Time
+	finishHandshake  func(hasReplied bool)
 }
+
+// handshakePhase is inferred from the order of reads and writes.
+type handshakePhase uint8
+
+const (
+	phaseAccepted handshakePhase = iota
+	// The key exchange and the signature lie between the last read of the ClientHello and the first write.
+	phaseComputing
+	phaseAwaitingReply
+	phaseEstablished
+)
 
 // BeginRequest waits until a request that is not exempt may start. It fails with rpc.Overloaded.
 func (c *Conn) BeginRequest() error {
@@ -77,21 +86,50 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	c.suspendRequest()
 	count, err := c.TCPConn.Read(buffer)
 	c.resumeRequest()
-	if err != nil || !c.awaitsHello && c.computationStart.IsZero() {
-		return count, err
-	}
-	if c.awaitsHello && !c.controller.handshakes.admit(c, buffer[:count]) {
+	if c.phase != phaseEstablished && !c.advanceHandshake(buffer[:count]) {
 		c.reset()
-		return 0, ErrHandshakeRefused
+		return 0, ErrConnectionRefused
 	}
-	c.awaitsHello, c.computationStart = false, time.Now()
-	return count, nil
+	return count, err
+}
+
+// advanceHandshake follows a read, which has failed if data is empty. It returns false to refuse the handshake.
+func (c *Conn) advanceHandshake(data []byte) bool {
+	switch {
+	case c.phase == phaseAwaitingReply:
+		c.phase = phaseEstablished
+		c.finishHandshake(len(data) > 0)
+		c.finishHandshake = nil
+	case len(data) == 0:
+	case c.phase == phaseAccepted && !c.admitFirstData(data):
+		return false
+	case !c.isTLS:
+		c.phase = phaseEstablished
+	default:
+		c.phase, c.computationStart = phaseComputing, time.Now()
+	}
+	return true
+}
+
+func (c *Conn) admitFirstData(data []byte) bool {
+	isDisconnected, dataAge := inspectSocket(c.TCPConn)
+	c.controller.acceptDelay.Store(int64(dataAge))
+	// A node that is late finds thousands of connections whose clients have given up. Over plain
+	// TCP, a client may also close its side right after the request, and still expect the response.
+	if isDisconnected && (c.isTLS || dataAge >= requestTimeout) {
+		return false
+	}
+	if !c.isTLS {
+		return true
+	}
+	c.finishHandshake = c.controller.handshakes.admit(c, data, dataAge)
+	return c.finishHandshake != nil
 }
 
 func (c *Conn) Write(data []byte) (int, error) {
-	if !c.computationStart.IsZero() {
+	if c.phase == phaseComputing {
+		c.phase = phaseAwaitingReply
 		c.controller.handshakes.recordComputation(time.Since(c.computationStart))
-		c.computationStart = time.Time{}
 	}
 	return c.TCPConn.Write(data)
 }
@@ -110,14 +148,8 @@ func (c *Conn) reset() {
 	_ = c.Close()
 }
 
-// isDisconnected reports whether the client has closed its side.
-func (c *Conn) isDisconnected() (isDisconnected bool) {
-	if socket, err := c.SyscallConn(); err == nil {
-		_ = socket.Control(func(descriptor uintptr) { // It fails only if this side has closed.
-			readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: pollHangup}}, 0)
-			isDisconnected = readyCount > 0
-		})
-	}
+func (c *Conn) isDisconnected() bool {
+	isDisconnected, _ := inspectSocket(c.TCPConn)
 	return isDisconnected
 }
 
@@ -126,8 +158,8 @@ func (c *Conn) isDisconnected() (isDisconnected bool) {
 // A quarter of the connections therefore stays free. Handshakes hold no usable connection.
 func (c *Conn) getQueueLimit() int {
 	count := int(c.controller.connectionCount.Load())
-	if c.awaitsHello {
+	if c.phase == phaseAccepted {
 		return count
 	}
-	return max(1, (count-int(c.controller.handshakes.queue.length.Load()))*3/4)
+	return max(1, (count-int(c.controller.handshakes.waitingCount.Load()))*3/4)
 }

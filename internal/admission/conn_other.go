@@ -2,6 +2,9 @@
 
 package admission
 
-import "golang.org/x/sys/unix"
+import (
+	"net"
+	"time"
+)
 
-const pollHangup = unix.POLLHUP
+func inspectSocket(*net.TCPConn) (isDisconnected bool, dataAge time.Duration) { return false, 0 }

@@ -49,6 +49,9 @@ type Controller struct {
 
 	requests   *requestLimiter
 	handshakes *handshakeLimiter
+	uploads    atomic.Pointer[UploadLimiter] // Only a volume server has one.
+	// acceptDelay is the time.Duration for which the first data of the latest connection waited in the kernel.
+	acceptDelay atomic.Int64
 }
 
 // NewController returns a controller, and registers its metrics.
@@ -71,7 +74,10 @@ func NewController(config Config) *Controller {
 // Accept returns the connection through which socket must be used, below TLS if isTLS. It closes
 // socket and returns nil if too many are open.
 func (c *Controller) Accept(socket *net.TCPConn, isTLS bool) *Conn {
-	conn := &Conn{TCPConn: socket, controller: c, awaitsHello: isTLS}
+	conn := &Conn{TCPConn: socket, controller: c, isTLS: isTLS}
+	if uploads := c.uploads.Load(); uploads != nil {
+		uploads.advanceWindow()
+	}
 	count := c.connectionCount.Add(1)
 	if count > c.maxConnectionCount+reserveConnectionCount {
 		c.refusedConnections.Inc()
@@ -88,6 +94,16 @@ func (c *Controller) LimitIdleTimeout(timeout time.Duration) time.Duration {
 	return min(timeout, max(minIdleTimeout, 2*timeout/time.Duration(c.maxConnectionCount)*time.Duration(freeCount)))
 }
 
+// takeArrivalDelay returns how long a request now waits before its handler starts. The handshakes
+// of a burst do not count, because they delay no request on an open connection.
+func (c *Controller) takeArrivalDelay() time.Duration {
+	delay, _ := c.requests.queue.getDelay()
+	if handshakeDelay, isCongested := c.handshakes.queue.getDelay(); isCongested {
+		delay += handshakeDelay
+	}
+	return delay + time.Duration(c.acceptDelay.Swap(0))
+}
+
 // newRefusalCounter registers the counter of a stage: handshake, request, assign or upload.
 func newRefusalCounter(metrics prometheus.Registerer, stage string) prometheus.Counter {
 	return promauto.With(metrics).NewCounter(prometheus.CounterOpts{
@@ -97,9 +113,9 @@ func newRefusalCounter(metrics prometheus.Registerer, stage string) prometheus.C
 }
 
 // initialize registers the metrics of the queue of a stage.
-func (q *queue) initialize(r resource, metrics prometheus.Registerer, stage string) {
+func (q *queue) initialize(r resource, metrics prometheus.Registerer, stage string, waitingCount *atomic.Int32) {
 	q.resource, q.refusals = r, newRefusalCounter(metrics, stage)
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "smalti_admission_waiting", Help: "Work that waits to be admitted.", ConstLabels: prometheus.Labels{"stage": stage},
-	}, func() float64 { return float64(q.length.Load()) })
+	}, func() float64 { return float64(waitingCount.Load()) })
 }

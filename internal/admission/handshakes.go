@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 const (
@@ -22,10 +23,19 @@ const (
 	maxComputationTime     = 10 * time.Millisecond
 	handshakeBurstDuration = 20 * time.Millisecond
 
-	// poolHandshakeTimeout applies to a client that opens many connections to a busy node. Its
-	// retry finds one of them open sooner than this handshake would start.
-	poolHandshakeTimeout = 400 * time.Millisecond
-	maxHandshakeTimeout  = 5 * time.Second
+	maxHandshakeTimeout = 5 * time.Second
+	// A client's handshakes beyond maxHandshakesPerSource wait for poolHandshakeTimeout, if the node is busy or the
+	// client gives up on some. The retry finds an open connection; an earlier one would cost it too many dials.
+	maxHandshakesPerSource = 16
+	poolHandshakeTimeout   = 500 * time.Millisecond
+	// maxReplyDelay bounds how long a distant or stalled client keeps a handshake counted.
+	maxReplyDelay = 100 * time.Millisecond
+
+	// Up to maxOverdueCount handshakes that a pause of the node has delayed by overdueAge are served. If more
+	// arrive within overdueCountDelay, they are refused, and their clients try a node that need not catch up.
+	overdueAge        = timeouts.Request
+	maxOverdueCount   = 32
+	overdueCountDelay = 15 * time.Millisecond
 )
 
 // handshakeLimiter paces TLS handshakes by their measured cost. That is elapsed time, so the rate
@@ -34,59 +44,99 @@ type handshakeLimiter struct {
 	threadCount int
 	isNodeBusy  func() bool
 	// computationTime is a moving average. Racing updates may lose a sample, which is harmless.
-	computationTime atomic.Int64
-	queue           queue
-	bucket          tokenBucket
+	computationTime            atomic.Int64
+	waitingCount, overdueCount atomic.Int32
+	oldestOverdueAge           atomic.Int64
+	queue                      queue
+	bucket                     tokenBucket
 
-	mutex         sync.Mutex
-	waitingCounts map[source]int
-}
-
-// source stands for a client program. Programs on one host differ in the length of their ClientHello.
-type source struct {
-	ip           netip.Addr
-	recordHeader [5]byte
+	mutex   sync.Mutex
+	sources map[sourceKey]*source
 }
 
 func newHandshakeLimiter(config Config, isNodeBusy func() bool) *handshakeLimiter {
-	l := &handshakeLimiter{threadCount: config.ThreadCount, isNodeBusy: isNodeBusy, waitingCounts: make(map[source]int)}
+	l := &handshakeLimiter{threadCount: config.ThreadCount, isNodeBusy: isNodeBusy, sources: make(map[sourceKey]*source)}
 	l.computationTime.Store(int64(initialComputationTime))
-	l.queue.initialize(l, config.Metrics, "handshake")
+	l.queue.initialize(l, config.Metrics, "handshake", &l.waitingCount)
 	return l
 }
 
-// admit waits until the handshake that starts with hello may proceed.
+// admit waits until the handshake that starts with hello may proceed. It returns nil to refuse it,
+// or the function to call, once or more, when the client has replied or left.
 //
 // Nothing is authenticated yet, so the priorities only order the handshakes within the one budget.
-// A health check or a scrape is told from a pool that grows by having no other handshake waiting.
-func (l *handshakeLimiter) admit(conn *Conn, hello []byte) bool {
-	if conn.isDisconnected() {
-		return false // A node that resumes finds thousands of these.
+// A health check or a scrape is told from a growing pool by having no other handshake in progress.
+func (l *handshakeLimiter) admit(conn *Conn, hello []byte, helloAge time.Duration) (finish func(hasReplied bool)) {
+	l.waitingCount.Add(1)
+	defer l.waitingCount.Add(-1)
+	if bytes.Contains(hello, []byte(rpc.ALPNProtocol)) {
+		if !l.queue.wait(conn, priorityPeer) {
+			return nil
+		}
+		return func(bool) {}
 	}
 	address, _ := conn.RemoteAddr().(*net.TCPAddr)
-	client := source{ip: address.AddrPort().Addr()}
-	copy(client.recordHeader[:], hello)
-
-	p := priorityDefault
-	if l.addWaitingCount(client, 1) == 1 {
-		p = priorityFirstOfSource
+	key := sourceKey{ip: address.AddrPort().Addr()}
+	copy(key.recordHeader[:], hello)
+	s, p := l.retainSource(key)
+	if p == priorityDefault && helloAge > overdueAge && !l.admitOverdue(helloAge) || !s.queue.wait(conn, priorityDefault) {
+		l.releaseSource(key)
+		return nil
 	}
-	defer l.addWaitingCount(client, -1)
-	if bytes.Contains(hello, []byte(rpc.ALPNProtocol)) {
-		p = priorityPeer
+	release := sync.OnceFunc(func() {
+		s.release()
+		l.releaseSource(key)
+	})
+	if !l.queue.wait(conn, p) {
+		release()
+		return nil
 	}
-	return l.queue.wait(conn, p)
+	timer := time.AfterFunc(maxReplyDelay, release)
+	return func(hasReplied bool) {
+		if !hasReplied {
+			s.queue.recordLoss()
+		}
+		timer.Stop()
+		release()
+	}
 }
 
-func (l *handshakeLimiter) addWaitingCount(client source, delta int) int {
+// admitOverdue reports whether a handshake that has timed out in the kernel's queue is one of few.
+// Refusals follow the arrivals at twice their rate: all retries at once would need as many new connections.
+func (l *handshakeLimiter) admitOverdue(helloAge time.Duration) bool {
+	defer l.overdueCount.Add(-1)
+	if l.overdueCount.Add(1) == 1 {
+		l.oldestOverdueAge.Store(int64(helloAge))
+	}
+	time.Sleep(overdueCountDelay)
+	if l.overdueCount.Load() <= maxOverdueCount {
+		return true
+	}
+	time.Sleep(min((time.Duration(l.oldestOverdueAge.Load())-helloAge)/2, overdueAge))
+	l.queue.refusals.Inc()
+	return false
+}
+
+func (l *handshakeLimiter) retainSource(key sourceKey) (*source, priority) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.waitingCounts[client] += delta
-	count := l.waitingCounts[client]
-	if count == 0 {
-		delete(l.waitingCounts, client)
+	if s := l.sources[key]; s != nil {
+		s.referenceCount++
+		return s, priorityDefault
 	}
-	return count
+	s := &source{isNodeBusy: l.isNodeBusy, referenceCount: 1}
+	s.limit, s.queue.resource, s.queue.refusals = maxHandshakesPerSource, s, l.queue.refusals
+	l.sources[key] = s
+	return s, priorityFirstOfSource
+}
+
+func (l *handshakeLimiter) releaseSource(key sourceKey) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sources[key].referenceCount--
+	if l.sources[key].referenceCount == 0 {
+		delete(l.sources, key)
+	}
 }
 
 func (l *handshakeLimiter) recordComputation(duration time.Duration) {
@@ -102,11 +152,30 @@ func (l *handshakeLimiter) acquire(now time.Time) time.Duration {
 	return l.bucket.take(now, share*float64(l.threadCount)/cost.Seconds(), handshakeBurstDuration)
 }
 
-func (l *handshakeLimiter) getTimeout(p priority) time.Duration {
-	if p == priorityDefault && l.isNodeBusy() {
+func (l *handshakeLimiter) getTimeout(bool) time.Duration { return maxHandshakeTimeout }
+
+func (l *handshakeLimiter) acquireOverdue(time.Duration) bool { return false }
+
+// sourceKey stands for a client program. Programs on one host differ in the length of their ClientHello.
+type sourceKey struct {
+	ip           netip.Addr
+	recordHeader [5]byte
+}
+
+// source bounds the handshakes of one client that wait for the budget or for its reply. That shares the
+// budget between clients, and slows down for one that is short of CPU: a handshake costs it more than the node.
+type source struct {
+	semaphore
+	isNodeBusy func() bool
+	// referenceCount needs the mutex of the handshakeLimiter.
+	referenceCount int
+}
+
+func (s *source) getTimeout(isCongested bool) time.Duration {
+	if isCongested || s.isNodeBusy() {
 		return poolHandshakeTimeout
 	}
 	return maxHandshakeTimeout
 }
 
-func (l *handshakeLimiter) acquireOverdue(time.Duration) bool { return false }
+func (s *source) acquireOverdue(time.Duration) bool { return false }

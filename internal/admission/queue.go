@@ -35,7 +35,7 @@ type resource interface {
 	// acquire takes one unit and returns 0, or returns the time until another attempt may succeed.
 	acquire(now time.Time) time.Duration
 	// getTimeout returns the longest wait.
-	getTimeout(priority) time.Duration
+	getTimeout(isCongested bool) time.Duration
 	// acquireOverdue reports whether a waiter that has timed out takes a unit beyond the limit.
 	// queueAge is the time since the queue was last empty.
 	acquireOverdue(queueAge time.Duration) bool
@@ -82,8 +82,8 @@ func (q *queue) wait(conn *Conn, p priority) bool {
 	waiters := &q.waiters[p]
 	waiters.PushBack(w)
 	q.length.Add(1)
-	if q.isCongested() && waiters.Len() > conn.getQueueLimit() {
-		q.complete(waiters, waiters.Front(), false)
+	if q.isCongested() {
+		q.trimWaiters(waiters, conn.getQueueLimit())
 	}
 	q.dispatchLocked(now)
 	q.mutex.Unlock()
@@ -105,13 +105,20 @@ func (q *queue) dispatch() {
 }
 
 // getDelay returns how long the oldest waiter of priorityDefault has waited.
-func (q *queue) getDelay() time.Duration {
+func (q *queue) getDelay() (delay time.Duration, isCongested bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if oldest := q.waiters[priorityDefault].Front(); oldest != nil {
-		return time.Since(oldest.Value.(*waiter).arrivalTime)
+		return time.Since(oldest.Value.(*waiter).arrivalTime), q.isCongested()
 	}
-	return 0
+	return 0, false
+}
+
+// recordLoss counts a caller that disconnected after it was admitted.
+func (q *queue) recordLoss() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.lossCount++
 }
 
 // The other methods need the mutex.
@@ -128,6 +135,14 @@ func (q *queue) dispatchLocked(now time.Time) {
 		q.timer = time.AfterFunc(delay, q.dispatch)
 	} else {
 		q.timer.Reset(delay)
+	}
+}
+
+// trimWaiters refuses the oldest waiters beyond limit. It also removes those that have disconnected,
+// whose connections would otherwise count toward the next limit.
+func (q *queue) trimWaiters(waiters *list.List, limit int) {
+	for waiters.Len() > 1 && (waiters.Len() > limit || waiters.Front().Value.(*waiter).conn.isDisconnected()) {
+		q.complete(waiters, waiters.Front(), false)
 	}
 }
 
@@ -163,7 +178,7 @@ func (q *queue) expireWaiters(now time.Time) time.Duration {
 	for p := range priorityCount {
 		for waiters := &q.waiters[p]; waiters.Len() > 0; {
 			oldest := waiters.Front()
-			if remaining := q.resource.getTimeout(p) - now.Sub(oldest.Value.(*waiter).arrivalTime); remaining > 0 {
+			if remaining := q.resource.getTimeout(q.isCongested()) - now.Sub(oldest.Value.(*waiter).arrivalTime); remaining > 0 {
 				delay = min(delay, remaining)
 				break
 			}
@@ -180,22 +195,4 @@ func (q *queue) expireWaiters(now time.Time) time.Duration {
 func (q *queue) complete(waiters *list.List, element *list.Element, isAdmitted bool) {
 	q.length.Add(-1)
 	waiters.Remove(element).(*waiter).isAdmitted <- isAdmitted
-}
-
-// tokenBucket paces a resource whose rate changes with each call.
-type tokenBucket struct {
-	tokenCount float64
-	updateTime time.Time
-}
-
-// take is resource.acquire for a bucket that holds the tokens of burstDuration, and at least one.
-func (b *tokenBucket) take(now time.Time, tokensPerSecond float64, burstDuration time.Duration) time.Duration {
-	capacity := max(1, tokensPerSecond*burstDuration.Seconds())
-	b.tokenCount = min(b.tokenCount+tokensPerSecond*now.Sub(b.updateTime).Seconds(), capacity)
-	b.updateTime = now
-	if b.tokenCount < 1 {
-		return time.Duration(math.Ceil((1 - b.tokenCount) / tokensPerSecond * float64(time.Second)))
-	}
-	b.tokenCount--
-	return 0
 }

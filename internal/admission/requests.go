@@ -14,7 +14,8 @@ const (
 	minRequestLimit      = 1024
 	// busyRequestsPerThread is the number in progress from which handshakes yield to requests.
 	busyRequestsPerThread = 8
-	// requestTimeout leaves a request that has waited the time to be answered as promised.
+	// requestTimeout leaves a request that has waited the time to be answered as promised. It is also
+	// below the timeouts of most clients, which would close the connection.
 	requestTimeout = timeouts.Promised - timeouts.Request - 50*time.Millisecond
 )
 
@@ -23,42 +24,27 @@ var errTooManyRequests = rpc.Errorf(rpc.Overloaded, "overloaded: requests arrive
 // requestLimiter bounds the HTTP requests that the node is working on. The Go scheduler has no
 // priorities, but the requests that wait here use no CPU, which leaves it to the calls of peers.
 type requestLimiter struct {
-	limit, busyCount int32
-	runningCount     atomic.Int32
-	queue            queue
+	semaphore
+	busyCount int32
+	// startedCount is reset by the UploadLimiter.
+	startedCount atomic.Int32
 }
 
 func newRequestLimiter(config Config) *requestLimiter {
-	l := &requestLimiter{
-		limit:     int32(max(minRequestLimit, maxRequestsPerThread*config.ThreadCount)),
-		busyCount: int32(busyRequestsPerThread * config.ThreadCount),
-	}
-	l.queue.initialize(l, config.Metrics, "request")
+	l := &requestLimiter{busyCount: int32(busyRequestsPerThread * config.ThreadCount)}
+	l.limit = int32(max(minRequestLimit, maxRequestsPerThread*config.ThreadCount))
+	l.queue.initialize(l, config.Metrics, "request", &l.queue.length)
 	return l
 }
 
 func (l *requestLimiter) admit(conn *Conn) bool {
+	l.startedCount.Add(1)
 	return l.queue.length.Load() == 0 && l.acquire(time.Time{}) == 0 || l.queue.wait(conn, priorityDefault)
-}
-
-func (l *requestLimiter) release() {
-	if l.runningCount.Add(-1) < l.limit && l.queue.length.Load() > 0 {
-		l.queue.dispatch()
-	}
 }
 
 func (l *requestLimiter) isBusy() bool { return l.runningCount.Load() >= l.busyCount }
 
-// acquire also runs without the queue's mutex. Racing calls may exceed the limit slightly.
-func (l *requestLimiter) acquire(time.Time) time.Duration {
-	if l.runningCount.Load() >= l.limit {
-		return never
-	}
-	l.runningCount.Add(1)
-	return 0
-}
-
-func (l *requestLimiter) getTimeout(priority) time.Duration { return requestTimeout }
+func (l *requestLimiter) getTimeout(bool) time.Duration { return requestTimeout }
 
 // acquireOverdue refuses nothing during a stall that the promises allow, such as a metadata node's failure.
 func (l *requestLimiter) acquireOverdue(queueAge time.Duration) bool {

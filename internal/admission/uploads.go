@@ -15,7 +15,8 @@ const (
 	// delayWindow is the period whose lowest latency is the queueing delay, as in CoDel.
 	delayWindow = 25 * time.Millisecond
 	// minQueuedUploadCount tells a queue from a few uploads to a slow disk.
-	minQueuedUploadCount = 32
+	minQueuedUploadCount   = 32
+	uploadShareSampleCount = 256
 	// minReportedDelay keeps a server without a queue silent.
 	minReportedDelay = 10 * time.Millisecond
 
@@ -33,24 +34,34 @@ var errTooManyUploads = rpc.Errorf(rpc.Overloaded,
 // UploadLimiter measures the queue of small uploads at a volume server, over HTTP and RPC, and bounds
 // it by time. The memory limit alone would admit more than can finish before their clients give up.
 type UploadLimiter struct {
-	requests     *requestLimiter
+	controller   *Controller
 	reportDelay  func(time.Duration)
 	refusals     prometheus.Counter
 	runningCount atomic.Int32
 	isOverloaded atomic.Bool
 
-	mutex         sync.Mutex
-	windowEnd     time.Time
-	minLatency    time.Duration
-	reportedDelay time.Duration
+	mutex  sync.Mutex
+	window uploadWindow
+	// uploadShare is the fraction of uploads among the last uploadShareSampleCount requests, roughly.
+	uploadShare               float64
+	storeDelay, reportedDelay time.Duration
 	// slowSince is when the current run of uploads over overloadDelay began to end, or zero.
 	slowSince time.Time
+}
+
+// uploadWindow describes the uploads that end in one delayWindow.
+type uploadWindow struct {
+	endTime                      time.Time
+	uploadCount, maxRunningCount int32
+	minLatency                   time.Duration
 }
 
 // NewUploadLimiter returns a limiter that passes the delay to AssignLimiter.RecordDelay through
 // reportDelay, which must not block.
 func (c *Controller) NewUploadLimiter(metrics prometheus.Registerer, reportDelay func(time.Duration)) *UploadLimiter {
-	return &UploadLimiter{requests: c.requests, reportDelay: reportDelay, refusals: newRefusalCounter(metrics, "upload")}
+	l := &UploadLimiter{controller: c, reportDelay: reportDelay, refusals: newRefusalCounter(metrics, "upload")}
+	c.uploads.Store(l)
+	return l
 }
 
 // Begin admits an upload, or fails with rpc.Overloaded. It does not block.
@@ -67,9 +78,6 @@ func (l *UploadLimiter) Begin() error {
 // excludes the commit, because refusing assigns adds work for the metadata nodes.
 func (l *UploadLimiter) End(latency time.Duration) {
 	runningCount := l.runningCount.Add(-1)
-	if runningCount < minQueuedUploadCount {
-		latency = 0
-	}
 	now := time.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -80,15 +88,40 @@ func (l *UploadLimiter) End(latency time.Duration) {
 	}
 	l.isOverloaded.Store(!l.slowSince.IsZero() && now.Sub(l.slowSince) >= overloadDuration)
 
-	l.minLatency = min(l.minLatency, latency)
-	if now.Before(l.windowEnd) {
+	w := &l.window
+	if w.uploadCount == 0 || latency < w.minLatency {
+		w.minLatency = latency
+	}
+	w.uploadCount, w.maxRunningCount = w.uploadCount+1, max(w.maxRunningCount, runningCount)
+	l.advanceWindowLocked(now)
+}
+
+// advanceWindow is called for each new connection, because a server may be too busy to end any upload.
+func (l *UploadLimiter) advanceWindow() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.advanceWindowLocked(time.Now())
+}
+
+func (l *UploadLimiter) advanceWindowLocked(now time.Time) {
+	if now.Before(l.window.endTime) {
 		return
 	}
-	// Uploads answer only for their share of the requests' queue, so that an excess of reads cannot starve them.
-	requestCount := max(1, runningCount, l.requests.runningCount.Load())
-	delay := l.minLatency + l.requests.queue.getDelay()*time.Duration(runningCount)/time.Duration(requestCount)
+	ended := l.window
+	l.window = uploadWindow{endTime: now.Add(delayWindow)}
+	if max(ended.maxRunningCount, l.runningCount.Load()) < minQueuedUploadCount {
+		l.storeDelay = 0
+	} else if ended.uploadCount > 0 {
+		l.storeDelay = ended.minLatency
+	}
+	if requestCount := max(l.controller.requests.startedCount.Swap(0), ended.uploadCount); requestCount > 0 {
+		weight := float64(requestCount) / float64(requestCount+uploadShareSampleCount)
+		l.uploadShare += weight * (float64(ended.uploadCount)/float64(requestCount) - l.uploadShare)
+	}
+	// Fewer assigns cannot shorten a queue of reads, so the wait before a request counts by the share of uploads.
+	delay := l.storeDelay + time.Duration(float64(l.controller.takeArrivalDelay())*min(1, 2*l.uploadShare))
 	if max(delay, l.reportedDelay) >= minReportedDelay {
 		l.reportDelay(delay)
 	}
-	l.windowEnd, l.minLatency, l.reportedDelay = now.Add(delayWindow), latency, delay
+	l.reportedDelay = delay
 }

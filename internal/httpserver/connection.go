@@ -110,7 +110,7 @@ func (c *connection) completeHandshake() bool {
 		plain := &connection{server: c.server, admitted: c.admitted, socket: c.admitted}
 		plain.initialize(c.server.ctx)
 		plain.refuseRequest(http.StatusBadRequest, "this port needs HTTPS")
-	} else if err != nil && !isNetworkError && !errors.Is(err, io.EOF) && !errors.Is(err, admission.ErrHandshakeRefused) {
+	} else if err != nil && !isNetworkError && !errors.Is(err, io.EOF) && !errors.Is(err, admission.ErrConnectionRefused) {
 		c.server.handshakeWarnings.Do(func() {
 			c.server.config.Logger.Warn("TLS handshake failed", "client", c.socket.RemoteAddr(), "error", err)
 		})

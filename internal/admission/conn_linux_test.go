@@ -1,0 +1,30 @@
+package admission
+
+import (
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWaiterWhoseClientHasLeftIsSkipped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, o := newTestController(), new(outcomes)
+		running := c.beginRequests(t, minRequestLimit)
+		abandoned, client := c.connectSocket(t)
+		require.NoError(t, client.Close())
+		_, err := abandoned.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+		connected, _ := c.connectSocket(t)
+		for _, conn := range []*Conn{abandoned, connected} {
+			o.start(func() bool { return conn.BeginRequest() == nil })
+			time.Sleep(minDisconnectCheckAge)
+		}
+		running[0].EndRequest()
+		o.Wait()
+		require.Equal(t, []time.Duration{minDisconnectCheckAge}, o.admitted)
+		require.Equal(t, requestRunning, connected.requestState.Load())
+	})
+}
