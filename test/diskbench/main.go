@@ -39,8 +39,10 @@ func main() {
 
 // measurement records the operations of one run.
 type measurement struct {
-	start    time.Time
-	startCPU time.Duration
+	start         time.Time
+	startCPU      time.Duration
+	directory     string
+	startCounters deviceCounters
 
 	mutex     sync.Mutex
 	latencies *hdrhistogram.Histogram // in microseconds
@@ -48,8 +50,12 @@ type measurement struct {
 	err       error
 }
 
-func startMeasurement() *measurement {
-	return &measurement{start: time.Now(), startCPU: getCPUTime(), latencies: hdrhistogram.New(1, time.Minute.Microseconds(), 2)}
+func (c *Common) startMeasurement() *measurement {
+	counters, _ := readDeviceCounters(c.Directory) // report omits them if there is no device
+	return &measurement{
+		start: time.Now(), startCPU: getCPUTime(), directory: c.Directory, startCounters: counters,
+		latencies: hdrhistogram.New(1, time.Minute.Microseconds(), 2),
+	}
 }
 
 func getCPUTime() time.Duration {
@@ -70,8 +76,8 @@ func (m *measurement) record(start time.Time, byteCount int, err error) {
 }
 
 // runClosedLoop calls operate repeatedly on workerCount goroutines.
-func runClosedLoop(duration time.Duration, workerCount int, operate func(worker int) (byteCount int, err error)) *measurement {
-	m := startMeasurement()
+func (c *Common) runClosedLoop(duration time.Duration, workerCount int, operate func(worker int) (byteCount int, err error)) *measurement {
+	m := c.startMeasurement()
 	var workers sync.WaitGroup
 	for worker := range workerCount {
 		workers.Go(func() {
@@ -94,7 +100,11 @@ func (m *measurement) report(label string) error {
 	}
 	seconds, count := time.Since(m.start).Seconds(), float64(m.latencies.TotalCount())
 	getMilliseconds := func(percentile float64) float64 { return float64(m.latencies.ValueAtPercentile(percentile)) / 1000 }
-	_, err := fmt.Fprintf(os.Stdout, "%s: %.0f/s %.0f MB/s p50 %.2f p99 %.1f ms cpu %.1f us\n", label, count/seconds, float64(m.byteCount)/seconds/1e6,
-		getMilliseconds(50), getMilliseconds(99), float64((getCPUTime()-m.startCPU).Microseconds())/count)
+	var requests string
+	if counters, err := readDeviceCounters(m.directory); err == nil {
+		requests = counters.formatSince(m.startCounters, count)
+	}
+	_, err := fmt.Fprintf(os.Stdout, "%s: %.0f/s %.0f MB/s p50 %.2f p99 %.1f ms cpu %.1f us%s\n", label, count/seconds, float64(m.byteCount)/seconds/1e6,
+		getMilliseconds(50), getMilliseconds(99), float64((getCPUTime()-m.startCPU).Microseconds())/count, requests)
 	return err
 }

@@ -65,7 +65,7 @@ func (c *rawCommand) measure(common *Common, mode string, size int) error {
 			}
 		}
 	}
-	return runClosedLoop(common.Duration, c.Files, func(i int) (int, error) {
+	return common.runClosedLoop(common.Duration, c.Files, func(i int) (int, error) {
 		descriptor, offset := int(files[i].Fd()), offsets[i]
 		offsets[i] += int64(size)
 		if growth == "overwrite" {

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // Layout are the flags that describe the disks.
@@ -26,6 +28,7 @@ type Layout struct {
 	Disks     int  `default:"48" help:"Directories that each stand for the disk of a server."`
 	Replicas  int  `default:"1" help:"Replicas in use on each disk."`
 	Size      int  `default:"4096" help:"Bytes per file."`
+	MaxSize   int  `help:"Draw sizes log-uniformly between --size and this."`
 	NoJournal bool `help:"Sync every batch in its own replica."`
 	Direct    bool `help:"Write large files with direct I/O."`
 	Workers   int  `default:"1024" help:"Concurrent operations of a closed loop."`
@@ -36,18 +39,22 @@ type store struct {
 	disks    []*storage.Disk
 	replicas []*storage.Replica
 	// content has the content of every file, each at its own offset.
-	content   []byte
-	size      int
-	fileCount atomic.Int64
+	content          []byte
+	minSize, maxSize int
+	fileCount        atomic.Int64
 }
 
 const contentOffsetCount = 1 << 20
 
 func (l *Layout) openStore(directory string) (*store, error) {
-	s := &store{content: make([]byte, l.Size+contentOffsetCount), size: l.Size}
+	s := &store{minSize: l.Size, maxSize: max(l.Size, l.MaxSize)}
+	s.content = make([]byte, s.maxSize+contentOffsetCount)
+	options := storage.Options{ClusterVersion: &version.Active{}, DisableJournal: l.NoJournal, DirectLargeFiles: l.Direct}
+	options.ClusterVersion.Raise(version.Cluster2)
 	rand.Read(s.content)
 	for i := range l.Disks {
-		disk, err := storage.OpenDisk(storage.Options{Directory: filepath.Join(directory, strconv.Itoa(i)), DisableJournal: l.NoJournal, DirectLargeFiles: l.Direct})
+		options.Directory = filepath.Join(directory, strconv.Itoa(i))
+		disk, err := storage.OpenDisk(options)
 		if err != nil {
 			return nil, err
 		}
@@ -74,13 +81,15 @@ func (s *store) close() error {
 
 func (s *store) locateFile(index int64) (replica *storage.Replica, key uint32, content []byte) {
 	count := int64(len(s.replicas))
-	return s.replicas[index%count], uint32(index / count), s.content[index*61%contentOffsetCount:][:s.size]
+	_, quantile := math.Modf(float64(index) * math.Phi)
+	size := int(float64(s.minSize) * math.Pow(float64(s.maxSize)/float64(max(s.minSize, 1)), quantile))
+	return s.replicas[index%count], uint32(index / count), s.content[index*61%contentOffsetCount:][:size]
 }
 
 func (s *store) storeNextFile(int) (int, error) {
 	replica, key, content := s.locateFile(s.fileCount.Add(1) - 1)
-	if len(content) <= 64<<10 {
-		_, err := replica.Append(storage.Upload{Key: key}, content)
+	if len(content) <= storage.MaxAppendSize {
+		_, err := replica.Append(storage.Upload{Key: key, Digest: storage.Digest{1}}, content)
 		return len(content), err
 	}
 	writer := replica.NewWriter()
@@ -88,7 +97,7 @@ func (s *store) storeNextFile(int) (int, error) {
 	if _, err := writer.Write(content); err != nil {
 		return 0, err
 	}
-	_, err := writer.Commit(storage.Upload{Key: key})
+	_, err := writer.Commit(storage.Upload{Key: key, Digest: storage.Digest{1}})
 	return len(content), err
 }
 
@@ -101,6 +110,7 @@ func (s *store) verifyRandomFile(int) (int, error) {
 	}
 	defer reader.Close()
 	for offset := 0; offset < len(expected); {
+		reader.Prefetch(int64(offset), int64(len(expected)))
 		content, err := reader.Next(int64(offset), int64(len(expected)))
 		if err != nil || len(content) == 0 || !bytes.HasPrefix(expected[offset:], content) {
 			return 0, errors.Join(fmt.Errorf("file %d differs after offset %d", index, offset), err)
@@ -123,10 +133,10 @@ func (c *appendCommand) Run(common *Common) error {
 	}
 	var m *measurement
 	if c.Rate == 0 {
-		m = runClosedLoop(common.Duration, c.Workers, s.storeNextFile)
+		m = common.runClosedLoop(common.Duration, c.Workers, s.storeNextFile)
 	} else {
-		c.runOpenLoop(s, c.Warmup)
-		m = c.runOpenLoop(s, common.Duration)
+		c.runOpenLoop(common, s, c.Warmup)
+		m = c.runOpenLoop(common, s, common.Duration)
 	}
 	err = m.report(fmt.Sprintf("%dx%d %dK", c.Disks, c.Replicas, c.Size>>10))
 	for range min(100, 1+(64<<20)/max(c.Size, 1)) {
@@ -138,9 +148,9 @@ func (c *appendCommand) Run(common *Common) error {
 }
 
 // runOpenLoop measures each append from the time at which it was due.
-func (c *appendCommand) runOpenLoop(s *store, duration time.Duration) *measurement {
+func (c *appendCommand) runOpenLoop(common *Common, s *store, duration time.Duration) *measurement {
 	const senderCount = 8
-	m := startMeasurement()
+	m := common.startMeasurement()
 	first := s.fileCount.Load()
 	s.fileCount.Add(int64(float64(c.Rate) * duration.Seconds()))
 	var pending sync.WaitGroup
@@ -151,7 +161,7 @@ func (c *appendCommand) runOpenLoop(s *store, duration time.Duration) *measureme
 				time.Sleep(time.Until(due))
 				replica, key, content := s.locateFile(index)
 				pending.Add(1)
-				replica.StartAppendVector(storage.Upload{Key: key}, [][]byte{content}, func(_ storage.FileInfo, err error) {
+				replica.StartAppendVector(storage.Upload{Key: key, Digest: storage.Digest{1}}, [][]byte{content}, func(_ storage.FileInfo, err error) {
 					m.record(due, len(content), err)
 					pending.Done()
 				})
@@ -174,10 +184,10 @@ func (c *readCommand) Run(common *Common) error {
 	if err != nil {
 		return err
 	}
-	if err := runClosedLoop(c.Fill, c.Workers, s.storeNextFile).report("fill"); err != nil {
+	if err := common.runClosedLoop(c.Fill, c.Workers, s.storeNextFile).report("fill"); err != nil {
 		return err
 	}
-	paths, err := filepath.Glob(filepath.Join(common.Directory, "*", map[bool]string{false: "*.data", true: "*.chunks"}[c.Size > 256<<10]))
+	paths, err := filepath.Glob(filepath.Join(common.Directory, "*", map[bool]string{false: "*.data", true: "*.chunks"}[c.Size > storage.MaxAppendSize]))
 	if err != nil {
 		return err
 	}
@@ -199,12 +209,12 @@ func (c *readCommand) Run(common *Common) error {
 		return err
 	}
 	filesPerSegment := s.fileCount.Load() / int64(len(files))
-	rawErr := runClosedLoop(common.Duration, c.Readers, func(worker int) (int, error) {
+	rawErr := common.runClosedLoop(common.Duration, c.Readers, func(worker int) (int, error) {
 		return files[mathrand.IntN(len(files))].ReadAt(output[worker*c.Size:][:c.Size], mathrand.Int64N(filesPerSegment)*int64(c.Size))
 	}).report(fmt.Sprintf("direct read %dK", c.Size>>10))
-	err = runClosedLoop(common.Duration, c.Readers, s.verifyRandomFile).report(fmt.Sprintf("cold read %dK", c.Size>>10))
+	err = common.runClosedLoop(common.Duration, c.Readers, s.verifyRandomFile).report(fmt.Sprintf("cold read %dK", c.Size>>10))
 	// The first files are few enough to be cached after their first read.
 	s.fileCount.Store(min(s.fileCount.Load(), max(1, int64(256<<20/c.Size))))
-	warmErr := runClosedLoop(common.Duration, c.Readers, s.verifyRandomFile).report(fmt.Sprintf("warm read %dK", c.Size>>10))
+	warmErr := common.runClosedLoop(common.Duration, c.Readers, s.verifyRandomFile).report(fmt.Sprintf("warm read %dK", c.Size>>10))
 	return errors.Join(rawErr, err, warmErr, s.close())
 }
