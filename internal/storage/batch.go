@@ -55,7 +55,8 @@ type batch struct {
 	headers []header
 	buffers [][]byte // the records
 	length  int64
-	// largeBytes is the part of length in new records of over maxCachedRecordLength.
+	// largeCount new records of over maxCachedRecordLength have largeBytes of length.
+	largeCount int
 	largeBytes int64
 	fileCount  int
 	needsSync  bool
@@ -76,7 +77,7 @@ func (b *batch) write() {
 	if b.length == 0 {
 		return
 	}
-	isDirect := b.replica.disk.options.DirectLargeFiles && 2*b.largeBytes > b.length
+	isDirect := b.needsDirectWrite()
 	if b.segment, b.start, b.end, b.writeErr = b.replica.allocateRecords(b.length, isDirect); b.writeErr != nil {
 		return
 	}
@@ -256,6 +257,7 @@ func (b *batch) stageFile(q *request, staged change, class spaceClass) error {
 	}
 	b.needsSync = true
 	if next.recordLength > maxCachedRecordLength {
+		b.largeCount++
 		b.largeBytes += int64(next.recordLength)
 	}
 	return nil

@@ -91,9 +91,9 @@ func (r *Replica) changeChunkFile(at location, change func(*segmentFile) error) 
 }
 
 // writeChunkPages writes pages of a staging buffer, on the caller's goroutine and without a sync.
-func (r *Replica) writeChunkPages(at location, pages []byte) error {
+func (r *Replica) writeChunkPages(at location, pages []byte, isExtent bool) error {
 	return r.changeChunkFile(at, func(file *segmentFile) error {
-		if r.disk.options.DirectLargeFiles {
+		if isExtent || r.disk.options.DirectLargeFiles {
 			return file.writeDirect(at.offset(), pages)
 		}
 		if err := file.writeAt(at.offset(), pages); err != nil {
@@ -126,5 +126,5 @@ func (r *Replica) copyChunk(c chunk) (location, error) {
 	if !c.isExtent {
 		rebindChunkRecord(pages, r.salt, c.location, at)
 	}
-	return at, r.writeChunkPages(start, pages)
+	return at, r.writeChunkPages(start, pages, c.isExtent)
 }

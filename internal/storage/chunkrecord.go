@@ -53,7 +53,7 @@ func (w *Writer) appendChunkRecordLocked(payload []byte) error {
 	staging := getStagingBuffer()
 	defer stagingPool.Put(staging)
 	clear(staging.Bytes[:headerOffset])
-	return w.replica.writeChunkPages(start, padToPage(append(append(staging.Bytes[:headerOffset], h...), payload...)))
+	return w.replica.writeChunkPages(start, padToPage(append(append(staging.Bytes[:headerOffset], h...), payload...)), false)
 }
 
 // startChunkedAppend is StartAppendVector for content that is too long for one record of format version 2.

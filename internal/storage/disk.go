@@ -55,10 +55,10 @@ type Options struct {
 	// endurance. It is off because it multiplies the syncs, and so the latency,
 	// by the number of replicas being written (journal/group-commit.md).
 	DisableJournal bool
-	// DirectLargeFiles writes large files with direct I/O. That takes a quarter
-	// less CPU in this package, and leaves the page cache to files that are read.
-	// It is off because the first read of a new file then waits for the disk, and
-	// uploads are no faster (journal/direct-io.md). Turn it on for an archive.
+	// DirectLargeFiles writes files of over 256 KiB with direct I/O even while the disk has no
+	// backlog. That saves 0.5 ms of CPU for each MiB, and leaves the page cache to files that are
+	// read. It is off because the first read of a new file then waits for the disk
+	// (journal/large-records.md). Turn it on for an archive.
 	DirectLargeFiles bool
 	Logger           *slog.Logger
 	Metrics          *Metrics
@@ -159,7 +159,7 @@ func (d *Disk) load() (err error) {
 	for _, name := range names {
 		if id, segment, ok := parseFileName(name); ok {
 			segments[id] = append(segments[id], segment)
-		} else if strings.HasSuffix(name, indexSuffix+vfs.TemporarySuffix) {
+		} else if isTemporaryFile(name) {
 			if err := system.Remove(filepath.Join(directory, name)); err != nil {
 				return err
 			}
@@ -190,6 +190,12 @@ func (d *Disk) load() (err error) {
 		return err
 	}
 	return system.SyncDir(directory)
+}
+
+// isTemporaryFile recognizes what a crash leaves of the replacement of an index or of the identity.
+func isTemporaryFile(name string) bool {
+	finalName, isTemporary := strings.CutSuffix(name, vfs.TemporarySuffix)
+	return isTemporary && (strings.HasSuffix(finalName, indexSuffix) || finalName == identityFileName || finalName == identityCopyName)
 }
 
 func formatSegmentName(id ReplicaID, segment uint32, suffix string) string {

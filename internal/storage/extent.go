@@ -150,7 +150,7 @@ func (w *Writer) writeExtentLocked(capacity int) error {
 	start, end := e.getUnwrittenOffset(), measureExtent(e.contentLength)
 	e.writtenLength = e.contentLength
 	e.lastPage = append(e.lastPage[:0], e.staging.Bytes[e.getUnwrittenOffset():end]...)
-	return w.replica.writeChunkPages(w.chunks[len(w.chunks)-1]+location(start), padToPage(e.staging.Bytes[start:end]))
+	return w.replica.writeChunkPages(w.chunks[len(w.chunks)-1]+location(start), padToPage(e.staging.Bytes[start:end]), true)
 }
 
 // finishExtentLocked writes the rest of the open extent, and frees the room that it does not need.

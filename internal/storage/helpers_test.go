@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -24,8 +26,18 @@ const (
 
 var testReplicaID = ReplicaID{Volume: 7, Replica: 2}
 
-func makeOptions(system vfs.FS) Options {
-	return Options{FS: system, Directory: testDirectory, ClusterID: "test", Logger: slog.New(slog.DiscardHandler)}
+func makeOptions(system vfs.FS) Options { return makeOptionsAt(system, version.Cluster2) }
+
+func makeOptionsAt(system vfs.FS, clusterVersion version.Cluster) Options {
+	active := &version.Active{}
+	active.Raise(clusterVersion)
+	return Options{FS: system, Directory: testDirectory, ClusterID: "test", ClusterVersion: active, Logger: slog.New(slog.DiscardHandler)}
+}
+
+// runInEachFormat runs a test with chunk records, and with extents.
+func runInEachFormat(t *testing.T, test func(*testing.T, version.Cluster)) {
+	t.Run("chunk records", func(t *testing.T) { test(t, version.Cluster1) })
+	t.Run("extents", func(t *testing.T) { test(t, version.Cluster2) })
 }
 
 func openReplica(t testing.TB, system vfs.FS) *Replica {
@@ -58,14 +70,26 @@ func makeContent(seed uint32, size int) []byte {
 	return content
 }
 
+func makeDigest(content []byte) Digest {
+	sum := sha256.Sum256(content)
+	return Digest(sum[:])
+}
+
 func storeFile(r *Replica, upload Upload, content []byte) (FileInfo, error) {
+	upload.Digest = makeDigest(content)
 	if len(content) <= maxUnchunkedLength {
 		return r.Append(upload, content)
 	}
+	return streamFile(r, upload, content)
+}
+
+func streamFile(r *Replica, upload Upload, parts ...[]byte) (FileInfo, error) {
 	w := r.NewWriter()
 	defer w.Close()
-	if _, err := w.Write(content); err != nil {
-		return FileInfo{}, err
+	for _, part := range parts {
+		if _, err := w.Write(part); err != nil {
+			return FileInfo{}, err
+		}
 	}
 	return w.Commit(upload)
 }

@@ -6,12 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
-// pageCacheFS models the page cache of one chunk file, which only Prefetch fills.
+// pageCacheFS models the page cache of the one file with suffix, which only Prefetch fills.
 type pageCacheFS struct {
 	vfs.FS
+	suffix                   string
 	pages                    map[int64]bool
 	prefetchCount, missCount int
 }
@@ -23,7 +25,7 @@ type pageCacheFile struct {
 
 func (c *pageCacheFS) OpenFile(name string, flags int) (vfs.File, error) {
 	file, err := c.FS.OpenFile(name, flags)
-	if err != nil || !strings.HasSuffix(name, chunksSuffix) {
+	if err != nil || !strings.HasSuffix(name, c.suffix) {
 		return file, err
 	}
 	return pageCacheFile{file, c}, nil
@@ -47,8 +49,12 @@ func (f pageCacheFile) ReadAt(output []byte, offset int64) (int, error) {
 }
 
 func TestPrefetchRequestsWhatNextReadsAndLittleMore(t *testing.T) {
-	system := &pageCacheFS{FS: vfs.NewMemory(1)}
-	r := openReplica(t, system)
+	runInEachFormat(t, testPrefetchRequestsWhatNextReadsAndLittleMore)
+}
+
+func testPrefetchRequestsWhatNextReadsAndLittleMore(t *testing.T, clusterVersion version.Cluster) {
+	system := &pageCacheFS{FS: vfs.NewMemory(1), suffix: chunksSuffix}
+	r := openReplicaWith(t, makeOptionsAt(system, clusterVersion))
 	content := mustStore(t, r, 1, 8*chunkRecordSize+100)
 	for _, test := range []struct {
 		name             string
@@ -80,4 +86,36 @@ func TestPrefetchRequestsWhatNextReadsAndLittleMore(t *testing.T) {
 			require.LessOrEqual(t, system.prefetchCount, test.maxPrefetchCount)
 		})
 	}
+}
+
+func TestPhotoIsRequestedAtOnce(t *testing.T) {
+	system := &pageCacheFS{FS: vfs.NewMemory(1), suffix: segmentSuffix, pages: map[int64]bool{}}
+	r := openReplica(t, system)
+	_, err := r.Append(Upload{Key: 1}, make([]byte, MaxAppendSize))
+	require.NoError(t, err)
+	reader, err := r.Open(1)
+	require.NoError(t, err)
+	defer reader.Close()
+	system.missCount = 0
+	for offset := int64(0); offset < MaxAppendSize; offset += MaxReadLength {
+		reader.Prefetch(offset, MaxAppendSize-offset)
+		_, err := reader.Next(offset, MaxAppendSize-offset)
+		require.NoError(t, err)
+	}
+	require.Zero(t, system.missCount)
+	require.Equal(t, 1, system.prefetchCount)
+}
+
+func TestRangeOfAnExtentIsOneRead(t *testing.T) {
+	system := &countingFS{FS: vfs.NewMemory(1)}
+	r := openReplica(t, system)
+	content := mustStore(t, r, 1, ExtentSize)
+	reader, err := r.Open(1)
+	require.NoError(t, err)
+	defer reader.Close()
+	system.readCount.Store(0)
+	actual, err := reader.Next(1_234_567, MaxReadLength)
+	require.NoError(t, err)
+	require.Equal(t, content[1_234_567:][:MaxReadLength], actual)
+	require.EqualValues(t, 1, system.readCount.Load())
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -90,14 +91,14 @@ func TestRecoveryReadsOnlyTheTail(t *testing.T) {
 	mustStore(t, r, 100, 1000)
 	unfinished := r.NewWriter()
 	defer unfinished.Close()
-	_, err := unfinished.Write(make([]byte, 5*chunkRecordSize))
+	_, err := unfinished.Write(make([]byte, ExtentSize))
 	require.NoError(t, err)
 
 	system := &countingFS{FS: crashClone(memory, vfs.KeepUnsynced)}
 	stats := openReplica(t, system).GetStats()
 	require.Less(t, system.readBytes.Load(), int64(64<<10))
 	require.Equal(t, 101, stats.FileCount)
-	require.Equal(t, 5*computeChunkSpace(chunkRecordSize), stats.GarbageBytes)
+	require.Equal(t, computeChunkSpace(ExtentSize), stats.GarbageBytes)
 }
 
 // crashModel is what has been acknowledged to the user of a replica.
@@ -212,7 +213,7 @@ func runCrashSteps(t *testing.T, seed uint64, skipped skippedSync) (violation er
 		}
 		return nil
 	}
-	r := openReplica(t, memory)
+	r := openReplicaWith(t, makeOptionsAt(memory, version.Cluster1))
 	memory.SetHook(hook)
 	defer func() { memory.SetHook(nil) }()
 	store := func(key uint32, mode Mode, size int) {
@@ -221,6 +222,15 @@ func runCrashSteps(t *testing.T, seed uint64, skipped skippedSync) (violation er
 			_, err := storeFile(r, Upload{Key: key, Mode: mode}, content)
 			return err
 		})
+	}
+	storeInOneBatch := func(firstKey, fileCount uint32, content []byte) {
+		var keys []uint32
+		var appends []*request
+		for key := firstKey; key < firstKey+fileCount; key++ {
+			h := encodeHeader(&headerFields{kind: kindFile, key: key}, content)
+			keys, appends = append(keys, key), append(appends, &request{header: h, payload: [][]byte{content}})
+		}
+		model.change(t, content, keys, func() error { return r.committer.commitAll(appends) })
 	}
 	remove := func(keys ...uint32) { model.change(t, nil, keys, func() error { return r.Delete(keys) }) }
 	runStep := func(name string, action func()) {
@@ -235,7 +245,17 @@ func runCrashSteps(t *testing.T, seed uint64, skipped skippedSync) (violation er
 			store(key*40, Claim, int(key)*3000)
 		}
 	})
-	runStep("large append", func() { store(5, Claim, chunkRecordSize+1) })
+	runStep("chunk record", func() { store(10, Claim, chunkRecordSize+1) })
+	r.disk.options.ClusterVersion.Raise(version.Cluster2)
+	runStep("direct append", func() {
+		storeInOneBatch(11, minBacklogRecordCount, makeContent(11, minBacklogBytes/minBacklogRecordCount))
+		require.Zero(t, r.tail%vfs.PageSize)
+	})
+	runStep("first compaction", func() {
+		remove(10, 11, 12, 13)
+		require.NoError(t, r.Compact(t.Context(), nil))
+	})
+	runStep("extent", func() { store(5, Claim, maxUnchunkedLength+1) })
 	runStep("first checkpoint", func() { require.NoError(t, errors.Join(r.checkpoint(), r.index.sync(), memory.SyncDir(testDirectory))) })
 	model.hasIntactIndex = true
 	runStep("replace and delete", func() {
@@ -245,14 +265,7 @@ func runCrashSteps(t *testing.T, seed uint64, skipped skippedSync) (violation er
 	})
 	runStep("checkpoint", func() { require.NoError(t, r.checkpoint()) })
 	runStep("block split", func() {
-		const firstKey, fileCount = 200, sectorSize / valueSize
-		var keys []uint32
-		var appends []*request
-		for key := uint32(firstKey); key < firstKey+fileCount; key++ {
-			h := encodeHeader(&headerFields{kind: kindFile, key: key}, []byte("small"))
-			keys, appends = append(keys, key), append(appends, &request{header: h, payload: [][]byte{[]byte("small")}})
-		}
-		model.change(t, []byte("small"), keys, func() error { return r.committer.commitAll(appends) })
+		storeInOneBatch(200, sectorSize/valueSize, []byte("small"))
 		require.NoError(t, r.checkpoint())
 		require.Greater(t, len(r.index.blocks), 1)
 	})
@@ -285,7 +298,7 @@ func runCrashSteps(t *testing.T, seed uint64, skipped skippedSync) (violation er
 		memory.SetHook(hook)
 		model.change(t, makeContent(6, 3000), []uint32{6}, func() error {
 			r = openReplica(t, memory)
-			_, err := r.Append(Upload{Key: 6, Mode: Confirm}, makeContent(6, 3000))
+			_, err := storeFile(r, Upload{Key: 6, Mode: Confirm}, makeContent(6, 3000))
 			return err
 		})
 	})
@@ -320,8 +333,11 @@ func TestPowerLossWorkloadNeedsEverySync(t *testing.T) {
 	for _, sync := range []skippedSync{
 		{"append", vfs.OperationSync, segmentSuffix},
 		{"append", vfs.OperationSyncDir, testDirectory},
-		{"large append", vfs.OperationSync, chunksSuffix},
-		{"large append", vfs.OperationSyncDir, testDirectory},
+		{"chunk record", vfs.OperationSync, chunksSuffix},
+		{"direct append", vfs.OperationSync, segmentSuffix},
+		{"extent", vfs.OperationSync, chunksSuffix},
+		{"extent", vfs.OperationSync, segmentSuffix},
+		{"extent", vfs.OperationSyncDir, testDirectory},
 		{"checkpoint", vfs.OperationSync, indexSuffix},
 		{"block split", vfs.OperationSync, indexSuffix},
 		{"index repair", vfs.OperationSyncDir, testDirectory},

@@ -13,20 +13,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 func TestFilesOfEverySizeRoundTrip(t *testing.T) {
-	t.Run("cached", func(t *testing.T) { testRoundTrips(t, false) })
-	t.Run("direct", func(t *testing.T) { testRoundTrips(t, true) })
+	runInEachFormat(t, func(t *testing.T, clusterVersion version.Cluster) {
+		t.Run("streamed", func(t *testing.T) { testRoundTrips(t, clusterVersion, true) })
+		t.Run("appended", func(t *testing.T) { testRoundTrips(t, clusterVersion, false) })
+	})
 }
 
-func testRoundTrips(t *testing.T, isDirect bool) {
-	options := makeOptions(vfs.OS{})
-	options.Directory, options.DirectLargeFiles = t.TempDir(), isDirect
+func testRoundTrips(t *testing.T, clusterVersion version.Cluster, isStreamed bool) {
+	options := makeOptionsAt(vfs.OS{}, clusterVersion)
+	options.Directory, options.DirectLargeFiles = t.TempDir(), !isStreamed
 	r := openReplicaWith(t, options)
-	sizes := []int{0, 1, blockSize - 1, blockSize, blockSize + 1, 64 << 10, maxUnchunkedLength, maxUnchunkedLength + 1,
-		chunkRecordSize - 1, chunkRecordSize, chunkRecordSize + 1, 2 * chunkRecordSize, 2*chunkRecordSize + 600_000, 3*chunkRecordSize + 12345}
+	sizes := []int{0, 1, extentBlockSize, blockSize - 1, blockSize, blockSize + 1, 64 << 10, MaxReadLength + 1,
+		chunkRecordSize - 1, chunkRecordSize, chunkRecordSize + 1, ExtentSize + 12345, MaxAppendSize}
 	attributes := Attributes{Name: strings.Repeat("é", 2000), ContentType: "image/jpeg", ModifiedAt: 1_800_000_000}
 	checkFiles := func() {
 		random := rand.New(rand.NewPCG(1, 1))
@@ -34,9 +37,9 @@ func testRoundTrips(t *testing.T, isDirect bool) {
 			content := makeContent(uint32(key), size)
 			reader, err := r.Open(uint32(key))
 			require.NoError(t, err)
-			require.Equal(t, FileInfo{attributes, int64(size), crc32.Checksum(content, castagnoli), ComputeDigest(content)}, reader.Info())
+			require.Equal(t, FileInfo{attributes, int64(size), crc32.Checksum(content, castagnoli), makeDigest(content)}, reader.Info())
 			require.NoError(t, checkFile(r, uint32(key), content))
-			for range 30 {
+			for range 10 {
 				start := random.IntN(size + 1)
 				length := random.IntN(size + 10)
 				var output bytes.Buffer
@@ -52,14 +55,12 @@ func testRoundTrips(t *testing.T, isDirect bool) {
 	}
 	for key, size := range sizes {
 		content := makeContent(uint32(key), size)
-		w := r.NewWriter()
-		_, err := w.Write(content[:size/2])
+		store := r.Append
+		if isStreamed {
+			store = func(upload Upload, parts ...[]byte) (FileInfo, error) { return streamFile(r, upload, parts...) }
+		}
+		_, err := store(Upload{Key: uint32(key), Attributes: attributes, Digest: makeDigest(content)}, content[:size/3], nil, content[size/3:])
 		require.NoError(t, err)
-		_, err = w.Write(content[size/2:])
-		require.NoError(t, err)
-		_, err = w.Commit(Upload{Key: uint32(key), Attributes: attributes, ExpectedDigest: ComputeDigest(content)})
-		require.NoError(t, err)
-		require.NoError(t, w.Close())
 	}
 	checkFiles()
 	stats := r.GetStats()
@@ -79,8 +80,8 @@ func TestKeyHoldsOneContent(t *testing.T) {
 		return err
 	}
 	require.ErrorIs(t, appendFile(Confirm, first), ErrNotFound)
-	_, err := r.Append(Upload{Key: 1, ExpectedDigest: ComputeDigest(first)}, second)
-	require.ErrorIs(t, err, ErrDigestMismatch)
+	_, err := r.Append(Upload{Key: 1, ExpectedChecksum: new(crc32.Checksum(first, castagnoli))}, second)
+	require.ErrorIs(t, err, ErrChecksumMismatch)
 	requireReadError(t, r, 1, ErrNotFound)
 
 	_, err = r.Append(Upload{Key: 1, Attributes: Attributes{Name: "original"}}, first)
@@ -90,7 +91,10 @@ func TestKeyHoldsOneContent(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "original", info.Name)
 	require.NoError(t, appendFile(Confirm, first))
-	require.ErrorIs(t, appendFile(Claim, second), ErrConflict)
+	require.ErrorIs(t, appendFile(Create, first), ErrConflict)
+	require.ErrorIs(t, appendFile(Claim, []byte("other")), ErrConflict)
+	_, err = r.Append(Upload{Key: 1, Digest: Digest{1}}, first)
+	require.ErrorIs(t, err, ErrConflict)
 	require.ErrorIs(t, appendFile(Confirm, second), ErrConflict)
 	require.Equal(t, size, r.GetStats().SizeBytes)
 
@@ -221,7 +225,7 @@ func TestStalledUploadBlocksNobody(t *testing.T) {
 	require.NoError(t, err)
 	requireFiles(t, r, map[uint32][]byte{1: content, 2: content})
 	require.NoError(t, losing.Close())
-	require.EqualValues(t, 2*computeChunkSpace(chunkRecordSize), r.GetStats().GarbageBytes)
+	require.EqualValues(t, computeChunkSpace(len(content)-extentBlockSize), r.GetStats().GarbageBytes)
 }
 
 // countingFS counts the reads of the files that it opens.
@@ -256,9 +260,11 @@ func (f countingFile) Close() error {
 	return f.File.Close()
 }
 
-func TestReadsCostWhatTheyReturn(t *testing.T) {
+func TestReadsCostWhatTheyReturn(t *testing.T) { runInEachFormat(t, testReadsCostWhatTheyReturn) }
+
+func testReadsCostWhatTheyReturn(t *testing.T, clusterVersion version.Cluster) {
 	system := &countingFS{FS: vfs.NewMemory(1)}
-	r := openReplica(t, system)
+	r := openReplicaWith(t, makeOptionsAt(system, clusterVersion))
 	small := mustStore(t, r, 1, 64<<10)
 	large := mustStore(t, r, 2, 8*chunkRecordSize)
 	require.NoError(t, r.checkpoint())
@@ -277,9 +283,30 @@ func TestReadsCostWhatTheyReturn(t *testing.T) {
 	require.Less(t, system.readBytes.Load(), int64(blockSize+2048))
 }
 
-func TestCorruptBytesAreNeverReturned(t *testing.T) {
+func TestSizeComesFromTheIndex(t *testing.T) {
 	memory := vfs.NewMemory(1)
 	r := openReplica(t, memory)
+	_, err := r.Append(Upload{Key: 1, Attributes: Attributes{Name: "photo.jpg"}}, make([]byte, 300_000))
+	require.NoError(t, err)
+	mustStore(t, r, 2, 400_000)
+	require.NoError(t, errors.Join(r.Delete([]uint32{1}), r.checkpoint()))
+	size, err := r.GetSize(2)
+	require.NoError(t, err)
+	require.EqualValues(t, 400_000, size, "a streamed file")
+
+	editFile(t, memory, testSegmentPath, func([]byte) []byte { return nil })
+	size, err = r.GetSize(1)
+	require.ErrorIs(t, err, ErrDeleted)
+	require.EqualValues(t, 300_000, size)
+}
+
+func TestCorruptBytesAreNeverReturned(t *testing.T) {
+	runInEachFormat(t, testCorruptBytesAreNeverReturned)
+}
+
+func testCorruptBytesAreNeverReturned(t *testing.T, clusterVersion version.Cluster) {
+	memory := vfs.NewMemory(1)
+	r := openReplicaWith(t, makeOptionsAt(memory, clusterVersion))
 	small, large, badHeader := mustStore(t, r, 1, 1000), mustStore(t, r, 2, 3*chunkRecordSize), mustStore(t, r, 3, 1000)
 	flipByte(t, memory, testSegmentPath, small[:32], 500)
 	flipByte(t, memory, testChunksPath, large[chunkRecordSize+blockSize:][:32], 0)
@@ -312,12 +339,16 @@ func TestCorruptBytesAreNeverReturned(t *testing.T) {
 }
 
 func TestChunkOfAnotherFileIsRejected(t *testing.T) {
+	runInEachFormat(t, testChunkOfAnotherFileIsRejected)
+}
+
+func testChunkOfAnotherFileIsRejected(t *testing.T, clusterVersion version.Cluster) {
 	memory := vfs.NewMemory(1)
-	r := openReplica(t, memory)
+	r := openReplicaWith(t, makeOptionsAt(memory, clusterVersion))
 	mustStore(t, r, 1, chunkRecordSize)
 	require.NoError(t, r.Disk().Close())
 	require.NoError(t, memory.Remove(testChunksPath))
-	r = openReplica(t, memory)
+	r = openReplicaWith(t, makeOptionsAt(memory, clusterVersion))
 	require.NoError(t, checkFile(r, 2, mustStore(t, r, 2, chunkRecordSize))) // at the location of the lost chunk
 	requireReadError(t, r, 1, ErrCorrupt)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -40,8 +41,12 @@ func runScrub(t *testing.T, r *Replica, beforeRead func(readIndex int)) (result 
 }
 
 func TestScrubReportsExactlyTheCorruptFiles(t *testing.T) {
+	runInEachFormat(t, testScrubReportsExactlyTheCorruptFiles)
+}
+
+func testScrubReportsExactlyTheCorruptFiles(t *testing.T, clusterVersion version.Cluster) {
 	memory := vfs.NewMemory(1)
-	r := openReplica(t, memory)
+	r := openReplicaWith(t, makeOptionsAt(memory, clusterVersion))
 	sizes := []int{0, 100, 100, 100, maxUnchunkedLength, maxUnchunkedLength, 3 * chunkRecordSize, 3 * chunkRecordSize, 2*chunkRecordSize + 1, 2*chunkRecordSize + 1, 100}
 	var contents [][]byte
 	for key, size := range sizes {
@@ -53,7 +58,7 @@ func TestScrubReportsExactlyTheCorruptFiles(t *testing.T) {
 	flipByte(t, memory, testSegmentPath, contents[3], 99)
 	flipByte(t, memory, testSegmentPath, contents[5][:32], maxUnchunkedLength-1)
 	flipByte(t, memory, testChunksPath, contents[7][chunkRecordSize:][:32], chunkRecordSize-1)
-	flipByte(t, memory, testChunksPath, contents[9][chunkRecordSize:][:32], -10) // a chunk's header
+	flipByte(t, memory, testChunksPath, contents[9][chunkRecordSize:][:32], -2) // a checksum
 	editFile(t, memory, testSegmentPath, func(log []byte) []byte { return log[:len(log)-1] })
 	result := runScrub(t, r, nil)
 	require.Equal(t, []uint32{1, 3, 5, 7, 9, 10}, result.corruptKeys)

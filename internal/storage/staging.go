@@ -7,9 +7,14 @@ import (
 )
 
 const (
-	// maxCachedRecordLength separates thumbnails, which are cheap to cache and soon read,
-	// from photos. A batch that consists mostly of longer records is written with direct I/O.
-	maxCachedRecordLength = 256<<10 + bufferSlack
+	// maxCachedRecordLength separates the records that are always written to the page cache from large ones.
+	maxCachedRecordLength = 32 << 10
+	// This many large records and bytes in one batch mean that uploads are waiting for the disk. Until then a
+	// photo is cached too, because a new one is soon read, and a seek costs more than the copy.
+	minBacklogRecordCount = 3
+	minBacklogBytes       = 1 << 20
+	// minDirectBytes keeps the padding of a direct write small, with Options.DirectLargeFiles.
+	minDirectBytes = 256 << 10
 	// stagingBuffersPerWrite bounds the memory of a direct write, and keeps several requests in the device's queue.
 	stagingBuffersPerWrite = 4
 )
@@ -18,6 +23,12 @@ const (
 var stagingPool = sync.Pool{New: func() any { return vfs.NewHugeBuffer(int(computeChunkSpace(ExtentSize))) }}
 
 func getStagingBuffer() *vfs.HugeBuffer { return stagingPool.Get().(*vfs.HugeBuffer) }
+
+// needsDirectWrite reports whether the batch bypasses the page cache (journal/large-records.md).
+func (b *batch) needsDirectWrite() bool {
+	isBacklog := b.largeCount >= minBacklogRecordCount && b.largeBytes >= minBacklogBytes
+	return 2*b.largeBytes > b.length && (isBacklog || b.replica.disk.options.DirectLargeFiles && b.largeBytes > minDirectBytes)
+}
 
 // padToPage extends content, which starts at a page of a staging buffer, with zeros to the end of its last page.
 func padToPage(content []byte) []byte {
