@@ -2,6 +2,9 @@
 
 .DEFAULT_GOAL := build
 
+# The build tags of the tests that need other programs.
+TEST_TAGS = browser,npm,promtool
+
 .PHONY: build
 build: ## Build the static binary bin/smalti
 	CGO_ENABLED=0 go build -trimpath -o bin/smalti ./cmd/smalti
@@ -20,7 +23,9 @@ race: ## Run the in-process tests with the race detector (needs a C compiler)
 
 .PHONY: lint
 lint: ## Check formatting and run the linters
-	go tool -modfile=tools/lint.mod golangci-lint run
+	! gofmt -l . | grep .
+	go vet -tags $(TEST_TAGS) ./...
+	go tool -modfile=tools/lint.mod golangci-lint run --build-tags $(TEST_TAGS)
 
 .PHONY: format
 format: ## Format the source code
@@ -29,6 +34,10 @@ format: ## Format the source code
 .PHONY: generate
 generate: ## Regenerate the protobuf codecs
 	go tool -modfile=tools/buf.mod buf generate --template tools/buf.gen.yaml
+
+.PHONY: check-generated
+check-generated: generate ## Fail if the committed codecs are not current (needs git)
+	! git status --porcelain -- '*.pb.go' | grep .
 
 .PHONY: help
 help: ## List the targets

@@ -1,11 +1,11 @@
 #!/bin/sh
-# Builds bin/smalti-read-lease from a temporary copy of the source with the experiment applied, and runs its tests.
+# Builds bin/smalti-read-lease from a temporary copy of release 0.1.0 with the experiment applied, and runs its tests.
 set -eu
 cd "$(dirname "$0")/../.."
 root=$PWD
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
-cp -R go.mod go.sum Makefile .golangci.yml client cmd internal test tools "$copy"
+git archive a0913eb | tar -x -C "$copy"
 cd "$copy"
 cp -R "$root/experiments/read-lease/_source/." .
 git apply "$root/experiments/read-lease/hooks.patch"

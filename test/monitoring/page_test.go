@@ -5,6 +5,8 @@ package monitoring
 import (
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,13 +20,14 @@ func TestStatusPage(t *testing.T) {
 	c := cluster.Deploy(t, cluster.BuildBinary(t), []string{"rack1", "rack2", "rack3", "rack1", "rack2", "rack3"})
 	cluster.Restart(c.Nodes()...)
 	waitForStatus(t, c, `is healthy`)
-	c.RunCommand("put", "../../docs")
-	cluster.Kill(c.MetadataNodes[4], c.VolumeServers[1])
+	description := string(c.RunCommand("stat", string(c.RunCommand("put", "../../docs/photo.jpg"))))
+	holder := c.VolumeServers[slices.IndexFunc(c.VolumeServers, func(server *cluster.Node) bool { return strings.Contains(description, server.Address) })]
+	cluster.Kill(c.MetadataNodes[4], holder)
 	waitForStatus(t, c, `Uploads +working\n(?s:.*)Unreachable volume servers`)
 
 	browser := exec.CommandContext(t.Context(), "node", "--test", "browser/page.test.js")
 	browser.Env = append(os.Environ(), "PAGE_URL="+c.MetadataNodes[0].URL("/"), "TOKEN="+c.Token,
-		"DEAD_METADATA_NODE="+c.MetadataNodes[4].Address, "DEAD_VOLUME_SERVER="+c.VolumeServers[1].Address, "SCREENSHOT_DIRECTORY=../../dist")
+		"DEAD_METADATA_NODE="+c.MetadataNodes[4].Address, "DEAD_VOLUME_SERVER="+holder.Address, "SCREENSHOT_DIRECTORY=../../dist")
 	output, err := browser.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }

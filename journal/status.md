@@ -1,0 +1,48 @@
+# A status that needs evidence
+
+## Problem
+
+Release 0.1.0 called a cluster healthy unless it had noticed something wrong. It passed `status --check` while a server lacked
+500 of 500 files, while a disk hung, and while every upload got 503. Two copies, one and none gave the same line. Without a
+majority it listed every volume server as down and showed "0 B" stored. Its counts came from the controller's sweep, which
+takes five minutes for 300,000 volumes, so they were up to ten minutes old.
+
+## Do uploads work?
+
+| Option | Verdict |
+|---|---|
+| Derive it from the state: a writable volume with two reachable replicas | Misses volume servers that reach the metadata nodes but not each other |
+| Failure counters in heartbeats | An idle cluster has no evidence, and that is when runbooks ask |
+| Really upload, read and delete a file | The strongest evidence. Rejected: an open page would write 86,000 files a day with a monitor token, each of which is garbage that triggers compactions of nearly empty volumes |
+| A dry run: a coordinator asks the other replicas over the replication connections, and runs a read barrier | Chosen, for four random writable volumes. The disk probes supply the evidence of real writes |
+
+None of the rejected options was built. The dry run does not cover the token check or the memory limit.
+
+A drain on a cluster of three servers stopped all uploads once the writable volumes were full. Reporting that was not enough: such
+a drain is now refused. A drain that merely has no target yet is still accepted, and shown as stuck.
+
+## Is data at risk?
+
+- A replica's own count is not evidence, because a server that misses uploads does not know it. The held bitmaps at the
+  metadata nodes are. Under load they always lack the newest files, so the first idea, "any unheld file is a problem", would never pass.
+- Waiting in the request for the unheld files to be reported would make each status take over a second under load.
+- Following one unheld key for each replica fails, because five nodes' key ranges interleave and the lowest is often new.
+- Chosen: every 1.5 s the controller keeps each unsealed replica's unheld set. A file counts as missed if it is in the set before
+  the last one and is still unheld. A missed copy is therefore reported after 1.5 to 3 s, and stops counting when it is repaired.
+- The counts come from a whole pass over the volumes for each request, shared for 50 ms per 10,000 volumes. Incremental counters
+  would have to follow reachability, which is not in the log.
+
+## Tokens
+
+Tokens are not stored, so a node can only report the expiry of those that it has seen in use. The first alert, "expires within
+30 days", would fire for every short-lived token. It now needs the same expiry to have been reported a day earlier.
+
+## `admin compact`
+
+It ran until no replica had garbage, which never happens while files are deleted. The first reply now names each volume's
+current grant number, and a replica is done once it has finished a later grant. The state stays with the caller, so the command
+can change nodes.
+
+## Not checked
+
+The dashboard's queries parse with promtool, and its metrics exist on running nodes. It was not loaded into a Grafana server.
