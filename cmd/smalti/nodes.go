@@ -31,7 +31,6 @@ type metadataFlags struct {
 	VolumeSize        config.Size   `default:"30GiB" help:"Size at which a volume stops taking uploads. It is lowered to 1/16 of its disks."`
 	RepairGracePeriod time.Duration `default:"5m" help:"How long a volume server may be unreachable before its replicas are replaced."`
 	GarbageThreshold  float64       `default:"0.25" help:"Fraction of a replica that must be garbage before it is compacted."`
-	OrderedCommits    bool          `hidden:"" help:"For measurements only: see metaserver.Config.OrderedCommits."`
 }
 
 func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
@@ -50,7 +49,6 @@ func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
 	return metaserver.Config{
 		ClusterID: f.ClusterID, Directory: f.DataDir, Addresses: f.Metadata, NodeIndex: index, Version: version.Get(),
 		VolumeSizeBytes: uint64(f.VolumeSize), RepairGracePeriod: f.RepairGracePeriod, GarbageThreshold: f.GarbageThreshold,
-		OrderedCommits: f.OrderedCommits,
 	}, nil
 }
 

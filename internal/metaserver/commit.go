@@ -34,7 +34,7 @@ func (s *Server) serveCommit(request *protocol.CommitRequest, responder rpc.Resp
 	call := &commitCall{request: request, responder: responder}
 	call.server, call.deadline = s, time.Now().Add(requestTimeout)
 	call.pendingCount.Store(2)
-	s.startValidated(s.commitTemplate, call.buildCommand, func(isBehind bool, err error) {
+	s.startValidated(replog.Proposal{Class: replog.Commutative}, call.buildCommand, func(isBehind bool, err error) {
 		call.isBehind, call.proposalErr = isBehind, err
 		call.finishStep()
 	})
@@ -89,7 +89,7 @@ func (c *commitCall) needsWait(file uint64) bool {
 
 func (c *commitCall) waitForStates(ctx context.Context) (states []protocol.FileState, err error) {
 	if c.isBehind {
-		if err := c.server.proposeAfterCatchUp(ctx, c.deadline, c.server.commitTemplate, c.buildCommand); err != nil {
+		if err := c.server.proposeAfterCatchUp(ctx, c.deadline, replog.Proposal{Class: replog.Commutative}, c.buildCommand); err != nil {
 			return nil, err
 		}
 	}

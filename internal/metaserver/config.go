@@ -25,10 +25,6 @@ type Config struct {
 	RepairGracePeriod time.Duration
 	// GarbageThreshold is the fraction of garbage, between 0 and 1, at which a replica is compacted.
 	GarbageThreshold float64
-	// OrderedCommits acknowledges a file's commit in slot order, as plain Mencius does. It gains
-	// nothing, and is off because every upload then waits for the revocation of a silent node. Turn
-	// it on only to repeat the measurement in journal/commutative-commit.md.
-	OrderedCommits bool
 	// Version is the release that the status endpoints report.
 	Version string
 }

@@ -42,13 +42,11 @@ type Server struct {
 	keys       *keypool.Set
 	controller *controller.Controller
 
-	// commitTemplate has the class of commit proposals.
-	commitTemplate replog.Proposal
-	heartbeats     *heartbeatQueue
-	reports        reportSchedule
-	assignLimiter  *admission.AssignLimiter
-	bulkReads      chan struct{}
-	submitHandler  *httpapi.SubmitHandler
+	heartbeats    *heartbeatQueue
+	reports       reportSchedule
+	assignLimiter *admission.AssignLimiter
+	bulkReads     chan struct{}
+	submitHandler *httpapi.SubmitHandler
 }
 
 var _ node.Service = (*Server)(nil)
@@ -64,9 +62,6 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s := &Server{
 		config: config, policy: policy, environment: environment, state: metadata.New(replog.DefaultWindow),
 		heartbeats: newHeartbeatQueue(), reports: make(reportSchedule), bulkReads: make(chan struct{}, maxBulkReadCount),
-	}
-	if !config.OrderedCommits {
-		s.commitTemplate.Class = replog.Commutative
 	}
 	s.state.AddObserver(metadata.Observer{VersionRaised: environment.Version.Raise})
 	s.feed, s.liveness = changefeed.New(s.state), liveness.NewTracker(s.state)

@@ -41,10 +41,6 @@ type Limits struct {
 	// PipelineDepth is the number of batches that may await a quorum before commands accumulate
 	// for a larger batch.
 	PipelineDepth int
-	// ReadInterval is the least time between read rounds that requests share, unless a round can
-	// travel with a batch. At peak load 1 ms saves a tenth of the metadata nodes' CPU time, and
-	// adds 0.3 ms to a read, so it is off. Set it where the nodes lack cores (journal/log-speed.md).
-	ReadInterval time.Duration
 	// SegmentBytes is the size at which a segment of the write-ahead log is closed.
 	SegmentBytes int64
 	// A snapshot is due once SnapshotBytes were logged and SnapshotInterval has passed, or
@@ -69,7 +65,6 @@ func (l Limits) withDefaults() Limits {
 	return Limits{
 		RevocationTimeout: cmp.Or(l.RevocationTimeout, consensus.DefaultRevocationTimeout),
 		PipelineDepth:     cmp.Or(l.PipelineDepth, 4),
-		ReadInterval:      l.ReadInterval,
 		SegmentBytes:      cmp.Or(l.SegmentBytes, 4<<20),
 		SnapshotBytes:     cmp.Or(l.SnapshotBytes, 4<<20),
 		SnapshotInterval:  cmp.Or(l.SnapshotInterval, 5*time.Second),

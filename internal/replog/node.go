@@ -118,14 +118,15 @@ func (n *Node) Flush() (deadline time.Duration, err error) {
 	if n.err != nil {
 		return 0, fmt.Errorf("disk of the replicated log failed: %w", n.err)
 	}
-	n.startReadRound(n.startProposals())
+	n.startProposals()
+	n.startReadRound()
 	for hasInput := true; hasInput; {
 		output := n.core.TakeOutput()
 		deadline = output.Deadline
 		targetIndex := n.targetIndex
 		n.handleOutput(output)
 		hasProposed := n.startProposals()
-		hasStartedRead := n.startReadRound(hasProposed)
+		hasStartedRead := n.startReadRound()
 		hasInput = hasProposed || hasStartedRead || n.targetIndex != targetIndex
 	}
 	n.startCommit()
@@ -135,9 +136,6 @@ func (n *Node) Flush() (deadline time.Duration, err error) {
 	}
 	if n.proposer.hasRequests() || n.reader.hasRequests() {
 		deadline = min(deadline, n.nextExpiry)
-	}
-	if len(n.reader.queue) > 0 && n.reader.nextRoundTime > n.now {
-		deadline = min(deadline, n.reader.nextRoundTime)
 	}
 	n.truncateLog()
 	n.advanceSnapshots()

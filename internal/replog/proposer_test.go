@@ -46,25 +46,6 @@ func TestQueuesAreBoundedAndExpireWithinRequestTimeout(t *testing.T) {
 	require.Zero(t, node.proposer.foreground.bytes)
 }
 
-func TestReadIntervalSpacesSharedRounds(t *testing.T) {
-	node := openIsolatedNode(t)
-	node.config.Limits.ReadInterval = time.Millisecond
-	flushReads := func(now time.Duration, count int) time.Duration {
-		node.SetTime(now)
-		for range count {
-			node.Read(func(*ReadRound, error) {})
-		}
-		deadline, err := node.Flush()
-		require.NoError(t, err)
-		return deadline
-	}
-	flushReads(0, 2)
-	require.Equal(t, time.Millisecond, flushReads(time.Microsecond, 1))
-	require.Equal(t, uint64(1), node.counters.ReadRounds)
-	flushReads(time.Millisecond, 0)
-	require.Equal(t, uint64(2), node.counters.ReadRounds)
-}
-
 func TestBatchTakesForegroundFirstAndBoundsBackground(t *testing.T) {
 	node := openIsolatedNode(t)
 	const paddingSize = backgroundBatchBytes / 3

@@ -36,8 +36,6 @@ type reader struct {
 	queue  []readRequest // the requests of the next round
 	rounds []activeRound
 	waits  []waitRequest
-	// nextRoundTime enforces Limits.ReadInterval.
-	nextRoundTime time.Duration
 }
 
 func (r *reader) hasRequests() bool { return len(r.queue)+len(r.rounds)+len(r.waits) > 0 }
@@ -83,14 +81,10 @@ func (n *Node) isWaitOver(wait *waitRequest) bool {
 }
 
 // startReadRound reports whether it started a round for the queued requests.
-func (n *Node) startReadRound(hasProposed bool) bool {
+func (n *Node) startReadRound() bool {
 	r := &n.reader
-	if len(r.queue) == 0 || len(r.rounds) >= maxActiveRounds || n.now < r.nextRoundTime && !hasProposed {
+	if len(r.queue) == 0 || len(r.rounds) >= maxActiveRounds {
 		return false
-	}
-	r.nextRoundTime = n.now
-	if len(r.queue) > 1 || len(r.rounds) > 0 { // A lone caller gains nothing by waiting.
-		r.nextRoundTime += n.config.Limits.ReadInterval
 	}
 	r.rounds = append(r.rounds, activeRound{id: n.core.StartRead(), requests: r.queue})
 	r.queue = make([]readRequest, 0, len(r.queue))
