@@ -48,6 +48,8 @@ type Options struct {
 	DistinctAddresses bool
 	// Directory holds the cluster; the default is t.TempDir().
 	Directory string
+	// Binary runs the nodes; the default is BuildBinary.
+	Binary string
 	// ExtraArguments are appended to the `smalti dev` command line.
 	ExtraArguments []string
 	// Environment holds KEY=value settings for every process of the cluster.
@@ -77,7 +79,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	volumeServerCount := cmp.Or(options.VolumeServerCount, 4)
 	arguments := []string{
-		BuildBinary(t), "dev",
+		cmp.Or(options.Binary, BuildBinary(t)), "dev",
 		"--dir", options.Directory,
 		"--base-port", strconv.Itoa(ReservePorts(t, 100+2*volumeServerCount)),
 		"--metadata-nodes", strconv.Itoa(cmp.Or(options.MetadataNodeCount, 5)),

@@ -1,0 +1,156 @@
+// Package upgrade tests this release against the data, nodes and Go client of the previous one.
+package upgrade
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+const waitTimeout = 3 * time.Minute
+
+// upgrade is a cluster under the load of testdata/load.
+type upgrade struct {
+	*cluster.Cluster
+	t          *testing.T
+	loadInput  io.Writer
+	loadOutput *bufio.Scanner
+}
+
+func startLoad(t *testing.T, c *cluster.Cluster, binary string) *upgrade {
+	load := exec.Command(binary, cluster.ListAddresses(c.MetadataNodes)...)
+	load.Stderr = t.Output()
+	input, err := load.StdinPipe()
+	require.NoError(t, err)
+	output, err := load.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, load.Start())
+	t.Cleanup(func() {
+		require.NoError(t, input.Close())
+		require.NoError(t, load.Wait())
+	})
+	return &upgrade{c, t, input, bufio.NewScanner(output)}
+}
+
+// checkLoad sends a line to the load, and requires that no call has failed.
+func (u *upgrade) checkLoad(line, step string) {
+	u.t.Helper()
+	_, err := fmt.Fprintln(u.loadInput, line)
+	require.True(u.t, err == nil && u.loadOutput.Scan(), "a call failed at the step %q", step)
+	u.t.Logf("%s: %s", step, u.loadOutput.Text())
+}
+
+// replaceBinaries restarts one node at a time, as the runbook says.
+func (u *upgrade) replaceBinaries(step, binary string, stop func(...*cluster.Node), nodes ...*cluster.Node) {
+	u.t.Helper()
+	for _, node := range nodes {
+		stop(node)
+		node.Command[0] = binary
+		cluster.Launch(node)
+		cluster.WaitUntilReady(node)
+		u.checkLoad("", step+" "+node.Name())
+	}
+	u.checkLoad("audit", "audit")
+}
+
+func (u *upgrade) listWritableVolumes() (ids []uint32) {
+	var response protocol.ListVolumeDetailsResponse
+	require.NoError(u.t, protojson.Unmarshal(u.RunCommand("admin", "--json", "volumes"), &response))
+	for _, volume := range response.Volumes {
+		if volume.State == protocol.VolumeState_VOLUME_STATE_WRITABLE {
+			ids = append(ids, volume.Id)
+		}
+	}
+	return ids
+}
+
+// compactVolumes seals and compacts some of the volumes that the load uses.
+func (u *upgrade) compactVolumes() {
+	for _, id := range u.listWritableVolumes()[:3] {
+		u.RunCommand("admin", "seal", fmt.Sprint(id), "--immediate")
+		u.RunCommand("admin", "compact", fmt.Sprint(id))
+	}
+	u.checkLoad("audit", "seal and compact")
+}
+
+// replaceMetadataDisk makes a node download a snapshot from its peers.
+func (u *upgrade) replaceMetadataDisk(node *cluster.Node) {
+	cluster.Kill(node)
+	node.WipeDisk()
+	cluster.Restart(node)
+	u.checkLoad("", "replace the disk of "+node.Name())
+}
+
+func (u *upgrade) requireFinalizeRefused(reason string) {
+	output, err := u.NewCommand("admin", "finalize").CombinedOutput()
+	require.Error(u.t, err)
+	require.Contains(u.t, string(output), reason)
+}
+
+func TestRollingUpgrade(t *testing.T) {
+	directory := os.Getenv("SMALTI_TEST_PREVIOUS")
+	if directory == "" {
+		t.Skip(`needs the binaries of the previous release: run "make test-upgrade"`)
+	}
+	previous, current := filepath.Join(directory, "smalti"), cluster.BuildBinary(t)
+	c := cluster.Start(t, cluster.Options{Binary: previous, VolumeSize: "32MiB", DiskSize: "4GiB"})
+	u := startLoad(t, c, filepath.Join(directory, "load"))
+	cluster.WaitUntil(t, waitTimeout, "the previous release has written a snapshot", func() bool {
+		return exists(filepath.Join(c.MetadataNodes[0].DataDirectory, "generation-1", "manifest"))
+	})
+	u.compactVolumes()
+
+	nodes := c.Nodes()
+	lastServer := nodes[len(nodes)-1]
+	u.replaceBinaries("upgrade", current, cluster.Stop, nodes[:len(nodes)-1]...)
+	u.requireFinalizeRefused(lastServer.Address + " supports cluster versions up to 1")
+	u.replaceBinaries("upgrade", current, cluster.Stop, lastServer)
+	u.compactVolumes()
+
+	// A rollback may follow a crash, which leaves the journal and the log for the previous release to replay.
+	u.replaceBinaries("roll back", previous, cluster.Kill, nodes[0])
+	u.replaceMetadataDisk(nodes[0])
+	u.replaceBinaries("roll back", previous, cluster.Kill, nodes[1:]...)
+	u.compactVolumes()
+
+	slices.Reverse(nodes)
+	u.replaceBinaries("upgrade again", current, cluster.Kill, nodes...)
+	cluster.Stop(lastServer)
+	u.requireFinalizeRefused(lastServer.Address + " does not answer")
+	cluster.Restart(lastServer)
+	lastOldVolume := slices.Max(u.listWritableVolumes())
+	require.Contains(t, string(c.RunCommand("admin", "finalize")), "from 1 to 2")
+	cluster.WaitUntil(t, waitTimeout, "only new volumes are writable", func() bool { return slices.Min(u.listWritableVolumes()) > lastOldVolume })
+	u.checkLoad("audit", "finalize")
+	u.compactVolumes()
+
+	for _, node := range []*cluster.Node{c.MetadataNodes[0], lastServer} {
+		cluster.Stop(node)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		output, err := exec.CommandContext(ctx, previous, node.Command[1:]...).CombinedOutput()
+		require.True(t, err != nil && ctx.Err() == nil, "the previous release runs on the directory of %s after finalize", node.Name())
+		cancel()
+		require.Regexp(t, "a newer version wrote it|format version", string(output))
+		cluster.Restart(node)
+	}
+	u.replaceBinaries("restart", current, cluster.Kill, nodes...)
+	cluster.WaitUntil(t, waitTimeout, "the cluster is healthy", func() bool { return c.NewCommand("status", "--check").Run() == nil })
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
