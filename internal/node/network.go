@@ -3,10 +3,14 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/dial"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 // listen refuses an address beyond loopback unless the node has credentials.
@@ -34,18 +38,22 @@ func getSourceAddress(listener net.Listener) net.Addr {
 }
 
 func newHTTPClient(source net.Addr, tlsConfig *tls.Config) *http.Client {
-	dialer := &net.Dialer{Timeout: time.Second, LocalAddr: source, Control: configureOutgoingSocket}
+	dialer := &dial.Dialer{Timeout: time.Second, LocalAddr: source, Control: configureOutgoingSocket}
+	dialTLS := func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := dialer.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		conn := rpc.NewTLSClient(socket, tlsConfig, address, rpc.ALPNProtocol, "http/1.1")
+		if err := conn.HandshakeContext(ctx); err != nil {
+			return nil, errors.Join(err, socket.Close())
+		}
+		return conn, nil
+	}
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
-			DialContext:           dialer.DialContext,
-			TLSClientConfig:       tlsConfig,
-			TLSHandshakeTimeout:   2 * time.Second,
-			ResponseHeaderTimeout: time.Minute,
-			DisableCompression:    true,
-			MaxIdleConns:          1024,
-			MaxIdleConnsPerHost:   256,
-			IdleConnTimeout:       idleTimeout / 2,
-		},
+		Transport:     &http.Transport{DialContext: dialer.DialContext, DialTLSContext: dialTLS, IdleConnTimeout: idleTimeout / 2},
 	}
 }

@@ -97,6 +97,12 @@ func NewTLSClient(socket net.Conn, config *tls.Config, address string, protocols
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has parsed address.
 	}
+	if verify := config.VerifyConnection; verify != nil {
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			state.ServerName = config.ServerName // crypto/tls leaves it empty for an IP address.
+			return verify(state)
+		}
+	}
 	return tls.Client(socket, config)
 }
 
