@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,15 +21,34 @@ const deployedMetadataNodeCount = 5
 // fixed addresses, so the test needs a network namespace; see RunInNamespaces.
 func Deploy(t testing.TB, binary string, racks []string) *Cluster {
 	t.Helper()
+	return deploy(t, binary, racks, func(role string, index int) string {
+		if role == RoleMetadata {
+			return fmt.Sprintf("127.1.0.%d:9333", index+1)
+		}
+		return fmt.Sprintf("127.2.0.%d:9400", index+1)
+	})
+}
+
+// DeployOnFreePorts is Deploy with every node on 127.0.0.1, which needs no namespace.
+func DeployOnFreePorts(t testing.TB, racks []string) *Cluster {
+	t.Helper()
+	port := ReservePorts(t, deployedMetadataNodeCount+len(racks)) - 1
+	return deploy(t, BuildBinary(t), racks, func(string, int) string {
+		port++
+		return formatLoopbackAddress(port)
+	})
+}
+
+func deploy(t testing.TB, binary string, racks []string, allocateAddress func(role string, index int) string) *Cluster {
 	c := &Cluster{Directory: t.TempDir(), t: t, processes: startProcessGroup(t)}
 	c.environment = []string{clockFileVariable + "=" + c.getClockPath()}
 	t.Cleanup(c.shutDown)
 	for i := range deployedMetadataNodeCount {
-		c.MetadataNodes = append(c.MetadataNodes, c.newDeployedNode(binary, RoleMetadata, i, fmt.Sprintf("127.1.0.%d:9333", i+1)))
+		c.MetadataNodes = append(c.MetadataNodes, c.newDeployedNode(binary, RoleMetadata, i, allocateAddress(RoleMetadata, i)))
 	}
 	var placements []string
 	for i, rack := range racks {
-		server := c.newDeployedNode(binary, RoleVolume, i, fmt.Sprintf("127.2.0.%d:9400", i+1))
+		server := c.newDeployedNode(binary, RoleVolume, i, allocateAddress(RoleVolume, i))
 		c.VolumeServers, placements = append(c.VolumeServers, server), append(placements, server.Address+"@"+rack)
 	}
 
@@ -52,7 +72,11 @@ func (c *Cluster) getSetupPath(elements ...string) string {
 func (c *Cluster) newDeployedNode(binary, role string, index int, address string) *Node {
 	node := &Node{Role: role, Index: index, Address: address, cluster: c}
 	node.DataDirectory = filepath.Join(c.Directory, node.Name())
-	node.Command = []string{binary, role, "--config", c.getSetupPath("hosts", node.Host(), role+".toml"), "--data-dir", node.DataDirectory}
+	name := role
+	if slices.ContainsFunc(c.Nodes(), func(other *Node) bool { return other.Role == role && other.Host() == node.Host() }) {
+		name += "-" + strings.TrimPrefix(address, node.Host()+":")
+	}
+	node.Command = []string{binary, role, "--config", c.getSetupPath("hosts", node.Host(), name+".toml"), "--data-dir", node.DataDirectory}
 	return node
 }
 
@@ -77,8 +101,8 @@ func (c *Cluster) ListCredentialVariables() []string {
 // NewGateway returns a stopped gateway of a cluster from Deploy. It serves plain
 // HTTP on loopback, as on an application's host.
 func (c *Cluster) NewGateway(index int) *Node {
-	node := &Node{Role: RoleGateway, Index: index, Address: fmt.Sprintf("127.0.0.1:%d", 9500+index), cluster: c}
-	node.Command = []string{BuildBinary(c.t), "gateway", "--config", c.getSetupPath("api.toml"), "--listen", node.Address}
+	node := &Node{Role: RoleGateway, Index: index, Address: formatLoopbackAddress(ReservePorts(c.t, 1)), cluster: c}
+	node.Command = []string{BuildBinary(c.t), "gateway", "--config", c.getSetupPath("gateway", "gateway.toml"), "--listen", node.Address}
 	c.t.Cleanup(func() { Kill(node) })
 	return node
 }

@@ -215,14 +215,16 @@ func (c *securedCluster) testProcedures(t *testing.T) {
 		return count
 	}
 	expired := c.authority.IssueToken(auth.ScopeAdmin, time.Now().Add(-time.Minute))
-	require.Equal(t, 2, countAdmitted(c.metadata[2], expired), "as without a token")
-	require.Equal(t, 2, countAdmitted(c.metadata[2], ""), "Lookup and Members")
-	require.Equal(t, 2, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeMonitor)))
-	require.Equal(t, 3, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAPI)), "also Assign")
-	require.Equal(t, 12, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAdmin)), "also the nine admin procedures")
+	require.Equal(t, 3, countAdmitted(c.metadata[2], expired), "as without a token")
+	require.Equal(t, 3, countAdmitted(c.metadata[2], ""), "Lookup, Members and VerifyToken")
+	require.Equal(t, 3, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeMonitor)))
+	require.Equal(t, 4, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAssign)), "also Assign")
+	require.Equal(t, 5, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAPI)), "also IssueUploadToken")
+	require.Equal(t, 16, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAdmin)), "also the admin procedures")
 	require.Equal(t, 2, countAdmitted(c.volumes[2], expired), "as without a token")
 	require.Equal(t, 2, countAdmitted(c.volumes[2], ""), "Get, and Put, which checks an upload token")
-	require.Equal(t, 3, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAdmin)), "also Remove")
+	require.Equal(t, 2, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAssign)))
+	require.Equal(t, 4, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAdmin)), "also Remove and GetNodeVersion")
 }
 
 func (c *securedCluster) testParameters(t *testing.T) {
