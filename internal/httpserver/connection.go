@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/accesslog"
 	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/deadline"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
@@ -23,9 +24,6 @@ import (
 const (
 	// readBufferSize lets the headers and a 4 KiB body arrive in one read.
 	readBufferSize = 8 << 10
-	// lingerTimeout is how long a closing connection discards input. Closing a socket with unread input
-	// resets it, and a reset can destroy the response before the client has read it.
-	lingerTimeout = 500 * time.Millisecond
 )
 
 // connection serves the requests of one client, one at a time.
@@ -51,6 +49,7 @@ type connection struct {
 	headerValues []string
 	body         body
 	response     response
+	accessRecord *accesslog.Record // nil unless a request that will be logged is in progress.
 }
 
 func newConnection(server *Server, admitted *admission.Conn) *connection {
@@ -80,6 +79,7 @@ func (c *connection) serve() {
 		if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
 			c.server.config.Logger.Error("handler panicked", "client", c.socket.RemoteAddr(), "cause", cause, "stack", string(debug.Stack()))
 		}
+		c.endAccessRecord() // Of a handler that has aborted.
 		c.admitted.EndRequest()
 		if !c.isHijacked {
 			_ = c.socket.Close()
@@ -134,6 +134,7 @@ func (c *connection) serveRequest() bool {
 		return false
 	}
 	c.response.reset(c, request)
+	c.beginAccessRecord(request)
 	if !c.server.config.IsExempt(request.URL.Path) {
 		err = c.admitted.BeginRequest()
 	}
@@ -143,7 +144,9 @@ func (c *connection) serveRequest() bool {
 	} else {
 		httpapi.WriteError(&c.response, err)
 	}
-	if c.isHijacked || c.response.finish() != nil {
+	isAnswered := !c.isHijacked && c.response.finish() == nil
+	c.endAccessRecord()
+	if !isAnswered {
 		return false
 	}
 	if c.response.closesConnection {
@@ -155,19 +158,25 @@ func (c *connection) serveRequest() bool {
 	return c.body.discard()
 }
 
+func (c *connection) beginAccessRecord(request *http.Request) {
+	if c.server.config.AccessLog != nil {
+		c.accessRecord = accesslog.NewRecord(request)
+	}
+}
+
+func (c *connection) endAccessRecord() {
+	if c.accessRecord != nil && !c.isHijacked {
+		c.server.config.AccessLog.Add(c.accessRecord, c.response.status, c.response.writtenSize)
+	}
+	c.accessRecord = nil
+}
+
 func (c *connection) refuseRequest(status int, message string) {
 	c.body = body{}
 	c.response.reset(c, &http.Request{ProtoMajor: 1, ProtoMinor: 1, Close: true})
 	httpapi.WriteErrorStatus(&c.response, status, message)
 	if c.response.finish() == nil {
 		c.linger()
-	}
-}
-
-func (c *connection) linger() {
-	if socket, ok := c.socket.(interface{ CloseWrite() error }); ok && socket.CloseWrite() == nil {
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, c.socket) // It ends with the client's close or with the deadline.
 	}
 }
 

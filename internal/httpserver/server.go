@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/mosaic-lens/smalti/internal/accesslog"
 	"github.com/mosaic-lens/smalti/internal/admission"
 )
 
@@ -34,9 +35,11 @@ const (
 
 // Config describes a server. All fields but TLS are required.
 type Config struct {
-	Handler http.Handler
-	Logger  *slog.Logger
-	TLS     *tls.Config
+	// AccessLog is nil for none.
+	AccessLog *accesslog.Log
+	Handler   http.Handler
+	Logger    *slog.Logger
+	TLS       *tls.Config
 	// Admission limits the connections, and the requests whose path IsExempt does not accept.
 	Admission *admission.Controller
 	IsExempt  func(path string) bool

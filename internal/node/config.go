@@ -43,6 +43,7 @@ type ProcessConfig struct {
 	Threads         int           `group:"Process" placeholder:"N" help:"Threads that run Go code. Lower it when nodes share a machine. Default: the number of cores."`
 	GCHeadroom      config.Size   `group:"Process" default:"32MiB" help:"Garbage that may accumulate between collections, in addition to the size of the live heap."`
 	LogLevel        slog.Level    `group:"Process" default:"info" help:"debug, info, warn or error."`
+	AccessLog       string        `group:"Process" type:"path" placeholder:"FILE" help:"File that gets one line of JSON for each HTTP request. SIGHUP reopens it."`
 	LogFormat       string        `group:"Process" default:"text" enum:"text,json" help:"text or json."`
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/mosaic-lens/smalti/internal/accesslog"
 	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/httpserver"
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -31,6 +32,7 @@ type Node struct {
 	Reload <-chan os.Signal
 
 	credentials credentials
+	accessLog   *accesslog.Log // nil without Config.AccessLog.
 }
 
 // Run serves until ctx is canceled, then shuts down gracefully. It returns early if the service fails.
@@ -45,6 +47,12 @@ func (n *Node) Run(ctx context.Context) error {
 	defer listener.Close()
 
 	registry := n.newRegistry()
+	if n.Config.AccessLog != "" {
+		if n.accessLog, err = accesslog.Open(n.Config.AccessLog, registry); err != nil {
+			return err
+		}
+		defer n.accessLog.Close()
+	}
 	source, clientTLS := getSourceAddress(listener), n.credentials.newClientTLS()
 	environment := Environment{
 		Version:       new(version.Active),
@@ -81,6 +89,15 @@ func (n *Node) Run(ctx context.Context) error {
 	return n.serve(ctx, listener, environment, h)
 }
 
+func (n *Node) reopenAccessLog() {
+	if n.accessLog == nil {
+		return
+	}
+	if err := n.accessLog.Reopen(); err != nil {
+		n.Logger.Error("reopening the access log failed", "error", err)
+	}
+}
+
 func (n *Node) reloadCredentials(service Service) error {
 	err := n.credentials.load(n.Config)
 	if reloader, isReloader := service.(Reloader); isReloader && err == nil {
@@ -104,6 +121,7 @@ func (n *Node) serve(ctx context.Context, listener net.Listener, environment Env
 	for {
 		select {
 		case <-n.Reload:
+			n.reopenAccessLog()
 			if err := n.reloadCredentials(h.service); err != nil {
 				n.Logger.Error("reload failed; the previous credentials stay in use", "error", err)
 			} else {

@@ -20,7 +20,8 @@ const (
 
 func (n *Node) newHTTPServer(handler http.Handler, controller *admission.Controller) *httpserver.Server {
 	config := httpserver.Config{
-		Handler: handler, Logger: n.Logger, Admission: controller, IsExempt: isExemptFromAdmission, MaxHeaderBytes: maxHeaderBytes,
+		Handler: handler, Logger: n.Logger, AccessLog: n.accessLog,
+		Admission: controller, IsExempt: isExemptFromAdmission, MaxHeaderBytes: maxHeaderBytes,
 		HeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: httpapi.StallTimeout,
 	}
 	if n.credentials.serverTLS.Load() != nil {
