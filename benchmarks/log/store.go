@@ -53,6 +53,8 @@ func (s *store) ApplyOrdered(_ uint64, _ replog.ProcessID, command []byte) any {
 	return s.apply(command)
 }
 
+func (s *store) Err() error { return nil }
+
 func (s *store) Advance(uint64) uint64 { return 0 }
 
 // CaptureChanges copies the table, of 13 MB, because ordered puts must be captured at one index.

@@ -1,5 +1,7 @@
 package consensus
 
+import "time"
+
 // Phase says whether a node may vote.
 type Phase uint8
 
@@ -26,6 +28,8 @@ type Status struct {
 	Frontier       Slot
 	AppliedIndex   Slot
 	TruncatedIndex Slot
+	// WriteAge is the age of the Write that is not yet durable, or 0.
+	WriteAge time.Duration
 	// Lanes is indexed by owner.
 	Lanes    []LaneStatus
 	Counters Counters
@@ -73,6 +77,9 @@ func (c *Core) Status() Status {
 		TruncatedIndex: c.truncated,
 		Lanes:          make([]LaneStatus, len(c.lanes)),
 		Counters:       c.counters,
+	}
+	if c.writes.active != nil {
+		status.WriteAge = c.now - c.writes.activeSince
 	}
 	reachableCount := 0
 	for index, lane := range c.lanes {

@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -32,14 +33,15 @@ type Chain struct {
 	recentStart uint64
 }
 
-// Append adds the batch at slot, which a process of the owner of lane proposed.
-func (c *Chain) Append(slot uint64, lane int, process [16]byte, data []byte) {
+// Append adds the batch at slot, which process proposed in lane. A process uses a slot once, so the two
+// identify the batch.
+func (c *Chain) Append(slot uint64, lane int, process [16]byte) {
 	proposer := xxh3.Hash(process[:])
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	r := &c.record
 	r.Length++
-	r.Digest = xxh3.HashSeed(data, r.Digest+proposer+slot)
+	r.Digest = xxh3.HashSeed(process[:], r.Digest+slot)
 	r.Incarnation = cmp.Or(r.Incarnation, r.Digest)
 	for len(r.Proposers) <= lane {
 		r.Proposers = append(r.Proposers, 0)
@@ -84,10 +86,17 @@ const (
 	Foreign
 )
 
-// Compare returns the relation of position to the chain. nil is contained in every chain.
-func (c *Chain) Compare(position *Position) Relation {
+// Compare returns the greatest difference between one of positions and the chain. nil is contained in every chain.
+func (c *Chain) Compare(positions ...*Position) (relation Relation) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for _, position := range positions {
+		relation = max(relation, c.comparePosition(position))
+	}
+	return relation
+}
+
+func (c *Chain) comparePosition(position *Position) Relation {
 	r := &c.record
 	switch {
 	case position == nil || slices.Contains(r.Predecessors, position.Incarnation):
@@ -125,11 +134,11 @@ func (c *Chain) Encode() []byte {
 	return encoded
 }
 
-// Restore replaces the chain with the result of Encode.
-func (c *Chain) Restore(encoded []byte) error {
+// Restore replaces the chain with a copy of record.
+func (c *Chain) Restore(record *Record) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.record.Reset()
+	proto.Merge(&c.record, record)
 	c.recent = nil
-	return c.record.UnmarshalVT(encoded)
 }

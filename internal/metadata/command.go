@@ -10,6 +10,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // Body is one kind of command, such as *CommitFiles.
@@ -28,6 +29,7 @@ func (x *GrantKeyRanges) wrap() isCommand_Kind   { return &Command_GrantKeyRange
 func (x *ChangeVolumes) wrap() isCommand_Kind    { return &Command_ChangeVolumes{x} }
 func (x *ConfigureCluster) wrap() isCommand_Kind { return &Command_ConfigureCluster{x} }
 func (x *RaiseVersion) wrap() isCommand_Kind     { return &Command_RaiseVersion{x} }
+func (x *RecordRestart) wrap() isCommand_Kind    { return &Command_RecordRestart{x} }
 
 // Encode returns body as a command of the log.
 func Encode(body Body) []byte {
@@ -54,18 +56,28 @@ func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
 	return encoded
 }
 
-// mustDecode panics on a command that this version cannot apply: skipping it
-// would make the state diverge from that of the nodes that can.
-func mustDecode(encoded []byte) *Command {
+// decode returns nil, and sets Err, for a command that this binary cannot apply and for all later ones.
+func (s *State) decode(encoded []byte) *Command {
 	command := new(Command)
-	if err := command.UnmarshalVT(encoded); err != nil {
-		panic(fmt.Sprintf("decode a metadata command of %d bytes: %v", len(encoded), err))
+	if err := command.UnmarshalVT(encoded); err != nil || command.Kind == nil {
+		_ = s.refuseUnknown(fmt.Sprintf("command %.8x", encoded))
 	}
-	if command.Kind == nil {
-		panic(fmt.Sprintf("metadata command %.8x has an unknown kind; a newer version wrote it", encoded))
+	if s.err != nil {
+		return nil
 	}
 	return command
 }
+
+// refuseUnknown sets and returns Err.
+func (s *State) refuseUnknown(description string) error {
+	if s.err == nil {
+		s.err = fmt.Errorf("the log has the %s, which release %s does not know: a newer release wrote it; upgrade this node", description, version.Release)
+	}
+	return s.err
+}
+
+// Err implements replog.StateMachine.
+func (s *State) Err() error { return s.err }
 
 // Add adds a file that the two holders have fsynced.
 func (x *CommitFiles) Add(volume, key, firstHolder, secondHolder uint32) {
@@ -125,11 +137,11 @@ const (
 func (s *State) AppendConflictKeys(keys []uint64, encoded []byte) []uint64 {
 	switch field, _, _ := protowire.ConsumeTag(encoded); field {
 	case deleteFilesField:
-		for volume, key := range mustDecode(encoded).GetDeleteFiles().All() {
+		for volume, key := range s.decode(encoded).GetDeleteFiles().All() {
 			keys = append(keys, protocol.PackFile(volume, key))
 		}
 	case changeVolumesField:
-		for _, change := range mustDecode(encoded).GetChangeVolumes().Changes {
+		for _, change := range s.decode(encoded).GetChangeVolumes().Changes {
 			switch change.Action {
 			case VolumeChange_ADD_REPLICA, VolumeChange_REMOVE_REPLICA, VolumeChange_DROP:
 				keys = append(keys, VolumeConflictKey(change.Volume))

@@ -169,6 +169,7 @@ type Command struct {
 	//	*Command_ChangeVolumes
 	//	*Command_ConfigureCluster
 	//	*Command_RaiseVersion
+	//	*Command_RecordRestart
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -310,6 +311,15 @@ func (x *Command) GetRaiseVersion() *RaiseVersion {
 	return nil
 }
 
+func (x *Command) GetRecordRestart() *RecordRestart {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RecordRestart); ok {
+			return x.RecordRestart
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -360,6 +370,10 @@ type Command_RaiseVersion struct {
 	RaiseVersion *RaiseVersion `protobuf:"bytes,13,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
 }
 
+type Command_RecordRestart struct {
+	RecordRestart *RecordRestart `protobuf:"bytes,14,opt,name=record_restart,json=recordRestart,proto3,oneof"`
+}
+
 func (*Command_CommitFiles) isCommand_Kind() {}
 
 func (*Command_DeleteFiles) isCommand_Kind() {}
@@ -381,6 +395,8 @@ func (*Command_ChangeVolumes) isCommand_Kind() {}
 func (*Command_ConfigureCluster) isCommand_Kind() {}
 
 func (*Command_RaiseVersion) isCommand_Kind() {}
+
+func (*Command_RecordRestart) isCommand_Kind() {}
 
 // CommitFiles sets committed bits, and the held bits of the two holders. The
 // arrays are parallel: bit b of words[i] is key 64*word_indexes[i] + b of volumes[i].
@@ -1334,11 +1350,57 @@ func (x *RaiseVersion) GetCheckedIndex() uint64 {
 	return 0
 }
 
+// RecordRestart follows a restart of a majority of the nodes. It drains the volumes, and sets
+// their keeps_uncommitted.
+type RecordRestart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volumes       []uint32               `protobuf:"varint,1,rep,packed,name=volumes,proto3" json:"volumes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRestart) Reset() {
+	*x = RecordRestart{}
+	mi := &file_internal_metadata_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRestart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRestart) ProtoMessage() {}
+
+func (x *RecordRestart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRestart.ProtoReflect.Descriptor instead.
+func (*RecordRestart) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RecordRestart) GetVolumes() []uint32 {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
 var File_internal_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/metadata/command.proto\x12\x0fsmalti.metadata\x1a internal/protocol/metadata.proto\"\xa8\x06\n" +
+	"\x1finternal/metadata/command.proto\x12\x0fsmalti.metadata\x1a internal/protocol/metadata.proto\"\xf1\x06\n" +
 	"\aCommand\x12A\n" +
 	"\fcommit_files\x18\x01 \x01(\v2\x1c.smalti.metadata.CommitFilesH\x00R\vcommitFiles\x12A\n" +
 	"\fdelete_files\x18\x02 \x01(\v2\x1c.smalti.metadata.DeleteFilesH\x00R\vdeleteFiles\x12>\n" +
@@ -1354,7 +1416,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x0echange_volumes\x18\t \x01(\v2\x1e.smalti.metadata.ChangeVolumesH\x00R\rchangeVolumes\x12P\n" +
 	"\x11configure_cluster\x18\n" +
 	" \x01(\v2!.smalti.metadata.ConfigureClusterH\x00R\x10configureCluster\x12D\n" +
-	"\rraise_version\x18\r \x01(\v2\x1d.smalti.metadata.RaiseVersionH\x00R\fraiseVersionB\x06\n" +
+	"\rraise_version\x18\r \x01(\v2\x1d.smalti.metadata.RaiseVersionH\x00R\fraiseVersion\x12G\n" +
+	"\x0erecord_restart\x18\x0e \x01(\v2\x1e.smalti.metadata.RecordRestartH\x00R\rrecordRestartB\x06\n" +
 	"\x04kind\"\xac\x01\n" +
 	"\vCommitFiles\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\x12!\n" +
@@ -1440,7 +1503,9 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\f_rebalancing\"\\\n" +
 	"\fRaiseVersion\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12#\n" +
-	"\rchecked_index\x18\x02 \x01(\x04R\fcheckedIndexB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
+	"\rchecked_index\x18\x02 \x01(\x04R\fcheckedIndex\")\n" +
+	"\rRecordRestart\x12\x18\n" +
+	"\avolumes\x18\x01 \x03(\rR\avolumesB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_command_proto_rawDescOnce sync.Once
@@ -1455,7 +1520,7 @@ func file_internal_metadata_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_metadata_command_proto_goTypes = []any{
 	(ConfigureServer_Action)(0),       // 0: smalti.metadata.ConfigureServer.Action
 	(VolumeChange_Action)(0),          // 1: smalti.metadata.VolumeChange.Action
@@ -1476,9 +1541,10 @@ var file_internal_metadata_command_proto_goTypes = []any{
 	(*VolumeChange)(nil),              // 16: smalti.metadata.VolumeChange
 	(*ConfigureCluster)(nil),          // 17: smalti.metadata.ConfigureCluster
 	(*RaiseVersion)(nil),              // 18: smalti.metadata.RaiseVersion
-	(*protocol.HeldKeys)(nil),         // 19: smalti.protocol.HeldKeys
-	(*protocol.HeartbeatRequest)(nil), // 20: smalti.protocol.HeartbeatRequest
-	(*protocol.RegisterRequest)(nil),  // 21: smalti.protocol.RegisterRequest
+	(*RecordRestart)(nil),             // 19: smalti.metadata.RecordRestart
+	(*protocol.HeldKeys)(nil),         // 20: smalti.protocol.HeldKeys
+	(*protocol.HeartbeatRequest)(nil), // 21: smalti.protocol.HeartbeatRequest
+	(*protocol.RegisterRequest)(nil),  // 22: smalti.protocol.RegisterRequest
 }
 var file_internal_metadata_command_proto_depIdxs = []int32{
 	3,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
@@ -1492,22 +1558,23 @@ var file_internal_metadata_command_proto_depIdxs = []int32{
 	15, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
 	17, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
 	18, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
-	19, // 11: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
-	6,  // 12: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
-	20, // 13: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
-	21, // 14: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
-	0,  // 15: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
-	11, // 16: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
-	12, // 17: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
-	14, // 18: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
-	16, // 19: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
-	1,  // 20: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
-	12, // 21: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	19, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
+	20, // 12: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
+	6,  // 13: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
+	21, // 14: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
+	22, // 15: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
+	0,  // 16: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
+	11, // 17: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
+	12, // 18: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
+	14, // 19: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
+	16, // 20: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
+	1,  // 21: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
+	12, // 22: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_command_proto_init() }
@@ -1527,6 +1594,7 @@ func file_internal_metadata_command_proto_init() {
 		(*Command_ChangeVolumes)(nil),
 		(*Command_ConfigureCluster)(nil),
 		(*Command_RaiseVersion)(nil),
+		(*Command_RecordRestart)(nil),
 	}
 	file_internal_metadata_command_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_metadata_command_proto_msgTypes[15].OneofWrappers = []any{}
@@ -1536,7 +1604,7 @@ func file_internal_metadata_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_command_proto_rawDesc), len(file_internal_metadata_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,6 +47,9 @@ type Volume struct {
 	Secret [fileid.SecretSize]byte
 	// Format is the cluster version at the creation of the volume.
 	Format version.Cluster
+	// KeepsUncommitted is set if the log may have lost commits of the volume, so that a stored file
+	// without a commit may be a saved one.
+	KeepsUncommitted bool
 	// SizeLimitBytes is the size at which the volume is drained.
 	SizeLimitBytes uint64
 	// NextKey is the lowest key that has not been granted.

@@ -136,7 +136,7 @@ func (s *State) EncodeVolume(volume *Volume) *protocol.Volume {
 		Id: volume.ID, Epoch: volume.Epoch, State: volume.State, Secret: volume.Secret[:],
 		NextReplica: volume.NextReplica, CompactingReplica: volume.CompactingReplica,
 		CompactionGrant: volume.CompactionGrant, SizeLimitBytes: volume.SizeLimitBytes,
-		Format: uint32(volume.Format), Replicas: make([]*protocol.Replica, len(volume.Replicas)),
+		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: make([]*protocol.Replica, len(volume.Replicas)),
 	}
 	for index, replica := range volume.Replicas {
 		encoded.Replicas[index] = s.encodeReplica(replica)

@@ -65,9 +65,10 @@ func (r *restorer) Install(index uint64, commutative iter.Seq2[uint64, []byte]) 
 	var slots []uint64
 	var commands []*Command
 	for slot, encoded := range commutative {
-		command := mustDecode(encoded)
-		r.join(command)
-		slots, commands = append(slots, slot), append(commands, command)
+		if command := r.state.decode(encoded); command != nil {
+			r.join(command)
+			slots, commands = append(slots, slot), append(commands, command)
+		}
 	}
 	r.index.Store(index)
 	r.state.current.Store(r.contents)
@@ -213,7 +214,7 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		ID: id, Epoch: record.Epoch, State: record.State, Secret: [fileid.SecretSize]byte(record.Secret),
 		SizeLimitBytes: record.SizeLimitBytes, NextKey: record.NextKey, NextReplica: record.NextReplica,
 		CompactingReplica: record.CompactingReplica, CompactionGrant: record.CompactionGrant,
-		Format: version.DecodeCluster(record.Format), Replicas: make([]Replica, len(record.Replicas)),
+		Format: version.DecodeCluster(record.Format), KeepsUncommitted: record.KeepsUncommitted, Replicas: make([]Replica, len(record.Replicas)),
 	}
 	for index, replica := range record.Replicas {
 		volume.Replicas[index] = Replica{

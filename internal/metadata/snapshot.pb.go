@@ -653,6 +653,7 @@ type OrderedVolumeRecord struct {
 	CompactingReplica uint32                 `protobuf:"varint,7,opt,name=compacting_replica,json=compactingReplica,proto3" json:"compacting_replica,omitempty"`
 	CompactionGrant   uint64                 `protobuf:"varint,8,opt,name=compaction_grant,json=compactionGrant,proto3" json:"compaction_grant,omitempty"`
 	Replicas          []*ReplicaRecord       `protobuf:"bytes,9,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	KeepsUncommitted  bool                   `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
 	Format            uint32                 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -749,6 +750,13 @@ func (x *OrderedVolumeRecord) GetReplicas() []*ReplicaRecord {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *OrderedVolumeRecord) GetKeepsUncommitted() bool {
+	if x != nil {
+		return x.KeepsUncommitted
+	}
+	return false
 }
 
 func (x *OrderedVolumeRecord) GetFormat() uint32 {
@@ -1066,7 +1074,7 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\x8d\x03\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xba\x03\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -1076,7 +1084,8 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\fnext_replica\x18\x06 \x01(\rR\vnextReplica\x12-\n" +
 	"\x12compacting_replica\x18\a \x01(\rR\x11compactingReplica\x12)\n" +
 	"\x10compaction_grant\x18\b \x01(\x04R\x0fcompactionGrant\x12:\n" +
-	"\breplicas\x18\t \x03(\v2\x1e.smalti.metadata.ReplicaRecordR\breplicas\x12\x16\n" +
+	"\breplicas\x18\t \x03(\v2\x1e.smalti.metadata.ReplicaRecordR\breplicas\x12+\n" +
+	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\"\xab\x01\n" +
 	"\rReplicaRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +

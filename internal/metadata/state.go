@@ -19,6 +19,8 @@ type State struct {
 	current atomic.Pointer[contents]
 	// retirementVersion grows after a change that may retire a replica has become visible.
 	retirementVersion atomic.Uint64
+	// err belongs to the goroutine that applies commands.
+	err error
 }
 
 var _ replog.StateMachine = (*State)(nil)
@@ -101,9 +103,10 @@ func (s *State) AddObserver(observer Observer) {
 
 // ApplyCommutative implements replog.StateMachine.
 func (s *State) ApplyCommutative(slot uint64, encoded []byte) {
-	command := mustDecode(encoded)
-	s.current.Load().join(command)
-	s.notifyJoined(slot, command)
+	if command := s.decode(encoded); command != nil {
+		s.current.Load().join(command)
+		s.notifyJoined(slot, command)
+	}
 }
 
 // ApplyOrdered implements replog.StateMachine. It also accepts commutative
@@ -113,9 +116,15 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 	// Nodes call Advance at different indexes, but must agree on what is final here.
 	s.finalizeWithdrawals(c, slot-1)
 	apply := transition{contents: c, state: s, slot: slot}
-	command := mustDecode(encoded)
+	command := s.decode(encoded)
+	if command == nil {
+		return s.err
+	}
 	switch kind := command.Kind.(type) {
 	case *Command_RegisterServer:
+		if err := apply.checkServerVersion(kind.RegisterServer.GetRequest()); err != nil {
+			return err
+		}
 		server, err := apply.registerServer(kind.RegisterServer.GetRequest())
 		if err != nil {
 			return err
@@ -133,6 +142,8 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 		apply.configureCluster(kind.ConfigureCluster)
 	case *Command_RaiseVersion:
 		return apply.raiseVersion(kind.RaiseVersion)
+	case *Command_RecordRestart:
+		apply.recordRestart(kind.RecordRestart)
 	default:
 		c.join(command)
 		s.notifyJoined(slot, command)

@@ -154,7 +154,7 @@ func (t transition) configureServer(command *ConfigureServer) error {
 		}
 		server.Removed, server.Draining = true, false
 	default:
-		panic(fmt.Sprintf("server action %d at slot %d is unknown; a newer version wrote it", command.Action, t.slot))
+		return t.state.refuseUnknown(fmt.Sprintf("server action %d", command.Action))
 	}
 	t.publishServer(server)
 	return nil

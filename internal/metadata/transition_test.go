@@ -245,9 +245,17 @@ func TestConflictKeys(t *testing.T) {
 }
 
 func TestUnknownCommandStopsTheNode(t *testing.T) {
-	const field99 = "\x9a\x06\x00"
-	require.PanicsWithValue(t, "metadata command 9a0600 has an unknown kind; a newer version wrote it",
-		func() { metadata.New(1).ApplyCommutative(1, []byte(field99)) })
+	for description, command := range map[string][]byte{
+		"command 9a0600":     []byte("\x9a\x06\x00"),
+		"cluster version 99": metadata.Encode(&metadata.RaiseVersion{ClusterVersion: 99}),
+		"server action 99":   metadata.Encode(&metadata.ConfigureServer{Server: 1, Action: 99}),
+	} {
+		c := newCluster(t)
+		c.ApplyOrdered(c.Index()+1, [16]byte{}, command)
+		require.ErrorContains(t, c.Err(), "the log has the "+description)
+		c.Apply(&metadata.ConfigureCluster{RepairPaused: new(true)})
+		require.False(t, c.Settings().RepairPaused, "no later command is applied")
+	}
 }
 
 func TestListingsArePaged(t *testing.T) {

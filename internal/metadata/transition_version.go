@@ -1,6 +1,9 @@
 package metadata
 
 import (
+	"fmt"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
@@ -16,7 +19,13 @@ func NewInitialState() replog.Changes {
 // ClusterVersion returns the version of the formats that are in force.
 func (s *State) ClusterVersion() version.Cluster { return s.current.Load().version.Get() }
 
+// KeepsHistory is replog.Config.KeepsHistory.
+func (s *State) KeepsHistory() bool { return s.ClusterVersion() >= version.Cluster2 }
+
 func (t transition) raiseVersion(command *RaiseVersion) error {
+	if version.Cluster(command.ClusterVersion) > version.MaxCluster {
+		return t.state.refuseUnknown(fmt.Sprintf("cluster version %d", command.ClusterVersion))
+	}
 	for _, entry := range t.servers.all() {
 		if server := entry.ordered.Load(); server != nil && server.Registration > command.CheckedIndex {
 			return ErrConflict
@@ -33,4 +42,12 @@ func (s *State) notifyVersion() {
 			observer.VersionRaised(s.ClusterVersion())
 		}
 	}
+}
+
+// checkServerVersion keeps out a volume server that would misread the active formats.
+func (t transition) checkServerVersion(request *protocol.RegisterRequest) error {
+	if supported, active := version.DecodeCluster(request.GetMaxClusterVersion()), t.version.Get(); supported < active {
+		return newInvalidError("the cluster version is %d, but the server's binary supports up to %d; upgrade it", active, supported)
+	}
+	return nil
 }

@@ -161,7 +161,7 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 		volume.CompactingReplica = replica.ID
 		volume.CompactionGrant++
 	default:
-		panic(fmt.Sprintf("volume action %d at slot %d is unknown; a newer version wrote it", change.Action, t.slot))
+		return t.state.refuseUnknown(fmt.Sprintf("volume action %d", change.Action))
 	}
 	return nil
 }

@@ -117,6 +117,7 @@ func (c *testCluster) startVolumeServer(index int) *fakeVolumeServer {
 	disks := []*protocol.DiskStatus{{Disk: uint64(index + 1), CapacityBytes: 1 << 40, FreeBytes: 1 << 40}}
 	server := &fakeVolumeServer{request: &protocol.RegisterRequest{
 		Location: &protocol.Location{Address: address, PublicAddress: "public-" + address}, ProcessId: []byte("first"), Disks: disks,
+		MaxClusterVersion: uint32(version.MaxCluster),
 	}}
 	server.RegisterResponse = callUntilAvailable(c, func() (*protocol.RegisterResponse, error) {
 		return protocol.Register.CallAny(c.t.Context(), c.group, server.request)

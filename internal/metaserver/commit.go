@@ -109,7 +109,7 @@ func (c *commitCall) waitForStates(ctx context.Context) (states []protocol.FileS
 }
 
 func (c *commitCall) reply(states []protocol.FileState, err error) {
-	c.responder.Reply(&protocol.CommitResponse{States: states}, err)
+	c.responder.Reply(&protocol.CommitResponse{States: states, History: c.server.log.History().GetPosition()}, err)
 	if err == nil {
 		c.server.metrics.commits.Add(float64(len(states)))
 		c.server.metrics.commitSeconds.Observe((requestTimeout - time.Until(c.deadline)).Seconds())

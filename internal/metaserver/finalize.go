@@ -21,11 +21,7 @@ const (
 )
 
 func (s *Server) serveFinalize(ctx context.Context, _ *protocol.Empty) (*protocol.FinalizeResponse, error) {
-	read, err := s.runReadRound(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.log.WaitApplied(ctx, read.round.HighestSlot); err != nil {
+	if err := s.catchUp(ctx); err != nil {
 		return nil, err
 	}
 	command := &metadata.RaiseVersion{ClusterVersion: uint32(version.MaxCluster), CheckedIndex: s.state.Index()}

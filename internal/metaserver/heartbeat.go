@@ -32,7 +32,10 @@ func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRe
 	if !isRegistered {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "register %s: %v", request.Location.GetAddress(), result.Value)
 	}
-	return &protocol.RegisterResponse{Server: server.ID, Registration: server.Registration, ClusterVersion: uint32(s.state.ClusterVersion())}, nil
+	return &protocol.RegisterResponse{
+		Server: server.ID, Registration: server.Registration,
+		ClusterVersion: uint32(s.state.ClusterVersion()), History: s.log.History().GetPosition(),
+	}, nil
 }
 
 func (s *Server) serveHeartbeat(request *protocol.HeartbeatRequest, responder rpc.Responder[protocol.HeartbeatResponse]) {
@@ -128,7 +131,7 @@ func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
 	s.metrics.heartbeats.Add(float64(len(calls)))
 	members, settings := s.listMembers(), s.state.Settings()
 	for _, call := range calls {
-		changes := s.feed.Read(call.request.Server, call.request.Cursor, nil)
+		changes := s.readChanges(call.request.Server, call.request.Cursor, nil)
 		call.responder.Reply(&protocol.HeartbeatResponse{
 			Changes: changes, Members: members, CompactionPaused: settings.CompactionPaused,
 			ReportAll: s.requestsFullReport(call, changes), StatusesDeferred: call.deferredCount > 0,

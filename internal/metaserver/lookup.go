@@ -50,7 +50,8 @@ func (s *Server) serveLookup(request *protocol.LookupRequest, responder rpc.Resp
 		switch read := (linearizableRead{s, round, deadline}); {
 		case err != nil:
 			responder.Reply(nil, err)
-		case read.isVolumeSettled(l.Volume) && (!l.isFile || l.wasVerified && l.wasSaved && read.isSavedAndSettled(l.Volume, l.Key())):
+		case s.isConfirmed() && read.isVolumeSettled(l.Volume) &&
+			(!l.isFile || l.wasVerified && l.wasSaved && read.isSavedAndSettled(l.Volume, l.Key())):
 			responder.Reply(read.finishLookup(responder.Context(), l))
 		default:
 			go func() { responder.Reply(read.finishLookup(responder.Context(), l)) }()
@@ -73,6 +74,9 @@ func (s *Server) lookUp(ctx context.Context, request *protocol.LookupRequest) (*
 
 func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol.LookupResponse, error) {
 	r.server.metrics.lookups.Inc()
+	if err := r.server.waitUntilConfirmed(ctx, r.deadline); err != nil {
+		return nil, err
+	}
 	volume, err := r.getVolume(ctx, l.Volume)
 	switch {
 	case err != nil && !errors.Is(err, metadata.ErrVolumeDropped):

@@ -25,8 +25,25 @@ type linearizableRead struct {
 	deadline time.Time
 }
 
-// runReadRound confirms that a majority is reachable, and learns what it has accepted.
+// runReadRound checks that a majority is reachable and its history confirmed, and learns what it has accepted.
 func (s *Server) runReadRound(ctx context.Context) (linearizableRead, error) {
+	read, err := s.runUnconfirmedRound(ctx)
+	if err != nil {
+		return read, err
+	}
+	return read, s.waitUntilConfirmed(ctx, read.deadline)
+}
+
+// catchUp waits until the local state has every ordered command that was acknowledged before the call.
+func (s *Server) catchUp(ctx context.Context) error {
+	round, err := s.log.Read(ctx)
+	if err != nil {
+		return err
+	}
+	return s.log.WaitApplied(ctx, round.HighestSlot)
+}
+
+func (s *Server) runUnconfirmedRound(ctx context.Context) (linearizableRead, error) {
 	deadline := time.Now().Add(requestTimeout)
 	round, err := s.log.Read(ctx)
 	return linearizableRead{s, round, deadline}, err

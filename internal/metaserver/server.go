@@ -16,6 +16,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/controller"
+	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/metaserver/changefeed"
@@ -42,6 +43,7 @@ type Server struct {
 	keys       *keypool.Set
 	controller *controller.Controller
 
+	recentSeals   sealList
 	heartbeats    *heartbeatQueue
 	reports       reportSchedule
 	assignLimiter *admission.AssignLimiter
@@ -63,12 +65,13 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		config: config, policy: policy, environment: environment, state: metadata.New(replog.DefaultWindow),
 		heartbeats: newHeartbeatQueue(), reports: make(reportSchedule), bulkReads: make(chan struct{}, maxBulkReadCount),
 	}
-	s.state.AddObserver(metadata.Observer{VersionRaised: environment.Version.Raise})
+	s.state.AddObserver(metadata.Observer{VersionRaised: environment.Version.Raise, VolumeChanged: s.recentSeals.observeVolume})
 	s.feed, s.liveness = changefeed.New(s.state), liveness.NewTracker(s.state)
 
 	logConfig := config.newLogConfig()
 	logConfig.RPC, logConfig.Peers = environment.RPC, environment.Peers
 	logConfig.Logger, logConfig.Metrics = environment.Logger, environment.Metrics
+	logConfig.KeepsHistory = s.state.KeepsHistory
 	if s.log, err = replog.Open(logConfig, s.feed); err != nil {
 		return nil, fmt.Errorf("open the log in %s: %w", config.Directory, err)
 	}
@@ -98,15 +101,15 @@ func (s *Server) registerProcedures() {
 	protocol.Members.Handle(server, s.serveMembers)
 	protocol.GetNodeVersion.Handle(server, protocol.ServeNodeVersion)
 	protocol.Finalize.Handle(server, s.serveFinalize)
-	protocol.Register.Handle(server, s.serveRegister)
-	protocol.Heartbeat.HandleInline(server, s.serveHeartbeat)
-	protocol.Sync.HandleInline(server, s.serveSync)
-	protocol.ListVolumes.Handle(server, s.serveListVolumes)
-	protocol.Commit.HandleInline(server, s.serveCommit)
+	protocol.Register.Handle(server, requireHistory(s, s.serveRegister))
+	protocol.Heartbeat.HandleInline(server, requireHistoryInline(s, history.Contained, s.serveHeartbeat))
+	protocol.Sync.HandleInline(server, requireHistoryInline(s, history.AheadInEra, s.serveSync))
+	protocol.ListVolumes.Handle(server, requireHistory(s, s.serveListVolumes))
+	protocol.Commit.HandleInline(server, requireHistoryInline(s, history.AheadInEra, s.serveCommit))
 	protocol.Delete.Handle(server, s.serveDelete)
 	protocol.ReportHeld.Handle(server, s.serveReportHeld)
 	protocol.LookupFiles.Handle(server, s.serveLookupFiles)
-	protocol.GetFileStates.Handle(server, s.serveGetFileStates)
+	protocol.GetFileStates.Handle(server, requireHistory(s, s.serveGetFileStates))
 	protocol.ReportDelay.HandleInline(server, s.serveReportDelay)
 }
 
@@ -114,15 +117,21 @@ func (s *Server) registerProcedures() {
 func (s *Server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.log.Run(ctx) })
-	group.Go(func() error { return s.keys.Run(ctx) })
 	group.Go(func() error { return s.runHeartbeats(ctx) })
-	group.Go(func() error { return s.controller.Run(ctx) })
+	if s.confirmHistory(ctx) {
+		group.Go(func() error { return s.keys.Run(ctx) })
+		group.Go(func() error { return s.controller.Run(ctx) })
+	}
 	return group.Wait()
 }
 
-// CheckReady returns nil if the node reaches a majority and has caught up with it.
+// CheckReady returns nil if the node reaches a majority and has caught up with it. It needs no
+// volume server, so that an operator may start those afterwards.
 func (s *Server) CheckReady(ctx context.Context) error {
-	read, err := s.runReadRound(ctx)
+	if problem := s.log.Status().Problem; problem != "" {
+		return rpc.Errorf(rpc.Unavailable, "%s", problem)
+	}
+	read, err := s.runUnconfirmedRound(ctx)
 	if err != nil {
 		return err
 	}

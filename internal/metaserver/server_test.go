@@ -163,6 +163,7 @@ func TestHeartbeatOfAnEarlierProcessIsRefused(t *testing.T) {
 	c := startTestCluster(t, 1)
 	server := c.servers[0]
 	request := &protocol.RegisterRequest{Location: server.request.Location, Disks: server.request.Disks, ProcessId: []byte("second")}
+	request.MaxClusterVersion = server.request.MaxClusterVersion
 	require.Equal(t, server.Server, call(c, 0, protocol.Register, request).Server)
 	_, err := protocol.Heartbeat.Call(t.Context(), c.nodes[0].client, &protocol.HeartbeatRequest{Server: server.Server, Registration: server.Registration})
 	require.Equal(t, rpc.Conflict, rpc.CodeOf(err))

@@ -24,7 +24,7 @@ func (s *Server) serveSync(request *protocol.SyncRequest, responder rpc.Responde
 			responder.Reply(nil, err)
 			return
 		}
-		responder.Reply(s.feed.Read(request.Server, request.Cursor, round.Conflicts), nil)
+		responder.Reply(s.readChanges(request.Server, request.Cursor, round.Conflicts), nil)
 		s.metrics.syncs.Inc()
 	})
 }
@@ -53,7 +53,7 @@ func (s *Server) serveListVolumes(ctx context.Context, request *protocol.ListVol
 			response.Volumes = append(response.Volumes, s.state.EncodeVolume(volume))
 		}
 	}
-	response.Index = s.feed.OrderedIndex()
+	response.Index, response.History = s.feed.OrderedIndex(), s.log.History().GetPosition()
 	return response, nil
 }
 

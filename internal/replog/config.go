@@ -28,8 +28,9 @@ type NodeConfig struct {
 	Directory string
 	Limits    Limits
 	Logger    *slog.Logger
-	// InitialState is Config.InitialState.
+	// InitialState and KeepsHistory are as in Config.
 	InitialState Changes
+	KeepsHistory func() bool
 	// PaceSnapshots makes long snapshot jobs sleep on the real clock, which a simulation must not.
 	PaceSnapshots bool
 }

@@ -171,7 +171,7 @@ func (n *Node) storeChunk(chunk []byte) error {
 
 // loadDownload verifies the complete snapshot, makes it durable and installs it.
 func (n *Node) loadDownload() {
-	manifest, restorer := n.download.manifest, n.machine.NewRestorer()
+	manifest, restorer := n.download.manifest, n.newRestorer()
 	var restoreErr error
 	n.startStoreJob(func(store snapshot.Store) error {
 		if restoreErr = store.Restore(manifest, restorer.Put); restoreErr == nil {

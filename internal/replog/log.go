@@ -36,6 +36,9 @@ type Config struct {
 	FS vfs.FS
 	// InitialState, unless nil, is the snapshot that Bootstrap starts the log from. It must be the same on every node.
 	InitialState Changes
+	// KeepsHistory, unless nil, reports whether the nodes keep and compare their histories. It may depend
+	// only on ordered state, and must stay true once it is.
+	KeepsHistory func() bool
 
 	// Bootstrap does not use the remaining fields. Logger and Metrics may be nil.
 	RPC     *rpc.Server
@@ -56,6 +59,7 @@ func (c Config) newNodeConfig() NodeConfig {
 		Logger:    c.Logger,
 
 		InitialState:  c.InitialState,
+		KeepsHistory:  c.KeepsHistory,
 		PaceSnapshots: true,
 	}
 	if c.FS == nil {
@@ -80,6 +84,7 @@ type Log struct {
 
 	appliedIndex atomic.Uint64
 	status       atomic.Pointer[publishedStatus]
+	confirmed    chan struct{}
 }
 
 // publishingMachine makes the applied index visible before the callbacks that depend on it run.
@@ -97,7 +102,7 @@ func (m publishingMachine) Advance(index uint64) uint64 {
 // the node from its peers. The directory stays locked until Run returns.
 func Open(config Config, machine StateMachine) (*Log, error) {
 	nodeConfig := config.newNodeConfig()
-	l := &Log{inbox: inbox{wake: async.NewSignal()}, metrics: newMetrics()}
+	l := &Log{inbox: inbox{wake: async.NewSignal()}, metrics: newMetrics(), confirmed: make(chan struct{})}
 	nodeConfig.Logger = newAsyncLogger(nodeConfig.Logger, &l.jobs)
 	var err error
 	if l.node, err = OpenNode(nodeConfig, publishingMachine{machine, &l.appliedIndex}, driver{l}, 0); err != nil {

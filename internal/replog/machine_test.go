@@ -66,6 +66,8 @@ func (m *testMachine) ApplyOrdered(_ uint64, _ ProcessID, command []byte) any {
 	return len(m.sequence) / 8
 }
 
+func (m *testMachine) Err() error { return nil }
+
 func (m *testMachine) Advance(uint64) uint64 { return 0 }
 
 func (m *testMachine) CaptureChanges() Changes {

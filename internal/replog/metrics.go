@@ -71,7 +71,9 @@ func (c statusCollector) Collect(samples chan<- prometheus.Metric) {
 	}
 	status := c.log.status.Load()
 	core := status.Consensus
-	emitGauge("voting", "1 if the node votes, 0 while it checks or recovers its disk.", convertFlag(core.Phase == consensus.PhaseVoting))
+	emitGauge("voting", "1 if the node votes, 0 while it checks or recovers its disk.", convertFlag(core.Phase == consensus.PhaseVoting && status.HaltReason == nil))
+	emitGauge("halted", "1 if the node has halted because its log may lack acknowledged commands.", convertFlag(status.HaltReason != nil))
+	emitGauge("wal_write_age_seconds", "Age of the write to the write-ahead log that is in progress, or 0.", core.WriteAge.Seconds())
 	emitGauge("has_quorum", "1 if the node has recently heard from a majority.", convertFlag(core.HasQuorum))
 	emitGauge("downloading", "1 while the node needs a peer's snapshot.", convertFlag(status.IsDownloading))
 	emitGauge("merging", "1 while layers of the snapshot are being merged.", convertFlag(status.IsMerging))

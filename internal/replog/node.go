@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/consensus"
+	"github.com/mosaic-lens/smalti/internal/history"
 )
 
 // expiryInterval is the period at which pending requests are checked against their deadlines.
@@ -60,7 +61,14 @@ type Node struct {
 	appliedIndex uint64
 	targetIndex  uint64 // the highest index passed to Core.AdvanceTo
 	err          error  // the disk failure that stopped the node
+	haltReason   error
+	hasFlushed   bool
 	counters     Counters
+
+	chain             history.Chain
+	unchained         batchHeap
+	highestChosenSlot uint64
+	comparisons       comparisons
 
 	disk      disk
 	proposer  proposer
@@ -92,7 +100,7 @@ func (n *Node) SetTime(now time.Duration) {
 // Receive handles a peer's message, and keeps it. An error means that the message was invalid.
 func (n *Node) Receive(message consensus.Message) error {
 	// The log cannot be truncated during a download, so only silence bounds it if that is very slow.
-	if n.download != nil && n.snapshots.measureGrowth() > n.config.Limits.BacklogBytes {
+	if n.haltReason != nil || n.download != nil && n.snapshots.measureGrowth() > n.config.Limits.BacklogBytes {
 		return nil
 	}
 	return n.core.Receive(message)
@@ -125,6 +133,15 @@ func (n *Node) Flush() (deadline time.Duration, err error) {
 		deadline = output.Deadline
 		targetIndex := n.targetIndex
 		n.handleOutput(output)
+		if err := n.machine.Err(); err != nil {
+			return 0, err
+		}
+		n.hasFlushed = true
+		n.advanceComparisons()
+		if n.haltReason != nil {
+			n.failRequests(never)
+			return n.announceHistory(), nil
+		}
 		hasProposed := n.startProposals()
 		hasStartedRead := n.startReadRound()
 		hasInput = hasProposed || hasStartedRead || n.targetIndex != targetIndex
@@ -134,16 +151,16 @@ func (n *Node) Flush() (deadline time.Duration, err error) {
 		n.failRequests(n.now + expiryInterval)
 		n.nextExpiry = n.now + expiryInterval
 	}
-	if n.proposer.hasRequests() || n.reader.hasRequests() {
+	if n.proposer.hasRequests() || n.reader.hasRequests() || n.comparisons.hasRequests() {
 		deadline = min(deadline, n.nextExpiry)
 	}
 	n.truncateLog()
 	n.advanceSnapshots()
-	return min(deadline, n.advanceDownload()), nil
+	return min(deadline, n.advanceDownload(), n.announceHistory()), nil
 }
 
 func (n *Node) handleOutput(output *consensus.Output) {
-	for i := range output.Messages {
+	for i := 0; i < len(output.Messages) && n.haltReason == nil; i++ {
 		n.driver.Send(&output.Messages[i])
 	}
 	for _, chosen := range output.Chosen {
@@ -151,6 +168,9 @@ func (n *Node) handleOutput(output *consensus.Output) {
 	}
 	for _, chosen := range output.Ordered {
 		n.applyOrdered(chosen)
+	}
+	if n.machine.Err() != nil {
+		return
 	}
 	if index := uint64(output.AppliedIndex); index > n.appliedIndex {
 		n.advanceMachine(index)
@@ -169,6 +189,7 @@ func (n *Node) handleOutput(output *consensus.Output) {
 }
 
 func (n *Node) advanceMachine(index uint64) {
+	n.extendHistory(index)
 	n.appliedIndex = index
 	n.advanceLog(n.machine.Advance(index))
 }
@@ -184,6 +205,7 @@ func (n *Node) advanceLog(index uint64) {
 // failRequests fails the requests whose deadline is at most limit.
 func (n *Node) failRequests(limit time.Duration) {
 	n.counters.Timeouts += n.proposer.failRequests(limit) + n.reader.failRequests(limit, n.core)
+	n.comparisons.failRequests(limit)
 }
 
 // Close fails all pending requests and releases the directory. No job may be running.
@@ -206,6 +228,8 @@ type NodeStatus struct {
 	QueuedCommands int
 	IsDownloading  bool
 	IsMerging      bool
+	// HaltReason is nil unless the node has halted.
+	HaltReason error
 }
 
 // Status describes the node.
@@ -217,6 +241,7 @@ func (n *Node) Status() NodeStatus {
 		QueuedCommands: len(n.proposer.foreground.requests) + len(n.proposer.background.requests),
 		IsDownloading:  n.download != nil,
 		IsMerging:      n.snapshots.merge != nil,
+		HaltReason:     n.haltReason,
 	}
 	for _, layer := range n.snapshots.base.Layers {
 		status.SnapshotBytes += layer.Size

@@ -102,6 +102,7 @@ func OpenNode(config NodeConfig, machine StateMachine, driver Driver, now time.D
 		generations = []int{1}
 	}
 	n := &Node{config: config, machine: machine, driver: driver, lock: lock, now: now, uploads: make([]upload, config.NodeCount)}
+	n.comparisons.peers = make([]peerComparison, config.NodeCount)
 	generation := slices.Max(generations)
 	err = n.load(config.formatGenerationPath(generation))
 	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, snapshot.ErrCorrupt) {
@@ -144,16 +145,18 @@ func (n *Node) load(directory string) error {
 	if n.disk.writer, err = wal.Open(n.config.FS, directory, n.replayRecord); err != nil {
 		return err
 	}
-	restorer := n.machine.NewRestorer()
+	restorer := n.newRestorer()
 	if err := store.Restore(manifest, restorer.Put); err != nil {
 		return err
 	}
 	if err := n.core.Start(n.now); err != nil {
 		return err
 	}
+	if err := n.loadHaltReason(); err != nil {
+		return err
+	}
 	if manifest.Index > 0 {
-		restorer.Install(manifest.Index, iterateCommutative(nil))
-		n.advanceMachine(manifest.Index)
+		n.installRestorer(restorer, manifest.Index, nil)
 	}
 	return nil
 }

@@ -81,6 +81,8 @@ func (p *proposer) hasRequests() bool {
 func (n *Node) Propose(proposal Proposal, done func(Result, error)) {
 	queue := n.proposer.getQueue(&proposal)
 	switch {
+	case n.haltReason != nil:
+		done(Result{}, n.haltReason)
 	case n.isFarBehind():
 		done(Result{}, errFarBehind)
 	case len(queue.requests) >= maxQueueLength || queue.bytes >= maxQueueBytes:
@@ -177,6 +179,8 @@ func takeRequests(batches *[]proposedBatch, slot consensus.Slot) []request {
 // applyCommutative handles a batch that has been chosen.
 func (n *Node) applyCommutative(chosen consensus.ChosenBatch) {
 	n.snapshots.loggedBytes += int64(chosen.Batch.Size()) + batchOverheadBytes
+	n.unchained.add(chosen)
+	n.highestChosenSlot = max(n.highestChosenSlot, uint64(chosen.Slot))
 	for _, command := range iterateCommands(chosen.Batch, Commutative) {
 		n.machine.ApplyCommutative(uint64(chosen.Slot), command)
 	}
@@ -198,6 +202,7 @@ func (n *Node) applyCommutative(chosen consensus.ChosenBatch) {
 // next Advance, so that a caller never sees an applied index below its own slot.
 func (n *Node) applyOrdered(chosen consensus.ChosenBatch) {
 	slot, origin := uint64(chosen.Slot), ProcessID(chosen.Batch.Origin)
+	n.extendHistory(slot)
 	var requests []request
 	if origin == n.config.Process {
 		requests = takeRequests(&n.proposer.unapplied, chosen.Slot)

@@ -43,11 +43,15 @@ func (r *reader) hasRequests() bool { return len(r.queue)+len(r.rounds)+len(r.wa
 // Read calls done with a read round that starts after this call.
 func (n *Node) Read(done func(*ReadRound, error)) {
 	switch {
+	case n.haltReason != nil:
+		done(nil, n.haltReason)
 	case n.isFarBehind():
 		done(nil, errFarBehind)
-	case len(n.reader.queue) >= maxQueueLength:
+	case len(n.reader.queue)+len(n.comparisons.heldReads) >= maxQueueLength:
 		n.counters.Rejections++
 		done(nil, ErrOverloaded)
+	case !n.comparisons.isVerified:
+		n.comparisons.heldReads = append(n.comparisons.heldReads, readRequest{done, n.now + RequestTimeout})
 	default:
 		n.reader.queue = append(n.reader.queue, readRequest{done, n.now + RequestTimeout})
 	}
@@ -63,6 +67,8 @@ func (n *Node) WaitSlots(slots []uint64, done func(error)) {
 
 func (n *Node) addWait(wait waitRequest) {
 	switch {
+	case n.haltReason != nil:
+		wait.done(n.haltReason)
 	case wait.index <= n.appliedIndex:
 		wait.done(nil)
 	case len(n.reader.waits) >= maxQueueLength:

@@ -7,6 +7,7 @@
 package replog
 
 import (
+	history "github.com/mosaic-lens/smalti/internal/history"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -31,6 +32,9 @@ const (
 	TransferMessage_CHUNK            TransferMessage_Kind = 4
 	// The sender cannot supply the requested chunk.
 	TransferMessage_CHUNK_REFUSAL TransferMessage_Kind = 5
+	TransferMessage_POSITION      TransferMessage_Kind = 6
+	// A POSITION that asks for the receiver's.
+	TransferMessage_POSITION_EXCHANGE TransferMessage_Kind = 7
 )
 
 // Enum value maps for TransferMessage_Kind.
@@ -42,14 +46,18 @@ var (
 		3: "CHUNK_REQUEST",
 		4: "CHUNK",
 		5: "CHUNK_REFUSAL",
+		6: "POSITION",
+		7: "POSITION_EXCHANGE",
 	}
 	TransferMessage_Kind_value = map[string]int32{
-		"UNSPECIFIED":      0,
-		"MANIFEST_REQUEST": 1,
-		"MANIFEST":         2,
-		"CHUNK_REQUEST":    3,
-		"CHUNK":            4,
-		"CHUNK_REFUSAL":    5,
+		"UNSPECIFIED":       0,
+		"MANIFEST_REQUEST":  1,
+		"MANIFEST":          2,
+		"CHUNK_REQUEST":     3,
+		"CHUNK":             4,
+		"CHUNK_REFUSAL":     5,
+		"POSITION":          6,
+		"POSITION_EXCHANGE": 7,
 	}
 )
 
@@ -265,14 +273,17 @@ func (x *Sender) GetAddress() string {
 	return ""
 }
 
-// TransferMessage is a request or a reply of a snapshot transfer.
+// TransferMessage is a request or a reply of a snapshot transfer, or a position in the history.
 type TransferMessage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Kind    TransferMessage_Kind   `protobuf:"varint,1,opt,name=kind,proto3,enum=smalti.replog.TransferMessage_Kind" json:"kind,omitempty"`
 	LayerId uint64                 `protobuf:"fixed64,2,opt,name=layer_id,json=layerId,proto3" json:"layer_id,omitempty"`
 	Offset  int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The encoded manifest or the chunk.
-	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// The end of the sender's history, and whether that is confirmed.
+	Position      *history.Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	IsConfirmed   bool              `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,11 +346,25 @@ func (x *TransferMessage) GetData() []byte {
 	return nil
 }
 
+func (x *TransferMessage) GetPosition() *history.Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *TransferMessage) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
 var File_internal_replog_replog_proto protoreflect.FileDescriptor
 
 const file_internal_replog_replog_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/replog/replog.proto\x12\rsmalti.replog\"\xa6\x01\n" +
+	"\x1cinternal/replog/replog.proto\x12\rsmalti.replog\x1a\x1einternal/history/history.proto\"\xa6\x01\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -354,19 +379,23 @@ const file_internal_replog_replog_proto_rawDesc = "" +
 	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\"W\n" +
 	"\x06Sender\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.smalti.replog.IdentityR\bidentity\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xff\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xfe\x02\n" +
 	"\x0fTransferMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.smalti.replog.TransferMessage.KindR\x04kind\x12\x19\n" +
 	"\blayer_id\x18\x02 \x01(\x06R\alayerId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"l\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x124\n" +
+	"\bposition\x18\x05 \x01(\v2\x18.smalti.history.PositionR\bposition\x12!\n" +
+	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\"\x91\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10MANIFEST_REQUEST\x10\x01\x12\f\n" +
 	"\bMANIFEST\x10\x02\x12\x11\n" +
 	"\rCHUNK_REQUEST\x10\x03\x12\t\n" +
 	"\x05CHUNK\x10\x04\x12\x11\n" +
-	"\rCHUNK_REFUSAL\x10\x05B/Z-github.com/mosaic-lens/smalti/internal/replogb\x06proto3"
+	"\rCHUNK_REFUSAL\x10\x05\x12\f\n" +
+	"\bPOSITION\x10\x06\x12\x15\n" +
+	"\x11POSITION_EXCHANGE\x10\aB/Z-github.com/mosaic-lens/smalti/internal/replogb\x06proto3"
 
 var (
 	file_internal_replog_replog_proto_rawDescOnce sync.Once
@@ -388,16 +417,18 @@ var file_internal_replog_replog_proto_goTypes = []any{
 	(*SegmentPreamble)(nil),   // 2: smalti.replog.SegmentPreamble
 	(*Sender)(nil),            // 3: smalti.replog.Sender
 	(*TransferMessage)(nil),   // 4: smalti.replog.TransferMessage
+	(*history.Position)(nil),  // 5: smalti.history.Position
 }
 var file_internal_replog_replog_proto_depIdxs = []int32{
 	1, // 0: smalti.replog.SegmentPreamble.identity:type_name -> smalti.replog.Identity
 	1, // 1: smalti.replog.Sender.identity:type_name -> smalti.replog.Identity
 	0, // 2: smalti.replog.TransferMessage.kind:type_name -> smalti.replog.TransferMessage.Kind
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 3: smalti.replog.TransferMessage.position:type_name -> smalti.history.Position
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_replog_replog_proto_init() }

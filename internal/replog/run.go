@@ -21,6 +21,7 @@ type inputs struct {
 	waits     []waitRequest
 	messages  []receivedMessage
 	jobs      []*Job
+	tasks     []func()
 }
 
 // inbox passes inputs to the goroutine of Run, which takes them all at once.
@@ -55,6 +56,7 @@ func (box *inbox) swap(previous *inputs) {
 		waits:     emptySlice(previous.waits),
 		messages:  emptySlice(previous.messages),
 		jobs:      emptySlice(previous.jobs),
+		tasks:     emptySlice(previous.tasks),
 	}
 	box.mutex.Lock()
 	defer box.mutex.Unlock()
@@ -100,6 +102,7 @@ func (l *Log) runLoop(ctx context.Context) error {
 	l.startTime = time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	publishConfirmation := sync.OnceFunc(func() { close(l.confirmed) })
 	var pending inputs
 	var timerDeadline, wakeDeadline, nextStatusTime, busyTime time.Duration
 	for {
@@ -126,6 +129,9 @@ func (l *Log) runLoop(ctx context.Context) error {
 		deadline, err := l.node.Flush()
 		if err != nil {
 			return err
+		}
+		if l.node.comparisons.isConfirmed {
+			publishConfirmation()
 		}
 		if now >= nextStatusTime {
 			l.publishStatus()
@@ -158,5 +164,8 @@ func (l *Log) submitRequests(pending *inputs) {
 	}
 	for _, wait := range pending.waits {
 		l.node.addWait(wait)
+	}
+	for _, task := range pending.tasks {
+		task()
 	}
 }

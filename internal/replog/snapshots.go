@@ -86,7 +86,7 @@ func (n *Node) startSnapshot() {
 	s := &n.snapshots
 	position := logPosition{n.appliedIndex, n.now, s.loggedBytes, s.writtenBytes}
 	s.lastCapture = position
-	changes, manifest := n.machine.CaptureChanges(), s.base
+	changes, manifest := n.captureChanges(), s.base
 	n.startStoreJob(func(store snapshot.Store) (err error) {
 		manifest, err = store.Append(manifest, position.index, func(writer *snapshot.Writer) error { return changes.WriteTo(writer) })
 		return err
@@ -193,14 +193,13 @@ func (n *Node) truncateLog() {
 }
 
 // installSnapshot replaces the state with a peer's durable snapshot, which restorer has loaded.
-func (n *Node) installSnapshot(manifest snapshot.Manifest, restorer Restorer) {
+func (n *Node) installSnapshot(manifest snapshot.Manifest, restorer *restorerWithHistory) {
 	s := &n.snapshots
 	s.base, s.retained = manifest, nil
 	s.lastCapture = logPosition{manifest.Index, n.now, s.loggedBytes, s.writtenBytes}
 	n.core.InstallSnapshot(consensus.Slot(manifest.Index))
 	output := n.core.TakeOutput()
-	restorer.Install(manifest.Index, iterateCommutative(output.Chosen))
-	n.advanceMachine(manifest.Index)
+	n.installRestorer(restorer, manifest.Index, output.Chosen)
 	n.handleOutput(output)
 }
 

@@ -34,6 +34,10 @@ type StateMachine interface {
 	// permission is final, or 0. The log gets there with no-ops when there is too little traffic.
 	Advance(index uint64) (targetIndex uint64)
 
+	// Err returns why a command could not be applied, or nil. An error stops the log, because skipping
+	// the command would make the state differ from that of the nodes that can apply it.
+	Err() error
+
 	// CaptureChanges starts a snapshot at the index of the last Advance call. It must be fast, and
 	// leave the encoding to the result. The log does not call it again, and does not install a
 	// snapshot, until Changes.WriteTo has returned.
@@ -46,7 +50,7 @@ type StateMachine interface {
 // Changes is the set of records that changed since the previous CaptureChanges or Restorer.Install.
 //
 // A snapshot is a map from keys to records, both defined by the state machine: one record for each
-// volume, for example. The log stores the changes, and merges and transfers them.
+// volume, for example. The log stores the changes, and merges and transfers them. It reserves the highest key.
 type Changes interface {
 	// WriteTo runs on another goroutine while commands are being applied. It writes ordered state
 	// as it was at the capture. Commutative state may be newer. Writes may block on the disk, so it

@@ -1,6 +1,7 @@
 package replog
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ type Status struct {
 	NodeIndex int `json:"nodeIndex"`
 	// Voting is false while the node verifies or recovers its disk after a start.
 	Voting bool `json:"voting"`
+	// Problem says why the node has halted or cannot use its disk, and what to do. It is empty otherwise.
+	Problem string `json:"problem,omitempty"`
 	// Downloading is true while the node is so far behind that it needs a peer's snapshot.
 	Downloading   bool           `json:"downloading"`
 	AppliedIndex  uint64         `json:"appliedIndex"`
@@ -56,12 +59,26 @@ func (l *Log) publishStatus() {
 	}
 }
 
+// maxWriteTime is the age of a write of the write-ahead log at which the disk counts as hung.
+const maxWriteTime = 3 * time.Second
+
+func (s *NodeStatus) describeProblem() string {
+	switch {
+	case s.HaltReason != nil:
+		return s.HaltReason.Error()
+	case s.Consensus.WriteAge >= maxWriteTime:
+		return fmt.Sprintf("a write to this metadata node's disk has not returned for %v, so the node cannot vote; check or replace the disk", s.Consensus.WriteAge.Round(time.Second))
+	}
+	return ""
+}
+
 // Status returns the node's view of the log.
 func (l *Log) Status() Status {
 	status := l.status.Load()
 	return Status{
 		NodeIndex:     l.config.NodeIndex,
-		Voting:        status.Consensus.Phase == consensus.PhaseVoting,
+		Voting:        status.Consensus.Phase == consensus.PhaseVoting && status.HaltReason == nil,
+		Problem:       status.describeProblem(),
 		Downloading:   status.IsDownloading,
 		AppliedIndex:  l.AppliedIndex(),
 		SnapshotIndex: status.SnapshotIndex,

@@ -40,6 +40,8 @@ func (n *Node) ReceiveTransfer(peer int, message *TransferMessage) error {
 		n.sendChunk(peer, message)
 	case TransferMessage_MANIFEST, TransferMessage_CHUNK, TransferMessage_CHUNK_REFUSAL:
 		return n.receiveDownloadReply(peer, message)
+	case TransferMessage_POSITION, TransferMessage_POSITION_EXCHANGE:
+		n.receivePosition(peer, message)
 	default:
 		return fmt.Errorf("transfer message has unknown kind %d", message.Kind)
 	}

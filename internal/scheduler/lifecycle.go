@@ -50,7 +50,7 @@ type volumePlanner struct {
 // when one of its disks appears in ListEvacuatedDisks.
 func (p *Planner) PlanVolume(status metadata.VolumeStatus, ages Ages) VolumePlan {
 	v := &volumePlanner{Planner: p, VolumeStatus: status, ages: ages}
-	if v.State == metadata.Sealed && v.LiveCount == 0 && !p.settings.CompactionPaused {
+	if v.State == metadata.Sealed && v.LiveCount == 0 && !v.mayHaveUncommittedFiles() && !p.settings.CompactionPaused {
 		v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_DROP})
 		return v.VolumePlan
 	}
@@ -98,6 +98,20 @@ func (v *volumePlanner) planLifecycle() {
 			}
 		}
 	}
+}
+
+// mayHaveUncommittedFiles reports whether a drop could erase a saved file whose commit the log has lost.
+// A retired replica keeps such files too, and reports nothing.
+func (v *volumePlanner) mayHaveUncommittedFiles() bool {
+	if !v.KeepsUncommitted {
+		return false
+	}
+	for index, replica := range v.Replicas {
+		if !v.isAvailable(index) || !v.Statuses[index].ConfirmsAllFiles(v.state.Server(replica.Server)) {
+			return true
+		}
+	}
+	return v.hasFiles() || v.NextReplica > metadata.ReplicaCount+1
 }
 
 func (v *volumePlanner) hasFiles() bool {

@@ -86,9 +86,8 @@ func TestNoKeyRepeatsAcrossRestartsOfEveryProcess(t *testing.T) {
 		assignUnusedIDs()
 		fault := run.BeginOutage("kill all")
 		cluster.Kill(c.Nodes()...)
-		cluster.Launch(c.MetadataNodes...)
+		cluster.Launch(c.Nodes()...)
 		assignUnusedIDs()
-		cluster.Launch(c.VolumeServers...)
 		fault.End()
 	}
 	finishRun(t, run)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 const diskSizeBytes = 1 << 50
@@ -19,6 +20,8 @@ func NewRegistration(disk uint64) *protocol.RegisterRequest {
 		Location:  &protocol.Location{Address: fmt.Sprintf("volume-%d.invalid:9400", disk)},
 		ProcessId: []byte(rand.Text()),
 		Disks:     []*protocol.DiskStatus{{Disk: disk, CapacityBytes: diskSizeBytes, FreeBytes: diskSizeBytes / 2}},
+
+		MaxClusterVersion: uint32(version.MaxCluster),
 	}
 }
 

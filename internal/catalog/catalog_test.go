@@ -1,0 +1,83 @@
+package catalog
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/history"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+const directory = "/disk"
+
+// openCatalog returns the catalog and the greatest length of its positions.
+func openCatalog(t *testing.T, disk *vfs.Memory) (c *Catalog, length uint64) {
+	require.NoError(t, disk.MkdirAll(directory))
+	c, positions, err := Open(disk, directory)
+	require.NoError(t, err)
+	for _, position := range positions {
+		length = max(length, position.Length)
+	}
+	return c, length
+}
+
+func TestPowerLossTakesAtMostOneSyncIntervalFromThePosition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const storesPerSync = 4
+		disk, length := vfs.NewMemory(1), uint64(0)
+		for storeCount := 1; storeCount < 40; storeCount++ {
+			c, storedLength := openCatalog(t, disk)
+			require.Less(t, length-storedLength, uint64(storesPerSync))
+			for range storeCount {
+				length++
+				require.NoError(t, c.StorePosition(&history.Position{Length: length}))
+				time.Sleep(positionSyncInterval / storesPerSync)
+			}
+			_, storedLength = openCatalog(t, disk)
+			require.Equal(t, length, storedLength, "a crash of the process loses nothing")
+			disk.Crash(vfs.TearUnsynced)
+		}
+	})
+}
+
+func TestSyncedEntriesSurviveRewritesAndPowerLosses(t *testing.T) {
+	disk := vfs.NewMemory(1)
+	c, _ := openCatalog(t, disk)
+	for epoch := uint64(1); epoch <= 3*minRewriteCount; epoch++ {
+		c.PutVolume(&protocol.Volume{Id: 7, Epoch: epoch})
+		c.PutVolume(&protocol.Volume{Id: 7, Epoch: epoch - 1})
+		if epoch == 1 {
+			c.MarkVerified(7, 2)
+		}
+		require.NoError(t, c.Sync(func() *history.Position { return &history.Position{Length: epoch} }))
+		disk.Crash(vfs.TearUnsynced)
+		var length uint64
+		c, length = openCatalog(t, disk)
+		entry := c.ListEntries()[0]
+		require.Equal(t, []uint64{epoch, epoch, 2}, []uint64{length, entry.Volume.Epoch, uint64(entry.VerifiedReplica)})
+	}
+	require.LessOrEqual(t, c.fileEntryCount, minRewriteCount+3)
+}
+
+func TestDamagedFileIsRewritten(t *testing.T) {
+	disk := vfs.NewMemory(1)
+	putVolumes := func() {
+		c, _ := openCatalog(t, disk)
+		for id := range uint32(3) {
+			c.PutVolume(&protocol.Volume{Id: id, Epoch: 1})
+			require.NoError(t, c.Sync(func() *history.Position { return nil }))
+		}
+	}
+	putVolumes()
+	c, _ := openCatalog(t, disk)
+	require.NoError(t, c.volumesFile.writeAt([]byte("damage"), 2, true))
+	c, _ = openCatalog(t, disk)
+	require.Empty(t, c.ListEntries())
+	putVolumes()
+	c, _ = openCatalog(t, disk)
+	require.Len(t, c.ListEntries(), 3)
+}

@@ -1,0 +1,43 @@
+package replog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+// haltFileName is the file in a generation that keeps the node halted across restarts. It holds the cause.
+const haltFileName = "halted"
+
+// ErrHalted fails every request of a node whose log may be wrong.
+var ErrHalted = rpc.Errorf(rpc.Unavailable, "this metadata node has halted")
+
+// Halt stops the node's votes and answers for good. It still announces its position, which halts
+// the nodes on the other side of a divergence.
+func (n *Node) Halt(cause string) {
+	if n.haltReason != nil {
+		return
+	}
+	n.setHaltReason(cause)
+	path := filepath.Join(n.disk.directory, haltFileName)
+	n.startJob(JobBackground, func() error { return vfs.WriteFileAtomic(n.config.FS, path, []byte(cause)) }, func() {})
+}
+
+func (n *Node) setHaltReason(cause string) {
+	n.haltReason = fmt.Errorf(`%w: %s; keep all disks as they are, and run "smalti admin recover"`, ErrHalted, cause)
+	n.config.Logger.Error("halted", "reason", n.haltReason)
+}
+
+func (n *Node) loadHaltReason() error {
+	cause, err := vfs.ReadFile(n.config.FS, filepath.Join(n.disk.directory, haltFileName))
+	if err == nil {
+		n.setHaltReason(string(cause))
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
