@@ -19,8 +19,8 @@ const (
 // error. done must not block, and content must not change until then.
 func (r *Replica) StartAppendVector(upload Upload, content [][]byte, done func(FileInfo, error)) {
 	switch size := sumLengths(content); {
-	case size > MaxAppendSize:
-		done(FileInfo{}, fmt.Errorf("%w: an append has %d bytes, more than %d", ErrTooLarge, size, MaxAppendSize))
+	case size > maxPayloadLength:
+		done(FileInfo{}, fmt.Errorf("%w: an append has %d bytes, more than %d", ErrTooLarge, size, maxPayloadLength))
 	case size > chunkRecordSize && !r.disk.writesCurrentFormat():
 		r.startChunkedAppend(upload, content, done)
 	default:

@@ -37,7 +37,8 @@ const (
 	checksumSize    = 4
 	keySize         = 4
 
-	blockSize = 16 << 10
+	blockSize        = 16 << 10
+	maxPayloadLength = 8 << 20
 
 	maxTombstonesPerRecord = 1 << 20 / keySize
 )
@@ -157,7 +158,7 @@ func (h header) recordLength() int      { return len(h) + h.payloadLength() }
 // false if those bytes cannot start a record of this replica.
 func (h header) parseLength(s salt) (int, bool) {
 	if len(h) < fixedHeaderSize || binary.LittleEndian.Uint32(h) != s.marker() || h.key() > MaxKey ||
-		h.payloadLength() > MaxAppendSize || h.precedingLength() > MaxFileSize ||
+		h.payloadLength() > maxPayloadLength || h.precedingLength() > MaxFileSize ||
 		max(h.nameLength(), h.contentTypeLength()) > MaxAttributeLength {
 		return 0, false
 	}

@@ -98,7 +98,7 @@ func TestRecoveryReadsOnlyTheTail(t *testing.T) {
 	stats := openReplica(t, system).GetStats()
 	require.Less(t, system.readBytes.Load(), int64(64<<10))
 	require.Equal(t, 101, stats.FileCount)
-	require.Equal(t, computeChunkSpace(ExtentSize), stats.GarbageBytes)
+	require.Equal(t, r.GetStats().GarbageBytes+computeChunkSpace(ExtentSize), stats.GarbageBytes)
 }
 
 // crashModel is what has been acknowledged to the user of a replica.

@@ -123,7 +123,7 @@ func TestLimitsAreEnforced(t *testing.T) {
 		_, err := r.Append(upload, nil)
 		require.ErrorIs(t, err, ErrTooLarge)
 	}
-	_, err := r.Append(Upload{}, make([]byte, MaxAppendSize+1))
+	_, err := r.Append(Upload{}, make([]byte, maxPayloadLength+1))
 	require.ErrorIs(t, err, ErrTooLarge)
 	w := r.NewWriter()
 	defer w.Close()
