@@ -5,12 +5,8 @@ package bufferpool
 import (
 	"sync/atomic"
 
-	"github.com/mosaic-lens/smalti/internal/bytepool"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
-
-// MaxSize is the length of the largest buffer.
-const MaxSize = bytepool.MaxLength
 
 // Share is the percentage of the limit up to which a kind of work may reserve
 // memory. Work with a low share cannot starve work with a higher one.
@@ -19,9 +15,9 @@ type Share int64
 // The shares.
 const (
 	// ShareOptional is for buffering that only makes a transfer faster.
-	ShareOptional Share = 40
+	ShareOptional Share = 60
 	// ShareStream is for transfers that a slow client can prolong.
-	ShareStream Share = 70
+	ShareStream Share = 85
 	// ShareRequest is for requests that end within a few round trips.
 	ShareRequest Share = 100
 )
@@ -44,6 +40,9 @@ func New(limitBytes int64) *Pool {
 // GetUsedBytes returns the bytes that are reserved.
 func (p *Pool) GetUsedBytes() int64 { return p.usedBytes.Load() }
 
+// GetUsedFraction returns the reserved bytes as a fraction of the limit.
+func (p *Pool) GetUsedFraction() float64 { return float64(p.usedBytes.Load()) / float64(p.limitBytes) }
+
 // HasRoom reports whether less than share is reserved.
 func (p *Pool) HasRoom(share Share) bool { return p.usedBytes.Load()*100 < p.limitBytes*int64(share) }
 
@@ -59,33 +58,20 @@ func (p *Pool) Reserve(byteCount int, share Share) error {
 // Unreserve ends a reservation.
 func (p *Pool) Unreserve(byteCount int) { p.usedBytes.Add(-int64(byteCount)) }
 
-// Buffer is a reference-counted byte slice.
+// Buffer is a byte slice that counts toward the limit.
 type Buffer struct {
 	Bytes []byte
 
-	pool           *Pool
-	slice          *[]byte
-	referenceCount atomic.Int32
+	pool  *Pool
+	slice *[]byte
 }
 
-// Get returns a buffer with one reference and length bytes, at most MaxSize, of
-// arbitrary content. The buffer counts toward the limit but is never refused: the
-// caller has been admitted by Reserve.
+// Get returns a buffer of length bytes, at most SegmentSize, of arbitrary content.
+// It is never refused: the caller has been admitted by Reserve.
 func (p *Pool) Get(length int) *Buffer {
-	slice := bytepool.Get(length)
-	buffer := &Buffer{Bytes: *slice, pool: p, slice: slice}
-	buffer.referenceCount.Store(1)
-	p.usedBytes.Add(int64(cap(buffer.Bytes)))
-	return buffer
+	slice := p.allocate(length)
+	return &Buffer{Bytes: *slice, pool: p, slice: slice}
 }
 
-// Retain adds a reference.
-func (b *Buffer) Retain() { b.referenceCount.Add(1) }
-
-// Release removes a reference, and recycles the buffer if that was the last.
-func (b *Buffer) Release() {
-	if b.referenceCount.Add(-1) == 0 {
-		b.pool.usedBytes.Add(-int64(cap(b.Bytes)))
-		bytepool.Put(b.slice)
-	}
-}
+// Release recycles the buffer.
+func (b *Buffer) Release() { b.pool.free(b.slice) }

@@ -38,6 +38,9 @@ func (p *Pool) NewContent(sizeHint int64) *Content {
 	return c
 }
 
+// Preallocate gives empty content its whole first segment, for a source that is known to be fast.
+func (c *Content) Preallocate() { c.slices = append(c.slices, c.pool.allocate(SegmentSize)) }
+
 // Size returns the number of bytes.
 func (c *Content) Size() int { return c.size }
 

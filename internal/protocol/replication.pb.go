@@ -100,8 +100,18 @@ type ReplicateRequest struct {
 	ModifiedAtUnix int64                  `protobuf:"varint,6,opt,name=modified_at_unix,json=modifiedAtUnix,proto3" json:"modified_at_unix,omitempty"`
 	Digest         []byte                 `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	Content        []byte                 `protobuf:"bytes,8,opt,name=content,proto3" json:"content,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The CRC-32C of content. In a volume of format 2, the replica checks only
+	// this; in one of format 1, only digest.
+	Checksum uint32 `protobuf:"fixed32,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The rest is for a ReplicateStream, and release 0.1.0 ignores it.
+	// The content is one frame, without probes, to be stored as one record.
+	IsWhole bool `protobuf:"varint,10,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
+	// Names the upload in a ReadUploadRequest.
+	UploadId uint64 `protobuf:"fixed64,11,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// The approximate size of the content, or 0.
+	SizeHint      uint64 `protobuf:"varint,12,opt,name=size_hint,json=sizeHint,proto3" json:"size_hint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicateRequest) Reset() {
@@ -190,6 +200,97 @@ func (x *ReplicateRequest) GetContent() []byte {
 	return nil
 }
 
+func (x *ReplicateRequest) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *ReplicateRequest) GetIsWhole() bool {
+	if x != nil {
+		return x.IsWhole
+	}
+	return false
+}
+
+func (x *ReplicateRequest) GetUploadId() uint64 {
+	if x != nil {
+		return x.UploadId
+	}
+	return 0
+}
+
+func (x *ReplicateRequest) GetSizeHint() uint64 {
+	if x != nil {
+		return x.SizeHint
+	}
+	return 0
+}
+
+// ReadUploadRequest reads content that a replica has written for a stream in
+// progress, on behalf of a replica that is catching up.
+type ReadUploadRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UploadId uint64                 `protobuf:"fixed64,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	Offset   uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Clamped to protocol.MaxInlineSize.
+	Length        uint64 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadUploadRequest) Reset() {
+	*x = ReadUploadRequest{}
+	mi := &file_internal_protocol_replication_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadUploadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadUploadRequest) ProtoMessage() {}
+
+func (x *ReadUploadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_replication_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadUploadRequest.ProtoReflect.Descriptor instead.
+func (*ReadUploadRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_replication_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReadUploadRequest) GetUploadId() uint64 {
+	if x != nil {
+		return x.UploadId
+	}
+	return 0
+}
+
+func (x *ReadUploadRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReadUploadRequest) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 type ReplicateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vote  Vote                   `protobuf:"varint,1,opt,name=vote,proto3,enum=smalti.protocol.Vote" json:"vote,omitempty"`
@@ -203,7 +304,7 @@ type ReplicateResponse struct {
 
 func (x *ReplicateResponse) Reset() {
 	*x = ReplicateResponse{}
-	mi := &file_internal_protocol_replication_proto_msgTypes[1]
+	mi := &file_internal_protocol_replication_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +316,7 @@ func (x *ReplicateResponse) String() string {
 func (*ReplicateResponse) ProtoMessage() {}
 
 func (x *ReplicateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replication_proto_msgTypes[1]
+	mi := &file_internal_protocol_replication_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +329,7 @@ func (x *ReplicateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateResponse.ProtoReflect.Descriptor instead.
 func (*ReplicateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replication_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_replication_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicateResponse) GetVote() Vote {
@@ -271,7 +372,7 @@ type NotifyRequest struct {
 
 func (x *NotifyRequest) Reset() {
 	*x = NotifyRequest{}
-	mi := &file_internal_protocol_replication_proto_msgTypes[2]
+	mi := &file_internal_protocol_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +384,7 @@ func (x *NotifyRequest) String() string {
 func (*NotifyRequest) ProtoMessage() {}
 
 func (x *NotifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replication_proto_msgTypes[2]
+	mi := &file_internal_protocol_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +397,7 @@ func (x *NotifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotifyRequest.ProtoReflect.Descriptor instead.
 func (*NotifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replication_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NotifyRequest) GetIncarnation() uint64 {
@@ -346,7 +447,7 @@ type ReadCopyRequest struct {
 
 func (x *ReadCopyRequest) Reset() {
 	*x = ReadCopyRequest{}
-	mi := &file_internal_protocol_replication_proto_msgTypes[3]
+	mi := &file_internal_protocol_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +459,7 @@ func (x *ReadCopyRequest) String() string {
 func (*ReadCopyRequest) ProtoMessage() {}
 
 func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replication_proto_msgTypes[3]
+	mi := &file_internal_protocol_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +472,7 @@ func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReadCopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadCopyRequest) GetVolume() uint32 {
@@ -431,7 +532,7 @@ type ReadCopyResponse struct {
 
 func (x *ReadCopyResponse) Reset() {
 	*x = ReadCopyResponse{}
-	mi := &file_internal_protocol_replication_proto_msgTypes[4]
+	mi := &file_internal_protocol_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +544,7 @@ func (x *ReadCopyResponse) String() string {
 func (*ReadCopyResponse) ProtoMessage() {}
 
 func (x *ReadCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_replication_proto_msgTypes[4]
+	mi := &file_internal_protocol_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +557,7 @@ func (x *ReadCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopyResponse.ProtoReflect.Descriptor instead.
 func (*ReadCopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadCopyResponse) GetSize() uint64 {
@@ -512,7 +613,7 @@ var File_internal_protocol_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_replication_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/replication.proto\x12\x0fsmalti.protocol\"\xe9\x01\n" +
+	"#internal/protocol/replication.proto\x12\x0fsmalti.protocol\"\xda\x02\n" +
 	"\x10ReplicateRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x10\n" +
@@ -521,7 +622,16 @@ const file_internal_protocol_replication_proto_rawDesc = "" +
 	"\fcontent_type\x18\x05 \x01(\tR\vcontentType\x12(\n" +
 	"\x10modified_at_unix\x18\x06 \x01(\x03R\x0emodifiedAtUnix\x12\x16\n" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12\x18\n" +
-	"\acontent\x18\b \x01(\fR\acontent\"v\n" +
+	"\acontent\x18\b \x01(\fR\acontent\x12\x1a\n" +
+	"\bchecksum\x18\t \x01(\aR\bchecksum\x12\x19\n" +
+	"\bis_whole\x18\n" +
+	" \x01(\bR\aisWhole\x12\x1b\n" +
+	"\tupload_id\x18\v \x01(\x06R\buploadId\x12\x1b\n" +
+	"\tsize_hint\x18\f \x01(\x04R\bsizeHint\"`\n" +
+	"\x11ReadUploadRequest\x12\x1b\n" +
+	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\"v\n" +
 	"\x11ReplicateResponse\x12)\n" +
 	"\x04vote\x18\x01 \x01(\x0e2\x15.smalti.protocol.VoteR\x04vote\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -568,14 +678,15 @@ func file_internal_protocol_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_protocol_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_protocol_replication_proto_goTypes = []any{
 	(Vote)(0),                 // 0: smalti.protocol.Vote
 	(*ReplicateRequest)(nil),  // 1: smalti.protocol.ReplicateRequest
-	(*ReplicateResponse)(nil), // 2: smalti.protocol.ReplicateResponse
-	(*NotifyRequest)(nil),     // 3: smalti.protocol.NotifyRequest
-	(*ReadCopyRequest)(nil),   // 4: smalti.protocol.ReadCopyRequest
-	(*ReadCopyResponse)(nil),  // 5: smalti.protocol.ReadCopyResponse
+	(*ReadUploadRequest)(nil), // 2: smalti.protocol.ReadUploadRequest
+	(*ReplicateResponse)(nil), // 3: smalti.protocol.ReplicateResponse
+	(*NotifyRequest)(nil),     // 4: smalti.protocol.NotifyRequest
+	(*ReadCopyRequest)(nil),   // 5: smalti.protocol.ReadCopyRequest
+	(*ReadCopyResponse)(nil),  // 6: smalti.protocol.ReadCopyResponse
 }
 var file_internal_protocol_replication_proto_depIdxs = []int32{
 	0, // 0: smalti.protocol.ReplicateResponse.vote:type_name -> smalti.protocol.Vote
@@ -597,7 +708,7 @@ func file_internal_protocol_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_replication_proto_rawDesc), len(file_internal_protocol_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,7 +109,7 @@ func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) 
 	if err != nil {
 		return f.explainMissingCopies(ctx, err)
 	}
-	if f.local != nil && f.Info.Digest == remote.Info.Digest {
+	if f.local != nil && f.Info.Digest == remote.Info.Digest && !r.digestScheme.IsWeak() {
 		r.MarkSaved(f.key, false)
 		return nil
 	}

@@ -26,8 +26,8 @@ const (
 	sizeTimeout = 50 * time.Millisecond
 )
 
-// FindSavedDigest returns the digest of the file whose lookup returned record, with the state SAVED.
-func (r *Replica) FindSavedDigest(ctx context.Context, key uint32, record *protocol.FileRecord) (storage.Digest, error) {
+// findSavedDigest returns the digest of the file whose lookup returned record, with the state SAVED.
+func (r *Replica) findSavedDigest(ctx context.Context, key uint32, record *protocol.FileRecord) (storage.Digest, error) {
 	if digest, isPinned := r.getPinned(key); isPinned {
 		return digest, nil
 	}

@@ -91,6 +91,12 @@ func (r *Replica) repairFile(ctx context.Context, key uint32, record *protocol.F
 		}
 	}
 	isWinner := localErr == nil && local.Digest == source.Info.Digest
+	if isWinner {
+		var err error
+		if isWinner, err = r.confirmMatch(ctx, source, throttle); err != nil {
+			return err
+		}
+	}
 	if isWinner && !isCorrupt {
 		return nil
 	}
@@ -123,12 +129,14 @@ func (r *Replica) pinDigest(ctx context.Context, key uint32, digest storage.Dige
 }
 
 func (r *Replica) copyFile(ctx context.Context, source *File, mode storage.Mode, throttle storage.Throttle) error {
-	writer := r.store.NewWriter()
+	writer := r.store.NewSizedWriter(source.Info.Size)
 	defer writer.Close()
 	if err := source.WriteRange(ctx, throttledWriter{ctx, writer, throttle}, 0, source.Info.Size); err != nil {
 		return err
 	}
-	upload := storage.Upload{Key: source.key, Attributes: source.Info.Attributes, Mode: mode, ExpectedDigest: source.Info.Digest}
+	upload := storage.Upload{
+		Key: source.key, Attributes: source.Info.Attributes, Mode: mode, Digest: source.Info.Digest, ExpectedChecksum: &source.Info.Checksum,
+	}
 	if _, err := writer.Commit(upload); err != nil {
 		return err
 	}

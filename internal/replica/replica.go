@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/session"
@@ -18,6 +19,7 @@ type Replica struct {
 	manager      *Manager
 	volumeID, id uint32
 	signer       fileid.Signer
+	digestScheme *digest.Scheme
 	disk         *disk
 	store        *storage.Replica
 	volume       atomic.Pointer[protocol.Volume]
@@ -52,6 +54,7 @@ func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *stora
 	replica := &Replica{
 		manager: manager, volumeID: volume.Id, id: store.ID().Replica,
 		signer: fileid.NewSigner(volume.Id, volume.Secret), disk: d, store: store,
+		digestScheme: digest.NewScheme(volume.FormatVersion(), volume.Secret),
 	}
 	replica.volume.Store(volume)
 	return replica

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -25,21 +27,20 @@ const (
 type peer struct {
 	replicator *Replicator
 	client     *rpc.Client
-	// laggingUntil is the Unix time in nanoseconds until which no stream waits for the peer.
-	laggingUntil atomic.Int64
+	streams    streamPool
+	quota      *semaphore.Weighted // See sink.quota.
 	// answerCount counts the peer's votes and its answers to pings.
 	answerCount atomic.Uint64
 
-	mutex       sync.Mutex
-	notice      *protocol.NotifyRequest // nil while none is scheduled.
-	missed      map[uint32]struct{}     // Volumes; nil while no attempt is scheduled.
-	idleStreams []*stream
+	mutex  sync.Mutex
+	notice *protocol.NotifyRequest // nil while none is scheduled.
+	missed map[uint32]struct{}     // Volumes; nil while no attempt is scheduled.
 }
 
 func (r *Replicator) getPeer(address string) *peer {
 	found, isKnown := r.peers.Load(address)
 	if !isKnown {
-		found, _ = r.peers.LoadOrStore(address, &peer{replicator: r, client: r.clients.Client(address)})
+		found, _ = r.peers.LoadOrStore(address, &peer{replicator: r, client: r.clients.Client(address), quota: semaphore.NewWeighted(r.quotaBytes)})
 	}
 	return found.(*peer)
 }

@@ -18,7 +18,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/mosaic-lens/smalti/internal/admission"
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -35,6 +37,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 	RPC     *rpc.Server
 	Peers   *rpc.Pool
+	// QuotaBytes bounds the large content that waits for any one disk or peer.
+	QuotaBytes int64
 	// Admission limits the uploads of StartUpload.
 	Admission *admission.UploadLimiter
 }
@@ -45,10 +49,15 @@ type Replicator struct {
 	buffers *bufferpool.Pool
 	clients *rpc.Pool
 	// incarnation identifies this process in its votes.
-	incarnation  uint64
-	peers        sync.Map // Address to *peer.
-	admission    *admission.UploadLimiter
-	missedCopies prometheus.Counter
+	incarnation                uint64
+	peers                      sync.Map // Address to *peer.
+	admission                  *admission.UploadLimiter
+	missedCopies, catchUpBytes prometheus.Counter
+	quotaBytes                 int64
+	diskQuotas                 sync.Map // Disk id to *semaphore.Weighted.
+	writers                    sync.Map // Upload id to *storage.Writer.
+	// incoming counts the uploads that streams are delivering, and tasks the goroutines.
+	incoming, tasks async.Tracker
 	// commitCount counts the commits that a majority of the metadata nodes answered.
 	commitCount atomic.Uint64
 
@@ -64,16 +73,34 @@ func New(config Config) *Replicator {
 			Name: "smalti_volume_missed_copies_total",
 			Help: "Copies of saved uploads that a replica did not confirm, and must fetch later.",
 		}),
+		catchUpBytes: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "smalti_volume_catch_up_bytes_total",
+			Help: "Content of streamed uploads that was read back from a disk, for a replica that had fallen behind.",
+		}),
+		quotaBytes: max(config.QuotaBytes, maxExtentSize),
 	}
+	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "smalti_volume_streamed_bytes", Help: "Content of streamed uploads in progress that this server has written.",
+	}, func() float64 { return float64(r.GetStreamedBytes()) })
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	protocol.Replicate.HandleInline(config.RPC, r.handleReplicate)
 	protocol.Notify.HandleInline(config.RPC, r.handleNotify)
+	protocol.ReadUpload.Handle(config.RPC, r.handleReadUpload)
 	protocol.ReplicateStream.Handle(config.RPC, r.serveStream)
 	return r
 }
 
-// Close ends the background work and the streams to other servers.
-func (r *Replicator) Close() { r.cancel() }
+// Drain waits until no other server is streaming an upload to this one, or ctx ends.
+func (r *Replicator) Drain(ctx context.Context) { r.incoming.Wait(ctx) }
+
+// Close ends the streams to other servers, and waits for the background work.
+func (r *Replicator) Close() {
+	r.cancel()
+	r.tasks.Wait(context.Background())
+	for _, p := range r.peers.Range {
+		p.(*peer).streams.close()
+	}
+}
 
 // Target is the file that an upload writes.
 type Target struct {
@@ -95,8 +122,8 @@ func decodeTarget(local *replica.Replica, request *protocol.ReplicateRequest) Ta
 	}}
 }
 
-func (t *Target) describeUpload(digest storage.Digest) storage.Upload {
-	return storage.Upload{Key: t.Key, Attributes: t.Attributes, Mode: t.Replica.GetUploadMode(t.Key), ExpectedDigest: digest}
+func (t *Target) describeFile(sum digest.Sum) storage.FileInfo {
+	return storage.FileInfo{Attributes: t.Attributes, Size: sum.Size, Checksum: sum.Checksum, Digest: sum.Digest}
 }
 
 // ballot is one replica's answer to an upload. err says why the vote is UNKNOWN.
@@ -141,17 +168,6 @@ func decodeBallot(response *protocol.ReplicateResponse, err error) ballot {
 	return ballot{vote: response.GetVote(), incarnation: response.GetIncarnation(), err: err}
 }
 
-// startVote stores content in the local replica. content must not change until done is called.
-func (r *Replicator) startVote(target *Target, digest storage.Digest, content []byte, done func(ballot)) {
-	if target.Replica.IsDeleted(target.Key) {
-		done(r.makeBallot(storage.ErrDeleted))
-		return
-	}
-	target.Replica.Store().StartAppend(target.describeUpload(digest), content, func(_ storage.FileInfo, err error) {
-		done(r.makeBallot(err))
-	})
-}
-
 var errWrongReplica = errors.New("the server does not have the replica that the upload names")
 
 func (r *Replicator) resolveReplica(ctx context.Context, request *protocol.ReplicateRequest) (*replica.Replica, error) {
@@ -177,17 +193,28 @@ func (r *Replicator) handleReplicate(request *protocol.ReplicateRequest, respond
 		responder.Reply(result.encode(), nil)
 	}
 	if local := r.manager.Get(request.Volume); local != nil && local.ID() == request.Replica {
-		target := decodeTarget(local, request)
-		r.startVote(&target, storage.Digest(request.Digest), request.Content, reply)
+		r.voteOnRequest(local, request, reply)
 		return
 	}
-	go func() {
-		local, err := r.resolveReplica(responder.Context(), request)
-		if err != nil {
+	r.tasks.Go(func() {
+		if local, err := r.resolveReplica(responder.Context(), request); err != nil {
 			reply(ballot{err: err})
+		} else {
+			r.voteOnRequest(local, request, reply)
+		}
+	})
+}
+
+func (r *Replicator) voteOnRequest(local *replica.Replica, request *protocol.ReplicateRequest, done func(ballot)) {
+	sum := digest.Sum{Digest: storage.Digest(request.Digest), Checksum: request.Checksum}
+	if scheme := local.DigestScheme(); scheme.IsWeak() {
+		computed := scheme.ComputeSum(request.Content)
+		if err := checkDigest(sum, computed); err != nil {
+			done(ballot{err: err})
 			return
 		}
-		target := decodeTarget(local, request)
-		r.startVote(&target, storage.Digest(request.Digest), request.Content, reply)
-	}()
+		sum = computed
+	}
+	target := decodeTarget(local, request)
+	r.startVote(&target, sum, [][]byte{request.Content}, done)
 }

@@ -2,201 +2,223 @@ package replication
 
 import (
 	"context"
-	"encoding/binary"
-	"io"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
-// sink is the goroutine that passes a streamed upload to one replica, and records its vote.
+const (
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = time.Second
+	// maxRestartCount bounds how often a replica may lose what it had written of one upload.
+	maxRestartCount = 16
+)
+
+// copyWriter writes streamed content to one replica.
+type copyWriter interface {
+	// write appends content. With nil, it only checks that the replica accepts the upload.
+	write(content *bufferpool.Content) (refusal ballot, isWritten bool)
+	// commit ends the content, and returns the replica's vote.
+	commit(sum digest.Sum) ballot
+	// close discards content that was not committed.
+	close()
+}
+
+// sink is the goroutine that passes a transfer's content to one replica, and records its vote.
 type sink struct {
-	fanout *fanout
-	peer   *peer // nil for the local replica.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	transfer *transfer
+	member   *protocol.Replica
+	peer     *peer // nil for the local replica.
+	// quota bounds the content that all sinks hold for the peer or the local disk, in case that hangs.
+	quota *semaphore.Weighted
 
-	// chunks is closed at the end of the content, after digest is set.
-	chunks chan *bufferpool.Buffer
-	digest storage.Digest
-	// busyTime is the sum of the times that the replica took to accept chunks.
-	busyTime atomic.Int64
-	// isProbing is set until the replica has answered the last probe.
-	isProbing atomic.Bool
-	// hasSentAll is set once the sink holds no more chunks.
-	hasSentAll atomic.Bool
-
-	// mutex orders offers against the release of the queued chunks.
-	mutex sync.Mutex
+	contentAdded, retryNow async.Signal
+	// writtenSize is how much of a stream the replica has. It is -1 until the replica accepts the upload.
+	writtenSize atomic.Int64
+	// failure is the result of the last attempt at a stream, until the next one is accepted.
+	failure atomic.Pointer[ballot]
 }
 
-func (f *fanout) startSink(voterIndex int) *sink {
-	s := &sink{fanout: f, peer: f.voters[voterIndex].peer, chunks: make(chan *bufferpool.Buffer, maxWindow+1)}
-	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	go func() {
-		var result ballot
-		if s.peer == nil {
-			result = f.replicator.voteOnStream(&f.Target, s.writeLocal)
+func (t *transfer) startSinks(send func(*sink) ballot) {
+	for index := range t.voters {
+		v := &t.voters[index]
+		s := &sink{transfer: t, member: v.member, peer: v.peer, contentAdded: async.NewSignal(), retryNow: async.NewSignal()}
+		if s.peer != nil {
+			s.quota = s.peer.quota
 		} else {
-			result = s.writeRemote(voterIndex)
+			s.quota = t.replicator.getDiskQuota(t.Replica)
 		}
-		if cause := context.Cause(s.ctx); cause != nil && result.err != nil {
-			result.err = cause
-		}
-		s.stop(errAborted)
-		f.recordVote(voterIndex, result)
-		s.fanout.progress.Notify()
-	}()
-	return s
-}
-
-// offer queues a reference to chunk, unless window chunks are queued.
-func (s *sink) offer(chunk *bufferpool.Buffer, window int) (isAccepted, hasEnded bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if hasEnded = s.ctx.Err() != nil; hasEnded || len(s.chunks) >= window {
-		return false, hasEnded
+		s.writtenSize.Store(-1)
+		t.sinks = append(t.sinks, s)
 	}
-	chunk.Retain()
-	s.chunks <- chunk
-	return true, false
-}
-
-// sendProbe queues a frame that the replica answers once it has processed all earlier ones.
-func (s *sink) sendProbe() {
-	if s.isProbing.CompareAndSwap(false, true) {
-		probe := s.fanout.buffers.Get(lengthSize)
-		binary.LittleEndian.PutUint32(probe.Bytes, probeLength)
-		s.offer(probe, maxWindow+1)
-		probe.Release()
-	}
-}
-
-func (s *sink) hasAnsweredProbe() bool { return !s.isProbing.Load() && s.ctx.Err() == nil }
-
-func isProbe(frame []byte) bool { return binary.LittleEndian.Uint32(frame) == probeLength }
-
-func (s *sink) endContent(digest storage.Digest) {
-	s.digest = digest
-	close(s.chunks)
-}
-
-// stop releases the queued chunks at once, even if the replica hangs in a write.
-func (s *sink) stop(cause error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.cancel(cause)
-	for {
-		select {
-		case chunk := <-s.chunks:
-			if chunk == nil {
-				return
+	t.userCount.Add(int32(len(t.sinks)))
+	for index, s := range t.sinks {
+		t.replicator.tasks.Go(func() {
+			result := send(s)
+			if cause := context.Cause(t.ctx); cause != nil && result.err != nil {
+				result.err = cause
 			}
-			chunk.Release()
-		default:
-			return
-		}
-	}
-}
-
-// finish is called with the outcome of the upload. After a success, the last replica gets a moment to catch up.
-func (s *sink) finish(outcome error) {
-	switch {
-	case outcome != nil:
-		s.stop(errAborted)
-	case !s.hasSentAll.Load():
-		time.AfterFunc(s.getLagLimit(), func() {
-			if !s.hasSentAll.Load() && s.ctx.Err() == nil {
-				s.dropAsLagging()
+			t.recordVote(index, result)
+			if t.userCount.Add(-1) == 0 {
+				t.close(errAborted)
 			}
 		})
 	}
 }
 
-func (s *sink) getBusyTime() time.Duration { return time.Duration(s.busyTime.Load()) }
-
-func (s *sink) getLagLimit() time.Duration {
-	if s.peer != nil && time.Now().UnixNano() < s.peer.laggingUntil.Load() {
-		return 0
+// takeExtent returns the content at offset, which is below the window's end, once the quota has room.
+func (s *sink) takeExtent(offset int64) (content *bufferpool.Content, release func(), err error) {
+	t := s.transfer
+	weight := min(t.window.getEnd()-offset, maxExtentSize)
+	if err := s.quota.Acquire(t.ctx, weight); err != nil {
+		return nil, nil, err
 	}
-	return maxLag
+	content, windowStart := t.window.find(offset)
+	if content == nil {
+		content, err = t.readBack(offset, min(windowStart, (offset/storage.ExtentSize+1)*storage.ExtentSize))
+	}
+	if err != nil {
+		s.quota.Release(weight)
+		return nil, nil, err
+	}
+	return content, func() {
+		content.Release()
+		s.quota.Release(weight)
+	}, nil
 }
 
-func (s *sink) dropAsLagging() {
-	if s.peer != nil && s.getLagLimit() > 0 {
-		s.peer.laggingUntil.Store(time.Now().Add(lagPenalty).UnixNano())
-	}
-	s.stop(errLagging)
-}
-
-// forEachFrame calls write for each content frame, and returns the digest.
-func (s *sink) forEachFrame(write func(frame []byte) error) (storage.Digest, error) {
+func (s *sink) sendWhole() ballot {
+	t, scheme := s.transfer, s.transfer.Replica.DigestScheme()
 	for {
-		var chunk *bufferpool.Buffer
+		content, release, err := s.takeExtent(0)
+		if err != nil {
+			return ballot{err: err}
+		}
+		if s.peer == nil {
+			result := t.replicator.storeWhole(&t.Target, *t.sum.Load(), content)
+			release()
+			return result
+		}
+		request := t.encode(s.member)
+		request.IsWhole = true
+		remote, err := s.peer.openCopy(t.ctx, scheme, request)
+		if err != nil {
+			release()
+			return ballot{err: err}
+		}
+		err = remote.send(content, encodeTrailer(scheme, *t.sum.Load()))
+		release()
+		result := remote.receiveVote(err)
+		remote.close()
+		// The peer may have closed an idle stream, which says nothing about a new one.
+		if !remote.isUnconfirmed {
+			return result
+		}
+	}
+}
+
+// streamWithRetries starts over after a failure that may pass, such as a restart, until the content ends.
+func (s *sink) streamWithRetries() ballot {
+	t := s.transfer
+	for delay, restartCount := minRetryDelay, 0; ; delay = min(2*delay, maxRetryDelay) {
+		result := s.streamOnce()
+		if result.vote == protocol.Vote_VOTE_STORED {
+			return result
+		}
+		s.failure.Store(&result)
+		if s.writtenSize.Swap(-1) > 0 {
+			restartCount++
+		}
+		if !s.mayPass(result) || t.sum.Load() != nil || restartCount > maxRestartCount {
+			return result
+		}
 		select {
-		case chunk = <-s.chunks:
-		case <-s.ctx.Done():
-		}
-		// stop takes chunks from the queue only after it has canceled ctx, so without that, none was skipped.
-		if err := s.ctx.Err(); err != nil {
-			if chunk != nil {
-				chunk.Release()
-			}
-			return storage.Digest{}, err
-		}
-		if chunk == nil {
-			s.hasSentAll.Store(true)
-			return s.digest, nil
-		}
-		s.fanout.progress.Notify()
-		startTime := time.Now()
-		err := write(chunk.Bytes)
-		s.busyTime.Add(int64(time.Since(startTime)))
-		if err == nil && isProbe(chunk.Bytes) {
-			s.isProbing.Store(false)
-			s.fanout.progress.Notify()
-		}
-		if chunk.Release(); err != nil {
-			return storage.Digest{}, err
+		case <-time.After(delay):
+		case <-s.retryNow:
+		case <-t.ctx.Done():
+			return result
 		}
 	}
 }
 
-func (s *sink) writeLocal(writer io.Writer) (storage.Digest, error) {
-	return s.forEachFrame(func(frame []byte) error {
-		_, err := writer.Write(frame[lengthSize:])
-		return err
-	})
+// mayPass reports whether another attempt may have a better result. A peer that has just
+// restarted refuses keys for which it could have forgotten a vote, until it has ruled that out.
+func (s *sink) mayPass(failure ballot) bool {
+	isSealed := s.transfer.Replica.Volume().State >= protocol.VolumeState_VOLUME_STATE_SEALING
+	return failure.vote == protocol.Vote_VOTE_UNKNOWN || failure.vote == protocol.Vote_VOTE_CLOSED && s.peer != nil && !isSealed
 }
 
-func (s *sink) writeRemote(voterIndex int) ballot {
-	stream, err := s.peer.takeStream(s.ctx)
-	if err != nil {
-		return ballot{err: err}
+func (s *sink) streamOnce() ballot {
+	t := s.transfer
+	if s.peer == nil {
+		local, err := t.replicator.openCopy(&t.Target, t.id, t.sizeHint)
+		if err != nil {
+			return t.replicator.makeBallot(err)
+		}
+		return s.streamTo(local)
 	}
-	stopClosing := context.AfterFunc(s.ctx, stream.close)
-	var digest storage.Digest
-	if err = stream.writeFrame(encodeFrame(s.fanout.encode(s.fanout.voters[voterIndex].member))); err == nil {
-		digest, err = s.forEachFrame(stream.writeFrame)
+	for {
+		request := t.encode(s.member)
+		request.UploadId, request.SizeHint = t.id, uint64(max(t.sizeHint, 0))
+		remote, err := s.peer.openCopy(t.ctx, t.Replica.DigestScheme(), request)
+		if err != nil {
+			return ballot{err: err}
+		}
+		if result := s.streamTo(remote); !remote.isUnconfirmed || t.ctx.Err() != nil {
+			return result
+		}
 	}
-	if err == nil {
-		err = stream.writeFrame(appendFrame(appendFrame(nil, nil), digest[:]))
+}
+
+// streamTo writes all content to destination, and closes it.
+func (s *sink) streamTo(destination copyWriter) ballot {
+	defer destination.close()
+	t := s.transfer
+	if refusal, isAccepted := destination.write(nil); !isAccepted {
+		return refusal
 	}
-	if err == nil {
-		err = stream.conn.SetReadDeadline(time.Now().Add(replicaTimeout))
+	s.failure.Store(nil)
+	for offset := int64(0); ; {
+		s.writtenSize.Store(offset)
+		t.trimWindow()
+		t.progress.Notify()
+		if sum, err := s.waitForContent(offset); err != nil {
+			return ballot{err: err}
+		} else if sum != nil {
+			return destination.commit(*sum)
+		}
+		content, release, err := s.takeExtent(offset)
+		if err != nil {
+			return ballot{err: err}
+		}
+		offset += int64(content.Size())
+		refusal, isWritten := destination.write(content)
+		release()
+		if !isWritten {
+			return refusal
+		}
 	}
-	if err != nil {
-		stream.close()
+}
+
+// waitForContent returns nil once there is content at offset, or the sum if the content ends there.
+func (s *sink) waitForContent(offset int64) (*digest.Sum, error) {
+	t := s.transfer
+	for offset == t.window.getEnd() {
+		if sum := t.sum.Load(); sum != nil && sum.Size == offset {
+			return sum, nil
+		}
+		select {
+		case <-s.contentAdded:
+		case <-t.ctx.Done():
+			return nil, t.ctx.Err()
+		}
 	}
-	result := stream.readBallot()
-	if stopClosing() && result.vote == protocol.Vote_VOTE_STORED {
-		s.peer.returnStream(stream)
-	} else {
-		stream.close()
-	}
-	return result
+	return nil, nil
 }

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -17,8 +17,6 @@ import (
 
 // quorum is the number of replicas that fsync a file before it is committed.
 const quorum = 2
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 var (
 	errDeleted  = rpc.Errorf(rpc.Gone, "the file is deleted, and its id cannot be used again")
@@ -91,21 +89,18 @@ func (r *Replicator) StartUpload(target Target, content []byte, release func(), 
 		done(storage.FileInfo{}, err)
 		return
 	}
-	info := storage.FileInfo{
-		Attributes: target.Attributes, Size: int64(len(content)),
-		Checksum: crc32.Checksum(content, castagnoli), Digest: storage.ComputeDigest(content),
-	}
+	sum := target.Replica.DigestScheme().ComputeSum(content)
 	u := r.newUpload(target)
-	u.size = info.Size
+	u.size = sum.Size
 	u.done = func(err error) {
 		r.admission.End(time.Duration(u.votingTime.Load()))
 		if !errors.Is(err, errNoQuorum) {
-			done(info, err)
+			done(u.describeFile(sum), err)
 			return
 		}
-		go func() {
-			done(info, u.explainFailure(r.ctx, func() (storage.Digest, error) { return info.Digest, nil }))
-		}()
+		r.tasks.Go(func() {
+			done(u.describeFile(sum), u.explainFailure(r.ctx, func() (digest.Sum, error) { return sum, nil }))
+		})
 	}
 	u.startWatchdog()
 	localIndex := 0
@@ -116,13 +111,13 @@ func (r *Replicator) StartUpload(target Target, content []byte, release func(), 
 			continue
 		}
 		request := target.encode(u.voters[index].member)
-		request.Digest, request.Content = info.Digest[:], content
+		request.Digest, request.Checksum, request.Content = sum.Digest[:], sum.Checksum, content
 		protocol.Replicate.Start(peer.client, request, func(response *protocol.ReplicateResponse, err error) {
 			peer.countAnswer(err)
 			u.recordVote(index, decodeBallot(response, err))
 		})
 	}
-	r.startVote(&u.Target, info.Digest, content, func(result ballot) {
+	r.startVote(&u.Target, sum, [][]byte{content}, func(result ballot) {
 		release()
 		u.recordVote(localIndex, result)
 	})
@@ -245,7 +240,7 @@ func (u *upload) notify(v *voter) {
 
 // explainFailure returns the outcome of an upload without a quorum. That is
 // success if it repeats a saved file, whose holders may be away or replaced.
-func (u *upload) explainFailure(ctx context.Context, getDigest func() (storage.Digest, error)) error {
+func (u *upload) explainFailure(ctx context.Context, getSum func() (digest.Sum, error)) error {
 	u.mutex.Lock()
 	lookUp := u.getEarlyLookup
 	u.mutex.Unlock()
@@ -261,12 +256,11 @@ func (u *upload) explainFailure(ctx context.Context, getDigest func() (storage.D
 	case record.State != protocol.FileState_FILE_STATE_SAVED:
 		return u.describeVotes()
 	}
-	digest, err := getDigest()
+	sum, err := getSum()
 	if err != nil {
 		return err
 	}
-	saved, err := u.Replica.FindSavedDigest(ctx, u.Key, record)
-	if err == nil && saved != digest {
+	if err = u.Replica.CompareSaved(ctx, u.Key, record, sum); errors.Is(err, storage.ErrConflict) {
 		return errConflict
 	}
 	return err

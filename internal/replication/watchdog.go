@@ -20,6 +20,9 @@ import (
 //	Request              replicas that have answered no call since Ping count as failed,
 //	                     and so does a commit if no other has succeeded since then
 
+// replicaTimeout is how long a replica that answers pings may take to write an extent, or to vote.
+const replicaTimeout = 30 * time.Second
+
 var (
 	errSilent   = fmt.Errorf("no answer for %v", timeouts.Request)
 	errNoVote   = fmt.Errorf("no vote for %v", replicaTimeout)
@@ -124,7 +127,7 @@ func (u *upload) prepareFailure() {
 func (u *upload) startLookupLocked(timeout time.Duration) {
 	lookUp := sync.OnceValues(func() (*protocol.FileRecord, error) { return u.lookUpFile(u.replicator.ctx, timeout) })
 	u.getEarlyLookup = lookUp
-	go func() { _, _ = lookUp() }()
+	u.replicator.tasks.Go(func() { _, _ = lookUp() })
 }
 
 // listUnresponsive returns the awaited replicas that are silent or, once a replica has refused

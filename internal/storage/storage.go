@@ -35,7 +35,7 @@ const (
 	// MaxFileSize is the longest content that a Writer accepts.
 	MaxFileSize = 32 << 30
 	// MaxAppendSize is the longest content that Append accepts.
-	MaxAppendSize = 1 << 20
+	MaxAppendSize = 8 << 20
 	// MaxAttributeLength is the longest name or content type, in bytes.
 	MaxAttributeLength = 4096
 )

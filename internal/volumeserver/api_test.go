@@ -65,7 +65,7 @@ func (c *testCluster) requireNothingStored(id fileid.ID) {
 
 func TestEverySizeRoundTripsOnEveryReplica(t *testing.T) {
 	c := startCluster(t)
-	sizes := []int{0, 1, firstBufferSize, firstBufferSize + 1, protocol.MaxInlineSize, protocol.MaxInlineSize + 1, 1 << 20, largeSize}
+	sizes := []int{0, 1, 16 << 10, 16<<10 + 1, protocol.MaxInlineSize, protocol.MaxInlineSize + 1, 1 << 20, largeSize}
 	for index, size := range sizes {
 		content := makeContent(byte(index), size)
 		form := formatPart(fileHeaders, string(content)) + formEnd
@@ -82,7 +82,7 @@ func TestEverySizeRoundTripsOnEveryReplica(t *testing.T) {
 		}
 	}
 	for _, server := range c.replicas {
-		c.waitUntil("released memory", func() bool { return server.buffers.GetUsedBytes() == 0 })
+		c.waitUntil("released memory", func() bool { return server.uploadBuffers.GetUsedBytes() == 0 })
 	}
 }
 

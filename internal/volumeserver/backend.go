@@ -1,13 +1,9 @@
 package volumeserver
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"io"
 	"net/http"
 
-	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
@@ -18,23 +14,20 @@ import (
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
-// firstBufferSize is all that an uploader holds until it has sent that much.
-const firstBufferSize = 16 << 10
-
 // OpenFile implements blobapi.Backend.
 func (s *Server) OpenFile(ctx context.Context, id fileid.ID, _ blobapi.Range) (blobapi.File, error) {
-	if err := s.buffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
+	if err := s.readBuffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
 		return nil, err
 	}
 	opened, err := s.openFile(ctx, id)
 	if err != nil {
-		s.buffers.Unreserve(readMemory)
+		s.readBuffers.Unreserve(readMemory)
 		return nil, err
 	}
-	file := &servedFile{File: opened, buffers: s.buffers, reservedBytes: readMemory}
+	file := &servedFile{File: opened, buffers: s.readBuffers, reservedBytes: readMemory}
 	if opened.Info.Size > readMemory {
 		bufferSize := int(min(opened.Info.Size, protocol.MaxInlineSize))
-		if err := s.buffers.Reserve(bufferSize, bufferpool.ShareStream); err != nil {
+		if err := s.readBuffers.Reserve(bufferSize, bufferpool.ShareStream); err != nil {
 			file.Close()
 			return nil, err
 		}
@@ -72,10 +65,14 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (info blo
 	if err != nil {
 		return info, err
 	}
-	if err := s.buffers.Reserve(replication.RequestOverhead, bufferpool.ShareRequest); err != nil {
+	share := bufferpool.ShareRequest
+	if upload.Request.ContentLength > protocol.MaxInlineSize {
+		share = bufferpool.ShareStream
+	}
+	if err := s.uploadBuffers.Reserve(replication.RequestOverhead, share); err != nil {
 		return info, err
 	}
-	defer s.buffers.Unreserve(replication.RequestOverhead)
+	defer s.uploadBuffers.Unreserve(replication.RequestOverhead)
 	local.BeginUpload()
 	defer local.EndUpload()
 
@@ -83,56 +80,8 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (info blo
 	if err != nil {
 		return info, err
 	}
-	saved, err := s.saveContent(ctx, makeTarget(local, upload.ID, content.Attributes), content)
+	saved, err := s.replicator.Upload(ctx, makeTarget(local, upload.ID, content.Attributes), content, content.SizeHint)
 	info = convertInfo(&saved)
 	info.ID = signSeparately(local, upload.ID)
 	return info, err
-}
-
-// saveContent replicates small content in one frame, and streams the rest.
-func (s *Server) saveContent(ctx context.Context, target replication.Target, content *blobapi.Content) (storage.FileInfo, error) {
-	if content.Size > protocol.MaxInlineSize {
-		return s.replicator.Upload(ctx, target, content)
-	}
-	buffer, isComplete, err := s.bufferContent(content, content.SizeHint)
-	if err != nil || !isComplete {
-		defer buffer.Release()
-		if err != nil {
-			return storage.FileInfo{}, err
-		}
-		return s.replicator.Upload(ctx, target, io.MultiReader(bytes.NewReader(buffer.Bytes), content))
-	}
-
-	return async.Await(context.Background(), func(done func(storage.FileInfo, error)) {
-		s.replicator.StartUpload(target, buffer.Bytes, buffer.Release, done)
-	})
-}
-
-// bufferContent reads the content, or more than MaxInlineSize bytes of it. It
-// returns a buffer even with an error. sizeHint is negative if there is none.
-func (s *Server) bufferContent(content io.Reader, sizeHint int64) (buffer *bufferpool.Buffer, isComplete bool, err error) {
-	// Each size has one more byte than the content that it is for, in order to see the end.
-	const largestSize = protocol.MaxInlineSize + 1
-	nextSize := largestSize
-	if sizeHint >= 0 && sizeHint < largestSize {
-		nextSize = int(sizeHint) + 1
-	}
-	buffer = s.buffers.Get(min(nextSize, firstBufferSize+1))
-	for length := 0; ; {
-		count, err := replication.ReadUntilFull(content, buffer.Bytes[length:])
-		length += count
-		if err != nil || length == largestSize {
-			if buffer.Bytes = buffer.Bytes[:length]; errors.Is(err, io.EOF) {
-				return buffer, length < largestSize, nil
-			}
-			return buffer, false, err
-		}
-		if length >= nextSize {
-			nextSize = largestSize
-		}
-		larger := s.buffers.Get(nextSize)
-		copy(larger.Bytes, buffer.Bytes)
-		buffer.Release()
-		buffer = larger
-	}
 }

@@ -23,6 +23,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -32,10 +33,11 @@ import (
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
-// Content of smallSize travels in one frame, and content of largeSize is streamed.
+// Content of smallSize travels in one frame, content of largeSize whole on a stream, and content of streamedSize in extents.
 const (
-	smallSize = 3000
-	largeSize = 2<<20 + 17
+	smallSize    = 3000
+	largeSize    = 2<<20 + 17
+	streamedSize = storage.MaxAppendSize + 17
 )
 
 // testCluster is real volume servers on in-memory disks, and a model of the
@@ -57,6 +59,10 @@ func newRPCServer() *rpc.Server {
 }
 
 func startCluster(t *testing.T, configure ...func(*Config)) *testCluster {
+	return startClusterOfVersion(t, version.MaxCluster, configure...)
+}
+
+func startClusterOfVersion(t *testing.T, format version.Cluster, configure ...func(*Config)) *testCluster {
 	t.Parallel()
 	rpcServer := newRPCServer()
 	metadataServer := httptest.NewServer(rpcServer)
@@ -68,6 +74,7 @@ func startCluster(t *testing.T, configure ...func(*Config)) *testCluster {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 	}
+	c.metadata.format = format
 	t.Cleanup(metadataServer.Close)
 	t.Cleanup(rpcServer.Close)
 	t.Cleanup(c.clients.Close)
@@ -95,6 +102,10 @@ func makeContent(seed byte, size int) []byte {
 	content := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{seed}).Read(content)
 	return content
+}
+
+func (c *testCluster) computeDigest(content []byte) storage.Digest {
+	return digest.NewScheme(c.metadata.format, testSecret).ComputeSum(content).Digest
 }
 
 func (c *testCluster) assign() (id fileid.ID) {
@@ -253,13 +264,13 @@ func (s *testServer) getStore() *storage.Replica { return s.manager.Get(testVolu
 
 // plant stores content at this replica alone, as an upload that fails elsewhere does.
 func (s *testServer) plant(id fileid.ID, content []byte) {
-	_, err := s.getStore().Append(storage.Upload{Key: id.Key()}, content[:min(len(content), storage.MaxAppendSize)])
+	_, err := s.getStore().Append(storage.Upload{Key: id.Key(), Digest: s.cluster.computeDigest(content)}, content)
 	require.NoError(s.cluster.t, err)
 }
 
 func (s *testServer) hasCopy(id fileid.ID, content []byte) bool {
 	info, err := s.getStore().Stat(id.Key())
-	return err == nil && info.Digest == storage.ComputeDigest(content)
+	return err == nil && info.Digest == s.cluster.computeDigest(content)
 }
 
 type testResponse struct {

@@ -52,6 +52,16 @@ type Config struct {
 	FileSystem vfs.FS
 }
 
+// getReadMemory returns the part of MemoryLimit that is for reads. The rest is for uploads.
+func (c *Config) getReadMemory() int64 { return c.MemoryLimit / 4 }
+
+// getDiskMemory returns the bytes of uploads that may wait for one disk, half of them in large files.
+// Even if all disks hang, they hold only half of MemoryLimit, unless that is too little to keep them busy.
+func (c *Config) getDiskMemory() int64 {
+	const minBytes, maxBytes = 32 << 20, 256 << 20
+	return min(max(c.MemoryLimit/2/int64(len(c.Directories)), minBytes), maxBytes)
+}
+
 func (c *Config) validate() error {
 	switch {
 	case len(c.Directories) == 0:

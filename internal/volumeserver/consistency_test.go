@@ -260,7 +260,7 @@ func TestStalledCoordinatorDoesNotBlockARetry(t *testing.T) {
 		c := startCluster(t)
 		id, content := c.assign(), makeContent(1, size)
 		stalled := c.a.beginPut(id, size, content[:size-100])
-		c.waitUntil("the stalled upload", func() bool { return c.a.buffers.GetUsedBytes() > 0 })
+		c.waitUntil("the stalled upload", func() bool { return c.a.uploadBuffers.GetUsedBytes() > 0 })
 		resume := c.a.pause()
 		c.b.put(id, content).expect(http.StatusCreated, "")
 		resume()

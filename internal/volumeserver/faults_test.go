@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -94,7 +95,7 @@ func TestPausedThirdReplicaCatchesUp(t *testing.T) {
 		c.a.put(id, content).expect(http.StatusCreated, "")
 		contents[id] = content
 	}
-	c.waitUntil("released memory", func() bool { return c.a.buffers.GetUsedBytes() == 0 })
+	c.waitUntil("released memory", func() bool { return c.a.uploadBuffers.GetUsedBytes() == 0 })
 	resume()
 	for id, content := range contents {
 		c.waitForHolders(id, 3)
@@ -172,20 +173,23 @@ func TestStalledUploaderTimesOut(t *testing.T) {
 		c.a.beginPut(id, size, makeContent(1, size-100)).readResponse().expect(http.StatusBadRequest, "stalled")
 		c.requireNothingStored(id)
 		for _, server := range c.replicas {
-			c.waitUntil("released memory", func() bool { return server.buffers.GetUsedBytes() == 0 })
+			c.waitUntil("released memory", func() bool { return server.uploadBuffers.GetUsedBytes() == 0 })
 		}
 	})
 }
 
-func TestStalledStreamsLeaveMemoryForSmallRequests(t *testing.T) {
+func TestStalledUploadsLeaveMemoryForReadsAndSmallUploads(t *testing.T) {
 	const limit = 16 << 20
 	c := startCluster(t, func(config *Config) { config.MemoryLimit = limit })
 	content := makeContent(1, smallSize)
-	for range 20 {
-		c.a.beginPut(c.assign(), largeSize, nil)
+	photo := makeContent(2, largeSize)
+	photoID := c.save(photo)
+	for range 16 {
+		c.a.beginPut(c.assign(), largeSize, make([]byte, 600_000))
 	}
-	c.waitUntil("the streams' share", func() bool { return c.a.buffers.GetUsedBytes() >= limit*7/10 })
+	c.waitUntil("the streams' share", func() bool { return !c.a.uploadBuffers.HasRoom(bufferpool.ShareStream) })
 	c.a.beginPut(c.assign(), largeSize, nil).readResponse().expect(http.StatusServiceUnavailable, "overloaded")
+	c.a.get(photoID).expectContent(photo)
 	id := c.assign()
 	c.a.put(id, content).expect(http.StatusCreated, "")
 	c.a.get(id).expectContent(content)
@@ -210,7 +214,7 @@ func TestOverloadIsRefusedWithinTheMemoryLimit(t *testing.T) {
 		outcomes = append(outcomes, c.a.startPut(c.assign(), content))
 	}
 	refusal := <-outcomes[39]
-	usedBytes := c.a.buffers.GetUsedBytes()
+	usedBytes := c.a.uploadBuffers.GetUsedBytes()
 	close(gate)
 	require.ErrorContains(t, refusal, "overloaded")
 	require.Less(t, usedBytes, int64(limit+2*size))

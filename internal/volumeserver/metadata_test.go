@@ -9,6 +9,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 const testVolume = 7
@@ -18,6 +19,7 @@ var testSecret = bytes.Repeat([]byte{7}, fileid.SecretSize)
 // fakeMetadata is a sequential model of the metadata tier, with one volume. Tests
 // use it to delay calls and to make the ordered changes that a scheduler would.
 type fakeMetadata struct {
+	format  version.Cluster // Of the volume.
 	mutex   sync.Mutex
 	index   uint64
 	volume  *protocol.Volume // Replaced, never modified; nil until the first addReplica.
@@ -144,7 +146,7 @@ func (m *fakeMetadata) countHolders(key uint32) (count int) {
 // The other methods need the lock.
 
 func (m *fakeMetadata) changeVolume(change func(*protocol.Volume)) {
-	changed := &protocol.Volume{Id: testVolume, Secret: slices.Clone(testSecret), NextReplica: 1}
+	changed := &protocol.Volume{Id: testVolume, Secret: slices.Clone(testSecret), NextReplica: 1, Format: uint32(m.format)}
 	if m.volume != nil {
 		encoded, _ := m.volume.MarshalVT()
 		_ = changed.UnmarshalVT(encoded)

@@ -52,11 +52,11 @@ func (s *Server) handlePut(request *protocol.PutRequest, responder rpc.Responder
 		responder.Reply(response, err)
 	}
 	reservedBytes := len(request.Content) + replication.RequestOverhead
-	if err := s.buffers.Reserve(reservedBytes, bufferpool.ShareRequest); err != nil {
+	if err := s.uploadBuffers.Reserve(reservedBytes, bufferpool.ShareRequest); err != nil {
 		reply(storage.FileInfo{}, err)
 		return
 	}
-	release := func() { s.buffers.Unreserve(reservedBytes) }
+	release := func() { s.uploadBuffers.Unreserve(reservedBytes) }
 	start := func() {
 		target, err := s.admitPut(responder.Context(), request)
 		if err != nil {
@@ -105,12 +105,12 @@ func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder
 		s.metrics.Reads.Observe(startTime, int64(len(response.GetContent())), err)
 		responder.Reply(response, err)
 	}
-	if err := s.buffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
+	if err := s.readBuffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
 		reply(nil, err)
 		return
 	}
 	async.StartHandler(func() {
-		defer s.buffers.Unreserve(readMemory)
+		defer s.readBuffers.Unreserve(readMemory)
 		if err := s.serveGet(responder.Context(), request, reply); err != nil {
 			reply(nil, err)
 		}
@@ -135,10 +135,10 @@ func (s *Server) serveGet(ctx context.Context, request *protocol.GetRequest, rep
 		length = 0
 	}
 	if length > readMemory {
-		if err := s.buffers.Reserve(2*int(length), bufferpool.ShareRequest); err != nil {
+		if err := s.readBuffers.Reserve(2*int(length), bufferpool.ShareRequest); err != nil {
 			return err
 		}
-		defer s.buffers.Unreserve(2 * int(length)) // The storage buffer, and the copy in readContiguous.
+		defer s.readBuffers.Unreserve(2 * int(length)) // The storage buffer, and the copy in readContiguous.
 	}
 	if length > 0 {
 		if response.Content, err = readContiguous(ctx, file, int64(offset), int64(length)); err != nil {

@@ -26,19 +26,20 @@ import (
 
 // Server is a volume server. It implements node.Service.
 type Server struct {
-	config      Config
-	auth        *auth.Authority
-	disks       []*storage.Disk
-	openErrors  map[string]error // Of the directories that are not in disks.
-	buffers     *bufferpool.Pool
-	readCache   *readcache.Cache
-	manager     *replica.Manager
-	replicator  *replication.Replicator
-	maintenance *maintenance.Service
-	submit      http.Handler
-	redirector  httpapi.Redirector
-	files       *blobapi.Handler
-	metrics     *blobapi.Metrics
+	config     Config
+	auth       *auth.Authority
+	disks      []*storage.Disk
+	openErrors map[string]error // Of the directories that are not in disks.
+	// Reads have memory of their own, which uploads cannot take.
+	uploadBuffers, readBuffers *bufferpool.Pool
+	readCache                  *readcache.Cache
+	manager                    *replica.Manager
+	replicator                 *replication.Replicator
+	maintenance                *maintenance.Service
+	submit                     http.Handler
+	redirector                 httpapi.Redirector
+	files                      *blobapi.Handler
+	metrics                    *blobapi.Metrics
 }
 
 // New opens the disks, and registers the server's procedures.
@@ -50,14 +51,17 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, auth: environment.Auth, buffers: bufferpool.New(config.MemoryLimit), readCache: readcache.New(config.ReadCacheSize)}
+	s := &Server{
+		config: config, auth: environment.Auth, readCache: readcache.New(config.ReadCacheSize),
+		uploadBuffers: bufferpool.New(config.MemoryLimit - config.getReadMemory()), readBuffers: bufferpool.New(config.getReadMemory()),
+	}
 	if err := s.openDisks(environment); err != nil {
 		return nil, errors.Join(err, s.closeDisks())
 	}
-	registerMemoryMetrics(environment.Metrics, s.buffers, s.readCache)
+	registerMemoryMetrics(environment.Metrics, s.uploadBuffers, s.readBuffers, s.readCache)
 	s.metrics = blobapi.NewMetrics(environment.Metrics, "volume")
 	s.redirector = httpapi.Redirector{Auth: environment.Auth, Version: environment.Version}
-	s.files = &blobapi.Handler{Backend: s, Buffers: s.buffers, MaxFileSize: config.MaxFileSize, ClientTimeout: config.ClientTimeout, Metrics: s.metrics}
+	s.files = &blobapi.Handler{Backend: s, Buffers: s.uploadBuffers, MaxFileSize: config.MaxFileSize, ClientTimeout: config.ClientTimeout, Metrics: s.metrics}
 	s.manager = replica.NewManager(replica.Config{
 		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress},
 		Rack:     config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses, Disks: s.disks,
@@ -65,7 +69,8 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		Logger: environment.Logger, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
 	})
 	s.replicator = replication.New(replication.Config{
-		Manager: s.manager, Buffers: s.buffers, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
+		Manager: s.manager, Buffers: s.uploadBuffers, QuotaBytes: config.getDiskMemory() / 2,
+		Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
 		Admission: environment.Admission.NewUploadLimiter(environment.Metrics, s.manager.ReportDelay),
 	})
 	s.maintenance = maintenance.New(s.manager, config.Maintenance, environment.Logger, environment.Metrics)
@@ -85,6 +90,7 @@ func (s *Server) openDisks(environment node.Environment) error {
 		disk, err := storage.OpenDisk(storage.Options{
 			FS: s.config.FileSystem, Directory: directory, ClusterID: s.config.ClusterID,
 			CapacityBytes: int64(s.config.DiskCapacity), Logger: environment.Logger, Metrics: storageMetrics,
+			MaxQueuedBytes: s.config.getDiskMemory(),
 			DisableJournal: s.config.DisableJournal, DirectLargeFiles: s.config.DirectLargeFiles,
 		})
 		if errors.Is(err, storage.ErrDiskFailed) {
@@ -128,8 +134,11 @@ func (s *Server) Run(ctx context.Context) error {
 // CheckReady returns nil if the server has a working disk and reaches a majority of the metadata nodes.
 func (s *Server) CheckReady(ctx context.Context) error { return s.manager.CheckReady(ctx) }
 
-// Drain steers new assigns to other servers. The server keeps serving.
-func (s *Server) Drain(ctx context.Context) { s.manager.Leave(ctx) }
+// Drain steers new assigns to other servers, and waits for the uploads that they are streaming to this one. The server keeps serving.
+func (s *Server) Drain(ctx context.Context) {
+	s.manager.Leave(ctx)
+	s.replicator.Drain(ctx)
+}
 
 func (s *Server) assign(ctx context.Context) (httpapi.Assignment, error) {
 	run, err := s.manager.Assign(ctx)

@@ -1,0 +1,175 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/digest"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replica"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+// This file stores uploads in the local replica, for this coordinator or for another.
+
+// writerMemory is what a storage.Writer and its stream hold, by the format of the volume.
+var writerMemory = map[version.Cluster]int{version.Cluster1: 1 << 20, version.Cluster2: 64 << 10}
+
+// getDiskQuota returns the bound on the large content that waits for the disk of local.
+func (r *Replicator) getDiskQuota(local *replica.Replica) *semaphore.Weighted {
+	disk := local.Store().Disk().ID()
+	found, isKnown := r.diskQuotas.Load(disk)
+	if !isKnown {
+		found, _ = r.diskQuotas.LoadOrStore(disk, semaphore.NewWeighted(r.quotaBytes))
+	}
+	return found.(*semaphore.Weighted)
+}
+
+func checkDigest(claimed, computed digest.Sum) error {
+	if claimed.Digest != computed.Digest {
+		return fmt.Errorf("the content has the digest %x, expected %x", computed.Digest, claimed.Digest)
+	}
+	return nil
+}
+
+func (t *Target) describeUpload(sum digest.Sum) storage.Upload {
+	mode := t.Replica.GetUploadMode(t.Key)
+	if mode == storage.Claim && t.Replica.DigestScheme().IsWeak() {
+		mode = storage.Create
+	}
+	return storage.Upload{Key: t.Key, Attributes: t.Attributes, Mode: mode, Digest: sum.Digest, ExpectedChecksum: &sum.Checksum}
+}
+
+// needsComparison reports whether storing in mode found a copy that only its bytes can tell from the upload.
+func (t *Target) needsComparison(mode storage.Mode, storeErr error) bool {
+	return mode == storage.Create && errors.Is(storeErr, storage.ErrConflict) ||
+		mode == storage.Confirm && storeErr == nil && t.Replica.DigestScheme().IsWeak()
+}
+
+// startVote stores content as one record. content must not change until done is called.
+func (r *Replicator) startVote(target *Target, sum digest.Sum, content [][]byte, done func(ballot)) {
+	if target.Replica.IsDeleted(target.Key) {
+		done(r.makeBallot(storage.ErrDeleted))
+		return
+	}
+	upload := target.describeUpload(sum)
+	mode := upload.Mode
+	target.Replica.Store().StartAppendVector(upload, content, func(_ storage.FileInfo, err error) {
+		if target.needsComparison(mode, err) {
+			r.tasks.Go(func() { done(r.makeBallot(target.Replica.CompareCopy(target.Key, sum))) })
+			return
+		}
+		done(r.makeBallot(err))
+	})
+}
+
+// storeWhole is the blocking form of startVote.
+func (r *Replicator) storeWhole(target *Target, sum digest.Sum, content *bufferpool.Content) ballot {
+	result := make(chan ballot, 1)
+	r.startVote(target, sum, content.Segments(), func(vote ballot) { result <- vote })
+	return <-result
+}
+
+// localCopy is a copyWriter for a replica of this server.
+type localCopy struct {
+	replicator *Replicator
+	target     *Target
+	uploadID   uint64
+	// writer is nil if the key already has a copy, with which the content is only compared.
+	writer      *storage.Writer
+	memoryBytes int
+	isStored    bool
+}
+
+// openCopy refuses at once what it can tell without the content. Its error is one for makeBallot.
+func (r *Replicator) openCopy(target *Target, uploadID uint64, sizeHint int64) (*localCopy, error) {
+	c, store := &localCopy{replicator: r, target: target, uploadID: uploadID}, target.Replica.Store()
+	if target.Replica.IsDeleted(target.Key) {
+		return nil, storage.ErrDeleted
+	}
+	if _, err := store.Stat(target.Key); err == nil || target.Replica.GetUploadMode(target.Key) == storage.Confirm {
+		return c, err
+	}
+	if sizeHint > store.Disk().GetSpace().FreeBytes {
+		return nil, storage.ErrNoSpace
+	}
+	c.memoryBytes = writerMemory[target.Replica.Volume().FormatVersion()]
+	if err := r.buffers.Reserve(c.memoryBytes, bufferpool.ShareStream); err != nil {
+		return nil, err
+	}
+	c.writer = store.NewWriter()
+	r.writers.Store(uploadID, c.writer)
+	return c, nil
+}
+
+func (c *localCopy) write(content *bufferpool.Content) (refusal ballot, isWritten bool) {
+	if c.writer == nil || content == nil {
+		return ballot{}, true
+	}
+	for _, segment := range content.Segments() {
+		if _, err := c.writer.Write(segment); err != nil {
+			return c.replicator.makeBallot(err), false
+		}
+	}
+	return ballot{}, true
+}
+
+func (c *localCopy) commit(sum digest.Sum) ballot {
+	if c.writer != nil {
+		upload := c.target.describeUpload(sum)
+		if _, err := c.writer.Commit(upload); !c.target.needsComparison(upload.Mode, err) {
+			c.isStored = err == nil
+			return c.replicator.makeBallot(err)
+		}
+	}
+	return c.replicator.makeBallot(c.target.Replica.CompareCopy(c.target.Key, sum))
+}
+
+// close leaves a stored copy readable for gracePeriod, for a replica that is still catching up.
+func (c *localCopy) close() {
+	if c.writer == nil {
+		return
+	}
+	closeWriter := func() {
+		c.replicator.writers.CompareAndDelete(c.uploadID, c.writer)
+		c.writer.Close()
+		c.replicator.buffers.Unreserve(c.memoryBytes)
+	}
+	if c.isStored {
+		time.AfterFunc(gracePeriod, closeWriter)
+	} else {
+		closeWriter()
+	}
+}
+
+// GetStreamedBytes returns the content of the streamed uploads in progress that local replicas have written.
+func (r *Replicator) GetStreamedBytes() (byteCount int64) {
+	for _, writer := range r.writers.Range {
+		byteCount += writer.(*storage.Writer).Size()
+	}
+	return byteCount
+}
+
+// readUpload fills buffer from the content that a local replica has written for an upload.
+func (r *Replicator) readUpload(uploadID uint64, buffer []byte, offset int64) error {
+	writer, found := r.writers.Load(uploadID)
+	if !found {
+		return rpc.Errorf(rpc.NotFound, "this server has no content of upload %016x", uploadID)
+	}
+	if count, err := writer.(*storage.Writer).ReadAt(buffer, offset); count < len(buffer) {
+		return fmt.Errorf("read %d bytes at offset %d of upload %016x: %w", len(buffer), offset, uploadID, err)
+	}
+	return nil
+}
+
+func (r *Replicator) handleReadUpload(_ context.Context, request *protocol.ReadUploadRequest) (*rpc.Bytes, error) {
+	content := make(rpc.Bytes, min(request.Length, bufferpool.SegmentSize))
+	return &content, r.readUpload(request.UploadId, content, int64(request.Offset))
+}

@@ -1,0 +1,138 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/digest"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+const (
+	maxIdleStreams    = 256
+	idleStreamTimeout = time.Minute
+)
+
+// streamPool has the idle streams to one peer. The zero value is empty.
+type streamPool struct {
+	mutex    sync.Mutex
+	idle     []idleStream // Least recently used first.
+	isClosed bool
+}
+
+type idleStream struct {
+	conn   net.Conn
+	expiry *time.Timer
+}
+
+// take returns an idle stream, which the peer may have closed, or nil.
+func (p *streamPool) take() net.Conn {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for len(p.idle) > 0 {
+		last := p.idle[len(p.idle)-1]
+		p.idle = slices.Delete(p.idle, len(p.idle)-1, len(p.idle))
+		if last.expiry.Stop() {
+			return last.conn
+		}
+	}
+	return nil
+}
+
+func (p *streamPool) put(conn net.Conn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		_ = conn.Close()
+		return
+	}
+	if len(p.idle) == maxIdleStreams {
+		p.idle[0].expiry.Reset(0)
+		p.idle = slices.Delete(p.idle, 0, 1)
+	}
+	p.idle = append(p.idle, idleStream{conn, time.AfterFunc(idleStreamTimeout, func() { _ = conn.Close() })})
+}
+
+func (p *streamPool) close() {
+	p.mutex.Lock()
+	p.isClosed = true
+	p.mutex.Unlock()
+	for conn := p.take(); conn != nil; conn = p.take() {
+		_ = conn.Close()
+	}
+}
+
+// remoteCopy is a copyWriter for the replica at a peer. It has no timeouts, so that
+// a paused replica continues where it stopped. The end of its context interrupts it.
+type remoteCopy struct {
+	peer   *peer
+	scheme *digest.Scheme
+	conn   net.Conn
+	// request is the first frame, until it is sent.
+	request     []byte
+	stopClosing func() bool
+	// isUnconfirmed is set while a stream that was idle has not answered.
+	isUnconfirmed bool
+	isReusable    bool
+}
+
+func (p *peer) openCopy(ctx context.Context, scheme *digest.Scheme, request *protocol.ReplicateRequest) (*remoteCopy, error) {
+	c := &remoteCopy{peer: p, scheme: scheme, request: encodeFrame(request), conn: p.streams.take()}
+	c.isUnconfirmed = c.conn != nil
+	if c.conn == nil {
+		var err error
+		if c.conn, err = protocol.ReplicateStream.Open(ctx, p.client); err != nil {
+			return nil, err
+		}
+	}
+	c.stopClosing = context.AfterFunc(ctx, func() { _ = c.conn.Close() })
+	return c, nil
+}
+
+// send writes the request if it is due, a frame for content unless that is nil, and suffix.
+func (c *remoteCopy) send(content *bufferpool.Content, suffix []byte) error {
+	buffers := net.Buffers{c.request}
+	if content != nil {
+		buffers = append(net.Buffers{appendLength(c.request, uint32(content.Size()))}, content.Segments()...)
+	}
+	buffers, c.request = append(buffers, suffix), nil
+	_, err := buffers.WriteTo(c.conn)
+	return err
+}
+
+// receiveVote reads the answer to a send that returned sendErr. For an echo, the vote has errProbe.
+func (c *remoteCopy) receiveVote(sendErr error) ballot {
+	if sendErr != nil {
+		return ballot{err: sendErr}
+	}
+	var response protocol.ReplicateResponse
+	err := readMessage(c.conn, &response)
+	if err == nil || errors.Is(err, errProbe) {
+		c.peer.countAnswer(nil)
+		c.isUnconfirmed = false
+	}
+	c.isReusable = err == nil && response.Vote == protocol.Vote_VOTE_STORED
+	return decodeBallot(&response, err)
+}
+
+func (c *remoteCopy) write(content *bufferpool.Content) (refusal ballot, isWritten bool) {
+	answer := c.receiveVote(c.send(content, appendLength(nil, probeLength)))
+	return answer, errors.Is(answer.err, errProbe)
+}
+
+func (c *remoteCopy) commit(sum digest.Sum) ballot {
+	return c.receiveVote(c.send(nil, encodeTrailer(c.scheme, sum)))
+}
+
+func (c *remoteCopy) close() {
+	if c.stopClosing() && c.isReusable {
+		c.peer.streams.put(c.conn)
+	} else {
+		_ = c.conn.Close()
+	}
+}

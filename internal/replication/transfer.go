@@ -1,0 +1,225 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/digest"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+const (
+	// maxExtentSize bounds the first extent, which has to show whether the content fits one record.
+	// The others end at multiples of storage.ExtentSize.
+	maxExtentSize = storage.MaxAppendSize + bufferpool.SegmentSize
+	// minExtentSize is the length at which an extent ends while memory is short.
+	minExtentSize = 1 << 20
+
+	// gracePeriod is how long the last replica may continue after the file is saved; repair
+	// copies what it then lacks. shortGracePeriod applies while memory is short.
+	gracePeriod      = 2 * time.Second
+	shortGracePeriod = 250 * time.Millisecond
+)
+
+var (
+	errLagging = errors.New("too far behind the other replicas")
+	errAborted = errors.New("the upload was aborted")
+)
+
+// transfer coordinates an upload of more than protocol.MaxInlineSize bytes.
+//
+// It gathers the content in extents, and sends each in one burst, so a slow client holds memory at
+// this server alone. Content of one extent is whole: a replica stores it as one record. Any
+// other is streamed at the pace of the second fastest replica.
+type transfer struct {
+	*upload
+	id       uint64
+	source   io.Reader // Writes to hasher.
+	sizeHint int64
+	hasher   *digest.Hasher
+	isAtEnd  bool
+
+	window window
+	sinks  []*sink
+	// sum is set once the replicas may vote.
+	sum atomic.Pointer[digest.Sum]
+	// progress is signaled when a sink has written an extent.
+	progress async.Signal
+	outcome  chan error
+
+	// ctx bounds the sinks, which may outlive the request.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// userCount counts the request and the sinks that have not ended.
+	userCount atomic.Int32
+}
+
+// Upload saves the content of source. No replica stores it unless source ends with io.EOF; any
+// other error of source is returned. sizeHint is the approximate size, or negative.
+func (r *Replicator) Upload(ctx context.Context, target Target, source io.Reader, sizeHint int64) (storage.FileInfo, error) {
+	if target.Replica.IsDeleted(target.Key) {
+		return storage.FileInfo{}, errDeleted
+	}
+	head := r.buffers.NewContent(sizeHint)
+	if sizeHint <= maxExtentSize {
+		switch err := head.Fill(source, protocol.MaxInlineSize+1); {
+		case err != nil && !errors.Is(err, io.EOF):
+			head.Release()
+			return storage.FileInfo{}, err
+		case head.Size() <= protocol.MaxInlineSize:
+			return async.Await(context.Background(), func(done func(storage.FileInfo, error)) {
+				r.StartUpload(target, head.Segments()[0], head.Release, done)
+			})
+		}
+	}
+	t := r.newTransfer(target, head, source, sizeHint)
+	err := t.run(head)
+	t.endRequest(err)
+	if errors.Is(err, errNoQuorum) {
+		err = t.explainFailure(ctx, t.hashRemainder)
+	}
+	return target.describeFile(t.hasher.Sum()), err
+}
+
+func (r *Replicator) newTransfer(target Target, head *bufferpool.Content, remainder io.Reader, sizeHint int64) *transfer {
+	t := &transfer{
+		upload: r.newUpload(target), id: rand.Uint64(), sizeHint: sizeHint, hasher: target.Replica.DigestScheme().NewHasher(),
+		progress: async.NewSignal(), outcome: make(chan error, 1),
+	}
+	for _, segment := range head.Segments() {
+		_, _ = t.hasher.Write(segment)
+	}
+	t.source = io.TeeReader(remainder, t.hasher)
+	t.done = func(err error) { t.outcome <- err }
+	t.ctx, t.cancel = context.WithCancelCause(r.ctx)
+	t.userCount.Store(1)
+	return t
+}
+
+// run takes over head, the start of the first extent.
+func (t *transfer) run(head *bufferpool.Content) error {
+	// Content that is known to be long is announced first, so that a refusal precedes it.
+	if t.sizeHint <= maxExtentSize {
+		if err := t.fillExtent(head, maxExtentSize); err != nil {
+			head.Release()
+			return err
+		}
+	}
+	isWhole := t.isAtEnd && head.Size() <= storage.MaxAppendSize
+	t.window.add(head)
+	if isWhole {
+		t.endContent()
+		t.startSinks((*sink).sendWhole)
+		return <-t.outcome
+	}
+	t.startSinks((*sink).streamWithRetries)
+	if err := t.streamExtents(); err != nil {
+		return err
+	}
+	t.endContent()
+	return <-t.outcome
+}
+
+// streamExtents reads each extent while the replicas write the previous one.
+func (t *transfer) streamExtents() error {
+	if t.window.getEnd() == 0 {
+		if err := t.waitForQuorum(); err != nil {
+			return err
+		}
+	}
+	for !t.isAtEnd {
+		content := t.replicator.buffers.NewContent(-1)
+		err := t.fillExtent(content, int(storage.ExtentSize-t.window.getEnd()%storage.ExtentSize))
+		if err == nil {
+			err = t.waitForQuorum()
+		}
+		if err != nil {
+			content.Release()
+			return err
+		}
+		t.window.add(content)
+		for _, s := range t.sinks {
+			s.contentAdded.Notify()
+		}
+	}
+	return t.waitForQuorum()
+}
+
+// fillExtent reads until content has size bytes, the source ends, or memory is short.
+func (t *transfer) fillExtent(content *bufferpool.Content, size int) error {
+	for content.Size() < size && (content.Size() < minExtentSize || t.hasSpareMemory()) {
+		segmentEnd := (content.Size()/bufferpool.SegmentSize + 1) * bufferpool.SegmentSize
+		if err := content.Fill(t.source, segmentEnd); errors.Is(err, io.EOF) {
+			t.isAtEnd = true
+			return nil
+		} else if err != nil {
+			return err
+		}
+		t.trimWindow()
+	}
+	return nil
+}
+
+func (t *transfer) hasSpareMemory() bool {
+	return t.replicator.buffers.HasRoom(bufferpool.ShareOptional)
+}
+
+func (t *transfer) hashRemainder() (digest.Sum, error) {
+	_, err := io.Copy(io.Discard, t.source)
+	return t.hasher.Sum(), err
+}
+
+func (t *transfer) endContent() {
+	sum := t.hasher.Sum()
+	t.size = sum.Size
+	t.startWatchdog()
+	t.sum.Store(&sum)
+	for _, s := range t.sinks {
+		s.contentAdded.Notify()
+		s.retryNow.Notify()
+	}
+}
+
+// countWritten returns the number of replicas that have written the first size bytes.
+func (t *transfer) countWritten(size int64) (count int) {
+	for _, s := range t.sinks {
+		if s.writtenSize.Load() >= size {
+			count++
+		}
+	}
+	return count
+}
+
+// trimWindow keeps an extent that a quorum has written only while the last replica is likely to need it soon.
+func (t *transfer) trimWindow() {
+	t.window.trim(func(oldest *extent, extentCount int) bool {
+		writtenCount := t.countWritten(oldest.getEnd())
+		return writtenCount >= quorum && (writtenCount == len(t.sinks) || extentCount > maxWindowLength ||
+			time.Since(oldest.addedAt) > gracePeriod || !t.hasSpareMemory())
+	})
+}
+
+// endRequest is called with the outcome of the upload.
+func (t *transfer) endRequest(outcome error) {
+	switch {
+	case t.userCount.Add(-1) == 0 || outcome != nil:
+		t.close(errAborted)
+	case t.hasSpareMemory():
+		time.AfterFunc(gracePeriod, func() { t.close(errLagging) })
+	default:
+		time.AfterFunc(shortGracePeriod, func() { t.close(errLagging) })
+	}
+}
+
+// close stops the sinks, and frees the content. It is idempotent.
+func (t *transfer) close(cause error) {
+	t.cancel(cause)
+	t.window.trim(func(*extent, int) bool { return true })
+}

@@ -1,0 +1,128 @@
+package volumeserver
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+// streamedUpload is an upload at server a whose extents are 1 MiB, because memory is short.
+// For the same reason, a replica that is one extent behind has to catch up from a disk.
+type streamedUpload struct {
+	*partialUpload
+	id              fileid.ID
+	content, unsent []byte
+}
+
+const shortExtentSize = 1 << 20
+
+func (c *testCluster) beginStream(extentCount int) *streamedUpload {
+	for c.a.uploadBuffers.GetUsedFraction() < 0.7 {
+		require.NoError(c.t, c.a.uploadBuffers.Reserve(1<<20, bufferpool.ShareRequest))
+	}
+	id, content := c.assign(), makeContent(1, extentCount*shortExtentSize+17)
+	return &streamedUpload{c.a.beginPut(id, len(content), nil), id, content, content}
+}
+
+// sendExtents returns when the given replicas have written that many further extents.
+func (u *streamedUpload) sendExtents(count int, replicas ...*testServer) {
+	u.write(u.unsent[:count*shortExtentSize])
+	u.unsent = u.unsent[count*shortExtentSize:]
+	for _, server := range replicas {
+		u.cluster.waitUntil("the extents at "+server.address, func() bool {
+			return server.replicator.GetStreamedBytes() == int64(len(u.content)-len(u.unsent))
+		})
+	}
+}
+
+func (u *streamedUpload) finish() {
+	u.write(u.unsent)
+	u.readResponse().expect(http.StatusCreated, "")
+}
+
+func (s *testServer) hangDisk() (resume func()) {
+	gate := make(chan struct{})
+	s.disk.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationWrite || operation == vfs.OperationOpen {
+			<-gate
+		}
+		return nil
+	})
+	resume = sync.OnceFunc(func() { close(gate) })
+	s.cluster.t.Cleanup(resume)
+	return resume
+}
+
+func TestStreamSurvivesAPauseOfEachPeer(t *testing.T) {
+	c := startCluster(t)
+	upload := c.beginStream(6)
+	upload.sendExtents(1, c.a, c.b, c.c)
+	resume := c.b.pause()
+	upload.sendExtents(3, c.a, c.c)
+	resume()
+	c.c.pause()
+	upload.sendExtents(2, c.a, c.b)
+	upload.finish()
+	c.b.get(upload.id).expectContent(upload.content)
+}
+
+func TestCoordinatorsDiskCatchesUpFromAPeer(t *testing.T) {
+	c := startCluster(t)
+	upload := c.beginStream(4)
+	resume := c.a.hangDisk()
+	upload.sendExtents(3, c.b, c.c)
+	resume()
+	c.c.stop()
+	upload.sendExtents(1, c.a, c.b)
+	upload.finish()
+	c.a.get(upload.id).expectContent(upload.content)
+}
+
+func TestDrainWaitsForIncomingStreams(t *testing.T) {
+	c := startCluster(t)
+	upload := c.beginStream(1)
+	upload.sendExtents(1, c.a, c.b, c.c)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	c.b.replicator.Drain(ctx)
+	require.Error(t, ctx.Err())
+	upload.finish()
+	c.b.Drain(t.Context())
+}
+
+func TestSlowPhotoHoldsOnlyItsBytesAtItsCoordinator(t *testing.T) {
+	c := startCluster(t)
+	const sentSize = 600_000
+	id, content := c.assign(), makeContent(1, storage.MaxAppendSize)
+	upload := c.a.beginPut(id, len(content), content[:sentSize])
+	c.waitUntil("the content", func() bool { return c.a.uploadBuffers.GetUsedBytes() >= sentSize })
+	require.Less(t, c.a.uploadBuffers.GetUsedBytes(), int64(800<<10))
+	require.Zero(t, c.b.uploadBuffers.GetUsedBytes()+c.c.uploadBuffers.GetUsedBytes())
+	upload.write(content[sentSize:])
+	upload.readResponse().expect(http.StatusCreated, "")
+	c.b.get(id).expectContent(content)
+}
+
+func TestHungDiskHoldsABoundedPartOfTheMemory(t *testing.T) {
+	c := startCluster(t, func(config *Config) { config.MemoryLimit = 48 << 20 })
+	c.a.hangDisk()
+	content := makeContent(1, 4<<20)
+	for range 6 {
+		c.a.put(c.assign(), content).expect(http.StatusCreated, "")
+	}
+	c.waitUntil("the disk's quota", func() bool { return c.a.uploadBuffers.GetUsedBytes() < 18<<20 })
+}
+
+func TestContentLengthAboveTheFreeSpaceIsRefusedAtOnce(t *testing.T) {
+	c := startCluster(t, func(config *Config) { config.DiskCapacity = 1 << 30 })
+	c.a.beginPut(c.assign(), 2<<30, nil).readResponse().expect(http.StatusInsufficientStorage, "no space")
+}
