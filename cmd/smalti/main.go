@@ -29,6 +29,7 @@ type commands struct {
 	Get  cli.GetCommand    `cmd:"" group:"Files" help:"Read files."`
 	Rm   cli.RemoveCommand `cmd:"" group:"Files" help:"Delete files."`
 	Stat cli.StatCommand   `cmd:"" group:"Files" help:"Describe a file."`
+	Ls   cli.ListCommand   `cmd:"" group:"Files" help:"Print the ids of all live files."`
 
 	Status cli.StatusCommand `cmd:"" group:"Operate" help:"Show the health of the cluster."`
 	Admin  cli.AdminCommand  `cmd:"" group:"Operate" help:"Move, drain, rebalance and compact."`

@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+// ListCommand is "smalti ls".
+type ListCommand struct {
+	Except *os.File `env:"-" placeholder:"FILE" help:"Omit the files whose ids, in any spelling, are in this list; - is standard input."`
+	config.Connection
+}
+
+// Help returns the details for --help.
+func (*ListCommand) Help() string {
+	return `It needs an admin token. A file of a batch is listed under its entry of the assign's "fids", not as fid or fid_N, so find orphans with --except and not by comparing text.
+
+Examples:
+
+    smalti ls | smalti get - -o backup/
+    smalti ls --except known-ids.txt > orphans.txt`
+}
+
+// Run prints the ids.
+func (c *ListCommand) Run(ctx context.Context) error {
+	omitted, err := c.readOmittedFiles()
+	if err != nil {
+		return err
+	}
+	s, err := openSession(ctx, &c.Connection)
+	if err != nil {
+		return err
+	}
+	defer s.pool.Close()
+	var text []byte
+	for request := new(protocol.ListFilesRequest); ; text = text[:0] {
+		page, err := callProcedure(ctx, s, protocol.ListFiles, request)
+		if err != nil {
+			return err
+		}
+		for _, listed := range page.Volumes {
+			for index, key := range listed.Keys {
+				if id := (fileid.ID{Volume: listed.Volume, BaseKey: key, BatchCount: 1, MAC: listed.Macs[index]}); !omitted.contains(id) {
+					text = append(id.Append(text), '\n')
+				}
+			}
+		}
+		if _, err := os.Stdout.Write(text); err != nil || page.NextStart == 0 {
+			return err
+		}
+		request.Start = page.NextStart
+	}
+}
+
+// readOmittedFiles refuses a line without an id, since its file would be listed as an orphan.
+func (c *ListCommand) readOmittedFiles() (fileSet, error) {
+	files := fileSet{}
+	if c.Except == nil {
+		return files, nil
+	}
+	defer c.Except.Close()
+	input := newLineReader(c.Except)
+	for line := range input.listLines {
+		id, err := fileid.Parse(extractID(line))
+		if err != nil {
+			return nil, MarkUsageError(fmt.Errorf("%s: %w", c.Except.Name(), err))
+		}
+		files.add(id)
+	}
+	return files, input.Err()
+}
+
+// fileSet has one word for 64 consecutive keys, because the keys of a volume are dense.
+type fileSet map[uint64]uint64
+
+func (s fileSet) add(id fileid.ID) {
+	s[protocol.PackFile(id.Volume, id.Key()/64)] |= 1 << (id.Key() % 64)
+}
+
+func (s fileSet) contains(id fileid.ID) bool {
+	return s[protocol.PackFile(id.Volume, id.Key()/64)]>>(id.Key()%64)&1 != 0
+}
