@@ -100,11 +100,6 @@ func (p *connectionPool) use(ctx context.Context, replica *rpc.Client, exchange 
 			return err
 		}
 	}
-	return p.useNew(ctx, replica, exchange)
-}
-
-// useNew is like use, with a new connection.
-func (p *connectionPool) useNew(ctx context.Context, replica *rpc.Client, exchange func(*connection) error) error {
 	c, err := p.dial(ctx, replica)
 	if err != nil {
 		return rpc.Errorf(rpc.Unavailable, "connect to %s: %w", replica.Address(), cmp.Or(ctx.Err(), err))

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/bytepool"
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -41,7 +42,7 @@ func (c *Client) putOverHTTP(ctx context.Context, to target, body *source, attri
 		path += "?ts=" + strconv.FormatInt(timestamp, 10)
 	}
 	request.requestLine = "PUT " + path + " HTTP/1.1\r\n"
-	if request.header, err = encodePutHeader(to.token, body.size, attributes); err != nil {
+	if request.header, err = encodePutHeader(to.token, body, attributes); err != nil {
 		return info, err
 	}
 	if body.isHedgeable() {
@@ -54,12 +55,19 @@ func (c *Client) putOverHTTP(ctx context.Context, to target, body *source, attri
 	return info, err
 }
 
-func encodePutHeader(token string, size int64, attributes Attributes) ([]byte, error) {
+func encodePutHeader(token string, body *source, attributes Attributes) ([]byte, error) {
 	header := http.Header{}
-	if size >= 0 {
-		header.Set("Content-Length", strconv.FormatInt(size, 10))
+	if body.size >= 0 {
+		header.Set("Content-Length", strconv.FormatInt(body.size, 10))
 	} else {
 		header.Set("Transfer-Encoding", "chunked")
+		if body.sizeHint > 0 {
+			header.Set("X-Expected-Entity-Length", strconv.FormatInt(body.sizeHint, 10))
+		}
+	}
+	if !body.isHedgeable() {
+		// A stream may have only one attempt, so it is not read until a server has accepted it.
+		header.Set("Expect", "100-continue")
 	}
 	if token != "" {
 		header.Set("Authorization", "Bearer "+token)
@@ -78,11 +86,7 @@ func encodePutHeader(token string, size int64, attributes Attributes) ([]byte, e
 }
 
 func (r *putRequest) sendTo(ctx context.Context, replica *rpc.Client) (info FileInfo, err error) {
-	use := r.pool.use
-	if r.body.tail != nil {
-		use = r.pool.useNew // A stream may have only one attempt.
-	}
-	err = use(ctx, replica, func(c *connection) (err error) {
+	err = r.pool.use(ctx, replica, func(c *connection) (err error) {
 		if info, err = r.exchange(c); err == nil {
 			r.pool.release(c)
 		} else {
@@ -112,14 +116,16 @@ func (r *putRequest) exchange(c *connection) (FileInfo, error) {
 		_ = c.socket.Close()
 	}
 	c.socket.canGiveUp = r.body.isRepeatable
+	accepted := async.NewSignal()
 	reader.Go(func() {
+		defer close(accepted)
 		var err error
-		if info, err = r.readReply(c); err != nil {
+		if info, err = r.readReply(c, accepted); err != nil {
 			fail(err)
 		}
 	})
 	// After any other error the connection is broken, and the reader gets the reply or the cause.
-	if failure, found := errors.AsType[*sourceError](r.writeRequest(c)); found {
+	if failure, found := errors.AsType[*sourceError](r.writeRequest(c, accepted)); found {
 		fail(failure)
 	}
 	reader.Wait()
@@ -130,9 +136,14 @@ func (r *putRequest) exchange(c *connection) (FileInfo, error) {
 	return info, nil
 }
 
-func (r *putRequest) writeRequest(c *connection) error {
+func (r *putRequest) writeRequest(c *connection, accepted async.Signal) error {
 	if _, err := fmt.Fprintf(c.stream, "%sHost: %s\r\n%s", r.requestLine, c.replica.Address(), r.header); err != nil {
 		return err
+	}
+	if !r.body.isHedgeable() {
+		if _, isAccepted := <-accepted; !isAccepted {
+			return nil
+		}
 	}
 	buffer := bytepool.Get(bufferpool.SegmentSize)
 	defer bytepool.Put(buffer)
@@ -148,10 +159,14 @@ func (r *putRequest) writeRequest(c *connection) error {
 	return err
 }
 
-func (r *putRequest) readReply(c *connection) (FileInfo, error) {
+func (r *putRequest) readReply(c *connection, accepted async.Signal) (FileInfo, error) {
 	response, err := http.ReadResponse(c.reader, nil) //nolint:bodyclose // Close would read the rest of a failed reply.
 	if err != nil {
 		return FileInfo{}, err
+	}
+	if response.StatusCode == http.StatusContinue {
+		accepted.Notify()
+		return r.readReply(c, accepted)
 	}
 	if response.StatusCode != http.StatusCreated {
 		return FileInfo{}, rpc.DecodeHTTPError(response)

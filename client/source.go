@@ -19,6 +19,8 @@ var sourceBuffers = bufferpool.New(1 << 50)
 type source struct {
 	// size is -1 if it is unknown.
 	size int64
+	// sizeHint is the approximate size, if it is positive.
+	sizeHint int64
 	// head is the whole content, unless tail is set.
 	head *io.SectionReader
 	// buffered is the memory behind head, or nil.
@@ -50,6 +52,9 @@ func (c *Client) newSource(content io.Reader) (*source, error) {
 		if s.size = stream.ContentLength(); s.size < 0 || s.size > maxHedgedSize {
 			bufferedSize = 0
 		}
+	}
+	if stream, ok := content.(interface{ ExpectedLength() int64 }); ok {
+		s.sizeHint = stream.ExpectedLength()
 	}
 	s.buffered = sourceBuffers.NewContent(s.size)
 	switch err := s.buffered.Fill(content, bufferedSize); {
