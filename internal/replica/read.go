@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -18,6 +19,8 @@ import (
 // It is not safe for concurrent use.
 type File struct {
 	Info storage.FileInfo
+	// BufferSize, unless it is 0, bounds the content that the next read holds in memory.
+	BufferSize int64
 
 	replica *Replica
 	key     uint32
@@ -144,13 +147,15 @@ func (f *File) readUncached(ctx context.Context, offset, length int64) ([]byte, 
 		}
 	}
 	if offset < f.fetchedOffset || offset >= f.fetchedOffset+int64(len(f.fetched)) {
-		if err := f.fetch(ctx, offset, length); err != nil {
+		if err := f.fetch(ctx, offset, f.limitLength(length)); err != nil {
 			return nil, f.explainMissingCopies(ctx, err)
 		}
 	}
 	content := f.fetched[offset-f.fetchedOffset:]
 	return content[:min(int64(len(content)), length)], nil
 }
+
+func (f *File) limitLength(length int64) int64 { return min(length, cmp.Or(f.BufferSize, length)) }
 
 // explainMissingCopies returns NotFound if the file is deleted, since its holders then drop their copies, and otherwise err.
 func (f *File) explainMissingCopies(ctx context.Context, err error) error {
@@ -166,7 +171,7 @@ func (f *File) explainMissingCopies(ctx context.Context, err error) error {
 // WriteRange writes a range, which must be inside the file, to writer.
 func (f *File) WriteRange(ctx context.Context, writer io.Writer, offset, length int64) error {
 	for end := offset + length; offset < end; {
-		count, err := f.writePrefix(ctx, writer, offset, end-offset)
+		count, err := f.WritePrefix(ctx, writer, offset, end-offset)
 		if err != nil {
 			return err
 		}
@@ -175,7 +180,8 @@ func (f *File) WriteRange(ctx context.Context, writer io.Writer, offset, length 
 	return nil
 }
 
-func (f *File) writePrefix(ctx context.Context, writer io.Writer, offset, length int64) (int, error) {
+// WritePrefix writes to writer what Next would return.
+func (f *File) WritePrefix(ctx context.Context, writer io.Writer, offset, length int64) (int, error) {
 	if start, end, found := f.findCached(offset, length); found {
 		return f.cached.WriteRange(writer, start, end)
 	}

@@ -43,7 +43,7 @@ func (f *File) openHedged(ctx context.Context) (isLocal bool, err error) {
 // slow, it returns no content, and this and later reads go to other replicas.
 func (f *File) readLocal(ctx context.Context, offset, length int64) (content []byte, err error) {
 	// The read owns the reader until it returns, which may be after f is closed.
-	local, isLocal := &localRead{reader: f.local}, true
+	local, isLocal := &localRead{reader: f.local, maxLength: f.limitLength(length)}, true
 	f.local = nil
 	r, cacheKey, info := f.replica, f.getCacheKey(uint32(offset/readcache.BlockSize)), f.Info
 	if local.reader != nil && local.reader.IsBuffered() {
@@ -76,7 +76,8 @@ func (f *File) readLocal(ctx context.Context, offset, length int64) (content []b
 
 // localRead is the state and the result of one read of the local disk.
 type localRead struct {
-	reader *storage.Reader
+	reader    *storage.Reader
+	maxLength int64 // Of content.
 	// block is set instead of content if the range has become popular enough for the read cache.
 	block   *readcache.Block
 	content []byte
@@ -92,10 +93,10 @@ func (l *localRead) readRange(r *Replica, cacheKey readcache.Key, info storage.F
 			return
 		}
 	}
-	readLength := int(min(length, readcache.BlockSize-offset%readcache.BlockSize, storage.MaxReadLength))
+	readLength := int(min(l.maxLength, readcache.BlockSize-offset%readcache.BlockSize, storage.MaxReadLength))
 	if l.block = r.manager.config.ReadCache.RecordMiss(cacheKey, readLength, &info, l.reader); l.block == nil {
 		l.reader.Prefetch(offset, length)
-		l.content, l.err = l.reader.Next(offset, length)
+		l.content, l.err = l.reader.Next(offset, l.maxLength)
 	}
 }
 

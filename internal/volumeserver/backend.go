@@ -9,46 +9,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/replication"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
-
-// OpenFile implements blobapi.Backend.
-func (s *Server) OpenFile(ctx context.Context, id fileid.ID, _ blobapi.Range) (blobapi.File, error) {
-	if err := s.readBuffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
-		return nil, err
-	}
-	opened, err := s.openFile(ctx, id)
-	if err != nil {
-		s.readBuffers.Unreserve(readMemory)
-		return nil, err
-	}
-	file := &servedFile{File: opened, buffers: s.readBuffers, reservedBytes: readMemory}
-	if opened.Info.Size > readMemory {
-		bufferSize := int(min(opened.Info.Size, protocol.MaxInlineSize))
-		if err := s.readBuffers.Reserve(bufferSize, bufferpool.ShareStream); err != nil {
-			file.Close()
-			return nil, err
-		}
-		file.reservedBytes += bufferSize
-	}
-	return file, nil
-}
-
-// servedFile is an open file and the memory that is reserved for reading it.
-type servedFile struct {
-	*replica.File
-	buffers       *bufferpool.Pool
-	reservedBytes int
-}
-
-func (f *servedFile) GetInfo() blobapi.FileInfo { return convertInfo(&f.Info) }
-
-func (f *servedFile) Close() {
-	f.File.Close()
-	f.buffers.Unreserve(f.reservedBytes)
-}
 
 func convertInfo(info *storage.FileInfo) blobapi.FileInfo {
 	return blobapi.FileInfo{Attributes: blobapi.Attributes(info.Attributes), Size: info.Size, Checksum: info.Checksum}

@@ -1,0 +1,83 @@
+package volumeserver
+
+import (
+	"context"
+	"io"
+
+	"github.com/mosaic-lens/smalti/internal/blobapi"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/replica"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+// A download always has a buffer of minDownloadBuffer bytes. While memory is plentiful, it
+// borrows extraDownloadBuffer more, which saves system calls.
+const (
+	minDownloadBuffer   = 32 << 10
+	extraDownloadBuffer = storage.MaxReadLength - minDownloadBuffer
+)
+
+// download is an open file and the memory that is reserved for reading it.
+type download struct {
+	*replica.File
+	buffers        *bufferpool.Pool
+	reservedBytes  int
+	hasExtraBuffer bool
+}
+
+// OpenFile implements blobapi.Backend.
+func (s *Server) OpenFile(ctx context.Context, id fileid.ID, _ blobapi.Range) (blobapi.File, error) {
+	if err := s.readBuffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
+		return nil, err
+	}
+	file, err := s.openFile(ctx, id)
+	if err != nil {
+		s.readBuffers.Unreserve(readMemory)
+		return nil, err
+	}
+	d := &download{File: file, buffers: s.readBuffers, reservedBytes: readMemory}
+	if file.Info.Size > readMemory {
+		share := bufferpool.ShareStream
+		if file.Info.Size <= storage.MaxReadLength {
+			share = bufferpool.ShareRequest // A socket takes most of it at once, however slow its client is.
+		}
+		if err := s.readBuffers.Reserve(minDownloadBuffer, share); err != nil {
+			d.Close()
+			return nil, err
+		}
+		d.reservedBytes += minDownloadBuffer
+	}
+	return d, nil
+}
+
+func (d *download) GetInfo() blobapi.FileInfo { return convertInfo(&d.Info) }
+
+func (d *download) WriteRange(ctx context.Context, writer io.Writer, offset, length int64) error {
+	for end := offset + length; offset < end; {
+		d.resizeBuffer(end-offset > minDownloadBuffer && d.buffers.HasRoom(bufferpool.ShareOptional))
+		count, err := d.WritePrefix(ctx, writer, offset, end-offset)
+		if err != nil {
+			return err
+		}
+		offset += int64(count)
+	}
+	return nil
+}
+
+func (d *download) resizeBuffer(isLarge bool) {
+	if d.hasExtraBuffer && !isLarge {
+		d.buffers.Unreserve(extraDownloadBuffer)
+	}
+	d.hasExtraBuffer = isLarge && (d.hasExtraBuffer || d.buffers.Reserve(extraDownloadBuffer, bufferpool.ShareOptional) == nil)
+	d.BufferSize = minDownloadBuffer
+	if d.hasExtraBuffer {
+		d.BufferSize = 0
+	}
+}
+
+func (d *download) Close() {
+	d.File.Close()
+	d.resizeBuffer(false)
+	d.buffers.Unreserve(d.reservedBytes)
+}
