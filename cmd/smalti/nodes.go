@@ -101,17 +101,17 @@ func (c *metadataCommand) Run(ctx context.Context) error {
 
 type volumeCommand struct {
 	node.Config
-	DataDir        []string    `required:"" type:"path" placeholder:"DIR" help:"Data directories, one for each disk."`
-	DiskSize       config.Size `placeholder:"SIZE" help:"Capacity of each data directory. Default: the file system's free space."`
-	PublicAddress  string      `placeholder:"HOST[:PORT]" help:"Address or URL for browsers, used in publicUrl and in redirects. Default: --address."`
-	Rack           string      `help:"Rack of this server. Replicas are placed in different racks."`
-	Host           string      `help:"Machine of this server, the failure domain when there are no racks. Default: the host of --address."`
-	MaxFileSize    config.Size `default:"16GiB" help:"Largest file. A larger upload gets 413."`
-	MemoryLimit    config.Size `default:"512MiB" help:"Limit on file content in memory. Requests past it get 503."`
-	ReadCacheSize  config.Size `default:"128MiB" help:"Limit on the verified copies of popular content in memory. 0 keeps none."`
-	RepairRate     config.Size `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
-	CompactionRate config.Size `default:"12MiB" help:"Bytes per second and disk that compaction may copy."`
-	ScrubRate      config.Size `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
+	DataDir        []string     `required:"" type:"path" placeholder:"DIR" help:"Data directories, one for each disk."`
+	DiskSize       config.Size  `placeholder:"SIZE" help:"Capacity of each data directory. Default: the file system's free space."`
+	PublicAddress  string       `placeholder:"HOST[:PORT]" help:"Address or URL for browsers, used in publicUrl and in redirects. Default: --address."`
+	Rack           string       `help:"Rack of this server. Replicas are placed in different racks."`
+	Host           string       `help:"Machine of this server, the failure domain when there are no racks. Default: the host of --address."`
+	MaxFileSize    config.Size  `default:"16GiB" help:"Largest file. A larger upload gets 413."`
+	MemoryLimit    *config.Size `placeholder:"SIZE" help:"Limit on file content in memory. Requests past it get 503. Default: a third of the machine's memory, at most 16GiB."`
+	ReadCacheSize  config.Size  `default:"128MiB" help:"Limit on the verified copies of popular content in memory. 0 keeps none."`
+	RepairRate     config.Size  `default:"32MiB" help:"Bytes per second and disk that repairs and moves may copy."`
+	CompactionRate config.Size  `default:"12MiB" help:"Bytes per second and disk that compaction may copy."`
+	ScrubRate      config.Size  `default:"8MiB" help:"Bytes per second and disk that the scrub may read."`
 
 	DisableJournal   bool `help:"Write small files once instead of twice, at the cost of more fsyncs and latency."`
 	DirectLargeFiles bool `help:"Write files over 256 KiB past the page cache; their first read then waits for the disk."`
@@ -135,9 +135,10 @@ func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
 	if err != nil {
 		return volumeserver.Config{}, fmt.Errorf("--public-address: %w", err)
 	}
+	memoryLimit := *cmp.Or(c.MemoryLimit, new(config.GetDefaultMemoryLimit(1)))
 	// In volumeserver.Config, zero selects the default, which is not what a 0 in a flag asks for.
 	for name, size := range map[string]config.Size{
-		"max-file-size": c.MaxFileSize, "memory-limit": c.MemoryLimit,
+		"max-file-size": c.MaxFileSize, "memory-limit": memoryLimit,
 		"repair-rate": c.RepairRate, "compaction-rate": c.CompactionRate, "scrub-rate": c.ScrubRate,
 	} {
 		if size == 0 {
@@ -147,7 +148,7 @@ func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
 	return volumeserver.Config{
 		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host),
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
-		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(c.MemoryLimit),
+		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(memoryLimit),
 		ReadCacheSize:  int64(c.ReadCacheSize),
 		DisableJournal: c.DisableJournal, DirectLargeFiles: c.DirectLargeFiles,
 		Maintenance: maintenance.Config{RepairRate: int64(c.RepairRate), CompactionRate: int64(c.CompactionRate), ScrubRate: int64(c.ScrubRate)},

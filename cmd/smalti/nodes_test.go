@@ -20,7 +20,6 @@ func TestVolumeFlagsHaveTheDefaultsOfTheirPackages(t *testing.T) {
 	require.EqualValues(t, maintenance.DefaultCompactionRate, command.CompactionRate)
 	require.EqualValues(t, maintenance.DefaultScrubRate, command.ScrubRate)
 	require.EqualValues(t, volumeserver.DefaultMaxFileSize, command.MaxFileSize)
-	require.EqualValues(t, volumeserver.DefaultMemoryLimit, command.MemoryLimit)
 }
 
 func TestVolumeFlagsRefuseValuesThatWouldBeIgnored(t *testing.T) {

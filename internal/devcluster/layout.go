@@ -136,9 +136,10 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 	}
 	const sharedHeadroomMiB, sharedReadCacheMiB, defaultReadCacheMiB = 2048, 8192, 128
 	headroom := config.Size(min(max(sharedHeadroomMiB/l.VolumeServers, 4), 32)) << 20
+	memoryLimit := config.GetDefaultMemoryLimit(l.VolumeServers)
 	for j := range l.VolumeServers {
 		// With distinct addresses too, the servers share the cores of one machine.
-		arguments := []string{"--host", "localhost", "--gc-headroom", headroom.String()}
+		arguments := []string{"--host", "localhost", "--gc-headroom", headroom.String(), "--memory-limit", memoryLimit.String()}
 		if cacheMiB := sharedReadCacheMiB / l.VolumeServers; cacheMiB < defaultReadCacheMiB {
 			arguments = append(arguments, "--read-cache-size", (config.Size(cacheMiB) << 20).String())
 		}

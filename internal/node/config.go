@@ -39,7 +39,7 @@ type ProcessConfig struct {
 	CORSOrigins []string `group:"Security" placeholder:"ORIGIN" help:"Origins whose scripts may call this node, such as https://example.com, or * for all."`
 
 	MaxConnections  int           `group:"Process" default:"16384" help:"Limit on open incoming connections."`
-	ShutdownTimeout time.Duration `group:"Process" default:"30s" help:"How long requests in progress may delay a shutdown."`
+	ShutdownTimeout time.Duration `group:"Process" default:"150s" help:"How long requests in progress may delay a shutdown."`
 	Threads         int           `group:"Process" placeholder:"N" help:"Threads that run Go code. Lower it when nodes share a machine. Default: the number of cores."`
 	GCHeadroom      config.Size   `group:"Process" default:"32MiB" help:"Garbage that may accumulate between collections, in addition to the size of the live heap."`
 	LogLevel        slog.Level    `group:"Process" default:"info" help:"debug, info, warn or error."`

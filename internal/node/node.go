@@ -31,8 +31,9 @@ type Node struct {
 	// Reload makes the node read its certificates and token keys again.
 	Reload <-chan os.Signal
 
-	credentials credentials
-	accessLog   *accesslog.Log // nil without Config.AccessLog.
+	credentials    credentials
+	shutdownSocket net.Listener
+	accessLog      *accesslog.Log // nil without Config.AccessLog.
 }
 
 // Run serves until ctx is canceled, then shuts down gracefully. It returns early if the service fails.
@@ -40,6 +41,8 @@ func (n *Node) Run(ctx context.Context) error {
 	if err := n.credentials.load(n.Config); err != nil {
 		return err
 	}
+	n.waitForPredecessor(ctx)
+	defer n.releaseSuccessors()
 	listener, err := listen(n.Config)
 	if err != nil {
 		return err
@@ -147,6 +150,7 @@ func (n *Node) serve(ctx context.Context, listener net.Listener, environment Env
 // drain steers new requests to other nodes, and waits for those in progress.
 func (n *Node) drain(h *handler, server *httpserver.Server) {
 	n.Logger.Info("shutting down")
+	n.announceShutdown()
 	ctx, cancel := context.WithTimeout(context.Background(), n.Config.ShutdownTimeout)
 	defer cancel()
 	h.isDraining.Store(true)
