@@ -1,7 +1,10 @@
 package diskguard
 
 import (
+	"errors"
 	"io"
+	"io/fs"
+	"sync"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
@@ -30,7 +33,7 @@ func (g *Guard) OpenFile(name string, flags int) (vfs.File, error) {
 
 func (g *Guard) openFile(reads, writes *threadPool, name string, flags int) (vfs.File, error) {
 	f := &file{guard: g, reads: reads, writes: writes, nameEntry: g.names.getEntry(name)}
-	err := g.run(writes, call{operation: "open", path: name, referenceTime: syncTime}, func() (err error) {
+	err := f.run(writes, call{operation: "open", referenceTime: syncTime}, func() (err error) {
 		f.file, err = g.system.OpenFile(name, flags)
 		return err
 	})
@@ -94,11 +97,38 @@ type file struct {
 	file          vfs.File
 }
 
+// run is Guard.run for a call on the file, which must exist once it has been opened.
+func (f *file) run(pool *threadPool, c call, action func() error) error {
+	c.path = f.path
+	mustExist := f.isOpened.Load()
+	err := f.guard.run(pool, c, action)
+	if mustExist && errors.Is(err, fs.ErrNotExist) && !f.isRemoved.Load() {
+		return f.guard.Fail(f.newVanishedError())
+	}
+	return err
+}
+
+func (f *file) runUpdate(operation string, action func() error) error {
+	return f.run(f.writes, call{operation: operation, referenceTime: syncTime}, action)
+}
+
+func runStat[Result any](f *file, action func() (Result, error)) (result Result, err error) {
+	err = f.runUpdate("fstat", func() (err error) {
+		result, err = action()
+		return err
+	})
+	return result, err
+}
+
+// ReadAt repeats a read that fails. A path failover or a reset fails the requests in
+// flight, and recovery and compaction would otherwise take their records for lost.
 func (f *file) ReadAt(output []byte, offset int64) (count int, err error) {
 	var isFault bool
-	err = f.guard.run(f.reads, call{operation: "read", path: f.path, referenceTime: seekTime + computeTransferTime(len(output))}, func() (err error) {
-		count, err = f.file.ReadAt(output, offset)
-		isFault = vfs.ClassifyError(err) == vfs.ClassFault
+	err = f.run(f.reads, call{operation: "read", referenceTime: seekTime + computeTransferTime(len(output))}, func() (err error) {
+		if count, err = f.file.ReadAt(output, offset); vfs.ClassifyError(err) == vfs.ClassFault {
+			count, err = f.file.ReadAt(output, offset)
+			isFault = vfs.ClassifyError(err) == vfs.ClassFault
+		}
 		return err
 	})
 	if isFault {
@@ -108,8 +138,8 @@ func (f *file) ReadAt(output []byte, offset int64) (count int, err error) {
 }
 
 func (f *file) Prefetch(offset, length int64) error {
-	c := call{operation: "prefetch", path: f.path, referenceTime: seekTime + computeTransferTime(int(length))}
-	return f.guard.run(f.reads, c, func() error { return f.file.Prefetch(offset, length) })
+	c := call{operation: "prefetch", referenceTime: seekTime + computeTransferTime(int(length))}
+	return f.run(f.reads, c, func() error { return f.file.Prefetch(offset, length) })
 }
 
 func (f *file) WriteAt(content []byte, offset int64) (count int, err error) {
@@ -129,12 +159,12 @@ func (f *file) WriteVectorAt(buffers [][]byte, offset int64) error {
 }
 
 func (f *file) runWrite(byteCount int, action func() error) error {
-	return f.guard.run(f.writes, call{operation: "write", path: f.path, referenceTime: seekTime, writtenBytes: byteCount}, action)
+	return f.run(f.writes, call{operation: "write", referenceTime: seekTime, writtenBytes: byteCount}, action)
 }
 
 // Sync fails for a file that has vanished, whose content would not survive the process.
 func (f *file) Sync() error {
-	return f.guard.run(f.writes, call{operation: "sync", path: f.path, referenceTime: syncTime}, func() error {
+	return f.runUpdate("sync", func() error {
 		if err := f.file.Sync(); err != nil {
 			return err
 		}
@@ -146,45 +176,33 @@ func (f *file) Sync() error {
 	})
 }
 
-func (f *file) Size() (int64, error) { return runMetadataCall(f.guard, "fstat", f.path, f.file.Size) }
-
-func (f *file) AllocatedSize() (int64, error) {
-	return runMetadataCall(f.guard, "fstat", f.path, f.file.AllocatedSize)
-}
-
-func (f *file) IsLinked() (bool, error) {
-	return runMetadataCall(f.guard, "fstat", f.path, f.file.IsLinked)
-}
+func (f *file) Size() (int64, error)          { return runStat(f, f.file.Size) }
+func (f *file) AllocatedSize() (int64, error) { return runStat(f, f.file.AllocatedSize) }
+func (f *file) IsLinked() (bool, error)       { return runStat(f, f.file.IsLinked) }
 
 func (f *file) Truncate(size int64) error {
-	return f.guard.runUpdate("truncate", f.path, func() error { return f.file.Truncate(size) })
+	return f.runUpdate("truncate", func() error { return f.file.Truncate(size) })
 }
 
 func (f *file) Allocate(offset, length int64) error {
-	return f.guard.runUpdate("allocate", f.path, func() error { return f.file.Allocate(offset, length) })
+	return f.runUpdate("allocate", func() error { return f.file.Allocate(offset, length) })
 }
 
 func (f *file) PunchHole(offset, length int64) error {
-	return f.guard.runUpdate("punch", f.path, func() error { return f.file.PunchHole(offset, length) })
+	return f.runUpdate("punch", func() error { return f.file.PunchHole(offset, length) })
 }
 
 func (f *file) StartWriteback(offset, length int64) error {
-	return f.guard.runUpdate("writeback", f.path, func() error { return f.file.StartWriteback(offset, length) })
+	return f.runUpdate("writeback", func() error { return f.file.StartWriteback(offset, length) })
 }
 
 func (f *file) EvictCache(offset, length int64) error {
-	return f.guard.runUpdate("evict", f.path, func() error { return f.file.EvictCache(offset, length) })
+	return f.runUpdate("evict", func() error { return f.file.EvictCache(offset, length) })
 }
 
 // Close also works after a failure, so that the file system can be unmounted.
 func (f *file) Close() error {
-	isClosed := false
-	err := f.guard.run(f.writes, call{operation: "close", path: f.path, referenceTime: syncTime}, func() error {
-		isClosed = true
-		return f.file.Close()
-	})
-	if !isClosed {
-		return f.file.Close()
-	}
-	return err
+	closeOnce := sync.OnceValue(f.file.Close)
+	_ = f.runUpdate("close", closeOnce) // The next line returns the result.
+	return closeOnce()
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"syscall"
 )
 
 // Compaction commits this much at a time, which bounds its memory and what an
@@ -261,7 +260,7 @@ func (c *compaction) readWholeRecord(file keyedEntry) (record, error) {
 // isUnrecoverable reports whether a record is damaged, as opposed to an I/O
 // error, after which its bytes may still be there.
 func isUnrecoverable(err error) bool {
-	return errors.Is(err, ErrCorrupt) && !errors.Is(err, syscall.EIO)
+	return errors.Is(err, ErrCorrupt) && !isReadFault(err)
 }
 
 // moveChunks moves the old chunks of a file, and updates its header.

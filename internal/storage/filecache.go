@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/diskguard"
@@ -245,3 +246,9 @@ func (f *cachedFile) sync() error {
 }
 
 func isOutOfSpace(err error) bool { return vfs.ClassifyError(err) == vfs.ClassNoSpace }
+
+// isReadFault reports whether err comes from the device, as opposed to bytes that were read and are invalid.
+func isReadFault(err error) bool {
+	errno, found := errors.AsType[syscall.Errno](err)
+	return found && vfs.ClassifyError(errno) == vfs.ClassFault
+}

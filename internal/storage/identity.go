@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
@@ -104,7 +103,7 @@ func writeIdentity(system vfs.FS, id identity, paths ...string) error {
 func recoverIdentity(options *Options, names []string, copyErrors ...error) (identity, error) {
 	failure := errUnknownIdentity
 	for _, err := range copyErrors {
-		if errors.Is(err, syscall.EIO) {
+		if isReadFault(err) {
 			failure = err // the disk may be readable again later
 		} else if !errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
 			return identity{}, err
