@@ -4,6 +4,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"path/filepath"
@@ -66,7 +67,8 @@ func (c *Catalog) loadVolumes() (position *history.Position, err error) {
 		for _, entry := range update.Entries {
 			c.entries[entry.Volume.GetId()] = entry
 		}
-		position, c.fileSize, c.fileEntryCount = update.Position, c.fileSize+int64(frameSize), c.fileEntryCount+len(update.Entries)
+		position = cmp.Or(update.Position, position)
+		c.fileSize, c.fileEntryCount = c.fileSize+int64(frameSize), c.fileEntryCount+len(update.Entries)
 	}
 }
 
@@ -77,6 +79,13 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 	if previous := c.entries[volume.Id]; volume.Epoch > previous.GetVolume().GetEpoch() {
 		c.entries[volume.Id], c.unsynced[volume.Id] = &Entry{Volume: volume, VerifiedReplica: previous.GetVerifiedReplica()}, true
 	}
+}
+
+// HasVolume reports whether PutVolume has recorded a volume.
+func (c *Catalog) HasVolume(id uint32) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.entries[id] != nil
 }
 
 // MarkVerified sets Entry.VerifiedReplica of a volume that the catalog has.

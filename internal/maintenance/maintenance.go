@@ -48,6 +48,7 @@ type Replica interface {
 	TakeRepairHint() bool
 	SetMissingCount(count uint32)
 	FinishCompaction(grant uint64)
+	MarkAllVerified()
 }
 
 // Manager is what maintenance uses of a *replica.Manager.

@@ -213,7 +213,7 @@ func (s *Service) compare(ctx context.Context, t *task) (d difference, err error
 		if err != nil {
 			return err
 		}
-		if d, err = s.compareStore(t.replica.Store(), states); err != nil {
+		if d, err = s.compareStore(t, states); err != nil {
 			t.replica.SetMissingCount(protocol.UnknownMissingCount)
 			s.update(func() { t.reconciliation.request(time.Now().Add(maxRetryDelay)) })
 		}
@@ -222,7 +222,8 @@ func (s *Service) compare(ctx context.Context, t *task) (d difference, err error
 	return d, err
 }
 
-func (s *Service) compareStore(store *storage.Replica, states *protocol.GetFileStatesResponse) (difference, error) {
+func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse) (difference, error) {
+	store := t.replica.Store()
 	stored, tombstones, err := store.ListKeys()
 	if err != nil {
 		return difference{}, err
@@ -243,9 +244,18 @@ func (s *Service) compareStore(store *storage.Replica, states *protocol.GetFileS
 			return d, err
 		}
 	}
-	if abandoned := slices.Collect(stored.Subtract(committed).Subtract(deleted).Keys()); d.isSealed && len(abandoned) > 0 {
+	abandoned := slices.Collect(stored.Subtract(committed).Subtract(deleted).Keys())
+	if !d.isSealed || len(abandoned) > 0 && states.Volume.KeepsUncommitted {
+		return d, nil
+	}
+	if len(abandoned) > 0 {
 		s.metrics.abandonedFiles.Add(float64(len(abandoned)))
-		return d, store.Discard(abandoned)
+		if err := store.Discard(abandoned); err != nil {
+			return d, err
+		}
+	}
+	if stored.Intersect(d.unheld).Count() == 0 {
+		t.replica.MarkAllVerified()
 	}
 	return d, nil
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/catalog"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/session"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -14,6 +15,7 @@ import (
 // is done by the disk's own workers, which hold no lock meanwhile.
 type disk struct {
 	*storage.Disk
+	catalog                   *catalog.Catalog
 	space                     atomic.Pointer[storage.Space]
 	wakeCreation, wakeErasure async.Signal
 
@@ -22,9 +24,9 @@ type disk struct {
 	retired []*storage.Replica                     // To be erased.
 }
 
-func newDisk(opened *storage.Disk) *disk {
+func (m *Manager) newDisk(opened *storage.Disk) *disk {
 	d := &disk{
-		Disk: opened, wakeCreation: async.NewSignal(), wakeErasure: async.NewSignal(),
+		Disk: opened, catalog: m.openCatalog(opened), wakeCreation: async.NewSignal(), wakeErasure: async.NewSignal(),
 		stores: map[storage.ReplicaID]*storage.Replica{},
 	}
 	for _, store := range opened.ListReplicas() {
@@ -83,7 +85,7 @@ func (m *Manager) runCreation(d *disk) {
 			return
 		}
 		for _, placed := range m.listUnopened(d) {
-			store, err := d.CreateReplica(placed.id)
+			store, err := m.createReplica(d, placed.id)
 			if err != nil {
 				m.config.Logger.Error("create replica", "volume", placed.id.Volume, "error", err)
 			}
@@ -106,7 +108,7 @@ func (m *Manager) runErasure(d *disk) {
 		d.retired = nil
 		m.mutex.Unlock()
 		for _, store := range retired {
-			if err := store.Erase(); err != nil {
+			if err := m.eraseRetired(d, store); err != nil && m.ctx.Err() == nil {
 				m.config.Logger.Error("erase retired replica", "volume", store.ID().Volume, "error", err)
 			}
 		}

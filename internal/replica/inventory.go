@@ -100,6 +100,7 @@ func (m *Manager) ApplyVolume(volume *protocol.Volume) {
 	volume = copyVolume(volume)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.recordVolumeLocked(volume)
 	current, unopened := m.replicas[volume.Id], m.unopened[volume.Id]
 	switch {
 	case current != nil && volume.Epoch <= current.Volume().Epoch, unopened != nil && volume.Epoch < unopened.volume.Epoch:

@@ -50,6 +50,7 @@ type Config struct {
 type Manager struct {
 	config  Config
 	session *session.Session
+	witness *history.Witness
 	metrics *metrics
 	disks   []*disk
 
@@ -75,7 +76,7 @@ type Manager struct {
 func NewManager(config Config) *Manager {
 	witness := new(history.Witness)
 	m := &Manager{
-		config: config,
+		config: config, witness: witness,
 		session: session.New(session.Config{
 			Location: config.Location, Rack: config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses,
 			Version: config.Version, Witness: witness, Logger: config.Logger, Metrics: config.Metrics, Peers: config.Peers,
@@ -87,7 +88,7 @@ func NewManager(config Config) *Manager {
 		unopened:   map[uint32]*placement{},
 	}
 	for _, opened := range config.Disks {
-		m.disks = append(m.disks, newDisk(opened))
+		m.disks = append(m.disks, m.newDisk(opened))
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.metrics = newMetrics(m)
@@ -101,6 +102,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	for _, d := range m.disks {
 		workers.Go(func() { m.runCreation(d) })
 		workers.Go(func() { m.runErasure(d) })
+		workers.Go(func() { m.runCatalog(d) })
 	}
 	m.session.Run(ctx, m)
 	m.cancel()

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/catalog"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+// catalogInterval bounds what a crash of the process takes from the history on a disk.
+const catalogInterval = 200 * time.Millisecond
+
+// openCatalog reads the catalog of a disk, and requires its history of the metadata nodes.
+func (m *Manager) openCatalog(d *storage.Disk) *catalog.Catalog {
+	opened, positions, err := catalog.Open(d.Guard(), d.Directory())
+	if err != nil {
+		// Without its history, the disk could be used with metadata that is older than its files.
+		m.config.Logger.Error("read the catalog", "disk", d.Directory(), "error", d.Guard().Fail(err))
+	}
+	for _, position := range positions {
+		m.witness.AddStored(position)
+	}
+	return opened
+}
+
+// recordVolumeLocked adds volume to the catalogs of the disks that have or had a replica of it.
+func (m *Manager) recordVolumeLocked(volume *protocol.Volume) {
+	for _, d := range m.listWorkingDisks() {
+		if d.catalog.HasVolume(volume.Id) || slices.ContainsFunc(volume.Replicas, func(member *protocol.Replica) bool { return member.Disk == d.ID() }) {
+			d.catalog.PutVolume(volume)
+		}
+	}
+}
+
+// syncCatalog precedes the creation and the erasure of a replica, so the disk refuses metadata that lacks the cause.
+func (m *Manager) syncCatalog(d *disk) error {
+	if m.config.Version.Get() < version.Cluster2 {
+		return nil
+	}
+	return d.catalog.Sync(m.witness.GetNewest)
+}
+
+func (m *Manager) createReplica(d *disk, id storage.ReplicaID) (*storage.Replica, error) {
+	if err := m.syncCatalog(d); err != nil {
+		return nil, err
+	}
+	return d.CreateReplica(id)
+}
+
+// runCatalog writes the changes of the disk's catalog, and the newest position.
+func (m *Manager) runCatalog(d *disk) {
+	var lastErr error
+	for isRunning := true; isRunning && d.Err() == nil; {
+		isRunning = async.Sleep(m.ctx, catalogInterval)
+		position := m.witness.GetNewest()
+		if position == nil {
+			continue
+		}
+		err := errors.Join(d.catalog.StorePosition(position), m.syncCatalog(d))
+		if err != nil && lastErr == nil {
+			m.config.Logger.Warn("write the catalog", "disk", d.Directory(), "error", err)
+		}
+		lastErr = err
+	}
+}
+
+// MarkAllVerified records that every file of the replica is committed, with the content that it has.
+// That stays true, because the volume must be sealed.
+func (r *Replica) MarkAllVerified() { r.disk.catalog.MarkVerified(r.volumeID, r.id) }
