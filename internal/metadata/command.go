@@ -127,18 +127,25 @@ func VolumeConflictKey(volume uint32) uint64 {
 
 // The field numbers of the only kinds of Command that have conflict keys.
 const (
-	deleteFilesField   = 2
-	changeVolumesField = 9
+	deleteFilesField    = 2
+	registerServerField = 5
+	changeVolumesField  = 9
 )
 
-// AppendConflictKeys implements replog.StateMachine. Only deletes and changes
-// of a replica set have keys. The other commands change nothing that a lookup
+// AppendConflictKeys implements replog.StateMachine. Only deletes, changes of a replica set
+// and takeovers of a disk have keys. The other commands change nothing that a lookup
 // of an existing file returns, so no read waits for their position in the order.
 func (s *State) AppendConflictKeys(keys []uint64, encoded []byte) []uint64 {
 	switch field, _, _ := protowire.ConsumeTag(encoded); field {
 	case deleteFilesField:
 		for volume, key := range s.decode(encoded).GetDeleteFiles().All() {
 			keys = append(keys, protocol.PackFile(volume, key))
+		}
+	case registerServerField:
+		for _, offer := range s.decode(encoded).GetRegisterServer().GetRequest().GetOffers() {
+			if !offer.WasGranted {
+				keys = append(keys, DiskConflictKey(offer.Disk))
+			}
 		}
 	case changeVolumesField:
 		for _, change := range s.decode(encoded).GetChangeVolumes().Changes {

@@ -214,7 +214,7 @@ func copyHeartbeat(heartbeat *protocol.HeartbeatRequest, replicas []*protocol.Re
 	return &protocol.HeartbeatRequest{
 		Server: heartbeat.Server, Registration: heartbeat.Registration, Sequence: heartbeat.Sequence,
 		Disks: heartbeat.Disks, Replicas: replicas, ReplicaDigest: heartbeat.ReplicaDigest,
-		Cursor: heartbeat.Cursor, Leaving: heartbeat.Leaving,
+		Cursor: heartbeat.Cursor, Leaving: heartbeat.Leaving, CertificateExpiryUnix: heartbeat.CertificateExpiryUnix,
 	}
 }
 

@@ -125,6 +125,8 @@ type Server struct {
 	ProcessID  string
 	// Registration is the slot of the latest RegisterServer that changed anything.
 	Registration uint64
+	// RevocationSlot, unless 0, is a later slot at which another server took disks or the address.
+	RevocationSlot uint64
 	// Draining servers get no new replicas, and their replicas are moved away.
 	Draining bool
 	// Removed servers have no replicas, and are hidden until they register again.
@@ -140,6 +142,13 @@ type Disk struct {
 	// wiped or unmounted. Their replicas stay until they have been replaced.
 	Missing  bool
 	Draining bool
+	// Generation identifies the opening of the disk that has its grant; see protocol.DiskOffer.
+	Generation uint64
+	// Token is the slot of that grant, or 0 if no earlier one needs fencing.
+	Token uint64
+	// DivergenceSlot, unless 0, is the last slot at which a copy of the disk that lacked the
+	// previous Generation got the grant. Held bits from before then may describe another copy.
+	DivergenceSlot uint64
 	DiskUsage
 }
 
@@ -168,6 +177,17 @@ func (s *Server) FindDisk(id uint64) *Disk {
 func (s *Server) HasDisk(id uint64) bool {
 	disk := s.FindDisk(id)
 	return disk != nil && !disk.Missing
+}
+
+// IsServing reports whether the server has a replica of volume open: it is the
+// first of the volume's replicas on the server's working disks.
+func (s *Server) IsServing(volume *Volume, replicaID uint32) bool {
+	for _, replica := range volume.Replicas {
+		if replica.Server == s.ID && s.HasDisk(replica.Disk) {
+			return replica.ID == replicaID
+		}
+	}
+	return false
 }
 
 // CountReplicas returns the number of replicas on all disks. The receiver may be nil.

@@ -59,7 +59,9 @@ func (s *State) LookUpFile(volumeID, key uint32) *protocol.FileRecord {
 		record.PinnedDigest = entry.pinnedDigests[key]
 		for _, replica := range volume.Replicas {
 			if data := entry.getReplica(replica.ID); data.complete || data.held.contains(key) {
-				record.Holders = append(record.Holders, s.encodeReplica(replica))
+				holder, server := s.encodeReplica(replica), s.Server(replica.Server)
+				holder.OutOfService = !server.IsServing(volume, replica.ID) || server.Draining || server.FindDisk(replica.Disk).Draining
+				record.Holders = append(record.Holders, holder)
 			}
 		}
 	}

@@ -114,11 +114,13 @@ func (r *restorer) putServer(id uint32, value []byte) error {
 		server := &Server{
 			ID: id, Location: &protocol.Location{Address: ordered.Address, PublicAddress: ordered.PublicAddress},
 			Rack: ordered.Rack, Host: ordered.Host, ProcessID: string(ordered.ProcessId),
-			Registration: ordered.Registration, Draining: ordered.Draining, Removed: ordered.Removed,
+			Registration: ordered.Registration, RevocationSlot: ordered.RevocationSlot, Draining: ordered.Draining, Removed: ordered.Removed,
 		}
 		for _, disk := range ordered.Disks {
-			server.Disks = append(server.Disks,
-				Disk{ID: disk.Id, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining})
+			server.Disks = append(server.Disks, Disk{
+				ID: disk.Id, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining,
+				Generation: disk.Generation, Token: disk.Token, DivergenceSlot: disk.DivergenceSlot,
+			})
 		}
 		entry.ordered.Store(server)
 		r.serverIndex.add(server)

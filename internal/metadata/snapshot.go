@@ -128,10 +128,13 @@ func encodeOrderedServer(server *Server) *OrderedServerRecord {
 	record := &OrderedServerRecord{
 		Address: server.Location.Address, PublicAddress: server.Location.PublicAddress, Rack: server.Rack, Host: server.Host,
 		ProcessId: []byte(server.ProcessID), Registration: server.Registration, Draining: server.Draining, Removed: server.Removed,
+		RevocationSlot: server.RevocationSlot,
 	}
 	for _, disk := range server.Disks {
-		record.Disks = append(record.Disks,
-			&DiskRecord{Id: disk.ID, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining})
+		record.Disks = append(record.Disks, &DiskRecord{
+			Id: disk.ID, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining,
+			Generation: disk.Generation, Token: disk.Token, DivergenceSlot: disk.DivergenceSlot,
+		})
 	}
 	return record
 }

@@ -30,6 +30,8 @@ const (
 	Withdrawal_SEAL           Withdrawal_Kind = 0
 	Withdrawal_REMOVE_REPLICA Withdrawal_Kind = 1
 	Withdrawal_DROP           Withdrawal_Kind = 2
+	// Fencing tokens were superseded. Their finality changes no state, but a server waits for it.
+	Withdrawal_TOKENS Withdrawal_Kind = 3
 )
 
 // Enum value maps for Withdrawal_Kind.
@@ -38,11 +40,13 @@ var (
 		0: "SEAL",
 		1: "REMOVE_REPLICA",
 		2: "DROP",
+		3: "TOKENS",
 	}
 	Withdrawal_Kind_value = map[string]int32{
 		"SEAL":           0,
 		"REMOVE_REPLICA": 1,
 		"DROP":           2,
+		"TOKENS":         3,
 	}
 )
 
@@ -297,18 +301,19 @@ func (x *ServerRecord) GetHeartbeat() *protocol.HeartbeatRequest {
 }
 
 type OrderedServerRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	PublicAddress string                 `protobuf:"bytes,2,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
-	Rack          string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
-	Host          string                 `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
-	ProcessId     []byte                 `protobuf:"bytes,5,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Registration  uint64                 `protobuf:"varint,6,opt,name=registration,proto3" json:"registration,omitempty"`
-	Draining      bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
-	Removed       bool                   `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
-	Disks         []*DiskRecord          `protobuf:"bytes,9,rep,name=disks,proto3" json:"disks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Address        string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	PublicAddress  string                 `protobuf:"bytes,2,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	Rack           string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
+	Host           string                 `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	ProcessId      []byte                 `protobuf:"bytes,5,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Registration   uint64                 `protobuf:"varint,6,opt,name=registration,proto3" json:"registration,omitempty"`
+	Draining       bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	Removed        bool                   `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
+	Disks          []*DiskRecord          `protobuf:"bytes,9,rep,name=disks,proto3" json:"disks,omitempty"`
+	RevocationSlot uint64                 `protobuf:"varint,10,opt,name=revocation_slot,json=revocationSlot,proto3" json:"revocation_slot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OrderedServerRecord) Reset() {
@@ -404,14 +409,24 @@ func (x *OrderedServerRecord) GetDisks() []*DiskRecord {
 	return nil
 }
 
+func (x *OrderedServerRecord) GetRevocationSlot() uint64 {
+	if x != nil {
+		return x.RevocationSlot
+	}
+	return 0
+}
+
 type DiskRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	CapacityBytes uint64                 `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	Missing       bool                   `protobuf:"varint,3,opt,name=missing,proto3" json:"missing,omitempty"`
-	Draining      bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	CapacityBytes  uint64                 `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	Missing        bool                   `protobuf:"varint,3,opt,name=missing,proto3" json:"missing,omitempty"`
+	Draining       bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	Generation     uint64                 `protobuf:"fixed64,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Token          uint64                 `protobuf:"varint,6,opt,name=token,proto3" json:"token,omitempty"`
+	DivergenceSlot uint64                 `protobuf:"varint,7,opt,name=divergence_slot,json=divergenceSlot,proto3" json:"divergence_slot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DiskRecord) Reset() {
@@ -470,6 +485,27 @@ func (x *DiskRecord) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *DiskRecord) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *DiskRecord) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *DiskRecord) GetDivergenceSlot() uint64 {
+	if x != nil {
+		return x.DivergenceSlot
+	}
+	return 0
 }
 
 // VolumeRecord has no ordered part before the volume's creation is applied, and
@@ -1033,21 +1069,23 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\rrepair_paused\x18\x05 \x01(\bR\frepairPaused\x12 \n" +
 	"\vrebalancing\x18\x06 \x01(\bR\vrebalancing\x12=\n" +
 	"\vwithdrawals\x18\a \x03(\v2\x1b.smalti.metadata.WithdrawalR\vwithdrawals\x12,\n" +
-	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\"\xc3\x01\n" +
+	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\"\xcf\x01\n" +
 	"\n" +
 	"Withdrawal\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .smalti.metadata.Withdrawal.KindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"final_slot\x18\x02 \x01(\x04R\tfinalSlot\x12\x16\n" +
 	"\x06volume\x18\x03 \x01(\rR\x06volume\x12\x18\n" +
-	"\areplica\x18\x04 \x01(\rR\areplica\".\n" +
+	"\areplica\x18\x04 \x01(\rR\areplica\":\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04SEAL\x10\x00\x12\x12\n" +
 	"\x0eREMOVE_REPLICA\x10\x01\x12\b\n" +
-	"\x04DROP\x10\x02\"\x8f\x01\n" +
+	"\x04DROP\x10\x02\x12\n" +
+	"\n" +
+	"\x06TOKENS\x10\x03\"\x8f\x01\n" +
 	"\fServerRecord\x12>\n" +
 	"\aordered\x18\x01 \x01(\v2$.smalti.metadata.OrderedServerRecordR\aordered\x12?\n" +
-	"\theartbeat\x18\x02 \x01(\v2!.smalti.protocol.HeartbeatRequestR\theartbeat\"\xaa\x02\n" +
+	"\theartbeat\x18\x02 \x01(\v2!.smalti.protocol.HeartbeatRequestR\theartbeat\"\xd3\x02\n" +
 	"\x13OrderedServerRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\x12\x12\n" +
@@ -1058,13 +1096,20 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\fregistration\x18\x06 \x01(\x04R\fregistration\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12\x18\n" +
 	"\aremoved\x18\b \x01(\bR\aremoved\x121\n" +
-	"\x05disks\x18\t \x03(\v2\x1b.smalti.metadata.DiskRecordR\x05disks\"y\n" +
+	"\x05disks\x18\t \x03(\v2\x1b.smalti.metadata.DiskRecordR\x05disks\x12'\n" +
+	"\x0frevocation_slot\x18\n" +
+	" \x01(\x04R\x0erevocationSlot\"\xd8\x01\n" +
 	"\n" +
 	"DiskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0ecapacity_bytes\x18\x02 \x01(\x04R\rcapacityBytes\x12\x18\n" +
 	"\amissing\x18\x03 \x01(\bR\amissing\x12\x1a\n" +
-	"\bdraining\x18\x04 \x01(\bR\bdraining\"\x87\x01\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x06R\n" +
+	"generation\x12\x14\n" +
+	"\x05token\x18\x06 \x01(\x04R\x05token\x12'\n" +
+	"\x0fdivergence_slot\x18\a \x01(\x04R\x0edivergenceSlot\"\x87\x01\n" +
 	"\fVolumeRecord\x12>\n" +
 	"\aordered\x18\x01 \x01(\v2$.smalti.metadata.OrderedVolumeRecordR\aordered\x127\n" +
 	"\areports\x18\x02 \x03(\v2\x1d.smalti.metadata.ReportRecordR\areports\"\xbc\x01\n" +

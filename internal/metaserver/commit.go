@@ -24,6 +24,8 @@ type commitCall struct {
 	pendingCount         atomic.Int32
 	readErr, proposalErr error
 	isBehind             bool
+	// supersededIndexes has the positions of the files that name a holder without its current token.
+	supersededIndexes []int
 }
 
 func (s *Server) serveCommit(request *protocol.CommitRequest, responder rpc.Responder[protocol.CommitResponse]) {
@@ -50,19 +52,28 @@ func checkCommitRequest(request *protocol.CommitRequest) error {
 		return rpc.Errorf(rpc.InvalidArgument, "commit has %d files, but %d first and %d second holders",
 			fileCount, len(request.FirstHolders), len(request.SecondHolders))
 	}
+	if tokenCount := len(request.FirstTokens); tokenCount != len(request.SecondTokens) || tokenCount != 0 && tokenCount != fileCount {
+		return rpc.Errorf(rpc.InvalidArgument, "commit has %d files, but %d first and %d second tokens",
+			fileCount, tokenCount, len(request.SecondTokens))
+	}
 	return checkFileCount(fileCount)
 }
 
 func (c *commitCall) buildCommand() (body metadata.Body, isBehind bool) {
 	files := new(metadata.CommitFiles)
+	state := c.server.state
+	c.supersededIndexes = nil
 	for index, file := range c.request.Files {
 		volume, key := protocol.UnpackFile(file)
-		if c.server.state.FileState(volume, key) == metadata.Deleted {
+		if state.FileState(volume, key) == metadata.Deleted {
 			continue
 		}
 		firstHolder, secondHolder := c.request.FirstHolders[index], c.request.SecondHolders[index]
-		err := c.server.state.CheckCommit(volume, key, firstHolder, secondHolder)
-		if err == nil {
+		firstToken, secondToken := c.request.GetTokens(index)
+		err := cmp.Or(state.CheckToken(volume, firstHolder, firstToken), state.CheckToken(volume, secondHolder, secondToken))
+		if err != nil {
+			c.supersededIndexes = append(c.supersededIndexes, index)
+		} else if err = state.CheckCommit(volume, key, firstHolder, secondHolder); err == nil {
 			files.Add(volume, key, firstHolder, secondHolder)
 			body = files
 		}
@@ -76,7 +87,7 @@ func (c *commitCall) finishStep() {
 	case c.pendingCount.Add(-1) > 0:
 	case c.proposalErr != nil || c.readErr != nil:
 		c.reply(nil, cmp.Or(c.proposalErr, c.readErr))
-	case c.isBehind || slices.ContainsFunc(c.request.Files, c.needsWait):
+	case c.isBehind || len(c.supersededIndexes) > 0 || slices.ContainsFunc(c.request.Files, c.needsWait):
 		go func() { c.reply(c.waitForStates(c.responder.Context())) }()
 	default:
 		c.reply(slices.Repeat([]protocol.FileState{metadata.Saved}, len(c.request.Files)), nil)
@@ -93,14 +104,15 @@ func (c *commitCall) waitForStates(ctx context.Context) (states []protocol.FileS
 			return nil, err
 		}
 	}
-	for _, file := range c.request.Files {
+	for index, file := range c.request.Files {
 		volume, key := protocol.UnpackFile(file)
 		state, err := c.getFileState(ctx, volume, key)
 		if err != nil {
 			return nil, err
 		}
-		// Validation left it out: its volume is sealed, or a holder was removed since.
-		if state == metadata.NotSaved {
+		if _, isSuperseded := slices.BinarySearch(c.supersededIndexes, index); isSuperseded && state != metadata.Deleted {
+			state = protocol.FileState_FILE_STATE_SUPERSEDED // Even if it is saved: that may be other content.
+		} else if state == metadata.NotSaved {
 			state = protocol.FileState_FILE_STATE_SEALED
 		}
 		states = append(states, state)
@@ -123,7 +135,7 @@ func (s *Server) serveReportHeld(ctx context.Context, request *protocol.ReportHe
 	err := s.proposeCommutative(ctx, replog.Proposal{Class: replog.Commutative, Background: true}, func() (body metadata.Body, isBehind bool) {
 		report := new(metadata.ReportHeld)
 		for _, held := range request.Replicas {
-			err := s.state.CheckHeld(held)
+			err := cmp.Or(s.state.CheckHeld(held), s.state.CheckToken(held.Volume, held.Replica, held.Token))
 			if err == nil {
 				report.Replicas = append(report.Replicas, held)
 				body = report

@@ -23,21 +23,6 @@ const (
 	maxStatusLimit = 4096
 )
 
-func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRequest) (*protocol.RegisterResponse, error) {
-	result, err := s.log.Propose(ctx, metadata.NewProposal(&metadata.RegisterServer{Request: request}))
-	if err != nil {
-		return nil, err
-	}
-	server, isRegistered := result.Value.(*metadata.Server)
-	if !isRegistered {
-		return nil, rpc.Errorf(rpc.InvalidArgument, "register %s: %v", request.Location.GetAddress(), result.Value)
-	}
-	return &protocol.RegisterResponse{
-		Server: server.ID, Registration: server.Registration,
-		ClusterVersion: uint32(s.state.ClusterVersion()), History: s.log.History().GetPosition(),
-	}, nil
-}
-
 func (s *Server) serveHeartbeat(request *protocol.HeartbeatRequest, responder rpc.Responder[protocol.HeartbeatResponse]) {
 	if err := s.checkHeartbeat(request); err != nil {
 		responder.Reply(nil, err)
@@ -61,6 +46,8 @@ func (s *Server) checkHeartbeat(request *protocol.HeartbeatRequest) error {
 		return rpc.Errorf(rpc.NotFound, "server %d is not registered", request.Server)
 	case request.Registration != server.Registration:
 		return rpc.Errorf(rpc.Conflict, "registration %d of server %d was superseded by %d", request.Registration, server.ID, server.Registration)
+	case server.IsRevoked():
+		return rpc.Errorf(rpc.Conflict, "another server has taken disks or the address of server %d", server.ID)
 	}
 	return nil
 }

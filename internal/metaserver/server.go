@@ -46,6 +46,7 @@ type Server struct {
 	recentSeals   sealList
 	heartbeats    *heartbeatQueue
 	reports       reportSchedule
+	refusals      refusalTable
 	assignLimiter *admission.AssignLimiter
 	bulkReads     chan struct{}
 	submitHandler *httpapi.SubmitHandler
@@ -107,6 +108,7 @@ func (s *Server) registerProcedures() {
 	protocol.ListVolumes.Handle(server, requireHistory(s, s.serveListVolumes))
 	protocol.Commit.HandleInline(server, requireHistoryInline(s, history.AheadInEra, s.serveCommit))
 	protocol.Delete.Handle(server, s.serveDelete)
+	protocol.ReportRefusal.Handle(server, s.refusals.serveReport)
 	protocol.ReportHeld.Handle(server, s.serveReportHeld)
 	protocol.LookupFiles.Handle(server, s.serveLookupFiles)
 	protocol.GetFileStates.Handle(server, requireHistory(s, s.serveGetFileStates))

@@ -22,11 +22,26 @@ func (s *Server) serveSync(request *protocol.SyncRequest, responder rpc.Responde
 	s.log.StartRead(func(round *replog.ReadRound, err error) {
 		if err != nil {
 			responder.Reply(nil, err)
-			return
+		} else if slot := s.findPendingTakeover(round, request); slot == 0 {
+			responder.Reply(s.buildSyncResponse(request, round))
+		} else {
+			go func() {
+				if err := s.log.WaitApplied(responder.Context(), slot); err != nil {
+					responder.Reply(nil, err)
+					return
+				}
+				responder.Reply(s.buildSyncResponse(request, round))
+			}()
 		}
-		responder.Reply(s.readChanges(request.Server, request.Cursor, round.Conflicts), nil)
-		s.metrics.syncs.Inc()
 	})
+}
+
+func (s *Server) buildSyncResponse(request *protocol.SyncRequest, round *replog.ReadRound) (*protocol.SyncResponse, error) {
+	s.metrics.syncs.Inc()
+	if err := s.checkProcess(request.Server, request.Registration, request.ProcessId); err != nil {
+		return nil, err
+	}
+	return s.readChanges(request.Server, request.Cursor, round.Conflicts), nil
 }
 
 func (s *Server) serveListVolumes(ctx context.Context, request *protocol.ListVolumesRequest) (*protocol.ListVolumesResponse, error) {

@@ -138,6 +138,9 @@ const (
 	FileState_FILE_STATE_DELETED   FileState = 2
 	// Not saved, in a volume that refuses commits. Only Commit returns it.
 	FileState_FILE_STATE_SEALED FileState = 3
+	// Not deleted, and a holder has lost its fencing token or was removed since it voted. The
+	// file may be saved, with any content. Only Commit returns it.
+	FileState_FILE_STATE_SUPERSEDED FileState = 4
 )
 
 // Enum value maps for FileState.
@@ -147,12 +150,14 @@ var (
 		1: "FILE_STATE_SAVED",
 		2: "FILE_STATE_DELETED",
 		3: "FILE_STATE_SEALED",
+		4: "FILE_STATE_SUPERSEDED",
 	}
 	FileState_value = map[string]int32{
-		"FILE_STATE_NOT_SAVED": 0,
-		"FILE_STATE_SAVED":     1,
-		"FILE_STATE_DELETED":   2,
-		"FILE_STATE_SEALED":    3,
+		"FILE_STATE_NOT_SAVED":  0,
+		"FILE_STATE_SAVED":      1,
+		"FILE_STATE_DELETED":    2,
+		"FILE_STATE_SEALED":     3,
+		"FILE_STATE_SUPERSEDED": 4,
 	}
 )
 
@@ -549,8 +554,8 @@ func (x *LookupResponse) GetDropped() bool {
 	return false
 }
 
-// RegisterRequest is sent once per process start, and again when a disk fails.
-// A repeat with the same process_id and disks changes nothing.
+// RegisterRequest is sent once per process start, and again when its disks change. A repeat with
+// the same process_id and disks changes nothing. It fails with Conflict if the process is superseded.
 type RegisterRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Location  *Location              `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
@@ -558,7 +563,12 @@ type RegisterRequest struct {
 	Host      string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	ProcessId []byte                 `protobuf:"bytes,4,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The working disks. The replicas on a disk that is no longer listed are lost.
-	Disks []*DiskStatus `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
+	Disks  []*DiskStatus `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
+	Offers []*DiskOffer  `protobuf:"bytes,6,rep,name=offers,proto3" json:"offers,omitempty"`
+	// The id that this process has registered with, or 0.
+	Server uint32 `protobuf:"varint,7,opt,name=server,proto3" json:"server,omitempty"`
+	// The request changes no server that registered after this log index.
+	ObservedIndex uint64 `protobuf:"varint,8,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
 	// The highest cluster version that the server supports; 0 means 1.
 	MaxClusterVersion uint32 `protobuf:"varint,15,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// See WitnessRequest.
@@ -632,6 +642,27 @@ func (x *RegisterRequest) GetDisks() []*DiskStatus {
 	return nil
 }
 
+func (x *RegisterRequest) GetOffers() []*DiskOffer {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+func (x *RegisterRequest) GetServer() uint32 {
+	if x != nil {
+		return x.Server
+	}
+	return 0
+}
+
+func (x *RegisterRequest) GetObservedIndex() uint64 {
+	if x != nil {
+		return x.ObservedIndex
+	}
+	return 0
+}
+
 func (x *RegisterRequest) GetMaxClusterVersion() uint32 {
 	if x != nil {
 		return x.MaxClusterVersion
@@ -647,11 +678,19 @@ func (x *RegisterRequest) GetSeenHistory() []*history.Position {
 }
 
 type RegisterResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Server uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if the request had no effect: retry_index is set, or all disks are in use.
+	Server uint32 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
 	// The slot of the registration: the major version of this process's
 	// heartbeats, and the lowest index at which its key floors are known.
 	Registration uint64 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
+	// An offered disk that is in neither list has passed to another process.
+	Grants     []*DiskGrant `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	DisksInUse []*DiskInUse `protobuf:"bytes,4,rep,name=disks_in_use,json=disksInUse,proto3" json:"disks_in_use,omitempty"`
+	// The log index after which no command has a token that the grants superseded.
+	FinalIndex uint64 `protobuf:"varint,5,opt,name=final_index,json=finalIndex,proto3" json:"final_index,omitempty"`
+	// The observed_index with which to send the request again.
+	RetryIndex uint64 `protobuf:"varint,6,opt,name=retry_index,json=retryIndex,proto3" json:"retry_index,omitempty"`
 	// As in SyncResponse.
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// See WitnessResponse.
@@ -700,6 +739,34 @@ func (x *RegisterResponse) GetServer() uint32 {
 func (x *RegisterResponse) GetRegistration() uint64 {
 	if x != nil {
 		return x.Registration
+	}
+	return 0
+}
+
+func (x *RegisterResponse) GetGrants() []*DiskGrant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *RegisterResponse) GetDisksInUse() []*DiskInUse {
+	if x != nil {
+		return x.DisksInUse
+	}
+	return nil
+}
+
+func (x *RegisterResponse) GetFinalIndex() uint64 {
+	if x != nil {
+		return x.FinalIndex
+	}
+	return 0
+}
+
+func (x *RegisterResponse) GetRetryIndex() uint64 {
+	if x != nil {
+		return x.RetryIndex
 	}
 	return 0
 }
@@ -954,7 +1021,9 @@ type Replica struct {
 	Location *Location              `protobuf:"bytes,4,opt,name=location,proto3" json:"location,omitempty"`
 	// The replica accepts no new content from uploads for lower keys, because it
 	// may have accepted other content for them before its disk was rolled back.
-	KeyFloor      uint32 `protobuf:"varint,5,opt,name=key_floor,json=keyFloor,proto3" json:"key_floor,omitempty"`
+	KeyFloor uint32 `protobuf:"varint,5,opt,name=key_floor,json=keyFloor,proto3" json:"key_floor,omitempty"`
+	// Only in FileRecord.holders: the replica's disk is missing, or an operator drains it.
+	OutOfService  bool `protobuf:"varint,6,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,6 +1093,13 @@ func (x *Replica) GetKeyFloor() uint32 {
 	return 0
 }
 
+func (x *Replica) GetOutOfService() bool {
+	if x != nil {
+		return x.OutOfService
+	}
+	return false
+}
+
 // SyncRequest asks for what changed for a server after the log index cursor.
 // The node runs a read round, so the response covers every delete that was
 // acknowledged before the call, even if the node has not reached cursor yet.
@@ -1031,6 +1107,9 @@ type SyncRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Server uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
 	Cursor uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The call fails with Conflict if another process has registered as server since registration.
+	Registration uint64 `protobuf:"varint,3,opt,name=registration,proto3" json:"registration,omitempty"`
+	ProcessId    []byte `protobuf:"bytes,4,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// See WitnessRequest.
 	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1079,6 +1158,20 @@ func (x *SyncRequest) GetCursor() uint64 {
 		return x.Cursor
 	}
 	return 0
+}
+
+func (x *SyncRequest) GetRegistration() uint64 {
+	if x != nil {
+		return x.Registration
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetProcessId() []byte {
+	if x != nil {
+		return x.ProcessId
+	}
+	return nil
 }
 
 func (x *SyncRequest) GetSeenHistory() []*history.Position {
@@ -1360,6 +1453,8 @@ type HeartbeatRequest struct {
 	Cursor uint64 `protobuf:"varint,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The server is shutting down, and should get no more assigns.
 	Leaving bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// When the server's certificate expires, or 0 without TLS.
+	CertificateExpiryUnix int64 `protobuf:"varint,9,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
 	// See WitnessRequest.
 	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1450,6 +1545,13 @@ func (x *HeartbeatRequest) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetCertificateExpiryUnix() int64 {
+	if x != nil {
+		return x.CertificateExpiryUnix
+	}
+	return 0
 }
 
 func (x *HeartbeatRequest) GetSeenHistory() []*history.Position {
@@ -1710,6 +1812,9 @@ type CommitRequest struct {
 	SecondHolders []uint32 `protobuf:"varint,3,rep,packed,name=second_holders,json=secondHolders,proto3" json:"second_holders,omitempty"`
 	// Content lengths: a hint for the fill rate of volumes.
 	Sizes []uint64 `protobuf:"varint,4,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// The fencing tokens of the holders' votes. Both are empty if all are 0.
+	FirstTokens  []uint64 `protobuf:"varint,5,rep,packed,name=first_tokens,json=firstTokens,proto3" json:"first_tokens,omitempty"`
+	SecondTokens []uint64 `protobuf:"varint,6,rep,packed,name=second_tokens,json=secondTokens,proto3" json:"second_tokens,omitempty"`
 	// See WitnessRequest.
 	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1774,6 +1879,20 @@ func (x *CommitRequest) GetSizes() []uint64 {
 	return nil
 }
 
+func (x *CommitRequest) GetFirstTokens() []uint64 {
+	if x != nil {
+		return x.FirstTokens
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetSecondTokens() []uint64 {
+	if x != nil {
+		return x.SecondTokens
+	}
+	return nil
+}
+
 func (x *CommitRequest) GetSeenHistory() []*history.Position {
 	if x != nil {
 		return x.SeenHistory
@@ -1781,7 +1900,7 @@ func (x *CommitRequest) GetSeenHistory() []*history.Position {
 	return nil
 }
 
-// CommitResponse has one of SAVED, DELETED and SEALED for each file.
+// CommitResponse has one of SAVED, DELETED, SEALED and SUPERSEDED for each file.
 type CommitResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	States []FileState            `protobuf:"varint,1,rep,packed,name=states,proto3,enum=smalti.protocol.FileState" json:"states,omitempty"`
@@ -1935,6 +2054,8 @@ type HeldKeys struct {
 	// replaces or reports that copy. A local copy with another digest is then
 	// never served, even if the disk is rolled back to it.
 	PinnedDigests []*PinnedDigest `protobuf:"bytes,4,rep,name=pinned_digests,json=pinnedDigests,proto3" json:"pinned_digests,omitempty"`
+	// The report is ignored unless this is the replica's current fencing token.
+	Token         uint64 `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1995,6 +2116,13 @@ func (x *HeldKeys) GetPinnedDigests() []*PinnedDigest {
 		return x.PinnedDigests
 	}
 	return nil
+}
+
+func (x *HeldKeys) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 type PinnedDigest struct {
@@ -2436,7 +2564,7 @@ var File_internal_protocol_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\"K\n" +
+	" internal/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\x1a$internal/protocol/registration.proto\"K\n" +
 	"\bLocation\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\"_\n" +
@@ -2460,19 +2588,29 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\afile_id\x18\x02 \x01(\tR\x06fileId\"c\n" +
 	"\x0eLookupResponse\x127\n" +
 	"\tlocations\x18\x01 \x03(\v2\x19.smalti.protocol.LocationR\tlocations\x12\x18\n" +
-	"\adropped\x18\x02 \x01(\bR\adropped\"\xaf\x02\n" +
+	"\adropped\x18\x02 \x01(\bR\adropped\"\xa2\x03\n" +
 	"\x0fRegisterRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x04 \x01(\fR\tprocessId\x121\n" +
-	"\x05disks\x18\x05 \x03(\v2\x1b.smalti.protocol.DiskStatusR\x05disks\x12.\n" +
+	"\x05disks\x18\x05 \x03(\v2\x1b.smalti.protocol.DiskStatusR\x05disks\x122\n" +
+	"\x06offers\x18\x06 \x03(\v2\x1a.smalti.protocol.DiskOfferR\x06offers\x12\x16\n" +
+	"\x06server\x18\a \x01(\rR\x06server\x12%\n" +
+	"\x0eobserved_index\x18\b \x01(\x04R\robservedIndex\x12.\n" +
 	"\x13max_cluster_version\x18\x0f \x01(\rR\x11maxClusterVersion\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xab\x01\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xdf\x02\n" +
 	"\x10RegisterResponse\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
-	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12'\n" +
+	"\fregistration\x18\x02 \x01(\x04R\fregistration\x122\n" +
+	"\x06grants\x18\x03 \x03(\v2\x1a.smalti.protocol.DiskGrantR\x06grants\x12<\n" +
+	"\fdisks_in_use\x18\x04 \x03(\v2\x1a.smalti.protocol.DiskInUseR\n" +
+	"disksInUse\x12\x1f\n" +
+	"\vfinal_index\x18\x05 \x01(\x04R\n" +
+	"finalIndex\x12\x1f\n" +
+	"\vretry_index\x18\x06 \x01(\x04R\n" +
+	"retryIndex\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
 	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xf5\x01\n" +
 	"\n" +
@@ -2496,16 +2634,20 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x10compaction_grant\x18\b \x01(\x04R\x0fcompactionGrant\x12(\n" +
 	"\x10size_limit_bytes\x18\t \x01(\x04R\x0esizeLimitBytes\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12+\n" +
-	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\"\x99\x01\n" +
+	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\"\xbf\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x125\n" +
 	"\blocation\x18\x04 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x1b\n" +
-	"\tkey_floor\x18\x05 \x01(\rR\bkeyFloor\"z\n" +
+	"\tkey_floor\x18\x05 \x01(\rR\bkeyFloor\x12$\n" +
+	"\x0eout_of_service\x18\x06 \x01(\bR\foutOfService\"\xbd\x01\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12;\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\"\n" +
+	"\fregistration\x18\x03 \x01(\x04R\fregistration\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x04 \x01(\fR\tprocessId\x12;\n" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\x95\x02\n" +
 	"\fSyncResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
@@ -2527,7 +2669,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\avolumes\x18\x01 \x03(\v2\x17.smalti.protocol.VolumeR\avolumes\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xef\x02\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xa7\x03\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -2536,7 +2678,8 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x1e.smalti.protocol.ReplicaStatusR\breplicas\x12%\n" +
 	"\x0ereplica_digest\x18\x06 \x01(\x06R\rreplicaDigest\x12\x16\n" +
 	"\x06cursor\x18\a \x01(\x04R\x06cursor\x12\x18\n" +
-	"\aleaving\x18\b \x01(\bR\aleaving\x12;\n" +
+	"\aleaving\x18\b \x01(\bR\aleaving\x126\n" +
+	"\x17certificate_expiry_unix\x18\t \x01(\x03R\x15certificateExpiryUnix\x12;\n" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xa3\x02\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
@@ -2558,12 +2701,14 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x11statuses_deferred\x18\x05 \x01(\bR\x10statusesDeferred\"]\n" +
 	"\x12ReportDelayRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
-	"\x12delay_microseconds\x18\x02 \x01(\x04R\x11delayMicroseconds\"\xc4\x01\n" +
+	"\x12delay_microseconds\x18\x02 \x01(\x04R\x11delayMicroseconds\"\x8c\x02\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\x12#\n" +
 	"\rfirst_holders\x18\x02 \x03(\rR\ffirstHolders\x12%\n" +
 	"\x0esecond_holders\x18\x03 \x03(\rR\rsecondHolders\x12\x14\n" +
-	"\x05sizes\x18\x04 \x03(\x04R\x05sizes\x12;\n" +
+	"\x05sizes\x18\x04 \x03(\x04R\x05sizes\x12!\n" +
+	"\ffirst_tokens\x18\x05 \x03(\x04R\vfirstTokens\x12#\n" +
+	"\rsecond_tokens\x18\x06 \x03(\x04R\fsecondTokens\x12;\n" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"x\n" +
 	"\x0eCommitResponse\x122\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1a.smalti.protocol.FileStateR\x06states\x122\n" +
@@ -2571,12 +2716,13 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\rDeleteRequest\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\"J\n" +
 	"\x11ReportHeldRequest\x125\n" +
-	"\breplicas\x18\x01 \x03(\v2\x19.smalti.protocol.HeldKeysR\breplicas\"\x96\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2\x19.smalti.protocol.HeldKeysR\breplicas\"\xac\x01\n" +
 	"\bHeldKeys\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\rR\x04keys\x12D\n" +
-	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"8\n" +
+	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\x12\x14\n" +
+	"\x05token\x18\x05 \x01(\x04R\x05token\"8\n" +
 	"\fPinnedDigest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"*\n" +
@@ -2612,12 +2758,13 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x15VOLUME_STATE_WRITABLE\x10\x00\x12\x19\n" +
 	"\x15VOLUME_STATE_DRAINING\x10\x01\x12\x18\n" +
 	"\x14VOLUME_STATE_SEALING\x10\x02\x12\x17\n" +
-	"\x13VOLUME_STATE_SEALED\x10\x03*j\n" +
+	"\x13VOLUME_STATE_SEALED\x10\x03*\x85\x01\n" +
 	"\tFileState\x12\x18\n" +
 	"\x14FILE_STATE_NOT_SAVED\x10\x00\x12\x14\n" +
 	"\x10FILE_STATE_SAVED\x10\x01\x12\x16\n" +
 	"\x12FILE_STATE_DELETED\x10\x02\x12\x15\n" +
-	"\x11FILE_STATE_SEALED\x10\x03B1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
+	"\x11FILE_STATE_SEALED\x10\x03\x12\x19\n" +
+	"\x15FILE_STATE_SUPERSEDED\x10\x04B1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_metadata_proto_rawDescOnce sync.Once
@@ -2669,7 +2816,10 @@ var file_internal_protocol_metadata_proto_goTypes = []any{
 	(*GetFileStatesResponse)(nil), // 32: smalti.protocol.GetFileStatesResponse
 	(*MembersResponse)(nil),       // 33: smalti.protocol.MembersResponse
 	(*Empty)(nil),                 // 34: smalti.protocol.Empty
-	(*history.Position)(nil),      // 35: smalti.history.Position
+	(*DiskOffer)(nil),             // 35: smalti.protocol.DiskOffer
+	(*history.Position)(nil),      // 36: smalti.history.Position
+	(*DiskGrant)(nil),             // 37: smalti.protocol.DiskGrant
+	(*DiskInUse)(nil),             // 38: smalti.protocol.DiskInUse
 }
 var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
@@ -2677,38 +2827,41 @@ var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	3,  // 2: smalti.protocol.LookupResponse.locations:type_name -> smalti.protocol.Location
 	3,  // 3: smalti.protocol.RegisterRequest.location:type_name -> smalti.protocol.Location
 	11, // 4: smalti.protocol.RegisterRequest.disks:type_name -> smalti.protocol.DiskStatus
-	35, // 5: smalti.protocol.RegisterRequest.seen_history:type_name -> smalti.history.Position
-	35, // 6: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
-	0,  // 7: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
-	1,  // 8: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
-	13, // 9: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.Replica
-	3,  // 10: smalti.protocol.Replica.location:type_name -> smalti.protocol.Location
-	35, // 11: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
-	12, // 12: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	35, // 13: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
-	35, // 14: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 15: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	35, // 16: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
-	11, // 17: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
-	19, // 18: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	35, // 19: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
-	15, // 20: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	35, // 21: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
-	2,  // 22: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	35, // 23: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	26, // 24: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	27, // 25: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	30, // 26: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	2,  // 27: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 28: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.Replica
-	35, // 29: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 30: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	27, // 31: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	35, // 5: smalti.protocol.RegisterRequest.offers:type_name -> smalti.protocol.DiskOffer
+	36, // 6: smalti.protocol.RegisterRequest.seen_history:type_name -> smalti.history.Position
+	37, // 7: smalti.protocol.RegisterResponse.grants:type_name -> smalti.protocol.DiskGrant
+	38, // 8: smalti.protocol.RegisterResponse.disks_in_use:type_name -> smalti.protocol.DiskInUse
+	36, // 9: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
+	0,  // 10: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
+	1,  // 11: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
+	13, // 12: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.Replica
+	3,  // 13: smalti.protocol.Replica.location:type_name -> smalti.protocol.Location
+	36, // 14: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
+	12, // 15: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
+	36, // 16: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
+	36, // 17: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 18: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
+	36, // 19: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
+	11, // 20: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
+	19, // 21: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
+	36, // 22: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
+	15, // 23: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
+	36, // 24: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	2,  // 25: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
+	36, // 26: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	26, // 27: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	27, // 28: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	30, // 29: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 30: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 31: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.Replica
+	36, // 32: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 33: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	27, // 34: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_metadata_proto_init() }
@@ -2716,6 +2869,7 @@ func file_internal_protocol_metadata_proto_init() {
 	if File_internal_protocol_metadata_proto != nil {
 		return
 	}
+	file_internal_protocol_registration_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
