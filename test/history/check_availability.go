@@ -9,6 +9,9 @@ import (
 // MaxDelay is the promised bound on a commit's delay and on a refusal.
 const MaxDelay = time.Second
 
+// maxPrefetchAge is how long before a request a gateway may have assigned its id.
+const maxPrefetchAge = 200 * time.Millisecond
+
 // stream is a class of requests in which one success shows that a client that
 // retries would have been served.
 type stream struct {
@@ -65,8 +68,12 @@ func (c *Checker) checkAvailability(window []Operation) {
 
 // isCutOff reports whether o's node had no metadata majority throughout o.
 func isCutOff(o *Operation, faults []Fault) bool {
+	start := o.Start
+	if o.Flags&ViaGateway != 0 {
+		start -= maxPrefetchAge
+	}
 	for i := range faults {
-		if f := &faults[i]; f.CutStart < o.Start && o.End < f.CutEnd && f.affects(o.Node) {
+		if f := &faults[i]; f.CutStart < start && o.End < f.CutEnd && f.affects(o.Node) {
 			return true
 		}
 	}
@@ -91,7 +98,7 @@ func (c *Checker) checkRefusal(o *Operation) {
 		return
 	}
 	c.report.RefusalCount++
-	delay := o.End - o.Start - o.SendDuration
+	delay := o.End - o.Start - o.TransferTime
 	c.report.LongestRefusal = max(c.report.LongestRefusal, delay)
 	if delay >= MaxDelay {
 		c.addViolation(SlowRefusal, nil, o)
@@ -135,7 +142,7 @@ func (c *Checker) checkDelay(o *Operation) {
 	if o.Kind == Assign || o.Kind == Upload || o.Kind == Delete {
 		kind, longest = SlowCommit, &c.report.LongestCommitDelay
 	}
-	delay := o.End - first.Start
+	delay := o.End - first.Start - o.TransferTime
 	*longest = max(*longest, delay)
 	if delay >= MaxDelay {
 		c.addViolation(kind, nil, slices.Compact([]*Operation{first, o})...)

@@ -118,8 +118,8 @@ func (s ReplicaSet) contains(node NodeID) bool { return node != 0 && slices.Cont
 // garbage collector need not scan a long history.
 type Operation struct {
 	Start, End time.Duration
-	// SendDuration is how long the body of a photo took to send, which a refusal may wait for.
-	SendDuration time.Duration
+	// TransferTime is allowed for the bytes of a photo, and does not count as a delay.
+	TransferTime time.Duration
 	// Key is the part of the file id that is unique within Volume. It leaves
 	// out the signature and the size of the batch, which would hide a repeated key.
 	Key uint64

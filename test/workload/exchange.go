@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -27,8 +26,6 @@ const (
 	maxRequestsPerGateway = 2048
 	// idleConnectionTimeout is below the servers', whose close would race with a request.
 	idleConnectionTimeout = 20 * time.Second
-	// maxInstantBodySize is the largest body whose transfer counts toward a refusal's delay.
-	maxInstantBodySize = 1 << 20
 )
 
 // httpDriver sends each request to one named node and records it. It never
@@ -125,17 +122,11 @@ func (d *httpDriver) sendOnce(address string, e exchange) (outcome history.Outco
 	}
 
 	operation := &e.operation
-	ctx, cancel := newRequestContext(operation, e.transferSize > maxPhotoSize || d.isSlow && e.transferSize > 0)
+	ctx, cancel := newRequestContext(operation, e.transferSize, d.isSlow)
 	defer cancel()
 	operation.Node, operation.Start = d.recorder.IdentifyNode(address), d.recorder.Now()
-	var sendDuration atomic.Int64
-	if start := operation.Start; e.transferSize > maxInstantBodySize && e.body != nil {
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-			WroteRequest: func(httptrace.WroteRequestInfo) { sendDuration.Store(int64(d.recorder.Now() - start)) },
-		})
-	}
 	response, body, err := d.roundTrip(ctx, address, &e) //nolint:bodyclose // roundTrip has closed it
-	operation.SendDuration, operation.End = time.Duration(sendDuration.Load()), d.recorder.Now()
+	operation.End = d.recorder.Now()
 	if err != nil {
 		if response != nil && operation.Kind == history.Read && e.file != nil {
 			e.file.excuseDownload(operation)

@@ -30,7 +30,7 @@ func (d *goClientDriver) close() error { return d.client.Close() }
 // recordCall records call, which completes the operation from its result and
 // may set its End.
 func (d *goClientDriver) recordCall(operation history.Operation, transferSize int, call func(context.Context, *history.Operation) error) history.Outcome {
-	ctx, cancel := newRequestContext(&operation, transferSize > maxPhotoSize)
+	ctx, cancel := newRequestContext(&operation, transferSize, false)
 	defer cancel()
 	operation.Start = d.recorder.Now()
 	err := call(ctx, &operation)

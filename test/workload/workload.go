@@ -26,6 +26,8 @@ const (
 	requestTimeout = 10 * time.Second
 	// longRequestTimeout is for videos and slow clients.
 	longRequestTimeout = 30 * time.Second
+	// Content beyond maxInstantSize may take the time that it needs at minBytesPerSecond.
+	maxInstantSize, minBytesPerSecond = 1 << 20, 10_000_000
 	// maxRunningScenarios bounds memory while the whole cluster is paused.
 	maxRunningScenarios = 4096
 	// A site spreads its peak load over several clients.
@@ -180,9 +182,10 @@ func (w *Workload) listTables() []*fileTable {
 	return []*fileTable{w.smallFiles, w.mediaFiles, w.archivedFiles}
 }
 
-// newRequestContext returns the context of operation's request, and flags a long transfer.
-func newRequestContext(operation *history.Operation, isLong bool) (context.Context, context.CancelFunc) {
-	if !isLong {
+// newRequestContext returns the context of operation's request, and sets how long it may take.
+func newRequestContext(operation *history.Operation, transferSize int, isSlow bool) (context.Context, context.CancelFunc) {
+	if transferSize == 0 || transferSize <= maxPhotoSize && !isSlow {
+		operation.TransferTime = time.Duration(max(0, transferSize-maxInstantSize)) * time.Second / minBytesPerSecond
 		return context.WithTimeout(context.Background(), requestTimeout)
 	}
 	operation.Flags |= history.LongTransfer
