@@ -15,6 +15,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cli"
 	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/gateway"
 	"github.com/mosaic-lens/smalti/internal/maintenance"
 	"github.com/mosaic-lens/smalti/internal/metaserver"
 	"github.com/mosaic-lens/smalti/internal/node"
@@ -95,7 +96,7 @@ func (c *metadataCommand) Run(ctx context.Context) error {
 	c.Flags.GCHeadroom *= 100 / metadataGCPercent
 	return runNode(ctx, &c.Flags.Config, func(environment node.Environment) (node.Service, error) {
 		server, err := metaserver.New(serverConfig, environment)
-		return statuspage.Wrap(server, serverConfig.ClusterID, environment), err
+		return gateway.WrapSubmit(statuspage.Wrap(server, serverConfig.ClusterID, environment), c.Flags.Metadata, environment), err
 	})
 }
 
@@ -164,7 +165,8 @@ func (c *volumeCommand) Run(ctx context.Context) error {
 		go trimMemory(ctx)
 		defer debug.FreeOSMemory()
 		defer debug.SetGCPercent(debug.SetGCPercent(recoveryGCPercent))
-		return volumeserver.New(serverConfig, environment)
+		server, err := volumeserver.New(serverConfig, environment)
+		return gateway.WrapSubmit(server, c.Metadata, environment), err
 	})
 }
 

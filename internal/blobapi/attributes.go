@@ -74,7 +74,9 @@ func parseFileName(disposition string) string {
 	if disposition == "" {
 		return ""
 	}
-	if _, parameters, err := mime.ParseMediaType(disposition); err == nil {
+	// An unescaped Windows path would lose each backslash that precedes punctuation.
+	hasRawPath := strings.Contains(disposition, `:\`) && !strings.Contains(disposition, `:\\`) && !strings.Contains(disposition, `\"`)
+	if _, parameters, err := mime.ParseMediaType(disposition); err == nil && !hasRawPath {
 		return parameters["filename"]
 	}
 	if match := lenientFileName.FindStringSubmatch(disposition); match != nil {

@@ -12,7 +12,7 @@ import (
 
 // Metrics counts the requests for files.
 type Metrics struct {
-	Uploads, Reads, Deletes, submits OperationMetrics
+	Uploads, Reads, Deletes OperationMetrics
 	// AddOperation returns the metrics of one more operation.
 	AddOperation func(name string) OperationMetrics
 }
@@ -43,7 +43,7 @@ func NewMetrics(registerer prometheus.Registerer, role string) *Metrics {
 			failures: failures.MustCurryWith(prometheus.Labels{"operation": operation}),
 		}
 	}
-	return &Metrics{Uploads: bind("upload"), Reads: bind("read"), Deletes: bind("delete"), submits: bind("submit"), AddOperation: bind}
+	return &Metrics{Uploads: bind("upload"), Reads: bind("read"), Deletes: bind("delete"), AddOperation: bind}
 }
 
 // Observe counts a request that has ended.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 )
@@ -25,25 +24,24 @@ type submitReply struct {
 	Size     int64  `json:"size"`
 }
 
-// ServeSubmit replies to /submit, unless it returns an error. It does not use h.Backend.
-func (h *Handler) ServeSubmit(w http.ResponseWriter, r *http.Request, submitter Submitter) error {
+// ServeSubmit replies to /submit, unless it returns an error. It uses neither h.Backend nor h.Metrics.
+func (h *Handler) ServeSubmit(w http.ResponseWriter, r *http.Request, submitter Submitter) (byteCount int64, err error) {
 	if !httpapi.RequireMethod(w, r, http.MethodPost) {
-		return nil
+		return 0, nil
 	}
 	query, err := httpapi.ParseQuery(r)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	upload, startTime := &Upload{Request: r, handler: h, writer: w, query: query}, time.Now()
+	upload := &Upload{Request: r, handler: h, writer: w, query: query}
 	defer upload.content.memory.release()
 	info, publicAddress, err := submitter.SubmitFile(r.Context(), upload)
-	h.Metrics.submits.Observe(startTime, info.Size, err)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	id := info.ID.String()
 	httpapi.WriteJSON(w, r, http.StatusCreated, &submitReply{
 		ETag: strings.Trim(formatETag(info.Checksum), `"`), FileID: id, FileName: cmp.Or(info.Name, id), FileURL: publicAddress + "/" + id, Size: info.Size,
 	})
-	return nil
+	return info.Size, nil
 }

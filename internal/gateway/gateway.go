@@ -40,10 +40,10 @@ type Server struct {
 	config Config
 	client *client.Client
 	*authorizer
-	uploader                     uploader
-	readBuffers                  *bufferpool.Pool
-	files                        *blobapi.Handler
-	assignMetrics, lookupMetrics blobapi.OperationMetrics
+	uploader                                    uploader
+	readBuffers                                 *bufferpool.Pool
+	files                                       *blobapi.Handler
+	assignMetrics, lookupMetrics, submitMetrics blobapi.OperationMetrics
 	// lastLocation saves encoding the same location for each assign.
 	lastLocation atomic.Pointer[encodedLocation]
 }
@@ -67,7 +67,8 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	promauto.With(environment.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "smalti_gateway_request_memory_bytes", Help: "Memory of the requests in progress, which the memory limit bounds.",
 	}, func() float64 { return float64(s.uploader.buffers.GetUsedBytes() + s.readBuffers.GetUsedBytes()) })
-	s.assignMetrics, s.lookupMetrics = s.files.Metrics.AddOperation("assign"), s.files.Metrics.AddOperation("lookup")
+	addOperation := s.files.Metrics.AddOperation
+	s.assignMetrics, s.lookupMetrics, s.submitMetrics = addOperation("assign"), addOperation("lookup"), addOperation("submit")
 	return s, nil
 }
 
@@ -82,7 +83,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = httpapi.ServeLookup(w, r, s)
 		s.lookupMetrics.Observe(startTime, 0, err)
 	case "/submit":
-		err = s.files.ServeSubmit(w, r, s)
+		var byteCount int64
+		byteCount, err = s.files.ServeSubmit(w, r, s)
+		s.submitMetrics.Observe(startTime, byteCount, err)
 	case "/cluster/healthz":
 		err = s.CheckReady(r.Context())
 	case "/cluster/status":

@@ -5,7 +5,6 @@ import (
 	"compress/gzip"
 	"crypto/md5"
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"io"
 	"math"
@@ -175,32 +174,15 @@ func TestBadUploadsNameTheCauseAndStoreNothing(t *testing.T) {
 func TestUploadThatMayBePartialIsRefused(t *testing.T) {
 	c := startCluster(t)
 	id := c.assign()
-	for _, path := range []string{id.String(), "submit"} {
-		for request, cause := range map[string]string{
-			"HTTP/1.0\r\n\r\nx": "needs Content-Length",
-			"HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n":                  "needs Content-Length",
-			"HTTP/1.1\r\nHost: test\r\nContent-Range: bytes 0-0/2\r\nContent-Length: 1\r\n\r\nx": "Content-Range is not supported",
-		} {
-			c.a.beginRequest("POST /"+path+" "+request).readResponse().expect(http.StatusBadRequest, cause)
-		}
+	for request, cause := range map[string]string{
+		"HTTP/1.0\r\n\r\nx": "needs Content-Length",
+		"HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n":                  "needs Content-Length",
+		"HTTP/1.1\r\nHost: test\r\nContent-Range: bytes 0-0/2\r\nContent-Length: 1\r\n\r\nx": "Content-Range is not supported",
+	} {
+		c.a.beginRequest("POST /"+id.String()+" "+request).readResponse().expect(http.StatusBadRequest, cause)
 	}
 	c.requireNothingStored(id)
 	c.a.beginRequest("PUT /"+id.String()+" HTTP/1.0\r\nContent-Length: 0\r\n\r\n").readResponse().expect(http.StatusCreated, `"size":0`)
-}
-
-// The commit of the first id arrives after its upload has timed out, and the client is given the second.
-func TestSubmitDeletesTheIDThatItAbandons(t *testing.T) {
-	c := startCluster(t)
-	releaseCommits := c.metadata.delayCalls("Commit")
-	defer releaseCommits()
-	submit := c.a.beginRequest("POST /submit HTTP/1.1\r\nHost: test\r\nContent-Length: 1\r\n\r\nx")
-	c.waitUntil("the second assign", func() bool { return c.metadata.getCallCount("Assign") >= 2 })
-	releaseCommits()
-	signer := fileid.NewSigner(testVolume, testSecret)
-	abandoned, saved := signer.Sign(0, 1), signer.Sign(1, 1)
-	submit.readResponse().expect(http.StatusCreated, saved.String())
-	c.waitUntil("the delete", func() bool { return c.b.manager.Get(testVolume).IsDeleted(abandoned.Key()) })
-	c.b.get(saved).expectContent([]byte("x"))
 }
 
 func TestUploadReplyHasTheModificationTime(t *testing.T) {
@@ -354,11 +336,6 @@ func TestOtherServersRedirect(t *testing.T) {
 		require.Equal(t, "http://"+c.a.address+"/"+id.String()+"?dl=true", response.Header.Get("Location"))
 	}
 	require.Equal(t, rpc.Misdirected, rpc.CodeOf(<-other.startPut(id, nil)))
-
-	response := other.send(http.MethodPost, "submit", strings.NewReader(formatPart(fileHeaders, sampleText)+formEnd), "Content-Type", formType)
-	var submitted struct{ FID string }
-	require.NoError(t, json.Unmarshal(response.expect(http.StatusCreated, `"fileName":"a.jpg"`).body, &submitted))
-	c.b.send(http.MethodGet, submitted.FID, nil).expectContent([]byte(sampleText))
 }
 
 func TestDroppedVolume(t *testing.T) {

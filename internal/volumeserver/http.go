@@ -18,8 +18,6 @@ import (
 // ServeHTTP serves the HTTP API that docs/http-api.md describes.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch path := r.URL.Path; {
-	case path == "/submit":
-		s.submit.ServeHTTP(w, r)
 	case path == "/status":
 		s.serveStatus(w, r)
 	case path == "/" || path == "/favicon.ico" || strings.HasPrefix(path, "/dir/"):

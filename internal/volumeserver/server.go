@@ -6,14 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
-	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/maintenance"
 	"github.com/mosaic-lens/smalti/internal/node"
@@ -36,7 +34,6 @@ type Server struct {
 	manager                    *replica.Manager
 	replicator                 *replication.Replicator
 	maintenance                *maintenance.Service
-	submit                     http.Handler
 	redirector                 httpapi.Redirector
 	files                      *blobapi.Handler
 	metrics                    *blobapi.Metrics
@@ -74,7 +71,6 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		Admission: environment.Admission.NewUploadLimiter(environment.Metrics, s.manager.ReportDelay),
 	})
 	s.maintenance = maintenance.New(s.manager, config.Maintenance, environment.Logger, environment.Metrics)
-	s.submit = &httpapi.SubmitHandler{Auth: environment.Auth, Client: environment.HTTP, Assign: s.assign}
 	s.registerProcedures(environment.RPC)
 	protocol.ProbeUpload.Handle(environment.RPC, uploadProber{s.manager, environment.Peers}.probeUpload)
 	protocol.GetNodeVersion.Handle(environment.RPC, protocol.ServeNodeVersion)
@@ -138,20 +134,4 @@ func (s *Server) CheckReady(ctx context.Context) error { return s.manager.CheckR
 func (s *Server) Drain(ctx context.Context) {
 	s.manager.Leave(ctx)
 	s.replicator.Drain(ctx)
-}
-
-func (s *Server) assign(ctx context.Context) (httpapi.Assignment, error) {
-	run, err := s.manager.Assign(ctx)
-	if err != nil {
-		return httpapi.Assignment{}, err
-	}
-	id := fileid.ID{Volume: run.Volume, BaseKey: run.FirstKey, BatchCount: 1, MAC: run.Macs[0]}
-	assignment := httpapi.Assignment{FileID: id.String()}
-	if len(run.Tokens) > 0 {
-		assignment.Token = run.Tokens[0]
-	}
-	for _, location := range run.Locations {
-		assignment.Replicas = append(assignment.Replicas, httpapi.Location{URL: location.Address, PublicURL: location.PublicAddress})
-	}
-	return assignment, nil
 }

@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/blobapi"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/node"
+)
+
+const (
+	submitMemoryLimit  = 512 << 20
+	submitRetryTimeout = 2 * time.Second
+)
+
+// submitService adds /submit to a metadata node or a volume server.
+type submitService struct {
+	node.Service
+	authority *auth.Authority
+	handler   *blobapi.Handler
+	config    client.Config
+
+	mutex sync.Mutex
+	// client is nil until the first submit, which most nodes never get.
+	client *client.Client
+}
+
+// WrapSubmit returns a service that serves /submit as a gateway does, with the node's own credentials.
+func WrapSubmit(service node.Service, metadataAddresses []string, environment node.Environment) node.Service {
+	return &submitService{
+		Service: service, authority: environment.Auth,
+		handler: &blobapi.Handler{Buffers: bufferpool.New(submitMemoryLimit), MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout},
+		config: client.Config{
+			Addresses: metadataAddresses, TLS: environment.ClientTLS, LocalAddress: environment.SourceAddress,
+			RetryTimeout: submitRetryTimeout, SpoolLimit: -1,
+		},
+	}
+}
+
+func (s *submitService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path != "/submit" {
+		s.Service.ServeHTTP(w, r)
+	} else if _, err := s.handler.ServeSubmit(w, r, s); err != nil {
+		writeError(w, err)
+	}
+}
+
+// SubmitFile implements blobapi.Submitter.
+func (s *submitService) SubmitFile(ctx context.Context, upload *blobapi.Upload) (info blobapi.FileInfo, publicAddress string, err error) {
+	if err := s.authority.Authorize(upload.Request, auth.ScopeAssign); err != nil {
+		return info, "", err
+	}
+	store, err := s.getClient()
+	if err != nil {
+		return info, "", err
+	}
+	if info, err = (uploader{store, s.handler.Buffers}).saveUnderNewID(ctx, upload); err != nil {
+		return info, "", err
+	}
+	publicAddress = upload.Request.Host // The file is saved, and this node redirects to it.
+	if locations, err := store.LookupVolume(ctx, info.ID.Volume); err == nil {
+		publicAddress = locations[0].PublicAddress
+	}
+	return info, publicAddress, nil
+}
+
+func (s *submitService) getClient() (_ *client.Client, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.client == nil {
+		s.client, err = client.New(s.config)
+	}
+	return s.client, err
+}
+
+func (s *submitService) Run(ctx context.Context) error {
+	err := s.Service.Run(ctx)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.client != nil {
+		err = cmp.Or(err, s.client.Close())
+	}
+	return err
+}
