@@ -188,6 +188,10 @@ func (f *file) Allocate(offset, length int64) error {
 	return f.runUpdate("allocate", func() error { return f.file.Allocate(offset, length) })
 }
 
+func (f *file) Preallocate(offset, length int64) error {
+	return f.runUpdate("allocate", func() error { return f.file.Preallocate(offset, length) })
+}
+
 func (f *file) PunchHole(offset, length int64) error {
 	return f.runUpdate("punch", func() error { return f.file.PunchHole(offset, length) })
 }

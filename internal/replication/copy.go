@@ -61,7 +61,7 @@ func (r *Replicator) startVote(target *Target, sum digest.Sum, content [][]byte,
 	}
 	upload := target.describeUpload(sum)
 	mode := upload.Mode
-	target.Replica.Store().StartAppendVector(upload, content, func(_ storage.FileInfo, err error) {
+	target.Replica.Store().StartAppend(upload, content, func(_ storage.FileInfo, err error) {
 		if target.needsComparison(mode, err) {
 			r.tasks.Go(func() { done(r.makeBallot(target.Replica.CompareCopy(target.Key, sum))) })
 			return

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
@@ -14,31 +13,23 @@ const (
 	requestOverhead = 1024
 )
 
-// StartAppendVector stores the concatenation of content, at most MaxAppendSize bytes,
+// StartAppend stores the concatenation of content, at most MaxAppendSize bytes,
 // without blocking. It calls done once: when the file is durable, or with the
 // error. done must not block, and content must not change until then.
-func (r *Replica) StartAppendVector(upload Upload, content [][]byte, done func(FileInfo, error)) {
+func (r *Replica) StartAppend(upload Upload, content [][]byte, done func(FileInfo, error)) {
 	switch size := sumLengths(content); {
-	case size > maxPayloadLength:
-		done(FileInfo{}, fmt.Errorf("%w: an append has %d bytes, more than %d", ErrTooLarge, size, maxPayloadLength))
+	case size > MaxAppendSize:
+		done(FileInfo{}, fmt.Errorf("%w: an append has %d bytes, more than %d", ErrTooLarge, size, MaxAppendSize))
 	case size > chunkRecordSize && !r.disk.writesCurrentFormat():
 		r.startChunkedAppend(upload, content, done)
 	default:
-		if upload.Digest == (Digest{}) {
-			upload.Digest = ComputeDigest(bytes.Join(content, nil))
-		}
 		r.startStore(&upload, &headerFields{kind: kindFile}, content, done)
 	}
 }
 
-// StartAppend is StartAppendVector for one buffer.
-func (r *Replica) StartAppend(upload Upload, content []byte, done func(FileInfo, error)) {
-	r.StartAppendVector(upload, [][]byte{content}, done)
-}
-
-// Append is the blocking form of StartAppendVector.
+// Append is the blocking form of StartAppend.
 func (r *Replica) Append(upload Upload, content ...[]byte) (FileInfo, error) {
-	return async.Await(context.Background(), func(done func(FileInfo, error)) { r.StartAppendVector(upload, content, done) })
+	return async.Await(context.Background(), func(done func(FileInfo, error)) { r.StartAppend(upload, content, done) })
 }
 
 // startStore commits a file record. fields describe the content; the rest comes from upload.
@@ -46,7 +37,7 @@ func (r *Replica) startStore(upload *Upload, fields *headerFields, payload [][]b
 	fields.key, fields.attributes, fields.digest = upload.Key, upload.Attributes, upload.Digest
 	h := encodeHeader(fields, payload...)
 	queuedBytes := int64(h.payloadLength() + requestOverhead)
-	err := upload.validate(upload.Digest, h.getFinalChecksum())
+	err := upload.validate(h.getFinalChecksum())
 	if err == nil {
 		err = r.disk.admitAppend(queuedBytes)
 	}

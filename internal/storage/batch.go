@@ -86,6 +86,7 @@ func (b *batch) write() {
 		h.bind(b.replica.salt, at)
 		at += location(h.recordLength())
 	}
+	b.segment.preallocate(b.start.offset(), b.end.offset())
 	if isDirect {
 		b.writeErr = b.segment.records.writeStaged(b.start.offset(), b.buffers)
 	} else {

@@ -56,7 +56,7 @@ func (w *Writer) appendChunkRecordLocked(payload []byte) error {
 	return w.replica.writeChunkPages(start, padToPage(append(append(staging.Bytes[:headerOffset], h...), payload...)), false)
 }
 
-// startChunkedAppend is StartAppendVector for content that is too long for one record of format version 2.
+// startChunkedAppend is StartAppend for content that is too long for one record of format version 2.
 func (r *Replica) startChunkedAppend(upload Upload, content [][]byte, done func(FileInfo, error)) {
 	queuedBytes := int64(sumLengths(content))
 	if err := r.disk.admitAppend(queuedBytes); err != nil {

@@ -243,11 +243,12 @@ func TestCompactionKeepsAHardLinkIntact(t *testing.T) {
 	fillReplica(t, r, 0, 10, 200_000)
 	backupPath := filepath.Join(options.Directory, "backup")
 	require.NoError(t, os.Link(r.segments[0].records.path, backupPath))
+	expectedSize := getLogStats(r).SizeBytes
 	require.NoError(t, r.Compact(t.Context(), nil))
 	r.disk.disposer.running.Wait()
 	backup, err := os.Stat(backupPath)
 	require.NoError(t, err)
-	require.Equal(t, getLogStats(r).SizeBytes, backup.Size())
+	require.Equal(t, expectedSize, backup.Size())
 }
 
 // The repair that the hint starts compares ListKeys with the metadata. If that

@@ -204,7 +204,7 @@ func fillReplica(t testing.TB, r *Replica, firstKey, fileCount uint32, size int)
 	var pending sync.WaitGroup
 	for key := firstKey; key < firstKey+fileCount; key++ {
 		pending.Add(1)
-		r.StartAppendVector(Upload{Key: key}, [][]byte{content}, func(_ FileInfo, err error) {
+		r.StartAppend(Upload{Key: key}, [][]byte{content}, func(_ FileInfo, err error) {
 			if err != nil {
 				t.Error(err)
 			}

@@ -70,7 +70,7 @@ func TestReplicasShareOneJournalSync(t *testing.T) {
 	var pending sync.WaitGroup
 	for i, r := range disk.ListReplicas() {
 		pending.Add(1)
-		r.StartAppendVector(Upload{Key: 1}, [][]byte{[]byte(r.ID().String())}, func(FileInfo, error) { pending.Done() })
+		r.StartAppend(Upload{Key: 1}, [][]byte{[]byte(r.ID().String())}, func(FileInfo, error) { pending.Done() })
 		if i == 0 {
 			<-started
 		}

@@ -9,6 +9,9 @@ import (
 const (
 	// maxPrefetchLength is the longest record that Open reads whole.
 	maxPrefetchLength = 64<<10 + bufferSlack
+	// maxOpenReadaheadLength is the longest record that Open requests from the device with its header.
+	// A hard disk transfers that much in the time that a second request would take.
+	maxOpenReadaheadLength = 1<<20 + bufferSlack
 	// headerPrefetchLength covers most headers with one read.
 	headerPrefetchLength = 1024
 	// MaxReadLength bounds one read of a large file, and so a Reader's memory.
@@ -138,6 +141,7 @@ func (r *Replica) describeDeletedFile(key uint32) FileInfo {
 }
 
 // openRecord reads the current record of key; whole, if it has at most wholeLength bytes.
+// A wholeLength of 0 means that the caller needs no content.
 func (r *Replica) openRecord(key uint32, wholeLength int) (record, error) {
 	var failed entry
 	var readErr error
@@ -155,6 +159,8 @@ func (r *Replica) openRecord(key uint32, wholeLength int) (record, error) {
 		prefetchLength := e.estimateHeaderLength()
 		if e.chunkPageCount == 0 && int(e.recordLength) <= wholeLength {
 			prefetchLength = wholeLength
+		} else if e.chunkPageCount == 0 && wholeLength > 0 && e.recordLength <= maxOpenReadaheadLength {
+			r.prefetchRange(kindFile, e.location, int(e.recordLength))
 		}
 		var file record
 		if file, readErr = r.readFileRecord(key, e, prefetchLength); readErr == nil {

@@ -37,8 +37,7 @@ const (
 	checksumSize    = 4
 	keySize         = 4
 
-	blockSize        = 16 << 10
-	maxPayloadLength = 8 << 20
+	blockSize = 16 << 10
 
 	maxTombstonesPerRecord = 1 << 20 / keySize
 )
@@ -158,7 +157,7 @@ func (h header) recordLength() int      { return len(h) + h.payloadLength() }
 // false if those bytes cannot start a record of this replica.
 func (h header) parseLength(s salt) (int, bool) {
 	if len(h) < fixedHeaderSize || binary.LittleEndian.Uint32(h) != s.marker() || h.key() > MaxKey ||
-		h.payloadLength() > maxPayloadLength || h.precedingLength() > MaxFileSize ||
+		h.payloadLength() > MaxAppendSize || h.precedingLength() > MaxFileSize ||
 		max(h.nameLength(), h.contentTypeLength()) > MaxAttributeLength {
 		return 0, false
 	}

@@ -123,7 +123,7 @@ func TestLimitsAreEnforced(t *testing.T) {
 		_, err := r.Append(upload, nil)
 		require.ErrorIs(t, err, ErrTooLarge)
 	}
-	_, err := r.Append(Upload{}, make([]byte, maxPayloadLength+1))
+	_, err := r.Append(Upload{}, make([]byte, MaxAppendSize+1))
 	require.ErrorIs(t, err, ErrTooLarge)
 	w := r.NewWriter()
 	defer w.Close()
@@ -157,7 +157,7 @@ func TestQueuedAppendsShareOneSync(t *testing.T) {
 	var storedCount, conflictCount int
 	startAppend := func(key uint32, content []byte) {
 		pending.Add(1)
-		r.StartAppendVector(Upload{Key: key}, [][]byte{content}, func(_ FileInfo, err error) {
+		r.StartAppend(Upload{Key: key}, [][]byte{content}, func(_ FileInfo, err error) {
 			if err == nil {
 				storedCount++
 			} else if errors.Is(err, ErrConflict) {
@@ -187,11 +187,11 @@ func TestAppendQueueIsBounded(t *testing.T) {
 	r := openReplica(t, memory)
 	content := mustStore(t, r, 0, chunkRecordSize)
 	started, release, _ := blockNextSync(memory)
-	r.StartAppendVector(Upload{Key: 1}, nil, func(FileInfo, error) {})
+	r.StartAppend(Upload{Key: 1}, nil, func(FileInfo, error) {})
 	<-started
 	var refusedCount atomic.Int64
 	for range defaultMaxQueuedBytes/chunkRecordSize + 10 {
-		r.StartAppendVector(Upload{Key: 0}, [][]byte{content}, func(_ FileInfo, err error) {
+		r.StartAppend(Upload{Key: 0}, [][]byte{content}, func(_ FileInfo, err error) {
 			if errors.Is(err, ErrOverloaded) {
 				refusedCount.Add(1)
 			}

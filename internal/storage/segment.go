@@ -22,7 +22,9 @@ type segment struct {
 	// chunksCreationNumber is the Disk.createdCount of the chunk file, or 0 before this process needs it.
 	chunksCreationNumber atomic.Int64
 
-	writeback writeback
+	// These belong to the batch in progress.
+	writeback       writeback
+	preallocatedEnd int64
 }
 
 // segmentFile is one of a segment's two files. Its embedded handle reads ahead, and syncs for all three.

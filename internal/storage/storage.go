@@ -4,8 +4,10 @@
 // A Disk is a directory of replicas. A Replica is an append-only log of
 // checksummed records, plus a sorted index from key to record that can be
 // rebuilt from the log. The log is one segment, or more while a compaction
-// is unfinished. A busy disk also has a journal, which makes small appends to
-// all its logs durable together. docs/formats/volume.md describes the bytes.
+// is unfinished. A file of up to MaxAppendSize is one record; a Writer streams
+// longer content to chunks, which a record lists. The appends to all logs of a
+// disk become durable together (cycle.go, journal.go). docs/formats/volume.md
+// describes the bytes.
 //
 // Three invariants carry the design:
 //
@@ -22,8 +24,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/mosaic-lens/smalti/internal/diskguard"
 )
@@ -46,7 +46,6 @@ var (
 	ErrDeleted          = errors.New("file is deleted")
 	ErrConflict         = errors.New("key holds different content")
 	ErrCorrupt          = errors.New("stored data is corrupt")
-	ErrDigestMismatch   = errors.New("content does not match its digest")
 	ErrChecksumMismatch = errors.New("content does not match its checksum")
 	ErrNewerFormat      = errors.New("data was written by a newer release")
 	ErrNoSpace          = errors.New("no space left on the disk")
@@ -58,9 +57,6 @@ var (
 
 // Digest identifies content. The caller computes it; this package stores and compares it.
 type Digest [16]byte
-
-// ComputeDigest returns the digest of content.
-func ComputeDigest(content []byte) Digest { return xxh3.Hash128(content).Bytes() }
 
 // ReplicaID names one replica of a volume.
 type ReplicaID struct {
@@ -113,11 +109,9 @@ type Upload struct {
 	Digest Digest
 	// ExpectedChecksum, unless it is nil, must be the CRC-32C of the content.
 	ExpectedChecksum *uint32
-	// ExpectedDigest, unless it is zero, must be the digest of the content.
-	ExpectedDigest Digest
 }
 
-func (upload *Upload) validate(digest Digest, checksum uint32) error {
+func (upload *Upload) validate(checksum uint32) error {
 	switch {
 	case upload.Key > MaxKey:
 		return fmt.Errorf("%w: key %d is above %d", ErrTooLarge, upload.Key, MaxKey)
@@ -127,8 +121,6 @@ func (upload *Upload) validate(digest Digest, checksum uint32) error {
 		return fmt.Errorf("%w: content type has %d bytes, more than %d", ErrTooLarge, len(upload.ContentType), MaxAttributeLength)
 	case upload.ExpectedChecksum != nil && *upload.ExpectedChecksum != checksum:
 		return fmt.Errorf("%w: expected CRC-32C %08x, computed %08x", ErrChecksumMismatch, *upload.ExpectedChecksum, checksum)
-	case upload.ExpectedDigest != Digest{} && upload.ExpectedDigest != digest:
-		return fmt.Errorf("%w: expected %x, computed %x", ErrDigestMismatch, upload.ExpectedDigest, digest)
 	}
 	return nil
 }

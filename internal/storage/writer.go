@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/mosaic-lens/smalti/internal/async"
 )
 
@@ -27,8 +25,7 @@ type Writer struct {
 	size    atomic.Int64
 
 	// mutex is also taken by compaction, which moves the chunks of open writers.
-	mutex  sync.Mutex
-	hasher xxh3.Hasher
+	mutex sync.Mutex
 	// Content goes to the chunks in units of unitSize. pending has the rest, which becomes the file record's payload.
 	unitSize int
 	pending  *buffer
@@ -76,7 +73,6 @@ func (w *Writer) Write(content []byte) (int, error) {
 	if w.err == nil && w.Size()+int64(len(content)) > w.maxSize {
 		w.err = fmt.Errorf("%w: the content is longer than %d bytes", ErrTooLarge, w.maxSize)
 	}
-	_, _ = w.hasher.Write(content) // never fails
 	for rest := content; len(rest) > 0 && w.err == nil; {
 		unit := rest[:min(len(rest), w.unitSize-len(w.pending.bytes))]
 		rest = rest[len(unit):]
@@ -169,9 +165,6 @@ func (w *Writer) Commit(upload Upload) (FileInfo, error) {
 	}
 	if w.err != nil {
 		return FileInfo{}, w.err
-	}
-	if upload.Digest == (Digest{}) {
-		upload.Digest = w.hasher.Sum128().Bytes()
 	}
 	info, err := async.Await(context.Background(), func(done func(FileInfo, error)) {
 		w.replica.startStore(&upload, w.describeChunksLocked(), [][]byte{w.pending.bytes}, done)

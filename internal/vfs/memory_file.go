@@ -112,6 +112,10 @@ func (f *memoryFile) Allocate(offset, length int64) error {
 	return f.change(OperationWrite, contentChange{kind: changeAllocate, offset: offset, length: length})
 }
 
+func (f *memoryFile) Preallocate(int64, int64) error {
+	return f.runInfallible(OperationAdvise, func() {})
+}
+
 func (f *memoryFile) PunchHole(offset, length int64) error {
 	return f.change(OperationPunch, contentChange{kind: changePunch, offset: offset, length: length})
 }

@@ -28,6 +28,7 @@ func (f osFile) Allocate(offset, length int64) error {
 	return f.Truncate(offset + length)
 }
 
+func (osFile) Preallocate(int64, int64) error    { return nil }
 func (osFile) PunchHole(int64, int64) error      { return errors.ErrUnsupported }
 func (osFile) StartWriteback(int64, int64) error { return nil }
 func (osFile) Prefetch(int64, int64) error       { return nil }

@@ -58,6 +58,12 @@ func (f osFile) Allocate(offset, length int64) error {
 	})
 }
 
+func (f osFile) Preallocate(offset, length int64) error {
+	return f.call("fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
 func (f osFile) PunchHole(offset, length int64) error {
 	return f.call("fallocate", func(descriptor int) error {
 		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)

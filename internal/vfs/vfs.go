@@ -56,6 +56,8 @@ type File interface {
 	Truncate(size int64) error
 	// Allocate reserves disk blocks for a range and extends the file over it.
 	Allocate(offset, length int64) error
+	// Preallocate is like Allocate, but keeps the file's length. It is a hint for the file's layout.
+	Preallocate(offset, length int64) error
 	// PunchHole frees the disk blocks of a range, which then reads as zeros.
 	PunchHole(offset, length int64) error
 	// StartWriteback starts writing a dirty range to the device without

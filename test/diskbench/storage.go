@@ -161,7 +161,7 @@ func (c *appendCommand) runOpenLoop(common *Common, s *store, duration time.Dura
 				time.Sleep(time.Until(due))
 				replica, key, content := s.locateFile(index)
 				pending.Add(1)
-				replica.StartAppendVector(storage.Upload{Key: key, Digest: storage.Digest{1}}, [][]byte{content}, func(_ storage.FileInfo, err error) {
+				replica.StartAppend(storage.Upload{Key: key, Digest: storage.Digest{1}}, [][]byte{content}, func(_ storage.FileInfo, err error) {
 					m.record(due, len(content), err)
 					pending.Done()
 				})
