@@ -207,9 +207,9 @@ func (d *Disk) BackUp() (restore func()) {
 	}
 }
 
-// Overwrite replaces the data directory of a disk from CreateDisk with a copy of source.
+// Overwrite replaces the data directory with a copy of source.
 func (d *Disk) Overwrite(source string) {
-	require.NoError(d.node.cluster.t, os.RemoveAll(d.Directory))
+	d.node.emptyDirectory(d.Directory)
 	d.node.copyDirectory(source, d.Directory)
 	d.Sync()
 }

@@ -187,12 +187,16 @@ func (n *Node) measureDirectory(directory string) (usedBytes int64) {
 
 // WipeDisk empties the data directory of a stopped node.
 func (n *Node) WipeDisk() {
+	require.Nil(n.cluster.t, n.process, "%s must be stopped before its disk is changed", n.Name())
+	n.emptyDirectory(n.DataDirectory)
+}
+
+func (n *Node) emptyDirectory(directory string) {
 	t := n.cluster.t
-	require.Nil(t, n.process, "%s must be stopped before its disk is changed", n.Name())
-	entries, err := os.ReadDir(n.DataDirectory)
+	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	for _, entry := range entries {
-		require.NoError(t, os.RemoveAll(filepath.Join(n.DataDirectory, entry.Name())))
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, entry.Name())))
 	}
 }
 

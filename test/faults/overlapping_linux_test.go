@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -39,8 +40,11 @@ func TestOverlappingFaults(t *testing.T) {
 	gateways := make([]*cluster.Node, *gatewayCountFlag)
 	for i := range gateways {
 		gateways[i] = c.NewGateway(i)
+		gateways[i].Command[3] = filepath.Join(gateways[i].Command[3], "../../api.toml") // 0.1.0 writes no gateway.toml
 	}
 	cluster.Restart(slices.Concat(c.Nodes(), gateways)...)
+	s.stopNodes(&Fault{nodes: c.MetadataNodes})() // takes their first backups
+	cluster.WaitUntilReady(c.Nodes()...)
 	s.run = StartRun(t, c, workload.Config{
 		Seed: seed, Rate: *rateFlag, BulkRate: *bulkRateFlag, BulkHTTPPercent: bulkHTTPPercent, MediaRate: *mediaRateFlag,
 		GatewayAddresses: cluster.ListAddresses(gateways), MaxLiveBytes: *liveBytesFlag, MayRunOutOfSpace: true,
@@ -65,6 +69,8 @@ func TestOverlappingFaults(t *testing.T) {
 	}
 	stopStatusChecks()
 
+	s.run.StopLoad()
+	assert.NoError(t, s.run.AuditListing())
 	report := finishRun(t, s.run)
 	assert.Positive(t, report.ScanCount, "no healthy status was compared with the disks")
 	assert.GreaterOrEqual(t, 2*report.HTTPCount, report.OperationCount, "under half of the load used HTTP")

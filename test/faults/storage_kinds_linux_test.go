@@ -37,6 +37,7 @@ const spaceReportTime = 3 * time.Second
 var siteOutageKinds = []faultKind{
 	{name: "outage: all disks full", settleTime: spaceReportTime, inject: (*schedule).fillAllDisks},
 	{name: "outage: drain with no target", losesCopies: true, settleTime: spaceReportTime, inject: (*schedule).drainAllServers},
+	{name: "outage: all metadata restored", inject: (*schedule).restoreAllMetadata},
 	{name: "outage: disks swapped between racks", losesCopies: true, inject: (*schedule).swapDisksBetweenRacks},
 }
 
@@ -225,6 +226,26 @@ func (s *schedule) replaceAllDisks(f *Fault) func() {
 		disk.Replace()
 	}
 	return heal
+}
+
+// restoreAllMetadata runs every metadata node on an old copy of its disk, and then on the current one.
+func (s *schedule) restoreAllMetadata(*Fault) func() {
+	nodes := s.run.Cluster.MetadataNodes
+	backUpNodes := func() (restore func()) {
+		cluster.Kill(nodes...)
+		var restores []func()
+		for _, node := range nodes {
+			restores = append(restores, func() { cluster.KillIfRunning(node) }, node.Disks[0].BackUp())
+		}
+		return chainCalls(append(restores, func() { cluster.Launch(nodes...) })...)
+	}
+	restoreOld := backUpNodes()
+	cluster.Restart(nodes...)
+	s.run.WaitForUploads(100)
+	time.Sleep(s.pickDuration(s.maxFaultDuration))
+	restoreCurrent := backUpNodes()
+	restoreOld()
+	return restoreCurrent
 }
 
 func (s *schedule) fillAllDisks(*Fault) func() {

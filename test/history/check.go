@@ -32,6 +32,7 @@ const (
 	MissingCopies      ViolationKind = "status healthy with missing copies"
 	FailingUploads     ViolationKind = "status healthy with failing uploads"
 	UnreportedDisk     ViolationKind = "failed disk not in the status"
+	AbandonedFile      ViolationKind = "abandoned id not deleted"
 	// IgnoredTimeout counts as a wrong answer because the answer cannot be judged.
 	IgnoredTimeout ViolationKind = "call outlasted its timeout"
 )

@@ -14,7 +14,7 @@ const (
 	MaxDiskDetectionDelay = 30 * time.Second
 )
 
-// checkProbe checks an operation that tests the status or a permission.
+// checkProbe checks an operation that tests the status, a permission or the listing.
 func (c *Checker) checkProbe(o *Operation) {
 	switch {
 	case o.Kind == CheckStatus && o.Outcome == Failed && !c.hasNewOutage(o):
@@ -25,6 +25,8 @@ func (c *Checker) checkProbe(o *Operation) {
 		c.addViolation(UnreportedDisk, nil, o)
 	case o.Kind == ProbeAccess && o.Outcome == OK:
 		c.addViolation(UnauthorizedAccess, nil, o)
+	case o.Kind == ReadOrphan && o.Outcome == OK && o.Flags&Excused == 0:
+		c.addViolation(AbandonedFile, nil, o)
 	}
 }
 

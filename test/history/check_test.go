@@ -175,6 +175,8 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 		{"status reports a problem", "", probe(0, 2000, CheckStatus, Refused), nil},
 		{"status omits a failed disk", UnreportedDisk, probe(4000, 34000, FindFailedDisk, NotFound), []Fault{deadDisk}},
 		{"status names a failed disk", "", probe(4000, 9000, FindFailedDisk, OK), []Fault{deadDisk}},
+		{"successful upload leaves an orphan", AbandonedFile, probe(0, 1, ReadOrphan, OK), nil},
+		{"failed upload leaves an orphan", "", []Operation{probe(0, 1, ReadOrphan, OK)[0].withFlags(Excused)}, nil},
 		{"request without permission is served", UnauthorizedAccess, probe(2000, 2001, ProbeAccess, OK), []Fault{outage}},
 		{"request without permission is refused", "", probe(0, 1, ProbeAccess, Failed), nil},
 	}

@@ -59,13 +59,15 @@ const (
 	FindFailedDisk
 	// ProbeAccess is a request without the permission for it. It is OK if it was served.
 	ProbeAccess
+	// ReadOrphan reads a listed file whose id no client got. Key also holds its volume.
+	ReadOrphan
 	kindCount
 )
 
 func (k Kind) String() string {
 	return [...]string{
 		"assign", "upload", "read", "delete", "lookup-file", "lookup-volume", "move",
-		"check-status", "count-copies", "find-disk", "probe-access",
+		"check-status", "count-copies", "find-disk", "probe-access", "read-orphan",
 	}[k]
 }
 
@@ -103,8 +105,8 @@ const (
 	// LongTransfer marks the transfer of a video, or one of a slow client. It has no
 	// bound on its delay, but the failure of another node must not end it.
 	LongTransfer
-	// Excused marks an upload that was told to assign another id, and a download that
-	// was cut short after the delete of its file had begun.
+	// Excused marks an upload that was told to assign another id, a download that was cut
+	// short after the delete of its file had begun, and an orphan that nobody had to delete.
 	Excused
 )
 

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"math"
 	"math/rand/v2"
+	"sync"
 )
 
 const (
@@ -96,3 +97,13 @@ var digestSeed = maphash.MakeSeed()
 
 // computeDigest never returns 0, which a history reads as "no bytes seen".
 func computeDigest(data []byte) uint64 { return maphash.Bytes(digestSeed, data) | 1 }
+
+// digestSet is safe for concurrent use.
+type digestSet struct{ digests sync.Map }
+
+func (s *digestSet) add(digest uint64) { s.digests.Store(digest, true) }
+
+func (s *digestSet) contains(digest uint64) bool {
+	_, exists := s.digests.Load(digest)
+	return exists
+}

@@ -48,6 +48,9 @@ type httpConnections struct {
 	assignOutcomes     map[int]history.Outcome
 	slots              sync.Map // node address to chan struct{}
 	aliases            sync.Map // node address to another that shares its requests
+	// orphanedDigests holds the contents that may be saved under an id that the workload never
+	// got: those of failed calls, and of a /submit at a node, which may die before it deletes the id.
+	orphanedDigests digestSet
 	// isStopping has the slow clients finish at full speed.
 	isStopping atomic.Bool
 }

@@ -13,16 +13,17 @@ import (
 // goClientDriver records calls to the Go client. One call is one operation,
 // however many requests it hedges and retries.
 type goClientDriver struct {
-	recorder *history.Recorder
-	client   *client.Client
+	recorder        *history.Recorder
+	client          *client.Client
+	orphanedDigests *digestSet
 }
 
-func newGoClientDriver(config Config, recorder *history.Recorder) (*goClientDriver, error) {
+func newGoClientDriver(config Config, recorder *history.Recorder, orphanedDigests *digestSet) (*goClientDriver, error) {
 	store, err := client.New(client.Config{Addresses: config.MetadataAddresses, TLS: config.TLS, Token: config.Token})
 	if err != nil {
 		return nil, err
 	}
-	return &goClientDriver{recorder: recorder, client: store}, nil
+	return &goClientDriver{recorder: recorder, client: store, orphanedDigests: orphanedDigests}, nil
 }
 
 func (d *goClientDriver) close() error { return d.client.Close() }
@@ -69,6 +70,9 @@ func (d *goClientDriver) upload(c content) (f *file) {
 		f, err = recordImplicitAssign(d.recorder, operation, info.ID, c)
 		return err
 	})
+	if f == nil {
+		d.orphanedDigests.add(computeDigest(data))
+	}
 	return f
 }
 

@@ -174,6 +174,9 @@ func (d *httpDriver) submit(address string, c content) (f *file) {
 			return err
 		},
 	})
+	if f == nil || d.gateway == "" {
+		d.orphanedDigests.add(computeDigest(data))
+	}
 	return f
 }
 

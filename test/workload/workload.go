@@ -114,7 +114,7 @@ func New(config Config) (*Workload, error) {
 		mediaFiles: newFileTable(pickMediaContent), archivedFiles: newFileTable(pickMediaContent),
 	}
 	for range 1 + config.BulkRate/maxBulkRatePerClient {
-		goClient, err := newGoClientDriver(config, recorder)
+		goClient, err := newGoClientDriver(config, recorder, &w.directHTTP.orphanedDigests)
 		if err != nil {
 			return nil, errors.Join(err, w.Close())
 		}
