@@ -64,6 +64,7 @@ type Guard struct {
 	// tick counts the wake-ups of Watch. Unlike a clock, it stops while the process is paused.
 	tick          int64
 	lastProbeTick int64
+	idleSince     time.Duration // since startTime
 	load          load
 	badRegions    map[region]struct{}
 	stats         Stats
@@ -236,6 +237,7 @@ func (g *Guard) endCall(pool *threadPool, index int, class vfs.ErrorClass) {
 	now := time.Since(g.startTime)
 	g.addBusyTimeLocked(now)
 	g.load.addCall(&pool.calls[index], now, pool == &g.probes)
+	g.idleSince = now
 	g.stats.CallsInFlight--
 	g.stats.ErrorCounts[class]++
 	pool.calls[index], pool.freeIndexes = call{}, append(pool.freeIndexes, index)

@@ -2,8 +2,12 @@ package maintenance
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/mosaic-lens/smalti/internal/diskguard"
 )
 
 const (
@@ -15,23 +19,49 @@ const (
 	fileCost = 8 << 10
 	// burstsPerSecond divides a second's allowance, so that uploads never meet all of it at once.
 	burstsPerSecond = 50
+
+	// minStepBytes is the least work that waits for the disk to be idle. Smaller pieces are added up.
+	minStepBytes = 512 << 10
+	// maxSlowdown divides the rate of work on a disk that is never idle.
+	maxSlowdown = 4
 )
 
 // diskLimits bound the background work on one disk.
 type diskLimits struct {
-	repairRate, compactionRate, scrubRate    *limiter
+	repairRate, compactionRate, scrubRate    *diskThrottle
 	checkSlots, repairSlots, compactionSlots slots
 }
 
-func newDiskLimits(config Config) *diskLimits {
+func newDiskLimits(config Config, guard *diskguard.Guard) *diskLimits {
 	return &diskLimits{
-		repairRate:      newLimiter(config.RepairRate),
-		compactionRate:  newLimiter(config.CompactionRate),
-		scrubRate:       newLimiter(config.ScrubRate),
+		repairRate:      newDiskThrottle(guard, config.RepairRate),
+		compactionRate:  newDiskThrottle(guard, config.CompactionRate),
+		scrubRate:       newDiskThrottle(guard, config.ScrubRate),
 		checkSlots:      make(slots, checkConcurrency),
 		repairSlots:     make(slots, repairConcurrency),
 		compactionSlots: make(slots, compactionConcurrency),
 	}
+}
+
+// diskThrottle limits the rate of one kind of work, and starts its steps when the disk is idle.
+type diskThrottle struct {
+	guard          *diskguard.Guard
+	bytesPerSecond int64
+	rate           *limiter
+	stepBytes      atomic.Int64
+}
+
+func newDiskThrottle(guard *diskguard.Guard, bytesPerSecond int64) *diskThrottle {
+	return &diskThrottle{guard: guard, bytesPerSecond: bytesPerSecond, rate: newLimiter(bytesPerSecond)}
+}
+
+// wait is a storage.Throttle.
+func (t *diskThrottle) wait(ctx context.Context, byteCount int) error {
+	if err := t.rate.wait(ctx, byteCount); err != nil || t.stepBytes.Add(int64(byteCount)) < minStepBytes {
+		return err
+	}
+	timeAtRate := time.Duration(t.stepBytes.Swap(0)) * time.Second / time.Duration(t.bytesPerSecond)
+	return t.guard.WaitUntilIdle(ctx, (maxSlowdown-1)*timeAtRate)
 }
 
 // limiter is a token bucket that grants any amount, in portions.
@@ -41,7 +71,6 @@ func newLimiter(perSecond int64) *limiter {
 	return &limiter{rate.NewLimiter(rate.Limit(perSecond), int(max(perSecond/burstsPerSecond, 1)))}
 }
 
-// wait is a storage.Throttle.
 func (l *limiter) wait(ctx context.Context, amount int) error {
 	for amount > 0 {
 		portion := min(amount, l.bucket.Burst())

@@ -1,6 +1,6 @@
 // Package maintenance is the background work of a volume server. It brings each
 // replica in line with the metadata tier's bitmaps, scrubs the stored files,
-// and compacts under a grant, each at a limited rate per disk.
+// and compacts under a grant, each at a limited rate and in its disk's idle time.
 //
 // It keeps no durable state and decides no placement. Everything that it does
 // follows from comparing a replica with the metadata, so an interruption at any
@@ -171,7 +171,7 @@ func (s *Service) schedule(ctx context.Context) time.Time {
 func (s *Service) newTask(ctx context.Context, replica Replica, now time.Time) *task {
 	disk := replica.Store().Disk()
 	if s.disks[disk] == nil {
-		s.disks[disk] = newDiskLimits(s.config)
+		s.disks[disk] = newDiskLimits(s.config, disk.Guard())
 		limits := s.disks[disk]
 		s.workers.Go(func() {
 			s.runScrubs(ctx, disk, limits)

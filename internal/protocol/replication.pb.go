@@ -439,8 +439,10 @@ type ReadCopyRequest struct {
 	Length uint64                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	// If digest is set, any replica with that content answers. Otherwise only
 	// one of holders does. The others fail with Misdirected.
-	Digest        []byte   `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
-	Holders       []uint32 `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	Digest  []byte   `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	Holders []uint32 `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	// No client waits for the content, so it is read in the disk's idle time.
+	Background    bool `protobuf:"varint,7,opt,name=background,proto3" json:"background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +517,13 @@ func (x *ReadCopyRequest) GetHolders() []uint32 {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *ReadCopyRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
 }
 
 type ReadCopyResponse struct {
@@ -641,14 +650,17 @@ const file_internal_protocol_replication_proto_rawDesc = "" +
 	"\vnamed_files\x18\x02 \x03(\x06R\n" +
 	"namedFiles\x12#\n" +
 	"\runnamed_files\x18\x03 \x03(\x06R\funnamedFiles\x12%\n" +
-	"\x0emissed_volumes\x18\x04 \x03(\rR\rmissedVolumes\"\x9d\x01\n" +
+	"\x0emissed_volumes\x18\x04 \x03(\rR\rmissedVolumes\"\xbd\x01\n" +
 	"\x0fReadCopyRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\rR\x03key\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\x18\n" +
-	"\aholders\x18\x06 \x03(\rR\aholders\"\xd5\x01\n" +
+	"\aholders\x18\x06 \x03(\rR\aholders\x12\x1e\n" +
+	"\n" +
+	"background\x18\a \x01(\bR\n" +
+	"background\"\xd5\x01\n" +
 	"\x10ReadCopyResponse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x12\n" +

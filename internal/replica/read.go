@@ -31,6 +31,7 @@ type File struct {
 	// fetched is the last range that another replica sent.
 	fetched       []byte
 	fetchedOffset int64
+	isBackground  bool
 }
 
 // Open opens a file if it is saved and not deleted at some instant during the
@@ -108,7 +109,11 @@ func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) 
 	if f.local != nil && r.isVerified(f.key, f.Info.Digest) {
 		return nil
 	}
-	remote, err := r.openRemote(ctx, f.key, record, f.local == nil)
+	access := accessInfo
+	if f.local == nil {
+		access = accessContent
+	}
+	remote, err := r.openRemote(ctx, f.key, record, access)
 	if err != nil {
 		return f.explainMissingCopies(ctx, err)
 	}

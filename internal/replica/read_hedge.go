@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
-	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
 const (
@@ -83,14 +82,16 @@ func (m *Manager) runHedge(ctx context.Context, readRemote func(context.Context)
 	return readRemote(ctx)
 }
 
-// statHedged describes the local copy of key, unless readRemote succeeds while the disk is slow to do that.
-func (r *Replica) statHedged(ctx context.Context, key uint32, readRemote func(context.Context) error) (info storage.FileInfo, isLocal bool, err error) {
-	var localInfo storage.FileInfo
+// lookUpHedged returns the result of lookUp, unless readRemote succeeds while the disk is slow to give it.
+func lookUpHedged[Value any](
+	ctx context.Context, r *Replica, key uint32, lookUp func(key uint32) (Value, error), readRemote func(context.Context) error,
+) (value Value, isLocal bool, err error) {
+	var localValue Value
 	var localErr error
 	if isLocal, err = r.runHedged(ctx, hedgedRead{
-		readLocal: func() { localInfo, localErr = r.store.Stat(key) }, discardLocal: func() {}, readRemote: readRemote,
+		readLocal: func() { localValue, localErr = lookUp(key) }, discardLocal: func() {}, readRemote: readRemote,
 	}); isLocal {
-		return localInfo, true, localErr
+		return localValue, true, localErr
 	}
-	return storage.FileInfo{}, false, err
+	return value, false, err
 }

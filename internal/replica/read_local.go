@@ -23,7 +23,7 @@ func (f *File) openHedged(ctx context.Context) (isLocal bool, err error) {
 			if err != nil {
 				return err
 			}
-			remote, err := r.openRemote(ctx, key, record, true)
+			remote, err := r.openRemote(ctx, key, record, accessContent)
 			if err == nil {
 				*f = *remote
 			}

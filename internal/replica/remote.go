@@ -20,6 +20,9 @@ const (
 	minCopyHedgeDelay = 20 * time.Millisecond
 	// hedgedCopyTimeout ends the attempt that asks one replica after another.
 	hedgedCopyTimeout = 300 * time.Millisecond
+	// maxBackgroundDelay is how long the source of a repair waits for its disk to be idle.
+	maxBackgroundDelay   = 150 * time.Millisecond
+	backgroundHedgeDelay = 250 * time.Millisecond
 	// copyTimeout is the wait for a replica that answers pings, and whose disk is busy.
 	copyTimeout = 5 * time.Second
 	// sizeTimeout bounds how long a delete asks other replicas for the size in its reply.
@@ -34,10 +37,10 @@ func (r *Replica) findSavedDigest(ctx context.Context, key uint32, record *proto
 	r.startLoading()
 	var remote *File
 	readRemote := func(ctx context.Context) (err error) {
-		remote, err = r.openRemote(ctx, key, record, false)
+		remote, err = r.openRemote(ctx, key, record, accessInfo)
 		return err
 	}
-	local, isLocal, err := r.statHedged(ctx, key, readRemote)
+	local, isLocal, err := lookUpHedged(ctx, r, key, r.store.Stat, readRemote)
 	if isLocal {
 		if err == nil && r.waitUntilLoaded(ctx) && r.isVerified(key, local.Digest) {
 			return local.Digest, nil
@@ -50,11 +53,26 @@ func (r *Replica) findSavedDigest(ctx context.Context, key uint32, record *proto
 	return remote.Info.Digest, nil
 }
 
+// remoteAccess is what a caller needs of a file at another replica.
+type remoteAccess uint8
+
+const (
+	accessInfo remoteAccess = iota
+	// accessContent also fetches the start of the content.
+	accessContent
+	// accessForRepair is accessContent for all of the content, with no client waiting.
+	accessForRepair
+)
+
 // openRemote opens a saved file at its other holders or, if its digest is pinned, at any other replica.
-func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.FileRecord, prefetch bool) (*File, error) {
+func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.FileRecord, access remoteAccess) (*File, error) {
 	request := &protocol.ReadCopyRequest{Volume: r.volumeID, Key: key}
-	if prefetch {
+	switch access {
+	case accessInfo:
+	case accessContent:
 		request.Length = protocol.MaxInlineSize
+	case accessForRepair:
+		request.Length, request.Background = storage.MaxFileSize, true
 	}
 	sources := record.Holders
 	if digest, isPinned := r.getPinned(key); isPinned {
@@ -64,14 +82,14 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 		request.Holders = append(request.Holders, holder.Id)
 	}
 	response, err := r.readCopy(ctx, sources, request, timeouts.Request-timeouts.Ping)
-	if err != nil && prefetch && !errors.Is(err, errNoAnswer) {
+	if err != nil && access != accessInfo && !errors.Is(err, errNoAnswer) {
 		// The holders' first blocks may be corrupt. With the digest, any replica is a source.
-		return r.openRemote(ctx, key, record, false)
+		return r.openRemote(ctx, key, record, accessInfo)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &File{replica: r, key: key, fetched: response.Content, Info: storage.FileInfo{
+	return &File{replica: r, key: key, isBackground: request.Background, fetched: response.Content, Info: storage.FileInfo{
 		Attributes: storage.Attributes{Name: response.Name, ContentType: response.ContentType, ModifiedAt: response.ModifiedAtUnix},
 		Size:       int64(response.Size), Checksum: response.Checksum, Digest: storage.Digest(response.Digest),
 	}}, nil
@@ -81,6 +99,7 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 func (f *File) fetch(ctx context.Context, offset, length int64) error {
 	response, err := f.replica.readCopy(ctx, f.replica.Volume().Replicas, &protocol.ReadCopyRequest{
 		Volume: f.replica.volumeID, Key: f.key, Offset: uint64(offset), Length: uint64(length), Digest: f.Info.Digest[:],
+		Background: f.isBackground,
 	}, copyTimeout)
 	if err != nil {
 		return err
@@ -107,7 +126,11 @@ func (r *Replica) readCopy(
 	answerDeadline := time.Now().Add(answerTimeout)
 	hedgedCtx, cancel := context.WithTimeout(ctx, hedgedCopyTimeout)
 	defer cancel()
-	response, err := protocol.ReadCopy.CallHedged(hedgedCtx, &r.manager.copyHedger, clients, request)
+	hedger := &r.manager.copyHedger
+	if request.Background {
+		hedger = &rpc.Hedger{MinDelay: backgroundHedgeDelay} // An early hedge would read the file on two disks.
+	}
+	response, err := protocol.ReadCopy.CallHedged(hedgedCtx, hedger, clients, request)
 	if err != nil && len(clients) > 0 && ctx.Err() == nil {
 		response, err = r.manager.readFirstCopy(ctx, clients, request, answerDeadline)
 	}
@@ -162,11 +185,11 @@ func (r *Replica) findSize(ctx context.Context, key uint32) (size int64) {
 		size = r.findRemoteSize(ctx, key)
 		return nil
 	}
-	switch local, isLocal, err := r.statHedged(ctx, key, readRemote); {
+	switch localSize, isLocal, err := lookUpHedged(ctx, r, key, r.store.GetSize, readRemote); {
 	case !isLocal:
 		return size
 	case err == nil || errors.Is(err, storage.ErrDeleted):
-		return local.Size
+		return localSize
 	default:
 		return r.findRemoteSize(ctx, key)
 	}
@@ -200,6 +223,12 @@ func (m *Manager) handleReadCopy(request *protocol.ReadCopyRequest, responder rp
 
 // serveCopy calls reply, which must not retain the response, unless it fails.
 func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyRequest, reply func(*protocol.ReadCopyResponse)) error {
+	// Prefetch reads an extent at a time, so the other calls find their content in the page cache.
+	if request.Background && request.Offset%storage.ExtentSize == 0 {
+		if err := r.store.Disk().Guard().WaitUntilIdle(ctx, maxBackgroundDelay); err != nil {
+			return err
+		}
+	}
 	local, err := r.store.Open(request.Key)
 	if err != nil {
 		if errors.Is(err, storage.ErrCorrupt) {
@@ -226,8 +255,9 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 		Name: info.Name, ContentType: info.ContentType, ModifiedAtUnix: info.ModifiedAt,
 	}
 	if request.Offset < response.Size && request.Length > 0 {
-		length := min(request.Length, response.Size-request.Offset, protocol.MaxInlineSize)
-		if response.Content, err = local.Next(int64(request.Offset), int64(length)); err != nil {
+		offset, length := int64(request.Offset), int64(min(request.Length, response.Size-request.Offset))
+		local.Prefetch(offset, length)
+		if response.Content, err = local.Next(offset, min(length, protocol.MaxInlineSize)); err != nil {
 			r.startRepair(request.Key, err)
 			return err
 		}

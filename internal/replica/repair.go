@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -47,13 +48,14 @@ func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 	group.SetLimit(repairConcurrency)
 	var mutex sync.Mutex
 	var held []uint32
+	memory := semaphore.NewWeighted(storage.MaxAppendSize)
 	for index, record := range records {
 		key := keys[index]
 		if r.applyRecord(key, record); record.State != protocol.FileState_FILE_STATE_SAVED {
 			continue
 		}
 		group.Go(func() error {
-			if err := r.repairFile(ctx, key, record, isCorrupt, throttle); err != nil {
+			if err := r.repairFile(ctx, key, record, isCorrupt, throttle, memory); err != nil {
 				if errors.Is(err, storage.ErrDeleted) || r.isDeletedNow(ctx, key) {
 					return nil
 				}
@@ -81,12 +83,19 @@ func (r *Replica) isDeletedNow(ctx context.Context, key uint32) bool {
 }
 
 // repairFile returns nil once the local copy is durable and has the committed content.
-func (r *Replica) repairFile(ctx context.Context, key uint32, record *protocol.FileRecord, isCorrupt bool, throttle storage.Throttle) error {
+// memory bounds the bytes that concurrent copies buffer, and so what they add to one sync.
+func (r *Replica) repairFile(
+	ctx context.Context, key uint32, record *protocol.FileRecord, isCorrupt bool, throttle storage.Throttle, memory *semaphore.Weighted,
+) error {
 	local, localErr := r.store.Stat(key)
-	source := &File{replica: r, key: key, Info: local}
+	source := &File{replica: r, key: key, Info: local, isBackground: true}
 	if localErr != nil || !r.isVerified(key, local.Digest) {
+		access := accessInfo
+		if localErr != nil {
+			access = accessForRepair
+		}
 		var err error
-		if source, err = r.openRemote(ctx, key, record, localErr != nil); err != nil {
+		if source, err = r.openRemote(ctx, key, record, access); err != nil {
 			return err
 		}
 	}
@@ -100,6 +109,11 @@ func (r *Replica) repairFile(ctx context.Context, key uint32, record *protocol.F
 	if isWinner && !isCorrupt {
 		return nil
 	}
+	bufferedBytes := min(source.Info.Size, storage.MaxAppendSize)
+	if err := memory.Acquire(ctx, bufferedBytes); err != nil {
+		return err
+	}
+	defer memory.Release(bufferedBytes)
 	if errors.Is(localErr, storage.ErrNotFound) {
 		// A delayed upload of other content may claim the key first.
 		if err := r.copyFile(ctx, source, storage.Claim, throttle); !errors.Is(err, storage.ErrConflict) {
@@ -131,8 +145,18 @@ func (r *Replica) pinDigest(ctx context.Context, key uint32, digest storage.Dige
 func (r *Replica) copyFile(ctx context.Context, source *File, mode storage.Mode, throttle storage.Throttle) error {
 	writer := r.store.NewSizedWriter(source.Info.Size)
 	defer writer.Close()
-	if err := source.WriteRange(ctx, throttledWriter{ctx, writer, throttle}, 0, source.Info.Size); err != nil {
+	// The throttle directly precedes the disk's work, which for a buffered file is all in Commit.
+	output, isBuffered := io.Writer(writer), source.Info.Size <= storage.MaxAppendSize
+	if !isBuffered {
+		output = throttledWriter{ctx, writer, throttle}
+	}
+	if err := source.WriteRange(ctx, output, 0, source.Info.Size); err != nil {
 		return err
+	}
+	if isBuffered && throttle != nil {
+		if err := throttle(ctx, int(source.Info.Size)); err != nil {
+			return err
+		}
 	}
 	upload := storage.Upload{
 		Key: source.key, Attributes: source.Info.Attributes, Mode: mode, Digest: source.Info.Digest, ExpectedChecksum: &source.Info.Checksum,
@@ -168,6 +192,9 @@ type repairSet struct {
 
 // startRepair repairs a file in the background. localErr is the error of the local copy, or nil if it has other content.
 func (r *Replica) startRepair(key uint32, localErr error) {
+	if errors.Is(localErr, storage.ErrOverloaded) || errors.Is(localErr, storage.ErrDiskFailed) {
+		return // Neither says anything about the copy.
+	}
 	isCorrupt := errors.Is(localErr, storage.ErrCorrupt)
 	if isCorrupt {
 		r.manager.metrics.corruptReads.Inc()

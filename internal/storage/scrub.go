@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// scrubReadBytes bounds one read of the device, and so how long it delays a sync. Four of them hold a chunk.
-	scrubReadBytes = chunkRecordSize/4 + vfs.PageSize
+	// scrubReadBytes bounds one read of the device, and so how long it delays a sync. It is about as long as a seek.
+	scrubReadBytes = chunkRecordSize + vfs.PageSize
 	// maxScrubGapBytes is the longest gap between two records that share a read.
 	maxScrubGapBytes = 32 << 10
 	// scrubBatchFileCount is the number of entries that a scrub keeps in memory, and sorts into log order.
