@@ -63,9 +63,8 @@ func NewController(config Config) *Controller {
 		refusedConnections: factory.NewCounter(prometheus.CounterOpts{
 			Name: "smalti_connections_refused_total", Help: "Connections closed because of --max-connections.",
 		}),
-		requests: newRequestLimiter(config),
+		requests: newRequestLimiter(config), handshakes: newHandshakeLimiter(config),
 	}
-	c.handshakes = newHandshakeLimiter(config, c.requests.isBusy)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "smalti_connections", Help: "Open incoming connections."},
 		func() float64 { return float64(c.connectionCount.Load()) })
 	return c

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// New connections may use these shares of the threads' time, while the node is busy with requests and otherwise.
+	// New connections may use these shares of the threads' time, while other work waits for a thread and while none does.
 	busyHandshakeShare = 0.3
 	idleHandshakeShare = 0.9
 	// A connection costs about connectionCostRatio times the computation that is measured.
@@ -24,7 +24,7 @@ const (
 	handshakeBurstDuration = 20 * time.Millisecond
 
 	maxHandshakeTimeout = 5 * time.Second
-	// A client's handshakes beyond maxHandshakesPerSource wait for poolHandshakeTimeout, if the node is busy or the
+	// A client's handshakes beyond maxHandshakesPerSource wait for poolHandshakeTimeout, if the node is saturated or the
 	// client gives up on some. The retry finds an open connection; an earlier one would cost it too many dials.
 	maxHandshakesPerSource = 16
 	poolHandshakeTimeout   = 500 * time.Millisecond
@@ -41,8 +41,7 @@ const (
 // handshakeLimiter paces TLS handshakes by their measured cost. That is elapsed time, so the rate
 // also falls with a costlier key exchange, and when other processes take the cores.
 type handshakeLimiter struct {
-	threadCount int
-	isNodeBusy  func() bool
+	saturation saturationMeter
 	// computationTime is a moving average. Racing updates may lose a sample, which is harmless.
 	computationTime            atomic.Int64
 	waitingCount, overdueCount atomic.Int32
@@ -54,8 +53,9 @@ type handshakeLimiter struct {
 	sources map[sourceKey]*source
 }
 
-func newHandshakeLimiter(config Config, isNodeBusy func() bool) *handshakeLimiter {
-	l := &handshakeLimiter{threadCount: config.ThreadCount, isNodeBusy: isNodeBusy, sources: make(map[sourceKey]*source)}
+func newHandshakeLimiter(config Config) *handshakeLimiter {
+	l := &handshakeLimiter{sources: make(map[sourceKey]*source)}
+	l.saturation.threadCount, l.saturation.countRunnable = config.ThreadCount, countRunnableGoroutines
 	l.computationTime.Store(int64(initialComputationTime))
 	l.queue.initialize(l, config.Metrics, "handshake", &l.waitingCount)
 	return l
@@ -124,7 +124,7 @@ func (l *handshakeLimiter) retainSource(key sourceKey) (*source, priority) {
 		s.referenceCount++
 		return s, priorityDefault
 	}
-	s := &source{isNodeBusy: l.isNodeBusy, referenceCount: 1}
+	s := &source{saturation: &l.saturation, referenceCount: 1}
 	s.limit, s.queue.resource, s.queue.refusals = maxHandshakesPerSource, s, l.queue.refusals
 	l.sources[key] = s
 	return s, priorityFirstOfSource
@@ -144,12 +144,9 @@ func (l *handshakeLimiter) recordComputation(duration time.Duration) {
 }
 
 func (l *handshakeLimiter) acquire(now time.Time) time.Duration {
-	share := idleHandshakeShare
-	if l.isNodeBusy() {
-		share = busyHandshakeShare
-	}
+	share := idleHandshakeShare - (idleHandshakeShare-busyHandshakeShare)*l.saturation.measure(now)
 	cost := connectionCostRatio * time.Duration(l.computationTime.Load())
-	return l.bucket.take(now, share*float64(l.threadCount)/cost.Seconds(), handshakeBurstDuration)
+	return l.bucket.take(now, share*float64(l.saturation.threadCount)/cost.Seconds(), handshakeBurstDuration)
 }
 
 func (l *handshakeLimiter) getTimeout(bool) time.Duration { return maxHandshakeTimeout }
@@ -166,13 +163,13 @@ type sourceKey struct {
 // budget between clients, and slows down for one that is short of CPU: a handshake costs it more than the node.
 type source struct {
 	semaphore
-	isNodeBusy func() bool
+	saturation *saturationMeter
 	// referenceCount needs the mutex of the handshakeLimiter.
 	referenceCount int
 }
 
 func (s *source) getTimeout(isCongested bool) time.Duration {
-	if isCongested || s.isNodeBusy() {
+	if isCongested || s.saturation.isSaturated.Load() {
 		return poolHandshakeTimeout
 	}
 	return maxHandshakeTimeout

@@ -29,16 +29,16 @@ func (c *Controller) newHandshake(client testClient) func() bool {
 	}
 }
 
-func newBusyController(t *testing.T) *Controller {
+func newBusyController() *Controller {
 	c := newTestController()
-	c.beginRequests(t, busyRequestsPerThread*testThreadCount)
+	c.handshakes.saturation.fraction, c.handshakes.saturation.countRunnable = 1, func() int { return 100 }
 	return c
 }
 
 func TestHandshakesStayWithinTheirShareOfTheThreads(t *testing.T) {
 	for _, computationTime := range []time.Duration{300 * time.Microsecond, 3 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
-			c, startTime := newBusyController(t), time.Now()
+			c, startTime := newBusyController(), time.Now()
 			for range 500 {
 				c.handshakes.recordComputation(computationTime)
 			}
@@ -54,7 +54,7 @@ func TestHandshakesStayWithinTheirShareOfTheThreads(t *testing.T) {
 
 func TestPeersAndProbesOvertakeGrowingPools(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newBusyController(t)
+		c := newBusyController()
 		var pools sync.WaitGroup
 		for _, hello := range []string{"a", "b", "c", "d"} {
 			pools.Go(func() { runOpenLoop(2000, time.Second, c.newHandshake(testClient{hello: hello})) })
@@ -84,7 +84,7 @@ func TestSlowClientGetsFewerHandshakes(t *testing.T) {
 	for replyDelay, expectedRate := range map[time.Duration]float64{50 * time.Millisecond: 320, time.Hour: 160} {
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
-			o := runOpenLoop(1000, 2*time.Second, newBusyController(t).newHandshake(testClient{hello: "pool", replyDelay: replyDelay}))
+			o := runOpenLoop(1000, 2*time.Second, newBusyController().newHandshake(testClient{hello: "pool", replyDelay: replyDelay}))
 			require.InEpsilon(t, expectedRate, float64(len(o.admitted))/time.Since(startTime).Seconds(), 0.1)
 		})
 	}

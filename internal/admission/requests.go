@@ -12,8 +12,6 @@ const (
 	// A thread serves about 10,000 requests a second, and a saturated cluster takes 25 ms for each.
 	maxRequestsPerThread = 256
 	minRequestLimit      = 1024
-	// busyRequestsPerThread is the number in progress from which handshakes yield to requests.
-	busyRequestsPerThread = 8
 	// requestTimeout leaves a request that has waited the time to be answered as promised. It is also
 	// below the timeouts of most clients, which would close the connection.
 	requestTimeout = timeouts.Promised - timeouts.Request - 50*time.Millisecond
@@ -25,13 +23,12 @@ var errTooManyRequests = rpc.Errorf(rpc.Overloaded, "overloaded: requests arrive
 // priorities, but the requests that wait here use no CPU, which leaves it to the calls of peers.
 type requestLimiter struct {
 	semaphore
-	busyCount int32
 	// startedCount is reset by the UploadLimiter.
 	startedCount atomic.Int32
 }
 
 func newRequestLimiter(config Config) *requestLimiter {
-	l := &requestLimiter{busyCount: int32(busyRequestsPerThread * config.ThreadCount)}
+	l := new(requestLimiter)
 	l.limit = int32(max(minRequestLimit, maxRequestsPerThread*config.ThreadCount))
 	l.queue.initialize(l, config.Metrics, "request", &l.queue.length)
 	return l
@@ -41,8 +38,6 @@ func (l *requestLimiter) admit(conn *Conn) bool {
 	l.startedCount.Add(1)
 	return l.queue.length.Load() == 0 && l.acquire(time.Time{}) == 0 || l.queue.wait(conn, priorityDefault)
 }
-
-func (l *requestLimiter) isBusy() bool { return l.runningCount.Load() >= l.busyCount }
 
 func (l *requestLimiter) getTimeout(bool) time.Duration { return requestTimeout }
 

@@ -17,7 +17,9 @@ import (
 const testThreadCount = 4
 
 func newTestController() *Controller {
-	return NewController(Config{MaxConnections: 100_000, ThreadCount: testThreadCount})
+	c := NewController(Config{MaxConnections: 100_000, ThreadCount: testThreadCount})
+	c.handshakes.saturation.countRunnable = func() int { return 0 }
+	return c
 }
 
 // connect returns a connection without a socket, which never looks disconnected.
