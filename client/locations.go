@@ -123,7 +123,7 @@ func (c *Client) callReplicas(ctx context.Context, id fileid.ID, attempt func([]
 			repeated = c.locations.set(id.Volume, c.connect(newLocations(response.Locations)))
 		}
 		err := attempt(orderReplicas(repeated, id))
-		if isTransient(err) {
+		if isTransient(err) && rpc.CodeOf(err) != rpc.Overloaded {
 			c.locations.remove(id.Volume)
 		}
 		return err

@@ -102,7 +102,7 @@ func (c *Conn) NewContext(parent context.Context) context.Context {
 
 // Admit waits until an assign may proceed, or fails with rpc.Overloaded. It limits only a ctx from Conn.NewContext.
 func (l *AssignLimiter) Admit(ctx context.Context) error {
-	if conn, found := ctx.Value(connKey{}).(*Conn); found && !l.queue.wait(conn, priorityDefault) {
+	if conn, found := ctx.Value(connKey{}).(*Conn); found && !l.queue.wait(conn, PriorityDefault) {
 		return errClusterCongested
 	}
 	return nil

@@ -43,15 +43,18 @@ const (
 	phaseEstablished
 )
 
-// BeginRequest waits until a request that is not exempt may start. It fails with rpc.Overloaded.
-func (c *Conn) BeginRequest() error {
+// BeginRequest waits until a request may start. It fails with rpc.Overloaded.
+func (c *Conn) BeginRequest(p Priority) error {
+	if p == PriorityCritical {
+		return nil
+	}
 	controller := c.controller
 	c.isReserve = c.isReserve && controller.connectionCount.Load() > controller.maxConnectionCount
 	if c.isReserve {
 		controller.refusedConnections.Inc()
 		return controller.errTooManyConnections
 	}
-	if !controller.requests.admit(c) {
+	if !controller.requests.admit(c, p) {
 		return errTooManyRequests
 	}
 	c.requestState.Store(requestRunning)
@@ -155,11 +158,11 @@ func (c *Conn) isDisconnected() bool {
 
 // getQueueLimit returns how many waiters a congested queue may hold. Holding a request slows its
 // retries, but a client whose connections are all held queues its requests until they time out.
-// A quarter of the connections therefore stays free. Handshakes hold no usable connection.
+// A quarter of the usable connections without a request in progress therefore stays free.
 func (c *Conn) getQueueLimit() int {
 	count := int(c.controller.connectionCount.Load())
 	if c.phase == phaseAccepted {
 		return count
 	}
-	return max(1, (count-int(c.controller.handshakes.waitingCount.Load()))*3/4)
+	return max(1, (count-int(c.controller.handshakes.waitingCount.Load()+c.controller.requests.runningCount.Load()))*3/4)
 }

@@ -19,7 +19,7 @@ func TestWaiterWhoseClientHasLeftIsSkipped(t *testing.T) {
 		require.ErrorIs(t, err, io.EOF)
 		connected, _ := c.connectSocket(t)
 		for _, conn := range []*Conn{abandoned, connected} {
-			o.start(func() bool { return conn.BeginRequest() == nil })
+			o.start(func() bool { return conn.BeginRequest(PriorityDefault) == nil })
 			time.Sleep(minDisconnectCheckAge)
 		}
 		running[0].EndRequest()

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// reserveConnectionCount connections beyond the limit are accepted, for exempt requests only.
+	// reserveConnectionCount connections beyond the limit are accepted, for critical requests only.
 	reserveConnectionCount = 1024
 	// minIdleTimeout applies at the limit of connections.
 	minIdleTimeout = 2 * time.Second

@@ -70,7 +70,7 @@ func (l *handshakeLimiter) admit(conn *Conn, hello []byte, helloAge time.Duratio
 	l.waitingCount.Add(1)
 	defer l.waitingCount.Add(-1)
 	if bytes.Contains(hello, []byte(rpc.ALPNProtocol)) {
-		if !l.queue.wait(conn, priorityPeer) {
+		if !l.queue.wait(conn, PriorityCritical) {
 			return nil
 		}
 		return func(bool) {}
@@ -79,7 +79,7 @@ func (l *handshakeLimiter) admit(conn *Conn, hello []byte, helloAge time.Duratio
 	key := sourceKey{ip: address.AddrPort().Addr()}
 	copy(key.recordHeader[:], hello)
 	s, p := l.retainSource(key)
-	if p == priorityDefault && helloAge > overdueAge && !l.admitOverdue(helloAge) || !s.queue.wait(conn, priorityDefault) {
+	if p == PriorityDefault && helloAge > overdueAge && !l.admitOverdue(helloAge) || !s.queue.wait(conn, PriorityDefault) {
 		l.releaseSource(key)
 		return nil
 	}
@@ -117,17 +117,17 @@ func (l *handshakeLimiter) admitOverdue(helloAge time.Duration) bool {
 	return false
 }
 
-func (l *handshakeLimiter) retainSource(key sourceKey) (*source, priority) {
+func (l *handshakeLimiter) retainSource(key sourceKey) (*source, Priority) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if s := l.sources[key]; s != nil {
 		s.referenceCount++
-		return s, priorityDefault
+		return s, PriorityDefault
 	}
 	s := &source{saturation: &l.saturation, referenceCount: 1}
 	s.limit, s.queue.resource, s.queue.refusals = maxHandshakesPerSource, s, l.queue.refusals
 	l.sources[key] = s
-	return s, priorityFirstOfSource
+	return s, PriorityHigh
 }
 
 func (l *handshakeLimiter) releaseSource(key sourceKey) {

@@ -11,22 +11,25 @@ import (
 )
 
 const (
-	// congestionLossCount is the number of waiters that must time out or disconnect, with no
-	// moment between them at which the queue is empty, before it is congested.
+	// congestionLossCount is the number of waiters that must time out or disconnect before a queue
+	// is congested. That ends once no caller has had to wait for congestionLifetime.
 	congestionLossCount = 16
+	congestionLifetime  = time.Second
 	// minDisconnectCheckAge spares short waits a system call.
 	minDisconnectCheckAge = 10 * time.Millisecond
 
 	never = time.Duration(math.MaxInt64)
 )
 
-// priority orders the waiters of a queue. A lower value is served first.
-type priority int
+// Priority orders the waiters of a queue.
+type Priority int
 
+// The priorities, highest first.
 const (
-	priorityPeer priority = iota
-	priorityFirstOfSource
-	priorityDefault
+	// PriorityCritical is for peers, health checks and metrics. No limit applies to such a request.
+	PriorityCritical Priority = iota
+	PriorityHigh
+	PriorityDefault
 	priorityCount
 )
 
@@ -37,12 +40,12 @@ type resource interface {
 	// getTimeout returns the longest wait.
 	getTimeout(isCongested bool) time.Duration
 	// acquireOverdue reports whether a waiter that has timed out takes a unit beyond the limit.
-	// queueAge is the time since the queue was last empty.
+	// queueAge is the time since queue.startTime.
 	acquireOverdue(queueAge time.Duration) bool
 }
 
 // queue holds the callers that wait for a resource. It serves the oldest first, so a burst or a
-// closed loop is only delayed. Once it is congested, and until it is empty, it serves the newest
+// closed loop is only delayed. While it is congested, it serves the newest
 // first: the oldest are about to time out, and work on them would be lost.
 type queue struct {
 	resource resource
@@ -51,10 +54,11 @@ type queue struct {
 
 	mutex sync.Mutex
 	// waiters has lists of *waiter, oldest first.
-	waiters   [priorityCount]list.List
-	startTime time.Time
-	lossCount int
-	timer     *time.Timer
+	waiters [priorityCount]list.List
+	// startTime and arrivalTime are those of the first and the latest waiter since the last pause of congestionLifetime.
+	startTime, arrivalTime time.Time
+	lossCount              int
+	timer                  *time.Timer
 	// timerExpiry is in the past while the timer is not running.
 	timerExpiry time.Time
 }
@@ -68,7 +72,7 @@ type waiter struct {
 }
 
 // wait reports whether it has acquired a unit of the resource for conn.
-func (q *queue) wait(conn *Conn, p priority) bool {
+func (q *queue) wait(conn *Conn, p Priority) bool {
 	q.mutex.Lock()
 	now := time.Now()
 	if q.length.Load() == 0 {
@@ -76,8 +80,11 @@ func (q *queue) wait(conn *Conn, p priority) bool {
 			q.mutex.Unlock()
 			return true
 		}
+	}
+	if now.Sub(q.arrivalTime) >= congestionLifetime {
 		q.startTime, q.lossCount = now, 0
 	}
+	q.arrivalTime = now
 	w := &waiter{conn: conn, arrivalTime: now, isAdmitted: make(chan bool, 1)}
 	waiters := &q.waiters[p]
 	waiters.PushBack(w)
@@ -104,11 +111,11 @@ func (q *queue) dispatch() {
 	q.dispatchLocked(time.Now())
 }
 
-// getDelay returns how long the oldest waiter of priorityDefault has waited.
+// getDelay returns how long the oldest waiter of PriorityDefault has waited.
 func (q *queue) getDelay() (delay time.Duration, isCongested bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if oldest := q.waiters[priorityDefault].Front(); oldest != nil {
+	if oldest := q.waiters[PriorityDefault].Front(); oldest != nil {
 		return time.Since(oldest.Value.(*waiter).arrivalTime), q.isCongested()
 	}
 	return 0, false

@@ -45,7 +45,7 @@ func (c *Controller) connectSocket(t *testing.T) (conn *Conn, client net.Conn) {
 func (c *Controller) beginRequests(t *testing.T, count int) (conns []*Conn) {
 	for range count {
 		conn := c.connect()
-		require.NoError(t, conn.BeginRequest())
+		require.NoError(t, conn.BeginRequest(PriorityDefault))
 		conns = append(conns, conn)
 	}
 	return conns
@@ -87,7 +87,7 @@ func runOpenLoop(callsPerSecond int, duration time.Duration, admit func() bool) 
 
 func (c *Controller) serveRequest(serviceTime time.Duration) bool {
 	conn := c.connect()
-	if conn.BeginRequest() != nil {
+	if conn.BeginRequest(PriorityDefault) != nil {
 		return false
 	}
 	time.AfterFunc(serviceTime, conn.EndRequest)
@@ -103,12 +103,20 @@ func TestStallRefusesNoRequest(t *testing.T) {
 	})
 }
 
+func TestOverloadIsNotTakenForAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestController()
+		o := runOpenLoop(20_000, 800*time.Millisecond, func() bool { return c.serveRequest(128 * time.Millisecond) })
+		require.Greater(t, len(o.refused), 5000, "the capacity is 8,000 requests a second")
+	})
+}
+
 func TestLastingOverloadServesTheNewestRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, o := newTestController(), new(outcomes)
 		c.beginRequests(t, minRequestLimit)
 		for range 2000 {
-			o.start(func() bool { return c.connect().BeginRequest() == nil })
+			o.start(func() bool { return c.connect().BeginRequest(PriorityDefault) == nil })
 			time.Sleep(time.Millisecond)
 		}
 		synctest.Wait()
@@ -130,13 +138,13 @@ func TestCongestedQueueLeavesAQuarterOfTheConnectionsFree(t *testing.T) {
 		c.beginRequests(t, minRequestLimit)
 		for index := range connectionCount - minRequestLimit {
 			conn := c.connect()
-			o.start(func() bool { return conn.BeginRequest() == nil })
+			o.start(func() bool { return conn.BeginRequest(PriorityDefault) == nil })
 			synctest.Wait()
 			if index < congestionLossCount {
 				c.requests.queue.recordLoss()
 			}
 		}
-		require.EqualValues(t, connectionCount*3/4, c.requests.queue.length.Load())
+		require.EqualValues(t, (connectionCount-minRequestLimit)*3/4, c.requests.queue.length.Load())
 		o.Wait()
 	})
 }
@@ -144,7 +152,7 @@ func TestCongestedQueueLeavesAQuarterOfTheConnectionsFree(t *testing.T) {
 func TestRequestThatWaitsForItsClientDoesNotCount(t *testing.T) {
 	c := newTestController()
 	conn, client := c.connectSocket(t)
-	require.NoError(t, conn.BeginRequest())
+	require.NoError(t, conn.BeginRequest(PriorityDefault))
 	var reader sync.WaitGroup
 	reader.Go(func() { _, _ = conn.Read(make([]byte, 1)) })
 	require.Eventually(t, func() bool { return c.requests.runningCount.Load() == 0 }, time.Minute, time.Millisecond)
@@ -166,9 +174,9 @@ func TestConnectionsBeyondTheLimit(t *testing.T) {
 	require.Equal(t, minIdleTimeout, c.LimitIdleTimeout(idleTimeout))
 
 	reserve := c.connect()
-	require.Equal(t, rpc.Overloaded, rpc.CodeOf(reserve.BeginRequest()))
+	require.Equal(t, rpc.Overloaded, rpc.CodeOf(reserve.BeginRequest(PriorityDefault)))
 	_ = open[0].Close()
-	require.NoError(t, reserve.BeginRequest())
+	require.NoError(t, reserve.BeginRequest(PriorityDefault))
 
 	for range reserveConnectionCount {
 		require.True(t, c.connect().IsReserve())

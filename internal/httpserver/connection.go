@@ -135,9 +135,7 @@ func (c *connection) serveRequest() bool {
 	}
 	c.response.reset(c, request)
 	c.beginAccessRecord(request)
-	if !c.server.config.IsExempt(request.URL.Path) {
-		err = c.admitted.BeginRequest()
-	}
+	err = c.admitted.BeginRequest(c.server.config.Prioritize(request))
 	c.response.closesConnection = request.Close || c.admitted.IsReserve()
 	if err == nil {
 		c.server.config.Handler.ServeHTTP(&c.response, request)

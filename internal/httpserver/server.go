@@ -40,9 +40,9 @@ type Config struct {
 	Handler   http.Handler
 	Logger    *slog.Logger
 	TLS       *tls.Config
-	// Admission limits the connections, and the requests whose path IsExempt does not accept.
-	Admission *admission.Controller
-	IsExempt  func(path string) bool
+	// Admission limits the connections, and the requests by the result of Prioritize.
+	Admission  *admission.Controller
+	Prioritize func(*http.Request) admission.Priority
 	// MaxHeaderBytes bounds the request line and headers. It must be at least 8 KiB.
 	MaxHeaderBytes int
 	// HeaderTimeout bounds the TLS handshake, and the time from a request's first byte to the end of its headers.

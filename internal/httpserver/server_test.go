@@ -31,7 +31,8 @@ func newTestConfig(handler http.HandlerFunc) Config {
 	return Config{
 		Handler: handler, Logger: slog.New(slog.DiscardHandler), MaxHeaderBytes: testHeaderLimit,
 		HeaderTimeout: time.Minute, IdleTimeout: time.Minute, StallTimeout: time.Minute,
-		Admission: admission.NewController(admission.Config{MaxConnections: 1000, ThreadCount: 1}), IsExempt: func(string) bool { return false },
+		Admission:  admission.NewController(admission.Config{MaxConnections: 1000, ThreadCount: 1}),
+		Prioritize: func(*http.Request) admission.Priority { return admission.PriorityDefault },
 	}
 }
 

@@ -41,7 +41,8 @@ func (s *credentials) load(c *Config) error {
 		}
 		public = append(public, certificate)
 	}
-	publicTLS := &tls.Config{Certificates: public, NextProtos: []string{"http/1.1"}}
+	// Each TLS record is a system call and a packet, and dynamic sizing makes four of a 4 KiB response.
+	publicTLS := &tls.Config{Certificates: public, NextProtos: []string{"http/1.1"}, DynamicRecordSizingDisabled: true}
 	if !c.isMember() {
 		s.authority.SetCertificateExpiry(public)
 		s.serverTLS.Store(publicTLS)
@@ -74,7 +75,7 @@ func (s *credentials) load(c *Config) error {
 		// Nodes and clients share the port. Only nodes have certificates.
 		ClientAuth: tls.VerifyClientCertIfGiven,
 		ClientCAs:  authorities,
-		NextProtos: publicTLS.NextProtos,
+		NextProtos: publicTLS.NextProtos, DynamicRecordSizingDisabled: true,
 	})
 	for conn, token := range s.tokenConnections.Range {
 		s.closeIfRevoked(conn.(net.Conn), token.(string))

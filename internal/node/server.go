@@ -21,7 +21,7 @@ const (
 func (n *Node) newHTTPServer(handler http.Handler, controller *admission.Controller) *httpserver.Server {
 	config := httpserver.Config{
 		Handler: handler, Logger: n.Logger, AccessLog: n.accessLog,
-		Admission: controller, IsExempt: isExemptFromAdmission, MaxHeaderBytes: maxHeaderBytes,
+		Admission: controller, Prioritize: n.prioritizeRequest, MaxHeaderBytes: maxHeaderBytes,
 		HeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: httpapi.StallTimeout,
 	}
 	if n.credentials.serverTLS.Load() != nil {
@@ -30,11 +30,13 @@ func (n *Node) newHTTPServer(handler http.Handler, controller *admission.Control
 	return httpserver.New(config)
 }
 
-// isExemptFromAdmission accepts the paths that peers and operators need most during an overload.
-func isExemptFromAdmission(path string) bool {
-	switch path {
-	case rpc.Path, "/healthz", "/readyz", "/metrics", "/cluster/healthz":
-		return true
+func (n *Node) prioritizeRequest(r *http.Request) admission.Priority {
+	switch path := r.URL.Path; {
+	case path == rpc.Path, path == "/healthz", path == "/readyz", path == "/metrics", path == "/cluster/healthz", strings.HasPrefix(path, pprofPrefix):
+		return admission.PriorityCritical
+	case !n.Config.isMember() && r.ContentLength != 0 && path != "/submit" && !strings.HasPrefix(path, "/dir/"):
+		// A gateway serves both steps of an upload, and refuses the first, which is the cheaper.
+		return admission.PriorityHigh
 	}
-	return strings.HasPrefix(path, pprofPrefix)
+	return admission.PriorityDefault
 }

@@ -1747,7 +1747,7 @@ func (x *HeartbeatResponse) GetStatusesDeferred() bool {
 	return false
 }
 
-// ReportDelayRequest goes to every metadata node, many times a second, from a busy volume server that has shed-assigns on.
+// ReportDelayRequest goes to every metadata node, many times a second, from a volume server with a queue.
 type ReportDelayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The server's Location.address.
