@@ -127,6 +127,11 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	if !r.hasCompared {
+		if corrupt, err = t.verifyKeysAtRisk(corrupt); err != nil {
+			return 0, err
+		}
+	}
 	needed, interval := d.unheld, time.Duration(0)
 	if !d.isSealed {
 		// The third copy of a recent upload is usually in flight.
@@ -176,6 +181,19 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 		}
 	}
 	return interval, err
+}
+
+// verifyKeysAtRisk adds to corrupt the files whose content was lost while the disk was closed.
+func (t *task) verifyKeysAtRisk(corrupt []uint32) ([]uint32, error) {
+	keys, err := t.replica.Store().ListKeysAtRisk()
+	if err == nil {
+		err = t.replica.Store().Scrub(t.ctx, keys, t.limits.repairRate.wait, func(key uint32, corruption error) {
+			if corruption != nil && !slices.Contains(corrupt, key) {
+				corrupt = append(corrupt, key)
+			}
+		})
+	}
+	return corrupt, err
 }
 
 // repairPage holds a slot for one page only, so that the copy of a whole volume

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -206,4 +207,27 @@ func TestDiskOpensIfTheJournalNamesAMissingFile(t *testing.T) {
 	r = openReplica(t, crashed)
 	require.Zero(t, r.GetStats().FileCount)
 	require.NoError(t, checkFile(r, 2, mustStore(t, r, 2, 100)))
+}
+
+func TestLostChunkFilePutsItsKeysAtRisk(t *testing.T) {
+	for _, clusterVersion := range []version.Cluster{version.Cluster1, version.Cluster2} {
+		memory := vfs.NewMemory(1)
+		options := makeOptions(memory)
+		options.ClusterVersion = new(version.Active)
+		options.ClusterVersion.Raise(clusterVersion)
+		r := openReplicaWith(t, options)
+		for key, size := range []int{100, 3<<20 + 1, 1<<20 + 5000} {
+			mustStore(t, r, uint32(key), size)
+		}
+		for _, expected := range [][]uint32{nil, {1, 2}} {
+			require.NoError(t, r.disk.Close())
+			if expected != nil {
+				require.NoError(t, memory.Remove(testChunksPath))
+			}
+			r = openReplicaWith(t, options)
+			keys, err := r.ListKeysAtRisk()
+			require.NoError(t, err)
+			require.Equal(t, expected, slices.Collect(keys.Keys()))
+		}
+	}
 }

@@ -57,6 +57,27 @@ func (r *Replica) Scrub(ctx context.Context, keys Bitmap, throttle Throttle, rep
 	return s.verifyBatch(ctx, files, report)
 }
 
+// ListKeysAtRisk returns the keys that have chunks if the chunk files are too short for all of
+// them, and otherwise none. Recovery reads no chunk, so it does not notice that such a file is lost.
+func (r *Replica) ListKeysAtRisk() (keys Bitmap, err error) {
+	var missingBytes int64
+	err = r.scanEntries(func(key uint32, e entry) {
+		if e.state == stateStored && e.chunkPageCount > 0 {
+			keys.Add(key)
+			missingBytes += int64(e.chunkPageCount) * vfs.PageSize
+		}
+	})
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, s := range r.segments {
+		missingBytes -= s.chunksEnd
+	}
+	if missingBytes <= 0 {
+		return nil, err
+	}
+	return keys, err
+}
+
 func (s *scrubber) verifyBatch(ctx context.Context, files []keyedEntry, report func(key uint32, corruption error)) error {
 	defer func() {
 		for _, file := range s.directFiles {
