@@ -10,6 +10,7 @@ depends: [passwd]
 contents:
   - {src: dist/smalti, dst: /usr/bin/smalti}
   - {src: packaging/*.service, dst: /lib/systemd/system/}
+  - {src: packaging/smalti-generator, dst: /lib/systemd/system-generators/smalti-generator, file_info: {mode: 0755}}
   - {src: packaging/alerts.yml, dst: /usr/share/smalti/alerts.yml}
   - {src: packaging/dashboard.json, dst: /usr/share/smalti/dashboard.json}
   # The manual keeps the layout of the repository, so that its links and images work.
