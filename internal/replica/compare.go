@@ -57,13 +57,25 @@ func (r *Replica) CompareSaved(ctx context.Context, key uint32, record *protocol
 	return err
 }
 
-// confirmMatch reports whether the local copy, which has the digest of source, has its content.
-func (r *Replica) confirmMatch(ctx context.Context, source *File, throttle storage.Throttle) (bool, error) {
+// GetClaimMode returns storage.Claim or, if that could mistake other content for the same, storage.Create.
+func (r *Replica) GetClaimMode() storage.Mode {
+	if r.digestScheme.IsWeak() {
+		return storage.Create
+	}
+	return storage.Claim
+}
+
+// replaceIfColliding copies source unless the local copy, which has its digest, has its content.
+func (r *Replica) replaceIfColliding(ctx context.Context, source *File, throttle storage.Throttle) error {
 	if !r.digestScheme.IsWeak() || r.isVerified(source.key, source.Info.Digest) {
-		return true, nil
+		return nil
 	}
 	sum, err := source.computeSum(ctx, throttle)
-	return err == nil && r.CompareCopy(source.key, sum) == nil, err
+	if err != nil || r.CompareCopy(source.key, sum) == nil {
+		return err
+	}
+	defer r.collisionCount.Add(1)
+	return r.copyFile(ctx, source, storage.Replace, throttle)
 }
 
 func (f *File) computeSum(ctx context.Context, throttle storage.Throttle) (digest.Sum, error) {

@@ -37,6 +37,17 @@ type File struct {
 // Open opens a file if it is saved and not deleted at some instant during the
 // call. Otherwise it fails with NotFound, or with Unavailable if it cannot know.
 func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
+	for {
+		collisionCount := r.collisionCount.Load()
+		file, err := r.openOnce(ctx, key)
+		if err != nil || collisionCount == r.collisionCount.Load() {
+			return file, err
+		}
+		file.Close()
+	}
+}
+
+func (r *Replica) openOnce(ctx context.Context, key uint32) (*File, error) {
 	if r.IsDeleted(key) {
 		return nil, newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
 	}
@@ -187,7 +198,7 @@ func (f *File) WriteRange(ctx context.Context, writer io.Writer, offset, length 
 
 // WritePrefix writes to writer what Next would return.
 func (f *File) WritePrefix(ctx context.Context, writer io.Writer, offset, length int64) (int, error) {
-	if start, end, found := f.findCached(offset, length); found {
+	if start, end, found := f.findCached(offset, f.limitLength(length)); found {
 		return f.cached.WriteRange(writer, start, end)
 	}
 	content, err := f.readUncached(ctx, offset, length)

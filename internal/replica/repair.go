@@ -100,14 +100,8 @@ func (r *Replica) repairFile(
 		}
 	}
 	isWinner := localErr == nil && local.Digest == source.Info.Digest
-	if isWinner {
-		var err error
-		if isWinner, err = r.confirmMatch(ctx, source, throttle); err != nil {
-			return err
-		}
-	}
 	if isWinner && !isCorrupt {
-		return nil
+		return r.replaceIfColliding(ctx, source, throttle)
 	}
 	bufferedBytes := min(source.Info.Size, storage.MaxAppendSize)
 	if err := memory.Acquire(ctx, bufferedBytes); err != nil {
@@ -116,7 +110,7 @@ func (r *Replica) repairFile(
 	defer memory.Release(bufferedBytes)
 	if errors.Is(localErr, storage.ErrNotFound) {
 		// A delayed upload of other content may claim the key first.
-		if err := r.copyFile(ctx, source, storage.Claim, throttle); !errors.Is(err, storage.ErrConflict) {
+		if err := r.copyFile(ctx, source, r.GetClaimMode(), throttle); !errors.Is(err, storage.ErrConflict) {
 			return err
 		}
 	}

@@ -26,6 +26,9 @@ type Replica struct {
 	// isClosed is set when the replica is retired or its disk fails. From then
 	// on it gets no tombstones, so its states are stale.
 	isClosed atomic.Bool
+	// collisionCount grows when repair has replaced other content that had the committed digest, before
+	// the key counts as verified. No pin tells a read that the copy which it opened earlier was that content.
+	collisionCount atomic.Uint32
 
 	uploadCount    atomic.Int32
 	sawUpload      atomic.Bool

@@ -41,8 +41,8 @@ func checkDigest(claimed, computed digest.Sum) error {
 
 func (t *Target) describeUpload(sum digest.Sum) storage.Upload {
 	mode := t.Replica.GetUploadMode(t.Key)
-	if mode == storage.Claim && t.Replica.DigestScheme().IsWeak() {
-		mode = storage.Create
+	if mode == storage.Claim {
+		mode = t.Replica.GetClaimMode()
 	}
 	return storage.Upload{Key: t.Key, Attributes: t.Attributes, Mode: mode, Digest: sum.Digest, ExpectedChecksum: &sum.Checksum}
 }
