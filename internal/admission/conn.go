@@ -10,6 +10,10 @@ import (
 // ErrConnectionRefused is the error of the first read of a connection that was not admitted.
 var ErrConnectionRefused = errors.New("overloaded: the connection was not admitted in time")
 
+// maxHeldRequestCount bounds a congested queue. A client's connect slows down sharply once it has
+// used half of its ephemeral ports, about 14,000, for one address.
+const maxHeldRequestCount = 2048
+
 // The states of a connection's request.
 const (
 	requestNone int32 = iota
@@ -164,5 +168,6 @@ func (c *Conn) getQueueLimit() int {
 	if c.phase == phaseAccepted {
 		return count
 	}
-	return max(1, (count-int(c.controller.handshakes.waitingCount.Load()+c.controller.requests.runningCount.Load()))*3/4)
+	freeCount := count - int(c.controller.handshakes.waitingCount.Load()+c.controller.requests.runningCount.Load())
+	return min(freeCount*3/4, maxHeldRequestCount)
 }
