@@ -16,6 +16,22 @@ const haltFileName = "halted"
 // ErrHalted fails every request of a node whose log may be wrong.
 var ErrHalted = rpc.Errorf(rpc.Unavailable, "this metadata node has halted")
 
+const recoveryAdvice = `keep all disks as they are, and run "smalti admin recover"`
+
+var errMajorityHalted = fmt.Errorf("%w: a majority of the metadata nodes has halted; %s", ErrUnavailable, recoveryAdvice)
+
+// checkHalt returns why no request can succeed, or nil.
+func (n *Node) checkHalt() error {
+	if n.haltReason == nil && n.isMajorityHalted() {
+		return errMajorityHalted
+	}
+	return n.haltReason
+}
+
+func (n *Node) isMajorityHalted() bool {
+	return n.comparisons.countPeers(func(peer peerComparison) bool { return peer.isHalted }) > n.config.NodeCount/2
+}
+
 // Halt stops the node's votes and answers for good. It still announces its position, which halts
 // the nodes on the other side of a divergence.
 func (n *Node) Halt(cause string) {
@@ -28,7 +44,7 @@ func (n *Node) Halt(cause string) {
 }
 
 func (n *Node) setHaltReason(cause string) {
-	n.haltReason = fmt.Errorf(`%w: %s; keep all disks as they are, and run "smalti admin recover"`, ErrHalted, cause)
+	n.haltReason = fmt.Errorf("%w: %s; %s", ErrHalted, cause, recoveryAdvice)
 	n.config.Logger.Error("halted", "reason", n.haltReason)
 }
 

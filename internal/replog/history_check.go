@@ -44,7 +44,16 @@ type comparisons struct {
 	nextAnnouncementTime time.Duration
 }
 
-type peerComparison struct{ isPending, agrees bool }
+type peerComparison struct{ isPending, agrees, isHalted bool }
+
+func (c *comparisons) countPeers(matches func(peerComparison) bool) (peerCount int) {
+	for _, peer := range c.peers {
+		if matches(peer) {
+			peerCount++
+		}
+	}
+	return peerCount
+}
 
 // CheckHistory calls done with nil once the applied prefix includes the positions of check. If the
 // log lacks one, the node halts. For another incarnation, it fails with ErrForeignHistory.
@@ -78,6 +87,8 @@ func (n *Node) finishCheck(check *pendingCheck) (isFinished bool) {
 	case relation == history.Diverged || check.proofIndex != 0 && check.proofIndex <= n.appliedIndex:
 		n.Halt(fmt.Sprintf("%s has seen commands that this node's log lacks, so metadata disks were restored from a copy or lost synced writes", check.Witness))
 		check.done(n.haltReason)
+	case n.isMajorityHalted():
+		check.done(errMajorityHalted)
 	default:
 		return false
 	}
@@ -99,12 +110,7 @@ func (n *Node) advanceComparisons() {
 	if c.isVerified {
 		return
 	}
-	agreeingCount := 1
-	for _, peer := range c.peers {
-		if peer.agrees {
-			agreeingCount++
-		}
-	}
+	agreeingCount := 1 + c.countPeers(func(peer peerComparison) bool { return peer.agrees })
 	if agreeingCount > n.config.NodeCount/2 || !n.keepsHistory() {
 		c.isVerified = true
 		n.reader.queue, c.heldReads = append(c.heldReads, n.reader.queue...), nil
@@ -134,7 +140,7 @@ func (n *Node) announceHistory() time.Duration {
 
 func (n *Node) sendPosition(peer int, kind TransferMessage_Kind) {
 	n.driver.SendTransfer(peer, &TransferMessage{
-		Kind: kind, Position: n.chain.GetPosition(), IsConfirmed: n.comparisons.isConfirmed && n.haltReason == nil,
+		Kind: kind, Position: n.chain.GetPosition(), IsConfirmed: n.comparisons.isConfirmed && n.haltReason == nil, IsHalted: n.haltReason != nil,
 	})
 }
 
@@ -146,6 +152,7 @@ func (n *Node) receivePosition(peer int, message *TransferMessage) {
 		n.sendPosition(peer, TransferMessage_POSITION)
 	}
 	comparison := &n.comparisons.peers[peer]
+	comparison.isHalted = message.IsHalted
 	if comparison.isPending {
 		return
 	}

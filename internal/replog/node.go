@@ -228,7 +228,7 @@ type NodeStatus struct {
 	QueuedCommands int
 	IsDownloading  bool
 	IsMerging      bool
-	// HaltReason is nil unless the node has halted.
+	// HaltReason is nil unless the node, or a majority, has halted.
 	HaltReason error
 }
 
@@ -241,7 +241,7 @@ func (n *Node) Status() NodeStatus {
 		QueuedCommands: len(n.proposer.foreground.requests) + len(n.proposer.background.requests),
 		IsDownloading:  n.download != nil,
 		IsMerging:      n.snapshots.merge != nil,
-		HaltReason:     n.haltReason,
+		HaltReason:     n.checkHalt(),
 	}
 	for _, layer := range n.snapshots.base.Layers {
 		status.SnapshotBytes += layer.Size

@@ -80,9 +80,9 @@ func (p *proposer) hasRequests() bool {
 // Propose queues proposal, and calls done with its outcome.
 func (n *Node) Propose(proposal Proposal, done func(Result, error)) {
 	queue := n.proposer.getQueue(&proposal)
-	switch {
-	case n.haltReason != nil:
-		done(Result{}, n.haltReason)
+	switch err := n.checkHalt(); {
+	case err != nil:
+		done(Result{}, err)
 	case n.isFarBehind():
 		done(Result{}, errFarBehind)
 	case len(queue.requests) >= maxQueueLength || queue.bytes >= maxQueueBytes:

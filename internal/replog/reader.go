@@ -42,9 +42,9 @@ func (r *reader) hasRequests() bool { return len(r.queue)+len(r.rounds)+len(r.wa
 
 // Read calls done with a read round that starts after this call.
 func (n *Node) Read(done func(*ReadRound, error)) {
-	switch {
-	case n.haltReason != nil:
-		done(nil, n.haltReason)
+	switch err := n.checkHalt(); {
+	case err != nil:
+		done(nil, err)
 	case n.isFarBehind():
 		done(nil, errFarBehind)
 	case len(n.reader.queue)+len(n.comparisons.heldReads) >= maxQueueLength:

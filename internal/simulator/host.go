@@ -60,13 +60,18 @@ func (h *host) start() {
 	}
 	h.logf("start node %d", h.index)
 	p := &process{host: h, startTime: h.now, machine: h.oracle.newMachine(h.index)}
-	node, err := replog.OpenNode(h.newConfig(), p.machine, p, 0)
+	config, machine := h.newConfig(), replog.StateMachine(p.machine)
+	config.KeepsHistory = p.machine.KeepsHistory
+	if h.hasLostHistory {
+		machine = p.machine.State
+	}
+	node, err := replog.OpenNode(config, machine, p, 0)
 	if err != nil {
 		h.handleDiskError(err)
 		return
 	}
 	p.node, h.process = node, p
-	p.handleInput(func() {})
+	p.handleInput(node.Confirm)
 }
 
 func (h *host) handleDiskError(err error) {

@@ -91,6 +91,12 @@ var mutations = []mutation{
 		"if err := w.file.Sync(); err != nil {", "if err := error(nil); err != nil {"}}},
 	{"snapshot omits a grant, so a restart issues its keys again", []edit{{"metadata/transition_volume.go",
 		"t.storeVolume(volume.ID, &volume)", "t.volumes.get(volume.ID).ordered.Store(&volume)"}}},
+	{"history is compared by length only", []edit{{"history/chain.go",
+		" && c.hasPrefix(position)", ""}}},
+	{"history counts as lost before the node has caught up", []edit{{"replog/history_check.go",
+		"max(round.HighestSlot, n.highestChosenSlot, n.appliedIndex)", "max(round.HighestSlot, n.appliedIndex)"}}},
+	{"snapshot installation keeps batches for the history", []edit{{"replog/history.go",
+		"n.unchained = nil", ""}}},
 }
 
 // TestMutations shows that the checks can fail: the simulator or a scripted test

@@ -64,6 +64,9 @@ func (o *oracle) recordCommand(node int, slot uint64, class replog.Class, positi
 // checkAcknowledged requires that an acknowledged command is in its slot, and final
 // if it was meant to be.
 func (o *oracle) checkAcknowledged(node int, slot uint64, proposal replog.Proposal) {
+	if o.hasLostHistory {
+		return
+	}
 	commands := o.slots[slot]
 	if commands == nil || !slices.Contains(commands.commutative, string(proposal.Command)) &&
 		!slices.Contains(commands.ordered, string(proposal.Command)) {

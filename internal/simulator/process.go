@@ -146,6 +146,7 @@ func (p *process) StartJob(job *replog.Job) {
 
 // collectCounters is called once, at the end of the process or of the run.
 func (p *process) collectCounters() {
+	p.requireNoHalt()
 	status := p.node.Status()
 	core, node := status.Consensus.Counters, status.Counters
 	p.counters.Add(Counters{

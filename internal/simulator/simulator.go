@@ -3,14 +3,15 @@
 // seed determines the whole run: the configuration, the requests, the faults and
 // every delay.
 //
-// A run has three phases:
+// A run has four phases:
 //
 //  1. Clients work while random faults are injected.
 //  2. Only a majority is repaired, and each of its nodes must serve requests.
 //  3. All nodes are repaired, and must converge.
+//  4. A majority restarts on old copies of its disks, which must be detected.
 //
-// Throughout, an oracle compares every node with sequential execution of the
-// log. At the end the clients' history must be linearizable.
+// In the first three, an oracle compares every node with sequential execution of the
+// log, and the clients' history must be linearizable.
 package simulator
 
 import (
@@ -21,6 +22,7 @@ import (
 	"slices"
 	"time"
 
+	loghistory "github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/replog"
 )
 
@@ -61,6 +63,9 @@ type simulation struct {
 	history  history
 	workload workload
 	backup   *diskBackup
+	witness  loghistory.Witness
+	// hasLostHistory turns off the oracle, since the log may then diverge.
+	hasLostHistory bool
 	// onTakeover, if not nil, is called when a node has completed a Prepare.
 	onTakeover func(*host)
 }
@@ -78,6 +83,7 @@ func Run(seed uint64, trace io.Writer) (Counters, error) {
 		s.runFaultPhase()
 		s.runMajorityPhase()
 		s.runRepairedPhase()
+		s.runLossPhase()
 	})
 	if err != nil {
 		return nil, fmt.Errorf("seed %d: %w", seed, err)

@@ -28,7 +28,7 @@ const minCoverageSeedCount = 2000
 var rarePaths = []string{
 	"batches hidden by a snapshot", "batches recovered by a takeover", "batches that lost their slot",
 	"commands proposed again", "commands repeated above a snapshot", "commits between a seal and its finality",
-	"corrupt disks detected", "disks recovered", "entries fetched", "lanes revoked",
+	"corrupt disks detected", "disks recovered", "entries fetched", "histories checked for a witness", "lanes revoked", "losses of history detected",
 	"processes stopped by a disk error", "read rounds hedged", "reads that waited for a conflict", "requests refused by a minority",
 	"rollbacks detected", "skips chosen by a proxy", "snapshots installed", "superseded votes discarded",
 }

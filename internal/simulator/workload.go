@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // serverCount leaves one volume server for a replica to move to.
@@ -38,7 +39,11 @@ func (w *workload) submitRandomRequest(h *host) {
 			w.createVolume(p)
 		case len(w.openFiles) == 0 || choice < 10:
 			w.grantKeys(p, pick(w.random, p.machine.WritableVolumes()...).ID)
-		case choice < 72:
+		case choice < 16 && !p.machine.KeepsHistory():
+			w.raiseVersion(p)
+		case choice < 16:
+			w.checkWitness(p, func(error) {})
+		case choice < 74:
 			w.submitFileRequest(p)
 		default:
 			w.submitVolumeRequest(p, pick(w.random, p.machine.ListVolumes(0, 100)...))
@@ -106,6 +111,8 @@ func (w *workload) registerServer(p *process) {
 		Location:  &protocol.Location{Address: fmt.Sprint("server", disk)},
 		ProcessId: fmt.Append(nil, w.sequence),
 		Disks:     []*protocol.DiskStatus{{Disk: disk, CapacityBytes: 1 << 40}},
+
+		MaxClusterVersion: uint32(version.MaxCluster),
 	}}, nil, func(replog.Result) {})
 }
 

@@ -4,7 +4,7 @@ package version
 import "runtime/debug"
 
 // Release is the latest entry of CHANGELOG.md. The packaging reads it from this line.
-const Release = "0.1.0"
+const Release = "0.2.0"
 
 // Get returns the release and, for a build from a git checkout, the commit.
 func Get() string {
