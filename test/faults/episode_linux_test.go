@@ -2,8 +2,10 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +22,7 @@ import (
 
 const (
 	maxStorageFaultCount = 4
+	sealInterval         = 5 * time.Second
 	healthPollInterval   = 100 * time.Millisecond
 )
 
@@ -62,7 +65,7 @@ func (s *schedule) runEpisode() {
 		s.runStorageFault(kind, isSecondFailure)
 	}
 	stopMetadataFaults()
-	s.waitUntilHealthy()
+	s.waitUntilHealthy(s.random.IntN(4) > 0)
 	if repair != nil {
 		repair.recordEnd()
 	}
@@ -160,8 +163,34 @@ func (s *schedule) publishDirectories(failedDisk *cluster.Disk) {
 	s.directories.Store(&directories)
 }
 
-func (s *schedule) waitUntilHealthy() {
-	s.repeatUntilSuccess("status --check", func() ([]byte, bool) { return s.run.CheckStatus(s.listDirectories) })
+// waitUntilHealthy can take a minute without sealsVolumes, since the repair of a volume
+// ends only after its assigned ids have expired.
+func (s *schedule) waitUntilHealthy(sealsVolumes bool) {
+	lastSeal := time.Now()
+	s.repeatUntilSuccess("status --check", func() ([]byte, bool) {
+		if sealsVolumes && time.Since(lastSeal) > sealInterval {
+			s.sealDrainingVolumes()
+			lastSeal = time.Now()
+		}
+		return s.run.CheckStatus(s.listDirectories)
+	})
+}
+
+// sealDrainingVolumes ignores failures, which only prolong the wait.
+func (s *schedule) sealDrainingVolumes() {
+	var list struct {
+		Volumes []struct {
+			ID    json.Number
+			State string
+		}
+	}
+	output, _ := s.run.Cluster.NewCommand("admin", "volumes", "--json").Output()
+	_ = json.Unmarshal(output, &list)
+	for _, volume := range list.Volumes {
+		if strings.Contains(volume.State, "DRAINING") {
+			_ = s.run.Cluster.NewCommand("admin", "seal", "--immediate", volume.ID.String()).Run()
+		}
+	}
 }
 
 // repeatCommand runs a smalti command until it succeeds.

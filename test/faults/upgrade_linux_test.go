@@ -35,6 +35,6 @@ func (s *schedule) installBinary(kind, binary string, nodes ...*cluster.Node) {
 		node.Command[0] = binary
 		cluster.Launch(node)
 		fault.End()
-		s.waitUntilHealthy()
+		s.waitUntilHealthy(false)
 	}
 }
