@@ -87,7 +87,7 @@ func (s *Server) openDisks(environment node.Environment) error {
 			FS: s.config.FileSystem, Directory: directory, ClusterID: s.config.ClusterID,
 			CapacityBytes: int64(s.config.DiskCapacity), Logger: environment.Logger, Metrics: storageMetrics,
 			MaxQueuedBytes: s.config.getDiskMemory(),
-			DisableJournal: s.config.DisableJournal, DirectLargeFiles: s.config.DirectLargeFiles,
+			ClusterVersion: environment.Version, DisableJournal: s.config.DisableJournal, DirectLargeFiles: s.config.DirectLargeFiles,
 		})
 		if errors.Is(err, storage.ErrDiskFailed) {
 			// The server registers without it, as when a disk fails later.
