@@ -25,9 +25,6 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		serve = s.serveClusterStatus
 	case "/cluster/healthz":
 		serve = func(_ http.ResponseWriter, r *http.Request) error { return s.CheckReady(r.Context()) }
-	case "/submit":
-		s.submitHandler.ServeHTTP(w, r)
-		return
 	default:
 		serve = s.serveRedirect
 	}

@@ -37,14 +37,6 @@ func (s *Server) assignOne(ctx context.Context, batchCount uint32, rack string) 
 	}, nil
 }
 
-func (s *Server) assignForSubmit(ctx context.Context) (httpapi.Assignment, error) {
-	assigned, err := s.assignOne(ctx, 1, "")
-	if err != nil {
-		return httpapi.Assignment{}, err
-	}
-	return httpapi.Assignment{FileID: assigned.id.String(), Token: assigned.token, Replicas: convertLocations(assigned.route.Locations)}, nil
-}
-
 func (s *Server) serveHTTPAssign(w http.ResponseWriter, r *http.Request) error {
 	if !httpapi.RequireMethod(w, r, http.MethodGet, http.MethodPost) {
 		return nil

@@ -17,7 +17,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/controller"
 	"github.com/mosaic-lens/smalti/internal/history"
-	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/metaserver/changefeed"
 	"github.com/mosaic-lens/smalti/internal/metaserver/keypool"
@@ -49,7 +48,6 @@ type Server struct {
 	refusals      refusalTable
 	assignLimiter *admission.AssignLimiter
 	bulkReads     chan struct{}
-	submitHandler *httpapi.SubmitHandler
 }
 
 var _ node.Service = (*Server)(nil)
@@ -87,7 +85,6 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	if s.controller, err = controller.New(controllerConfig, s.state, s.log, s.liveness.IsReachable, environment); err != nil {
 		return nil, err
 	}
-	s.submitHandler = &httpapi.SubmitHandler{Auth: environment.Auth, Client: environment.HTTP, Assign: s.assignForSubmit}
 	s.registerMetrics()
 	s.registerProcedures()
 	return s, nil

@@ -222,7 +222,6 @@ func TestHTTPForms(t *testing.T) {
 		{"GET", "/99999,000000010000000000000000", 404, "not found"},
 		{"GET", "/1,zz", 400, "malformed"},
 		{"GET", "/vol/grow", 404, "/vol/grow"},
-		{"GET", "/submit", 405, "GET"},
 		{"GET", "/dir/status", 200, ""},
 		{"GET", "/cluster/healthz", 200, ""},
 	} {

@@ -121,11 +121,6 @@ func (m *Manager) Leave(ctx context.Context) {
 // Session returns the server's session with the metadata nodes.
 func (m *Manager) Session() *session.Session { return m.session }
 
-// Assign returns one new file id, as the first id of the run.
-func (m *Manager) Assign(ctx context.Context) (*protocol.AssignedRun, error) {
-	return m.session.Assign(ctx)
-}
-
 // ReportDelay is session.Session.ReportDelay.
 func (m *Manager) ReportDelay(delay time.Duration) { m.session.ReportDelay(delay) }
 

@@ -84,17 +84,6 @@ func (s *Session) ReportHeld(ctx context.Context, reports ...*protocol.HeldKeys)
 	return err
 }
 
-// Assign returns one new file id, as the first id of the run.
-func (s *Session) Assign(ctx context.Context) (*protocol.AssignedRun, error) {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
-	defer cancel()
-	response, err := s.metadata.assign.call(ctx, &protocol.AssignRequest{IdCount: 1, BatchCount: 1})
-	if err != nil {
-		return nil, err
-	}
-	return response.Runs[0], nil
-}
-
 // ReportDelay asks every metadata node to assign fewer ids, the longer delay is. It does not block.
 func (s *Session) ReportDelay(delay time.Duration) {
 	request := &protocol.ReportDelayRequest{Address: s.Address(), DelayMicroseconds: uint64(delay.Microseconds())}
