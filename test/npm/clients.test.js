@@ -1,4 +1,4 @@
-// SMALTI_METADATA is the host:port of a metadata node.
+// SMALTI_METADATA is the host:port of a metadata node or a gateway.
 const assert = require("node:assert/strict");
 const { randomBytes } = require("node:crypto");
 const { readFileSync } = require("node:fs");
@@ -39,6 +39,6 @@ for (const [name, connect] of Object.entries(connectors)) {
   });
 
   test(`${name} reads the cluster status`, async () => {
-    assert.equal((await (await connect()).clusterStatus()).Peers.length, 4);
+    assert.equal((await (await connect()).clusterStatus()).Peers.length, Number(process.env.PEER_COUNT));
   });
 }
