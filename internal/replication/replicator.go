@@ -83,7 +83,7 @@ func New(config Config) *Replicator {
 		Name: "smalti_volume_streamed_bytes", Help: "Content of streamed uploads in progress that this server has written.",
 	}, func() float64 { return float64(r.GetStreamedBytes()) })
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	protocol.Replicate.HandleInline(config.RPC, r.handleReplicate)
+	protocol.Replicate.HandleInlineRecycled(config.RPC, r.handleReplicate)
 	protocol.Notify.HandleInline(config.RPC, r.handleNotify)
 	protocol.ReadUpload.Handle(config.RPC, r.handleReadUpload)
 	protocol.ReplicateStream.Handle(config.RPC, r.serveStream)

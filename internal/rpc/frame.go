@@ -49,17 +49,26 @@ func appendFrame(buffer []byte, h header, message Message, size int) []byte {
 
 // readFrame returns the next frame, with its payload in a new buffer.
 func readFrame(reader *bufio.Reader, maxSize uint32) (header, []byte, error) {
+	h, size, err := readHeader(reader, maxSize)
+	if err != nil {
+		return h, nil, err
+	}
+	payload := make([]byte, size)
+	_, err = io.ReadFull(reader, payload)
+	return h, payload, err
+}
+
+// readHeader returns the header of the next frame, and the size of its payload.
+func readHeader(reader *bufio.Reader, maxSize uint32) (header, int, error) {
 	raw, err := reader.Peek(headerSize)
 	if err != nil {
-		return header{}, nil, err
+		return header{}, 0, err
 	}
 	size := binary.LittleEndian.Uint32(raw)
 	h := header{tag: binary.LittleEndian.Uint16(raw[4:]), callID: binary.LittleEndian.Uint64(raw[6:])}
 	if size > maxSize {
-		return header{}, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", size, maxSize)
+		return header{}, 0, fmt.Errorf("frame of %d bytes exceeds the limit of %d", size, maxSize)
 	}
 	_, _ = reader.Discard(headerSize) // Cannot fail after Peek.
-	payload := make([]byte, size)
-	_, err = io.ReadFull(reader, payload)
-	return h, payload, err
+	return h, int(size), nil
 }

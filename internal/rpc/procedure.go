@@ -5,7 +5,7 @@
 // goroutine writes in batches, and a full queue is an Unavailable error.
 //
 // A message that is sent is encoded before the call returns. A message that is
-// received owns its bytes, and may be kept.
+// received owns its bytes, and may be kept, except in HandleInlineRecycled.
 package rpc
 
 import (
@@ -133,7 +133,16 @@ func (r Responder[Response]) Role() Role { return r.call.session.role }
 // HandleInline registers a handler that runs on the connection's read goroutine,
 // in arrival order. It must not block.
 func (p Procedure[Request, Response]) HandleInline(server *Server, handle func(*Request, Responder[Response])) {
-	server.register(p.number, handler{name: p.name, role: p.role, serve: func(call serverCall, payload []byte) {
+	p.register(server, handle, false)
+}
+
+// HandleInlineRecycled is HandleInline for a handler that uses no bytes or strings of the request after Reply.
+func (p Procedure[Request, Response]) HandleInlineRecycled(server *Server, handle func(*Request, Responder[Response])) {
+	p.register(server, handle, true)
+}
+
+func (p Procedure[Request, Response]) register(server *Server, handle func(*Request, Responder[Response]), recyclesPayload bool) {
+	server.register(p.number, handler{name: p.name, role: p.role, recyclesPayload: recyclesPayload, serve: func(call serverCall, payload []byte) {
 		request, err := decode[Request](payload)
 		if err != nil {
 			call.reply(nil, err)

@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"math"
 	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/bytepool"
 	"github.com/mosaic-lens/smalti/internal/deadline"
 )
 
@@ -42,9 +44,10 @@ type Server struct {
 }
 
 type handler struct {
-	name  string
-	role  Role
-	serve func(call serverCall, payload []byte)
+	name            string
+	role            Role
+	recyclesPayload bool
+	serve           func(call serverCall, payload []byte)
 }
 
 // NewServer returns a server that gives each connection the privilege that
@@ -131,7 +134,7 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn, grant Grant) {
 		if role != RoleNode {
 			readDeadline.Extend(publicFrameTimeout)
 		}
-		h, payload, err := readFrame(reader, maxSize)
+		h, size, err := readHeader(reader, maxSize)
 		if err != nil {
 			return
 		}
@@ -139,7 +142,18 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn, grant Grant) {
 		if role != RoleNode && h.callID == 0 && h.tag != pingProcedure {
 			return
 		}
-		s.dispatch(peer, h, payload)
+		call := serverCall{session: peer, id: h.callID}
+		var payload []byte
+		if s.handlers[h.tag].recyclesPayload && size <= bytepool.MaxLength {
+			call.recycled = bytepool.Get(size)
+			payload = *call.recycled
+		} else {
+			payload = make([]byte, size)
+		}
+		if _, err := io.ReadFull(reader, payload); err != nil {
+			return
+		}
+		s.dispatch(call, h, payload)
 	}
 }
 
@@ -156,12 +170,12 @@ func (s *session) waitForQueueSpace() bool {
 	return true
 }
 
-func (s *Server) dispatch(peer *session, h header, payload []byte) {
+func (s *Server) dispatch(call serverCall, h header, payload []byte) {
+	peer := call.session
 	if h.tag == pingProcedure {
 		_ = peer.queue.push(header{callID: h.callID}, new(Bytes), math.MaxInt) // Cannot fail without a limit.
 		return
 	}
-	call := serverCall{session: peer, id: h.callID}
 	if call.id != 0 && peer.callsInFlight.Add(1) > maxCallsInFlight {
 		call.reply(nil, Errorf(Overloaded, "overloaded: the connection has %d calls in flight", maxCallsInFlight))
 		return
@@ -181,9 +195,14 @@ func (s *Server) dispatch(peer *session, h header, payload []byte) {
 type serverCall struct {
 	session *session
 	id      uint64
+	// recycled, if not nil, is the payload, which reply returns to bytepool.
+	recycled *[]byte
 }
 
 func (c serverCall) reply(response Message, err error) {
+	if c.recycled != nil {
+		defer bytepool.Put(c.recycled)
+	}
 	if c.id == 0 {
 		return
 	}
