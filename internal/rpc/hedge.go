@@ -32,6 +32,10 @@ func (c *Client) recordAnswer(now time.Duration) {
 	}
 }
 
+func (c *Client) isSilentFor(duration time.Duration) bool {
+	return time.Since(processStart)-time.Duration(c.answeredAt.Load()) >= duration
+}
+
 func (c *Client) isOverloaded() bool {
 	return time.Since(processStart) < time.Duration(c.overloadedUntil.Load())
 }
@@ -114,7 +118,7 @@ func (p Procedure[Request, Response]) CallHedged(
 	clients, initialCount := orderAttempts(clients)
 	attempts := make(chan attempt, len(clients))
 	delay := hedger.Delay()
-	timer := time.NewTimer(delay)
+	timer := time.NewTimer(hedger.getSilenceDelay(delay))
 	defer timer.Stop()
 
 	var startedCount, failedCount int
@@ -184,7 +188,12 @@ func (p Procedure[Request, Response]) CallHedged(
 			if isHedged {
 				break // These calls are what finds a working node behind two silent ones.
 			}
-			if wait := hedger.getPostponement(clients[startedCount-1], clients[startedCount:], time.Since(lastStartTime)); wait > 0 {
+			current, waitedTime := clients[startedCount-1], time.Since(lastStartTime)
+			if waitedTime < delay && !current.isSilentFor(waitedTime/2) {
+				timer.Reset(delay - waitedTime)
+				continue
+			}
+			if wait := hedger.getPostponement(current, clients[startedCount:], waitedTime); wait > 0 {
 				timer.Reset(wait)
 				continue
 			}

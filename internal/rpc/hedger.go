@@ -37,6 +37,14 @@ func (h *Hedger) Delay() time.Duration {
 	return max(min(estimate, maxHedgeDelay), min(twiceMean, h.OverloadDelay), minHedgeDelay, h.MinDelay)
 }
 
+// getSilenceDelay returns the shorter delay for a node that answers no other call either.
+func (h *Hedger) getSilenceDelay(delay time.Duration) time.Duration {
+	if delay >= maxHedgeDelay {
+		return delay
+	}
+	return max(delay-time.Duration(h.mean.Load()), minHedgeDelay, h.MinDelay)
+}
+
 func (h *Hedger) observe(latency time.Duration) {
 	difference := int64(latency) - h.mean.Load()
 	h.mean.Add(difference / 16)

@@ -115,3 +115,24 @@ func TestOverloadedIsSentAsUnavailable(t *testing.T) {
 	require.EqualValues(t, Unavailable, tag)
 	require.Equal(t, "overloaded: no memory", string(text))
 }
+
+func TestCallToASilentNodeIsHedgedSoonerThanToASlowOne(t *testing.T) {
+	const mean, deviation = 20 * time.Millisecond, 5 * time.Millisecond
+	for lastAnswerTime, expected := range map[time.Duration]time.Duration{0: mean + 4*deviation, mean + 3*deviation: 2*mean + 4*deviation} {
+		synctest.Test(t, func(t *testing.T) {
+			clients, hedger := []*Client{{}, {}}, new(Hedger)
+			for _, client := range clients {
+				client.connection.Store(newConnection())
+			}
+			hedger.mean.Store(int64(mean))
+			hedger.deviation.Store(int64(deviation))
+			clients[0].answeredAt.Store(int64(time.Since(processStart) + lastAnswerTime))
+			go func() { _, _ = Ping.CallHedged(t.Context(), hedger, clients, new(Bytes)) }()
+			for hedgeCount, duration := range []time.Duration{expected - 1, 1} {
+				time.Sleep(duration)
+				synctest.Wait()
+				require.EqualValues(t, hedgeCount, hedger.hedgeCount.Load())
+			}
+		})
+	}
+}
