@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/cli"
 	"github.com/mosaic-lens/smalti/internal/config"
 	"github.com/mosaic-lens/smalti/internal/gateway"
@@ -32,7 +33,7 @@ type gatewayCommand struct {
 }
 
 func (*gatewayCommand) Help() string {
-	return `Run one on each application host, and send all requests to it. It hedges and retries them, so the failure of a node is not an error. SIGTERM shuts it down gracefully. SIGHUP reloads its token and its certificate.
+	return `Run one on each application host, and send all requests to it. It hedges and retries them, so the failure of a node is not an error. SIGTERM shuts it down gracefully. SIGHUP reloads its token and its certificates.
 
 Example:
 
@@ -55,10 +56,7 @@ func (c *gatewayCommand) newServerConfig() (serverConfig gateway.Config, err err
 	}
 	serverConfig = gateway.Config{
 		Address: address.String(), RequireToken: c.RequireToken, MemoryLimit: int64(c.MemoryLimit),
-		ReadToken: func() (string, error) {
-			_, token, _, err := c.Resolve()
-			return token, err
-		},
+		ReadClient: func() (client.Config, error) { return cli.NewClientConfig(&c.Connection) },
 	}
 	if c.PublicAddress != "" {
 		publicAddress, err := config.ParsePublicAddress(c.PublicAddress, address.Port, "https")
@@ -67,7 +65,7 @@ func (c *gatewayCommand) newServerConfig() (serverConfig gateway.Config, err err
 		}
 		serverConfig.PublicAddress = strings.TrimPrefix(publicAddress, "http://")
 	}
-	serverConfig.Client, err = cli.NewClientConfig(&c.Connection)
+	serverConfig.Client, err = serverConfig.ReadClient()
 	serverConfig.Client.RetryTimeout, serverConfig.Client.SpoolLimit = c.RetryTimeout, cmp.Or(int64(c.SpoolLimit), -1)
 	return serverConfig, err
 }

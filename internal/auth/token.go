@@ -112,6 +112,13 @@ func (a *Authority) verify(token string, required Scope) (claims, error) {
 	return c, nil
 }
 
+// GetExpiry returns the expiry that a token states, or the Unix epoch. It does not verify the token.
+func GetExpiry(token string) time.Time {
+	var raw [tokenSize]byte
+	decodeToken(&raw, token[:min(len(token), tokenLength)])
+	return time.Unix(int64(binary.BigEndian.Uint64(raw[6:])), 0)
+}
+
 // ErrExpired is the cause of refusing a token that is valid except for its expiry.
 var ErrExpired = errors.New("token expired")
 

@@ -1,6 +1,7 @@
 package blobapi
 
 import (
+	"bytes"
 	"context"
 	"path"
 	"strings"
@@ -46,8 +47,9 @@ func findContentType(ctx context.Context, file File, info *FileInfo) (string, er
 	if info.Size == 0 {
 		return binaryType, nil
 	}
-	prefix, err := file.Next(ctx, 0, min(info.Size, sniffLength))
-	return mimetype.Detect(prefix).String(), err
+	var prefix bytes.Buffer
+	err := file.WriteRange(ctx, &prefix, 0, min(info.Size, sniffLength))
+	return mimetype.Detect(prefix.Bytes()).String(), err
 }
 
 // splitContentType returns type/subtype in lower case, and the text of the parameters.

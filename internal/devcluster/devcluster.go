@@ -126,7 +126,7 @@ func (c *Command) prepareNodes(ctx context.Context) (metadata, volumes []Node, e
 	}
 	metadata, volumes = layout.planNodes(executable, c.Dir)
 	// Without this check, the readiness probes could be answered by another cluster.
-	for _, node := range slices.Concat(metadata, volumes) {
+	for _, node := range slices.Concat(metadata, volumes, layout.planGateways(metadata)) {
 		listener, err := net.Listen("tcp", node.HTTPAddress)
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w (choose other ports with --base-port)", node.getName(), err)

@@ -113,6 +113,9 @@ func (a *authorizer) getUploadToken(ctx context.Context, upload *blobapi.Upload)
 		return response.GetToken(), attributeRefusal(err)
 	case upload.Token != "" && localErr != nil:
 		_, err := protocol.VerifyToken.CallAny(ctx, a.metadata, &protocol.VerifyTokenRequest{Token: upload.Token, Upload: target})
+		if rpc.CodeOf(err) == rpc.Unimplemented { // A metadata node of release 0.1.0.
+			err = nil
+		}
 		return upload.Token, err
 	}
 	return upload.Token, localErr

@@ -4,6 +4,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/x509"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
@@ -23,8 +25,8 @@ import (
 // Config describes a gateway.
 type Config struct {
 	Client client.Config
-	// ReadToken returns the gateway's token, for a reload.
-	ReadToken func() (string, error)
+	// ReadClient returns Client with its token and its authorities read again.
+	ReadClient func() (client.Config, error)
 	// Address is the host:port on which the gateway listens.
 	Address string
 	// PublicAddress is returned as publicUrl. Optional; the default is the request's Host.
@@ -37,8 +39,9 @@ type Config struct {
 
 // Server is the node.Service of a gateway.
 type Server struct {
-	config Config
-	client *client.Client
+	config      Config
+	client      *client.Client
+	authorities *atomic.Pointer[x509.CertPool]
 	*authorizer
 	uploader                                    uploader
 	readBuffers                                 *bufferpool.Pool
@@ -51,13 +54,18 @@ type Server struct {
 // New returns a gateway. It connects in the background.
 func New(config Config, environment node.Environment) (*Server, error) {
 	config.Client.LocalAddress = environment.SourceAddress
+	authorities := new(atomic.Pointer[x509.CertPool])
+	if config.Client.TLS != nil {
+		authorities.Store(config.Client.TLS.RootCAs)
+		config.Client.TLS = auth.NewReloadableTLS(authorities.Load)
+	}
 	store, err := client.New(config.Client)
 	if err != nil {
 		return nil, err
 	}
 	readLimit := config.MemoryLimit / 4
 	s := &Server{
-		config: config, client: store, authorizer: newAuthorizer(config, store.MetadataNodes()),
+		config: config, client: store, authorities: authorities, authorizer: newAuthorizer(config, store.MetadataNodes()),
 		uploader: uploader{client: store, buffers: bufferpool.New(config.MemoryLimit - readLimit)}, readBuffers: bufferpool.New(readLimit),
 	}
 	s.files = &blobapi.Handler{
@@ -129,10 +137,14 @@ func (s *Server) Drain(context.Context) {}
 
 // Reload implements node.Reloader.
 func (s *Server) Reload() error {
-	token, err := s.config.ReadToken()
-	if err == nil {
-		s.client.SetToken(token)
-		s.ownToken.Store(&token)
+	config, err := s.config.ReadClient()
+	if err != nil {
+		return err
 	}
-	return err
+	if config.TLS != nil {
+		s.authorities.Store(config.TLS.RootCAs)
+	}
+	s.client.SetToken(config.Token)
+	s.ownToken.Store(&config.Token)
+	return nil
 }

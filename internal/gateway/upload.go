@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/httpapi"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	unlimitedSize = 1 << 60
 	// maxBufferedSize is the largest content that the client hedges.
 	maxBufferedSize = 8 << 20
+	// minBufferingTime is below the margin between the expiry of an id and the seal of its volume.
+	minBufferingTime = 2 * time.Second
 	// requestMemory covers the goroutine and the call of a request.
 	requestMemory = 8 << 10
 	// streamMemory covers the client's buffer and connection.
@@ -37,7 +40,9 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 	if err != nil {
 		return blobapi.FileInfo{}, err
 	}
-	return s.uploader.forwardContent(upload, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
+	// A routine seal waits only for the uploads that a replica knows of, so a slow one must reach it before its id expires.
+	bufferingTime := max(time.Until(auth.GetExpiry(upload.Token))-httpapi.StallTimeout, minBufferingTime)
+	return s.uploader.forwardContent(upload, bufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
 		return s.client.Put(ctx, client.Assignment{ID: upload.ID.String(), Token: token}, content, attributes)
 	})
 }
@@ -51,13 +56,15 @@ func (s *Server) SubmitFile(ctx context.Context, upload *blobapi.Upload) (info b
 }
 
 func (u uploader) saveUnderNewID(ctx context.Context, upload *blobapi.Upload) (blobapi.FileInfo, error) {
-	return u.forwardContent(upload, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
+	return u.forwardContent(upload, time.Hour, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
 		return u.client.Upload(ctx, content, attributes)
 	})
 }
 
+type saveFunc func(io.Reader, client.Attributes) (client.FileInfo, error)
+
 // forwardContent buffers the content if it can, which lets the client hedge it, and streams it otherwise.
-func (u uploader) forwardContent(upload *blobapi.Upload, save func(io.Reader, client.Attributes) (client.FileInfo, error)) (info blobapi.FileInfo, err error) {
+func (u uploader) forwardContent(upload *blobapi.Upload, bufferingTime time.Duration, save saveFunc) (info blobapi.FileInfo, err error) {
 	if err := u.buffers.Reserve(requestMemory, bufferpool.ShareRequest); err != nil {
 		return info, err
 	}
@@ -68,7 +75,7 @@ func (u uploader) forwardContent(upload *blobapi.Upload, save func(io.Reader, cl
 	}
 	prefix := u.buffers.NewContent(content.SizeHint)
 	defer prefix.Release()
-	err = u.fillPrefix(prefix, content)
+	err = u.fillPrefix(prefix, content, time.Now().Add(bufferingTime))
 	var source io.Reader = io.NewSectionReader(prefix, 0, int64(prefix.Size()))
 	switch {
 	case err == nil:
@@ -93,17 +100,36 @@ func (u uploader) forwardContent(upload *blobapi.Upload, save func(io.Reader, cl
 	return info, err
 }
 
-// fillPrefix returns io.EOF if prefix has the whole content, and nil if that is too long or memory is short.
-func (u uploader) fillPrefix(prefix *bufferpool.Content, content *blobapi.Content) error {
+// fillPrefix returns io.EOF if prefix has the whole content, and nil if that is too long or too slow, or if memory is short.
+func (u uploader) fillPrefix(prefix *bufferpool.Content, content *blobapi.Content, deadline time.Time) error {
 	if content.SizeHint > maxBufferedSize {
 		return nil
 	}
+	source := &deadlineReader{content, deadline}
 	for {
-		err := prefix.Fill(content, prefix.Size()+bufferpool.SegmentSize)
+		err := prefix.Fill(source, prefix.Size()+bufferpool.SegmentSize)
+		if errors.Is(err, errPastDeadline) {
+			return nil
+		}
 		if err != nil || prefix.Size() > maxBufferedSize || !u.buffers.HasRoom(bufferpool.ShareOptional) {
 			return err
 		}
 	}
+}
+
+var errPastDeadline = errors.New("the deadline has passed")
+
+// deadlineReader starts no read of source after deadline, and leaves source usable.
+type deadlineReader struct {
+	source   io.Reader
+	deadline time.Time
+}
+
+func (r *deadlineReader) Read(buffer []byte) (int, error) {
+	if time.Until(r.deadline) < 0 {
+		return 0, errPastDeadline
+	}
+	return r.source.Read(buffer)
 }
 
 // stream is content that the client must not keep in memory.

@@ -98,16 +98,16 @@ func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignReques
 		assigned := &protocol.AssignedRun{
 			Volume: run.Volume, FirstKey: run.FirstKey, Locations: run.Locations, Macs: make([]uint64, run.IDCount),
 		}
+		if batchCount > 1 && s.canSignSeparately() {
+			for position := range run.IDCount * batchCount {
+				assigned.KeyMacs = append(assigned.KeyMacs, run.Signer.Sign(run.FirstKey+position, 1).MAC)
+			}
+		}
 		for position := range run.IDCount {
 			key := run.FirstKey + position*batchCount
 			assigned.Macs[position] = run.Signer.Sign(key, uint8(batchCount)).MAC
 			if s.environment.Auth.Enabled() {
 				assigned.Tokens = append(assigned.Tokens, s.issueBatchToken(run.Volume, key, batchCount, expiresAt))
-			}
-		}
-		if batchCount > 1 {
-			for position := range run.IDCount * batchCount {
-				assigned.KeyMacs = append(assigned.KeyMacs, run.Signer.Sign(run.FirstKey+position, 1).MAC)
 			}
 		}
 		response.Runs[index] = assigned

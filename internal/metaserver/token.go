@@ -27,10 +27,15 @@ func (s *Server) serveIssueUploadToken(_ context.Context, target *protocol.Uploa
 	return &protocol.IssueUploadTokenResponse{Token: s.environment.Auth.IssueUploadToken(target.Volume, target.BaseKey, expiresAt)}, nil
 }
 
-// issueBatchToken returns the upload token of an assign. Release 0.1.0 knows only tokens for one base key, which
-// fid, fid_1, ... share, so until the upgrade is final, the separately signed ids are only for reads and deletes.
+// canSignSeparately reports whether the upload token of a batch covers its separately signed ids.
+// Release 0.1.0 knows only tokens for one base key, which fid, fid_1, ... share.
+func (s *Server) canSignSeparately() bool {
+	return !s.environment.Auth.Enabled() || s.environment.Version.Get() >= version.Cluster2
+}
+
+// issueBatchToken returns the upload token of an assign. Call it after canSignSeparately, which turns true once.
 func (s *Server) issueBatchToken(volume, firstKey, batchCount uint32, expiresAt time.Time) string {
-	if s.environment.Version.Get() < version.Cluster2 {
+	if !s.canSignSeparately() {
 		batchCount = 1
 	}
 	return s.environment.Auth.IssueBatchToken(volume, firstKey, uint8(batchCount), expiresAt)

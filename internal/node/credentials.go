@@ -134,28 +134,11 @@ func (s *credentials) newClientTLS() *tls.Config {
 	if !s.authority.Enabled() {
 		return nil
 	}
-	return &tls.Config{
-		// RootCAs cannot change while a configuration is in use, so verifyPeer replaces the default verification.
-		InsecureSkipVerify: true,
-		VerifyConnection:   s.verifyPeer,
-		MinVersion:         tls.VersionTLS13,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return &s.serverTLS.Load().Certificates[0], nil
-		},
+	config := auth.NewReloadableTLS(func() *x509.CertPool { return s.serverTLS.Load().ClientCAs })
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &s.serverTLS.Load().Certificates[0], nil
 	}
-}
-
-// verifyPeer checks the certificate of a dialed node against the authorities of the last reload.
-func (s *credentials) verifyPeer(state tls.ConnectionState) error {
-	if state.ServerName == "" {
-		return errors.New("the connection has no server name to verify: dial it with rpc.NewTLSClient")
-	}
-	options := x509.VerifyOptions{Roots: s.serverTLS.Load().ClientCAs, DNSName: state.ServerName, Intermediates: x509.NewCertPool()}
-	for _, certificate := range state.PeerCertificates[1:] {
-		options.Intermediates.AddCert(certificate)
-	}
-	_, err := state.PeerCertificates[0].Verify(options)
-	return err
+	return config
 }
 
 const expiredTokenRecheckInterval = 5 * time.Second

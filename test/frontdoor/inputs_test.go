@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,6 +32,7 @@ func TestRequests(t *testing.T) {
 	d.runOnBothRoutes(t, "batches", testBatches)
 	d.runOnBothRoutes(t, "token limits", testTokenLimits)
 	d.runOnBothRoutes(t, "assign scope", testAssignScope)
+	t.Run("slow upload", d.testSlowUploadReachesReplica)
 	t.Run("submit", d.testSubmit)
 	t.Run("redirects", d.testRedirects)
 	t.Run("lending", d.testLending)
@@ -126,6 +128,7 @@ func testDetectedTypes(c caller) {
 		content := readFile(c.t, "testdata/"+name)
 		for _, f := range []file{c.save(content), c.save(formatForm(strings.ToUpper(name), content), formHeaders...)} {
 			require.Equal(c.t, expected, f.get().expectContent(200, content).Header.Get("Content-Type"))
+			require.Equal(c.t, expected, f.get("Range", "bytes=0-1").expectContent(206, content[:2]).Header.Get("Content-Type"))
 			require.Equal(c.t, expected, f.get("Range", "bytes=100-").expectContent(206, content[100:]).Header.Get("Content-Type"))
 		}
 	}
@@ -209,6 +212,22 @@ func testEarlyReplies(c caller) {
 		require.NoError(c.t, err)
 	}
 	c.receiveReply(conn).expectCode(401, "unauthenticated")
+}
+
+// Only a replica can refuse a forged id, so the refusal shows that it learned of the upload before the body's end.
+func (d *deployment) testSlowUploadReachesReplica(t *testing.T) {
+	c := d.connectToGateway(t)
+	f := c.assign("")
+	conn := c.beginRequest("PUT", f.withID(f.FID[:len(f.FID)-8]+"00000000").getURL(), "Content-Length: 100000\r\n")
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer conn.Close()
+	writer.Go(func() {
+		for err := error(nil); err == nil; time.Sleep(100 * time.Millisecond) {
+			_, err = io.WriteString(conn, "x")
+		}
+	})
+	c.receiveReply(conn).expect(400, "signature")
 }
 
 func (d *deployment) testSubmit(t *testing.T) {
