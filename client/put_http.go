@@ -20,6 +20,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/bytepool"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/tlsbatch"
 )
 
 const maxReplySize = 64 << 10
@@ -149,10 +150,10 @@ func (r *putRequest) writeRequest(c *connection, accepted async.Signal) error {
 	defer bytepool.Put(buffer)
 	content := &sourceReader{source: r.body}
 	if r.body.size >= 0 {
-		_, err := io.CopyBuffer(c.stream, content, *buffer)
+		_, err := io.CopyBuffer(tlsbatch.Writer{Conn: c.stream}, content, *buffer)
 		return err
 	}
-	if _, err := io.CopyBuffer(httputil.NewChunkedWriter(c.stream), content, *buffer); err != nil {
+	if _, err := io.CopyBuffer(httputil.NewChunkedWriter(tlsbatch.Writer{Conn: c.stream}), content, *buffer); err != nil {
 		return err
 	}
 	_, err := io.WriteString(c.stream, "0\r\n\r\n")

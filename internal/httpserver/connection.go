@@ -19,6 +19,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/deadline"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/tlsbatch"
 )
 
 const (
@@ -55,7 +56,7 @@ type connection struct {
 func newConnection(server *Server, admitted *admission.Conn) *connection {
 	c := &connection{server: server, admitted: admitted, socket: admitted}
 	if server.config.TLS != nil {
-		c.socket = tls.Server(admitted, server.config.TLS)
+		c.socket = tls.Server(tlsbatch.Wrap(admitted), server.config.TLS)
 	}
 	return c
 }

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/tlsbatch"
 )
 
 // maxBufferedSize is the largest body that is copied in order to share a write with the headers.
@@ -175,7 +177,7 @@ func (r *response) appendContent(data []byte) {
 		c := r.connection
 		c.writeDeadline.Extend(c.server.config.StallTimeout)
 		r.vector = append(r.vectorArray[:0], r.output, data)
-		_, r.err = r.vector.WriteTo(c.socket)
+		r.err = tlsbatch.Write(c.socket, &r.vector)
 		r.output, r.vectorArray = r.output[:0], [2][]byte{}
 	}
 	if r.isChunked {

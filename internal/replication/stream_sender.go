@@ -11,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/tlsbatch"
 )
 
 const (
@@ -101,8 +102,7 @@ func (c *remoteCopy) send(content *bufferpool.Content, suffix []byte) error {
 		buffers = append(net.Buffers{appendLength(c.request, uint32(content.Size()))}, content.Segments()...)
 	}
 	buffers, c.request = append(buffers, suffix), nil
-	_, err := buffers.WriteTo(c.conn)
-	return err
+	return tlsbatch.Write(c.conn, &buffers)
 }
 
 // receiveVote reads the answer to a send that returned sendErr. For an echo, the vote has errProbe.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/dial"
+	"github.com/mosaic-lens/smalti/internal/tlsbatch"
 )
 
 const (
@@ -103,7 +104,7 @@ func NewTLSClient(socket net.Conn, config *tls.Config, address string, protocols
 			return verify(state)
 		}
 	}
-	return tls.Client(socket, config)
+	return tls.Client(tlsbatch.Wrap(socket), config)
 }
 
 // upgrade may discard its read buffer, because a server sends nothing after its

@@ -9,13 +9,14 @@ import (
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/tlsbatch"
 )
 
 // A download always has a buffer of minDownloadBuffer bytes. While memory is plentiful, it
 // borrows extraDownloadBuffer more, which saves system calls.
 const (
 	minDownloadBuffer   = 32 << 10
-	extraDownloadBuffer = storage.MaxReadLength - minDownloadBuffer
+	extraDownloadBuffer = storage.MaxReadLength + tlsbatch.Size - minDownloadBuffer
 )
 
 // download is an open file and the memory that is reserved for reading it.
