@@ -1,6 +1,9 @@
 package storage
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // commitCycle is the group commit of a disk for the batches that the journal does not take.
 // It writes the batches of all waiting replicas, and only then syncs their logs, all at once. The
@@ -11,6 +14,7 @@ type commitCycle struct {
 	ready     []*batch
 	isRunning bool
 	goroutine sync.WaitGroup
+	pacer     cyclePacer // belongs to run
 }
 
 func (c *commitCycle) enqueue(b *batch) {
@@ -19,29 +23,46 @@ func (c *commitCycle) enqueue(b *batch) {
 	c.ready = append(c.ready, b)
 	if !c.isRunning {
 		c.isRunning = true
-		c.goroutine.Go(c.run)
+		disk := b.replica.disk
+		c.goroutine.Go(func() { c.run(disk) })
 	}
 }
 
 // run commits cycles until no batch is ready.
-func (c *commitCycle) run() {
-	for batches := c.takeReady(); len(batches) > 0; batches = c.takeReady() {
+func (c *commitCycle) run(disk *Disk) {
+	for c.continueIfReady() {
+		sample := cycleSample{delay: c.pacer.getDelay(time.Now(), disk.queuedBytes.Load())}
+		time.Sleep(sample.delay)
+		sample.start = time.Now()
+		batches := c.takeReady()
 		runConcurrently(batches, func(b *batch) {
 			b.takeRequests()
 			if b.measureForJournal() > 0 {
-				b.replica.disk.journal.countBatch()
+				disk.journal.countBatch()
 			}
 			b.write()
 		})
+		for _, b := range batches {
+			sample.byteCount, sample.largeBytes = sample.byteCount+b.length, sample.largeBytes+b.largeBytes
+		}
 		runConcurrently(batches, (*batch).commitInLog)
+		sample.duration = time.Since(sample.start)
+		c.pacer.recordCycle(sample)
 	}
+}
+
+// continueIfReady returns false if run must return.
+func (c *commitCycle) continueIfReady() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isRunning = len(c.ready) > 0
+	return c.isRunning
 }
 
 func (c *commitCycle) takeReady() (batches []*batch) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	batches, c.ready = c.ready, nil
-	c.isRunning = len(batches) > 0
 	return batches
 }
 
