@@ -20,8 +20,8 @@ const (
 	unlimitedSize = 1 << 60
 	// maxBufferedSize is the largest content that the client hedges.
 	maxBufferedSize = 8 << 20
-	// minBufferingTime is below the margin between the expiry of an id and the seal of its volume.
-	minBufferingTime = 2 * time.Second
+	// minBufferingTime applies to an upload that has no token, or starts near its expiry.
+	minBufferingTime = time.Second
 	// requestMemory covers the goroutine and the call of a request.
 	requestMemory = 8 << 10
 	// streamMemory covers the client's buffer and connection.
