@@ -12,6 +12,8 @@ contents:
   - {src: packaging/*.service, dst: /lib/systemd/system/}
   - {src: packaging/smalti-generator, dst: /lib/systemd/system-generators/smalti-generator, file_info: {mode: 0755}}
   - {src: packaging/alerts.yml, dst: /usr/share/smalti/alerts.yml}
+  - {src: packaging/nginx.conf, dst: /usr/share/smalti/nginx.conf}
+  - {src: packaging/haproxy.cfg, dst: /usr/share/smalti/haproxy.cfg}
   - {src: packaging/dashboard.json, dst: /usr/share/smalti/dashboard.json}
   # The manual keeps the layout of the repository, so that its links and images work.
   - {src: "*.md", dst: /usr/share/doc/smalti/}
