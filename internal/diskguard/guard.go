@@ -208,6 +208,7 @@ func (g *Guard) run(pool *threadPool, c call, action func() error) error {
 }
 
 func (g *Guard) beginCall(pool *threadPool, c *call) (index int, err error) {
+	c.startTime = time.Since(g.startTime)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for len(pool.freeIndexes) == 0 && g.Err() == nil {
@@ -218,11 +219,12 @@ func (g *Guard) beginCall(pool *threadPool, c *call) (index int, err error) {
 		pool.queueLength++
 		pool.released.Wait()
 		pool.queueLength--
+		c.startTime = time.Since(g.startTime)
 	}
 	if err := g.Err(); err != nil {
 		return 0, err
 	}
-	c.startTick, c.startTime = g.tick, time.Since(g.startTime)
+	c.startTick = g.tick
 	last := len(pool.freeIndexes) - 1
 	index, pool.freeIndexes = pool.freeIndexes[last], pool.freeIndexes[:last]
 	pool.calls[index] = *c
@@ -232,9 +234,9 @@ func (g *Guard) beginCall(pool *threadPool, c *call) (index int, err error) {
 }
 
 func (g *Guard) endCall(pool *threadPool, index int, class vfs.ErrorClass) {
+	now := time.Since(g.startTime)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	now := time.Since(g.startTime)
 	g.addBusyTimeLocked(now)
 	g.load.addCall(&pool.calls[index], now, pool == &g.probes)
 	g.idleSince = now

@@ -28,6 +28,7 @@ type load struct {
 
 // addBusyTimeLocked must precede each change of the number of calls in flight.
 func (g *Guard) addBusyTimeLocked(now time.Duration) {
+	now = max(now, g.load.accountedUntil) // Callers read the clock before they take the mutex.
 	if g.stats.CallsInFlight > 0 {
 		g.load.busyTime += now - g.load.accountedUntil
 		g.stats.BusyTime += now - g.load.accountedUntil
