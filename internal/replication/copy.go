@@ -44,7 +44,10 @@ func (t *Target) describeUpload(sum digest.Sum) storage.Upload {
 	if mode == storage.Claim {
 		mode = t.Replica.GetClaimMode()
 	}
-	return storage.Upload{Key: t.Key, Attributes: t.Attributes, Mode: mode, Digest: sum.Digest, ExpectedChecksum: &sum.Checksum}
+	return storage.Upload{
+		Key: t.Key, Attributes: t.Attributes, Mode: mode,
+		Digest: sum.Digest, ExpectedChecksum: &sum.Checksum, BlockChecksums: t.blockChecksums,
+	}
 }
 
 // needsComparison reports whether storing in mode found a copy that only its bytes can tell from the upload.

@@ -107,6 +107,8 @@ type Target struct {
 	Replica *replica.Replica
 	Key     uint32
 	storage.Attributes
+	// blockChecksums, unless it is nil, is written the content as that arrives.
+	blockChecksums *storage.BlockChecksums
 }
 
 func (t *Target) encode(member *protocol.Replica) *protocol.ReplicateRequest {

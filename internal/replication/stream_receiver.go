@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
 const (
@@ -68,6 +69,7 @@ func (r *Replicator) receiveUpload(ctx context.Context, conn net.Conn, request *
 }
 
 func (r *receiver) receiveWhole() ballot {
+	r.target.blockChecksums = &storage.BlockChecksums{}
 	length, err := readLength(r.conn)
 	if err != nil {
 		return ballot{err: err}
@@ -152,6 +154,9 @@ func (r *receiver) readContent(length uint32) (content *bufferpool.Content, rele
 	source := io.Reader(r.conn)
 	if r.hasher != nil {
 		source = io.TeeReader(source, r.hasher)
+	}
+	if r.target.blockChecksums != nil {
+		source = io.TeeReader(source, r.target.blockChecksums)
 	}
 	content.Preallocate()
 	for content.Size() < int(length) {

@@ -23,7 +23,7 @@ func (r *Replica) StartAppend(upload Upload, content [][]byte, done func(FileInf
 	case size > chunkRecordSize && !r.disk.writesCurrentFormat():
 		r.startChunkedAppend(upload, content, done)
 	default:
-		r.startStore(&upload, &headerFields{kind: kindFile}, content, done)
+		r.startStore(&upload, &headerFields{kind: kindFile, blockChecksums: upload.BlockChecksums}, content, done)
 	}
 }
 

@@ -105,6 +105,8 @@ type headerFields struct {
 	attributes        Attributes
 	digest            Digest
 	chunks            []location
+	// blockChecksums are computed from the payload unless they cover all of it.
+	blockChecksums *BlockChecksums
 }
 
 func countBlocks(length int) int { return (length + blockSize - 1) / blockSize }
@@ -128,18 +130,14 @@ func encodeHeader(fields *headerFields, payload ...[]byte) header {
 	for _, at := range fields.chunks {
 		h = binary.LittleEndian.AppendUint64(h, uint64(at))
 	}
-	checksum, offset := fields.precedingChecksum, 0
-	for _, part := range payload {
-		for len(part) > 0 {
-			count := min(len(part), blockSize-offset%blockSize)
-			checksum = crc32.Update(checksum, castagnoli, part[:count])
-			part, offset = part[count:], offset+count
-			if offset%blockSize == 0 || offset == payloadLength {
-				h = binary.LittleEndian.AppendUint32(h, checksum)
-			}
-		}
+	if known := fields.blockChecksums; known != nil && known.length == int64(payloadLength) {
+		return known.appendTo(h)
 	}
-	return h
+	computed := BlockChecksums{checksum: fields.precedingChecksum}
+	for _, part := range payload {
+		computed.addContent(part)
+	}
+	return computed.appendTo(h)
 }
 
 func (h header) kind() recordKind       { return recordKind(h[8]) }

@@ -109,6 +109,8 @@ type Upload struct {
 	Digest Digest
 	// ExpectedChecksum, unless it is nil, must be the CRC-32C of the content.
 	ExpectedChecksum *uint32
+	// BlockChecksums, unless it is nil, has been written the content. A Writer ignores it.
+	BlockChecksums *BlockChecksums
 }
 
 func (upload *Upload) validate(checksum uint32) error {
