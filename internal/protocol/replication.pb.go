@@ -104,7 +104,7 @@ type ReplicateRequest struct {
 	// this; in one of format 1, only digest.
 	Checksum uint32 `protobuf:"fixed32,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The rest is for a ReplicateStream, and release 0.1.0 ignores it.
-	// The content is one frame, without probes, to be stored as one record.
+	// The content follows promptly, and is to be stored as one record.
 	IsWhole bool `protobuf:"varint,10,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
 	// Names the upload in a ReadUploadRequest.
 	UploadId uint64 `protobuf:"fixed64,11,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`

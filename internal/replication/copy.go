@@ -74,9 +74,9 @@ func (r *Replicator) startVote(target *Target, sum digest.Sum, content [][]byte,
 }
 
 // storeWhole is the blocking form of startVote.
-func (r *Replicator) storeWhole(target *Target, sum digest.Sum, content *bufferpool.Content) ballot {
+func (r *Replicator) storeWhole(target *Target, sum digest.Sum, content [][]byte) ballot {
 	result := make(chan ballot, 1)
-	r.startVote(target, sum, content.Segments(), func(vote ballot) { result <- vote })
+	r.startVote(target, sum, content, func(vote ballot) { result <- vote })
 	return <-result
 }
 
@@ -112,11 +112,11 @@ func (r *Replicator) openCopy(target *Target, uploadID uint64, sizeHint int64) (
 	return c, nil
 }
 
-func (c *localCopy) write(content *bufferpool.Content) (refusal ballot, isWritten bool) {
-	if c.writer == nil || content == nil {
+func (c *localCopy) write(content [][]byte) (refusal ballot, isWritten bool) {
+	if c.writer == nil {
 		return ballot{}, true
 	}
-	for _, segment := range content.Segments() {
+	for _, segment := range content {
 		if _, err := c.writer.Write(segment); err != nil {
 			return c.replicator.makeBallot(err), false
 		}

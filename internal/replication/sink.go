@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/internal/async"
-	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -24,7 +23,7 @@ const (
 // copyWriter writes streamed content to one replica.
 type copyWriter interface {
 	// write appends content. With nil, it only checks that the replica accepts the upload.
-	write(content *bufferpool.Content) (refusal ballot, isWritten bool)
+	write(content [][]byte) (refusal ballot, isWritten bool)
 	// commit ends the content, and returns the replica's vote.
 	commit(sum digest.Sum) ballot
 	// close discards content that was not committed.
@@ -39,17 +38,17 @@ type sink struct {
 	// quota bounds the content that all sinks hold for the peer or the local disk, in case that hangs.
 	quota *semaphore.Weighted
 
-	contentAdded, retryNow async.Signal
+	changed, retryNow async.Signal
 	// writtenSize is how much of a stream the replica has. It is -1 until the replica accepts the upload.
 	writtenSize atomic.Int64
 	// failure is the result of the last attempt at a stream, until the next one is accepted.
 	failure atomic.Pointer[ballot]
 }
 
-func (t *transfer) startSinks(send func(*sink) ballot) {
+func (t *transfer) startSinks() {
 	for index := range t.voters {
 		v := &t.voters[index]
-		s := &sink{transfer: t, member: v.member, peer: v.peer, contentAdded: async.NewSignal(), retryNow: async.NewSignal()}
+		s := &sink{transfer: t, member: v.member, peer: v.peer, changed: async.NewSignal(), retryNow: async.NewSignal()}
 		if s.peer != nil {
 			s.quota = s.peer.quota
 		} else {
@@ -61,7 +60,7 @@ func (t *transfer) startSinks(send func(*sink) ballot) {
 	t.userCount.Add(int32(len(t.sinks)))
 	for index, s := range t.sinks {
 		t.replicator.tasks.Go(func() {
-			result := send(s)
+			result := s.run()
 			if cause := context.Cause(t.ctx); cause != nil && result.err != nil {
 				result.err = cause
 			}
@@ -73,52 +72,84 @@ func (t *transfer) startSinks(send func(*sink) ballot) {
 	}
 }
 
-// takeExtent returns the content at offset, which is below the window's end, once the quota has room.
-func (s *sink) takeExtent(offset int64) (content *bufferpool.Content, release func(), err error) {
+// wakeSinks is called after a change of the window, isStreamed or sum.
+func (t *transfer) wakeSinks() {
+	if len(t.sinks) == 0 {
+		t.startSinks()
+	}
+	for _, s := range t.sinks {
+		s.changed.Notify()
+	}
+}
+
+func (s *sink) run() ballot {
+	t := s.transfer
+	isDecided := func() bool { return t.sum.Load() != nil || t.isStreamed.Load() }
+	if s.peer != nil && !isDecided() {
+		if result := s.sendWhole(); result.vote != protocol.Vote_VOTE_UNKNOWN {
+			return result
+		}
+	}
+	for !isDecided() {
+		if err := s.waitForChange(nil); err != nil {
+			return ballot{err: err}
+		}
+	}
+	switch {
+	case t.isStreamed.Load():
+		return s.streamWithRetries()
+	case s.peer == nil:
+		return s.storeWhole()
+	}
+	return s.sendWhole()
+}
+
+func (s *sink) waitForChange(timeout <-chan time.Time) error {
+	select {
+	case <-s.changed:
+		return nil
+	case <-timeout:
+		return context.DeadlineExceeded
+	case <-s.transfer.ctx.Done():
+		return s.transfer.ctx.Err()
+	}
+}
+
+// useExtent calls use with the content at offset, which is below the window's end, once the
+// quota has room. It returns the offset after that content.
+func (s *sink) useExtent(offset int64, use func(segments [][]byte)) (end int64, err error) {
 	t := s.transfer
 	weight := min(t.window.getEnd()-offset, maxExtentSize)
 	if err := s.quota.Acquire(t.ctx, weight); err != nil {
-		return nil, nil, err
+		return 0, err
 	}
-	content, windowStart := t.window.find(offset)
-	if content == nil {
-		content, err = t.readBack(offset, min(windowStart, (offset/storage.ExtentSize+1)*storage.ExtentSize))
+	defer s.quota.Release(weight)
+	e := t.window.find(offset)
+	if e.content == nil {
+		e.end = min(e.end, (offset/storage.ExtentSize+1)*storage.ExtentSize)
+		if e.content, err = t.readBack(offset, e.end); err != nil {
+			return 0, err
+		}
+		e.segments = e.content.Segments()
 	}
-	if err != nil {
-		s.quota.Release(weight)
-		return nil, nil, err
-	}
-	return content, func() {
-		content.Release()
-		s.quota.Release(weight)
-	}, nil
+	defer e.content.Release()
+	use(e.segments)
+	return e.end, nil
 }
 
-func (s *sink) sendWhole() ballot {
-	t, scheme := s.transfer, s.transfer.Replica.DigestScheme()
+// callPeer returns the result of send on a stream to the peer.
+func (s *sink) callPeer(isWhole bool, send func(*remoteCopy) ballot) ballot {
+	t := s.transfer
+	request := t.encode(s.member)
+	request.IsWhole, request.UploadId, request.SizeHint = isWhole, t.id, uint64(max(t.sizeHint, t.window.getEnd()))
 	for {
-		content, release, err := s.takeExtent(0)
+		remote, err := s.peer.openCopy(t.ctx, t.Replica.DigestScheme(), request)
 		if err != nil {
 			return ballot{err: err}
 		}
-		if s.peer == nil {
-			result := t.replicator.storeWhole(&t.Target, *t.sum.Load(), content)
-			release()
-			return result
-		}
-		request := t.encode(s.member)
-		request.IsWhole = true
-		remote, err := s.peer.openCopy(t.ctx, scheme, request)
-		if err != nil {
-			release()
-			return ballot{err: err}
-		}
-		err = remote.send(content, encodeTrailer(scheme, *t.sum.Load()))
-		release()
-		result := remote.receiveVote(err)
+		result := send(remote)
 		remote.close()
-		// The peer may have closed an idle stream, which says nothing about a new one.
-		if !remote.isUnconfirmed {
+		if !remote.wasClosedWhileIdle || t.ctx.Err() != nil {
 			return result
 		}
 	}
@@ -157,68 +188,37 @@ func (s *sink) mayPass(failure ballot) bool {
 
 func (s *sink) streamOnce() ballot {
 	t := s.transfer
-	if s.peer == nil {
-		local, err := t.replicator.openCopy(&t.Target, t.id, t.sizeHint)
-		if err != nil {
-			return t.replicator.makeBallot(err)
-		}
-		return s.streamTo(local)
+	if s.peer != nil {
+		return s.callPeer(false, func(remote *remoteCopy) ballot { return s.streamTo(remote) })
 	}
-	for {
-		request := t.encode(s.member)
-		request.UploadId, request.SizeHint = t.id, uint64(max(t.sizeHint, 0))
-		remote, err := s.peer.openCopy(t.ctx, t.Replica.DigestScheme(), request)
-		if err != nil {
-			return ballot{err: err}
-		}
-		if result := s.streamTo(remote); !remote.isUnconfirmed || t.ctx.Err() != nil {
-			return result
-		}
+	local, err := t.replicator.openCopy(&t.Target, t.id, t.sizeHint)
+	if err != nil {
+		return t.replicator.makeBallot(err)
 	}
+	defer local.close()
+	return s.streamTo(local)
 }
 
-// streamTo writes all content to destination, and closes it.
 func (s *sink) streamTo(destination copyWriter) ballot {
-	defer destination.close()
 	t := s.transfer
-	if refusal, isAccepted := destination.write(nil); !isAccepted {
-		return refusal
-	}
-	s.failure.Store(nil)
-	for offset := int64(0); ; {
+	refusal, isWritten := destination.write(nil)
+	for offset := int64(0); isWritten; {
+		s.failure.Store(nil)
 		s.writtenSize.Store(offset)
 		t.trimWindow()
 		t.progress.Notify()
-		if sum, err := s.waitForContent(offset); err != nil {
-			return ballot{err: err}
-		} else if sum != nil {
-			return destination.commit(*sum)
+		for offset == t.window.getEnd() {
+			if sum := t.sum.Load(); sum != nil && sum.Size == offset {
+				return destination.commit(*sum)
+			}
+			if err := s.waitForChange(nil); err != nil {
+				return ballot{err: err}
+			}
 		}
-		content, release, err := s.takeExtent(offset)
-		if err != nil {
+		var err error
+		if offset, err = s.useExtent(offset, func(segments [][]byte) { refusal, isWritten = destination.write(segments) }); err != nil {
 			return ballot{err: err}
-		}
-		offset += int64(content.Size())
-		refusal, isWritten := destination.write(content)
-		release()
-		if !isWritten {
-			return refusal
 		}
 	}
-}
-
-// waitForContent returns nil once there is content at offset, or the sum if the content ends there.
-func (s *sink) waitForContent(offset int64) (*digest.Sum, error) {
-	t := s.transfer
-	for offset == t.window.getEnd() {
-		if sum := t.sum.Load(); sum != nil && sum.Size == offset {
-			return sum, nil
-		}
-		select {
-		case <-s.contentAdded:
-		case <-t.ctx.Done():
-			return nil, t.ctx.Err()
-		}
-	}
-	return nil, nil
+	return refusal
 }

@@ -1,9 +1,7 @@
 package replication
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -19,8 +17,7 @@ const (
 	// frameTimeout is how long a replica waits for the next frame. A client at the
 	// lowest rate that the coordinator accepts takes over an hour for an extent.
 	frameTimeout = 2 * time.Hour
-	// segmentTimeout is how long it waits for each segment of a content frame. The
-	// coordinator has those bytes in memory, and the frame holds a part of the disk's quota.
+	// segmentTimeout is how long it waits for each segment while it holds a part of the disk's quota.
 	segmentTimeout = 3 * time.Second
 )
 
@@ -63,30 +60,35 @@ func (r *Replicator) receiveUpload(ctx context.Context, conn net.Conn, request *
 		stream.hasher = scheme.NewHasher()
 	}
 	if request.IsWhole {
-		return stream.receiveWhole()
+		return stream.receiveWhole(request.SizeHint)
 	}
 	return stream.receiveExtents(request)
 }
 
-func (r *receiver) receiveWhole() ballot {
+func (r *receiver) receiveWhole(sizeHint uint64) ballot {
 	r.target.blockChecksums = &storage.BlockChecksums{}
-	length, err := readLength(r.conn)
-	if err != nil {
-		return ballot{err: err}
-	}
-	content, release, err := r.readContent(length)
+	content, release, err := r.reserveContent(int64(min(sizeHint, maxExtentSize)))
 	if err != nil {
 		return ballot{err: err}
 	}
 	defer release()
-	if length, err = readLength(r.conn); err != nil || length != 0 {
-		return ballot{err: cmp.Or(err, errors.New("whole content has a second frame"))}
+	for {
+		length, err := r.readContentLength(segmentTimeout)
+		if err == nil {
+			err = r.readContent(content, length)
+		}
+		if err != nil {
+			return ballot{err: err}
+		}
+		if length == 0 {
+			break
+		}
 	}
 	sum, err := r.readSum()
 	if err != nil {
 		return ballot{err: err}
 	}
-	return r.replicator.storeWhole(&r.target, sum, content)
+	return r.replicator.storeWhole(&r.target, sum, content.Segments())
 }
 
 func (r *receiver) receiveExtents(request *protocol.ReplicateRequest) ballot {
@@ -96,20 +98,14 @@ func (r *receiver) receiveExtents(request *protocol.ReplicateRequest) ballot {
 	}
 	defer local.close()
 	for {
-		length, err := r.readContentLength()
+		length, err := r.readContentLength(frameTimeout)
 		if err != nil {
 			return ballot{err: err}
 		}
 		if length == 0 {
 			break
 		}
-		content, release, err := r.readContent(length)
-		if err != nil {
-			return ballot{err: err}
-		}
-		refusal, isWritten := local.write(content)
-		release()
-		if !isWritten {
+		if refusal, isWritten := r.receiveExtent(local, length); !isWritten {
 			return refusal
 		}
 	}
@@ -120,10 +116,22 @@ func (r *receiver) receiveExtents(request *protocol.ReplicateRequest) ballot {
 	return local.commit(sum)
 }
 
+func (r *receiver) receiveExtent(local *localCopy, length uint32) (refusal ballot, isWritten bool) {
+	content, release, err := r.reserveContent(min(int64(length), maxExtentSize))
+	if err != nil {
+		return ballot{err: err}, false
+	}
+	defer release()
+	if err := r.readContent(content, length); err != nil {
+		return ballot{err: err}, false
+	}
+	return local.write(content.Segments())
+}
+
 // readContentLength echoes the probes before the next frame.
-func (r *receiver) readContentLength() (uint32, error) {
+func (r *receiver) readContentLength(timeout time.Duration) (uint32, error) {
 	for {
-		_ = r.conn.SetReadDeadline(time.Now().Add(frameTimeout)) // On a closed connection, the read fails too.
+		_ = r.conn.SetReadDeadline(time.Now().Add(timeout)) // On a closed connection, the read fails too.
 		length, err := readLength(r.conn)
 		if err != nil || length != probeLength {
 			return length, err
@@ -134,22 +142,28 @@ func (r *receiver) readContentLength() (uint32, error) {
 	}
 }
 
-// readContent reads the payload of a content frame. It leaves it in the socket until
-// the disk's quota has room, so a busy disk slows its senders down.
-func (r *receiver) readContent(length uint32) (content *bufferpool.Content, release func(), err error) {
-	if length > maxExtentSize {
-		return nil, nil, fmt.Errorf("content frame of %d bytes exceeds the limit of %d", length, maxExtentSize)
-	}
+// reserveContent returns empty content once the disk's quota has room for size bytes.
+// They wait in the socket meanwhile, so a busy disk slows its senders down.
+func (r *receiver) reserveContent(size int64) (content *bufferpool.Content, release func(), err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, replicaTimeout)
 	defer cancel()
 	diskQuota := r.replicator.getDiskQuota(r.target.Replica)
-	if diskQuota.Acquire(ctx, int64(length)) != nil {
+	if diskQuota.Acquire(ctx, size) != nil {
 		return nil, nil, fmt.Errorf("the disk's queue has been full for %v", replicaTimeout)
 	}
-	content = r.replicator.buffers.NewContent(int64(length))
-	release = func() {
+	content = r.replicator.buffers.NewContent(size)
+	content.Preallocate()
+	return content, func() {
 		content.Release()
-		diskQuota.Release(int64(length))
+		diskQuota.Release(size)
+	}, nil
+}
+
+// readContent appends the payload of a content frame to content.
+func (r *receiver) readContent(content *bufferpool.Content, length uint32) error {
+	size := int64(content.Size()) + int64(length)
+	if size > maxExtentSize {
+		return fmt.Errorf("extent of %d bytes exceeds the limit of %d", size, maxExtentSize)
 	}
 	source := io.Reader(r.conn)
 	if r.hasher != nil {
@@ -158,15 +172,13 @@ func (r *receiver) readContent(length uint32) (content *bufferpool.Content, rele
 	if r.target.blockChecksums != nil {
 		source = io.TeeReader(source, r.target.blockChecksums)
 	}
-	content.Preallocate()
-	for content.Size() < int(length) {
+	for content.Size() < int(size) {
 		_ = r.conn.SetReadDeadline(time.Now().Add(segmentTimeout))
-		if err := content.Fill(source, min(content.Size()+bufferpool.SegmentSize, int(length))); err != nil {
-			release()
-			return nil, nil, err
+		if err := content.Fill(source, min(content.Size()+bufferpool.SegmentSize, int(size))); err != nil {
+			return err
 		}
 	}
-	return content, release, nil
+	return nil
 }
 
 func (r *receiver) readSum() (digest.Sum, error) {

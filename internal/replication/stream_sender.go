@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/tlsbatch"
@@ -79,7 +78,9 @@ type remoteCopy struct {
 	stopClosing func() bool
 	// isUnconfirmed is set while a stream that was idle has not answered.
 	isUnconfirmed bool
-	isReusable    bool
+	// wasClosedWhileIdle is set if such a stream has failed, which says nothing about a new one.
+	wasClosedWhileIdle bool
+	isReusable         bool
 }
 
 func (p *peer) openCopy(ctx context.Context, scheme *digest.Scheme, request *protocol.ReplicateRequest) (*remoteCopy, error) {
@@ -96,13 +97,18 @@ func (p *peer) openCopy(ctx context.Context, scheme *digest.Scheme, request *pro
 }
 
 // send writes the request if it is due, a frame for content unless that is nil, and suffix.
-func (c *remoteCopy) send(content *bufferpool.Content, suffix []byte) error {
-	buffers := net.Buffers{c.request}
-	if content != nil {
-		buffers = append(net.Buffers{appendLength(c.request, uint32(content.Size()))}, content.Segments()...)
+func (c *remoteCopy) send(content [][]byte, suffix []byte) error {
+	prefix, length := c.request, 0
+	for _, segment := range content {
+		length += len(segment)
 	}
-	buffers, c.request = append(buffers, suffix), nil
-	return tlsbatch.Write(c.conn, &buffers)
+	if length > 0 {
+		prefix = appendLength(prefix, uint32(length))
+	}
+	c.request = nil
+	err := tlsbatch.Write(c.conn, new(slices.Concat(net.Buffers{prefix}, content, net.Buffers{suffix})))
+	c.wasClosedWhileIdle = err != nil && c.isUnconfirmed
+	return err
 }
 
 // receiveVote reads the answer to a send that returned sendErr. For an echo, the vote has errProbe.
@@ -116,11 +122,12 @@ func (c *remoteCopy) receiveVote(sendErr error) ballot {
 		c.peer.countAnswer(nil)
 		c.isUnconfirmed = false
 	}
+	c.wasClosedWhileIdle = c.isUnconfirmed
 	c.isReusable = err == nil && response.Vote == protocol.Vote_VOTE_STORED
 	return decodeBallot(&response, err)
 }
 
-func (c *remoteCopy) write(content *bufferpool.Content) (refusal ballot, isWritten bool) {
+func (c *remoteCopy) write(content [][]byte) (refusal ballot, isWritten bool) {
 	answer := c.receiveVote(c.send(content, appendLength(nil, probeLength)))
 	return answer, errors.Is(answer.err, errProbe)
 }

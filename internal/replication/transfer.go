@@ -36,18 +36,22 @@ var (
 // transfer coordinates an upload of more than protocol.MaxInlineSize bytes.
 //
 // It gathers the content in extents, and sends each in one burst, so a slow client holds memory at
-// this server alone. Content of one extent is whole: a replica stores it as one record. Any
-// other is streamed at the pace of the second fastest replica.
+// this server alone. Content of one extent is whole: a replica stores it as one record
+// (whole.go). Any other is streamed at the pace of the second fastest replica.
 type transfer struct {
 	*upload
-	id       uint64
-	source   io.Reader // Writes to hasher.
-	sizeHint int64
-	hasher   *digest.Hasher
-	isAtEnd  bool
+	id        uint64
+	source    io.Reader // Writes to hasher.
+	sizeHint  int64
+	hasher    *digest.Hasher
+	isAtEnd   bool
+	startTime time.Time
+	isSlow    bool
 
 	window window
-	sinks  []*sink
+	sinks  []*sink // Empty until there is content to send.
+	// isStreamed is set once the content is known not to be whole.
+	isStreamed atomic.Bool
 	// sum is set once the replicas may vote.
 	sum atomic.Pointer[digest.Sum]
 	// progress is signaled when a sink has written an extent.
@@ -92,7 +96,7 @@ func (r *Replicator) newTransfer(target Target, head *bufferpool.Content, remain
 	target.blockChecksums = &storage.BlockChecksums{}
 	t := &transfer{
 		upload: r.newUpload(target), id: rand.Uint64(), sizeHint: sizeHint, hasher: target.Replica.DigestScheme().NewHasher(),
-		progress: async.NewSignal(), outcome: make(chan error, 1),
+		startTime: time.Now(), progress: async.NewSignal(), outcome: make(chan error, 1),
 	}
 	hashers := io.MultiWriter(t.hasher, target.blockChecksums)
 	for _, segment := range head.Segments() {
@@ -107,22 +111,21 @@ func (r *Replicator) newTransfer(target Target, head *bufferpool.Content, remain
 
 // run takes over head, the start of the first extent.
 func (t *transfer) run(head *bufferpool.Content) error {
+	var err error
 	// Content that is known to be long is announced first, so that a refusal precedes it.
 	if t.sizeHint <= maxExtentSize {
-		if err := t.fillExtent(head, maxExtentSize); err != nil {
-			head.Release()
-			return err
-		}
+		err = t.fillExtent(head, maxExtentSize, func() { t.forwardIfFast(head) })
 	}
-	isWhole := t.isAtEnd && head.Size() <= storage.MaxAppendSize
-	t.window.add(head)
-	if isWhole {
-		t.endContent()
-		t.startSinks((*sink).sendWhole)
-		return <-t.outcome
+	if err == nil {
+		t.window.add(head) // First, because a stream may trim it.
+		t.isStreamed.Store(!t.isAtEnd || head.Size() > storage.MaxAppendSize)
 	}
-	t.startSinks((*sink).streamWithRetries)
-	if err := t.streamExtents(); err != nil {
+	head.Release()
+	if err == nil && t.isStreamed.Load() {
+		t.wakeSinks()
+		err = t.streamExtents()
+	}
+	if err != nil {
 		return err
 	}
 	t.endContent()
@@ -138,7 +141,7 @@ func (t *transfer) streamExtents() error {
 	}
 	for !t.isAtEnd {
 		content := t.replicator.buffers.NewContent(-1)
-		err := t.fillExtent(content, int(storage.ExtentSize-t.window.getEnd()%storage.ExtentSize))
+		err := t.fillExtent(content, int(storage.ExtentSize-t.window.getEnd()%storage.ExtentSize), t.trimWindow)
 		if err == nil {
 			err = t.waitForQuorum()
 		}
@@ -147,15 +150,14 @@ func (t *transfer) streamExtents() error {
 			return err
 		}
 		t.window.add(content)
-		for _, s := range t.sinks {
-			s.contentAdded.Notify()
-		}
+		content.Release()
+		t.wakeSinks()
 	}
 	return t.waitForQuorum()
 }
 
 // fillExtent reads until content has size bytes, the source ends, or memory is short.
-func (t *transfer) fillExtent(content *bufferpool.Content, size int) error {
+func (t *transfer) fillExtent(content *bufferpool.Content, size int, afterSegment func()) error {
 	for content.Size() < size && (content.Size() < minExtentSize || t.hasSpareMemory()) {
 		segmentEnd := (content.Size()/bufferpool.SegmentSize + 1) * bufferpool.SegmentSize
 		if err := content.Fill(t.source, segmentEnd); errors.Is(err, io.EOF) {
@@ -164,7 +166,7 @@ func (t *transfer) fillExtent(content *bufferpool.Content, size int) error {
 		} else if err != nil {
 			return err
 		}
-		t.trimWindow()
+		afterSegment()
 	}
 	return nil
 }
@@ -183,8 +185,8 @@ func (t *transfer) endContent() {
 	t.size = sum.Size
 	t.startWatchdog()
 	t.sum.Store(&sum)
+	t.wakeSinks()
 	for _, s := range t.sinks {
-		s.contentAdded.Notify()
 		s.retryNow.Notify()
 	}
 }
@@ -202,7 +204,7 @@ func (t *transfer) countWritten(size int64) (count int) {
 // trimWindow keeps an extent that a quorum has written only while the last replica is likely to need it soon.
 func (t *transfer) trimWindow() {
 	t.window.trim(func(oldest *extent, extentCount int) bool {
-		writtenCount := t.countWritten(oldest.getEnd())
+		writtenCount := t.countWritten(oldest.end)
 		return writtenCount >= quorum && (writtenCount == len(t.sinks) || extentCount > maxWindowLength ||
 			time.Since(oldest.addedAt) > gracePeriod || !t.hasSpareMemory())
 	})

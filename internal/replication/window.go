@@ -13,12 +13,12 @@ const maxWindowLength = 4
 
 // extent is a part of an upload's content.
 type extent struct {
-	offset  int64
+	offset, end int64
+	segments    [][]byte
+	// content is the memory of segments.
 	content *bufferpool.Content
 	addedAt time.Time
 }
-
-func (e *extent) getEnd() int64 { return e.offset + int64(e.content.Size()) }
 
 // window has the last extents of an upload in memory. It is safe for concurrent use.
 type window struct {
@@ -27,16 +27,20 @@ type window struct {
 	end     int64
 }
 
-// add takes over content.
+// add appends content, and retains it. The content that was added last may be added again after it has grown.
 func (w *window) add(content *bufferpool.Content) {
 	if content.Size() == 0 {
-		content.Release()
 		return
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.extents = append(w.extents, extent{offset: w.end, content: content, addedAt: time.Now()})
-	w.end += int64(content.Size())
+	if len(w.extents) == 0 || w.extents[len(w.extents)-1].content != content {
+		content.Retain()
+		w.extents = append(w.extents, extent{offset: w.end, content: content})
+	}
+	last := &w.extents[len(w.extents)-1]
+	last.end, last.segments, last.addedAt = last.offset+int64(content.Size()), content.Segments(), time.Now()
+	w.end = last.end
 }
 
 // getEnd returns the length of all content that was added.
@@ -46,20 +50,22 @@ func (w *window) getEnd() int64 {
 	return w.end
 }
 
-// find returns a new reference to the extent at offset. If that has been
-// trimmed, it returns nil, and the offset at which the window starts.
-func (w *window) find(offset int64) (content *bufferpool.Content, start int64) {
+// find returns the rest of the extent in which a segment starts at offset, and retains its content.
+// If that has been trimmed, it returns the range up to the start of the window, without content.
+func (w *window) find(offset int64) extent {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	start = w.end
 	for _, e := range w.extents {
-		start = min(start, e.offset)
-		if e.offset == offset {
+		if offset < e.offset {
+			return extent{offset: offset, end: e.offset}
+		}
+		if offset < e.end {
 			e.content.Retain()
-			return e.content, start
+			e.offset, e.segments = offset, e.segments[(offset-e.offset)/bufferpool.SegmentSize:]
+			return e
 		}
 	}
-	return nil, start
+	return extent{offset: offset, end: w.end}
 }
 
 // trim frees the oldest extent while isUnneeded returns true for it.

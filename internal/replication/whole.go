@@ -1,0 +1,53 @@
+package replication
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+)
+
+// Whole content is forwarded to the peers while it arrives, as long as it is at most maxForwardingLag
+// behind minForwardingRate. Three servers then hold it for about a second at most. If the client
+// slows down, the peers discard what they have, and get all of it at the end. See journal/photo-replication.md.
+const (
+	minForwardingRate = 8 << 20 // Bytes per second.
+	maxForwardingLag  = 250 * time.Millisecond
+)
+
+func (t *transfer) forwardIfFast(head *bufferpool.Content) {
+	t.isSlow = t.isSlow || time.Since(t.startTime) > maxForwardingLag+time.Duration(head.Size())*time.Second/minForwardingRate
+	// A peer takes sizeHint from its disk's quota.
+	if !t.isSlow && int64(head.Size()) <= t.sizeHint && t.hasSpareMemory() {
+		t.window.add(head)
+		t.wakeSinks()
+	}
+}
+
+// storeWhole stores the content, which is complete, in the local replica.
+func (s *sink) storeWhole() (result ballot) {
+	t := s.transfer
+	if _, err := s.useExtent(0, func(segments [][]byte) { result = t.replicator.storeWhole(&t.Target, *t.sum.Load(), segments) }); err != nil {
+		return ballot{err: err}
+	}
+	return result
+}
+
+// sendWhole gives up if the content is incomplete and stops arriving, or has to be streamed.
+func (s *sink) sendWhole() ballot {
+	t := s.transfer
+	return s.callPeer(true, func(remote *remoteCopy) ballot {
+		var err, sendErr error
+		for offset := int64(0); err == nil && sendErr == nil && !t.isStreamed.Load(); {
+			if sum := t.sum.Load(); sum != nil && sum.Size == offset {
+				return remote.commit(*sum)
+			}
+			if offset < t.window.getEnd() {
+				offset, err = s.useExtent(offset, func(segments [][]byte) { sendErr = remote.send(segments, nil) })
+			} else {
+				err = s.waitForChange(time.After(maxForwardingLag))
+			}
+		}
+		return ballot{err: cmp.Or(err, sendErr, errAborted)}
+	})
+}
