@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -174,6 +175,11 @@ func runNode(ctx context.Context, nodeConfig *node.Config, newService func(node.
 	nodeConfig.TuneRuntime()
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
-	process := &node.Node{Config: nodeConfig, Logger: nodeConfig.NewLogger(), NewService: newService, Reload: reload}
-	return process.Run(ctx)
+	for {
+		process := &node.Node{Config: nodeConfig, Logger: nodeConfig.NewLogger(), NewService: newService, Reload: reload}
+		if err := process.Run(ctx); !errors.Is(err, node.ErrRestart) {
+			return err
+		}
+		process.Logger.Warn("restarting", "reason", node.ErrRestart)
+	}
 }

@@ -77,8 +77,15 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if previous := c.entries[volume.Id]; volume.Epoch > previous.GetVolume().GetEpoch() {
-		c.entries[volume.Id], c.unsynced[volume.Id] = &Entry{Volume: volume, VerifiedReplica: previous.GetVerifiedReplica()}, true
+		if len(volume.Replicas) == 0 {
+			previous = nil // A drop stands for all tombstones.
+		}
+		c.putLocked(&Entry{Volume: volume, VerifiedReplica: previous.GetVerifiedReplica(), Deleted: previous.GetDeleted()})
 	}
+}
+
+func (c *Catalog) putLocked(entry *Entry) {
+	c.entries[entry.Volume.Id], c.unsynced[entry.Volume.Id] = entry, true
 }
 
 // HasVolume reports whether PutVolume has recorded a volume.
@@ -93,7 +100,16 @@ func (c *Catalog) MarkVerified(volume, replica uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if previous := c.entries[volume]; previous != nil && previous.VerifiedReplica != replica {
-		c.entries[volume], c.unsynced[volume] = &Entry{Volume: previous.Volume, VerifiedReplica: replica}, true
+		c.putLocked(&Entry{Volume: previous.Volume, VerifiedReplica: replica, Deleted: previous.Deleted})
+	}
+}
+
+// SetDeleted sets Entry.Deleted of a volume that the catalog has.
+func (c *Catalog) SetDeleted(volume uint32, deleted []uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if previous := c.entries[volume]; previous != nil && !slices.Equal(previous.Deleted, deleted) {
+		c.putLocked(&Entry{Volume: previous.Volume, VerifiedReplica: previous.VerifiedReplica, Deleted: slices.Clone(deleted)})
 	}
 }
 

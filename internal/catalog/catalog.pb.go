@@ -27,10 +27,12 @@ const (
 type Entry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume *protocol.Volume       `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	// A replica on this disk all of whose files are committed, with the content that it has; or 0.
+	// A replica on this disk that has the committed content of every live file, and no other file; or 0.
 	VerifiedReplica uint32 `protobuf:"varint,2,opt,name=verified_replica,json=verifiedReplica,proto3" json:"verified_replica,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A bitmap of deleted keys. A sealed replica's own tombstones do not outlast a compaction.
+	Deleted       []uint64 `protobuf:"fixed64,3,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -75,6 +77,13 @@ func (x *Entry) GetVerifiedReplica() uint32 {
 		return x.VerifiedReplica
 	}
 	return 0
+}
+
+func (x *Entry) GetDeleted() []uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
 }
 
 // Update is one record of the file "volumes". Its entries replace earlier ones of the same volumes.
@@ -135,10 +144,11 @@ var File_internal_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\x1einternal/history/history.proto\x1a internal/protocol/metadata.proto\"c\n" +
+	"\x1einternal/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\x1einternal/history/history.proto\x1a internal/protocol/metadata.proto\"}\n" +
 	"\x05Entry\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12)\n" +
-	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\"o\n" +
+	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\x12\x18\n" +
+	"\adeleted\x18\x03 \x03(\x06R\adeleted\"o\n" +
 	"\x06Update\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12/\n" +
 	"\aentries\x18\x02 \x03(\v2\x15.smalti.catalog.EntryR\aentriesB0Z.github.com/mosaic-lens/smalti/internal/catalogb\x06proto3"

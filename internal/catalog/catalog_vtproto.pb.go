@@ -5,6 +5,7 @@
 package catalog
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	history "github.com/mosaic-lens/smalti/internal/history"
 	protocol "github.com/mosaic-lens/smalti/internal/protocol"
@@ -50,6 +51,15 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Deleted) > 0 {
+		for iNdEx := len(m.Deleted) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Deleted[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Deleted)*8))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.VerifiedReplica != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedReplica))
@@ -166,6 +176,9 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.VerifiedReplica != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VerifiedReplica))
+	}
+	if len(m.Deleted) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Deleted)*8)) + len(m.Deleted)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -288,6 +301,58 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Deleted = append(m.Deleted, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Deleted) == 0 {
+					m.Deleted = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Deleted = append(m.Deleted, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -531,6 +596,58 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Deleted = append(m.Deleted, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Deleted) == 0 {
+					m.Deleted = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Deleted = append(m.Deleted, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
 			}
 		default:
 			iNdEx = preIndex

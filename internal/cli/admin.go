@@ -27,6 +27,7 @@ type AdminCommand struct {
 	Pause        pauseCommand        `cmd:"" help:"Pause compaction or repair."`
 	Resume       resumeCommand       `cmd:"" help:"Resume compaction or repair."`
 	Finalize     finalizeCommand     `cmd:"" help:"End a rolling upgrade, and enable the new formats."`
+	Recover      recoverCommand      `cmd:"" help:"Rebuild the metadata from the volume servers."`
 
 	JSON bool `help:"Print JSON."`
 	config.Connection

@@ -112,7 +112,7 @@ func newSeededCluster(t testing.TB, nodeCount int, seed uint64, limits limits) *
 		chosen: map[Slot]string{}, lostCommands: map[string]bool{},
 	}
 	for id := range NodeID(nodeCount) {
-		disk := testDisk{records: [][]byte{NewBootstrapWrite(nodeCount).AppendTo(nil)}}
+		disk := testDisk{records: [][]byte{NewBootstrapWrite(nodeCount, 0).AppendTo(nil)}}
 		c.nodes = append(c.nodes, &testNode{id: id, disk: disk, writeLatency: testWriteLatency})
 	}
 	for id := range NodeID(nodeCount) {

@@ -76,7 +76,7 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 	}
 	_, err := DecodeMessage([]byte{messageVersion + 1})
 	require.ErrorContains(t, err, "format version is 3, expected 2")
-	_, err = core.ReplayRecord(NewBootstrapWrite(5).AppendTo(nil))
+	_, err = core.ReplayRecord(NewBootstrapWrite(5, 0).AppendTo(nil))
 	require.ErrorContains(t, err, "cluster of 5 nodes, expected 3")
 }
 
@@ -110,7 +110,7 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 func newFuzzCore(t *testing.T) *Core {
 	core, err := New(Config{NodeCount: 3, Process: ProcessID{1}, Window: testWindow})
 	require.NoError(t, err)
-	_, err = core.ReplayRecord(NewBootstrapWrite(3).AppendTo(nil))
+	_, err = core.ReplayRecord(NewBootstrapWrite(3, 0).AppendTo(nil))
 	require.NoError(t, err)
 	require.NoError(t, core.Start(0))
 	core.enterPhase(PhaseVoting)

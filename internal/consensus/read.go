@@ -138,3 +138,15 @@ func (c *Core) finishRead(result ReadResult) ReadResult {
 	})
 	return result
 }
+
+// ListPendingKeys returns the conflict keys of the batches that are accepted here, and not known as chosen.
+func (c *Core) ListPendingKeys() (keys []uint64) {
+	for _, lane := range c.lanes {
+		for entry := range lane.log.scan(lane.firstUndelivered) {
+			if entry.Batch != nil {
+				keys = append(keys, entry.Batch.ConflictKeys...)
+			}
+		}
+	}
+	return keys
+}

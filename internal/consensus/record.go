@@ -31,11 +31,12 @@ type laneRecord struct {
 
 const recordVersion = 1
 
-// NewBootstrapWrite returns the first record of each node of a new cluster.
-func NewBootstrapWrite(nodeCount int) *Write {
-	write := &Write{Position: 1, incarnation: 1}
+// NewBootstrapWrite returns the first record of each node of a new log. Its disk versions
+// supersede those of every log with a lower recoveryCount.
+func NewBootstrapWrite(nodeCount int, recoveryCount uint32) *Write {
+	write := &Write{Position: 1, incarnation: uint64(recoveryCount)<<32 + 1}
 	for lane := range nodeCount {
-		write.disks = append(write.disks, DiskVersion{Incarnation: 1})
+		write.disks = append(write.disks, DiskVersion{Incarnation: write.incarnation})
 		write.lanes = append(write.lanes, laneRecord{firstUnchosen: findSlotAbove(0, NodeID(lane), Slot(nodeCount))})
 	}
 	return write

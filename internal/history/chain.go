@@ -59,26 +59,35 @@ func (c *Chain) Append(slot uint64, lane int, process [16]byte) {
 	c.recent[(r.Length-c.recentStart)%recentDigestCount] = r.Digest
 }
 
-// GetPosition returns the end of the chain, or nil if it is empty.
+// GetPosition returns the end of the chain, or nil if it has no incarnation yet.
 func (c *Chain) GetPosition() *Position {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	r := &c.record
-	if len(r.Eras) == 0 {
+	if r.Incarnation == 0 {
 		return nil
 	}
-	return &Position{Incarnation: r.Incarnation, Length: r.Length, Digest: r.Digest, Era: r.Eras[len(r.Eras)-1].Id}
+	return &Position{Incarnation: r.Incarnation, RecoveryCount: r.RecoveryCount, Length: r.Length, Digest: r.Digest, Era: c.getCurrentEra()}
+}
+
+func (c *Chain) getCurrentEra() uint64 {
+	if eras := c.record.Eras; len(eras) > 0 {
+		return eras[len(eras)-1].Id
+	}
+	return 0
 }
 
 // Relation is how a position compares with a Chain. A higher value is a greater difference.
 type Relation uint8
 
 const (
-	// Contained is a prefix of the chain, or of an incarnation that the chain's replaced.
+	// Contained is a prefix of the chain.
 	Contained Relation = iota
+	// Replaced is from an incarnation that the chain's was rebuilt from.
+	Replaced
 	// AheadInEra is longer than the chain, and in its current era.
 	AheadInEra
-	// Ahead is longer than the chain, and in another era.
+	// Ahead is longer than the chain and in another era, or follows a later recovery.
 	Ahead
 	// Diverged has a batch that the chain will never have.
 	Diverged
@@ -99,15 +108,19 @@ func (c *Chain) Compare(positions ...*Position) (relation Relation) {
 func (c *Chain) comparePosition(position *Position) Relation {
 	r := &c.record
 	switch {
-	case position == nil || slices.Contains(r.Predecessors, position.Incarnation):
+	case position == nil:
 		return Contained
+	case slices.Contains(r.Predecessors, position.Incarnation):
+		return Replaced
+	case position.RecoveryCount > r.RecoveryCount:
+		return Ahead
 	case r.Incarnation != 0 && position.Incarnation != r.Incarnation:
 		return Foreign
 	case position.Length <= r.Length && c.hasPrefix(position):
 		return Contained
 	case position.Length <= r.Length:
 		return Diverged
-	case len(r.Eras) > 0 && position.Era == r.Eras[len(r.Eras)-1].Id:
+	case position.Era == c.getCurrentEra():
 		return AheadInEra
 	}
 	return Ahead

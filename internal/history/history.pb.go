@@ -31,7 +31,9 @@ type Position struct {
 	// The running digest of those batches.
 	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The id of the era of the last batch.
-	Era           uint64 `protobuf:"fixed64,4,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"fixed64,4,opt,name=era,proto3" json:"era,omitempty"`
+	// How often the metadata was rebuilt before this incarnation.
+	RecoveryCount uint32 `protobuf:"varint,5,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *Position) GetDigest() uint64 {
 func (x *Position) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *Position) GetRecoveryCount() uint32 {
+	if x != nil {
+		return x.RecoveryCount
 	}
 	return 0
 }
@@ -160,6 +169,7 @@ type Record struct {
 	Proposers []uint64 `protobuf:"fixed64,5,rep,packed,name=proposers,proto3" json:"proposers,omitempty"`
 	// The incarnations that this one was rebuilt from.
 	Predecessors  []uint64 `protobuf:"fixed64,6,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
+	RecoveryCount uint32   `protobuf:"varint,7,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,26 +246,35 @@ func (x *Record) GetPredecessors() []uint64 {
 	return nil
 }
 
+func (x *Record) GetRecoveryCount() uint32 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
+}
+
 var File_internal_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_history_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/history/history.proto\x12\x0esmalti.history\"n\n" +
+	"\x1einternal/history/history.proto\x12\x0esmalti.history\"\x95\x01\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x10\n" +
-	"\x03era\x18\x04 \x01(\x06R\x03era\"+\n" +
+	"\x03era\x18\x04 \x01(\x06R\x03era\x12%\n" +
+	"\x0erecovery_count\x18\x05 \x01(\rR\rrecoveryCount\"+\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x04R\x05start\"\xc5\x01\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\"\xec\x01\n" +
 	"\x06Record\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12'\n" +
 	"\x04eras\x18\x04 \x03(\v2\x13.smalti.history.EraR\x04eras\x12\x1c\n" +
 	"\tproposers\x18\x05 \x03(\x06R\tproposers\x12\"\n" +
-	"\fpredecessors\x18\x06 \x03(\x06R\fpredecessorsB0Z.github.com/mosaic-lens/smalti/internal/historyb\x06proto3"
+	"\fpredecessors\x18\x06 \x03(\x06R\fpredecessors\x12%\n" +
+	"\x0erecovery_count\x18\a \x01(\rR\rrecoveryCountB0Z.github.com/mosaic-lens/smalti/internal/historyb\x06proto3"
 
 var (
 	file_internal_history_history_proto_rawDescOnce sync.Once

@@ -49,6 +49,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Era != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Era))
@@ -149,6 +154,11 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Predecessors) > 0 {
 		for iNdEx := len(m.Predecessors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -217,6 +227,9 @@ func (m *Position) SizeVT() (n int) {
 	if m.Era != 0 {
 		n += 9
 	}
+	if m.RecoveryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -263,6 +276,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if len(m.Predecessors) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Predecessors)*8)) + len(m.Predecessors)*8
+	}
+	if m.RecoveryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -346,6 +362,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Era = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryCount", wireType)
+			}
+			m.RecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -654,6 +689,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Predecessors", wireType)
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryCount", wireType)
+			}
+			m.RecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -754,6 +808,25 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Era = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryCount", wireType)
+			}
+			m.RecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1061,6 +1134,25 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Predecessors", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryCount", wireType)
+			}
+			m.RecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // Witness holds the history that a volume server has seen. It is safe for concurrent use, and its
@@ -10,8 +11,9 @@ import (
 type Witness struct {
 	mutex sync.Mutex
 	// newest is from a metadata node, and unchecked are from disks.
-	newest    *Position
-	unchecked []*Position
+	newest     *Position
+	unchecked  []*Position
+	isReplaced atomic.Bool
 }
 
 // AddStored adds a position that was read from a disk. Disks may come from different servers, so
@@ -54,3 +56,9 @@ func (w *Witness) GetNewest() *Position {
 	}
 	return w.newest
 }
+
+// MarkReplaced records that the metadata was rebuilt since the server registered.
+func (w *Witness) MarkReplaced() { w.isReplaced.Store(true) }
+
+// IsReplaced reports whether MarkReplaced was called.
+func (w *Witness) IsReplaced() bool { return w.isReplaced.Load() }

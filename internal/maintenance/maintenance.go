@@ -48,7 +48,7 @@ type Replica interface {
 	TakeRepairHint() bool
 	SetMissingCount(count uint32)
 	FinishCompaction(grant uint64)
-	MarkAllVerified()
+	UpdateCatalog(isVerified bool)
 }
 
 // Manager is what maintenance uses of a *replica.Manager.

@@ -263,17 +263,16 @@ func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse) 
 		}
 	}
 	abandoned := slices.Collect(stored.Subtract(committed).Subtract(deleted).Keys())
-	if !d.isSealed || len(abandoned) > 0 && states.Volume.KeepsUncommitted {
+	if !d.isSealed {
 		return d, nil
 	}
-	if len(abandoned) > 0 {
+	keepsFiles := len(abandoned) > 0 && states.Volume.KeepsUncommitted
+	if len(abandoned) > 0 && !keepsFiles {
 		s.metrics.abandonedFiles.Add(float64(len(abandoned)))
 		if err := store.Discard(abandoned); err != nil {
 			return d, err
 		}
 	}
-	if stored.Intersect(d.unheld).Count() == 0 {
-		t.replica.MarkAllVerified()
-	}
+	t.replica.UpdateCatalog(d.unheld.Count() == 0 && !keepsFiles)
 	return d, nil
 }

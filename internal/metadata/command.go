@@ -125,6 +125,12 @@ func VolumeConflictKey(volume uint32) uint64 {
 	return protocol.PackFile(volume, math.MaxUint32)
 }
 
+// IsDeleteConflictKey reports whether a conflict key is that of a deleted file.
+func IsDeleteConflictKey(key uint64) bool {
+	volume, _ := protocol.UnpackFile(key)
+	return volume != 0 && key != VolumeConflictKey(volume)
+}
+
 // The field numbers of the only kinds of Command that have conflict keys.
 const (
 	deleteFilesField    = 2

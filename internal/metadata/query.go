@@ -152,7 +152,7 @@ func EncodeDroppedVolume(id uint32) *protocol.Volume {
 
 func (s *State) encodeReplica(replica Replica) *protocol.Replica {
 	return &protocol.Replica{
-		Id: replica.ID, Server: replica.Server, Disk: replica.Disk, KeyFloor: replica.KeyFloor,
+		Id: replica.ID, Server: replica.Server, Disk: replica.Disk, KeyFloor: replica.KeyFloor, Replaces: replica.Replaces,
 		Location: s.Server(replica.Server).Location,
 	}
 }

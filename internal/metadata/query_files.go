@@ -150,10 +150,14 @@ func (s *State) CountUnheldFiles(volumeID, replica uint32) (fileCount int) {
 	}
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
-	if data := entry.getReplica(replica); !data.complete {
-		for wordIndex, word := range entry.committed.allWords() {
+	return entry.countUnheldFiles(new(entry.getReplica(replica)))
+}
+
+func (e *volumeEntry) countUnheldFiles(data *replicaData) (fileCount int) {
+	if !data.complete {
+		for wordIndex, word := range e.committed.allWords() {
 			if unheld := word &^ data.held.getWord(wordIndex); unheld != 0 {
-				fileCount += bits.OnesCount64(unheld &^ entry.deleted.getWord(wordIndex))
+				fileCount += bits.OnesCount64(unheld &^ e.deleted.getWord(wordIndex))
 			}
 		}
 	}

@@ -96,7 +96,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.version.Raise(version.Cluster(record.FormatVersion - recordVersionOffset))
 	r.nextVolume.Store(record.NextVolume)
 	r.startedMoveCount.Store(record.StartedMoveCount)
-	r.nextServer, r.withdrawals = record.NextServer, record.Withdrawals
+	r.nextServer, r.withdrawals, r.unknownVolumes = record.NextServer, record.Withdrawals, record.UnknownVolumes
 	r.settings.Store(&Settings{
 		CompactionPaused: record.CompactionPaused, RepairPaused: record.RepairPaused, Rebalancing: record.Rebalancing,
 	})

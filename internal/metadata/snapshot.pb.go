@@ -74,7 +74,7 @@ func (x Withdrawal_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Withdrawal_Kind.Descriptor instead.
 func (Withdrawal_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{1, 0}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{2, 0}
 }
 
 type ClusterRecord struct {
@@ -88,8 +88,10 @@ type ClusterRecord struct {
 	Rebalancing      bool          `protobuf:"varint,6,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
 	Withdrawals      []*Withdrawal `protobuf:"bytes,7,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
 	StartedMoveCount uint64        `protobuf:"varint,8,opt,name=started_move_count,json=startedMoveCount,proto3" json:"started_move_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The ids that a recovery skipped or found no evidence of, ascending. They do not count as dropped.
+	UnknownVolumes []*VolumeRange `protobuf:"bytes,15,rep,name=unknown_volumes,json=unknownVolumes,proto3" json:"unknown_volumes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -178,6 +180,65 @@ func (x *ClusterRecord) GetStartedMoveCount() uint64 {
 	return 0
 }
 
+func (x *ClusterRecord) GetUnknownVolumes() []*VolumeRange {
+	if x != nil {
+		return x.UnknownVolumes
+	}
+	return nil
+}
+
+type VolumeRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VolumeRange) Reset() {
+	*x = VolumeRange{}
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VolumeRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VolumeRange) ProtoMessage() {}
+
+func (x *VolumeRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VolumeRange.ProtoReflect.Descriptor instead.
+func (*VolumeRange) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *VolumeRange) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *VolumeRange) GetLast() uint32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Withdrawal is an ordered change that is not yet final.
 type Withdrawal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -191,7 +252,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[1]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +264,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[1]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +277,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Withdrawal) GetKind() Withdrawal_Kind {
@@ -258,7 +319,7 @@ type ServerRecord struct {
 
 func (x *ServerRecord) Reset() {
 	*x = ServerRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[2]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +331,7 @@ func (x *ServerRecord) String() string {
 func (*ServerRecord) ProtoMessage() {}
 
 func (x *ServerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[2]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +344,7 @@ func (x *ServerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerRecord.ProtoReflect.Descriptor instead.
 func (*ServerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ServerRecord) GetOrdered() *OrderedServerRecord {
@@ -318,7 +379,7 @@ type OrderedServerRecord struct {
 
 func (x *OrderedServerRecord) Reset() {
 	*x = OrderedServerRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[3]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +391,7 @@ func (x *OrderedServerRecord) String() string {
 func (*OrderedServerRecord) ProtoMessage() {}
 
 func (x *OrderedServerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[3]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +404,7 @@ func (x *OrderedServerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedServerRecord.ProtoReflect.Descriptor instead.
 func (*OrderedServerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OrderedServerRecord) GetAddress() string {
@@ -431,7 +492,7 @@ type DiskRecord struct {
 
 func (x *DiskRecord) Reset() {
 	*x = DiskRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[4]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +504,7 @@ func (x *DiskRecord) String() string {
 func (*DiskRecord) ProtoMessage() {}
 
 func (x *DiskRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[4]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +517,7 @@ func (x *DiskRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRecord.ProtoReflect.Descriptor instead.
 func (*DiskRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DiskRecord) GetId() uint64 {
@@ -520,7 +581,7 @@ type VolumeRecord struct {
 
 func (x *VolumeRecord) Reset() {
 	*x = VolumeRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[5]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +593,7 @@ func (x *VolumeRecord) String() string {
 func (*VolumeRecord) ProtoMessage() {}
 
 func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[5]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +606,7 @@ func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRecord.ProtoReflect.Descriptor instead.
 func (*VolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VolumeRecord) GetOrdered() *OrderedVolumeRecord {
@@ -576,7 +637,7 @@ type FilesRecord struct {
 
 func (x *FilesRecord) Reset() {
 	*x = FilesRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +649,7 @@ func (x *FilesRecord) String() string {
 func (*FilesRecord) ProtoMessage() {}
 
 func (x *FilesRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +662,7 @@ func (x *FilesRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilesRecord.ProtoReflect.Descriptor instead.
 func (*FilesRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FilesRecord) GetCommitted() []byte {
@@ -643,7 +704,7 @@ type TombstonesRecord struct {
 
 func (x *TombstonesRecord) Reset() {
 	*x = TombstonesRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +716,7 @@ func (x *TombstonesRecord) String() string {
 func (*TombstonesRecord) ProtoMessage() {}
 
 func (x *TombstonesRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +729,7 @@ func (x *TombstonesRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRecord.ProtoReflect.Descriptor instead.
 func (*TombstonesRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TombstonesRecord) GetKeys() []uint32 {
@@ -697,7 +758,7 @@ type OrderedVolumeRecord struct {
 
 func (x *OrderedVolumeRecord) Reset() {
 	*x = OrderedVolumeRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +770,7 @@ func (x *OrderedVolumeRecord) String() string {
 func (*OrderedVolumeRecord) ProtoMessage() {}
 
 func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +783,7 @@ func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedVolumeRecord.ProtoReflect.Descriptor instead.
 func (*OrderedVolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OrderedVolumeRecord) GetEpoch() uint64 {
@@ -816,7 +877,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +889,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +902,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaRecord) GetId() uint32 {
@@ -897,7 +958,7 @@ type HeldRecord struct {
 
 func (x *HeldRecord) Reset() {
 	*x = HeldRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +970,7 @@ func (x *HeldRecord) String() string {
 func (*HeldRecord) ProtoMessage() {}
 
 func (x *HeldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +983,7 @@ func (x *HeldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRecord.ProtoReflect.Descriptor instead.
 func (*HeldRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeldRecord) GetReplica() uint32 {
@@ -963,7 +1024,7 @@ type ReportRecord struct {
 
 func (x *ReportRecord) Reset() {
 	*x = ReportRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1036,7 @@ func (x *ReportRecord) String() string {
 func (*ReportRecord) ProtoMessage() {}
 
 func (x *ReportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1049,7 @@ func (x *ReportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRecord.ProtoReflect.Descriptor instead.
 func (*ReportRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportRecord) GetReplica() uint32 {
@@ -1058,7 +1119,7 @@ var File_internal_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	" internal/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a internal/protocol/metadata.proto\"\xd9\x02\n" +
+	" internal/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a internal/protocol/metadata.proto\"\xa0\x03\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1069,7 +1130,11 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\rrepair_paused\x18\x05 \x01(\bR\frepairPaused\x12 \n" +
 	"\vrebalancing\x18\x06 \x01(\bR\vrebalancing\x12=\n" +
 	"\vwithdrawals\x18\a \x03(\v2\x1b.smalti.metadata.WithdrawalR\vwithdrawals\x12,\n" +
-	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\"\xcf\x01\n" +
+	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\x12E\n" +
+	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\"7\n" +
+	"\vVolumeRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\"\xcf\x01\n" +
 	"\n" +
 	"Withdrawal\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .smalti.metadata.Withdrawal.KindR\x04kind\x12\x1d\n" +
@@ -1170,42 +1235,44 @@ func file_internal_metadata_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_metadata_snapshot_proto_goTypes = []any{
 	(Withdrawal_Kind)(0),              // 0: smalti.metadata.Withdrawal.Kind
 	(*ClusterRecord)(nil),             // 1: smalti.metadata.ClusterRecord
-	(*Withdrawal)(nil),                // 2: smalti.metadata.Withdrawal
-	(*ServerRecord)(nil),              // 3: smalti.metadata.ServerRecord
-	(*OrderedServerRecord)(nil),       // 4: smalti.metadata.OrderedServerRecord
-	(*DiskRecord)(nil),                // 5: smalti.metadata.DiskRecord
-	(*VolumeRecord)(nil),              // 6: smalti.metadata.VolumeRecord
-	(*FilesRecord)(nil),               // 7: smalti.metadata.FilesRecord
-	(*TombstonesRecord)(nil),          // 8: smalti.metadata.TombstonesRecord
-	(*OrderedVolumeRecord)(nil),       // 9: smalti.metadata.OrderedVolumeRecord
-	(*ReplicaRecord)(nil),             // 10: smalti.metadata.ReplicaRecord
-	(*HeldRecord)(nil),                // 11: smalti.metadata.HeldRecord
-	(*ReportRecord)(nil),              // 12: smalti.metadata.ReportRecord
-	(*protocol.HeartbeatRequest)(nil), // 13: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 14: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 15: smalti.protocol.VolumeState
+	(*VolumeRange)(nil),               // 2: smalti.metadata.VolumeRange
+	(*Withdrawal)(nil),                // 3: smalti.metadata.Withdrawal
+	(*ServerRecord)(nil),              // 4: smalti.metadata.ServerRecord
+	(*OrderedServerRecord)(nil),       // 5: smalti.metadata.OrderedServerRecord
+	(*DiskRecord)(nil),                // 6: smalti.metadata.DiskRecord
+	(*VolumeRecord)(nil),              // 7: smalti.metadata.VolumeRecord
+	(*FilesRecord)(nil),               // 8: smalti.metadata.FilesRecord
+	(*TombstonesRecord)(nil),          // 9: smalti.metadata.TombstonesRecord
+	(*OrderedVolumeRecord)(nil),       // 10: smalti.metadata.OrderedVolumeRecord
+	(*ReplicaRecord)(nil),             // 11: smalti.metadata.ReplicaRecord
+	(*HeldRecord)(nil),                // 12: smalti.metadata.HeldRecord
+	(*ReportRecord)(nil),              // 13: smalti.metadata.ReportRecord
+	(*protocol.HeartbeatRequest)(nil), // 14: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 15: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 16: smalti.protocol.VolumeState
 }
 var file_internal_metadata_snapshot_proto_depIdxs = []int32{
-	2,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
-	0,  // 1: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
-	4,  // 2: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	13, // 3: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
-	5,  // 4: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	9,  // 5: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	12, // 6: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	11, // 7: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	14, // 8: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	15, // 9: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	10, // 10: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
+	2,  // 1: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
+	0,  // 2: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
+	5,  // 3: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
+	14, // 4: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	6,  // 5: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
+	10, // 6: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	13, // 7: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	12, // 8: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	15, // 9: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	16, // 10: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	11, // 11: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_snapshot_proto_init() }
@@ -1219,7 +1286,7 @@ func file_internal_metadata_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_snapshot_proto_rawDesc), len(file_internal_metadata_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

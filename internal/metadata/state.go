@@ -55,6 +55,7 @@ type contents struct {
 	settings         atomic.Pointer[Settings]
 	volumes          table[volumeEntry]
 	servers          table[serverEntry]
+	unknownVolumes   []*VolumeRange // immutable
 
 	volumeCounts  [Sealed + 1]atomic.Int64 // by state
 	liveFileCount atomic.Int64
@@ -253,6 +254,9 @@ func (c *contents) lookUpVolume(id uint32) (*Volume, *volumeEntry, error) {
 		if volume := entry.ordered.Load(); volume != nil {
 			return volume, entry, nil
 		}
+	}
+	if c.isUnknownToRecovery(id) {
+		return nil, nil, ErrUnknownVolume
 	}
 	return nil, nil, ErrVolumeDropped
 }

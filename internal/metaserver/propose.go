@@ -52,6 +52,9 @@ func (s *Server) proposeValidated(ctx context.Context, template replog.Proposal,
 // proposeCommutative is proposeValidated with a second attempt if an item was unknown.
 func (s *Server) proposeCommutative(ctx context.Context, template replog.Proposal, build commandBuilder) error {
 	deadline := time.Now().Add(requestTimeout)
+	if err := s.waitUntilConfirmed(ctx, deadline); err != nil {
+		return err
+	}
 	isBehind, err := s.proposeValidated(ctx, template, build)
 	if err != nil || !isBehind {
 		return err

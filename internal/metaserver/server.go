@@ -16,13 +16,13 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/controller"
-	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/metaserver/changefeed"
 	"github.com/mosaic-lens/smalti/internal/metaserver/keypool"
 	"github.com/mosaic-lens/smalti/internal/metaserver/liveness"
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/recovery"
 	"github.com/mosaic-lens/smalti/internal/replog"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/scheduler"
@@ -41,6 +41,7 @@ type Server struct {
 	liveness   *liveness.Tracker
 	keys       *keypool.Set
 	controller *controller.Controller
+	recovery   *recovery.Service
 
 	recentSeals   sealList
 	heartbeats    *heartbeatQueue
@@ -74,6 +75,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	if s.log, err = replog.Open(logConfig, s.feed); err != nil {
 		return nil, fmt.Errorf("open the log in %s: %w", config.Directory, err)
 	}
+	s.recovery = recovery.NewService(s.state, s.log, environment)
 	s.keys = keypool.NewSet(keypool.Config{
 		State: s.state, Log: s.log, IsReachable: s.liveness.IsReachable,
 		EncodeLocations: encodeLocations, NodeCount: len(config.Addresses),
@@ -100,14 +102,14 @@ func (s *Server) registerProcedures() {
 	protocol.GetNodeVersion.Handle(server, protocol.ServeNodeVersion)
 	protocol.Finalize.Handle(server, s.serveFinalize)
 	protocol.Register.Handle(server, requireHistory(s, s.serveRegister))
-	protocol.Heartbeat.HandleInline(server, requireHistoryInline(s, history.Contained, s.serveHeartbeat))
-	protocol.Sync.HandleInline(server, requireHistoryInline(s, history.AheadInEra, s.serveSync))
+	protocol.Heartbeat.HandleInline(server, s.serveWitnessedHeartbeat)
+	protocol.Sync.HandleInline(server, requireHistoryInline(s, s.serveSync))
 	protocol.ListVolumes.Handle(server, requireHistory(s, s.serveListVolumes))
-	protocol.Commit.HandleInline(server, requireHistoryInline(s, history.AheadInEra, s.serveCommit))
-	protocol.Delete.Handle(server, s.serveDelete)
+	protocol.Commit.HandleInline(server, requireHistoryInline(s, s.serveCommit))
+	protocol.Delete.Handle(server, requireHistory(s, s.serveDelete))
 	protocol.ReportRefusal.Handle(server, s.refusals.serveReport)
-	protocol.ReportHeld.Handle(server, s.serveReportHeld)
-	protocol.LookupFiles.Handle(server, s.serveLookupFiles)
+	protocol.ReportHeld.Handle(server, requireHistory(s, s.serveReportHeld))
+	protocol.LookupFiles.Handle(server, requireHistory(s, s.serveLookupFiles))
 	protocol.GetFileStates.Handle(server, requireHistory(s, s.serveGetFileStates))
 	protocol.ReportDelay.HandleInline(server, s.serveReportDelay)
 }
@@ -115,7 +117,7 @@ func (s *Server) registerProcedures() {
 // Run serves the log and the background work until ctx ends or the disk fails.
 func (s *Server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.log.Run(ctx) })
+	group.Go(func() error { return s.recovery.RunLog(ctx) })
 	group.Go(func() error { return s.runHeartbeats(ctx) })
 	if s.confirmHistory(ctx) {
 		group.Go(func() error { return s.keys.Run(ctx) })

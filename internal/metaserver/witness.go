@@ -3,6 +3,7 @@ package metaserver
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/history"
@@ -23,38 +24,59 @@ func requireHistory[Request protocol.WitnessRequest, Response any](
 	}
 }
 
-// requireHistoryInline is requireHistory for an inline handler.
+// requireHistoryInline is requireHistory for an inline handler, which also waits for a confirmed history.
 //
 // A caller whose last answer came from a faster node is ahead of this one, and to verify that waits
-// for the total order. An upload or a read must not, so a confirmed node accepts any relation up to
-// tolerated. That hides no restart, which would have ended the era.
+// for the total order. An upload or a read must not, so a position that is ahead in the current era
+// passes. That hides no restart, which would have ended the era.
 func requireHistoryInline[Request protocol.WitnessRequest, Response any](
-	s *Server, tolerated history.Relation, serve func(Request, rpc.Responder[Response]),
+	s *Server, serve func(Request, rpc.Responder[Response]),
 ) func(Request, rpc.Responder[Response]) {
 	return func(request Request, responder rpc.Responder[Response]) {
 		relation := s.log.History().Compare(request.GetSeenHistory()...)
-		if relation == history.Contained || relation <= tolerated && s.isConfirmed() {
-			request.SetSeenHistory(nil)
+		if s.isConfirmed() && (relation == history.Contained || relation == history.AheadInEra) {
 			serve(request, responder)
 			return
 		}
 		async.StartHandler(func() {
-			if err := s.checkHistory(responder.Context(), request); err != nil {
-				responder.Reply(nil, err)
-			} else {
-				serve(request, responder)
+			deadline := time.Now().Add(requestTimeout)
+			err := s.checkHistory(responder.Context(), request)
+			if err == nil {
+				err = s.waitUntilConfirmed(responder.Context(), deadline)
 			}
+			if err != nil {
+				responder.Reply(nil, err)
+				return
+			}
+			serve(request, responder)
 		})
 	}
+}
+
+// serveWitnessedHeartbeat checks the history exactly, because heartbeats are what confirms it.
+func (s *Server) serveWitnessedHeartbeat(request *protocol.HeartbeatRequest, responder rpc.Responder[protocol.HeartbeatResponse]) {
+	async.StartHandler(func() {
+		if err := s.checkHistory(responder.Context(), request); err != nil {
+			responder.Reply(nil, err)
+			return
+		}
+		s.serveHeartbeat(request, responder)
+	})
 }
 
 // checkHistory removes the positions from request, which may become a command.
 func (s *Server) checkHistory(ctx context.Context, request protocol.WitnessRequest) error {
 	check := replog.HistoryCheck{Witness: s.describeWitness(request), Positions: request.GetSeenHistory()}
 	request.SetSeenHistory(nil)
+	if s.log.History().Compare(check.Positions...) == history.Contained {
+		return nil
+	}
 	_, err := async.Await(ctx, func(done func(struct{}, error)) {
 		s.log.StartHistoryCheck(check, func(err error) { done(struct{}{}, err) })
 	})
+	if err == nil && s.isSessionReplaced(request, check.Positions) {
+		return rpc.Errorf(rpc.Gone, "the metadata was rebuilt since the server registered")
+	}
 	if !errors.Is(err, replog.ErrForeignHistory) {
 		return err
 	}
@@ -64,8 +86,21 @@ func (s *Server) checkHistory(ctx context.Context, request protocol.WitnessReque
 			return err
 		}
 	}
-	return rpc.Errorf(rpc.Unavailable, "%s has a disk from another bootstrap of cluster %s; "+
-		"connect it to the metadata nodes of that bootstrap, or empty the disk if its files are not needed", check.Witness, s.config.ClusterID)
+	reason := "a disk of this server is from another bootstrap of cluster " + s.config.ClusterID +
+		"; connect it to the metadata nodes of that bootstrap, or empty it if its files are not needed"
+	if registration, isRegistration := request.(*protocol.RegisterRequest); isRegistration {
+		_, _ = s.refusals.serveReport(ctx, &protocol.RefusedServer{Address: registration.Location.GetAddress(), Reason: reason})
+	}
+	return rpc.Errorf(rpc.Unavailable, "%s", reason)
+}
+
+// isSessionReplaced reports whether request is from a process that registered before a recovery.
+// The last of positions is the newest that the process was told.
+func (s *Server) isSessionReplaced(request protocol.WitnessRequest, positions []*history.Position) bool {
+	if registration, isRegistration := request.(*protocol.RegisterRequest); isRegistration && registration.Server == 0 {
+		return false
+	}
+	return len(positions) > 0 && s.log.History().Compare(positions[len(positions)-1]) == history.Replaced
 }
 
 func (s *Server) describeWitness(request protocol.WitnessRequest) string {

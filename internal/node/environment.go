@@ -5,6 +5,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -39,6 +40,9 @@ type Environment struct {
 	// Version is the cluster version. The Service raises it when it learns of a higher one.
 	Version *version.Active
 }
+
+// ErrRestart is the result of Service.Run that asks for a new Node in the same process.
+var ErrRestart = errors.New("the metadata was rebuilt")
 
 // Service is the role of a node: a metadata node, a volume server or a gateway.
 type Service interface {

@@ -35,5 +35,14 @@ func (x *GetFileStatesRequest) SetSeenHistory(positions []*history.Position) {
 	x.SeenHistory = positions
 }
 
+// SetSeenHistory implements WitnessRequest.
+func (x *DeleteRequest) SetSeenHistory(positions []*history.Position) { x.SeenHistory = positions }
+
+// SetSeenHistory implements WitnessRequest.
+func (x *ReportHeldRequest) SetSeenHistory(positions []*history.Position) { x.SeenHistory = positions }
+
+// SetSeenHistory implements WitnessRequest.
+func (x *LookupFilesRequest) SetSeenHistory(positions []*history.Position) { x.SeenHistory = positions }
+
 // GetHistory implements WitnessResponse.
 func (x *HeartbeatResponse) GetHistory() *history.Position { return x.GetChanges().GetHistory() }

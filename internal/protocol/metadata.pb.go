@@ -1023,7 +1023,9 @@ type Replica struct {
 	// may have accepted other content for them before its disk was rolled back.
 	KeyFloor uint32 `protobuf:"varint,5,opt,name=key_floor,json=keyFloor,proto3" json:"key_floor,omitempty"`
 	// Only in FileRecord.holders: the replica's disk is missing, or an operator drains it.
-	OutOfService  bool `protobuf:"varint,6,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	OutOfService bool `protobuf:"varint,6,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	// The replica that this one is taking over from, or 0.
+	Replaces      uint32 `protobuf:"varint,15,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1098,6 +1100,13 @@ func (x *Replica) GetOutOfService() bool {
 		return x.OutOfService
 	}
 	return false
+}
+
+func (x *Replica) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
 }
 
 // SyncRequest asks for what changed for a server after the log index cursor.
@@ -1958,7 +1967,9 @@ func (x *CommitResponse) GetHistory() *history.Position {
 type DeleteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is volume<<32 | key.
-	Files         []uint64 `protobuf:"fixed64,1,rep,packed,name=files,proto3" json:"files,omitempty"`
+	Files []uint64 `protobuf:"fixed64,1,rep,packed,name=files,proto3" json:"files,omitempty"`
+	// See WitnessRequest.
+	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2000,10 +2011,19 @@ func (x *DeleteRequest) GetFiles() []uint64 {
 	return nil
 }
 
+func (x *DeleteRequest) GetSeenHistory() []*history.Position {
+	if x != nil {
+		return x.SeenHistory
+	}
+	return nil
+}
+
 // ReportHeldRequest records that replicas have durable, verified copies.
 type ReportHeldRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []*HeldKeys            `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []*HeldKeys            `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// See WitnessRequest.
+	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2041,6 +2061,13 @@ func (*ReportHeldRequest) Descriptor() ([]byte, []int) {
 func (x *ReportHeldRequest) GetReplicas() []*HeldKeys {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ReportHeldRequest) GetSeenHistory() []*history.Position {
+	if x != nil {
+		return x.SeenHistory
 	}
 	return nil
 }
@@ -2180,8 +2207,10 @@ func (x *PinnedDigest) GetDigest() []byte {
 // LookupFilesRequest is a linearizable lookup of files, each volume<<32 | key.
 // The files of a dropped volume are DELETED.
 type LookupFilesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []uint64               `protobuf:"fixed64,1,rep,packed,name=files,proto3" json:"files,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files []uint64               `protobuf:"fixed64,1,rep,packed,name=files,proto3" json:"files,omitempty"`
+	// See WitnessRequest.
+	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2219,6 +2248,13 @@ func (*LookupFilesRequest) Descriptor() ([]byte, []int) {
 func (x *LookupFilesRequest) GetFiles() []uint64 {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *LookupFilesRequest) GetSeenHistory() []*history.Position {
+	if x != nil {
+		return x.SeenHistory
 	}
 	return nil
 }
@@ -2634,14 +2670,15 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x10compaction_grant\x18\b \x01(\x04R\x0fcompactionGrant\x12(\n" +
 	"\x10size_limit_bytes\x18\t \x01(\x04R\x0esizeLimitBytes\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12+\n" +
-	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\"\xbf\x01\n" +
+	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\"\xdb\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x125\n" +
 	"\blocation\x18\x04 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x1b\n" +
 	"\tkey_floor\x18\x05 \x01(\rR\bkeyFloor\x12$\n" +
-	"\x0eout_of_service\x18\x06 \x01(\bR\foutOfService\"\xbd\x01\n" +
+	"\x0eout_of_service\x18\x06 \x01(\bR\foutOfService\x12\x1a\n" +
+	"\breplaces\x18\x0f \x01(\rR\breplaces\"\xbd\x01\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\"\n" +
@@ -2712,11 +2749,13 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"x\n" +
 	"\x0eCommitResponse\x122\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1a.smalti.protocol.FileStateR\x06states\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"%\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"b\n" +
 	"\rDeleteRequest\x12\x14\n" +
-	"\x05files\x18\x01 \x03(\x06R\x05files\"J\n" +
+	"\x05files\x18\x01 \x03(\x06R\x05files\x12;\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\x87\x01\n" +
 	"\x11ReportHeldRequest\x125\n" +
-	"\breplicas\x18\x01 \x03(\v2\x19.smalti.protocol.HeldKeysR\breplicas\"\xac\x01\n" +
+	"\breplicas\x18\x01 \x03(\v2\x19.smalti.protocol.HeldKeysR\breplicas\x12;\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xac\x01\n" +
 	"\bHeldKeys\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x12\n" +
@@ -2725,9 +2764,10 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x05token\x18\x05 \x01(\x04R\x05token\"8\n" +
 	"\fPinnedDigest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"*\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"g\n" +
 	"\x12LookupFilesRequest\x12\x14\n" +
-	"\x05files\x18\x01 \x03(\x06R\x05files\"L\n" +
+	"\x05files\x18\x01 \x03(\x06R\x05files\x12;\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"L\n" +
 	"\x13LookupFilesResponse\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.smalti.protocol.FileRecordR\arecords\"\x97\x01\n" +
 	"\n" +
@@ -2849,19 +2889,22 @@ var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	36, // 24: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
 	2,  // 25: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
 	36, // 26: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	26, // 27: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	27, // 28: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	30, // 29: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	2,  // 30: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 31: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.Replica
-	36, // 32: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 33: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	27, // 34: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	36, // 27: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
+	26, // 28: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	36, // 29: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
+	27, // 30: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	36, // 31: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
+	30, // 32: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 33: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 34: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.Replica
+	36, // 35: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 36: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	27, // 37: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_metadata_proto_init() }

@@ -69,6 +69,17 @@ func (m *Manager) runCatalog(d *disk) {
 	}
 }
 
-// MarkAllVerified records that every file of the replica is committed, with the content that it has.
-// That stays true, because the volume must be sealed.
-func (r *Replica) MarkAllVerified() { r.disk.catalog.MarkVerified(r.volumeID, r.id) }
+// UpdateCatalog records the tombstones of a sealed volume, and whether the replica has been found to
+// have the committed content of every live file and no other file.
+func (r *Replica) UpdateCatalog(isVerified bool) {
+	r.disk.catalog.SetDeleted(r.volumeID, r.copyDeleted())
+	if isVerified {
+		r.disk.catalog.MarkVerified(r.volumeID, r.id)
+	}
+}
+
+func (r *Replica) copyDeleted() storage.Bitmap {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return slices.Clone(r.deleted)
+}

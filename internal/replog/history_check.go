@@ -80,7 +80,7 @@ func (n *Node) finishCheck(check *pendingCheck) (isFinished bool) {
 	switch relation := n.chain.Compare(check.Positions...); {
 	case n.haltReason != nil:
 		check.done(n.haltReason)
-	case relation == history.Contained:
+	case relation <= history.Replaced:
 		check.done(nil)
 	case relation == history.Foreign:
 		check.done(ErrForeignHistory)
@@ -153,7 +153,8 @@ func (n *Node) receivePosition(peer int, message *TransferMessage) {
 	}
 	comparison := &n.comparisons.peers[peer]
 	comparison.isHalted = message.IsHalted
-	if comparison.isPending {
+	// A peer from before a recovery has no vote until it has replaced its state.
+	if comparison.isPending || message.Position.GetRecoveryCount() < n.chain.GetPosition().GetRecoveryCount() {
 		return
 	}
 	comparison.isPending = true

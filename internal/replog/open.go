@@ -1,6 +1,7 @@
 package replog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -35,19 +36,38 @@ func (c NodeConfig) lockDirectory() (io.Closer, []int, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	names, err := c.FS.ReadDir(c.Directory)
+	generations, err := c.listGenerations()
 	if err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
-	var generations []int
+	return lock, generations, nil
+}
+
+// listGenerations returns the generations in ascending order, after it has removed a staged one.
+func (c NodeConfig) listGenerations() (generations []int, err error) {
+	names, err := c.FS.ReadDir(c.Directory)
+	if err != nil {
+		return nil, err
+	}
 	for _, name := range names {
 		digits, hasPrefix := strings.CutPrefix(name, generationPrefix)
-		if generation, err := strconv.Atoi(digits); hasPrefix && err == nil {
+		digits, isMarker := strings.CutSuffix(digits, stagedSuffix)
+		generation, parseErr := strconv.Atoi(digits)
+		switch {
+		case !hasPrefix || parseErr != nil:
+		case isMarker: // It sorts after its directory.
+			err = cmp.Or(c.FS.SyncDir(c.Directory), c.FS.Remove(filepath.Join(c.Directory, name)))
+		case slices.Contains(names, name+stagedSuffix):
+			err = c.removeGenerations([]int{generation})
+		default:
 			generations = append(generations, generation)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	slices.Sort(generations)
-	return lock, generations, nil
+	return generations, nil
 }
 
 func (c NodeConfig) formatGenerationPath(generation int) string {
@@ -62,32 +82,36 @@ func BootstrapNode(config NodeConfig) error {
 		return err
 	}
 	defer lock.Close()
-	errUsed := fmt.Errorf("%w: %s", ErrBootstrapped, config.Directory)
 	if len(generations) > 0 && slices.Max(generations) > 1 {
-		return errUsed
+		return fmt.Errorf("%w: %s", ErrBootstrapped, config.Directory)
 	}
-	d := disk{directory: config.formatGenerationPath(1)}
-	if err := config.FS.MkdirAll(d.directory); err != nil {
+	return config.createLog(config.formatGenerationPath(1), 0, config.InitialState)
+}
+
+// createLog writes the generation of a founding node. state may be nil.
+func (c NodeConfig) createLog(directory string, recoveryCount uint32, state Changes) error {
+	errUsed := fmt.Errorf("%w: %s", ErrBootstrapped, c.Directory)
+	if err := c.FS.MkdirAll(directory); err != nil {
 		return err
 	}
-	writer, err := wal.Open(config.FS, d.directory, func(uint64, []byte) error { return errUsed })
+	writer, err := wal.Open(c.FS, directory, func(uint64, []byte) error { return errUsed })
 	if err != nil {
 		return err
 	}
 	defer writer.Close()
-	preamble := &SegmentPreamble{Identity: config.newIdentity()}
-	store := snapshot.Store{FS: config.FS, Directory: d.directory}
+	store := snapshot.Store{FS: c.FS, Directory: directory}
 	if manifest, err := store.ReadManifest(); err != nil || manifest.Index > initialIndex {
 		return errors.Join(errUsed, err)
 	}
-	if config.InitialState != nil {
-		preamble.SnapshotIndex = initialIndex
-		write := func(writer *snapshot.Writer) error { return config.InitialState.WriteTo(writer) }
-		if _, err := store.Append(snapshot.Manifest{}, initialIndex, write); err != nil {
+	preamble := &SegmentPreamble{Identity: c.newIdentity()}
+	if state != nil {
+		preamble.SnapshotIndex = uint64(recoveryCount)*slotsPerRecovery + initialIndex
+		write := func(writer *snapshot.Writer) error { return state.WriteTo(writer) }
+		if _, err := store.Append(snapshot.Manifest{}, preamble.SnapshotIndex, write); err != nil {
 			return err
 		}
 	}
-	return writer.Rotate(d.encodeBatch(preamble, consensus.NewBootstrapWrite(config.NodeCount)), 1)
+	return writer.Rotate(new(disk).encodeBatch(preamble, consensus.NewBootstrapWrite(c.NodeCount, recoveryCount)), 1)
 }
 
 // OpenNode restores machine from config.Directory. If the directory is empty or corrupt, the node

@@ -13,6 +13,8 @@ type Status struct {
 	NodeIndex int `json:"nodeIndex"`
 	// Voting is false while the node verifies or recovers its disk after a start.
 	Voting bool `json:"voting"`
+	// Intact is false if the node has halted, or has to recover its disk.
+	Intact bool `json:"intact"`
 	// Problem says why the node has halted or cannot use its disk, and what to do. It is empty otherwise.
 	Problem string `json:"problem,omitempty"`
 	// Downloading is true while the node is so far behind that it needs a peer's snapshot.
@@ -90,6 +92,7 @@ func (l *Log) Status() Status {
 	return Status{
 		NodeIndex:     l.config.NodeIndex,
 		Voting:        status.Consensus.Phase == consensus.PhaseVoting && status.HaltReason == nil,
+		Intact:        status.Consensus.Phase != consensus.PhaseRecovering && status.HaltReason == nil,
 		Problem:       status.describeProblem(),
 		Downloading:   status.IsDownloading,
 		AppliedIndex:  l.AppliedIndex(),

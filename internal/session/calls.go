@@ -49,6 +49,9 @@ func (c *metadataCall[Request, Response]) callOnce(ctx context.Context, request 
 	response, err := c.procedure.CallHedged(ctx, &c.hedger, c.group.Clients(), request)
 	if witnessed, isWitnessed := any(response).(protocol.WitnessResponse); isWitnessed && witnessed.GetHistory() != nil {
 		c.witness.Advance(seen, witnessed.GetHistory())
+	} else if len(seen) > 0 && rpc.CodeOf(err) == rpc.Gone {
+		c.witness.MarkReplaced()
+		return nil, rpc.Errorf(rpc.Unavailable, "this volume server is restarting: %v", err)
 	}
 	return response, err
 }

@@ -28,11 +28,13 @@ func (s *simulation) checkWitness(p *process, done func(error)) {
 	})
 }
 
-func (h *host) isRecovering() bool {
-	return h.process.node.Status().Consensus.Phase == consensus.PhaseRecovering
+func (h *host) cannotVote() bool {
+	return h.process == nil || h.process.node.Status().Consensus.Phase == consensus.PhaseRecovering
 }
 
 func (h *host) isHalted() bool { return h.process != nil && h.process.node.Status().HaltReason != nil }
+
+func (h *host) getDigest() uint64 { return h.process.node.History().GetPosition().GetDigest() }
 
 // requireNoHalt holds inside the fault model.
 func (p *process) requireNoHalt() {
@@ -56,19 +58,21 @@ func (s *simulation) runLossPhase() {
 		s.repair(restored)
 	}
 
-	hasWitness := len(intact) == 0 || s.drawChance(0.5)
-	if !hasWitness {
-		intact[0].start()
+	isStopped := func() bool {
+		// The disk versions that an intact node knows may leave no majority that can vote.
+		return slices.ContainsFunc(hosts, (*host).isHalted) || len(slices.DeleteFunc(slices.Clone(hosts), (*host).cannotVote)) < s.getMajority()
 	}
-	s.requireWithin(livenessTimeout, "the loss is detected", func() bool {
-		for _, h := range restored {
-			if p := h.process; hasWitness && s.drawChance(0.1) {
-				p.handleInput(func() { s.checkWitness(p, p.requireRefusal) })
-			}
-		}
-		// The intact node's disk versions may instead leave no majority that can vote.
-		return slices.ContainsFunc(hosts, (*host).isHalted) ||
-			!hasWitness && len(slices.DeleteFunc(slices.Clone(restored), (*host).isRecovering))+1 < s.getMajority()
+	if len(intact) > 0 && s.drawChance(0.5) {
+		intact[0].start()
+		s.requireWithin(livenessTimeout, "the nodes stop or agree", func() bool {
+			return isStopped() || intact[0].getDigest() == restored[0].getDigest()
+		})
+		return
+	}
+	s.requireWithin(livenessTimeout, "the witness has halted a node", func() bool {
+		p := pick(s.random, restored...).process
+		p.handleInput(func() { s.checkWitness(p, p.requireRefusal) })
+		return p.isHalted()
 	})
 	s.counters["losses of history detected"]++
 }

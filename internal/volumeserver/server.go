@@ -73,6 +73,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.maintenance = maintenance.New(s.manager, config.Maintenance, environment.Logger, environment.Metrics)
 	s.registerProcedures(environment.RPC)
 	protocol.ProbeUpload.Handle(environment.RPC, uploadProber{s.manager, environment.Peers}.probeUpload)
+	s.manager.RegisterRecovery()
 	protocol.GetNodeVersion.Handle(environment.RPC, protocol.ServeNodeVersion)
 	return s, nil
 }
@@ -120,6 +121,7 @@ func (s *Server) closeDisks() (err error) {
 func (s *Server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.manager.Run(ctx) })
+	group.Go(func() error { return s.manager.AwaitRecovery(ctx) })
 	group.Go(func() error { return s.maintenance.Run(ctx) })
 	err := group.Wait()
 	s.replicator.Close()

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+// maxListedVolumeCount bounds the volume ids in the text of a recovery plan.
+const maxListedVolumeCount = 20
+
+type recoverCommand struct {
+	Yes        bool `env:"-" help:"Replace the metadata. Without it, the command prints what it found and changes nothing."`
+	AcceptLoss bool `env:"-" help:"Go on although saved files may be only on absent disks."`
+}
+
+func (*recoverCommand) Help() string {
+	return `Use it when no majority of the metadata nodes has an intact disk, or when they have halted. Start every metadata node, the lost ones on empty directories, and every volume server that you can.
+
+Examples:
+
+    smalti admin recover
+    smalti admin recover --yes`
+}
+
+func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
+	// The calls have no timeout, since their time grows with the cluster.
+	coordinator := s.pool.Client(s.addresses[s.current])
+	fmt.Fprintln(os.Stderr, "Reading the volumes of all servers...")
+	plan, err := protocol.PlanRecovery.Call(ctx, coordinator, &protocol.Empty{})
+	if err != nil {
+		return err
+	}
+	if err := s.printResult(plan, func() error { return printRecoveryPlan(plan) }); err != nil {
+		return err
+	}
+	if !c.Yes {
+		fmt.Fprintln(os.Stderr, "Nothing was changed. Add --yes to rebuild the metadata from this.")
+		return nil
+	}
+	if len(plan.IncompleteVolumes) > 0 && !c.AcceptLoss {
+		return errors.New("saved files may be only on absent disks; start their servers, or add --accept-loss if they are gone for good")
+	}
+	if _, err := protocol.ApplyRecovery.Call(ctx, coordinator, &protocol.ApplyRecoveryRequest{Plan: plan.Id}); err != nil {
+		return err
+	}
+	if err := s.waitForMetadata(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintln(os.Stderr, `The metadata is rebuilt. Compaction is paused: check your files, then run "smalti admin resume compaction".`)
+	return nil
+}
+
+func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
+	text := fmt.Sprintf("Found\n  Metadata nodes with a log  %d\n  Volume servers             %d, with %d disks\n"+
+		"  Volumes                    %d\n  Files                      %d live, %d deleted\n",
+		len(plan.SurvivingNodes), plan.ServerCount, plan.DiskCount, plan.VolumeCount, plan.LiveFileCount, plan.DeletedFileCount)
+	var missing []string
+	if plan.AbsentDiskCount > 0 {
+		missing = append(missing, fmt.Sprintf("Disks that do not answer: %d, last at %s.", plan.AbsentDiskCount, strings.Join(plan.AbsentServers, ", ")))
+	}
+	if ids := plan.IncompleteVolumes; len(ids) > 0 {
+		missing = append(missing, fmt.Sprintf("Volumes with two absent replicas: %d, such as %v. Files that are only on those would get 404.",
+			len(ids), ids[:min(len(ids), maxListedVolumeCount)]))
+	}
+	if plan.UndecidedFileCount > 0 {
+		missing = append(missing, fmt.Sprintf("Files whose copies differ or cannot be read: %d. They would get 503.", plan.UndecidedFileCount))
+	}
+	if plan.UnknownVolumeCount > 0 {
+		missing = append(missing, fmt.Sprintf("Volume ids that no source knows: %d. They were dropped or skipped, or all their replicas are absent.", plan.UnknownVolumeCount))
+	}
+	if len(missing) == 0 {
+		missing = []string{"Nothing."}
+	}
+	_, err := fmt.Printf("%sMissing\n  %s\n", text, strings.Join(missing, "\n  "))
+	return err
+}
+
+// waitForMetadata returns once a metadata node answers a linearizable request.
+func (s *adminSession) waitForMetadata(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
+	defer cancel()
+	for {
+		_, err := callProcedure(ctx, s.session, protocol.ListVolumeDetails, &protocol.ListVolumeDetailsRequest{})
+		if err == nil {
+			return nil
+		}
+		if !async.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("the metadata nodes have not restarted on the rebuilt metadata: %w", err)
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// The procedures of a recovery.
+var (
+	// AnnounceServer goes to every metadata node while none answers the server. It has no response.
+	AnnounceServer = rpc.Declare[Location, Empty](112, "AnnounceServer", rpc.RoleNode)
+
+	// These two are served by volume servers and metadata nodes, whatever the state of the log.
+	DescribeSource = rpc.Declare[Empty, RecoverySource](113, "DescribeSource", rpc.RoleNode)
+	ListEvidence   = rpc.Declare[ListEvidenceRequest, ListEvidenceResponse](114, "ListEvidence", rpc.RoleNode)
+
+	ListStoredDigests = rpc.Declare[ListStoredDigestsRequest, ListStoredDigestsResponse](115, "ListStoredDigests", rpc.RoleNode)
+
+	// PlanRecovery changes nothing. ApplyRecovery goes to the same node.
+	PlanRecovery     = rpc.Declare[Empty, RecoveryPlan](116, "PlanRecovery", rpc.RoleAdmin)
+	ApplyRecovery    = rpc.Declare[ApplyRecoveryRequest, Empty](117, "ApplyRecovery", rpc.RoleAdmin)
+	InstallRecovery  = rpc.Declare[InstallRecoveryRequest, Empty](118, "InstallRecovery", rpc.RoleNode)
+	ReadRecoveryPage = rpc.Declare[ReadRecoveryPageRequest, RecoveryPage](119, "ReadRecoveryPage", rpc.RoleNode)
+)
+
+const (
+	// AnnouncementInterval is the period of AnnounceServer.
+	AnnouncementInterval = 500 * time.Millisecond
+	// RecoveryPageBytes is the size at which a ListEvidenceResponse or a RecoveryPage ends.
+	RecoveryPageBytes = 1 << 20
+)

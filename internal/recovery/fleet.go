@@ -1,0 +1,100 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+const digestsPerCall = 1024
+
+// fleet is the volume servers of a rebuilt state.
+type fleet struct {
+	present map[uint64]presentDisk // Immutable.
+
+	servers     []*metadata.Server
+	byAddress   map[string]*metadata.Server
+	byDisk      map[uint64]*metadata.Server
+	absent      []string
+	answerCount int
+}
+
+type presentDisk struct {
+	server *source
+	// reader admits one call at a time, which keeps the reads of a replica sequential.
+	reader *semaphore.Weighted
+}
+
+func newFleet(servers []*source) (*fleet, error) {
+	f := &fleet{
+		present: map[uint64]presentDisk{}, byAddress: map[string]*metadata.Server{}, byDisk: map[uint64]*metadata.Server{},
+		answerCount: len(servers),
+	}
+	for _, described := range servers {
+		server := f.addServer(described.Location)
+		server.Rack, server.Host = described.Rack, described.Host
+		for _, status := range described.Disks {
+			if other := f.byDisk[status.Disk]; other != nil {
+				return nil, fmt.Errorf("%s and %s both have disk %016x; stop the one with the older copy", other.Location.Address, server.Location.Address, status.Disk)
+			}
+			f.present[status.Disk] = presentDisk{described, semaphore.NewWeighted(1)}
+			f.addDisk(server, metadata.Disk{ID: status.Disk, CapacityBytes: status.CapacityBytes})
+		}
+	}
+	return f, nil
+}
+
+func (f *fleet) addServer(location *protocol.Location) *metadata.Server {
+	server := &metadata.Server{
+		ID: uint32(len(f.servers) + 1), Registration: 1,
+		Location: &protocol.Location{Address: strings.Clone(location.GetAddress()), PublicAddress: strings.Clone(location.GetPublicAddress())},
+	}
+	f.servers, f.byAddress[server.Location.Address] = append(f.servers, server), server
+	return server
+}
+
+func (f *fleet) addDisk(server *metadata.Server, disk metadata.Disk) {
+	server.Disks, f.byDisk[disk.ID] = append(server.Disks, disk), server
+}
+
+// findServerID returns the server of a replica. It adds an absent disk to the server at its last known address.
+func (f *fleet) findServerID(replica *protocol.Replica) uint32 {
+	if server := f.byDisk[replica.Disk]; server != nil {
+		return server.ID
+	}
+	server := f.byAddress[replica.Location.GetAddress()]
+	if server == nil {
+		server = f.addServer(replica.Location)
+	}
+	// An absent server gets the grace period. A disk that its running server lacks is replaced at once.
+	f.addDisk(server, metadata.Disk{ID: replica.Disk, Missing: int(server.ID) <= f.answerCount})
+	f.absent = append(f.absent, server.Location.Address)
+	return server.ID
+}
+
+func (f *fleet) summarize(summary *protocol.RecoveryPlan) {
+	summary.ServerCount, summary.DiskCount, summary.AbsentDiskCount = uint32(f.answerCount), uint32(len(f.present)), uint32(len(f.absent))
+	summary.AbsentServers = slices.Compact(slices.Sorted(slices.Values(f.absent)))
+}
+
+func (f *fleet) isPresent(disk uint64) bool { return f.present[disk].server != nil }
+
+// listDigests returns the digests of at most digestsPerCall keys on a present disk.
+func (f *fleet) listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) ([][]byte, error) {
+	disk := f.present[request.Disk]
+	if err := disk.reader.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer disk.reader.Release(1)
+	response, err := protocol.ListStoredDigests.Call(ctx, disk.server.client, request)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", disk.server.client.Address(), err)
+	}
+	return response.Digests, nil
+}

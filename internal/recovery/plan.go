@@ -1,0 +1,193 @@
+package recovery
+
+import (
+	"context"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+const (
+	// volumesPerRange bounds the evidence in memory. It exceeds the open volumes of 7,200 disks, whose
+	// digests are therefore read in parallel.
+	volumesPerRange = 4096
+	// skippedVolumeCount exceeds the ids that a loss of the newest volumes can hide.
+	skippedVolumeCount = 1 << 16
+	// epochsPerRecovery puts a rebuilt volume above every earlier copy of it, also at an absent server.
+	epochsPerRecovery = 1 << 32
+)
+
+// plan is rebuilt metadata, as snapshot records.
+type plan struct {
+	summary       *protocol.RecoveryPlan
+	nodes         []*source
+	recoveryCount uint32
+	predecessors  []uint64
+	pages         []*protocol.RecoveryPage
+	lastPageBytes int
+}
+
+// Put implements replog.RecordWriter.
+func (p *plan) Put(key uint64, value []byte) error {
+	if len(p.pages) == 0 || p.lastPageBytes >= protocol.RecoveryPageBytes {
+		p.pages, p.lastPageBytes = append(p.pages, new(protocol.RecoveryPage)), 0
+	}
+	page := p.pages[len(p.pages)-1]
+	page.Keys, page.Values = append(page.Keys, key), append(page.Values, slices.Clone(value))
+	p.lastPageBytes += len(value)
+	return nil
+}
+
+// Delete implements replog.RecordWriter. A plan has no earlier record to remove.
+func (*plan) Delete(uint64) error { return nil }
+
+// planner builds a plan from ranges of volumes, in ascending order.
+type planner struct {
+	*plan
+	sources        []*source
+	fleet          *fleet
+	pendingDeletes map[uint32]storage.Bitmap
+	cluster        metadata.RecoveredCluster // NextVolume follows the last described volume.
+	highestVolume  uint32
+}
+
+func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
+	p, err := newPlanner(nodes, servers)
+	if err != nil {
+		return nil, err
+	}
+	for p.sources = slices.Concat(nodes, servers); len(p.sources) > 0; {
+		evidence, err := p.listNextRange(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := p.addVolumes(ctx, evidence); err != nil {
+			return nil, err
+		}
+	}
+	p.skipVolumesBelow(p.highestVolume + 1 + skippedVolumeCount)
+	p.summary.UnknownVolumeCount -= skippedVolumeCount
+	p.cluster.Servers = p.fleet.servers
+	p.fleet.summarize(p.summary)
+	return p.plan, p.cluster.WriteTo(p.plan)
+}
+
+func newPlanner(nodes, servers []*source) (p *planner, err error) {
+	p = &planner{
+		plan:           &plan{summary: &protocol.RecoveryPlan{Id: rand.Uint64()}, nodes: nodes},
+		pendingDeletes: map[uint32]storage.Bitmap{},
+		// The operator resumes compaction, and with it the drop of volumes, after checking the result.
+		cluster: metadata.RecoveredCluster{NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
+	}
+	for _, described := range slices.Concat(nodes, servers) {
+		for _, position := range described.Positions {
+			p.recoveryCount = max(p.recoveryCount, position.RecoveryCount+1)
+			if !slices.Contains(p.predecessors, position.Incarnation) {
+				p.predecessors = append(p.predecessors, position.Incarnation)
+			}
+		}
+	}
+	for _, member := range nodes {
+		if len(member.Positions) > 0 {
+			p.summary.SurvivingNodes = append(p.summary.SurvivingNodes, member.client.Address())
+		}
+		for _, file := range member.PendingDeletes {
+			volume, key := protocol.UnpackFile(file)
+			keys := p.pendingDeletes[volume]
+			keys.Add(key)
+			p.pendingDeletes[volume] = keys
+		}
+	}
+	p.fleet, err = newFleet(servers)
+	return p, err
+}
+
+// listNextRange returns the evidence by volume, and removes the sources that have no more.
+func (p *planner) listNextRange(ctx context.Context) (map[uint32][]*protocol.Evidence, error) {
+	end := uint32(math.MaxUint32)
+	for _, remaining := range p.sources {
+		end = min(end, remaining.nextVolume+volumesPerRange)
+	}
+	var mutex sync.Mutex
+	byVolume := map[uint32][]*protocol.Evidence{}
+	err := callSources(ctx, p.sources, func(ctx context.Context, target *source) error {
+		request := &protocol.ListEvidenceRequest{EndVolume: end}
+		for _, status := range target.Disks {
+			request.Disks = append(request.Disks, status.Disk)
+		}
+		for target.nextVolume != 0 && target.nextVolume < end {
+			request.FirstVolume = target.nextVolume
+			page, err := protocol.ListEvidence.Call(ctx, target.client, request)
+			if err != nil {
+				return err
+			}
+			target.nextVolume = page.NextVolume
+			mutex.Lock()
+			for _, evidence := range page.Evidence {
+				byVolume[evidence.VolumeId] = append(byVolume[evidence.VolumeId], evidence)
+			}
+			mutex.Unlock()
+		}
+		return nil
+	})
+	p.sources = slices.DeleteFunc(p.sources, func(listed *source) bool { return listed.nextVolume == 0 })
+	return byVolume, err
+}
+
+func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protocol.Evidence) error {
+	ids := slices.Sorted(maps.Keys(evidence))
+	volumes := make([]*mergedVolume, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, id := range ids {
+		group.Go(func() (err error) {
+			volumes[index], err = mergeVolume(ctx, p.fleet, append(evidence[id], &protocol.Evidence{Deleted: p.pendingDeletes[id]}))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index, volume := range volumes {
+		p.highestVolume = ids[index]
+		if volume == nil {
+			continue
+		}
+		p.skipVolumesBelow(volume.Id)
+		p.cluster.NextVolume++
+		if err := p.addVolume(volume); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// skipVolumesBelow records ids as unknown. They must not count as dropped, or a server that returns would erase them.
+func (p *planner) skipVolumesBelow(id uint32) {
+	if first := p.cluster.NextVolume; first < id {
+		p.cluster.UnknownVolumes = append(p.cluster.UnknownVolumes, &metadata.VolumeRange{First: first, Last: id - 1})
+		p.summary.UnknownVolumeCount += uint64(id - first)
+	}
+	p.cluster.NextVolume = id
+}
+
+func (p *planner) addVolume(volume *mergedVolume) error {
+	if volume.isDropped() {
+		return nil
+	}
+	p.summary.VolumeCount++
+	p.summary.LiveFileCount += uint64(volume.committed.Subtract(volume.deleted).Count())
+	p.summary.DeletedFileCount += uint64(volume.deleted.Count())
+	p.summary.UndecidedFileCount += volume.undecidedCount
+	if volume.mayLackFiles() {
+		p.summary.IncompleteVolumes = append(p.summary.IncompleteVolumes, volume.Id)
+	}
+	return volume.seal(uint64(p.recoveryCount)*epochsPerRecovery, p.fleet.findServerID).WriteTo(p.plan)
+}

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/catalog"
+	"github.com/mosaic-lens/smalti/internal/history"
+	"github.com/mosaic-lens/smalti/internal/node"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+// RegisterRecovery registers the procedures with which a metadata node collects the server's evidence.
+func (m *Manager) RegisterRecovery() {
+	protocol.DescribeSource.Handle(m.config.RPC, m.describeSource)
+	protocol.ListEvidence.Handle(m.config.RPC, m.listEvidence)
+	protocol.ListStoredDigests.Handle(m.config.RPC, m.listStoredDigests)
+}
+
+// AwaitRecovery announces the server while its history does not advance, since metadata nodes that have
+// lost their disks know no address. It returns node.ErrRestart after a recovery, and nil when ctx ends.
+func (m *Manager) AwaitRecovery(ctx context.Context) error {
+	var previous []*history.Position
+	for async.Sleep(ctx, protocol.AnnouncementInterval) {
+		if m.witness.IsReplaced() {
+			return node.ErrRestart
+		}
+		positions := m.witness.ListPositions()
+		if len(positions) > 0 && slices.Equal(positions, previous) {
+			for _, address := range m.config.MetadataAddresses {
+				protocol.AnnounceServer.Send(m.config.Peers.Client(address), m.config.Location)
+			}
+		}
+		previous = positions
+	}
+	return nil
+}
+
+func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.RecoverySource, error) {
+	source := &protocol.RecoverySource{Positions: m.witness.ListPositions(), Location: m.config.Location, Rack: m.config.Rack, Host: m.config.Host}
+	for _, d := range m.listWorkingDisks() {
+		source.Disks = append(source.Disks, &protocol.DiskStatus{Disk: d.ID(), CapacityBytes: uint64(d.GetSpace().CapacityBytes)})
+	}
+	return source, nil
+}
+
+// diskVolume is what one disk has of a volume.
+type diskVolume struct {
+	id     uint32
+	entry  *catalog.Entry
+	stores []*storage.Replica
+}
+
+// listDiskVolumes returns the volumes from firstID on, in id order.
+func (m *Manager) listDiskVolumes(firstID uint32) (volumes []diskVolume) {
+	for _, d := range m.listWorkingDisks() {
+		byID := map[uint32]diskVolume{}
+		for _, entry := range d.catalog.ListEntries() {
+			byID[entry.Volume.Id] = diskVolume{id: entry.Volume.Id, entry: entry}
+		}
+		for _, store := range d.ListReplicas() {
+			id := store.ID().Volume
+			byID[id] = diskVolume{id, byID[id].entry, append(byID[id].stores, store)}
+		}
+		for id, volume := range byID {
+			if id >= firstID {
+				volumes = append(volumes, volume)
+			}
+		}
+	}
+	slices.SortFunc(volumes, func(a, b diskVolume) int { return cmp.Compare(a.id, b.id) })
+	return volumes
+}
+
+func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidenceRequest) (*protocol.ListEvidenceResponse, error) {
+	response, size := new(protocol.ListEvidenceResponse), 0
+	volumes := m.listDiskVolumes(request.FirstVolume)
+	for index, volume := range volumes {
+		if volume.id >= request.EndVolume || size >= protocol.RecoveryPageBytes && volume.id != volumes[index-1].id {
+			response.NextVolume = volume.id
+			break
+		}
+		evidence, err := m.collectEvidence(volume)
+		if err != nil {
+			return nil, err
+		}
+		response.Evidence, size = append(response.Evidence, evidence), size+evidence.SizeVT()
+	}
+	// The coordinator would take a disk that has failed meanwhile for one without files.
+	for _, id := range request.Disks {
+		if m.findWorkingDisk(id) == nil {
+			return nil, rpc.Errorf(rpc.Unavailable, "disk %016x has failed; try again", id)
+		}
+	}
+	return response, nil
+}
+
+func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error) {
+	evidence := &protocol.Evidence{VolumeId: volume.id, Volume: volume.entry.GetVolume()}
+	var deleted storage.Bitmap
+	deleted.AddAll(volume.entry.GetDeleted())
+	if open := m.Get(volume.id); open != nil {
+		deleted.AddAll(open.copyDeleted())
+	}
+	for _, store := range volume.stores {
+		stored, tombstones, err := store.ListKeys()
+		if err != nil {
+			return nil, err
+		}
+		deleted.AddAll(tombstones)
+		evidence.Replicas = append(evidence.Replicas, &protocol.StoredReplica{
+			Id: store.ID().Replica, Disk: store.Disk().ID(), Stored: stored, SizeBytes: uint64(store.GetStats().SizeBytes),
+			IsVerified: store.ID().Replica == volume.entry.GetVerifiedReplica(),
+		})
+	}
+	evidence.Deleted = deleted
+	return evidence, nil
+}
+
+func (m *Manager) listStoredDigests(_ context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
+	var stores []*storage.Replica
+	if d := m.findWorkingDisk(request.Disk); d != nil {
+		stores = d.ListReplicas()
+	}
+	id := storage.ReplicaID{Volume: request.Volume, Replica: request.Replica}
+	index := slices.IndexFunc(stores, func(store *storage.Replica) bool { return store.ID() == id })
+	if index < 0 {
+		return nil, rpc.Errorf(rpc.Unavailable, "no working disk %016x has replica %v", request.Disk, id)
+	}
+	response := &protocol.ListStoredDigestsResponse{Digests: make([][]byte, len(request.Keys))}
+	for position, key := range request.Keys {
+		if info, err := stores[index].Stat(key); err == nil {
+			response.Digests[position] = info.Digest[:]
+		}
+	}
+	return response, stores[index].Disk().Err()
+}

@@ -1,0 +1,50 @@
+package replog
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/history"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+const (
+	// A generation does not count while a file has its name and stagedSuffix.
+	stagedSuffix = ".staged"
+	// slotsPerRecovery is more than a log uses in ten years.
+	slotsPerRecovery = 1 << 48
+)
+
+// StageRebuild writes a new log that starts from state, beside the node's current one. After
+// activate, which must follow the end of Run, the next Open uses it.
+//
+// The new log's slots and disk versions are above those of every earlier one. To it, a node with an
+// earlier log has a rolled-back disk: its votes are discarded, and it downloads a snapshot.
+func (l *Log) StageRebuild(origin *history.Record, state Changes) (activate func() error, err error) {
+	c := l.config
+	generations, err := c.listGenerations()
+	if err != nil {
+		return nil, err
+	}
+	directory := c.formatGenerationPath(slices.Max(generations) + 1)
+	if err := vfs.WriteFileAtomic(c.FS, directory+stagedSuffix, nil); err != nil {
+		return nil, err
+	}
+	record, err := origin.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	activate = func() error { return errors.Join(c.FS.Remove(directory+stagedSuffix), c.FS.SyncDir(c.Directory)) }
+	return activate, c.createLog(directory, origin.RecoveryCount, changesWithHistory{state, record})
+}
+
+// ListPendingKeys returns the conflict keys of the batches that the node has accepted, and does not know as chosen.
+func (l *Log) ListPendingKeys(ctx context.Context) ([]uint64, error) {
+	return async.Await(ctx, func(done func([]uint64, error)) {
+		if err := l.startTask(func() { done(l.node.core.ListPendingKeys(), nil) }); err != nil {
+			done(nil, err)
+		}
+	})
+}

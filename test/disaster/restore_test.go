@@ -1,0 +1,131 @@
+package disaster
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+const lostHistory = "has seen commands that this node's log lacks"
+
+func TestRestoreOfAllMetadataHaltsUntilItIsRecovered(t *testing.T) {
+	s := startSite(t, cluster.Options{MetadataNodeCount: 3})
+	earlier := s.saveFiles(20)
+	s.changeDisks((*cluster.Node).BackUpDisk, s.MetadataNodes...)
+	s.deleteFiles(earlier[:10])
+	s.saveFiles(20)
+	s.requireFiles()
+
+	// Only their disks tell the volume servers what they have seen.
+	cluster.Kill(s.VolumeServers...)
+	s.changeDisks((*cluster.Node).RollBackDisk, s.MetadataNodes...)
+	cluster.WaitUntilReady(s.MetadataNodes...)
+	status, body := sendRequest(http.MethodGet, s.MetadataNodes[0].URL("/dir/assign"), "")
+	require.Equal(t, http.StatusServiceUnavailable, status, body)
+	s.launchNodes(s.VolumeServers...)
+	s.requireHalt("has halted", s.MetadataNodes...)
+	s.recoverMetadata()
+	s.waitUntilHealthy()
+}
+
+func TestRestoredNodesAcknowledgeNoDelete(t *testing.T) {
+	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3})
+	id := s.saveFiles(1)[0]
+	s.changeDisks((*cluster.Node).BackUpDisk, s.MetadataNodes...)
+	s.saveFiles(1)
+	s.requireFiles()
+	cluster.Kill(s.MetadataNodes...)
+	statuses := make(chan int, 1)
+	go func() {
+		status, _ := sendRequest(http.MethodDelete, s.VolumeServers[0].URL("/"+id), "")
+		statuses <- status
+	}()
+	s.changeDisks((*cluster.Node).RollBackDisk, s.MetadataNodes...)
+	require.Equal(t, http.StatusServiceUnavailable, <-statuses)
+}
+
+func TestDivergedNodesHaltEachOther(t *testing.T) {
+	s := startSite(t, cluster.Options{})
+	nodes := s.MetadataNodes
+	s.saveFiles(5)
+	cluster.Kill(nodes[3:]...)
+	s.changeDisks((*cluster.Node).BackUpDisk, nodes[2])
+	s.deleteFiles(s.saveFiles(20)[:10])
+
+	// No volume server is a witness. The restored node and the two outdated ones are a majority.
+	cluster.Kill(s.Nodes()...)
+	nodes[2].RollBackDisk()
+	cluster.Restart(nodes[2:]...)
+	s.RunCommand("admin", "pause", "repair")
+	s.launchNodes(nodes[:2]...)
+	s.requireHalt(lostHistory, nodes[:2]...)
+	s.launchNodes(s.VolumeServers...)
+	for _, node := range nodes {
+		cluster.WaitUntil(t, waitTimeout, node.Name()+" is not ready", func() bool { return !node.IsReady() })
+	}
+	s.changeDisks(func(*cluster.Node) {}, nodes[0])
+	s.requireHalt(lostHistory, nodes[0])
+	s.recoverMetadata()
+}
+
+func TestSecondBootstrapHaltsUntilItIsRecovered(t *testing.T) {
+	s := startSite(t, cluster.Options{MetadataNodeCount: 3})
+	s.saveFiles(10)
+	s.changeDisks(func(node *cluster.Node) {
+		node.WipeDisk()
+		output, err := exec.Command(node.Command[0], slices.Concat([]string{"bootstrap"}, node.Command[2:])...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}, s.MetadataNodes...)
+	s.requireHalt("has halted", s.MetadataNodes...)
+	s.recoverMetadata()
+}
+
+// A copy from just before an outage of all nodes is newer than what any volume server has stored.
+func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
+	s := startSite(t, cluster.Options{MetadataNodeCount: 3})
+	earlier := s.saveFiles(5)
+	backups := t.TempDir()
+	cluster.Pause(s.Nodes()...)
+	for _, node := range s.Nodes() {
+		require.NoError(t, os.CopyFS(filepath.Join(backups, node.Name()), os.DirFS(node.DataDirectory)))
+	}
+	cluster.Resume(s.Nodes()...)
+	lost := s.saveFiles(20)
+
+	cluster.Kill(s.Nodes()...)
+	for _, node := range s.MetadataNodes {
+		node.WipeDisk()
+		require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(filepath.Join(backups, node.Name()))))
+	}
+	for _, server := range s.VolumeServers {
+		for _, name := range []string{"history", "volumes"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(server.DataDirectory, name)))
+		}
+	}
+	cluster.Restart(s.Nodes()...)
+	status, _ := s.waitForAnswer(http.MethodGet, s.MetadataNodes[0].URL("/dir/lookup?fileId="+lost[0]))
+	require.Equal(t, http.StatusNotFound, status, "the restore must be undetected for this test")
+	s.saveFiles(50)
+
+	s.sealAndCompact(slices.Concat(earlier, lost))
+	source := s.VolumeServers[slices.IndexFunc(s.VolumeServers, func(server *cluster.Node) bool { return hasContent(server, lost[0]) })]
+	volume, _, _ := strings.Cut(lost[0], ",")
+	s.RunCommand("admin", "move", volume, source.Address, "--immediate")
+	cluster.Restart(source)
+	s.waitUntilHealthy()
+	require.True(t, hasContent(source, lost[0]), "the retired replica has erased a file whose commit was lost")
+	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
+	s.recoverMetadata()
+}
+
+func hasContent(server *cluster.Node, content string) bool {
+	return exec.Command("grep", "-rqF", content, server.DataDirectory).Run() == nil
+}

@@ -1,0 +1,213 @@
+// Package disaster tests the loss and the restore of a majority of the metadata disks, on real processes.
+package disaster
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+const waitTimeout = 2 * time.Minute
+
+// site is a cluster, and what it has acknowledged. The content of a file is its id.
+type site struct {
+	*cluster.Cluster
+	t *testing.T
+
+	mutex sync.Mutex
+	// statuses has 200 for a saved file, and 404 for a deleted one.
+	statuses map[string]int
+	assigned map[uint64]bool
+}
+
+func startSite(t *testing.T, options cluster.Options) *site {
+	t.Parallel()
+	return &site{Cluster: cluster.Start(t, options), t: t, statuses: map[string]int{}, assigned: map[uint64]bool{}}
+}
+
+// sendRequest returns the status 0 after a transport error.
+func sendRequest(method, url, body string) (status int, content string) {
+	request, _ := http.NewRequest(method, url, strings.NewReader(body))
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	received, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, err.Error()
+	}
+	return response.StatusCode, string(received)
+}
+
+func (s *site) waitForAnswer(method, url string) (status int, content string) {
+	s.t.Helper()
+	cluster.WaitUntil(s.t, waitTimeout, method+" "+url+" is answered", func() bool {
+		status, content = sendRequest(method, url, "")
+		return status != 0 && status != http.StatusServiceUnavailable
+	})
+	return status, content
+}
+
+func (s *site) setStatus(id string, status int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.statuses[id] = status
+}
+
+// trySave returns "" if the assign or the upload fails. It is safe for concurrent use.
+func (s *site) trySave(node *cluster.Node) (id string) {
+	var assigned struct{ FID, URL string }
+	if status, body := sendRequest(http.MethodGet, node.URL("/dir/assign"), ""); status != http.StatusOK || json.Unmarshal([]byte(body), &assigned) != nil {
+		return ""
+	}
+	parsed, err := fileid.Parse(assigned.FID)
+	assert.NoError(s.t, err)
+	key := protocol.PackFile(parsed.Volume, parsed.Key())
+	s.mutex.Lock()
+	assert.False(s.t, s.assigned[key], "the key of %s was issued twice", assigned.FID)
+	s.assigned[key] = true
+	s.mutex.Unlock()
+	if status, _ := sendRequest(http.MethodPut, "http://"+assigned.URL+"/"+assigned.FID, assigned.FID); status != http.StatusCreated {
+		return ""
+	}
+	s.setStatus(assigned.FID, http.StatusOK)
+	return assigned.FID
+}
+
+func (s *site) saveFiles(fileCount int) (ids []string) {
+	s.t.Helper()
+	for len(ids) < fileCount {
+		cluster.WaitUntil(s.t, waitTimeout, "an upload succeeds", func() bool {
+			id := s.trySave(s.MetadataNodes[0])
+			if id != "" {
+				ids = append(ids, id)
+			}
+			return id != ""
+		})
+	}
+	return ids
+}
+
+func (s *site) deleteFiles(ids []string) {
+	s.t.Helper()
+	for _, id := range ids {
+		status, body := s.waitForAnswer(http.MethodDelete, s.MetadataNodes[0].URL("/"+id))
+		require.Equal(s.t, http.StatusAccepted, status, body)
+		s.setStatus(id, http.StatusNotFound)
+	}
+}
+
+func listVolumes(ids []string) map[string]bool {
+	volumes := map[string]bool{}
+	for _, id := range ids {
+		volume, _, _ := strings.Cut(id, ",")
+		volumes[volume] = true
+	}
+	return volumes
+}
+
+// sealAndCompact makes the replicas of the files' volumes erase all that they may.
+func (s *site) sealAndCompact(ids []string) {
+	s.t.Helper()
+	for volume := range listVolumes(ids) {
+		s.RunCommand("admin", "seal", volume, "--immediate")
+	}
+	s.waitUntilHealthy()
+	s.RunCommand("admin", "compact", "--min-garbage", "0")
+}
+
+func (s *site) waitUntilHealthy() {
+	s.t.Helper()
+	var output []byte
+	defer func() {
+		if s.t.Failed() {
+			s.t.Logf("%s", output)
+		}
+	}()
+	cluster.WaitUntil(s.t, waitTimeout, "status --check passes", func() bool {
+		var err error
+		output, err = s.NewCommand("status", "--check").CombinedOutput()
+		return err == nil
+	})
+}
+
+// requireFiles reads every file through every running volume server.
+func (s *site) requireFiles() {
+	s.t.Helper()
+	for id, expected := range s.statuses {
+		for _, server := range s.VolumeServers {
+			if !server.IsRunning() {
+				continue
+			}
+			status, content := s.waitForAnswer(http.MethodGet, server.URL("/"+id))
+			require.Equal(s.t, expected, status, "%s at %s: %s", id, server.Name(), content)
+			require.True(s.t, status != http.StatusOK || content == id, "%s has the content %q", id, content)
+		}
+	}
+}
+
+// requireHalt waits until the nodes give reason. Until then, no answer may contradict an acknowledgment.
+func (s *site) requireHalt(reason string, nodes ...*cluster.Node) {
+	s.t.Helper()
+	for _, node := range nodes {
+		cluster.WaitUntil(s.t, waitTimeout, node.Name()+" says "+reason, func() bool {
+			for id, expected := range s.statuses {
+				status, body := sendRequest(http.MethodGet, node.URL("/dir/lookup?fileId="+id), "")
+				if status == 0 || status == http.StatusServiceUnavailable {
+					break
+				}
+				require.Equal(s.t, expected, status, "lookup of %s at %s: %s", id, node.Name(), body)
+			}
+			_, body := sendRequest(http.MethodGet, node.URL("/readyz"), "")
+			return strings.Contains(body, reason)
+		})
+	}
+	output, err := s.NewCommand("status", "--check").CombinedOutput()
+	require.Error(s.t, err)
+	require.Contains(s.t, string(output), "smalti admin recover")
+}
+
+// recoverMetadata follows the runbook, and checks every file.
+func (s *site) recoverMetadata() {
+	s.t.Helper()
+	s.t.Logf("%s", s.RunCommand("admin", "recover", "--yes"))
+	s.requireFiles()
+	s.RunCommand("admin", "resume", "compaction")
+	s.saveFiles(10)
+}
+
+func (s *site) requireRecoveryRefused(reason string) {
+	s.t.Helper()
+	output, err := s.NewCommand("admin", "recover", "--yes").CombinedOutput()
+	require.Error(s.t, err)
+	require.Contains(s.t, string(output), reason)
+}
+
+// launchNodes returns once the nodes listen.
+func (s *site) launchNodes(nodes ...*cluster.Node) {
+	cluster.Launch(nodes...)
+	for _, node := range nodes {
+		s.waitForAnswer(http.MethodGet, node.URL("/healthz"))
+	}
+}
+
+// changeDisks kills the nodes, changes each one's disk, and starts them.
+func (s *site) changeDisks(change func(*cluster.Node), nodes ...*cluster.Node) {
+	cluster.Kill(nodes...)
+	for _, node := range nodes {
+		change(node)
+	}
+	s.launchNodes(nodes...)
+}
