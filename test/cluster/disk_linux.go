@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"time"
@@ -82,20 +83,24 @@ func (d *Disk) Detach() {
 }
 
 func (d *Disk) unmountImage() {
-	// A child that is between fork and exec can still hold the root open.
-	WaitUntil(d.node.cluster.t, startTimeout, d.MountPoint+" is unmounted", func() bool {
-		return !d.isMounted || unix.Unmount(d.MountPoint, 0) == nil
+	WaitUntil(d.node.cluster.t, startTimeout, "no file of "+d.MountPoint+" is open", func() bool {
+		if d.isMounted { // a child that is between fork and exec can still hold the root open
+			return unix.Unmount(d.MountPoint, 0) == nil
+		}
+		// A detached file system keeps its loop device until its last file is closed.
+		output, err := exec.Command("losetup", "--associated", d.imagePath).Output()
+		return err == nil && len(output) == 0
 	})
 	d.isMounted = false
 }
 
-// Remount undoes Detach or ShutDown. The node must be stopped.
+// Remount undoes Detach or ShutDown, once the node has closed the disk.
 func (d *Disk) Remount() {
 	d.unmountImage()
 	d.mountImage()
 }
 
-// Replace mounts an empty file system in place of this one. The node must be stopped.
+// Replace mounts an empty file system in place of this one, once the node has closed it.
 func (d *Disk) Replace() {
 	d.unmountImage()
 	d.mountNewImage()

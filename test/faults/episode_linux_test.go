@@ -22,7 +22,7 @@ import (
 
 const (
 	maxStorageFaultCount = 4
-	sealInterval         = 5 * time.Second
+	operatorInterval     = 5 * time.Second
 	healthPollInterval   = 100 * time.Millisecond
 )
 
@@ -121,8 +121,11 @@ func (s *schedule) runStorageFault(kind faultKind, isSecondFailure bool) {
 	if !kind.impairsRack {
 		servers = servers[:1]
 	}
+	if isSecondFailure {
+		defer s.run.BeginOutage("outage: second replica").recordEnd()
+	}
 	fault := s.run.BeginFault(kind.name, servers...)
-	fault.entry.ImpairsStorage, fault.entry.Outage = true, isSecondFailure
+	fault.entry.ImpairsStorage = true
 	fault.publish()
 	s.runFault(kind, fault)
 }
@@ -166,14 +169,24 @@ func (s *schedule) publishDirectories(failedDisk *cluster.Disk) {
 // waitUntilHealthy can take a minute without sealsVolumes, since the repair of a volume
 // ends only after its assigned ids have expired.
 func (s *schedule) waitUntilHealthy(sealsVolumes bool) {
-	lastSeal := time.Now()
+	lastCommandTime := time.Now()
 	s.repeatUntilSuccess("status --check", func() ([]byte, bool) {
-		if sealsVolumes && time.Since(lastSeal) > sealInterval {
-			s.sealDrainingVolumes()
-			lastSeal = time.Now()
+		if time.Since(lastCommandTime) > operatorInterval {
+			s.removeSpare()
+			if sealsVolumes {
+				s.sealDrainingVolumes()
+			}
+			lastCommandTime = time.Now()
 		}
 		return s.run.CheckStatus(s.listDirectories)
 	})
+}
+
+// removeSpare follows the runbook for a server that will not return. The commands fail
+// if the cluster does not list the spare.
+func (s *schedule) removeSpare() {
+	_ = s.run.Cluster.NewCommand("admin", "drain", s.spare.Address, "--no-wait").Run()
+	_ = s.run.Cluster.NewCommand("admin", "remove-server", s.spare.Address).Run()
 }
 
 // sealDrainingVolumes ignores failures, which only prolong the wait.

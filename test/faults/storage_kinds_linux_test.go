@@ -122,19 +122,20 @@ func (s *schedule) startWithoutDisk(f *Fault) func() {
 	return s.requireDetection(f, s.newDiskRecovery(server))
 }
 
-// newDiskRecovery returns a function that restarts the server with its first disk mounted
-// again, or with an empty one in its place.
+// newDiskRecovery returns a function that mounts the server's first disk again, or an empty
+// one in its place, with or without a restart.
 func (s *schedule) newDiskRecovery(server *cluster.Node) func() {
 	disk := server.Disks[0]
 	mount := []func(){disk.Remount, disk.Replace}[s.random.IntN(2)]
+	restarted := []*cluster.Node{server}[:s.random.IntN(2)]
 	return func() {
-		cluster.Kill(server)
+		cluster.Kill(restarted...)
 		disk.Detach()
 		strayPaths, _ := filepath.Glob(filepath.Join(disk.Directory, "*"))
 		assert.Empty(s.run.t, strayPaths, "%s wrote to the file system under an unmounted disk", server.Name())
 		assert.NoError(s.run.t, os.RemoveAll(disk.Directory))
 		mount()
-		cluster.Launch(server)
+		cluster.Launch(restarted...)
 	}
 }
 
