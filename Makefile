@@ -2,12 +2,15 @@
 
 .DEFAULT_GOAL := build
 
+# The go command records the commit by itself, except in a linked worktree.
+BUILD_FLAGS = -trimpath -ldflags "-X github.com/mosaic-lens/smalti/internal/version.commit=$(shell git rev-parse HEAD)"
+
 # The build tags of the tests that need other programs.
 TEST_TAGS = browser,npm,promtool
 
 .PHONY: build
 build: ## Build the static binary bin/smalti
-	CGO_ENABLED=0 go build -trimpath -o bin/smalti ./cmd/smalti
+	CGO_ENABLED=0 go build $(BUILD_FLAGS) -o bin/smalti ./cmd/smalti
 
 .PHONY: run
 run: build ## Start a cluster on this machine; ARGS are passed to "smalti dev"

@@ -6,14 +6,21 @@ import "runtime/debug"
 // Release is the latest entry of CHANGELOG.md. The packaging reads it from this line.
 const Release = "0.2.0"
 
+// commit is set by the Makefile.
+var commit string
+
 // Get returns the release and, for a build from a git checkout, the commit.
 func Get() string {
+	revision := commit
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {
-				return Release + "+" + setting.Value[:min(len(setting.Value), 10)]
+				revision = setting.Value
 			}
 		}
 	}
-	return Release
+	if revision == "" {
+		return Release
+	}
+	return Release + "+" + revision[:min(len(revision), 10)]
 }

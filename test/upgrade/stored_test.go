@@ -65,6 +65,15 @@ func TestOpensTheDataOfEachRelease(t *testing.T) {
 			require.Contains(t, string(c.RunCommand("admin", "finalize")), "from 1 to 2")
 			cluster.Restart(c.Nodes()...)
 			requireStoredFiles(t, c)
+
+			cluster.Stop(c.Nodes()...)
+			for _, node := range c.MetadataNodes {
+				node.WipeDisk()
+			}
+			cluster.Launch(c.Nodes()...)
+			cluster.WaitUntil(t, waitTimeout, "the metadata is recovered", func() bool { return c.NewCommand("admin", "recover", "--yes").Run() == nil })
+			cluster.WaitUntilReady(c.Nodes()...)
+			requireStoredFiles(t, c)
 		})
 	}
 }

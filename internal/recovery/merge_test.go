@@ -1,0 +1,131 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+// The states of a replica's copy of key 0, other than a content such as 'X'.
+const (
+	absentDisk = '?'
+	noCopy     = '-'
+	unreadable = '!'
+)
+
+var keyZero = []uint64{1}
+
+// testDisks has one state for each of the disks 1, 2 and 3, which have the replicas 1, 2 and 3.
+type testDisks string
+
+func (d testDisks) isPresent(disk uint64) bool { return d[disk-1] != absentDisk }
+
+func (d testDisks) listDigests(_ context.Context, request *protocol.ListStoredDigestsRequest) ([][]byte, error) {
+	if state := d[request.Disk-1]; state != unreadable {
+		return [][]byte{{state}}, nil
+	}
+	return [][]byte{nil}, nil
+}
+
+func newTestVolume(secret byte) *protocol.Volume {
+	return &protocol.Volume{
+		Id: 7, Epoch: 1, NextReplica: 4, Secret: bytes.Repeat([]byte{secret}, fileid.SecretSize),
+		Replicas: []*protocol.Replica{{Id: 1, Disk: 1}, {Id: 2, Disk: 2}, {Id: 3, Disk: 3}},
+	}
+}
+
+func (d testDisks) listEvidence() (all []*protocol.Evidence) {
+	for index, state := range d {
+		replica := &protocol.StoredReplica{Id: uint32(index + 1), Disk: uint64(index + 1)}
+		if state != noCopy {
+			replica.Stored = keyZero
+		}
+		if state != absentDisk {
+			all = append(all, &protocol.Evidence{VolumeId: 7, Volume: newTestVolume(1), Replicas: []*protocol.StoredReplica{replica}})
+		}
+	}
+	return all
+}
+
+func (d testDisks) merge(t *testing.T, all ...*protocol.Evidence) *mergedVolume {
+	volume, err := mergeVolume(t.Context(), d, all)
+	require.NoError(t, err)
+	return volume
+}
+
+// describeOutcome returns "uncommitted", or the states of the holders' copies.
+func (d testDisks) describeOutcome(volume *mergedVolume) string {
+	if !volume.committed.Contains(0) {
+		return "uncommitted"
+	}
+	outcome := []byte("---")
+	for index, holder := range volume.members {
+		if holder.held.Contains(0) {
+			outcome[index] = d[index]
+		}
+	}
+	return string(outcome)
+}
+
+func TestFileIsCommittedIfItMayHaveHadTwoVotes(t *testing.T) {
+	for disks, expected := range map[testDisks]string{
+		"XXX": "XXX", "XX-": "XX-", "YXX": "-XX", "XX?": "XX-",
+		"X--": "uncommitted", "XY-": "uncommitted", "XYZ": "uncommitted", "--?": "uncommitted",
+		"X-?": "X--", "X!-": "X--", "XY?": "---", "XY!": "---", "!!-": "---",
+	} {
+		volume := disks.merge(t, disks.listEvidence()...)
+		require.Equal(t, expected, disks.describeOutcome(volume), disks)
+		require.Equal(t, expected == "---", volume.undecidedCount == 1, disks)
+		if expected == "uncommitted" {
+			require.True(t, volume.seal(1, func(*protocol.Replica) uint32 { return 1 }).KeepsUncommitted, disks)
+		}
+	}
+}
+
+func TestSurvivingNodeDecidesBetweenCopies(t *testing.T) {
+	held := &protocol.Evidence{Volume: newTestVolume(1), Committed: keyZero, Held: []*protocol.HeldBitmap{
+		{Replica: 2, Disk: 2, Keys: keyZero}, {Replica: 3, Disk: 3, Keys: keyZero},
+	}}
+	for disks, expected := range map[testDisks]string{"XY?": "-Y?", "X??": "-??", "XY-": "-Y-"} {
+		require.Equal(t, expected, disks.describeOutcome(disks.merge(t, append(disks.listEvidence(), held)...)), disks)
+	}
+	const disks testDisks = "XY?"
+	pinned := &protocol.Evidence{PinnedDigests: []*protocol.PinnedDigest{{Digest: []byte("X")}}}
+	require.Equal(t, "X--", disks.describeOutcome(disks.merge(t, append(disks.listEvidence(), pinned)...)))
+}
+
+func TestVerifiedReplicaNeedsNoOther(t *testing.T) {
+	for disks, mayLackFiles := range map[testDisks]bool{"X??": true, "XYY": false} {
+		all := disks.listEvidence()
+		require.Equal(t, mayLackFiles, disks.merge(t, all...).mayLackFiles())
+		all[0].Replicas[0].IsVerified = true
+		volume := disks.merge(t, all...)
+		require.Equal(t, "X--", disks.describeOutcome(volume))
+		require.False(t, volume.mayLackFiles())
+	}
+}
+
+func TestOneSourceIsEnoughForADeleteOrADrop(t *testing.T) {
+	const disks testDisks = "X-?"
+	all := disks.listEvidence()
+	all[1].Deleted = keyZero
+	require.True(t, disks.merge(t, all...).deleted.Contains(0))
+	all[1] = &protocol.Evidence{Volume: metadata.EncodeDroppedVolume(7)}
+	require.True(t, disks.merge(t, all...).isDropped())
+}
+
+func TestTwoVolumesWithOneID(t *testing.T) {
+	const disks testDisks = "XXX"
+	other := &protocol.Evidence{VolumeId: 7, Volume: newTestVolume(2), Deleted: keyZero, Replicas: []*protocol.StoredReplica{{Id: 1, Disk: 9}}}
+	other.Volume.Epoch = 5
+	require.Equal(t, "XXX", disks.describeOutcome(disks.merge(t, append(disks.listEvidence(), other)...)))
+	other.Replicas[0].Stored = keyZero
+	_, err := mergeVolume(t.Context(), disks, append(disks.listEvidence(), other))
+	require.ErrorContains(t, err, "two volumes with files have the id 7")
+}
