@@ -9,11 +9,8 @@ import (
 )
 
 func (s *Server) serveGetLastDisks(ctx context.Context, request *protocol.GetLastDisksRequest) (*protocol.GetLastDisksResponse, error) {
-	read, err := s.runReadRound(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if err := read.waitForAll(ctx); err != nil {
+	// No volume server may be running yet to confirm the history.
+	if err := s.catchUp(ctx); err != nil {
 		return nil, err
 	}
 	last := new(metadata.Server)

@@ -107,6 +107,7 @@ func (s *Server) registerProcedures() {
 	protocol.ListVolumes.Handle(server, requireHistory(s, s.serveListVolumes))
 	protocol.Commit.HandleInline(server, requireHistoryInline(s, s.serveCommit))
 	protocol.Delete.Handle(server, requireHistory(s, s.serveDelete))
+	protocol.GetLastDisks.Handle(server, s.serveGetLastDisks)
 	protocol.ReportRefusal.Handle(server, s.refusals.serveReport)
 	protocol.ReportHeld.Handle(server, requireHistory(s, s.serveReportHeld))
 	protocol.LookupFiles.Handle(server, requireHistory(s, s.serveLookupFiles))

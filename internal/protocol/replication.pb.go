@@ -294,10 +294,12 @@ func (x *ReadUploadRequest) GetLength() uint64 {
 type ReplicateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vote  Vote                   `protobuf:"varint,1,opt,name=vote,proto3,enum=smalti.protocol.Vote" json:"vote,omitempty"`
-	// Identifies the process that voted; see NotifyRequest.
+	// Identifies the process that voted, and its open replicas; see NotifyRequest.
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The cause of an UNKNOWN vote.
-	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// The replica's fencing token, for the commit.
+	Token         uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +353,13 @@ func (x *ReplicateResponse) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *ReplicateResponse) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 // NotifyRequest tells a replica the outcome of uploads, so that it can serve
@@ -437,10 +446,12 @@ type ReadCopyRequest struct {
 	Key    uint32                 `protobuf:"varint,2,opt,name=key,proto3" json:"key,omitempty"`
 	Offset uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length uint64                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
-	// If digest is set, any replica with that content answers. Otherwise only
-	// one of holders does. The others fail with Misdirected.
+	// If digest is set, any replica with that content answers. Otherwise only one of holders
+	// does, if it knows its copy to be the saved content. The others fail with Misdirected.
 	Digest  []byte   `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	Holders []uint32 `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	// Any copy of a holder will do. One that has no intact copy fails with NotFound.
+	AcceptsUnverified bool `protobuf:"varint,8,opt,name=accepts_unverified,json=acceptsUnverified,proto3" json:"accepts_unverified,omitempty"`
 	// No client waits for the content, so it is read in the disk's idle time.
 	Background    bool `protobuf:"varint,7,opt,name=background,proto3" json:"background,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -517,6 +528,13 @@ func (x *ReadCopyRequest) GetHolders() []uint32 {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *ReadCopyRequest) GetAcceptsUnverified() bool {
+	if x != nil {
+		return x.AcceptsUnverified
+	}
+	return false
 }
 
 func (x *ReadCopyRequest) GetBackground() bool {
@@ -640,24 +658,26 @@ const file_internal_protocol_replication_proto_rawDesc = "" +
 	"\x11ReadUploadRequest\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x04R\x06length\"v\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\"\x8c\x01\n" +
 	"\x11ReplicateResponse\x12)\n" +
 	"\x04vote\x18\x01 \x01(\x0e2\x15.smalti.protocol.VoteR\x04vote\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\x9e\x01\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\x04R\x05token\"\x9e\x01\n" +
 	"\rNotifyRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vnamed_files\x18\x02 \x03(\x06R\n" +
 	"namedFiles\x12#\n" +
 	"\runnamed_files\x18\x03 \x03(\x06R\funnamedFiles\x12%\n" +
-	"\x0emissed_volumes\x18\x04 \x03(\rR\rmissedVolumes\"\xbd\x01\n" +
+	"\x0emissed_volumes\x18\x04 \x03(\rR\rmissedVolumes\"\xec\x01\n" +
 	"\x0fReadCopyRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\rR\x03key\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\x18\n" +
-	"\aholders\x18\x06 \x03(\rR\aholders\x12\x1e\n" +
+	"\aholders\x18\x06 \x03(\rR\aholders\x12-\n" +
+	"\x12accepts_unverified\x18\b \x01(\bR\x11acceptsUnverified\x12\x1e\n" +
 	"\n" +
 	"background\x18\a \x01(\bR\n" +
 	"background\"\xd5\x01\n" +

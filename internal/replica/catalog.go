@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -30,7 +31,7 @@ func (m *Manager) openCatalog(d *storage.Disk) *catalog.Catalog {
 
 // recordVolumeLocked adds volume to the catalogs of the disks that have or had a replica of it.
 func (m *Manager) recordVolumeLocked(volume *protocol.Volume) {
-	for _, d := range m.listWorkingDisks() {
+	for _, d := range m.listGrantedDisksLocked() {
 		if d.catalog.HasVolume(volume.Id) || slices.ContainsFunc(volume.Replicas, func(member *protocol.Replica) bool { return member.Disk == d.ID() }) {
 			d.catalog.PutVolume(volume)
 		}
@@ -53,10 +54,10 @@ func (m *Manager) createReplica(d *disk, id storage.ReplicaID) (*storage.Replica
 }
 
 // runCatalog writes the changes of the disk's catalog, and the newest position.
-func (m *Manager) runCatalog(d *disk) {
+func (m *Manager) runCatalog(ctx context.Context, d *disk) {
 	var lastErr error
 	for isRunning := true; isRunning && d.Err() == nil; {
-		isRunning = async.Sleep(m.ctx, catalogInterval)
+		isRunning = async.Sleep(ctx, catalogInterval)
 		position := m.witness.GetNewest()
 		if position == nil {
 			continue

@@ -1,7 +1,10 @@
 package replica
 
 import (
-	"sync/atomic"
+	"context"
+	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
@@ -11,32 +14,40 @@ import (
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
-// disk is one disk of the server. Whatever the manager needs from it that may block
-// is done by the disk's own workers, which hold no lock meanwhile.
+// lineageInterval is how often a disk's lineage is written, if it has changed.
+const lineageInterval = 5 * time.Second
+
+// disk is one generation of a disk. Whatever the manager needs from it that may block
+// is done by its own workers, which hold no lock meanwhile.
 type disk struct {
 	*storage.Disk
-	catalog                   *catalog.Catalog
-	space                     atomic.Pointer[storage.Space]
+	lineage                   lineage
 	wakeCreation, wakeErasure async.Signal
+	stopWorkers               context.CancelFunc
 
-	// Guarded by Manager.mutex.
-	stores  map[storage.ReplicaID]*storage.Replica // All that are not retired.
-	retired []*storage.Replica                     // To be erased.
+	// The remaining fields are guarded by Manager.mutex.
+	generation uint64           // 0 until the disk may be offered.
+	catalog    *catalog.Catalog // Set once, with generation.
+	grant      *protocol.DiskGrant
+	// isUsable is set once the volumes have been listed at or after listingIndex. The key floors
+	// of the grant are known by then, and no command with an earlier token can follow.
+	isUsable     bool
+	listingIndex uint64
+	stores       map[storage.ReplicaID]*storage.Replica // All that are not retired.
+	retired      []*storage.Replica                     // To be erased.
 }
 
-func (m *Manager) newDisk(opened *storage.Disk) *disk {
-	d := &disk{
-		Disk: opened, catalog: m.openCatalog(opened), wakeCreation: async.NewSignal(), wakeErasure: async.NewSignal(),
-		stores: map[storage.ReplicaID]*storage.Replica{},
+// listUnverifiedVolumesLocked omits the volumes of Replica.MarkAllVerified, which holds in every copy of the disk that records it.
+func (d *disk) listUnverifiedVolumesLocked() (volumes []uint32) {
+	unverified := maps.Clone(d.stores)
+	for _, entry := range d.catalog.ListEntries() {
+		delete(unverified, storage.ReplicaID{Volume: entry.Volume.Id, Replica: entry.VerifiedReplica})
 	}
-	for _, store := range opened.ListReplicas() {
-		d.stores[store.ID()] = store
+	for id := range unverified {
+		volumes = append(volumes, id.Volume)
 	}
-	d.measureSpace()
-	return d
+	return volumes
 }
-
-func (d *disk) measureSpace() { d.space.Store(new(d.GetSpace())) }
 
 func (d *disk) retireLocked(id storage.ReplicaID) {
 	if store := d.stores[id]; store != nil {
@@ -46,18 +57,13 @@ func (d *disk) retireLocked(id storage.ReplicaID) {
 	}
 }
 
-func (m *Manager) listWorkingDisks() (working []*disk) {
-	for _, d := range m.disks {
-		if d.Err() == nil {
-			working = append(working, d)
-		}
-	}
-	return working
+func (m *Manager) listGrantedDisksLocked() []*disk {
+	return slices.DeleteFunc(slices.Clone(m.disks), func(d *disk) bool { return d.grant == nil })
 }
 
-func (m *Manager) findWorkingDisk(id uint64) *disk {
+func (m *Manager) findUsableDiskLocked(id uint64) *disk {
 	for _, d := range m.disks {
-		if d.ID() == id && d.Err() == nil {
+		if d.ID() == id && d.isUsable {
 			return d
 		}
 	}
@@ -65,42 +71,135 @@ func (m *Manager) findWorkingDisk(id uint64) *disk {
 }
 
 // DescribeDisks implements session.Inventory.
-func (m *Manager) DescribeDisks() (statuses []*protocol.DiskStatus) {
-	for _, d := range m.listWorkingDisks() {
-		space := d.space.Load()
-		statuses = append(statuses, &protocol.DiskStatus{
-			Disk: d.ID(), CapacityBytes: uint64(space.CapacityBytes), FreeBytes: uint64(space.FreeBytes),
-		})
+func (m *Manager) DescribeDisks() []*protocol.DiskStatus { return m.config.Disks.DescribeDisks() }
+
+// RefuseDisk implements session.Inventory.
+func (m *Manager) RefuseDisk(id uint64, reason error) { m.config.Disks.RefuseDisk(id, reason) }
+
+// OfferDisks implements session.Inventory.
+func (m *Manager) OfferDisks() (offers []*protocol.DiskOffer, isComplete bool) {
+	m.refreshDisks()
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	for _, d := range m.disks {
+		if d.generation != 0 {
+			offers = append(offers, &protocol.DiskOffer{Disk: d.ID(), Generations: d.lineage.listGenerations()})
+		}
 	}
-	return statuses
+	return offers, len(offers) == len(m.disks)
 }
 
-// runCreation creates the storage of the disk's new replicas, retries those that failed, and measures its space.
-func (m *Manager) runCreation(d *disk) {
+// ApplyGrants implements session.Inventory.
+func (m *Manager) ApplyGrants(grants map[uint64]*protocol.DiskGrant, listingIndex uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, d := range m.disks {
+		grant := grants[d.generation]
+		if grant != nil && d.grant != nil && grant.Token == d.grant.Token {
+			continue
+		}
+		d.grant, d.isUsable, d.listingIndex = grant, false, listingIndex
+		if grant == nil {
+			continue
+		}
+		if divergedCount := d.lineage.applyGrant(grant.DivergenceSlot, d.listUnverifiedVolumesLocked()); divergedCount > 0 {
+			m.config.Logger.Warn("the disk is an outdated copy; its recent files are compared with the other replicas before they are served",
+				"disk", d.Directory(), "volume_count", divergedCount)
+		}
+	}
+	m.placeAllLocked()
+}
+
+// refreshDisks starts the workers of new disks, and closes the replicas of those that have failed.
+func (m *Manager) refreshDisks() {
+	working := m.config.Disks.ListDisks()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previousCount := len(m.disks)
+	m.disks = slices.DeleteFunc(m.disks, func(d *disk) bool {
+		hasFailed := !slices.Contains(working, d.Disk)
+		if hasFailed {
+			d.stopWorkers()
+		}
+		return hasFailed
+	})
+	if len(m.disks) < previousCount {
+		m.placeAllLocked()
+		m.session.NotifyOffersChanged()
+	}
+	for _, opened := range working {
+		if !slices.ContainsFunc(m.disks, func(d *disk) bool { return d.Disk == opened }) {
+			m.disks = append(m.disks, m.startDisk(opened))
+		}
+	}
+}
+
+func (m *Manager) startDisk(opened *storage.Disk) *disk {
+	ctx, cancel := context.WithCancel(m.ctx)
+	d := &disk{Disk: opened, wakeCreation: async.NewSignal(), wakeErasure: async.NewSignal(), stopWorkers: cancel}
+	m.workers.Go(func() {
+		m.loadDisk(d)
+		for _, run := range []func(context.Context, *disk){m.runCreation, m.runErasure, m.runCatalog, m.runLineage} {
+			m.workers.Go(func() { run(ctx, d) })
+		}
+	})
+	return d
+}
+
+// loadDisk stores the disk's new generation, and has it offered. A disk that
+// is too full for that is offered too: at worst, its next start finds it outdated.
+func (m *Manager) loadDisk(d *disk) {
+	if err := errors.Join(d.lineage.load(d.Disk), d.lineage.store(d.Disk)); err != nil {
+		m.config.Logger.Warn("start a generation of the disk", "disk", d.Directory(), "error", err)
+	}
+	opened, stores := m.openCatalog(d.Disk), map[storage.ReplicaID]*storage.Replica{}
+	for _, store := range d.ListReplicas() {
+		stores[store.ID()] = store
+	}
+	generations := d.lineage.listGenerations()
+	m.mutex.Lock()
+	d.generation, d.catalog, d.stores = generations[len(generations)-1], opened, stores
+	m.mutex.Unlock()
+	m.session.NotifyOffersChanged()
+}
+
+// runLineage writes the changes of the disk's lineage. Losing one only repeats comparisons.
+func (m *Manager) runLineage(ctx context.Context, d *disk) {
+	for isRunning := true; isRunning; {
+		isRunning = async.Sleep(ctx, lineageInterval)
+		if err := d.lineage.store(d.Disk); err != nil && d.Err() == nil {
+			m.config.Logger.Warn("write the disk's lineage", "disk", d.Directory(), "error", err)
+		}
+	}
+}
+
+// runCreation creates the storage of the disk's new replicas, and retries those that failed.
+func (m *Manager) runCreation(ctx context.Context, d *disk) {
+	var retry <-chan time.Time
 	for {
 		select {
 		case <-d.wakeCreation:
-		case <-time.After(session.HeartbeatInterval):
-		case <-m.ctx.Done():
+		case <-retry:
+		case <-ctx.Done():
 			return
 		}
 		for _, placed := range m.listUnopened(d) {
 			store, err := m.createReplica(d, placed.id)
 			if err != nil {
 				m.config.Logger.Error("create replica", "volume", placed.id.Volume, "error", err)
+				retry = time.After(session.HeartbeatInterval)
 			}
 			m.finishCreation(placed, store)
 		}
-		d.measureSpace()
 	}
 }
 
 // runErasure erases the disk's retired replicas.
-func (m *Manager) runErasure(d *disk) {
+func (m *Manager) runErasure(ctx context.Context, d *disk) {
 	for {
 		select {
 		case <-d.wakeErasure:
-		case <-m.ctx.Done():
+		case <-ctx.Done():
 			return
 		}
 		m.mutex.Lock()
@@ -108,7 +207,7 @@ func (m *Manager) runErasure(d *disk) {
 		d.retired = nil
 		m.mutex.Unlock()
 		for _, store := range retired {
-			if err := m.eraseRetired(d, store); err != nil && m.ctx.Err() == nil {
+			if err := m.eraseRetired(d, store); err != nil && ctx.Err() == nil {
 				m.config.Logger.Error("erase retired replica", "volume", store.ID().Volume, "error", err)
 			}
 		}

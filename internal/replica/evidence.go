@@ -24,6 +24,7 @@ func (m *Manager) RegisterRecovery() {
 // AwaitRecovery announces the server while its history does not advance, since metadata nodes that have
 // lost their disks know no address. It returns node.ErrRestart after a recovery, and nil when ctx ends.
 func (m *Manager) AwaitRecovery(ctx context.Context) error {
+	m.refreshDisks() // Run may not have started.
 	var previous []*history.Position
 	for async.Sleep(ctx, protocol.AnnouncementInterval) {
 		if m.witness.IsReplaced() {
@@ -31,9 +32,7 @@ func (m *Manager) AwaitRecovery(ctx context.Context) error {
 		}
 		positions := m.witness.ListPositions()
 		if len(positions) > 0 && slices.Equal(positions, previous) {
-			for _, address := range m.config.MetadataAddresses {
-				protocol.AnnounceServer.Send(m.config.Peers.Client(address), m.config.Location)
-			}
+			m.session.Announce()
 		}
 		previous = positions
 	}
@@ -41,8 +40,11 @@ func (m *Manager) AwaitRecovery(ctx context.Context) error {
 }
 
 func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.RecoverySource, error) {
-	source := &protocol.RecoverySource{Positions: m.witness.ListPositions(), Location: m.config.Location, Rack: m.config.Rack, Host: m.config.Host}
-	for _, d := range m.listWorkingDisks() {
+	if _, isComplete := m.OfferDisks(); !isComplete {
+		return nil, rpc.Errorf(rpc.Unavailable, "a disk is still being loaded; try again")
+	}
+	source := m.session.DescribeSource()
+	for _, d := range m.listLoadedDisks() {
 		source.Disks = append(source.Disks, &protocol.DiskStatus{Disk: d.ID(), CapacityBytes: uint64(d.GetSpace().CapacityBytes)})
 	}
 	return source, nil
@@ -57,7 +59,7 @@ type diskVolume struct {
 
 // listDiskVolumes returns the volumes from firstID on, in id order.
 func (m *Manager) listDiskVolumes(firstID uint32) (volumes []diskVolume) {
-	for _, d := range m.listWorkingDisks() {
+	for _, d := range m.listLoadedDisks() {
 		byID := map[uint32]diskVolume{}
 		for _, entry := range d.catalog.ListEntries() {
 			byID[entry.Volume.Id] = diskVolume{id: entry.Volume.Id, entry: entry}
@@ -92,7 +94,7 @@ func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidence
 	}
 	// The coordinator would take a disk that has failed meanwhile for one without files.
 	for _, id := range request.Disks {
-		if m.findWorkingDisk(id) == nil {
+		if m.findLoadedDisk(id) == nil {
 			return nil, rpc.Errorf(rpc.Unavailable, "disk %016x has failed; try again", id)
 		}
 	}
@@ -123,7 +125,7 @@ func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error)
 
 func (m *Manager) listStoredDigests(_ context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
 	var stores []*storage.Replica
-	if d := m.findWorkingDisk(request.Disk); d != nil {
+	if d := m.findLoadedDisk(request.Disk); d != nil {
 		stores = d.ListReplicas()
 	}
 	id := storage.ReplicaID{Volume: request.Volume, Replica: request.Replica}
@@ -138,4 +140,20 @@ func (m *Manager) listStoredDigests(_ context.Context, request *protocol.ListSto
 		}
 	}
 	return response, stores[index].Disk().Err()
+}
+
+// listLoadedDisks returns the working disks whose catalog is open, with or without a grant.
+func (m *Manager) listLoadedDisks() []*disk {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(m.disks), func(d *disk) bool { return d.catalog == nil || d.Err() != nil })
+}
+
+func (m *Manager) findLoadedDisk(id uint64) *disk {
+	for _, d := range m.listLoadedDisks() {
+		if d.ID() == id {
+			return d
+		}
+	}
+	return nil
 }

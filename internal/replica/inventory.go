@@ -16,7 +16,7 @@ const uploadLinger = 2 * time.Second
 // placement is a replica that the metadata places on this server, and that has no storage.
 type placement struct {
 	id   storage.ReplicaID
-	disk *disk // nil if the disk does not work.
+	disk *disk // nil if the disk is not usable.
 	// attempted is closed by endAttempt, when no first attempt to create the storage is pending.
 	attempted  chan struct{}
 	endAttempt func()
@@ -29,7 +29,7 @@ type placement struct {
 
 // DescribeReplicas implements session.Inventory.
 func (m *Manager) DescribeReplicas() []session.ReplicaStatus {
-	m.closeFailedReplicas()
+	m.refreshDisks()
 	replicas, now := m.ListReplicas(), time.Now()
 	statuses := make([]session.ReplicaStatus, len(replicas))
 	for index, r := range replicas {
@@ -40,7 +40,7 @@ func (m *Manager) DescribeReplicas() []session.ReplicaStatus {
 		statuses[index] = session.ReplicaStatus{
 			Volume: r.volumeID, Replica: r.id,
 			SizeBytes: uint64(stats.SizeBytes), GarbageBytes: uint64(stats.GarbageBytes), FileCount: uint32(stats.FileCount),
-			IsUploading: now.Before(r.uploadingUntil), FinishedCompactionGrant: r.finishedGrant.Load(), MissingCount: r.missingCount.Load(),
+			IsUploading: now.Before(r.uploadingUntil), FinishedCompactionGrant: r.finishedGrant.Load(), MissingCount: r.getMissingCount(),
 		}
 	}
 	return statuses
@@ -50,7 +50,7 @@ func (m *Manager) DescribeReplicas() []session.ReplicaStatus {
 func (m *Manager) ListStoredVolumes() (volumes []uint32) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	for _, d := range m.listWorkingDisks() {
+	for _, d := range m.listGrantedDisksLocked() {
 		for id := range d.stores {
 			volumes = append(volumes, id.Volume)
 		}
@@ -73,7 +73,7 @@ func (m *Manager) ApplyTombstones(volume uint32, keys []uint32) {
 }
 
 // ApplyListing implements session.Inventory.
-func (m *Manager) ApplyListing(volumes map[uint32]*protocol.Volume) {
+func (m *Manager) ApplyListing(volumes map[uint32]*protocol.Volume, index uint64) {
 	for _, replica := range m.ListReplicas() {
 		replica.discardStates()
 	}
@@ -86,13 +86,15 @@ func (m *Manager) ApplyListing(volumes map[uint32]*protocol.Volume) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, d := range m.listWorkingDisks() {
+	for _, d := range m.listGrantedDisksLocked() {
 		for id := range d.stores {
 			if isRetired(volumes[id.Volume], id.Replica) {
 				d.retireLocked(id)
 			}
 		}
+		d.isUsable = d.isUsable || index >= d.listingIndex
 	}
+	m.placeAllLocked()
 }
 
 // ApplyVolume implements session.Inventory. It opens, updates or retires the server's replica of volume.
@@ -102,18 +104,17 @@ func (m *Manager) ApplyVolume(volume *protocol.Volume) {
 	defer m.mutex.Unlock()
 	m.recordVolumeLocked(volume)
 	current, unopened := m.replicas[volume.Id], m.unopened[volume.Id]
-	switch {
-	case current != nil && volume.Epoch <= current.Volume().Epoch, unopened != nil && volume.Epoch < unopened.volume.Epoch:
+	if current != nil && volume.Epoch <= current.Volume().Epoch || unopened != nil && volume.Epoch < unopened.volume.Epoch {
 		return
-	case current == nil:
-		m.placeLocked(volume, !m.session.IsStarted())
-	case isRetired(volume, current.id):
-		m.closeLocked(current)
-		current.disk.retireLocked(current.store.ID())
-		m.placeLocked(volume, false)
-	default:
-		current.volume.Store(volume)
 	}
+	if current != nil {
+		for _, member := range current.Volume().Replicas {
+			if d := m.findUsableDiskLocked(member.Disk); d != nil && isRetired(volume, member.Id) {
+				d.retireLocked(storage.ReplicaID{Volume: volume.Id, Replica: member.Id})
+			}
+		}
+	}
+	m.placeLocked(volume, false)
 	m.changed.Notify()
 }
 
@@ -131,10 +132,20 @@ func copyVolume(volume *protocol.Volume) *protocol.Volume {
 	return copied
 }
 
-// placeLocked opens the server's replica of volume, if it has one, or has its storage created. No replica of volume is open.
+// placeLocked opens the server's replica of volume, if it has one, or has its storage created. It closes any other.
 func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
+	id, d := m.findLocalMemberLocked(volume)
+	if current := m.replicas[volume.Id]; current != nil {
+		if current.id == id.Replica && current.disk == d {
+			current.volume.Store(volume)
+			return
+		}
+		current.isClosed.Store(true)
+		m.incarnation.Add(1)
+		delete(m.replicas, volume.Id)
+		mayLackFiles = true
+	}
 	defer m.session.RequestHeartbeat()
-	id, d := m.findLocalMember(volume)
 	placed := m.unopened[volume.Id]
 	mayLackFiles = mayLackFiles || placed != nil && placed.mayLackFiles
 	hasStorage := d != nil && d.stores[id] != nil
@@ -151,6 +162,9 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 			replica.SetMissingCount(protocol.UnknownMissingCount)
 		}
 		m.replicas[volume.Id] = replica
+		if replica.hasFencedEarlierVotes() {
+			replica.startLoading()
+		}
 	case placed != nil:
 		placed.volume = volume
 	case id.Replica != 0:
@@ -165,37 +179,30 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 	}
 }
 
-// findLocalMember returns the server's replica of volume, or a zero id, and its disk if that works.
-// A server has two while one on a failed disk is replaced.
-func (m *Manager) findLocalMember(volume *protocol.Volume) (id storage.ReplicaID, d *disk) {
+// findLocalMemberLocked returns the server's replica of volume, or a zero id, and its disk if that is usable.
+// Of several, as after the move of a disk, it returns the first on a usable disk.
+func (m *Manager) findLocalMemberLocked(volume *protocol.Volume) (id storage.ReplicaID, d *disk) {
 	for _, member := range volume.Replicas {
 		if member.Server == m.session.ServerID() && d == nil {
-			id, d = storage.ReplicaID{Volume: volume.Id, Replica: member.Id}, m.findWorkingDisk(member.Disk)
+			id, d = storage.ReplicaID{Volume: volume.Id, Replica: member.Id}, m.findUsableDiskLocked(member.Disk)
 		}
 	}
 	return id, d
 }
 
-func (m *Manager) closeLocked(replica *Replica) {
-	replica.isClosed.Store(true)
-	delete(m.replicas, replica.volumeID)
-}
-
-// closeFailedReplicas closes the replicas on failed disks.
-func (m *Manager) closeFailedReplicas() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+// placeAllLocked follows a change of the usable disks.
+func (m *Manager) placeAllLocked() {
+	var volumes []*protocol.Volume
 	for _, replica := range m.replicas {
-		if replica.disk.Err() != nil {
-			m.closeLocked(replica)
-			m.placeLocked(replica.Volume(), true)
-		}
+		volumes = append(volumes, replica.Volume())
 	}
 	for _, placed := range m.unopened {
-		if placed.disk != nil && placed.disk.Err() != nil {
-			m.placeLocked(placed.volume, true)
-		}
+		volumes = append(volumes, placed.volume)
 	}
+	for _, volume := range volumes {
+		m.placeLocked(volume, true)
+	}
+	m.changed.Notify()
 }
 
 func (m *Manager) listUnopened(d *disk) (unopened []*placement) {

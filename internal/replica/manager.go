@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,22 +23,22 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/diskset"
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/readcache"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/session"
-	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // Config holds what a Manager needs.
 type Config struct {
-	Location          *protocol.Location
-	Rack, Host        string
-	MetadataAddresses []string
-	Disks             []*storage.Disk
-	ReadCache         *readcache.Cache
+	Session *session.Session
+	// Witness is that of Session.
+	Witness   *history.Witness
+	Disks     *diskset.Set
+	ReadCache *readcache.Cache
 
 	Version *version.Active
 	Logger  *slog.Logger
@@ -52,11 +53,14 @@ type Manager struct {
 	session *session.Session
 	witness *history.Witness
 	metrics *metrics
-	disks   []*disk
 
 	// ctx bounds background work, and ends when Run returns.
-	ctx    context.Context
-	cancel context.CancelFunc
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers async.Tracker
+
+	// incarnation is random, and changes whenever a replica is closed.
+	incarnation atomic.Uint64
 
 	changed          async.Signal
 	compactionPaused atomic.Bool
@@ -68,28 +72,22 @@ type Manager struct {
 
 	// mutex is never held during disk I/O.
 	mutex    sync.RWMutex
+	disks    []*disk               // The working ones.
 	replicas map[uint32]*Replica   // By volume.
 	unopened map[uint32]*placement // By volume; disjoint from replicas.
 }
 
 // NewManager returns a manager that has no replicas until Run has registered the server.
 func NewManager(config Config) *Manager {
-	witness := new(history.Witness)
 	m := &Manager{
-		config: config, witness: witness,
-		session: session.New(session.Config{
-			Location: config.Location, Rack: config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses,
-			Version: config.Version, Witness: witness, Logger: config.Logger, Metrics: config.Metrics, Peers: config.Peers,
-		}),
+		config: config, session: config.Session, witness: config.Witness,
 		changed:    async.NewSignal(),
 		copyHedger: rpc.Hedger{MinDelay: minCopyHedgeDelay},
 		diskHedges: semaphore.NewWeighted(maxDiskHedgeCount),
 		replicas:   map[uint32]*Replica{},
 		unopened:   map[uint32]*placement{},
 	}
-	for _, opened := range config.Disks {
-		m.disks = append(m.disks, m.newDisk(opened))
-	}
+	m.incarnation.Store(rand.Uint64())
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.metrics = newMetrics(m)
 	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
@@ -98,15 +96,9 @@ func NewManager(config Config) *Manager {
 
 // Run runs the session and the workers of the disks until ctx ends.
 func (m *Manager) Run(ctx context.Context) error {
-	var workers sync.WaitGroup
-	for _, d := range m.disks {
-		workers.Go(func() { m.runCreation(d) })
-		workers.Go(func() { m.runErasure(d) })
-		workers.Go(func() { m.runCatalog(d) })
-	}
 	m.session.Run(ctx, m)
 	m.cancel()
-	workers.Wait()
+	m.workers.Wait(context.Background())
 	return nil
 }
 
@@ -118,18 +110,23 @@ func (m *Manager) Leave(ctx context.Context) {
 	m.flushReports(ctx)
 }
 
-// Session returns the server's session with the metadata nodes.
-func (m *Manager) Session() *session.Session { return m.session }
-
-// ReportDelay is session.Session.ReportDelay.
-func (m *Manager) ReportDelay(delay time.Duration) { m.session.ReportDelay(delay) }
-
 // CheckReady returns why the server cannot serve files, or nil.
 func (m *Manager) CheckReady(ctx context.Context) error {
-	if len(m.listWorkingDisks()) == 0 {
+	if err := m.session.CheckReady(ctx); err != nil {
+		return err
+	}
+	if len(m.config.Disks.ListDisks()) == 0 {
 		return rpc.Errorf(rpc.Unavailable, "every disk has failed")
 	}
-	return m.session.CheckReady(ctx)
+	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
+	defer cancel()
+	for _, replica := range m.ListReplicas() {
+		// Until then it refuses the uploads that were assigned before a restart.
+		if replica.hasFencedEarlierVotes() && !replica.waitUntilLoaded(ctx) {
+			return rpc.Errorf(rpc.Unavailable, "the file states of volume %d are not loaded", replica.volumeID)
+		}
+	}
+	return nil
 }
 
 // ListReplicas returns the server's replicas, in no particular order.
@@ -224,7 +221,10 @@ func (m *Manager) locateElsewhere(ctx context.Context, volume uint32, isUnopened
 	}
 	isLocal := func(location *protocol.Location) bool { return location.Address == m.session.Address() }
 	if !isUnopened && slices.ContainsFunc(response.Locations, isLocal) {
-		return nil
+		// Another server may have had this address.
+		if isPlacedHere, err := m.session.MayHaveReplica(ctx, volume); isPlacedHere || err != nil {
+			return err
+		}
 	}
 	others := slices.DeleteFunc(response.Locations, isLocal)
 	if len(others) == 0 {

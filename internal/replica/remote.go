@@ -86,6 +86,11 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 		// The holders' first blocks may be corrupt. With the digest, any replica is a source.
 		return r.openRemote(ctx, key, record, accessInfo)
 	}
+	if err != nil && request.Digest == nil && (!errors.Is(err, errNoAnswer) || slices.ContainsFunc(sources, (*protocol.Replica).GetOutOfService)) {
+		if request.Digest = r.findAgreedDigest(ctx, key, sources); request.Digest != nil {
+			response, err = r.readCopy(ctx, sources, request, timeouts.Request)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +204,7 @@ func (r *Replica) findRemoteSize(ctx context.Context, key uint32) int64 {
 	ctx, cancel := context.WithTimeout(ctx, sizeTimeout)
 	defer cancel()
 	members := r.Volume().Replicas
-	request := &protocol.ReadCopyRequest{Volume: r.volumeID, Key: key}
+	request := &protocol.ReadCopyRequest{Volume: r.volumeID, Key: key, AcceptsUnverified: true}
 	for _, member := range members {
 		request.Holders = append(request.Holders, member.Id)
 	}
@@ -214,7 +219,9 @@ func (m *Manager) handleReadCopy(request *protocol.ReadCopyRequest, responder rp
 		if err == nil {
 			err = replica.serveCopy(responder.Context(), request, func(response *protocol.ReadCopyResponse) { responder.Reply(response, nil) })
 		}
-		if err != nil {
+		if request.AcceptsUnverified && (errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrCorrupt)) {
+			responder.Reply(nil, rpc.Errorf(rpc.NotFound, "%s: %v", m.session.Address(), err))
+		} else if err != nil {
 			// Misdirected sends the caller to the next replica, without counting this server as unresponsive.
 			responder.Reply(nil, rpc.Errorf(rpc.Misdirected, "%s: %v", m.session.Address(), err))
 		}
@@ -223,6 +230,9 @@ func (m *Manager) handleReadCopy(request *protocol.ReadCopyRequest, responder rp
 
 // serveCopy calls reply, which must not retain the response, unless it fails.
 func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyRequest, reply func(*protocol.ReadCopyResponse)) error {
+	if len(request.Digest) == 0 && !slices.Contains(request.Holders, r.id) {
+		return errors.New("this replica is not a holder")
+	}
 	// Prefetch reads an extent at a time, so the other calls find their content in the page cache.
 	if request.Background && request.Offset%storage.ExtentSize == 0 {
 		if err := r.store.Disk().Guard().WaitUntilIdle(ctx, maxBackgroundDelay); err != nil {
@@ -238,14 +248,8 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 	}
 	defer local.Close()
 	info := local.Info()
-	if len(request.Digest) == 0 {
-		// After a rollback, a holder's disk may have content that it had replaced.
-		if !slices.Contains(request.Holders, r.id) || !r.waitUntilLoaded(ctx) {
-			return errors.New("this replica is not known to be a holder")
-		}
-		if pinned, isPinned := r.getPinned(request.Key); isPinned {
-			request.Digest = pinned[:]
-		}
+	if len(request.Digest) == 0 && !request.AcceptsUnverified && !r.verifyCopy(ctx, request.Key, info.Digest) {
+		return errors.New("this replica's copy is not known to be the saved content")
 	}
 	if len(request.Digest) > 0 && !bytes.Equal(request.Digest, info.Digest[:]) {
 		return storage.ErrConflict

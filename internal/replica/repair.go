@@ -43,6 +43,7 @@ func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 	if err != nil {
 		return err
 	}
+	r.applyRecords(ctx, keys, records)
 
 	var group errgroup.Group
 	group.SetLimit(repairConcurrency)
@@ -51,7 +52,7 @@ func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 	memory := semaphore.NewWeighted(storage.MaxAppendSize)
 	for index, record := range records {
 		key := keys[index]
-		if r.applyRecord(key, record); record.State != protocol.FileState_FILE_STATE_SAVED {
+		if record.State != protocol.FileState_FILE_STATE_SAVED {
 			continue
 		}
 		group.Go(func() error {
@@ -68,7 +69,11 @@ func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 			return nil
 		})
 	}
-	if err = group.Wait(); len(held) > 0 {
+	err = group.Wait()
+	r.mutex.Lock()
+	r.updateDivergenceLocked()
+	r.mutex.Unlock()
+	if len(held) > 0 {
 		err = errors.Join(err, r.manager.session.ReportHeld(ctx, r.describeHeld(held)))
 	}
 	return err
@@ -126,7 +131,7 @@ func (r *Replica) repairFile(
 // the disk is later rolled back to that copy, the pin shows that it lost.
 func (r *Replica) pinDigest(ctx context.Context, key uint32, digest storage.Digest) error {
 	err := r.manager.session.ReportHeld(ctx, &protocol.HeldKeys{
-		Volume: r.volumeID, Replica: r.id, PinnedDigests: []*protocol.PinnedDigest{{Key: key, Digest: digest[:]}},
+		Volume: r.volumeID, Replica: r.id, Token: r.token, PinnedDigests: []*protocol.PinnedDigest{{Key: key, Digest: digest[:]}},
 	})
 	if err == nil {
 		r.mutex.Lock()
@@ -204,12 +209,12 @@ func (r *Replica) startRepair(key uint32, localErr error) {
 		repairs.files = map[uint64]struct{}{}
 	}
 	repairs.files[file] = struct{}{}
-	go func() {
+	r.manager.workers.Go(func() {
 		if err := r.repair(r.manager.ctx, []uint32{key}, isCorrupt, nil); err != nil && r.manager.ctx.Err() == nil {
 			r.manager.config.Logger.Warn("repair after a read failed", "error", err)
 		}
 		repairs.mutex.Lock()
 		defer repairs.mutex.Unlock()
 		delete(repairs.files, file)
-	}()
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/internal/session"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
@@ -18,13 +17,14 @@ import (
 type Replica struct {
 	manager      *Manager
 	volumeID, id uint32
+	token        uint64 // Of the disk's grant.
 	signer       fileid.Signer
 	digestScheme *digest.Scheme
 	disk         *disk
 	store        *storage.Replica
 	volume       atomic.Pointer[protocol.Volume]
-	// isClosed is set when the replica is retired or its disk fails. From then
-	// on it gets no tombstones, so its states are stale.
+	// isClosed is set when the replica is retired or its disk loses its grant. From
+	// then on it gets no tombstones, so its states are stale.
 	isClosed atomic.Bool
 	// collisionCount grows when repair has replaced other content that had the committed digest, before
 	// the key counts as verified. No pin tells a read that the copy which it opened earlier was that content.
@@ -47,8 +47,15 @@ type Replica struct {
 	pinned map[uint32]storage.Digest
 	// isLoaded is set while the sets include a GetFileStates response and every change since.
 	isLoaded bool
-	// generation grows when the feed skips changes, which invalidates the loads in flight.
-	generation uint64
+	// wasLoaded is set by the first response. Commands with earlier tokens precede that.
+	wasLoaded bool
+	// committedEarlier has the committed keys of that response, if hasFencedEarlierVotes.
+	committedEarlier storage.Bitmap
+	// While isDiverged is set, the held bits of that response are in unproven; see lineage.
+	isDiverged bool
+	unproven   storage.Bitmap
+	// resetCount grows when the feed skips changes, which invalidates the loads in flight.
+	resetCount uint64
 	// loading is closed when the load that reads wait for ends.
 	loading chan struct{}
 }
@@ -56,6 +63,7 @@ type Replica struct {
 func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *storage.Replica) *Replica {
 	replica := &Replica{
 		manager: manager, volumeID: volume.Id, id: store.ID().Replica,
+		token: d.grant.Token, isDiverged: d.lineage.isDiverged(volume.Id),
 		signer: fileid.NewSigner(volume.Id, volume.Secret), disk: d, store: store,
 		digestScheme: digest.NewScheme(volume.FormatVersion(), volume.Secret),
 	}
@@ -100,26 +108,6 @@ func (r *Replica) BeginUpload() { r.uploadCount.Add(1) }
 func (r *Replica) EndUpload() {
 	r.sawUpload.Store(true)
 	r.uploadCount.Add(-1)
-}
-
-// GetUploadMode returns how an upload may write key. The replica claims a key only if it
-// cannot have confirmed other content for it and lost that copy since.
-func (r *Replica) GetUploadMode(key uint32) storage.Mode {
-	volume := r.Volume()
-	if volume.State >= protocol.VolumeState_VOLUME_STATE_SEALING {
-		return storage.Confirm
-	}
-	for _, member := range volume.Replicas {
-		if member.Id == r.id && key < member.KeyFloor {
-			return storage.Confirm
-		}
-	}
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	if r.verified.Contains(key) {
-		return storage.Confirm
-	}
-	return storage.Claim
 }
 
 // IsDeleted reports whether the replica knows of a tombstone for key.
@@ -185,14 +173,10 @@ func (r *Replica) isVerified(key uint32, digest storage.Digest) bool {
 }
 
 func (r *Replica) isVerifiedLocked(key uint32, digest storage.Digest) bool {
-	pinned, isPinned := r.pinned[key]
-	return r.isLoaded && r.verified.Contains(key) && (!isPinned || pinned == digest)
-}
-
-// StartCommit commits a file whose content the holders have fsynced. It calls
-// done within a second, with SAVED, DELETED or SEALED. done must not block.
-func (r *Replica) StartCommit(key uint32, holders [2]uint32, size int64, done func(protocol.FileState, error)) {
-	r.manager.session.StartCommit(session.Commit{File: r.packFile(key), Holders: holders, Size: size}, done)
+	if pinned, isPinned := r.pinned[key]; isPinned {
+		return r.isLoaded && pinned == digest
+	}
+	return r.isLoaded && r.verified.Contains(key)
 }
 
 // Delete commits a tombstone. It returns the size of the file, or 0 if no copy is left.
@@ -205,97 +189,6 @@ func (r *Replica) Delete(ctx context.Context, key uint32) (size int64, err error
 		r.markDeleted([]uint32{key})
 	}
 	return size, nil
-}
-
-// LookupFile returns the linearizable state of a file, within a second.
-func (r *Replica) LookupFile(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
-	record, err := r.manager.session.LookupFile(ctx, r.packFile(key))
-	if err == nil {
-		r.applyRecord(key, record)
-	}
-	return record, err
-}
-
-// applyRecord adds the facts in the result of a lookup.
-func (r *Replica) applyRecord(key uint32, record *protocol.FileRecord) {
-	if record.State == protocol.FileState_FILE_STATE_DELETED {
-		r.markDeleted([]uint32{key})
-		return
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.pinLocked(key, record.PinnedDigest)
-	if slices.ContainsFunc(record.Holders, func(holder *protocol.Replica) bool { return holder.Id == r.id }) {
-		r.verified.Add(key)
-	}
-}
-
-// LoadStates returns the linearizable file states of the volume. It does not write tombstones to storage.
-func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesResponse, error) {
-	r.mutex.RLock()
-	generation := r.generation
-	r.mutex.RUnlock()
-	states, err := r.manager.session.GetFileStates(ctx, r.volumeID, r.id)
-	if err != nil {
-		return nil, err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.deleted.AddAll(states.Deleted)
-	r.verified.AddAll(states.Held)
-	for _, pin := range states.PinnedDigests {
-		r.pinLocked(pin.Key, pin.Digest)
-	}
-	// A dropped volume has no bitmaps, and the feed may not have retired this replica yet.
-	if generation == r.generation && !isRetired(states.GetVolume(), r.id) {
-		r.isLoaded = true
-	}
-	return states, nil
-}
-
-func (r *Replica) discardStates() {
-	r.mutex.Lock()
-	r.isLoaded = false
-	r.generation++
-	r.mutex.Unlock()
-	r.SetRepairHint()
-}
-
-// startLoading returns nil if the states are loaded, and otherwise a channel
-// that is closed after an attempt to load them.
-func (r *Replica) startLoading() <-chan struct{} {
-	r.mutex.RLock()
-	isLoaded := r.isLoaded
-	r.mutex.RUnlock()
-	if isLoaded {
-		return nil
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.loading == nil {
-		r.loading = make(chan struct{})
-		go func() {
-			_, _ = r.LoadStates(r.manager.ctx) // The waiters see that isLoaded is not set.
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			close(r.loading)
-			r.loading = nil
-		}()
-	}
-	return r.loading
-}
-
-// waitUntilLoaded returns when the states are loaded, an attempt has failed, or ctx ends.
-func (r *Replica) waitUntilLoaded(ctx context.Context) (isLoaded bool) {
-	if loading := r.startLoading(); loading != nil {
-		select {
-		case <-loading:
-		case <-ctx.Done():
-		}
-	}
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.isLoaded
 }
 
 func (r *Replica) packFile(key uint32) uint64 { return protocol.PackFile(r.volumeID, key) }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
@@ -28,7 +29,10 @@ func (m *Manager) queueReport(replica *Replica, key uint32) {
 	defer m.reports.mutex.Unlock()
 	if m.reports.keys == nil {
 		m.reports.keys = map[*Replica][]uint32{}
-		time.AfterFunc(reportInterval, func() { m.flushReports(m.ctx) })
+		m.workers.Go(func() {
+			async.Sleep(m.ctx, reportInterval)
+			m.flushReports(m.ctx)
+		})
 	}
 	m.reports.keys[replica] = append(m.reports.keys[replica], key)
 }
@@ -67,7 +71,7 @@ func (m *Manager) flushReports(ctx context.Context) {
 // describeHeld repeats the keys' pinned digests: commands are applied in any
 // order, and no node may show this replica as a holder without them.
 func (r *Replica) describeHeld(keys []uint32) *protocol.HeldKeys {
-	report := &protocol.HeldKeys{Volume: r.volumeID, Replica: r.id, Keys: keys}
+	report := &protocol.HeldKeys{Volume: r.volumeID, Replica: r.id, Token: r.token, Keys: keys}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for _, key := range keys {

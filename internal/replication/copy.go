@@ -59,17 +59,17 @@ func (t *Target) needsComparison(mode storage.Mode, storeErr error) bool {
 // startVote stores content as one record. content must not change until done is called.
 func (r *Replicator) startVote(target *Target, sum digest.Sum, content [][]byte, done func(ballot)) {
 	if target.Replica.IsDeleted(target.Key) {
-		done(r.makeBallot(storage.ErrDeleted))
+		done(target.makeBallot(storage.ErrDeleted))
 		return
 	}
 	upload := target.describeUpload(sum)
 	mode := upload.Mode
 	target.Replica.Store().StartAppend(upload, content, func(_ storage.FileInfo, err error) {
 		if target.needsComparison(mode, err) {
-			r.tasks.Go(func() { done(r.makeBallot(target.Replica.CompareCopy(target.Key, sum))) })
+			r.tasks.Go(func() { done(target.makeBallot(target.Replica.CompareCopy(target.Key, sum))) })
 			return
 		}
-		done(r.makeBallot(err))
+		done(target.makeBallot(err))
 	})
 }
 
@@ -118,7 +118,7 @@ func (c *localCopy) write(content [][]byte) (refusal ballot, isWritten bool) {
 	}
 	for _, segment := range content {
 		if _, err := c.writer.Write(segment); err != nil {
-			return c.replicator.makeBallot(err), false
+			return c.target.makeBallot(err), false
 		}
 	}
 	return ballot{}, true
@@ -129,10 +129,10 @@ func (c *localCopy) commit(sum digest.Sum) ballot {
 		upload := c.target.describeUpload(sum)
 		if _, err := c.writer.Commit(upload); !c.target.needsComparison(upload.Mode, err) {
 			c.isStored = err == nil
-			return c.replicator.makeBallot(err)
+			return c.target.makeBallot(err)
 		}
 	}
-	return c.replicator.makeBallot(c.target.Replica.CompareCopy(c.target.Key, sum))
+	return c.target.makeBallot(c.target.Replica.CompareCopy(c.target.Key, sum))
 }
 
 // close leaves a stored copy readable for gracePeriod, for a replica that is still catching up.

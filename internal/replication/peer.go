@@ -96,17 +96,11 @@ func (p *peer) sendMissed(attempt int) {
 }
 
 func (r *Replicator) handleNotify(request *protocol.NotifyRequest, responder rpc.Responder[protocol.Empty]) {
-	markSaved := func(files []uint64, isNamed bool) {
-		for _, file := range files {
-			volume, key := protocol.UnpackFile(file)
-			if local := r.manager.Get(volume); local != nil {
-				local.MarkSaved(key, isNamed)
-			}
-		}
+	for _, file := range request.NamedFiles {
+		r.manager.MarkSaved(request.Incarnation, file, true)
 	}
-	if request.Incarnation == r.incarnation {
-		markSaved(request.NamedFiles, true)
-		markSaved(request.UnnamedFiles, false)
+	for _, file := range request.UnnamedFiles {
+		r.manager.MarkSaved(request.Incarnation, file, false)
 	}
 	for _, volume := range request.MissedVolumes {
 		if local := r.manager.Get(volume); local != nil {

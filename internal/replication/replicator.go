@@ -10,7 +10,6 @@ package replication
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -45,11 +44,9 @@ type Config struct {
 
 // Replicator coordinates this server's uploads, and votes on those of other servers.
 type Replicator struct {
-	manager *replica.Manager
-	buffers *bufferpool.Pool
-	clients *rpc.Pool
-	// incarnation identifies this process in its votes.
-	incarnation                uint64
+	manager                    *replica.Manager
+	buffers                    *bufferpool.Pool
+	clients                    *rpc.Pool
 	peers                      sync.Map // Address to *peer.
 	admission                  *admission.UploadLimiter
 	missedCopies, catchUpBytes prometheus.Counter
@@ -68,7 +65,7 @@ type Replicator struct {
 // New returns a Replicator, and registers its procedures.
 func New(config Config) *Replicator {
 	r := &Replicator{
-		manager: config.Manager, buffers: config.Buffers, clients: config.Peers, admission: config.Admission, incarnation: rand.Uint64(),
+		manager: config.Manager, buffers: config.Buffers, clients: config.Peers, admission: config.Admission,
 		missedCopies: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "smalti_volume_missed_copies_total",
 			Help: "Copies of saved uploads that a replica did not confirm, and must fetch later.",
@@ -130,14 +127,16 @@ func (t *Target) describeFile(sum digest.Sum) storage.FileInfo {
 
 // ballot is one replica's answer to an upload. err says why the vote is UNKNOWN.
 type ballot struct {
-	vote        protocol.Vote
-	incarnation uint64
-	err         error
+	vote protocol.Vote
+	replica.Voter
+	err error
 }
 
 // makeBallot returns this server's vote, given the result of storing the content.
-func (r *Replicator) makeBallot(storeErr error) ballot {
-	result := ballot{incarnation: r.incarnation}
+func (t *Target) makeBallot(storeErr error) (result ballot) {
+	if storeErr == nil {
+		result.Voter, storeErr = t.Replica.GetVoter()
+	}
 	switch {
 	case storeErr == nil:
 		result.vote = protocol.Vote_VOTE_STORED
@@ -156,7 +155,7 @@ func (r *Replicator) makeBallot(storeErr error) ballot {
 }
 
 func (b ballot) encode() *protocol.ReplicateResponse {
-	response := &protocol.ReplicateResponse{Vote: b.vote, Incarnation: b.incarnation}
+	response := &protocol.ReplicateResponse{Vote: b.vote, Incarnation: b.Incarnation, Token: b.Token}
 	if b.err != nil {
 		response.Error = b.err.Error()
 	}
@@ -167,7 +166,7 @@ func decodeBallot(response *protocol.ReplicateResponse, err error) ballot {
 	if response.GetError() != "" {
 		err = errors.New(response.Error)
 	}
-	return ballot{vote: response.GetVote(), incarnation: response.GetIncarnation(), err: err}
+	return ballot{vote: response.GetVote(), Voter: replica.Voter{Incarnation: response.GetIncarnation(), Token: response.GetToken()}, err: err}
 }
 
 var errWrongReplica = errors.New("the server does not have the replica that the upload names")

@@ -193,7 +193,7 @@ func (s *sink) streamOnce() ballot {
 	}
 	local, err := t.replicator.openCopy(&t.Target, t.id, t.sizeHint)
 	if err != nil {
-		return t.replicator.makeBallot(err)
+		return t.makeBallot(err)
 	}
 	defer local.close()
 	return s.streamTo(local)

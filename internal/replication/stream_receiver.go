@@ -94,7 +94,7 @@ func (r *receiver) receiveWhole(sizeHint uint64) ballot {
 func (r *receiver) receiveExtents(request *protocol.ReplicateRequest) ballot {
 	local, err := r.replicator.openCopy(&r.target, request.UploadId, int64(request.SizeHint))
 	if err != nil {
-		return r.replicator.makeBallot(err)
+		return r.target.makeBallot(err)
 	}
 	defer local.close()
 	for {

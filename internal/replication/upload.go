@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/session"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
@@ -140,7 +141,7 @@ func (u *upload) recordVote(index int, result ballot) {
 		return
 	}
 	storedCount, awaitedCount := u.countVotes(protocol.Vote_VOTE_STORED)
-	var holders [quorum]uint32
+	var holders [quorum]session.Holder
 	var failure error
 	switch {
 	case storedCount == quorum:
@@ -185,11 +186,11 @@ func (u *upload) countVotes(vote protocol.Vote) (voteCount, awaitedCount int) {
 	return voteCount, awaitedCount
 }
 
-func (u *upload) nameHolders() (holders [quorum]uint32) {
+func (u *upload) nameHolders() (holders [quorum]session.Holder) {
 	named := holders[:0]
 	for index := range u.voters {
 		if v := &u.voters[index]; v.vote == protocol.Vote_VOTE_STORED {
-			v.isNamed, named = true, append(named, v.member.Id)
+			v.isNamed, named = true, append(named, session.Holder{Replica: v.member.Id, Token: v.Token})
 		}
 	}
 	return holders
@@ -203,6 +204,8 @@ func (u *upload) finishCommit(state protocol.FileState, err error) {
 	case err != nil:
 	case state == protocol.FileState_FILE_STATE_DELETED:
 		err = errDeleted
+	case state == protocol.FileState_FILE_STATE_SUPERSEDED:
+		err = errNoQuorum
 	case state != protocol.FileState_FILE_STATE_SAVED:
 		err = errSealed
 	}
@@ -228,7 +231,7 @@ func (u *upload) notify(v *voter) {
 	case isStored && v.peer == nil:
 		u.Replica.MarkSaved(u.Key, v.isNamed)
 	case isStored:
-		v.peer.queueSaved(protocol.PackFile(volume, u.Key), v.incarnation, v.isNamed)
+		v.peer.queueSaved(protocol.PackFile(volume, u.Key), v.Incarnation, v.isNamed)
 	case v.peer == nil:
 		u.replicator.missedCopies.Inc()
 		u.Replica.SetRepairHint()
@@ -296,6 +299,8 @@ func (u *upload) describeVotes() error {
 		return rpc.Errorf(rpc.NoSpace, "no space for two copies (%s)", detail)
 	case u.Replica.Volume().State >= protocol.VolumeState_VOLUME_STATE_SEALING:
 		return errSealed
+	case count(protocol.Vote_VOTE_STORED) >= quorum:
+		return rpc.Errorf(rpc.Unavailable, "a replica restarted or moved between its vote and the commit (%s)", detail)
 	case count(protocol.Vote_VOTE_CLOSED)+count(protocol.Vote_VOTE_NO_SPACE) > 0:
 		// A retry would get the same vote from that replica.
 		return rpc.Errorf(rpc.Sealed, "the volume is sealed for this key: %s (%s)", rpc.SealedMarker, detail)

@@ -7,11 +7,13 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 // Barrier is one Sync call, shared by the reads that arrived before it started.
 // Once it succeeds, every delete that was acknowledged before then is either
-// applied to its replica or in pendingDeletes.
+// applied to its replica or in pendingDeletes, and every replica that
+// another process had taken over by then is closed.
 //
 // One barrier runs at a time, so the load on the metadata nodes depends on their
 // latency and not on the read rate.
@@ -54,9 +56,19 @@ func (s *Session) synchronize() (*protocol.SyncResponse, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, RequestTimeout)
 	defer cancel()
 	for {
+		if err := s.checkRefusal(); err != nil {
+			return nil, err
+		}
 		s.metrics.barriers.Inc()
-		request := &protocol.SyncRequest{Server: s.ServerID(), Cursor: s.feed.getCursor()}
+		request := &protocol.SyncRequest{
+			Server: s.ServerID(), Registration: s.registration.slot.Load(), ProcessId: s.processID, Cursor: s.feed.getCursor(),
+		}
 		changes, err := s.metadata.sync.call(ctx, request)
+		if rpc.CodeOf(err) == rpc.Conflict {
+			s.requestRenewal(request.Registration)
+			async.Sleep(ctx, retryDelay)
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -78,7 +90,7 @@ func (s *Session) WaitForBarrier(ctx context.Context, deadline time.Time) (*Barr
 		if current.err == nil {
 			return current, nil
 		}
-		if !isRetryable(current.err) || time.Until(deadline) < minAttemptTime || s.ctx.Err() != nil {
+		if !isRetryable(current.err) || time.Until(deadline) < minAttemptTime || s.ctx.Err() != nil || s.refusal.Load() != nil {
 			return nil, current.err
 		}
 	}

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -10,11 +11,17 @@ import (
 // Commit is a file whose content two replicas have fsynced. Here and below, a file is a protocol.PackFile.
 type Commit struct {
 	File    uint64
-	Holders [2]uint32
+	Holders [2]Holder
 	Size    int64
 }
 
-// StartCommit calls done within a second, with SAVED, DELETED or SEALED. done must not block.
+// Holder is a replica that has fsynced a file, with the fencing token of its vote.
+type Holder struct {
+	Replica uint32
+	Token   uint64
+}
+
+// StartCommit calls done within a second, with SAVED, DELETED, SEALED or SUPERSEDED. done must not block.
 func (s *Session) StartCommit(commit Commit, done func(protocol.FileState, error)) {
 	s.commits.start(commit, done)
 }
@@ -23,10 +30,12 @@ func (s *Session) sendCommits(ctx context.Context, commits []Commit) ([]protocol
 	request := &protocol.CommitRequest{
 		Files: make([]uint64, len(commits)), Sizes: make([]uint64, len(commits)),
 		FirstHolders: make([]uint32, len(commits)), SecondHolders: make([]uint32, len(commits)),
+		FirstTokens: make([]uint64, len(commits)), SecondTokens: make([]uint64, len(commits)),
 	}
 	for index, commit := range commits {
 		request.Files[index], request.Sizes[index] = commit.File, uint64(commit.Size)
-		request.FirstHolders[index], request.SecondHolders[index] = commit.Holders[0], commit.Holders[1]
+		request.FirstHolders[index], request.SecondHolders[index] = commit.Holders[0].Replica, commit.Holders[1].Replica
+		request.FirstTokens[index], request.SecondTokens[index] = commit.Holders[0].Token, commit.Holders[1].Token
 	}
 	startTime := time.Now()
 	response, err := s.metadata.commit.call(ctx, request)
@@ -68,6 +77,15 @@ func (s *Session) LookupVolume(ctx context.Context, volume uint32) (*protocol.Lo
 	return s.metadata.lookup.call(ctx, &protocol.LookupRequest{Volume: volume})
 }
 
+// MayHaveReplica returns false if a metadata node places all replicas of volume on other servers. It retries until ctx ends.
+func (s *Session) MayHaveReplica(ctx context.Context, volume uint32) (bool, error) {
+	response, err := s.metadata.listVolumes.call(ctx, &protocol.ListVolumesRequest{MinIndex: s.feed.getCursor(), Volumes: []uint32{volume}})
+	if len(response.GetVolumes()) == 0 {
+		return true, err // The node has not applied the creation yet.
+	}
+	return slices.ContainsFunc(response.Volumes[0].Replicas, func(member *protocol.Replica) bool { return member.Server == s.ServerID() }), nil
+}
+
 // GetFileStates returns the linearizable file states of a replica. They, and the
 // tombstones that the feed applies after the call has started, miss no delete.
 func (s *Session) GetFileStates(ctx context.Context, volume, replica uint32) (*protocol.GetFileStatesResponse, error) {
@@ -90,4 +108,16 @@ func (s *Session) ReportDelay(delay time.Duration) {
 	for _, client := range s.metadata.group.Clients() {
 		protocol.ReportDelay.Send(client, request)
 	}
+}
+
+// Announce tells every configured metadata node where this server is. It does not block.
+func (s *Session) Announce() {
+	for _, address := range s.config.MetadataAddresses {
+		protocol.AnnounceServer.Send(s.config.Peers.Client(address), s.config.Location)
+	}
+}
+
+// DescribeSource describes this server to a recovery, except for its disks.
+func (s *Session) DescribeSource() *protocol.RecoverySource {
+	return &protocol.RecoverySource{Positions: s.config.Witness.ListPositions(), Location: s.config.Location, Rack: s.config.Rack, Host: s.config.Host}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -21,15 +20,19 @@ const (
 // feed is the server's position in the log. Its mutex is held while changes are
 // applied, so whoever reads a cursor also sees every change up to it.
 type feed struct {
-	server atomic.Uint32
 	mutex  sync.Mutex
 	cursor uint64
 	// listedIndex is the index at which the volumes were last listed. A metadata
 	// node below it may not know that this server has one of them, and would omit
 	// that volume's deletes.
 	listedIndex uint64
-	// reloadMutex is held while the volumes are listed, and is taken before mutex.
-	reloadMutex sync.Mutex
+	// reloadSlot is held while the volumes are listed, and is taken before mutex.
+	reloadSlot chan struct{}
+}
+
+func (f *feed) lockReload() (unlock func()) {
+	f.reloadSlot <- struct{}{}
+	return func() { <-f.reloadSlot }
 }
 
 func (f *feed) getCursor() uint64 {
@@ -43,8 +46,7 @@ func (f *feed) getCursor() uint64 {
 func (s *Session) applyChanges(requestCursor uint64, changes *protocol.SyncResponse) (isComplete bool, err error) {
 	s.config.Version.Raise(version.DecodeCluster(changes.ClusterVersion))
 	if changes.Reset_ {
-		s.feed.reloadMutex.Lock()
-		defer s.feed.reloadMutex.Unlock()
+		defer s.feed.lockReload()()
 		if s.feed.getCursor() > requestCursor {
 			return false, nil
 		}
@@ -53,6 +55,9 @@ func (s *Session) applyChanges(requestCursor uint64, changes *protocol.SyncRespo
 	}
 	s.feed.mutex.Lock()
 	defer s.feed.mutex.Unlock()
+	if requestCursor > s.feed.cursor {
+		return false, nil // A listing has moved the cursor back.
+	}
 	if changes.Cursor > s.feed.cursor {
 		s.feed.cursor = changes.Cursor
 		for _, volume := range changes.Volumes {
@@ -76,13 +81,14 @@ func (s *Session) applyTombstones(files []uint64) {
 	}
 }
 
-// loadVolumes opens the replicas of a server that has just registered.
-func (s *Session) loadVolumes(ctx context.Context) error {
-	return s.reloadVolumes(ctx, s.heartbeats.registration)
+// loadVolumes lists the volumes at or after index, for the disks that a registration has granted.
+func (s *Session) loadVolumes(ctx context.Context, index uint64) error {
+	defer s.feed.lockReload()()
+	return s.reloadVolumes(ctx, max(index, s.feed.getCursor()))
 }
 
-// reloadVolumes moves the cursor forward without the changes in between: it
-// lists the volumes instead, and discards the file states.
+// reloadVolumes moves the cursor without the changes in between: it lists the volumes instead, and
+// discards the file states. Changes that were applied meanwhile may be newer than the listing, so they are repeated.
 func (s *Session) reloadVolumes(ctx context.Context, cursor uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
@@ -118,8 +124,8 @@ func (s *Session) reloadVolumes(ctx context.Context, cursor uint64) error {
 
 	s.feed.mutex.Lock()
 	defer s.feed.mutex.Unlock()
-	s.feed.cursor = max(s.feed.cursor, cursor)
+	s.feed.cursor = cursor
 	s.feed.listedIndex = max(s.feed.listedIndex, request.MinIndex)
-	s.inventory.ApplyListing(volumes)
+	s.inventory.ApplyListing(volumes, cursor)
 	return nil
 }

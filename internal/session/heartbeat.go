@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -22,15 +21,15 @@ const (
 	leaveDelay = time.Second
 )
 
-// heartbeatState belongs to the goroutine of Run, except for wake and isLeaving.
+// heartbeatState belongs to runHeartbeats, except for wake and isLeaving.
 type heartbeatState struct {
 	wake      async.Signal
 	isLeaving atomic.Bool
 
-	registration        uint64
-	registeredDiskCount int
-	sequence            uint64
-	reports             reportTable
+	// registration is that of the last heartbeat.
+	registration uint64
+	sequence     uint64
+	reports      reportTable
 	// wasDeferred is set if the last heartbeat was committed without its statuses.
 	wasDeferred bool
 }
@@ -58,6 +57,11 @@ func (s *Session) Leave(ctx context.Context) {
 }
 
 func (s *Session) runHeartbeats(ctx context.Context) {
+	select {
+	case <-s.started:
+	case <-ctx.Done():
+		return
+	}
 	var lastErr error
 	for {
 		startTime := time.Now()
@@ -84,17 +88,17 @@ func (s *Session) runHeartbeats(ctx context.Context) {
 
 func (s *Session) sendHeartbeat(ctx context.Context) error {
 	state := &s.heartbeats
-	statuses := s.inventory.DescribeReplicas()
-	disks := s.inventory.DescribeDisks()
-	if len(disks) != state.registeredDiskCount {
-		if err := s.register(ctx); err != nil {
-			return err
-		}
+	if registration := s.registration.slot.Load(); registration != state.registration {
+		// A report under an earlier registration does not confirm that a replica is intact.
+		state.registration = registration
+		state.reports.markUnreported()
 	}
+	statuses := s.inventory.DescribeReplicas()
 	state.sequence++
 	request := &protocol.HeartbeatRequest{
 		Server: s.ServerID(), Registration: state.registration, Sequence: state.sequence,
-		Disks: disks, Cursor: s.feed.getCursor(), Leaving: state.isLeaving.Load(),
+		Disks: s.inventory.DescribeDisks(), Cursor: s.feed.getCursor(), Leaving: state.isLeaving.Load(),
+		CertificateExpiryUnix: s.config.GetCertificateExpiry(),
 	}
 	for _, status := range statuses {
 		request.ReplicaDigest ^= protocol.HashReplica(status.Volume, status.Replica)
@@ -110,8 +114,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 	response, err := s.metadata.heartbeat.callOnce(callCtx, request)
 	state.wasDeferred = response.GetStatusesDeferred()
 	if code := rpc.CodeOf(err); code == rpc.Conflict || code == rpc.NotFound {
-		// A delayed call of an earlier process at this address has superseded the registration.
-		return errors.Join(err, s.register(ctx))
+		s.requestRenewal(request.Registration)
 	}
 	if err != nil {
 		return err

@@ -5,9 +5,12 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +27,8 @@ type Config struct {
 	Location          *protocol.Location
 	Rack, Host        string
 	MetadataAddresses []string
+	// GetCertificateExpiry returns a Unix time, or 0 without TLS.
+	GetCertificateExpiry func() int64
 
 	Version *version.Active
 	// Witness has the history that the metadata nodes must have. The session advances it.
@@ -34,18 +39,26 @@ type Config struct {
 }
 
 // Inventory is the server's disks and replicas, which the session reports and keeps
-// up to date. No method may wait for a disk. The Apply methods are called one at a time.
+// up to date. No method may wait for a disk. Listings, volumes and tombstones are applied one at a time.
 type Inventory interface {
-	// DescribeDisks returns the working disks.
+	// DescribeDisks includes the failed ones.
 	DescribeDisks() []*protocol.DiskStatus
+	// OfferDisks returns new offers of the working disks, and whether every one has stored its generation and is among them.
+	OfferDisks() (offers []*protocol.DiskOffer, isComplete bool)
+	// RefuseDisk takes a disk that belongs to another server out of service.
+	RefuseDisk(id uint64, reason error)
+	// ApplyGrants closes the replicas on the disks whose generation is not in grants. Those
+	// of a new grant may be opened once ApplyListing has got an index of at least listingIndex.
+	ApplyGrants(grants map[uint64]*protocol.DiskGrant, listingIndex uint64)
+
 	// DescribeReplicas returns the open replicas.
 	DescribeReplicas() []ReplicaStatus
-	// ListStoredVolumes returns the volumes that have data on a working disk.
+	// ListStoredVolumes returns the volumes that have data on a disk with a grant.
 	ListStoredVolumes() []uint32
 
 	// ApplyListing replaces changes that the feed has skipped, tombstones included. volumes
 	// has those of the server and of ListStoredVolumes; one that never existed is nil.
-	ApplyListing(volumes map[uint32]*protocol.Volume)
+	ApplyListing(volumes map[uint32]*protocol.Volume, index uint64)
 	// ApplyVolume may get a volume that is older than one it got before.
 	ApplyVolume(volume *protocol.Volume)
 	// ApplyTombstones takes ownership of keys.
@@ -59,30 +72,37 @@ type Session struct {
 	metadata  metadataClient
 	metrics   *metrics
 	processID []byte
-	inventory Inventory // Set by Run.
+	// Run sets these two.
+	inventory       Inventory
+	endRegistration context.CancelFunc
 
 	// ctx bounds the calls that requests share, and ends when Run returns.
 	ctx    context.Context
 	cancel context.CancelFunc
 	// started is closed once the replicas and their key floors are known.
 	started chan struct{}
+	// refusal, unless nil, is why the metadata nodes refuse this process.
+	refusal atomic.Pointer[error]
 
-	feed       feed
-	barriers   async.Coalescer[Barrier]
-	heartbeats heartbeatState
-	commits    batcher[Commit, protocol.FileState]
-	deletes    batcher[uint64, struct{}]
-	lookups    batcher[uint64, *protocol.FileRecord]
+	registration registrationState
+	feed         feed
+	barriers     async.Coalescer[Barrier]
+	heartbeats   heartbeatState
+	commits      batcher[Commit, protocol.FileState]
+	deletes      batcher[uint64, struct{}]
+	lookups      batcher[uint64, *protocol.FileRecord]
 }
 
 // New returns a session that is not registered until Run.
 func New(config Config) *Session {
 	s := &Session{
-		config:     config,
-		metadata:   newMetadataClient(rpc.NewGroup(config.Peers, config.MetadataAddresses), config.Witness),
-		processID:  make([]byte, 16),
-		started:    make(chan struct{}),
-		heartbeats: heartbeatState{wake: async.NewSignal(), reports: reportTable{}},
+		config:       config,
+		metadata:     newMetadataClient(rpc.NewGroup(config.Peers, config.MetadataAddresses), config.Witness),
+		processID:    make([]byte, 16),
+		started:      make(chan struct{}),
+		registration: registrationState{wake: async.NewSignal(), offers: map[uint64]offerState{}},
+		feed:         feed{reloadSlot: make(chan struct{}, 1)},
+		heartbeats:   heartbeatState{wake: async.NewSignal(), reports: reportTable{}},
 	}
 	rand.Read(s.processID)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -98,11 +118,14 @@ func New(config Config) *Session {
 func (s *Session) Run(ctx context.Context, inventory Inventory) {
 	defer s.cancel()
 	s.inventory = inventory
-	if s.retryUntilDone(ctx, "register", s.register) && s.retryUntilDone(ctx, "list volumes", s.loadVolumes) {
-		close(s.started)
-		s.config.Logger.Info("registered", "server", s.ServerID(), "replica_count", len(inventory.DescribeReplicas()))
-		s.runHeartbeats(ctx)
-	}
+	registrationCtx, endRegistration := context.WithCancel(ctx)
+	defer endRegistration()
+	s.endRegistration = endRegistration
+	var workers sync.WaitGroup
+	workers.Go(func() { s.runRegistration(registrationCtx) })
+	workers.Go(func() { s.runHeartbeats(registrationCtx) })
+	s.runRefusalReports(ctx)
+	workers.Wait()
 }
 
 // retryUntilDone returns false if ctx ends before step succeeds.
@@ -138,6 +161,9 @@ func (s *Session) IsStarted() bool {
 
 // WaitUntilStarted fails with Unavailable if ctx ends before IsStarted holds.
 func (s *Session) WaitUntilStarted(ctx context.Context) error {
+	if err := s.checkRefusal(); err != nil {
+		return err
+	}
 	select {
 	case <-s.started:
 		return nil
@@ -149,7 +175,7 @@ func (s *Session) WaitUntilStarted(ctx context.Context) error {
 // CheckReady returns why the session cannot confirm a read, or nil.
 func (s *Session) CheckReady(ctx context.Context) error {
 	if !s.IsStarted() {
-		return errNotStarted
+		return cmp.Or(s.checkRefusal(), errNotStarted)
 	}
 	_, err := s.WaitForBarrier(ctx, time.Now().Add(RequestTimeout))
 	return err

@@ -348,7 +348,7 @@ func TestDroppedVolume(t *testing.T) {
 	c.a.get(id).expect(http.StatusNotFound, "deleted")
 	c.a.put(id, nil).expect(http.StatusGone, "dropped")
 	c.a.delete(id).expect(http.StatusAccepted, "")
-	c.waitUntil("an erased replica", func() bool { return len(c.a.disks[0].ListReplicas()) == 0 })
+	c.waitUntil("an erased replica", func() bool { return len(c.a.disks.ListDisks()[0].ListReplicas()) == 0 })
 }
 
 func TestProcedures(t *testing.T) {

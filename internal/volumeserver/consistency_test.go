@@ -173,7 +173,7 @@ func TestLosingContentIsNeverServed(t *testing.T) {
 		c.c.get(id).expect(http.StatusServiceUnavailable, "no reachable replica has an intact copy")
 		request := &protocol.ReadCopyRequest{Volume: testVolume, Key: id.Key(), Length: 1, Holders: []uint32{3}}
 		_, err := protocol.ReadCopy.Call(t.Context(), c.c.getClient(), request)
-		require.ErrorContains(t, err, "different content")
+		require.ErrorContains(t, err, "not known to be the saved content")
 		c.a.start()
 		c.c.get(id).expectContent(x)
 	})
@@ -323,7 +323,7 @@ func TestReadIgnoresANodeBehindTheVolumeList(t *testing.T) {
 	releaseList()
 	c.waitUntil("the replica", func() bool { return c.a.manager.Get(testVolume) != nil })
 	_, err := c.a.manager.Get(testVolume).LoadStates(t.Context())
-	require.NoError(t, err)
+	require.ErrorContains(t, err, "no majority", "a barrier succeeded at a node that is behind the list")
 
 	c.metadata.update(func() {
 		c.metadata.deleteKey(id.Key())

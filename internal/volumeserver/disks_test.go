@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/node"
-	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
@@ -27,13 +26,12 @@ func TestServerStartsWithoutABrokenDisk(t *testing.T) {
 	memory := vfs.NewMemory(1)
 	memory.SetHook(failBrokenDirectory)
 	environment := node.Environment{Version: new(version.Active), Logger: slog.New(slog.DiscardHandler)}
-	s := &Server{config: Config{FileSystem: memory, Directories: []string{"/broken", "/working"}}}
-	require.NoError(t, s.openDisks(environment))
-	require.Len(t, s.disks, 1)
-	require.NoError(t, s.closeDisks())
+	disks, err := openDisks(Config{FileSystem: memory, Directories: []string{"/broken", "/working"}}, environment)
+	require.NoError(t, err)
+	require.NoError(t, disks.Close())
 
-	s = &Server{config: Config{FileSystem: memory, Directories: []string{"/broken"}}}
-	require.ErrorIs(t, s.openDisks(environment), storage.ErrDiskFailed)
+	_, err = openDisks(Config{FileSystem: memory, Directories: []string{"/broken"}}, environment)
+	require.ErrorIs(t, err, syscall.EIO)
 }
 
 func TestStatusNamesTheDirectoryOfEachDisk(t *testing.T) {

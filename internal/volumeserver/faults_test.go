@@ -163,7 +163,7 @@ func TestFailedDiskLeavesTheOtherInService(t *testing.T) {
 	c.a.synchronize()
 	c.a.get(id).expectContent(content)
 	c.waitUntil("a copy on the second disk", func() bool { return c.a.hasCopy(id, content) })
-	require.Equal(t, c.a.disks[1], c.a.getStore().Disk())
+	require.Equal(t, []*storage.Disk{c.a.getStore().Disk()}, c.a.disks.ListDisks())
 }
 
 func TestStalledUploaderTimesOut(t *testing.T) {
@@ -287,7 +287,7 @@ func TestUnchangedReplicaIsReportedAgainAfterAnotherDiskFails(t *testing.T) {
 	})
 	c.clearReportedStatuses()
 
-	store, err := c.a.disks[1].CreateReplica(storage.ReplicaID{Volume: testVolume + 1, Replica: 1})
+	store, err := c.a.disks.ListDisks()[1].CreateReplica(storage.ReplicaID{Volume: testVolume + 1, Replica: 1})
 	require.NoError(t, err)
 	c.a.disk.SetHook(func(operation vfs.Operation, name string) error {
 		if operation == vfs.OperationSync && strings.HasPrefix(name, "/second") {

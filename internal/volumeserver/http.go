@@ -81,18 +81,9 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) describeDisks() (statuses []diskStatus) {
-	disks := s.disks
-	for _, directory := range s.config.Directories {
-		status, err := diskStatus{Directory: directory}, s.openErrors[directory]
-		if err == nil {
-			space := disks[0].GetSpace()
-			status.All, status.Used, status.Free = space.CapacityBytes, space.CapacityBytes-space.FreeBytes, space.FreeBytes
-			err, disks = disks[0].Err(), disks[1:]
-		}
-		if err != nil {
-			status.Error = err.Error()
-		}
-		statuses = append(statuses, status)
+	for _, disk := range s.disks.DescribeDisks() {
+		capacityBytes, freeBytes := int64(disk.CapacityBytes), int64(disk.FreeBytes)
+		statuses = append(statuses, diskStatus{Directory: disk.Path, All: capacityBytes, Used: capacityBytes - freeBytes, Free: freeBytes, Error: disk.Reason})
 	}
 	return statuses
 }

@@ -233,7 +233,9 @@ func TestSourceOfAMoveIsErasedAfterPowerLossAtEverySyncPoint(t *testing.T) {
 		return len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }))
 	}
 	waitUntilErased := func() {
-		f.waitUntil("an erased source", func() bool { return len(source.disks[0].ListReplicas()) == 0 && countReplicaFiles(source.disk) == 0 })
+		f.waitUntil("an erased source", func() bool {
+			return len(source.disks.ListDisks()[0].ListReplicas()) == 0 && countReplicaFiles(source.disk) == 0
+		})
 	}
 	initialFileCount := countReplicaFiles(source.disk)
 

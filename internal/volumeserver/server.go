@@ -5,13 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/diskset"
+	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/maintenance"
 	"github.com/mosaic-lens/smalti/internal/node"
@@ -19,15 +20,17 @@ import (
 	"github.com/mosaic-lens/smalti/internal/readcache"
 	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/replication"
+	"github.com/mosaic-lens/smalti/internal/session"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // Server is a volume server. It implements node.Service.
 type Server struct {
-	config     Config
-	auth       *auth.Authority
-	disks      []*storage.Disk
-	openErrors map[string]error // Of the directories that are not in disks.
+	config  Config
+	auth    *auth.Authority
+	disks   *diskset.Set
+	session *session.Session
 	// Reads have memory of their own, which uploads cannot take.
 	uploadBuffers, readBuffers *bufferpool.Pool
 	readCache                  *readcache.Cache
@@ -48,27 +51,33 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	s := &Server{
-		config: config, auth: environment.Auth, readCache: readcache.New(config.ReadCacheSize),
-		uploadBuffers: bufferpool.New(config.MemoryLimit - config.getReadMemory()), readBuffers: bufferpool.New(config.getReadMemory()),
+	disks, err := openDisks(config, environment)
+	if err != nil {
+		return nil, err
 	}
-	if err := s.openDisks(environment); err != nil {
-		return nil, errors.Join(err, s.closeDisks())
+	s := &Server{
+		config: config, disks: disks, auth: environment.Auth, readCache: readcache.New(config.ReadCacheSize),
+		uploadBuffers: bufferpool.New(config.MemoryLimit - config.getReadMemory()), readBuffers: bufferpool.New(config.getReadMemory()),
 	}
 	registerMemoryMetrics(environment.Metrics, s.uploadBuffers, s.readBuffers, s.readCache)
 	s.metrics = blobapi.NewMetrics(environment.Metrics, "volume")
 	s.redirector = httpapi.Redirector{Auth: environment.Auth, Version: environment.Version}
 	s.files = &blobapi.Handler{Backend: s, Buffers: s.uploadBuffers, MaxFileSize: config.MaxFileSize, ClientTimeout: config.ClientTimeout, Metrics: s.metrics}
-	s.manager = replica.NewManager(replica.Config{
+	witness := new(history.Witness)
+	s.session = session.New(session.Config{
 		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress},
-		Rack:     config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses, Disks: s.disks,
-		ReadCache: s.readCache, Version: environment.Version,
+		Rack:     config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses,
+		GetCertificateExpiry: environment.Auth.GetCertificateExpiry,
+		Version:              environment.Version, Witness: witness, Logger: environment.Logger, Metrics: environment.Metrics, Peers: environment.Peers,
+	})
+	s.manager = replica.NewManager(replica.Config{
+		Session: s.session, Witness: witness, Version: environment.Version, Disks: s.disks, ReadCache: s.readCache,
 		Logger: environment.Logger, Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
 	})
 	s.replicator = replication.New(replication.Config{
 		Manager: s.manager, Buffers: s.uploadBuffers, QuotaBytes: config.getDiskMemory() / 2,
 		Metrics: environment.Metrics, RPC: environment.RPC, Peers: environment.Peers,
-		Admission: environment.Admission.NewUploadLimiter(environment.Metrics, s.manager.ReportDelay),
+		Admission: environment.Admission.NewUploadLimiter(environment.Metrics, s.session.ReportDelay),
 	})
 	s.maintenance = maintenance.New(s.manager, config.Maintenance, environment.Logger, environment.Metrics)
 	s.registerProcedures(environment.RPC)
@@ -78,55 +87,35 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	return s, nil
 }
 
-func (s *Server) openDisks(environment node.Environment) error {
-	storageMetrics := storage.NewMetrics(environment.Metrics)
-	directories := map[uint64]string{}
-	s.openErrors = map[string]error{}
-	var failures error
-	for _, directory := range s.config.Directories {
-		disk, err := storage.OpenDisk(storage.Options{
-			FS: s.config.FileSystem, Directory: directory, ClusterID: s.config.ClusterID,
-			CapacityBytes: int64(s.config.DiskCapacity), Logger: environment.Logger, Metrics: storageMetrics,
-			MaxQueuedBytes: s.config.getDiskMemory(),
-			ClusterVersion: environment.Version, DisableJournal: s.config.DisableJournal, DirectLargeFiles: s.config.DirectLargeFiles,
-		})
-		if errors.Is(err, storage.ErrDiskFailed) {
-			// The server registers without it, as when a disk fails later.
-			s.openErrors[directory], failures = err, errors.Join(failures, err)
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		s.disks = append(s.disks, disk)
-		if original, isCopy := directories[disk.ID()]; isCopy {
-			return fmt.Errorf("directories %s and %s are copies of one disk", original, directory)
-		}
-		directories[disk.ID()] = directory
-	}
-	if len(s.disks) == 0 {
-		return failures
-	}
-	return nil
-}
-
-func (s *Server) closeDisks() (err error) {
-	for _, disk := range s.disks {
-		err = errors.Join(err, disk.Close())
-	}
-	return err
+func openDisks(config Config, environment node.Environment) (*diskset.Set, error) {
+	return diskset.Open(config.Directories, storage.Options{
+		FS: cmp.Or[vfs.FS](config.FileSystem, vfs.OS{}), ClusterID: config.ClusterID,
+		CapacityBytes: int64(config.DiskCapacity), MaxQueuedBytes: config.getDiskMemory(),
+		DisableJournal: config.DisableJournal, DirectLargeFiles: config.DirectLargeFiles,
+		Logger: environment.Logger, Metrics: storage.NewMetrics(environment.Metrics),
+	}, environment.Metrics)
 }
 
 // Run registers the server and maintains its replicas until ctx ends. It then closes the disks.
 func (s *Server) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.manager.Run(ctx) })
+	group.Go(func() error {
+		err := s.disks.Initialize(ctx, s.session.GetLastDisks)
+		if ctx.Err() != nil {
+			err = nil
+		} else if err != nil {
+			cancel()
+		}
+		return errors.Join(err, s.manager.Run(ctx))
+	})
 	group.Go(func() error { return s.manager.AwaitRecovery(ctx) })
 	group.Go(func() error { return s.maintenance.Run(ctx) })
 	err := group.Wait()
 	s.replicator.Close()
 	s.readCache.Clear()
-	return errors.Join(err, s.closeDisks())
+	return errors.Join(err, s.disks.Close())
 }
 
 // CheckReady returns nil if the server has a working disk and reaches a majority of the metadata nodes.

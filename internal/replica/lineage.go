@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+const (
+	lineageFileName = "lineage.json"
+	// keptGenerationCount is the number of generations that remain after a grant.
+	keptGenerationCount = 8
+)
+
+// lineage is what a disk records about its own history, so that an outdated copy of it is recognized.
+//
+// A held bit says that some copy of the disk had the saved content of a key. If another copy was in
+// use since this one was made, this one may have the content of a failed upload for the same key.
+// The record is copied with the disk, so whatever it says is true of the copy that has it.
+type lineage struct {
+	mutex   sync.Mutex // Never held during disk I/O.
+	record  lineageRecord
+	isDirty bool
+}
+
+type lineageRecord struct {
+	// Generations is protocol.DiskOffer.Generations.
+	Generations []uint64 `json:"generations"`
+	// DivergenceSlot is the last protocol.DiskGrant.DivergenceSlot that DivergedVolumes accounts for.
+	DivergenceSlot uint64 `json:"divergence_slot"`
+	// DivergedVolumes have held bits that prove nothing about this copy, until their files are compared.
+	DivergedVolumes []uint32 `json:"diverged_volumes"`
+}
+
+type lineageFile struct {
+	Record   json.RawMessage `json:"record"`
+	Checksum uint32          `json:"checksum"`
+}
+
+// load reads the record of a disk, and starts a new generation. After an error the record
+// has no earlier generation, so the disk counts as an outdated copy.
+func (l *lineage) load(disk *storage.Disk) error {
+	record, err := readLineage(disk)
+	var random [8]byte
+	rand.Read(random[:])
+	record.Generations = append(record.Generations, max(1, binary.LittleEndian.Uint64(random[:])))
+	l.update(func(current *lineageRecord) { *current = record })
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func readLineage(disk *storage.Disk) (record lineageRecord, err error) {
+	encoded, err := vfs.ReadFile(disk.Guard(), filepath.Join(disk.Directory(), lineageFileName))
+	if err != nil {
+		return record, err
+	}
+	var file lineageFile
+	if json.Unmarshal(encoded, &file) != nil || file.Checksum != crc32.ChecksumIEEE(file.Record) {
+		return record, fmt.Errorf("%s is corrupt", lineageFileName)
+	}
+	return record, json.Unmarshal(file.Record, &record)
+}
+
+// store writes the record durably, if it has changed.
+func (l *lineage) store(disk *storage.Disk) error {
+	l.mutex.Lock()
+	if !l.isDirty {
+		l.mutex.Unlock()
+		return nil
+	}
+	record, _ := json.Marshal(l.record) // Integers always encode.
+	l.isDirty = false
+	l.mutex.Unlock()
+	encoded, _ := json.Marshal(lineageFile{record, crc32.ChecksumIEEE(record)})
+	err := vfs.WriteFileAtomic(disk.Guard(), filepath.Join(disk.Directory(), lineageFileName), append(encoded, '\n'))
+	if err != nil {
+		l.update(func(*lineageRecord) {})
+	}
+	return err
+}
+
+func (l *lineage) update(change func(*lineageRecord)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	change(&l.record)
+	l.isDirty = true
+}
+
+func (l *lineage) listGenerations() []uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.record.Generations)
+}
+
+// applyGrant returns the number of diverged volumes, given those on the disk that may have unverified copies.
+// The change need not be durable: without it, the next start derives it again.
+func (l *lineage) applyGrant(divergenceSlot uint64, unverifiedVolumes []uint32) (divergedCount int) {
+	slices.Sort(unverifiedVolumes)
+	l.update(func(r *lineageRecord) {
+		r.Generations = r.Generations[max(0, len(r.Generations)-keptGenerationCount):]
+		if divergenceSlot != r.DivergenceSlot && divergenceSlot != 0 {
+			r.DivergenceSlot, r.DivergedVolumes = divergenceSlot, slices.Clone(unverifiedVolumes)
+		}
+		r.DivergedVolumes = slices.DeleteFunc(r.DivergedVolumes, func(volume uint32) bool { return !containsVolume(unverifiedVolumes, volume) })
+		divergedCount = len(r.DivergedVolumes)
+	})
+	return divergedCount
+}
+
+func (l *lineage) isDiverged(volume uint32) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return containsVolume(l.record.DivergedVolumes, volume)
+}
+
+func (l *lineage) clearDiverged(volume uint32) {
+	l.update(func(r *lineageRecord) {
+		r.DivergedVolumes = slices.DeleteFunc(r.DivergedVolumes, func(diverged uint32) bool { return diverged == volume })
+	})
+}
+
+func containsVolume(sorted []uint32, volume uint32) bool {
+	_, found := slices.BinarySearch(sorted, volume)
+	return found
+}

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/session"
+	"github.com/mosaic-lens/smalti/internal/storage"
+)
+
+// Voter is the identity under which a replica has stored an upload.
+type Voter struct {
+	// Token is the fencing token that the commit must carry.
+	Token uint64
+	// Incarnation is what Manager.MarkSaved must get.
+	Incarnation uint64
+}
+
+// GetVoter fails with storage.ErrClosed if the replica may no longer vote.
+func (r *Replica) GetVoter() (Voter, error) {
+	// A replica is closed before the incarnation changes.
+	voter := Voter{Token: r.token, Incarnation: r.manager.incarnation.Load()}
+	if r.isClosed.Load() {
+		return Voter{}, storage.ErrClosed
+	}
+	return voter, nil
+}
+
+// GetUploadMode returns how an upload may write key. The replica claims a key only if
+// no vote of its own for other content, which its disk may have lost, is or can be committed.
+func (r *Replica) GetUploadMode(key uint32) storage.Mode {
+	if r.Volume().State >= protocol.VolumeState_VOLUME_STATE_SEALING {
+		return storage.Confirm
+	}
+	keyFloor := r.getKeyFloor()
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if r.verified.Contains(key) || key < keyFloor && (!r.hasFencedEarlierVotes() || !r.wasLoaded || r.committedEarlier.Contains(key)) {
+		return storage.Confirm
+	}
+	return storage.Claim
+}
+
+func (r *Replica) getKeyFloor() uint32 {
+	for _, member := range r.Volume().Replicas {
+		if member.Id == r.id {
+			return member.KeyFloor
+		}
+	}
+	return fileid.KeyLimit
+}
+
+// hasFencedEarlierVotes reports whether the replica may have voted under an earlier token,
+// in a volume that takes commits. No such vote is committed after the states were first loaded.
+func (r *Replica) hasFencedEarlierVotes() bool {
+	keyFloor := r.getKeyFloor()
+	return r.token != 0 && 0 < keyFloor && keyFloor < fileid.KeyLimit && r.Volume().State < protocol.VolumeState_VOLUME_STATE_SEALING
+}
+
+// StartCommit commits a file whose content the holders have fsynced. It calls done
+// within a second, with SAVED, DELETED, SEALED or SUPERSEDED. done must not block.
+func (r *Replica) StartCommit(key uint32, holders [2]session.Holder, size int64, done func(protocol.FileState, error)) {
+	r.manager.session.StartCommit(session.Commit{File: r.packFile(key), Holders: holders, Size: size}, done)
+}
+
+// MarkSaved is Replica.MarkSaved for the replica that voted with incarnation. It has no effect if that may have been replaced since.
+func (m *Manager) MarkSaved(incarnation, file uint64, isNamed bool) {
+	volume, key := protocol.UnpackFile(file)
+	if replica := m.Get(volume); replica != nil && m.incarnation.Load() == incarnation {
+		replica.MarkSaved(key, isNamed)
+	}
+}
