@@ -93,14 +93,15 @@ func (c *Controller) LimitIdleTimeout(timeout time.Duration) time.Duration {
 	return min(timeout, max(minIdleTimeout, 2*timeout/time.Duration(c.maxConnectionCount)*time.Duration(freeCount)))
 }
 
-// takeArrivalDelay returns how long a request now waits before its handler starts. The handshakes
-// of a burst do not count, because they delay no request on an open connection.
+// EnableEarlyRefusals makes the node refuse a few of a client's handshakes as soon as they queue for the
+// budget. It is for nodes that can replace each other: the client then moves a part of its load, whereas a
+// later refusal of all its handshakes moves the whole. It must be called before Accept.
+func (c *Controller) EnableEarlyRefusals() { c.handshakes.refusesEarly = true }
+
+// takeArrivalDelay returns how long a request now waits before its handler starts. Handshakes
+// do not count, because they delay no request on an open connection.
 func (c *Controller) takeArrivalDelay() time.Duration {
-	delay, _ := c.requests.queue.getDelay()
-	if handshakeDelay, isCongested := c.handshakes.queue.getDelay(); isCongested {
-		delay += handshakeDelay
-	}
-	return delay + time.Duration(c.acceptDelay.Swap(0))
+	return c.requests.queue.getDelay() + time.Duration(c.acceptDelay.Swap(0))
 }
 
 // newRefusalCounter registers the counter of a stage: handshake, request, assign or upload.

@@ -3,7 +3,6 @@ package admission
 import (
 	"bytes"
 	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,10 +23,6 @@ const (
 	handshakeBurstDuration = 20 * time.Millisecond
 
 	maxHandshakeTimeout = 5 * time.Second
-	// A client's handshakes beyond maxHandshakesPerSource wait for poolHandshakeTimeout, if the node is saturated or the
-	// client gives up on some. The retry finds an open connection; an earlier one would cost it too many dials.
-	maxHandshakesPerSource = 16
-	poolHandshakeTimeout   = 500 * time.Millisecond
 	// maxReplyDelay bounds how long a distant or stalled client keeps a handshake counted.
 	maxReplyDelay = 100 * time.Millisecond
 
@@ -41,7 +36,8 @@ const (
 // handshakeLimiter paces TLS handshakes by their measured cost. That is elapsed time, so the rate
 // also falls with a costlier key exchange, and when other processes take the cores.
 type handshakeLimiter struct {
-	saturation saturationMeter
+	saturation   saturationMeter
+	refusesEarly bool
 	// computationTime is a moving average. Racing updates may lose a sample, which is harmless.
 	computationTime            atomic.Int64
 	waitingCount, overdueCount atomic.Int32
@@ -124,8 +120,7 @@ func (l *handshakeLimiter) retainSource(key sourceKey) (*source, Priority) {
 		s.referenceCount++
 		return s, PriorityDefault
 	}
-	s := &source{saturation: &l.saturation, referenceCount: 1}
-	s.limit, s.queue.resource, s.queue.refusals = maxHandshakesPerSource, s, l.queue.refusals
+	s := newSource(l)
 	l.sources[key] = s
 	return s, PriorityHigh
 }
@@ -152,27 +147,3 @@ func (l *handshakeLimiter) acquire(now time.Time) time.Duration {
 func (l *handshakeLimiter) getTimeout(bool) time.Duration { return maxHandshakeTimeout }
 
 func (l *handshakeLimiter) acquireOverdue(time.Duration) bool { return false }
-
-// sourceKey stands for a client program. Programs on one host differ in the length of their ClientHello.
-type sourceKey struct {
-	ip           netip.Addr
-	recordHeader [5]byte
-}
-
-// source bounds the handshakes of one client that wait for the budget or for its reply. That shares the
-// budget between clients, and slows down for one that is short of CPU: a handshake costs it more than the node.
-type source struct {
-	semaphore
-	saturation *saturationMeter
-	// referenceCount needs the mutex of the handshakeLimiter.
-	referenceCount int
-}
-
-func (s *source) getTimeout(isCongested bool) time.Duration {
-	if isCongested || s.saturation.isSaturated.Load() {
-		return poolHandshakeTimeout
-	}
-	return maxHandshakeTimeout
-}
-
-func (s *source) acquireOverdue(time.Duration) bool { return false }

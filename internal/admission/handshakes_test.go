@@ -107,3 +107,13 @@ func TestResumedNodeServesFewHandshakesAndRefusesManyGradually(t *testing.T) {
 		require.InDelta(t, 250*time.Millisecond, slices.Max(o.refused)-slices.Min(o.refused), float64(5*time.Millisecond))
 	})
 }
+
+func TestEarlyRefusalsAreFew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyController()
+		c.EnableEarlyRefusals()
+		o := runOpenLoop(1_100_000, time.Millisecond, c.newHandshake(testClient{hello: "pool"}))
+		require.Len(t, o.refused, 5, "the burst takes 530 ms")
+		require.InDelta(t, earlyRefusalInterval, slices.Min(o.refused), float64(time.Millisecond))
+	})
+}

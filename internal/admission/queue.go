@@ -50,7 +50,9 @@ type resource interface {
 type queue struct {
 	resource resource
 	refusals prometheus.Counter
-	length   atomic.Int32
+	// lifoDelay, unless 0, is the wait from which the newest is served first even without congestion.
+	lifoDelay time.Duration
+	length    atomic.Int32
 
 	mutex sync.Mutex
 	// waiters has lists of *waiter, oldest first.
@@ -112,13 +114,13 @@ func (q *queue) dispatch() {
 }
 
 // getDelay returns how long the oldest waiter of PriorityDefault has waited.
-func (q *queue) getDelay() (delay time.Duration, isCongested bool) {
+func (q *queue) getDelay() time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if oldest := q.waiters[PriorityDefault].Front(); oldest != nil {
-		return time.Since(oldest.Value.(*waiter).arrivalTime), q.isCongested()
+		return time.Since(oldest.Value.(*waiter).arrivalTime)
 	}
-	return 0, false
+	return 0
 }
 
 // recordLoss counts a caller that disconnected after it was admitted.
@@ -158,7 +160,7 @@ func (q *queue) admitWaiters(now time.Time) time.Duration {
 	for p := range priorityCount {
 		for waiters := &q.waiters[p]; waiters.Len() > 0; {
 			next := waiters.Front()
-			if q.isCongested() {
+			if q.isCongested() || q.lifoDelay > 0 && now.Sub(next.Value.(*waiter).arrivalTime) > q.lifoDelay {
 				next = waiters.Back()
 			}
 			w := next.Value.(*waiter)

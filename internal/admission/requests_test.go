@@ -132,21 +132,22 @@ func TestLastingOverloadServesTheNewestRequests(t *testing.T) {
 }
 
 func TestCongestedQueueLeavesAQuarterOfTheConnectionsFree(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const connectionCount = 8000
-		c, o := newTestController(), new(outcomes)
-		c.beginRequests(t, minRequestLimit)
-		for index := range connectionCount - minRequestLimit {
-			conn := c.connect()
-			o.start(func() bool { return conn.BeginRequest(PriorityDefault) == nil })
-			synctest.Wait()
-			if index < congestionLossCount {
-				c.requests.queue.recordLoss()
+	for freeCount, expected := range map[int]int{1000: 750, 4000: maxHeldRequestCount} {
+		synctest.Test(t, func(t *testing.T) {
+			c, o := newTestController(), new(outcomes)
+			c.beginRequests(t, minRequestLimit)
+			for index := range freeCount {
+				conn := c.connect()
+				o.start(func() bool { return conn.BeginRequest(PriorityDefault) == nil })
+				synctest.Wait()
+				if index < congestionLossCount {
+					c.requests.queue.recordLoss()
+				}
 			}
-		}
-		require.EqualValues(t, (connectionCount-minRequestLimit)*3/4, c.requests.queue.length.Load())
-		o.Wait()
-	})
+			require.EqualValues(t, expected, c.requests.queue.length.Load())
+			o.Wait()
+		})
+	}
 }
 
 func TestRequestThatWaitsForItsClientDoesNotCount(t *testing.T) {

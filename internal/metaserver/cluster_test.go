@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/admission"
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
@@ -86,8 +87,9 @@ func startTestCluster(t *testing.T, serverCount int) *testCluster {
 
 func startTestNode(t *testing.T, config Config, listener net.Listener) (server *Server, stop func()) {
 	environment := node.Environment{
-		Version: new(version.Active),
-		Logger:  slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), Auth: new(auth.Authority),
+		Admission: admission.NewController(admission.Config{MaxConnections: 1000, ThreadCount: 1}),
+		Version:   new(version.Active),
+		Logger:    slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), Auth: new(auth.Authority),
 		RPC:   rpc.NewServer(testClusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil }),
 		Peers: rpc.NewPool(rpc.Dialer{ClusterID: testClusterID}), HTTP: http.DefaultClient,
 	}
