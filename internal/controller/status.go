@@ -57,6 +57,7 @@ func (c *Controller) describeServer(server *metadata.Server) *protocol.ServerSta
 	described := &protocol.ServerStatus{
 		Id: server.ID, Location: server.Location, Rack: server.Rack, Host: server.Host,
 		Reachable: c.health.isReachable(server.ID), Draining: server.Draining,
+		CertificateExpiryUnix: c.state.LastHeartbeat(server.ID).GetCertificateExpiryUnix(),
 	}
 	for _, disk := range c.state.ListDiskConditions(server) {
 		described.Disks = append(described.Disks, &protocol.DiskDetail{

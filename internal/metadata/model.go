@@ -179,15 +179,12 @@ func (s *Server) HasDisk(id uint64) bool {
 	return disk != nil && !disk.Missing
 }
 
-// IsServing reports whether the server has a replica of volume open: it is the
-// first of the volume's replicas on the server's working disks.
-func (s *Server) IsServing(volume *Volume, replicaID uint32) bool {
-	for _, replica := range volume.Replicas {
-		if replica.Server == s.ID && s.HasDisk(replica.Disk) {
-			return replica.ID == replicaID
-		}
-	}
-	return false
+// IsShadowed reports whether a working disk of the server has an earlier replica of volume than
+// its replica with the given id, as after the move of a disk. A server opens only the first.
+func (s *Server) IsShadowed(volume *Volume, replicaID uint32) bool {
+	return slices.ContainsFunc(volume.Replicas, func(other Replica) bool {
+		return other.ID < replicaID && other.Server == s.ID && s.HasDisk(other.Disk)
+	})
 }
 
 // CountReplicas returns the number of replicas on all disks. The receiver may be nil.

@@ -60,7 +60,8 @@ func (s *State) LookUpFile(volumeID, key uint32) *protocol.FileRecord {
 		for _, replica := range volume.Replicas {
 			if data := entry.getReplica(replica.ID); data.complete || data.held.contains(key) {
 				holder, server := s.encodeReplica(replica), s.Server(replica.Server)
-				holder.OutOfService = !server.IsServing(volume, replica.ID) || server.Draining || server.FindDisk(replica.Disk).Draining
+				holder.OutOfService = !server.HasDisk(replica.Disk) || server.IsShadowed(volume, replica.ID) ||
+					server.Draining || server.FindDisk(replica.Disk).Draining
 				record.Holders = append(record.Holders, holder)
 			}
 		}

@@ -21,7 +21,7 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 	if request.GetLocation().GetAddress() == "" || len(request.ProcessId) == 0 {
 		return nil, newInvalidError("registration has no address or no process id")
 	}
-	if t.version.Get() == version.Cluster1 || len(request.Offers) < len(request.Disks) {
+	if t.version.Get() == version.Cluster1 {
 		return t.registerUnfenced(request)
 	}
 	previous, err := t.identifyServer(request)

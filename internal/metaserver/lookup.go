@@ -113,7 +113,7 @@ func (s *Server) listLocations(volume *metadata.Volume) (*protocol.LookupRespons
 	for offset := range volume.Replicas {
 		replica := volume.Replicas[(start+offset)%len(volume.Replicas)]
 		switch server := s.state.Server(replica.Server); {
-		case !server.HasDisk(replica.Disk):
+		case !server.HasDisk(replica.Disk) || server.IsShadowed(volume, replica.ID):
 		case s.liveness.IsReachable(server.ID):
 			locations = append(locations, server.Location)
 		default:

@@ -3,7 +3,6 @@ package metaserver
 import (
 	"context"
 	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -37,15 +36,16 @@ func (t *refusalTable) serveReport(_ context.Context, refused *protocol.RefusedS
 	return new(protocol.Empty), nil
 }
 
-// listServers returns the refused processes in the order of their addresses.
-func (t *refusalTable) listServers() (refused []*protocol.RefusedServer) {
+// ListRefusedServers returns why each refused volume server process is refused, by its address.
+func (s *Server) ListRefusedServers() map[string]string {
+	t, reasons := &s.refusals, map[string]string{}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.removeExpiredLocked()
-	for _, address := range slices.Sorted(maps.Keys(t.reports)) {
-		refused = append(refused, &protocol.RefusedServer{Address: address, Reason: t.reports[address].reason})
+	for address, report := range t.reports {
+		reasons[address] = report.reason
 	}
-	return refused
+	return reasons
 }
 
 func (t *refusalTable) removeExpiredLocked() {

@@ -162,7 +162,7 @@ func TestAssignAvoidsASilentServerUntilItReturns(t *testing.T) {
 func TestHeartbeatOfAnEarlierProcessIsRefused(t *testing.T) {
 	c := startTestCluster(t, 1)
 	server := c.servers[0]
-	request := &protocol.RegisterRequest{Location: server.request.Location, Disks: server.request.Disks, ProcessId: []byte("second")}
+	request := &protocol.RegisterRequest{Location: server.request.Location, ObservedIndex: server.Registration, Disks: server.request.Disks, ProcessId: []byte("second")}
 	request.MaxClusterVersion = server.request.MaxClusterVersion
 	require.Equal(t, server.Server, call(c, 0, protocol.Register, request).Server)
 	_, err := protocol.Heartbeat.Call(t.Context(), c.nodes[0].client, &protocol.HeartbeatRequest{Server: server.Server, Registration: server.Registration})

@@ -74,7 +74,7 @@ func (v *volumePlanner) revisitAfter(delay time.Duration) {
 }
 
 func (v *volumePlanner) isAvailable(replicaIndex int) bool {
-	return v.getDisk(v.Replicas[replicaIndex]).isAvailable()
+	return v.isReplicaAvailable(v.Volume, v.Replicas[replicaIndex])
 }
 
 func (v *volumePlanner) planLifecycle() {

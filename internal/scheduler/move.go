@@ -115,7 +115,7 @@ func (v *volumePlanner) isMoving(replica metadata.Replica) bool {
 }
 
 // isMisplaced reports whether a replica shares a failure domain with another. That
-// happens when racks are added or return, or servers change racks.
+// happens when racks are added or return, servers change racks, or disks change servers.
 func (v *volumePlanner) isMisplaced(replica metadata.Replica) bool {
 	d := v.disksByID[replica.Disk]
 	return d != nil && d.sharesDomain(v.listPeerDisks(replica), v.level)
@@ -125,7 +125,8 @@ func (v *volumePlanner) isMisplaced(replica metadata.Replica) bool {
 func (v *volumePlanner) listPeerDisks(excluded metadata.Replica) []*disk {
 	peers := make([]*disk, 0, metadata.ReplicaCount)
 	for _, replica := range v.Replicas {
-		if d := v.disksByID[replica.Disk]; d != nil && !d.Missing && replica.ID != excluded.ID && v.FindSuccessor(replica.ID) == nil {
+		if d := v.disksByID[replica.Disk]; d != nil && !d.Missing && replica.ID != excluded.ID &&
+			v.FindSuccessor(replica.ID) == nil && !d.server.IsShadowed(v.Volume, replica.ID) {
 			peers = append(peers, d)
 		}
 	}

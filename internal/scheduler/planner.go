@@ -187,7 +187,7 @@ func (p *Planner) ListEvacuatedDisks() map[uint64]uint32 {
 // CountAvailableReplicas returns the number of replicas that can be read now.
 func (p *Planner) CountAvailableReplicas(volume *metadata.Volume) (replicaCount int) {
 	for _, replica := range volume.Replicas {
-		if p.getDisk(replica).isAvailable() {
+		if p.isReplicaAvailable(volume, replica) {
 			replicaCount++
 		}
 	}
@@ -199,4 +199,9 @@ func (p *Planner) getDisk(replica metadata.Replica) *disk {
 		return d
 	}
 	return newAbsentDisk()
+}
+
+func (p *Planner) isReplicaAvailable(volume *metadata.Volume, replica metadata.Replica) bool {
+	d := p.getDisk(replica)
+	return d.isAvailable() && !d.server.IsShadowed(volume, replica.ID)
 }

@@ -3,6 +3,8 @@ package statuspage
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,6 +60,9 @@ func (o *Overview) findProblems() []string {
 	})
 	addEach(&problems, "Metadata nodes whose certificate has expired or expires within a day", o.Metadata, func(node MetadataNode) (string, bool) {
 		return node.Address, node.HasExpiredCertificate || node.Report != nil && isExpiring(node.Report.CertificateExpiryUnix)
+	})
+	addEach(&problems, "Refused volume servers", slices.Sorted(maps.Keys(o.RefusedServers)), func(address string) (string, bool) {
+		return address + " (" + o.RefusedServers[address] + ")", true
 	})
 	if o.IsCurrent {
 		problems.addStorageProblems(o.Storage.ClusterStatus)

@@ -38,6 +38,7 @@ type MetadataService interface {
 	node.Service
 	GetLogStatus() replog.Status
 	GetClusterStatus() *protocol.ClusterStatus
+	ListRefusedServers() map[string]string
 	// ProbeUploads returns the results of dry runs of uploads to some writable volumes.
 	ProbeUploads(ctx context.Context) []error
 }
@@ -104,6 +105,7 @@ func (s *service) buildOverview(r *http.Request) Overview {
 	probeResults := s.ProbeUploads(probeCtx)
 	group.Wait()
 	overview.Storage = Storage{s.GetClusterStatus()}
+	overview.RefusedServers = s.ListRefusedServers()
 	overview.assess(probeResults)
 	return overview
 }

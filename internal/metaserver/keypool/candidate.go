@@ -108,7 +108,7 @@ func (p *Pool) rankCandidate(c *candidate) bool {
 
 	intactCount, availableCount := 0, 0
 	for index, replica := range c.Replicas {
-		if !p.hasSpace(replica, min(minFreeBytes, c.SizeLimitBytes/2)) {
+		if !p.hasSpace(replica, min(minFreeBytes, c.SizeLimitBytes/2)) || p.config.State.Server(replica.Server).IsShadowed(c.Volume, replica.ID) {
 			continue
 		}
 		intactCount++
