@@ -38,6 +38,7 @@ var siteOutageKinds = []faultKind{
 	{name: "outage: all disks full", settleTime: spaceReportTime, inject: (*schedule).fillAllDisks},
 	{name: "outage: drain with no target", losesCopies: true, settleTime: spaceReportTime, inject: (*schedule).drainAllServers},
 	{name: "outage: all metadata restored", inject: (*schedule).restoreAllMetadata},
+	{name: "outage: metadata majority destroyed", losesCopies: true, inject: (*schedule).destroyMetadata},
 	{name: "outage: disks swapped between racks", losesCopies: true, inject: (*schedule).swapDisksBetweenRacks},
 }
 
@@ -247,6 +248,19 @@ func (s *schedule) restoreAllMetadata(*Fault) func() {
 	restoreCurrent := backUpNodes()
 	restoreOld()
 	return restoreCurrent
+}
+
+func (s *schedule) destroyMetadata(*Fault) func() {
+	nodes := s.pickNodes(s.run.Cluster.MetadataNodes, 3+s.random.IntN(3))
+	cluster.Kill(nodes...)
+	for _, node := range nodes {
+		node.WipeDisk()
+	}
+	cluster.Launch(nodes...)
+	return func() {
+		s.repeatCommand("admin", "recover", "--yes")
+		s.repeatCommand("admin", "resume", "compaction")
+	}
 }
 
 func (s *schedule) fillAllDisks(*Fault) func() {

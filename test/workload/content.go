@@ -23,6 +23,9 @@ const (
 	markerSize   = 16
 )
 
+// xxh3BlockSize is the period of the secret of XXH3. A collision there leaves the markers intact.
+const xxh3BlockSize = 1024
+
 // content stands for pseudo-random bytes, which are generated on demand.
 type content struct {
 	seed uint64
@@ -87,8 +90,8 @@ func (c content) fillBlock(block []byte, index int) {
 	if c.collisionIndex > 0 {
 		// XXH3 multiplies the halves of each word XOR its secret. These halves make both
 		// products 0, so only the sum of the two words counts.
-		binary.LittleEndian.PutUint64(block[0:], 0x396cfeb8|uint64(c.collisionIndex)<<32)
-		binary.LittleEndian.PutUint64(block[64:], 0x2c81017c|uint64(3-c.collisionIndex)<<32)
+		binary.LittleEndian.PutUint64(block[xxh3BlockSize:], 0x396cfeb8|uint64(c.collisionIndex)<<32)
+		binary.LittleEndian.PutUint64(block[xxh3BlockSize+64:], 0x2c81017c|uint64(3-c.collisionIndex)<<32)
 	}
 }
 
