@@ -20,6 +20,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 // Config describes a gateway.
@@ -66,7 +67,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	readLimit := config.MemoryLimit / 4
 	s := &Server{
 		config: config, client: store, authorities: authorities, authorizer: newAuthorizer(config, store.MetadataNodes()),
-		uploader: uploader{client: store, buffers: bufferpool.New(config.MemoryLimit - readLimit)}, readBuffers: bufferpool.New(readLimit),
+		uploader: uploader{bufferpool.New(config.MemoryLimit - readLimit)}, readBuffers: bufferpool.New(readLimit),
 	}
 	s.files = &blobapi.Handler{
 		Backend: s, Buffers: s.uploader.buffers, MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout,
@@ -123,9 +124,14 @@ func (s *Server) Run(ctx context.Context) error {
 	return s.client.Close()
 }
 
-// CheckReady returns nil if a majority of the metadata nodes confirms a lookup.
-func (s *Server) CheckReady(ctx context.Context) error {
-	_, err := protocol.Lookup.CallAny(ctx, s.client.MetadataNodes(), &protocol.LookupRequest{})
+// CheckReady returns nil if the gateway reaches a majority of the metadata nodes.
+func (s *Server) CheckReady(ctx context.Context) error { return checkMajority(ctx, s.client) }
+
+// checkMajority looks up volume 0, whose absence only a majority can confirm.
+func checkMajority(ctx context.Context, store *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	_, err := protocol.Lookup.CallAny(ctx, store.MetadataNodes(), &protocol.LookupRequest{})
 	if rpc.CodeOf(err) == rpc.NotFound {
 		return nil
 	}

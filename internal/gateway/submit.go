@@ -3,21 +3,26 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/node"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 const (
-	submitMemoryLimit  = 512 << 20
-	submitRetryTimeout = 2 * time.Second
+	submitMemoryLimit     = 512 << 20
+	submitRetryTimeout    = 2 * time.Second
+	majorityCheckInterval = 100 * time.Millisecond
 )
 
 // submitService adds /submit to a metadata node or a volume server.
@@ -61,7 +66,10 @@ func (s *submitService) SubmitFile(ctx context.Context, upload *blobapi.Upload) 
 	if err != nil {
 		return info, "", err
 	}
-	if info, err = (uploader{store, s.handler.Buffers}).saveUnderNewID(ctx, upload); err != nil {
+	info, err = uploader{s.handler.Buffers}.forwardContent(upload, submitBufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
+		return uploadUnlessInMinority(ctx, store, content, attributes)
+	})
+	if err != nil {
 		return info, "", err
 	}
 	publicAddress = upload.Request.Host // The file is saved, and this node redirects to it.
@@ -69,6 +77,27 @@ func (s *submitService) SubmitFile(ctx context.Context, upload *blobapi.Upload) 
 		publicAddress = locations[0].PublicAddress
 	}
 	return info, publicAddress, nil
+}
+
+// uploadUnlessInMinority ends the client's retries if no metadata majority answers, which a node reports
+// within a second. It stops checking after submitRetryTimeout, so that a long stream outlasts a short outage.
+func uploadUnlessInMinority(ctx context.Context, store *client.Client, content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watchdog sync.WaitGroup
+	defer watchdog.Wait()
+	defer cancel(nil)
+	watchdog.Go(func() {
+		for end := time.Now().Add(submitRetryTimeout); time.Now().Before(end) && async.Sleep(ctx, majorityCheckInterval); {
+			if err := checkMajority(ctx, store); err != nil {
+				cancel(rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes answers: %w", err))
+			}
+		}
+	})
+	info, err := store.Upload(ctx, content, attributes)
+	if errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return info, err
 }
 
 func (s *submitService) getClient() (_ *client.Client, err error) {

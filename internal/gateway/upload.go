@@ -22,6 +22,8 @@ const (
 	maxBufferedSize = 8 << 20
 	// minBufferingTime applies to an upload that has no token, or starts near its expiry.
 	minBufferingTime = time.Second
+	// submitBufferingTime is long, because the id is assigned afterwards.
+	submitBufferingTime = time.Hour
 	// requestMemory covers the goroutine and the call of a request.
 	requestMemory = 8 << 10
 	// streamMemory covers the client's buffer and connection.
@@ -30,7 +32,6 @@ const (
 
 // uploader passes the content of requests to the client, in bounded memory.
 type uploader struct {
-	client  *client.Client
 	buffers *bufferpool.Pool
 }
 
@@ -50,15 +51,11 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 // SubmitFile implements blobapi.Submitter.
 func (s *Server) SubmitFile(ctx context.Context, upload *blobapi.Upload) (info blobapi.FileInfo, publicAddress string, err error) {
 	if err = s.Authorize(upload.Request, auth.ScopeAssign); err == nil {
-		info, err = s.uploader.saveUnderNewID(ctx, upload)
+		info, err = s.uploader.forwardContent(upload, submitBufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
+			return s.client.Upload(ctx, content, attributes)
+		})
 	}
 	return info, s.getLocation(upload.Request).PublicURL, attributeRefusal(err)
-}
-
-func (u uploader) saveUnderNewID(ctx context.Context, upload *blobapi.Upload) (blobapi.FileInfo, error) {
-	return u.forwardContent(upload, time.Hour, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
-		return u.client.Upload(ctx, content, attributes)
-	})
 }
 
 type saveFunc func(io.Reader, client.Attributes) (client.FileInfo, error)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,6 +42,9 @@ func TestGatewayHidesFaultsBetweenAssignAndUpload(t *testing.T) {
 	}
 	cluster.Kill(d.MetadataNodes[:3]...)
 	c.send("GET", "/readyz", "").expectCode(503, "unavailable")
+	startTime := time.Now()
+	c.send("POST", d.MetadataNodes[4].URL("/submit"), "x", bearer(d.Token)...).expect(503, "no majority of the metadata nodes answers")
+	t.Logf("the refusal of /submit took %v", time.Since(startTime))
 }
 
 func TestGatewayStreamsWhenMemoryIsShort(t *testing.T) {
