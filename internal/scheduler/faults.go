@@ -6,6 +6,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // failedDiskDelay is how long the replicas of a failed disk stay. In that time its server
@@ -40,9 +41,16 @@ func (p *Planner) assessDiskFaults(getFaultAge func(disk uint64) time.Duration) 
 
 // getReplacementDelay returns how long a missing disk is expected to return.
 func (p *Planner) getReplacementDelay(d *disk) time.Duration {
+	if d.server.IsRevoked() && d.health != Reachable {
+		return 0 // A new server has its address.
+	}
 	directories := p.state.LastHeartbeat(d.server.ID).GetDisks()
 	if !slices.ContainsFunc(directories, func(status *protocol.DiskStatus) bool { return status.Disk == d.ID && status.Path != "" }) {
-		return 0 // The disk was wiped, or removed from the configuration.
+		// The disk was wiped, or removed from the configuration.
+		if p.state.ClusterVersion() > version.Cluster1 {
+			return min(failedDiskDelay, p.config.RepairGracePeriod) // It may be moving to another server.
+		}
+		return 0
 	}
 	failedCount := 0
 	for _, status := range directories {

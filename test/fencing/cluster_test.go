@@ -1,0 +1,273 @@
+// Package fencing runs the production metadata nodes and volume servers in one process, on a
+// simulated clock, network and disks, while disks are moved, cloned and restored.
+package fencing
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/admission"
+	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/metaserver"
+	"github.com/mosaic-lens/smalti/internal/node"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/internal/volumeserver"
+)
+
+const clusterID = "simulated"
+
+var showsLogs = flag.Bool("logs", false, "print the logs of the nodes")
+
+type cluster struct {
+	t                 *testing.T
+	network           *network
+	client            *http.Client
+	metadataAddresses []string
+	metadata          []*metaserver.Server
+	metadataEndpoints []*endpoint
+	addressCount      int
+
+	mutex   sync.Mutex
+	servers []*server // The running ones.
+}
+
+// process is one run of a node.
+type process struct {
+	*endpoint
+	environment node.Environment
+	service     node.Service
+	stop        func()
+}
+
+type server struct {
+	*process
+	mounts mounts
+}
+
+// simulate runs test against three metadata nodes, and volume servers with diskCounts disks.
+func simulate(t *testing.T, seed uint64, diskCounts []int, test func(c *cluster, servers []*server)) {
+	cryptotest.SetGlobalRandom(t, seed)
+	synctest.Test(t, func(t *testing.T) {
+		// Package variables hold the real time at which the process started.
+		time.Sleep(time.Until(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)))
+		c := &cluster{t: t, network: newNetwork(seed), metadataAddresses: []string{"m0:1", "m1:1", "m2:1"}}
+		clientEndpoint := c.network.listen("client:1")
+		c.client = newHTTPClient(clientEndpoint)
+		t.Cleanup(func() {
+			_ = clientEndpoint.Close()
+			time.Sleep(time.Minute) // The clock stops with the test, and goroutines may be sleeping.
+		})
+		for index := range c.metadataAddresses {
+			c.startMetadataNode(index)
+		}
+		for _, diskCount := range diskCounts {
+			disks := make([]disk, diskCount)
+			for index := range disks {
+				disks[index] = newDisk()
+			}
+			c.start(c.newAddress(), disks...)
+		}
+		c.waitUntilReady(c.listServers()...)
+		c.assign()
+		test(c, c.listServers())
+	})
+}
+
+func newHTTPClient(source *endpoint) *http.Client {
+	return &http.Client{
+		Timeout: 10 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return source.connect(ctx, address)
+		}},
+	}
+}
+
+func (c *cluster) startProcess(address string, newService func(node.Environment) (node.Service, error)) *process {
+	p, registry, logger := &process{endpoint: c.network.listen(address)}, prometheus.NewRegistry(), slog.New(slog.DiscardHandler)
+	if *showsLogs {
+		logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", address)
+	}
+	p.environment = node.Environment{
+		Logger: logger, Metrics: registry, Gatherer: registry, Auth: new(auth.Authority), Version: new(version.Active),
+		RPC:   rpc.NewServer(clusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil }),
+		Peers: rpc.NewPool(rpc.Dialer{ClusterID: clusterID, Connect: p.connect}), HTTP: newHTTPClient(p.endpoint),
+		Admission: admission.NewController(admission.Config{MaxConnections: 1000, ThreadCount: 1}),
+	}
+	var err error
+	p.service, err = newService(p.environment)
+	require.NoError(c.t, err)
+	mux := http.NewServeMux()
+	mux.Handle(rpc.Path, p.environment.RPC)
+	mux.Handle("/", p.service)
+	ctx, cancel := context.WithCancel(context.Background())
+	var workers sync.WaitGroup
+	workers.Go(func() { _ = http.Serve(p.endpoint, mux) })
+	workers.Go(func() {
+		if err := p.service.Run(ctx); ctx.Err() == nil {
+			c.t.Errorf("%s has exited: %v", address, err)
+		}
+	})
+	p.stop = sync.OnceFunc(func() {
+		_ = p.Close()
+		p.environment.RPC.Close()
+		p.environment.Peers.Close()
+		cancel()
+		workers.Wait()
+	})
+	c.t.Cleanup(p.stop)
+	return p
+}
+
+func (c *cluster) startMetadataNode(index int) {
+	config := metaserver.Config{
+		ClusterID: clusterID, FileSystem: newDisk(), Directory: "/data", Addresses: c.metadataAddresses, NodeIndex: index, VolumeSizeBytes: 1 << 20,
+	}
+	require.NoError(c.t, metaserver.Bootstrap(config))
+	p := c.startProcess(c.metadataAddresses[index], func(environment node.Environment) (node.Service, error) {
+		return metaserver.New(config, environment)
+	})
+	c.metadata, c.metadataEndpoints = append(c.metadata, p.service.(*metaserver.Server)), append(c.metadataEndpoints, p.endpoint)
+}
+
+func (c *cluster) newAddress() string {
+	c.addressCount++
+	return fmt.Sprintf("v%d:1", c.addressCount)
+}
+
+// start does not wait for the server to register.
+func (c *cluster) start(address string, disks ...disk) *server {
+	system, directories := mountDisks(disks)
+	s := &server{mounts: system, process: c.startProcess(address, func(environment node.Environment) (node.Service, error) {
+		return volumeserver.New(volumeserver.Config{
+			ClusterID: clusterID, Address: address, MetadataAddresses: c.metadataAddresses,
+			FileSystem: system, Directories: directories, DiskCapacity: 60 << 20,
+		}, environment)
+	})}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.servers = append(c.servers, s)
+	return s
+}
+
+func (c *cluster) startReady(address string, disks ...disk) *server {
+	c.t.Helper()
+	s := c.start(address, disks...)
+	c.waitUntilReady(s)
+	return s
+}
+
+// powerOff returns the server's disks, without what was not synced.
+func (c *cluster) powerOff(s *server) []disk {
+	_ = s.Close()
+	disks := s.copyDisks()
+	s.stop()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.servers = slices.DeleteFunc(c.servers, func(other *server) bool { return other == s })
+	return disks
+}
+
+func (s *server) copyDisks() []disk { return copyDisks(s.mounts.listDisks()...) }
+
+func (s *server) checkReady() error { return s.service.CheckReady(context.Background()) }
+
+func (s *server) countFetchedFiles() float64 {
+	families, _ := s.environment.Gatherer.Gather()
+	for _, family := range families {
+		if family.GetName() == "smalti_volume_fetched_files_total" {
+			return family.Metric[0].GetCounter().GetValue()
+		}
+	}
+	panic("the metric does not exist")
+}
+
+func (c *cluster) listServers() []*server {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.servers)
+}
+
+func (c *cluster) getStatus() *protocol.ClusterStatus { return c.metadata[0].GetClusterStatus() }
+
+// getServerID returns the id of the reachable server at the address of s, or 0.
+func (c *cluster) getServerID(s *server) uint32 {
+	time.Sleep(time.Second) // An earlier one becomes unreachable.
+	for _, status := range c.getStatus().Servers {
+		if status.Reachable && status.Location.Address == s.address {
+			return status.Id
+		}
+	}
+	return 0
+}
+
+func pollUntil(timeout time.Duration, condition func() bool) bool {
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *cluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	require.True(c.t, pollUntil(3*time.Minute, condition), description)
+}
+
+func (c *cluster) waitUntilReady(servers ...*server) {
+	c.t.Helper()
+	for _, s := range servers {
+		pollUntil(30*time.Second, func() bool { return s.checkReady() == nil })
+		require.NoError(c.t, s.checkReady(), s.address)
+	}
+}
+
+// send returns the status 0 after a transport error.
+func (c *cluster) send(method, address, path, body string) (status int, reply string) {
+	request, _ := http.NewRequest(method, "http://"+address+"/"+path, bytes.NewReader([]byte(body)))
+	response, err := c.client.Do(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, err.Error()
+	}
+	return response.StatusCode, string(content)
+}
+
+// tryAssign returns a new file id, or "".
+func (c *cluster) tryAssign(address string) string {
+	var assignment struct{ FID string }
+	_, reply := c.send(http.MethodGet, address, "dir/assign", "")
+	_ = json.Unmarshal([]byte(reply), &assignment)
+	return assignment.FID
+}
+
+func (c *cluster) assign() (id string) {
+	c.t.Helper()
+	c.waitUntil("an assign succeeds", func() bool {
+		id = c.tryAssign(c.metadataAddresses[0])
+		return id != ""
+	})
+	return id
+}
