@@ -222,7 +222,8 @@ func (s *schedule) repeatUntilSuccess(command any, run func() (output []byte, su
 			return
 		}
 		if time.Since(start) > repairTimeout {
-			s.run.t.Fatalf("smalti %v still fails after %v:\n%s", command, repairTimeout, output)
+			volumes, _ := s.run.Cluster.NewCommand("admin", "volumes").CombinedOutput()
+			s.run.t.Fatalf("smalti %v still fails after %v:\n%s\n%s", command, repairTimeout, output, volumes)
 		}
 	}
 }
