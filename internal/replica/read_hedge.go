@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -41,10 +42,10 @@ func (r *Replica) runHedged(ctx context.Context, read hedgedRead) (isLocal bool,
 	// localCtx ends when readLocal returns.
 	localCtx, endLocal := context.WithCancel(context.Background())
 	readLocal := read.readLocal
-	go func() {
+	async.StartHandler(func() {
 		defer endLocal()
 		readLocal()
-	}()
+	})
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	select {
