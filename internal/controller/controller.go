@@ -36,6 +36,9 @@ const (
 	// demandRoundCount is the number of past rounds whose drains predict the
 	// demand for volumes: two seconds, which outlasts the loss of a node.
 	demandRoundCount = 8
+	// restartDrainRoundCount outlasts the release of the space that the volumes reserve which a
+	// restart of a majority has drained. Until then, a lack of space is not reported.
+	restartDrainRoundCount = 40
 	// rebalanceRoundCount spaces out the planning of a rebalance, which reads
 	// the volumes of every overfull disk.
 	rebalanceRoundCount = 4
@@ -72,6 +75,8 @@ type Controller struct {
 	// drainCount is the number of volumes that stopped being writable since the last round.
 	drainCount atomic.Int64
 	outOfSpace atomic.Bool
+	// restartDrainRounds counts down from restartDrainRoundCount.
+	restartDrainRounds atomic.Int64
 
 	// Only Run's goroutine uses the remaining fields.
 	roundCount     int
@@ -108,6 +113,9 @@ func (c *Controller) observeState() {
 			}
 			if previous.State == metadata.Writable && current.State != metadata.Writable {
 				c.drainCount.Add(1)
+				if current.KeepsUncommitted {
+					c.restartDrainRounds.Store(restartDrainRoundCount)
+				}
 			}
 			c.queue.add(previous.ID)
 		},
@@ -165,7 +173,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	}
 	c.settings = settings
 	planner := c.newPlanner()
-	c.outOfSpace.Store(planner.IsOutOfSpace())
+	c.outOfSpace.Store(c.restartDrainRounds.Add(-1) < 0 && planner.IsOutOfSpace())
 	var racks []string
 	if c.config.ListRequestedRacks != nil {
 		racks = c.config.ListRequestedRacks()

@@ -79,3 +79,28 @@ func TestWitnessRepeatsAStoredPositionUntilItIsChecked(t *testing.T) {
 	w.Advance(w.ListPositions(), &Position{Incarnation: 1, Length: 7})
 	require.Equal(t, []*Position{second}, w.ListPositions())
 }
+
+func TestRebuiltChain(t *testing.T) {
+	original, other, rebuilt := new(Chain), new(Chain), new(Chain)
+	position := appendBatches(original, 1, 3)
+	rebuilt.Restore(&Record{Incarnation: 9, RecoveryCount: 1, Predecessors: []uint64{position.Incarnation}})
+	require.Equal(t, Replaced, rebuilt.Compare(rebuilt.GetPosition(), position))
+	require.Equal(t, Foreign, rebuilt.Compare(appendBatches(other, 2, 1)))
+	require.Equal(t, Ahead, original.Compare(rebuilt.GetPosition()))
+}
+
+func BenchmarkAppend(b *testing.B) {
+	c := new(Chain)
+	for slot := uint64(0); b.Loop(); slot++ {
+		c.Append(slot, 0, [16]byte{1})
+	}
+}
+
+func BenchmarkCompareAndGetPosition(b *testing.B) {
+	c := new(Chain)
+	position := appendBatches(c, 1, 1000)
+	for b.Loop() {
+		c.Compare(position)
+		position = c.GetPosition()
+	}
+}

@@ -37,7 +37,7 @@ type disk struct {
 	retired      []*storage.Replica                     // To be erased.
 }
 
-// listUnverifiedVolumesLocked omits the volumes of Replica.MarkAllVerified, which holds in every copy of the disk that records it.
+// listUnverifiedVolumesLocked omits the volumes of catalog.Entry.VerifiedReplica, which holds in every copy of the disk that records it.
 func (d *disk) listUnverifiedVolumesLocked() (volumes []uint32) {
 	unverified := maps.Clone(d.stores)
 	for _, entry := range d.catalog.ListEntries() {

@@ -92,6 +92,9 @@ run_runbook "Disks are full"
 for host in m1 m2 m4; do ssh $host systemctl stop smalti-metadata; done
 smalti status | grep "No majority"
 run_runbook "Lost majority"
+for host in m1 m2 m4; do ssh $host 'systemctl stop smalti-metadata && rm -r /var/lib/smalti/metadata'; done
+run_runbook "Rebuild the metadata"
+run_section upgrade Finalize
 run_runbook "Distribute files"
 run_runbook "Renew certificates and tokens"
 old_token=$(smalti token admin --valid-for 1h)
