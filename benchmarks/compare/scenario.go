@@ -45,6 +45,8 @@ var scenarios = []scenario{
 		{"cut", 15 * time.Second, isolateNode},
 		{"heal", 18 * time.Second, func(*cluster) error { return runNFT("delete table ip smalti_compare") }},
 	}},
+	{"peak-http", 48, everyProtocol[1:2], peakLoad, nil},
+	{"peak-http-600", 600, everyProtocol[1:2], peakLoad, nil},
 	{"peak-uploads", 48, everyProtocol[:2], "--rate 40000 --concurrency 16384 --sizes 512B-16KiB --warmup 3s --read-back", nil},
 	{"servers-600", 600, onlyClient, "--rate 40000 --concurrency 16384 --sizes 512B-16KiB --warmup 3s --read-back", nil},
 	{"failover", 12, everyProtocol, "--rate 4000 --duration 25s --interval 250ms --timeout 5s", []fault{{"kill", 5 * time.Second, killNode}}},
@@ -56,7 +58,7 @@ var scenarios = []scenario{
 	{"overload", 12, onlyClient, "--sizes 4KiB --rate 260000 --concurrency 1000000 --timeout 1s --warmup 2s", nil},
 	{"overload", 12, everyProtocol[1:2], "--sizes 4KiB --rate 150000 --timeout 1s --warmup 2s", nil},
 	// That HTTP caller queues requests until their timeout. The next one fails them unsent. The last has no
-	// limit but that of its open files, and is for SMALTI_SHED_ASSIGNS=true. See journal/overload.md.
+	// limit but that of its open files. See journal/overload.md.
 	{"overload-bounded", 12, everyProtocol[1:2], "--sizes 4KiB --rate 150000 --timeout 1s --warmup 2s --concurrency 2048 --max-delay 200ms", nil},
 	{"overload-unbounded", 12, everyProtocol[1:2], "--sizes 4KiB --rate 150000 --timeout 1s --warmup 2s --concurrency 1000000 --connections 1100 --retry-after", nil},
 	{"upload-64k", 12, withRaw, "--sizes 64KiB --concurrency 512", nil},
