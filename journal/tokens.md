@@ -42,3 +42,19 @@ TLS record, and 1,024 workers each need handshakes. Large uploads are bound by t
   useful for as long as its connection lived. Writing the runbook exposed it. A reload now closes those connections.
 - **Rotation in one step would fail requests,** because a node that signs with the new key meets one that has not reloaded
   yet. Hence three steps: add, activate, retire. The key file records which is next, and the command refuses the others.
+
+## Narrower tokens
+
+**Size and type.** An upload token permitted 16 GiB of anything. Signing the limits at the metadata node would give each restricted assign a call of its own,
+so a gateway could neither batch nor prefetch them. Instead the holder adds them, as with macaroons: the token's MAC keys an HMAC of the limits, which replaces it.
+The protocol is unchanged, and a server of 0.1.0 refuses the longer token instead of ignoring its limits.
+
+**The scope `assign`.** Release 0.1.0 compares scopes as numbers, so it would have taken scope 5 for more than `admin`. New scopes therefore have token version 2,
+which the 0.1.0 binary answers with "malformed token".
+
+**Redirects.** Python and Node drop `Authorization` at a 307. Proxying the request would avoid that, but puts videos through metadata nodes. `Location` now has the upload
+token, or a token for the one delete. With `requests` and `fetch`, a PUT of 30 MB and a DELETE through a metadata node get 201 and 202.
+
+**Batches.** `fid_N` shares one MAC by construction. The id with the same key and a batch count of 1 has its own, and every release verifies it, so `fids` needed no new format.
+The token did: its key field had a spare byte, which now counts further keys. We first returned `fids` during an upgrade too, for reads. A fault run uploaded to them and got 403,
+so they are omitted until the token covers them.

@@ -122,7 +122,7 @@ func (c caller) send(method, target, body string, headers ...string) reply {
 	}
 	request.Host = request.Header.Get("Host")
 	request.TransferEncoding = request.Header["Transfer-Encoding"]
-	return c.readReply(c.http.Do(request)) //nolint:bodyclose // readReply closes it.
+	return c.readReply(c.http.Do(request))
 }
 
 func (c caller) readReply(response *http.Response, err error) reply {
@@ -153,7 +153,7 @@ func (c caller) beginRequest(method, target, headers string) net.Conn {
 
 func (c caller) receiveReply(conn net.Conn) reply {
 	c.t.Helper()
-	return c.readReply(http.ReadResponse(bufio.NewReader(conn), nil)) //nolint:bodyclose // readReply closes it.
+	return c.readReply(http.ReadResponse(bufio.NewReader(conn), nil))
 }
 
 func (r reply) expect(status int, substring string) reply {
