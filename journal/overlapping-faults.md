@@ -1,0 +1,37 @@
+# Checking a deployed site under overlapping faults
+
+The [first outside check](outside-check.md) judged 930 million operations on release 0.1.0 and saw none of its wrong answers. Its peak load was tiny
+files through the Go client, its cluster healed between rounds, each server had one disk, and it believed the status. `TestOverlappingFaults` closes those
+gaps. It was written from the requirements and the manual, without reading the servers' code, while they were being changed. The first check keeps its
+schedule, seeds and limits.
+
+## Comparing the status with the disks
+
+| Option | Result |
+|---|---|
+| Read each file at each replica | Useless: a replica that lacks a file serves it from another. |
+| Start a server on a copy of each disk | Not tried. It needs the metadata, and is itself the fault that fencing refuses. |
+| Parse the volume format | Not tried. The format was changing, and a parser would share the writer's assumptions. |
+| Search all files for markers in the uploaded content (chosen) | No knowledge of the format. A status and a scan of 24 disks took 60 to 270 ms in the cases that we printed. |
+
+A scan is not atomic, so a move or a compaction can hide a copy from it. It makes four passes and counts their union; the later ones read only changed
+files, so that a repair has little time to hide a real gap. Each marker is written twice, so neither an inverted byte nor the boundary of a read removes it.
+
+## Staying within the promises
+
+A fault starts as soon as the nodes of the previous one are ready. Two limits remain: one fault at most destroys copies between two healthy statuses,
+and an outage waits for the metadata faults in progress, because a node on an old disk must be able to reach its witnesses. A fault of a second replica during a repair counts as an outage.
+
+A repair ends only when the volume is sealed, 62 s after its last assign. In one run of 144 s, that left time for three disk faults. Three episodes in four now
+seal the draining volumes, as an impatient operator would.
+
+## False alarms
+
+| Report | Cause | Change |
+|---|---|---|
+| Assigns of up to 17 s | The assign that a slow `/submit` implies was judged as a short request. | It inherits the upload's flags. |
+| Downloads cut short with no fault | The files were deleted while slow clients read them. | Excused once the file's delete has begun. |
+| Reads of photos in 1.0 to 1.7 s on separate machines of 2 cores, two of them with no fault | Probably the bandwidth between them. | A photo gets the time that its bytes past 1 MiB take at 10 MB/s. |
+| Writes without a majority | A partition of a second replica was one record, both outage and cut, which says that all nodes are cut off. | Two records. |
+| One colliding content with two copies | The collision overwrote one of its markers, and a read boundary probably split the other. | The collision is at offset 1,024. |
+| A cluster that stayed degraded after a clone | The stopped clone had replicas on its own empty disks, and a dead server is replaced only after 5 minutes. | The test drains and removes it, as the runbook says. |
