@@ -23,7 +23,11 @@ func (c chunk) checkHeader(h header) error {
 }
 
 func (r *Replica) readChunkHeader(c chunk) (record, error) {
-	rec, err := r.readRecord(kindChunk, c.location, maxChunkHeaderSize)
+	s, err := r.findSegment(c.location)
+	if err != nil {
+		return record{}, err
+	}
+	rec, err := r.readRecordFrom(s.chunks.random, c.location, maxChunkHeaderSize)
 	if err == nil {
 		if err = c.checkHeader(rec.header); err != nil {
 			rec.release()

@@ -226,7 +226,7 @@ func (c *compaction) measureSpace(neededBytes int64, files []keyedEntry) (Space,
 // corrupt block stays detectable and the other blocks stay readable.
 func (c *compaction) moveFile(ctx context.Context, file keyedEntry) error {
 	move := &request{operation: operationMove, key: file.key, source: file.location}
-	rec, err := c.readWholeRecord(file)
+	rec, err := c.replica.readFileRecord(file.key, file.entry, int(file.recordLength))
 	c.records = append(c.records, rec)
 	if err != nil && !isUnrecoverable(err) {
 		return err
@@ -242,19 +242,6 @@ func (c *compaction) moveFile(ctx context.Context, file keyedEntry) error {
 		return c.commitMoves(ctx)
 	}
 	return nil
-}
-
-// readWholeRecord reads with the kernel's readahead, since files are moved in log order.
-func (c *compaction) readWholeRecord(file keyedEntry) (record, error) {
-	s, err := c.replica.findSegment(file.location)
-	if err != nil {
-		return record{}, err
-	}
-	rec, err := c.replica.readRecordFrom(s.records.cachedFile, file.location, int(file.recordLength))
-	if err == nil {
-		err = rec.header.checkFileOf(file.key, file.location)
-	}
-	return rec, err
 }
 
 // isUnrecoverable reports whether a record is damaged, as opposed to an I/O

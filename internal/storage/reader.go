@@ -32,16 +32,8 @@ func (rec *record) release() {
 	*rec = record{}
 }
 
-// readRecord reads and verifies the header at a location in the file for kind.
-// It reads at least prefetchLength bytes, if that file has them.
-func (r *Replica) readRecord(kind recordKind, at location, prefetchLength int) (record, error) {
-	s, err := r.findSegment(at)
-	if err != nil {
-		return record{}, err
-	}
-	return r.readRecordFrom(s.getFile(kind).random, at, prefetchLength)
-}
-
+// readRecordFrom reads and verifies the header at a location in file.
+// It reads at least prefetchLength bytes, if the file has them.
 func (r *Replica) readRecordFrom(file *cachedFile, at location, prefetchLength int) (record, error) {
 	data := getBuffer(max(prefetchLength, fixedHeaderSize))
 	count, err := file.readAvailable(at.offset(), data.bytes)
@@ -71,7 +63,15 @@ func (r *Replica) readPayload(rec *record, offset int, output []byte) error {
 
 // readFileRecord reads the file record of key at the location in e.
 func (r *Replica) readFileRecord(key uint32, e entry, prefetchLength int) (record, error) {
-	rec, err := r.readRecord(kindFile, e.location, min(prefetchLength, int(e.recordLength)))
+	s, err := r.findSegment(e.location)
+	if err != nil {
+		return record{}, err
+	}
+	file := s.records.random
+	if prefetchLength >= int(e.recordLength) {
+		file = s.records.cachedFile // Small files and a compaction's are often read in log order.
+	}
+	rec, err := r.readRecordFrom(file, e.location, min(prefetchLength, int(e.recordLength)))
 	if err == nil {
 		if err = rec.header.checkFileOf(key, e.location); err != nil {
 			rec.release()
