@@ -143,3 +143,5 @@ waits for two syncs in sequence, do not fill it. Single runs of 2 s on 18 cores 
 Both systems are faster with 512, so the comparison now uses that for both. The metadata nodes' share of the CPU falls from 35
 to 17%. The total stayed near 1,000 µs in these runs, but in a profile 41% of it was the virtual machine's first touch of the
 pages that the page cache allocates.
+
+[large-records.md](large-records.md) returns to this question for hard disks, and decides it differently.

@@ -112,7 +112,7 @@ data set through `storage.Reader`, with the same eviction, and changed its polic
 So it is a trade-off. Prefetching every range saves 0.1 to 0.2 ms on an idle device, and gains 8 to 12% at 32 and 128 readers here, which
 the whole system never showed. It costs 10 to 14% for cached pages. At 512 readers it loses 15%, partly because pages are
 evicted before they are used: the device read 292 KiB for a range, against 269. We chose *first block*, since most
-ranges then take the path that had the better tail on a quiet machine. `prefetchesShortRanges` restores *all*.
+ranges then take the path that had the better tail on a quiet machine. [`experiments/short-range-prefetch`](../experiments/short-range-prefetch) restores *all*.
 
 Longer reads are prefetched as before:
 
@@ -138,3 +138,5 @@ A quiet host settled which is the cause. Alternating runs of 8 s, with the devic
 
 Prefetching every range raised the p99 by a third. It did not lower the rate, as we had guessed, but raised it by 5%; the lower
 ratio to SeaweedFS probably came with the other machines' disks. Warm ranges varied from 28,000 to 71,000/s in the same runs, and showed nothing.
+
+[extents.md](extents.md) has the format that removed the second request.
