@@ -2,10 +2,8 @@ package faults
 
 import (
 	"context"
-	"encoding/json"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,17 +18,15 @@ import (
 // a healthy status, and one fault at most destroys copies before then. The seed fixes each
 // sequence, but not how the three interleave.
 
-const (
-	maxStorageFaultCount = 4
-	operatorInterval     = 5 * time.Second
-	healthPollInterval   = 100 * time.Millisecond
-)
+const maxStorageFaultCount = 4
 
 // site is what the sequences of TestOverlappingFaults share.
 type site struct {
 	storageKinds []faultKind
 	// spare is a stopped volume server with empty disks.
 	spare *cluster.Node
+	// hasLostServer is set from a fault that discards a server until the next healthy status.
+	hasLostServer bool
 	// metadataLocks gives each metadata node to one fault at a time.
 	metadataLocks []sync.Mutex
 	// directories lists the data directories of each server that are not known to have failed.
@@ -65,6 +61,9 @@ func (s *schedule) runEpisode() {
 		s.runStorageFault(kind, isSecondFailure)
 	}
 	stopMetadataFaults()
+	if s.hasLostServer {
+		running.Wait() // an impaired metadata node takes running servers for lost
+	}
 	s.waitUntilHealthy(s.random.IntN(4) > 0)
 	if repair != nil {
 		repair.recordEnd()
@@ -164,68 +163,6 @@ func (s *schedule) publishDirectories(failedDisk *cluster.Disk) {
 		}
 	}
 	s.directories.Store(&directories)
-}
-
-// waitUntilHealthy can take a minute without sealsVolumes, since the repair of a volume
-// ends only after its assigned ids have expired.
-func (s *schedule) waitUntilHealthy(sealsVolumes bool) {
-	lastCommandTime := time.Now()
-	s.repeatUntilSuccess("status --check", func() ([]byte, bool) {
-		if time.Since(lastCommandTime) > operatorInterval {
-			s.removeSpare()
-			if sealsVolumes {
-				s.sealDrainingVolumes()
-			}
-			lastCommandTime = time.Now()
-		}
-		return s.run.CheckStatus(s.listDirectories)
-	})
-}
-
-// removeSpare follows the runbook for a server that will not return. The commands fail
-// if the cluster does not list the spare.
-func (s *schedule) removeSpare() {
-	_ = s.run.Cluster.NewCommand("admin", "drain", s.spare.Address, "--no-wait").Run()
-	_ = s.run.Cluster.NewCommand("admin", "remove-server", s.spare.Address).Run()
-}
-
-// sealDrainingVolumes ignores failures, which only prolong the wait.
-func (s *schedule) sealDrainingVolumes() {
-	var list struct {
-		Volumes []struct {
-			ID    json.Number
-			State string
-		}
-	}
-	output, _ := s.run.Cluster.NewCommand("admin", "volumes", "--json").Output()
-	_ = json.Unmarshal(output, &list)
-	for _, volume := range list.Volumes {
-		if strings.Contains(volume.State, "DRAINING") {
-			_ = s.run.Cluster.NewCommand("admin", "seal", "--immediate", volume.ID.String()).Run()
-		}
-	}
-}
-
-// repeatCommand runs a smalti command until it succeeds.
-func (s *schedule) repeatCommand(arguments ...string) {
-	s.repeatUntilSuccess(arguments, func() ([]byte, bool) {
-		output, err := s.run.Cluster.NewCommand(arguments...).CombinedOutput()
-		return output, err == nil
-	})
-}
-
-func (s *schedule) repeatUntilSuccess(command any, run func() (output []byte, succeeded bool)) {
-	for start := time.Now(); ; time.Sleep(healthPollInterval) {
-		output, succeeded := run()
-		if succeeded {
-			s.run.t.Logf("[%.3f] smalti %v succeeded after %v", s.run.Recorder.Now().Seconds(), command, time.Since(start).Round(time.Millisecond))
-			return
-		}
-		if time.Since(start) > repairTimeout {
-			volumes, _ := s.run.Cluster.NewCommand("admin", "volumes").CombinedOutput()
-			s.run.t.Fatalf("smalti %v still fails after %v:\n%s\n%s", command, repairTimeout, output, volumes)
-		}
-	}
 }
 
 // allowMoves declares that the cluster may move replicas by itself during the fault.

@@ -1,0 +1,89 @@
+package faults
+
+import (
+	"encoding/json"
+	"strings"
+	"time"
+)
+
+const (
+	healthPollInterval = 100 * time.Millisecond
+	// operatorInterval is how often an operator acts on a cluster that is not healthy.
+	operatorInterval = 5 * time.Second
+)
+
+// waitUntilHealthy can take a minute without sealsVolumes, since the repair of a volume
+// ends only after its assigned ids have expired.
+func (s *schedule) waitUntilHealthy(sealsVolumes bool) {
+	lastCommandTime := time.Now()
+	s.repeatUntilSuccess("status --check", func() ([]byte, bool) {
+		if time.Since(lastCommandTime) > operatorInterval {
+			if s.hasLostServer {
+				s.removeLostServers()
+			}
+			if sealsVolumes {
+				s.sealDrainingVolumes()
+			}
+			lastCommandTime = time.Now()
+		}
+		return s.run.CheckStatus(s.listDirectories)
+	})
+	s.hasLostServer = false
+}
+
+// removeLostServers follows the runbook for a server that will not return. Like
+// sealDrainingVolumes, it ignores failures, which only prolong the wait.
+func (s *schedule) removeLostServers() {
+	var status struct {
+		Servers []struct {
+			ID        json.Number
+			Reachable bool
+		}
+	}
+	output, _ := s.run.Cluster.NewCommand("admin", "disks", "--json").Output()
+	_ = json.Unmarshal(output, &status)
+	for _, server := range status.Servers {
+		if !server.Reachable {
+			_ = s.run.Cluster.NewCommand("admin", "drain", server.ID.String(), "--no-wait").Run()
+			_ = s.run.Cluster.NewCommand("admin", "remove-server", server.ID.String()).Run()
+		}
+	}
+}
+
+func (s *schedule) sealDrainingVolumes() {
+	var list struct {
+		Volumes []struct {
+			ID    json.Number
+			State string
+		}
+	}
+	output, _ := s.run.Cluster.NewCommand("admin", "volumes", "--json").Output()
+	_ = json.Unmarshal(output, &list)
+	for _, volume := range list.Volumes {
+		if strings.Contains(volume.State, "DRAINING") {
+			_ = s.run.Cluster.NewCommand("admin", "seal", "--immediate", volume.ID.String()).Run()
+		}
+	}
+}
+
+// repeatCommand runs a smalti command until it succeeds.
+func (s *schedule) repeatCommand(arguments ...string) {
+	s.repeatUntilSuccess(arguments, func() ([]byte, bool) {
+		output, err := s.run.Cluster.NewCommand(arguments...).CombinedOutput()
+		return output, err == nil
+	})
+}
+
+func (s *schedule) repeatUntilSuccess(command any, run func() (output []byte, succeeded bool)) {
+	for start := time.Now(); ; time.Sleep(healthPollInterval) {
+		output, succeeded := run()
+		if succeeded {
+			s.run.t.Logf("[%.3f] smalti %v succeeded after %v", s.run.Recorder.Now().Seconds(), command, time.Since(start).Round(time.Millisecond))
+			return
+		}
+		if time.Since(start) > repairTimeout {
+			volumes, _ := s.run.Cluster.NewCommand("admin", "volumes").CombinedOutput()
+			s.run.t.Fatalf("smalti %v still fails after %v:\n%s\n%s", command, repairTimeout, output, volumes)
+		}
+	}
+}
