@@ -4,7 +4,7 @@
 111 µs. For each request, `net/http` starts a goroutine that watches for a disconnect, moves several timers, and allocates a
 request, a context and two header maps. Its 4 KiB output buffer also splits a 4 KiB file and its headers into two writes.
 
-**Decision.** `internal/httpserver` is the default; `--standard-http` selects `net/http`.
+**Decision.** `internal/httpserver` is the default; `--standard-http` selected `net/http`, until [admission](admission.md) needed the connection loop.
 
 ## Options
 

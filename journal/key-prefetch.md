@@ -103,6 +103,14 @@ volume gets when clients upload long after their assign. In virtual time, with o
 reaches over 90% of the total capacity, where an even spread allows 57%. [separate-machines.md](separate-machines.md) has
 the gain on real hosts.
 
+## Which replica coordinates
+
+One replica of each active volume coordinated all its uploads, unless the cluster was saturated. With four volumes on 12 hosts, four hosts served all HTTPS requests. The backlog is
+now kept for each replica, and an assign takes the smallest. At 40,000 uploads/s the 12 hosts were then 56 to 71% busy. In virtual time, a paused coordinator gets under a fifth of an even share.
+
+CPU use as the signal was rejected on paper: every loop batches, so a server uses whatever CPU is free. On one host, three coordinators for each volume cost the volume servers
+128 / 159 / 133 µs for an upload against 130 / 111 / 120 with one (a busy machine).
+
 ## An empty pool under a large step
 
 49,152 callers that started at once on a new cluster got 12 ids a second. The target followed the keys that were taken, so

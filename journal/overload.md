@@ -1,5 +1,7 @@
 # Past capacity
 
+[admission.md](admission.md) continues this entry, and replaces its limits at the servers.
+
 ## Problem
 
 The goal is 80% of the peak throughput at twice the saturating load. The first design had only a memory limit on the

@@ -103,3 +103,29 @@ The same series of runs, with the same kill. No request failed. Upload latency i
 
 The defaults stay. Leases are faster and unsafe. The journal gains nothing here, with one active replica on a disk, as
 [group-commit.md](group-commit.md) predicts; it is there for disks with several.
+
+## The CPU of a 4 KiB upload over HTTP
+
+The goal was 140 µs, from 226. **It is missed.** A profile of all servers at 220 µs, with 2,048 in flight and the data in memory:
+
+| Part | µs |
+|---|---|
+| System calls of the two HTTP exchanges | 47 |
+| System calls that store three copies | 16 |
+| System calls of replication and the log | 22 |
+| The Go scheduler and its monitor thread | 27 |
+| Allocation | 15 |
+| The rest; no function of ours has 2% | 93 |
+
+With free user code, the system calls and the scheduler would still take 112 µs. HTTP/1.1 forces a read, a write and a wake-up of the client for each request, and an upload is two requests.
+
+The payloads of `Replicate` were half of the bytes that a volume server allocated, and are now recycled. Sixteen virtual machines of 8 cores each ran the three builds, in rotating order,
+with 12 volume servers on disk. Median server CPU in µs, and its range over the machines:
+
+| In flight | 0.1.0 | With admission | With recycled payloads too |
+|---|---|---|---|
+| 2,048 | 237 (161 to 377) | 242 (178 to 396) | 226 (169 to 362) |
+| 512 | 332 (255 to 537) | 310 (232 to 553) | 304 (250 to 496) |
+
+Not built: an assign without its read round would save about a quarter of the metadata nodes' part, but a minority must refuse assigns. Skipping the read that finds nothing after
+each response would save about 3 µs, but Go's poller then loses events.

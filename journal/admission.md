@@ -1,0 +1,97 @@
+# Admission
+
+## Problem
+
+At 40,000 uploads/s over HTTPS, 0.1.0 failed 54 to 94% of them and never recovered. A delay makes an HTTP/1.1 client open one connection for each
+late request. At that rate a stall of 50 ms asks for 4,100 handshakes, which take all cores of the volume servers for another 50 ms: the loop's gain is
+about 1. The [earlier limits](overload.md) all sat behind the handshake.
+
+Two rigs, both with the load generator of 0.1.0. Figures are single runs unless they say otherwise.
+
+- **One machine:** 5 metadata nodes and 6 volume servers on 6 pinned cores, data in memory. Other work kept the machine's load average between 20 and 300, so only a collapse can be told from its absence.
+- **Separate machines:** 5 metadata hosts of 8 cores, 12 volume hosts of 4 and 16 load hosts of 8. They are virtual, lose up to 25% of their time to their hosts, and send all packets through a tunnel with one thread.
+
+On one machine, at 70% of its peak, 0.1.0 failed 69% of the uploads, and had collapsed before the first fault.
+
+Four traits of the generator decide most of what follows, and we learned each from a failed run.
+
+1. A request that finds no idle connection dials, and then waits for that connection even if others become free.
+2. Its handshake has no read timeout. An assign to a paused node hangs for the whole pause.
+3. It has five slots for metadata nodes, and any error moves a slot to the next node for good. Slots that meet stay together.
+4. A full pool serves its waiters oldest first, so each gets a connection at its deadline, times out, and closes it.
+
+## Handshakes
+
+| Design | Result |
+|---|---|
+| A budget by measured cost: 30% of the threads while 8 requests for each are in progress, and a reset after 400 ms | One machine: recovers by itself. 1 to 19% failed, the more the busier the machine was. |
+| ... and a reset after 150 ms once clients give up | Worse, 48% failed. Each reset is a new dial, and the generator used 7.6 of its 10 cores. A handshake costs the client more than the server. |
+| **At most 16 in progress for each client, until its reply** | Kept. With 4, 16 or no limit, 9 runs had no collapse, so the gain is not measured. It gives each client a share, and lets probes pass. |
+| A budget of 8% | One of two runs collapsed for 4 s. |
+| **The share follows the goroutines that wait for a thread** | Kept. Requests in progress also rise with latency, which held back handshakes on nodes that were half idle. Alone it did not prevent the failure below: 235,068 against 194,570. |
+
+On separate machines the cold start and the pause now passed, but a power loss of the next metadata node failed 14 to 17% of a run. Three slots met at one node.
+Its handshakes queued for over 500 ms, the resets moved all three slots on, and the whole load circled the nodes for 15 s, which were alternately 25% and 78% busy.
+
+Below, "merge" kills and restarts three neighbouring metadata nodes, 3 s apart. "Crash" kills all 17 servers for 3 s, which alone fails about 60,000. Failed uploads of 640,000:
+
+| A client's queue of handshakes | Merge | Crash |
+|---|---|---|
+| Oldest first, reset after 500 ms | 67,946 | 309,701; no recovery |
+| ... with twice the budget, and 64 for each client | 118,282 | 369,431; no recovery |
+| Newest first from 80 ms, reset after 1.5 s | 1,149 | 288,820; no recovery |
+| One early reset each 150 ms, the rest after 1.5 s | 22,842 (one load host also failed reads, before any fault) | 162,147 |
+| All three changes | 2,059 | 248,988 |
+| **Newest first and early resets**, 1 s, and handshakes do not slow assigns | **0** | 168,250 |
+| ... without the limit on assigns | 2 | 182,814 |
+| ... with 6 for each client | 50 | 149,952 |
+| ... oldest first, an early reset each 80 ms | 64 | 134,438 |
+
+More handshakes made it worse, against our guess. One early reset moves one slot, which spreads the load, as an early drop does for TCP flows. It fails
+a caller that does not retry, so only metadata nodes do it, and only while the budget binds. The final constants, 100 ms and 700 ms, lie between those tried.
+
+### After a pause
+
+A node that resumes finds thousands of handshakes that are 2 s old, whose requests have 100 ms left. Failed uploads on one machine: serving them, 120; resetting them all
+at once, 530 and 579, because the retries then need as many new connections elsewhere; resetting them at twice the rate of their arrival, 1 to 238 in nine runs.
+
+### HTTP/2
+
+[The trial](../experiments/http2) hands such connections to `net/http`. Go's client, 512 uploads in flight, alternating runs on one machine:
+
+| | HTTP/1.1 | HTTP/2 |
+|---|---|---|
+| 4 KiB, uploads/s | 22,688 / 21,346 / 22,175 | 17,345 / 18,230 / 17,773 |
+| ... server CPU, µs | 289 / 310 / 299 | 374 / 363 / 374 |
+| ... handshakes after the warm-up | 263 / 665 / 272 | 0 / 0 / 0 |
+| 2 MiB, 16 in flight, server CPU, ms | 28 / 28 / 47 | 23 / 40 / 47 |
+
+It removes the loop for the clients that speak it, but those of Python and Node do not, and a gateway removes it for all. It costs a quarter more CPU and
+a second server. Rejected.
+
+## Requests
+
+The Go scheduler has no priorities. A bound on the requests in progress gives peers their turn all the same, because the rest wait without CPU.
+
+A stall must refuse nothing, so the first version admitted every request that timed out in a queue less than a second old. A saturated generator sends in bursts, the queue
+emptied between them, and one gateway refused only 2,012 requests in 12 s at twice the capacity. A stall is now told by requests that do not end.
+
+Holding a refusal slows the retry, but takes a connection. With 12,000 held, the generator spent 38% of its time in `connect`, searching for a free port. The queue
+now holds 2,048 at most, and leaves a quarter of the connections free because of trait 4.
+
+## Assigns
+
+`shed-assigns` was off because a stall looks like an overload. Assigns now wait for up to 250 ms before they are refused, so the limit is always on.
+
+| Signal from a volume server | Result at twice the capacity, plain HTTP, volume servers on one core |
+|---|---|
+| The least time to two votes, and the queue of requests | 66% of the peak with unlimited connections, but 10% with 1,000 or 1,500 to a node. The queue was in the accept backlog, and no upload ended that could report it. |
+| **Also the age of a new connection's first bytes, reported on each accept** | 92% over 7 s with 1,500 connections, after two seconds at 27 to 42%. |
+| Also the queue of handshakes | Refused 170,154 assigns after a crash while the volume servers had idle CPU. Removed, although the next run refused nearly as many. |
+
+The commit is left out of the signal: refusals load the metadata nodes, which would lower the limit further.
+
+## What no server can do
+
+A caller that retries at once tries nine times in 2 s. At twice the capacity P, that makes about 13 P attempts a second, each of which costs a node 35 µs and the generator 70. That is
+twice the servers' CPU for P uploads, and four times as much again for the caller. The limits hold only where both have that much to spare.
