@@ -148,6 +148,7 @@ func (s *schedule) launchSpare(server *cluster.Node, disks ...*cluster.Disk) (he
 	s.spare.Command[slices.Index(s.spare.Command, "--rack")+1] = getRackName(server.Index)
 	s.spare.AttachDisks(disks...)
 	cluster.Launch(s.spare)
+	s.hasLostServer = true
 	stopSharing := s.run.ShareRequests(server.Address, s.spare.Address)
 	return func() {
 		stopSharing()
