@@ -27,7 +27,7 @@ import (
 
 const (
 	// Reads have threads of their own, so that a backlog of them delays no sync.
-	readThreadLimit  = 64
+	readThreadLimit  = 128
 	writeThreadLimit = 32
 	// A read is refused if this many wait for a thread. Other calls are bounded by their callers,
 	// and are never refused: a sync that fails cannot be repeated.

@@ -20,8 +20,8 @@ type load struct {
 	busyTime, workTime time.Duration
 	// accountedUntil is the end of the time that busyTime covers.
 	accountedUntil time.Duration
-	// callCount is the number of calls since the last probe, without its own.
-	callCount int
+	// callTime is the sum of the calls' durations since the last probe, without its own.
+	callTime time.Duration
 	// slowCount rises with each slow measurement up to slowCountLimit, and falls with each other one.
 	slowCount int
 }
@@ -40,7 +40,7 @@ func (g *Guard) addBusyTimeLocked(now time.Duration) {
 func (l *load) addCall(c *call, endTime time.Duration, isProbe bool) {
 	l.workTime += min(c.referenceTime, endTime-c.startTime) + computeTransferTime(c.writtenBytes)
 	if !isProbe {
-		l.callCount++
+		l.callTime += endTime - c.startTime
 	}
 }
 

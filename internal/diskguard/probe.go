@@ -19,9 +19,9 @@ const (
 	// minProbeGap limits the probes that errors and slow measurements request.
 	minProbeGap = 500 * time.Millisecond
 
-	// A disk with fewer than minMeasuredCallCount calls between two probes is measured by the
-	// probe, which then repeats its write and its read.
-	minMeasuredCallCount = 20
+	// A disk whose calls took less than minMeasuredTime since the last probe is
+	// measured by the probe, which then repeats its write and its read.
+	minMeasuredTime      = 500 * time.Millisecond
 	idleProbeRepeatCount = 6
 	probeLength          = 32 << 10
 	// slowProbeLength shows whether a slow disk has its bandwidth back.
@@ -103,10 +103,10 @@ func (g *Guard) checkDevice() error {
 func (g *Guard) planProbe() (length, repeatCount int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	callCount := g.load.callCount
-	g.load.callCount = 0
+	callTime := g.load.callTime
+	g.load.callTime = 0
 	switch {
-	case callCount >= minMeasuredCallCount:
+	case callTime >= minMeasuredTime:
 		return probeLength, 1
 	case g.load.slowCount > 0:
 		return slowProbeLength, idleProbeRepeatCount
