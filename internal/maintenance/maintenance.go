@@ -46,6 +46,7 @@ type Replica interface {
 	Repair(ctx context.Context, keys []uint32, throttle storage.Throttle) error
 	RepairCorrupt(ctx context.Context, key uint32, throttle storage.Throttle) error
 	TakeRepairHint() bool
+	TakeCorruptKeys() storage.Bitmap
 	SetMissingCount(count uint32)
 	FinishCompaction(grant uint64)
 	UpdateCatalog(isVerified bool)

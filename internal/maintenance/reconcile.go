@@ -36,7 +36,7 @@ type reconciliation struct {
 	due          time.Time // zero if a sealed replica is complete
 	lastEnd      time.Time
 	sawSeal      bool
-	corrupt      []uint32 // found by the scrub
+	corrupt      storage.Bitmap // found by the scrub or by reads
 	missingCount int
 
 	// These belong to the run in progress.
@@ -60,6 +60,7 @@ func (s *Service) scheduleReconciliation(t *task, now time.Time) time.Time {
 		return time.Time{}
 	}
 	if t.replica.TakeRepairHint() {
+		r.corrupt.AddAll(t.replica.TakeCorruptKeys())
 		r.request(r.lastEnd.Add(recheckInterval)) // in the past before the first run
 	}
 	if t.replica.Store().TakeLossHint() {
@@ -73,7 +74,7 @@ func (s *Service) scheduleReconciliation(t *task, now time.Time) time.Time {
 	if r.due.IsZero() || r.due.After(now) {
 		return r.due
 	}
-	corrupt := r.corrupt
+	corrupt := slices.Collect(r.corrupt.Keys())
 	r.isRunning, r.due, r.corrupt = true, time.Time{}, nil
 	s.workers.Go(func() {
 		interval, err := s.reconcile(t, corrupt)
@@ -122,7 +123,11 @@ type difference struct {
 // again, or zero if the replica is complete for good.
 func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 	r := &t.reconciliation
-	defer func() { s.update(func() { r.corrupt = append(r.corrupt, corrupt...) }) }()
+	defer s.update(func() {
+		for _, key := range corrupt {
+			r.corrupt.Add(key)
+		}
+	})
 	d, err := s.compare(t.ctx, t)
 	if err != nil {
 		return 0, err

@@ -3,7 +3,6 @@ package maintenance
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
@@ -82,9 +81,7 @@ func (s *Service) requestRepair(t *task, key uint32, corruption error) {
 	s.logger.Error("scrub found a corrupt copy", "error", corruption)
 	s.update(func() {
 		r := &t.reconciliation
-		if !slices.Contains(r.corrupt, key) {
-			r.corrupt = append(r.corrupt, key)
-		}
+		r.corrupt.Add(key)
 		r.request(time.Now())
 	})
 }

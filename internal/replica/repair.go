@@ -187,6 +187,28 @@ func (w throttledWriter) Write(content []byte) (int, error) {
 type repairSet struct {
 	mutex sync.Mutex
 	files map[uint64]struct{}
+	// corrupt has the copies whose repair failed or did not start, by volume.
+	corrupt map[uint32]storage.Bitmap
+}
+
+// deferRepairLocked leaves a corrupt copy to maintenance, which reports it as missing until it is repaired.
+func (s *repairSet) deferRepairLocked(r *Replica, key uint32) {
+	if s.corrupt == nil {
+		s.corrupt = map[uint32]storage.Bitmap{}
+	}
+	keys := s.corrupt[r.volumeID]
+	keys.Add(key)
+	s.corrupt[r.volumeID] = keys
+	r.SetRepairHint()
+}
+
+// TakeCorruptKeys returns and forgets the corrupt copies that reads have found and not repaired.
+func (r *Replica) TakeCorruptKeys() storage.Bitmap {
+	repairs := &r.manager.repairs
+	repairs.mutex.Lock()
+	defer repairs.mutex.Unlock()
+	defer delete(repairs.corrupt, r.volumeID)
+	return repairs.corrupt[r.volumeID]
 }
 
 // startRepair repairs a file in the background. localErr is the error of the local copy, or nil if it has other content.
@@ -202,7 +224,13 @@ func (r *Replica) startRepair(key uint32, localErr error) {
 	repairs, file := &r.manager.repairs, r.packFile(key)
 	repairs.mutex.Lock()
 	defer repairs.mutex.Unlock()
-	if _, isRunning := repairs.files[file]; isRunning || len(repairs.files) >= maxReadRepairs || r.isClosed.Load() {
+	if _, isRunning := repairs.files[file]; isRunning || r.isClosed.Load() {
+		return
+	}
+	if len(repairs.files) >= maxReadRepairs {
+		if isCorrupt {
+			repairs.deferRepairLocked(r, key)
+		}
 		return
 	}
 	if repairs.files == nil {
@@ -210,11 +238,15 @@ func (r *Replica) startRepair(key uint32, localErr error) {
 	}
 	repairs.files[file] = struct{}{}
 	r.manager.workers.Go(func() {
-		if err := r.repair(r.manager.ctx, []uint32{key}, isCorrupt, nil); err != nil && r.manager.ctx.Err() == nil {
+		err := r.repair(r.manager.ctx, []uint32{key}, isCorrupt, nil)
+		if err != nil && r.manager.ctx.Err() == nil {
 			r.manager.config.Logger.Warn("repair after a read failed", "error", err)
 		}
 		repairs.mutex.Lock()
 		defer repairs.mutex.Unlock()
 		delete(repairs.files, file)
+		if err != nil && isCorrupt {
+			repairs.deferRepairLocked(r, key)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package volumeserver
 
 import (
+	"bytes"
 	"encoding/json"
 	"log/slog"
 	"net/http"
@@ -48,4 +49,44 @@ func TestStatusNamesTheDirectoryOfEachDisk(t *testing.T) {
 	require.Len(t, diskErrors, 2)
 	require.Contains(t, diskErrors["/broken"], "input/output error")
 	require.Empty(t, diskErrors["/working"])
+}
+
+func TestRequestsSucceedWhileTheLocalDiskHangs(t *testing.T) {
+	forEachSize(t, func(t *testing.T, size int) {
+		c := startCluster(t)
+		content := makeContent(1, size)
+		id := c.save(content)
+		opened, err := c.a.openFile(t.Context(), id)
+		require.NoError(t, err)
+		defer opened.Close()
+		gate := make(chan struct{})
+		defer close(gate)
+		c.a.disk.SetHook(func(vfs.Operation, string) error {
+			<-gate
+			return nil
+		})
+
+		var received bytes.Buffer
+		require.NoError(t, opened.WriteRange(t.Context(), &received, 0, int64(size)))
+		require.Equal(t, content, received.Bytes())
+		c.a.get(id).expectContent(content)
+		c.a.put(c.assign(), content).expect(http.StatusCreated, "")
+		c.a.delete(id).expect(http.StatusAccepted, "")
+		c.a.get(id).expect(http.StatusNotFound, "")
+	})
+}
+
+func TestDiskThatOnlyFailsReadsLeavesService(t *testing.T) {
+	c := startCluster(t)
+	content := makeContent(1, smallSize)
+	id := c.save(content)
+	c.a.disk.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationRead {
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.a.get(id)
+	c.waitUntil("a closed replica", func() bool { return c.a.manager.Get(testVolume) == nil })
+	c.a.get(id).expect(http.StatusTemporaryRedirect, "")
 }
