@@ -34,6 +34,8 @@ var errTooManyUploads = rpc.Errorf(rpc.Overloaded,
 // UploadLimiter measures the queue of small uploads at a volume server, over HTTP and RPC, and bounds
 // it by time. The memory limit alone would admit more than can finish before their clients give up.
 type UploadLimiter struct {
+	Photos PhotoLimiter
+
 	controller   *Controller
 	reportDelay  func(time.Duration)
 	refusals     prometheus.Counter
@@ -45,8 +47,7 @@ type UploadLimiter struct {
 	// uploadShare is the fraction of uploads among the last uploadShareSampleCount requests, roughly.
 	uploadShare               float64
 	storeDelay, reportedDelay time.Duration
-	// slowSince is when the current run of uploads over overloadDelay began to end, or zero.
-	slowSince time.Time
+	slowRun                   slowRun
 }
 
 // uploadWindow describes the uploads that end in one delayWindow.
@@ -60,6 +61,7 @@ type uploadWindow struct {
 // reportDelay, which must not block.
 func (c *Controller) NewUploadLimiter(metrics prometheus.Registerer, reportDelay func(time.Duration)) *UploadLimiter {
 	l := &UploadLimiter{controller: c, reportDelay: reportDelay, refusals: newRefusalCounter(metrics, "upload")}
+	l.Photos.refusals = l.refusals
 	c.uploads.Store(l)
 	return l
 }
@@ -81,12 +83,7 @@ func (l *UploadLimiter) End(latency time.Duration) {
 	now := time.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if latency <= overloadDelay {
-		l.slowSince = time.Time{}
-	} else if l.slowSince.IsZero() {
-		l.slowSince = now
-	}
-	l.isOverloaded.Store(!l.slowSince.IsZero() && now.Sub(l.slowSince) >= overloadDuration)
+	l.isOverloaded.Store(l.slowRun.record(latency > overloadDelay, now))
 
 	w := &l.window
 	if w.uploadCount == 0 || latency < w.minLatency {

@@ -18,7 +18,8 @@ func configureOutgoingSocket(_, _ string, socket syscall.RawConn) error {
 }
 
 // maxUnsentBytes bounds the kernel's memory for a slow download, which is otherwise 4 MiB.
-const maxUnsentBytes = 256 << 10
+// Linux starts to drop packets once all sockets hold a sixteenth of the memory (tcp_mem).
+const maxUnsentBytes = 64 << 10
 
 // configureListeningSocket sets the options that accepted sockets inherit.
 func configureListeningSocket(_, _ string, socket syscall.RawConn) error {

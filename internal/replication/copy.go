@@ -57,26 +57,26 @@ func (t *Target) needsComparison(mode storage.Mode, storeErr error) bool {
 }
 
 // startVote stores content as one record. content must not change until done is called.
-func (r *Replicator) startVote(target *Target, sum digest.Sum, content [][]byte, done func(ballot)) {
+func (r *Replicator) startVote(target *Target, sum digest.Sum, content [][]byte, done func(vote)) {
 	if target.Replica.IsDeleted(target.Key) {
-		done(target.makeBallot(storage.ErrDeleted))
+		done(target.makeVote(storage.ErrDeleted))
 		return
 	}
 	upload := target.describeUpload(sum)
 	mode := upload.Mode
 	target.Replica.Store().StartAppend(upload, content, func(_ storage.FileInfo, err error) {
 		if target.needsComparison(mode, err) {
-			r.tasks.Go(func() { done(target.makeBallot(target.Replica.CompareCopy(target.Key, sum))) })
+			r.tasks.Go(func() { done(target.makeVote(target.Replica.CompareCopy(target.Key, sum))) })
 			return
 		}
-		done(target.makeBallot(err))
+		done(target.makeVote(err))
 	})
 }
 
 // storeWhole is the blocking form of startVote.
-func (r *Replicator) storeWhole(target *Target, sum digest.Sum, content [][]byte) ballot {
-	result := make(chan ballot, 1)
-	r.startVote(target, sum, content, func(vote ballot) { result <- vote })
+func (r *Replicator) storeWhole(target *Target, sum digest.Sum, content [][]byte) vote {
+	result := make(chan vote, 1)
+	r.startVote(target, sum, content, func(v vote) { result <- v })
 	return <-result
 }
 
@@ -91,7 +91,7 @@ type localCopy struct {
 	isStored    bool
 }
 
-// openCopy refuses at once what it can tell without the content. Its error is one for makeBallot.
+// openCopy refuses at once what it can tell without the content. Its error is one for makeVote.
 func (r *Replicator) openCopy(target *Target, uploadID uint64, sizeHint int64) (*localCopy, error) {
 	c, store := &localCopy{replicator: r, target: target, uploadID: uploadID}, target.Replica.Store()
 	if target.Replica.IsDeleted(target.Key) {
@@ -112,27 +112,27 @@ func (r *Replicator) openCopy(target *Target, uploadID uint64, sizeHint int64) (
 	return c, nil
 }
 
-func (c *localCopy) write(content [][]byte) (refusal ballot, isWritten bool) {
+func (c *localCopy) write(content [][]byte) (refusal vote, isWritten bool) {
 	if c.writer == nil {
-		return ballot{}, true
+		return vote{}, true
 	}
 	for _, segment := range content {
 		if _, err := c.writer.Write(segment); err != nil {
-			return c.target.makeBallot(err), false
+			return c.target.makeVote(err), false
 		}
 	}
-	return ballot{}, true
+	return vote{}, true
 }
 
-func (c *localCopy) commit(sum digest.Sum) ballot {
+func (c *localCopy) commit(sum digest.Sum) vote {
 	if c.writer != nil {
 		upload := c.target.describeUpload(sum)
 		if _, err := c.writer.Commit(upload); !c.target.needsComparison(upload.Mode, err) {
 			c.isStored = err == nil
-			return c.target.makeBallot(err)
+			return c.target.makeVote(err)
 		}
 	}
-	return c.target.makeBallot(c.target.Replica.CompareCopy(c.target.Key, sum))
+	return c.target.makeVote(c.target.Replica.CompareCopy(c.target.Key, sum))
 }
 
 // close leaves a stored copy readable for gracePeriod, for a replica that is still catching up.

@@ -76,13 +76,13 @@ func (t *transfer) probeSinks() []silenceDetector {
 }
 
 // listFailures returns the votes of the replicas that are failing or silent, by voter index.
-func (t *transfer) listFailures(detectors []silenceDetector) map[int]ballot {
-	failures := map[int]ballot{}
+func (t *transfer) listFailures(detectors []silenceDetector) map[int]vote {
+	failures := map[int]vote{}
 	for index, s := range t.sinks {
 		if failure := s.failure.Load(); failure != nil {
 			failures[index] = *failure
 		} else if detectors[index].isSilent() {
-			failures[index] = ballot{err: errSilent}
+			failures[index] = vote{err: errSilent}
 		}
 	}
 	return failures

@@ -38,8 +38,7 @@ type Config struct {
 	Peers   *rpc.Pool
 	// QuotaBytes bounds the large content that waits for any one disk or peer.
 	QuotaBytes int64
-	// Admission limits the uploads of StartUpload.
-	Admission *admission.UploadLimiter
+	Admission  *admission.UploadLimiter
 }
 
 // Replicator coordinates this server's uploads, and votes on those of other servers.
@@ -125,50 +124,6 @@ func (t *Target) describeFile(sum digest.Sum) storage.FileInfo {
 	return storage.FileInfo{Attributes: t.Attributes, Size: sum.Size, Checksum: sum.Checksum, Digest: sum.Digest}
 }
 
-// ballot is one replica's answer to an upload. err says why the vote is UNKNOWN.
-type ballot struct {
-	vote protocol.Vote
-	replica.Voter
-	err error
-}
-
-// makeBallot returns this server's vote, given the result of storing the content.
-func (t *Target) makeBallot(storeErr error) (result ballot) {
-	if storeErr == nil {
-		result.Voter, storeErr = t.Replica.GetVoter()
-	}
-	switch {
-	case storeErr == nil:
-		result.vote = protocol.Vote_VOTE_STORED
-	case errors.Is(storeErr, storage.ErrConflict):
-		result.vote = protocol.Vote_VOTE_CONFLICT
-	case errors.Is(storeErr, storage.ErrDeleted):
-		result.vote = protocol.Vote_VOTE_DELETED
-	case errors.Is(storeErr, storage.ErrNoSpace):
-		result.vote = protocol.Vote_VOTE_NO_SPACE
-	case errors.Is(storeErr, storage.ErrNotFound):
-		result.vote = protocol.Vote_VOTE_CLOSED
-	default:
-		result.err = storeErr
-	}
-	return result
-}
-
-func (b ballot) encode() *protocol.ReplicateResponse {
-	response := &protocol.ReplicateResponse{Vote: b.vote, Incarnation: b.Incarnation, Token: b.Token}
-	if b.err != nil {
-		response.Error = b.err.Error()
-	}
-	return response
-}
-
-func decodeBallot(response *protocol.ReplicateResponse, err error) ballot {
-	if response.GetError() != "" {
-		err = errors.New(response.Error)
-	}
-	return ballot{vote: response.GetVote(), Voter: replica.Voter{Incarnation: response.GetIncarnation(), Token: response.GetToken()}, err: err}
-}
-
 var errWrongReplica = errors.New("the server does not have the replica that the upload names")
 
 func (r *Replicator) resolveReplica(ctx context.Context, request *protocol.ReplicateRequest) (*replica.Replica, error) {
@@ -189,7 +144,7 @@ func (r *Replicator) handleReplicate(request *protocol.ReplicateRequest, respond
 		responder.Reply(nil, err)
 		return
 	}
-	reply := func(result ballot) {
+	reply := func(result vote) {
 		r.buffers.Unreserve(reservedBytes)
 		responder.Reply(result.encode(), nil)
 	}
@@ -199,19 +154,19 @@ func (r *Replicator) handleReplicate(request *protocol.ReplicateRequest, respond
 	}
 	r.tasks.Go(func() {
 		if local, err := r.resolveReplica(responder.Context(), request); err != nil {
-			reply(ballot{err: err})
+			reply(vote{err: err})
 		} else {
 			r.voteOnRequest(local, request, reply)
 		}
 	})
 }
 
-func (r *Replicator) voteOnRequest(local *replica.Replica, request *protocol.ReplicateRequest, done func(ballot)) {
+func (r *Replicator) voteOnRequest(local *replica.Replica, request *protocol.ReplicateRequest, done func(vote)) {
 	sum := digest.Sum{Digest: storage.Digest(request.Digest), Checksum: request.Checksum}
 	if scheme := local.DigestScheme(); scheme.IsWeak() {
 		computed := scheme.ComputeSum(request.Content)
 		if err := checkDigest(sum, computed); err != nil {
-			done(ballot{err: err})
+			done(vote{err: err})
 			return
 		}
 		sum = computed

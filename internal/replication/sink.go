@@ -23,9 +23,9 @@ const (
 // copyWriter writes streamed content to one replica.
 type copyWriter interface {
 	// write appends content. With nil, it only checks that the replica accepts the upload.
-	write(content [][]byte) (refusal ballot, isWritten bool)
+	write(content [][]byte) (refusal vote, isWritten bool)
 	// commit ends the content, and returns the replica's vote.
-	commit(sum digest.Sum) ballot
+	commit(sum digest.Sum) vote
 	// close discards content that was not committed.
 	close()
 }
@@ -42,7 +42,7 @@ type sink struct {
 	// writtenSize is how much of a stream the replica has. It is -1 until the replica accepts the upload.
 	writtenSize atomic.Int64
 	// failure is the result of the last attempt at a stream, until the next one is accepted.
-	failure atomic.Pointer[ballot]
+	failure atomic.Pointer[vote]
 }
 
 func (t *transfer) startSinks() {
@@ -82,17 +82,17 @@ func (t *transfer) wakeSinks() {
 	}
 }
 
-func (s *sink) run() ballot {
+func (s *sink) run() vote {
 	t := s.transfer
 	isDecided := func() bool { return t.sum.Load() != nil || t.isStreamed.Load() }
 	if s.peer != nil && !isDecided() {
-		if result := s.sendWhole(); result.vote != protocol.Vote_VOTE_UNKNOWN {
+		if result := s.sendWhole(); result.kind != protocol.Vote_VOTE_UNKNOWN {
 			return result
 		}
 	}
 	for !isDecided() {
 		if err := s.waitForChange(nil); err != nil {
-			return ballot{err: err}
+			return vote{err: err}
 		}
 	}
 	switch {
@@ -138,14 +138,14 @@ func (s *sink) useExtent(offset int64, use func(segments [][]byte)) (end int64, 
 }
 
 // callPeer returns the result of send on a stream to the peer.
-func (s *sink) callPeer(isWhole bool, send func(*remoteCopy) ballot) ballot {
+func (s *sink) callPeer(isWhole bool, send func(*remoteCopy) vote) vote {
 	t := s.transfer
 	request := t.encode(s.member)
 	request.IsWhole, request.UploadId, request.SizeHint = isWhole, t.id, uint64(max(t.sizeHint, t.window.getEnd()))
 	for {
 		remote, err := s.peer.openCopy(t.ctx, t.Replica.DigestScheme(), request)
 		if err != nil {
-			return ballot{err: err}
+			return vote{err: err}
 		}
 		result := send(remote)
 		remote.close()
@@ -156,11 +156,11 @@ func (s *sink) callPeer(isWhole bool, send func(*remoteCopy) ballot) ballot {
 }
 
 // streamWithRetries starts over after a failure that may pass, such as a restart, until the content ends.
-func (s *sink) streamWithRetries() ballot {
+func (s *sink) streamWithRetries() vote {
 	t := s.transfer
 	for delay, restartCount := minRetryDelay, 0; ; delay = min(2*delay, maxRetryDelay) {
 		result := s.streamOnce()
-		if result.vote == protocol.Vote_VOTE_STORED {
+		if result.kind == protocol.Vote_VOTE_STORED {
 			return result
 		}
 		s.failure.Store(&result)
@@ -181,25 +181,25 @@ func (s *sink) streamWithRetries() ballot {
 
 // mayPass reports whether another attempt may have a better result. A peer that has just
 // restarted refuses keys for which it could have forgotten a vote, until it has ruled that out.
-func (s *sink) mayPass(failure ballot) bool {
+func (s *sink) mayPass(failure vote) bool {
 	isSealed := s.transfer.Replica.Volume().State >= protocol.VolumeState_VOLUME_STATE_SEALING
-	return failure.vote == protocol.Vote_VOTE_UNKNOWN || failure.vote == protocol.Vote_VOTE_CLOSED && s.peer != nil && !isSealed
+	return failure.kind == protocol.Vote_VOTE_UNKNOWN || failure.kind == protocol.Vote_VOTE_CLOSED && s.peer != nil && !isSealed
 }
 
-func (s *sink) streamOnce() ballot {
+func (s *sink) streamOnce() vote {
 	t := s.transfer
 	if s.peer != nil {
-		return s.callPeer(false, func(remote *remoteCopy) ballot { return s.streamTo(remote) })
+		return s.callPeer(false, func(remote *remoteCopy) vote { return s.streamTo(remote) })
 	}
 	local, err := t.replicator.openCopy(&t.Target, t.id, t.sizeHint)
 	if err != nil {
-		return t.makeBallot(err)
+		return t.makeVote(err)
 	}
 	defer local.close()
 	return s.streamTo(local)
 }
 
-func (s *sink) streamTo(destination copyWriter) ballot {
+func (s *sink) streamTo(destination copyWriter) vote {
 	t := s.transfer
 	refusal, isWritten := destination.write(nil)
 	for offset := int64(0); isWritten; {
@@ -212,12 +212,12 @@ func (s *sink) streamTo(destination copyWriter) ballot {
 				return destination.commit(*sum)
 			}
 			if err := s.waitForChange(nil); err != nil {
-				return ballot{err: err}
+				return vote{err: err}
 			}
 		}
 		var err error
 		if offset, err = s.useExtent(offset, func(segments [][]byte) { refusal, isWritten = destination.write(segments) }); err != nil {
-			return ballot{err: err}
+			return vote{err: err}
 		}
 	}
 	return refusal

@@ -41,7 +41,7 @@ func (r *Replicator) serveStream(ctx context.Context, conn net.Conn) {
 		result := r.receiveUpload(ctx, conn, &request)
 		_, err := conn.Write(encodeFrame(result.encode()))
 		r.incoming.End()
-		if err != nil || result.vote != protocol.Vote_VOTE_STORED {
+		if err != nil || result.kind != protocol.Vote_VOTE_STORED {
 			// Closing with unread data would reset the connection, and could discard the vote.
 			_ = conn.SetReadDeadline(time.Now().Add(replicaTimeout))
 			_, _ = io.Copy(io.Discard, conn)
@@ -50,10 +50,10 @@ func (r *Replicator) serveStream(ctx context.Context, conn net.Conn) {
 	}
 }
 
-func (r *Replicator) receiveUpload(ctx context.Context, conn net.Conn, request *protocol.ReplicateRequest) ballot {
+func (r *Replicator) receiveUpload(ctx context.Context, conn net.Conn, request *protocol.ReplicateRequest) vote {
 	local, err := r.resolveReplica(ctx, request)
 	if err != nil {
-		return ballot{err: err}
+		return vote{err: err}
 	}
 	stream := &receiver{replicator: r, ctx: ctx, conn: conn, target: decodeTarget(local, request)}
 	if scheme := local.DigestScheme(); scheme.IsWeak() {
@@ -65,11 +65,11 @@ func (r *Replicator) receiveUpload(ctx context.Context, conn net.Conn, request *
 	return stream.receiveExtents(request)
 }
 
-func (r *receiver) receiveWhole(sizeHint uint64) ballot {
+func (r *receiver) receiveWhole(sizeHint uint64) vote {
 	r.target.blockChecksums = &storage.BlockChecksums{}
 	content, release, err := r.reserveContent(int64(min(sizeHint, maxExtentSize)))
 	if err != nil {
-		return ballot{err: err}
+		return vote{err: err}
 	}
 	defer release()
 	for {
@@ -78,7 +78,7 @@ func (r *receiver) receiveWhole(sizeHint uint64) ballot {
 			err = r.readContent(content, length)
 		}
 		if err != nil {
-			return ballot{err: err}
+			return vote{err: err}
 		}
 		if length == 0 {
 			break
@@ -86,21 +86,21 @@ func (r *receiver) receiveWhole(sizeHint uint64) ballot {
 	}
 	sum, err := r.readSum()
 	if err != nil {
-		return ballot{err: err}
+		return vote{err: err}
 	}
 	return r.replicator.storeWhole(&r.target, sum, content.Segments())
 }
 
-func (r *receiver) receiveExtents(request *protocol.ReplicateRequest) ballot {
+func (r *receiver) receiveExtents(request *protocol.ReplicateRequest) vote {
 	local, err := r.replicator.openCopy(&r.target, request.UploadId, int64(request.SizeHint))
 	if err != nil {
-		return r.target.makeBallot(err)
+		return r.target.makeVote(err)
 	}
 	defer local.close()
 	for {
 		length, err := r.readContentLength(frameTimeout)
 		if err != nil {
-			return ballot{err: err}
+			return vote{err: err}
 		}
 		if length == 0 {
 			break
@@ -111,19 +111,19 @@ func (r *receiver) receiveExtents(request *protocol.ReplicateRequest) ballot {
 	}
 	sum, err := r.readSum()
 	if err != nil {
-		return ballot{err: err}
+		return vote{err: err}
 	}
 	return local.commit(sum)
 }
 
-func (r *receiver) receiveExtent(local *localCopy, length uint32) (refusal ballot, isWritten bool) {
+func (r *receiver) receiveExtent(local *localCopy, length uint32) (refusal vote, isWritten bool) {
 	content, release, err := r.reserveContent(min(int64(length), maxExtentSize))
 	if err != nil {
-		return ballot{err: err}, false
+		return vote{err: err}, false
 	}
 	defer release()
 	if err := r.readContent(content, length); err != nil {
-		return ballot{err: err}, false
+		return vote{err: err}, false
 	}
 	return local.write(content.Segments())
 }

@@ -16,6 +16,8 @@ import (
 const (
 	maxIdleStreams    = 256
 	idleStreamTimeout = time.Minute
+	// A dial times out before TCP sends its first packet again, and one lost packet must not cost an upload.
+	maxDialAttempts = 4
 )
 
 // streamPool has the idle streams to one peer. The zero value is empty.
@@ -86,9 +88,9 @@ type remoteCopy struct {
 func (p *peer) openCopy(ctx context.Context, scheme *digest.Scheme, request *protocol.ReplicateRequest) (*remoteCopy, error) {
 	c := &remoteCopy{peer: p, scheme: scheme, request: encodeFrame(request), conn: p.streams.take()}
 	c.isUnconfirmed = c.conn != nil
-	if c.conn == nil {
+	for attempt := 1; c.conn == nil; attempt++ {
 		var err error
-		if c.conn, err = protocol.ReplicateStream.Open(ctx, p.client); err != nil {
+		if c.conn, err = protocol.ReplicateStream.Open(ctx, p.client); err != nil && attempt == maxDialAttempts {
 			return nil, err
 		}
 	}
@@ -112,9 +114,9 @@ func (c *remoteCopy) send(content [][]byte, suffix []byte) error {
 }
 
 // receiveVote reads the answer to a send that returned sendErr. For an echo, the vote has errProbe.
-func (c *remoteCopy) receiveVote(sendErr error) ballot {
+func (c *remoteCopy) receiveVote(sendErr error) vote {
 	if sendErr != nil {
-		return ballot{err: sendErr}
+		return vote{err: sendErr}
 	}
 	var response protocol.ReplicateResponse
 	err := readMessage(c.conn, &response)
@@ -124,15 +126,15 @@ func (c *remoteCopy) receiveVote(sendErr error) ballot {
 	}
 	c.wasClosedWhileIdle = c.isUnconfirmed
 	c.isReusable = err == nil && response.Vote == protocol.Vote_VOTE_STORED
-	return decodeBallot(&response, err)
+	return decodeVote(&response, err)
 }
 
-func (c *remoteCopy) write(content [][]byte) (refusal ballot, isWritten bool) {
+func (c *remoteCopy) write(content [][]byte) (refusal vote, isWritten bool) {
 	answer := c.receiveVote(c.send(content, appendLength(nil, probeLength)))
 	return answer, errors.Is(answer.err, errProbe)
 }
 
-func (c *remoteCopy) commit(sum digest.Sum) ballot {
+func (c *remoteCopy) commit(sum digest.Sum) vote {
 	return c.receiveVote(c.send(nil, encodeTrailer(c.scheme, sum)))
 }
 

@@ -71,6 +71,11 @@ func (r *Replicator) Upload(ctx context.Context, target Target, source io.Reader
 	if target.Replica.IsDeleted(target.Key) {
 		return storage.FileInfo{}, errDeleted
 	}
+	if sizeHint > protocol.MaxInlineSize {
+		if err := r.admission.Photos.Admit(); err != nil {
+			return storage.FileInfo{}, err
+		}
+	}
 	head := r.buffers.NewContent(sizeHint)
 	if sizeHint <= maxExtentSize {
 		switch err := head.Fill(source, protocol.MaxInlineSize+1); {
@@ -128,8 +133,11 @@ func (t *transfer) run(head *bufferpool.Content) error {
 	if err != nil {
 		return err
 	}
+	t.replicator.admission.Photos.BeginWait()
 	t.endContent()
-	return <-t.outcome
+	err = <-t.outcome
+	t.replicator.admission.Photos.EndWait(time.Duration(t.votingTime.Load()))
+	return err
 }
 
 // streamExtents reads each extent while the replicas write the previous one.

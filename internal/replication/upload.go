@@ -54,7 +54,7 @@ type upload struct {
 	voters []voter
 	// watchdog is stopped when the upload ends.
 	watchdog *time.Timer
-	// waitStartTime is when the content ended or, before that, when a stream last read from its client.
+	// waitStartTime is when the content ended or, before that, when a stream last began to wait for its replicas.
 	waitStartTime  time.Time
 	commitSilence  silenceDetector
 	getEarlyLookup func() (*protocol.FileRecord, error)
@@ -63,7 +63,7 @@ type upload struct {
 type voter struct {
 	member *protocol.Replica
 	peer   *peer // nil for the local replica.
-	ballot
+	vote
 	hasVoted bool
 	silence  silenceDetector // Only the watchdog uses it.
 	isNamed  bool            // As a holder, by the commit.
@@ -115,24 +115,24 @@ func (r *Replicator) StartUpload(target Target, content []byte, release func(), 
 		request.Digest, request.Checksum, request.Content = sum.Digest[:], sum.Checksum, content
 		protocol.Replicate.Start(peer.client, request, func(response *protocol.ReplicateResponse, err error) {
 			peer.countAnswer(err)
-			u.recordVote(index, decodeBallot(response, err))
+			u.recordVote(index, decodeVote(response, err))
 		})
 	}
-	r.startVote(&u.Target, sum, [][]byte{content}, func(result ballot) {
+	r.startVote(&u.Target, sum, [][]byte{content}, func(result vote) {
 		release()
 		u.recordVote(localIndex, result)
 	})
 }
 
-// recordVote counts a replica's first ballot. While the voting lasts, a vote for the content also replaces the watchdog's.
-func (u *upload) recordVote(index int, result ballot) {
+// recordVote counts a replica's first vote. While the voting lasts, a vote for the content also replaces the watchdog's.
+func (u *upload) recordVote(index int, result vote) {
 	u.mutex.Lock()
 	v := &u.voters[index]
-	if v.hasVoted && (u.phase != phaseVoting || result.vote != protocol.Vote_VOTE_STORED) {
+	if v.hasVoted && (u.phase != phaseVoting || result.kind != protocol.Vote_VOTE_STORED) {
 		u.mutex.Unlock()
 		return
 	}
-	v.ballot, v.hasVoted = result, true
+	v.vote, v.hasVoted = result, true
 	if u.phase != phaseVoting {
 		if u.phase == phaseSaved {
 			u.notify(v)
@@ -146,7 +146,7 @@ func (u *upload) recordVote(index int, result ballot) {
 	switch {
 	case storedCount == quorum:
 		u.phase, holders = phaseCommitting, u.nameHolders()
-	case result.vote == protocol.Vote_VOTE_DELETED:
+	case result.kind == protocol.Vote_VOTE_DELETED:
 		u.phase, failure = phaseFailed, errDeleted
 	case storedCount+awaitedCount < quorum:
 		u.phase, failure = phaseFailed, errNoQuorum
@@ -175,11 +175,11 @@ func (u *upload) finish(err error) {
 	}
 }
 
-func (u *upload) countVotes(vote protocol.Vote) (voteCount, awaitedCount int) {
+func (u *upload) countVotes(kind protocol.Vote) (voteCount, awaitedCount int) {
 	for index := range u.voters {
 		if !u.voters[index].hasVoted {
 			awaitedCount++
-		} else if u.voters[index].vote == vote {
+		} else if u.voters[index].kind == kind {
 			voteCount++
 		}
 	}
@@ -189,7 +189,7 @@ func (u *upload) countVotes(vote protocol.Vote) (voteCount, awaitedCount int) {
 func (u *upload) nameHolders() (holders [quorum]session.Holder) {
 	named := holders[:0]
 	for index := range u.voters {
-		if v := &u.voters[index]; v.vote == protocol.Vote_VOTE_STORED {
+		if v := &u.voters[index]; v.kind == protocol.Vote_VOTE_STORED {
 			v.isNamed, named = true, append(named, session.Holder{Replica: v.member.Id, Token: v.Token})
 		}
 	}
@@ -227,7 +227,7 @@ func (u *upload) finishCommit(state protocol.FileState, err error) {
 // notify tells a replica that has voted that the file is saved.
 func (u *upload) notify(v *voter) {
 	volume := u.Replica.Volume().Id
-	switch isStored := v.vote == protocol.Vote_VOTE_STORED; {
+	switch isStored := v.kind == protocol.Vote_VOTE_STORED; {
 	case isStored && v.peer == nil:
 		u.Replica.MarkSaved(u.Key, v.isNamed)
 	case isStored:
@@ -279,8 +279,8 @@ func (u *upload) lookUpFile(ctx context.Context, timeout time.Duration) (*protoc
 func (u *upload) describeVotes() error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	count := func(vote protocol.Vote) int {
-		voteCount, _ := u.countVotes(vote)
+	count := func(kind protocol.Vote) int {
+		voteCount, _ := u.countVotes(kind)
 		return voteCount
 	}
 	var causes []string
@@ -288,7 +288,7 @@ func (u *upload) describeVotes() error {
 		if v := &u.voters[index]; v.err != nil {
 			causes = append(causes, fmt.Sprintf("%s: %v", v.member.Location.GetAddress(), v.err))
 		} else if v.hasVoted {
-			causes = append(causes, v.member.Location.GetAddress()+": "+voteDescriptions[v.vote])
+			causes = append(causes, v.member.Location.GetAddress()+": "+voteDescriptions[v.kind])
 		}
 	}
 	detail := strings.Join(causes, "; ")

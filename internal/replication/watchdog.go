@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
@@ -131,15 +132,16 @@ func (u *upload) startLookupLocked(timeout time.Duration) {
 }
 
 // listUnresponsive returns the awaited replicas that are silent or, once a replica has refused
-// the content, slow. The upload would depend on that one disk, and a new id is the quicker way.
+// the content, slow. The upload would depend on that one disk, and a new id is the quicker way,
+// unless the content takes longer than that to send again.
 func (u *upload) listUnresponsive() []int {
-	isRefused := u.hasRefusal()
+	isRefused := u.hasRefusal() && u.size <= storage.MaxAppendSize
 	return slices.DeleteFunc(u.listAwaited(), func(index int) bool { return !isRefused && !u.voters[index].silence.isSilent() })
 }
 
 func (u *upload) failSilentVoters() {
 	for _, index := range u.listUnresponsive() {
-		u.recordVote(index, ballot{err: errSilent})
+		u.recordVote(index, vote{err: errSilent})
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -153,7 +155,7 @@ func (u *upload) hasRefusal() bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	for index := range u.voters {
-		if vote := u.voters[index].vote; vote != protocol.Vote_VOTE_UNKNOWN && vote != protocol.Vote_VOTE_STORED {
+		if kind := u.voters[index].kind; kind != protocol.Vote_VOTE_UNKNOWN && kind != protocol.Vote_VOTE_STORED {
 			return true
 		}
 	}
@@ -162,7 +164,7 @@ func (u *upload) hasRefusal() bool {
 
 func (u *upload) failAllVoters() {
 	for _, index := range u.listAwaited() {
-		u.recordVote(index, ballot{err: errNoVote})
+		u.recordVote(index, vote{err: errNoVote})
 	}
 }
 

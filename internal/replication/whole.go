@@ -25,18 +25,18 @@ func (t *transfer) forwardIfFast(head *bufferpool.Content) {
 }
 
 // storeWhole stores the content, which is complete, in the local replica.
-func (s *sink) storeWhole() (result ballot) {
+func (s *sink) storeWhole() (result vote) {
 	t := s.transfer
 	if _, err := s.useExtent(0, func(segments [][]byte) { result = t.replicator.storeWhole(&t.Target, *t.sum.Load(), segments) }); err != nil {
-		return ballot{err: err}
+		return vote{err: err}
 	}
 	return result
 }
 
 // sendWhole gives up if the content is incomplete and stops arriving, or has to be streamed.
-func (s *sink) sendWhole() ballot {
+func (s *sink) sendWhole() vote {
 	t := s.transfer
-	return s.callPeer(true, func(remote *remoteCopy) ballot {
+	return s.callPeer(true, func(remote *remoteCopy) vote {
 		var err, sendErr error
 		for offset := int64(0); err == nil && sendErr == nil && !t.isStreamed.Load(); {
 			if sum := t.sum.Load(); sum != nil && sum.Size == offset {
@@ -48,6 +48,6 @@ func (s *sink) sendWhole() ballot {
 				err = s.waitForChange(time.After(maxForwardingLag))
 			}
 		}
-		return ballot{err: cmp.Or(err, sendErr, errAborted)}
+		return vote{err: cmp.Or(err, sendErr, errAborted)}
 	})
 }
