@@ -22,6 +22,8 @@ type load struct {
 	accountedUntil time.Duration
 	// callTime is the sum of the calls' durations since the last probe, without its own.
 	callTime time.Duration
+	// schedulingDelay is how long goroutines have recently waited for a CPU. That time is not the disk's.
+	schedulingDelay time.Duration
 	// slowCount rises with each slow measurement up to slowCountLimit, and falls with each other one.
 	slowCount int
 }
@@ -38,7 +40,7 @@ func (g *Guard) addBusyTimeLocked(now time.Duration) {
 
 // addCall counts a call for no more than it took, so that cached reads do not conceal slow ones.
 func (l *load) addCall(c *call, endTime time.Duration, isProbe bool) {
-	l.workTime += min(c.referenceTime, endTime-c.startTime) + computeTransferTime(c.writtenBytes)
+	l.workTime += min(c.referenceTime+l.schedulingDelay, endTime-c.startTime) + computeTransferTime(c.writtenBytes)
 	if !isProbe {
 		l.callTime += endTime - c.startTime
 	}

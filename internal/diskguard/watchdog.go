@@ -38,10 +38,10 @@ func (g *Guard) Watch(ctx context.Context, isStallShared func() bool) {
 			return
 		case <-g.failed:
 			return
-		case <-ticker.C:
-		}
-		if err := w.advanceTick(g.IsStalled() && isStallShared()); err != nil {
-			_ = g.Fail(err) // The next iteration returns.
+		case dueTime := <-ticker.C:
+			if err := w.advanceTick(time.Since(dueTime), g.IsStalled() && isStallShared()); err != nil {
+				_ = g.Fail(err) // The next iteration returns.
+			}
 		}
 	}
 }
@@ -57,10 +57,11 @@ type watchdog struct {
 }
 
 // advanceTick returns an error if the disk is hung.
-func (w *watchdog) advanceTick(isStallShared bool) error {
+func (w *watchdog) advanceTick(lateness time.Duration, isStallShared bool) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.tick++
+	w.load.schedulingDelay = max(min(lateness, measurementInterval), w.load.schedulingDelay*3/4)
 	if isStallShared {
 		w.lastSharedStallTick = w.tick
 	}
