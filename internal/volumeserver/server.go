@@ -89,7 +89,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 
 func openDisks(config Config, environment node.Environment) (*diskset.Set, error) {
 	return diskset.Open(config.Directories, storage.Options{
-		FS: cmp.Or[vfs.FS](config.FileSystem, vfs.OS{}), ClusterID: config.ClusterID,
+		FS: cmp.Or[vfs.FS](config.FileSystem, vfs.OS{}), ClusterID: config.ClusterID, ClusterVersion: environment.Version,
 		CapacityBytes: int64(config.DiskCapacity), MaxQueuedBytes: config.getDiskMemory(),
 		DisableJournal: config.DisableJournal, DirectLargeFiles: config.DirectLargeFiles,
 		Logger: environment.Logger, Metrics: storage.NewMetrics(environment.Metrics),

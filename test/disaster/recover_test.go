@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
@@ -30,7 +32,7 @@ func TestRecoveryFromDisksLostUnderLoad(t *testing.T) {
 			var load sync.WaitGroup
 			for _, node := range s.MetadataNodes {
 				load.Go(func() {
-					for ctx.Err() == nil {
+					for async.Sleep(ctx, time.Millisecond) {
 						s.trySave(node)
 					}
 				})

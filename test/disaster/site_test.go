@@ -137,6 +137,7 @@ func (s *site) waitUntilHealthy() {
 		}
 	}()
 	cluster.WaitUntil(s.t, waitTimeout, "status --check passes", func() bool {
+		time.Sleep(250 * time.Millisecond)
 		var err error
 		output, err = s.NewCommand("status", "--check").CombinedOutput()
 		return err == nil

@@ -65,6 +65,12 @@ func TestOpensTheDataOfEachRelease(t *testing.T) {
 			require.Contains(t, string(c.RunCommand("admin", "finalize")), "from 1 to 2")
 			cluster.Restart(c.Nodes()...)
 			requireStoredFiles(t, c)
+			c.RunCommand("put", archive)
+			cluster.WaitUntil(t, waitTimeout, "a disk has the new format", func() bool {
+				identity, err := os.ReadFile(filepath.Join(c.VolumeServers[0].DataDirectory, "disk.json"))
+				require.NoError(t, err)
+				return strings.Contains(string(identity), `"format_version":3`)
+			})
 
 			cluster.Stop(c.Nodes()...)
 			for _, node := range c.MetadataNodes {
