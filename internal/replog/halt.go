@@ -16,7 +16,7 @@ const haltFileName = "halted"
 // ErrHalted fails every request of a node whose log may be wrong.
 var ErrHalted = rpc.Errorf(rpc.Unavailable, "this metadata node has halted")
 
-const recoveryAdvice = `keep all disks as they are, and run "smalti admin recover"`
+const recoveryAdvice = "keep all disks as they are, and run smalti admin recover"
 
 var errMajorityHalted = fmt.Errorf("%w: a majority of the metadata nodes has halted; %s", ErrUnavailable, recoveryAdvice)
 

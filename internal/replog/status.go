@@ -72,7 +72,7 @@ func (s *NodeStatus) describeProblem() string {
 		return fmt.Sprintf("a write to this metadata node's disk has not returned for %v, so the node cannot vote; check or replace the disk", s.Consensus.WriteAge.Round(time.Second))
 	case s.Consensus.Phase == consensus.PhaseRecovering && s.countVoters() <= len(s.Consensus.Lanes)/2:
 		return "this metadata node's disk is empty, corrupt or outdated, and it reaches no majority to recover from; " +
-			`start the other nodes, or run "smalti admin recover" if no majority of their disks is intact`
+			"start the other nodes, or run smalti admin recover if no majority of their disks is intact"
 	}
 	return ""
 }
