@@ -6,7 +6,7 @@
 BUILD_FLAGS = -trimpath -ldflags "-X github.com/mosaic-lens/smalti/internal/version.commit=$(shell git rev-parse HEAD)"
 
 # The build tags of the tests that need other programs.
-TEST_TAGS = browser,npm,promtool
+TEST_TAGS = browser,npm,programs,promtool
 
 .PHONY: build
 build: ## Build the static binary bin/smalti

@@ -18,6 +18,14 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: The loss of one more metadata node stops the cluster, runbook: Replace a metadata node's disk}
+      - alert: SmaltiMetadataHistoryLost
+        expr: smalti_log_halted == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has halted: smalti status says why, and what to do"}
+      - alert: SmaltiMetadataDiskHangs
+        expr: smalti_log_wal_write_age_seconds > 3
+        labels: {severity: ticket}
+        annotations: {summary: "A write of {{ $labels.instance }} has not returned", runbook: Replace a metadata node's disk}
       - alert: SmaltiSlowCommits
         expr: histogram_quantile(0.99, sum by (le) (rate(smalti_volume_commit_call_seconds_bucket[5m]))) > 0.25
         for: 10m

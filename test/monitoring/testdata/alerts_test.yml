@@ -107,7 +107,7 @@ tests:
           - {labels: '{alertname="SmaltiGarbageAccumulating"}', value: 1}
           - {labels: '{alertname="SmaltiRequestsFailing"}', value: 1}
 
-  - name: commits turn slow, a lane flaps, work is refused and a scrub finds corruption
+  - name: commits turn slow, a lane flaps, a disk hangs, a node halts, work is refused and a scrub finds corruption
     interval: 1m
     input_series:
       - *majority
@@ -115,6 +115,8 @@ tests:
       - {series: 'smalti_volume_commit_call_seconds_bucket{le="0.512"}', values: 0+100x50}
       - {series: 'smalti_volume_commit_call_seconds_bucket{le="+Inf"}', values: 0+100x50}
       - {series: smalti_log_rejoins_total, values: 0+0x19 0+5x30}
+      - {series: smalti_log_halted, values: 0+0x19 1+0x30}
+      - {series: smalti_log_wal_write_age_seconds, values: 0.01+0x19 0+60x30}
       - {series: smalti_log_rejections_total, values: 0+0x19 0+5x30}
       - {series: smalti_maintenance_scrub_errors_total, values: 0+0x29 1+0x20}
     promql_expr_test:
@@ -124,5 +126,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="SmaltiSlowCommits"}', value: 1}
           - {labels: '{alertname="SmaltiLaneFlapping"}', value: 1}
+          - {labels: '{alertname="SmaltiMetadataHistoryLost"}', value: 1}
+          - {labels: '{alertname="SmaltiMetadataDiskHangs"}', value: 1}
           - {labels: '{alertname="SmaltiOverloaded"}', value: 1}
           - {labels: '{alertname="SmaltiCorruptionFound"}', value: 1}
