@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 // ErrConnectionRefused is the error of the first read of a connection that was not admitted.
@@ -29,6 +31,8 @@ type Conn struct {
 	isTLS, isReserve bool
 	isClosed         atomic.Bool
 	requestState     atomic.Int32
+	// requestTimer stops counting a request that hangs, so that one failed disk or volume cannot block the others.
+	requestTimer *time.Timer
 
 	// These change only during the TLS handshake, which one goroutine runs.
 	phase            handshakePhase
@@ -62,12 +66,24 @@ func (c *Conn) BeginRequest(p Priority) error {
 		return errTooManyRequests
 	}
 	c.requestState.Store(requestRunning)
+	if c.requestTimer == nil {
+		c.requestTimer = time.AfterFunc(timeouts.Promised, c.releaseRequest)
+	} else {
+		c.requestTimer.Reset(timeouts.Promised)
+	}
 	return nil
 }
 
 // EndRequest is called when the response starts, because the client sets the pace of the rest.
 // It does nothing without a request.
 func (c *Conn) EndRequest() {
+	if c.requestTimer != nil {
+		c.requestTimer.Stop()
+	}
+	c.releaseRequest()
+}
+
+func (c *Conn) releaseRequest() {
 	if c.requestState.Swap(requestNone) == requestRunning {
 		c.controller.requests.release()
 	}

@@ -77,11 +77,9 @@ type waiter struct {
 func (q *queue) wait(conn *Conn, p Priority) bool {
 	q.mutex.Lock()
 	now := time.Now()
-	if q.length.Load() == 0 {
-		if q.resource.acquire(now) == 0 {
-			q.mutex.Unlock()
-			return true
-		}
+	if q.length.Load() == 0 && q.resource.acquire(now) == 0 {
+		q.mutex.Unlock()
+		return true
 	}
 	if now.Sub(q.arrivalTime) >= congestionLifetime {
 		q.startTime, q.lossCount = now, 0

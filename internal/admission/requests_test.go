@@ -103,6 +103,17 @@ func TestStallRefusesNoRequest(t *testing.T) {
 	})
 }
 
+func TestHungRequestsDoNotBlockOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestController()
+		hung := c.beginRequests(t, minRequestLimit)
+		time.Sleep(timeouts.Promised)
+		synctest.Wait()
+		hung[0].EndRequest()
+		require.Zero(t, c.requests.runningCount.Load())
+	})
+}
+
 func TestOverloadIsNotTakenForAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestController()
@@ -114,8 +125,8 @@ func TestOverloadIsNotTakenForAStall(t *testing.T) {
 func TestLastingOverloadServesTheNewestRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, o := newTestController(), new(outcomes)
-		c.beginRequests(t, minRequestLimit)
-		for range 2000 {
+		c.requests.runningCount.Store(minRequestLimit)
+		for range 2500 {
 			o.start(func() bool { return c.connect().BeginRequest(PriorityDefault) == nil })
 			time.Sleep(time.Millisecond)
 		}

@@ -17,6 +17,9 @@ const (
 	// minQueuedUploadCount tells a queue from a few uploads to a slow disk.
 	minQueuedUploadCount   = 32
 	uploadShareSampleCount = 256
+	// Fewer uploads do not shorten a slow fsync, for which an upload waits twice under load, or a
+	// slow link. Only the latency beyond twice that without a queue, plus storeAllowance, is delay.
+	storeAllowance = 120 * time.Millisecond
 	// minReportedDelay keeps a server without a queue silent.
 	minReportedDelay = 10 * time.Millisecond
 
@@ -45,7 +48,9 @@ type UploadLimiter struct {
 	mutex  sync.Mutex
 	window uploadWindow
 	// uploadShare is the fraction of uploads among the last uploadShareSampleCount requests, roughly.
-	uploadShare               float64
+	uploadShare float64
+	// baseLatency is that of the last window without a queue.
+	baseLatency               time.Duration
 	storeDelay, reportedDelay time.Duration
 	slowRun                   slowRun
 }
@@ -106,10 +111,14 @@ func (l *UploadLimiter) advanceWindowLocked(now time.Time) {
 	}
 	ended := l.window
 	l.window = uploadWindow{endTime: now.Add(delayWindow)}
-	if max(ended.maxRunningCount, l.runningCount.Load()) < minQueuedUploadCount {
+	hasQueue := max(ended.maxRunningCount, l.runningCount.Load()) >= minQueuedUploadCount
+	if ended.uploadCount > 0 {
+		if !hasQueue {
+			l.baseLatency = ended.minLatency
+		}
+		l.storeDelay = max(0, ended.minLatency-2*l.baseLatency-storeAllowance)
+	} else if !hasQueue {
 		l.storeDelay = 0
-	} else if ended.uploadCount > 0 {
-		l.storeDelay = ended.minLatency
 	}
 	if requestCount := max(l.controller.requests.startedCount.Swap(0), ended.uploadCount); requestCount > 0 {
 		weight := float64(requestCount) / float64(requestCount+uploadShareSampleCount)

@@ -36,13 +36,16 @@ func TestOnlyAStandingQueueIsReported(t *testing.T) {
 		l, reports := startUploads(t, newTestController(), minQueuedUploadCount-1)
 		l.runUploads(time.Second, time.Second)
 		require.Empty(t, *reports, "few slow uploads")
+		l.runningCount.Add(minQueuedUploadCount)
+		l.runUploads(time.Second, 2*time.Second)
+		require.Empty(t, *reports, "many uploads that share slow fsyncs")
 
 		l, reports = startUploads(t, newTestController(), minQueuedUploadCount)
 		l.runUploads(time.Second, time.Millisecond, time.Second)
 		require.Empty(t, *reports, "some fast uploads")
-		l.runUploads(3*delayWindow, 100*time.Millisecond)
+		l.runUploads(3*delayWindow, storeAllowance+100*time.Millisecond)
 		l.runUploads(time.Second, time.Millisecond)
-		require.Equal(t, []time.Duration{100 * time.Millisecond, 100 * time.Millisecond, time.Millisecond}, *reports)
+		require.Equal(t, []time.Duration{100 * time.Millisecond, 100 * time.Millisecond, 0}, *reports)
 	})
 }
 
