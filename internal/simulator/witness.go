@@ -85,6 +85,9 @@ func (p *process) requireRefusal(err error) {
 
 // loseHistory commits commands that the witness sees, and then starts only restored, on copies from before them.
 func (s *simulation) loseHistory(restored []*host) {
+	s.requireWithin(livenessTimeout, "every recovery of a disk is durable", func() bool {
+		return !slices.ContainsFunc(s.hosts, func(h *host) bool { return h.isDiskDamaged })
+	})
 	var copies []*vfs.Memory
 	for _, h := range restored {
 		copies = append(copies, h.disk.Clone())
