@@ -17,6 +17,9 @@ const (
 	memoryTrimPeriod = 5 * time.Second
 	// minTrimmedBytes keeps an idle server from collecting.
 	minTrimmedBytes = 4 << 20
+	// maxQuietBytes is what a quiet server allocates in one period. A busy one with gigabytes
+	// of content in memory also goes without a collection, and a forced one would delay its requests.
+	maxQuietBytes = 32 << 20
 )
 
 // trimMemory returns garbage to the system while a volume server is too quiet to
@@ -24,14 +27,15 @@ const (
 // which is meant for load, at the expense of the page cache.
 func trimMemory(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/cycles/automatic:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}}
-	var previousCycleCount, trimmedUntil uint64
+	var previousCycleCount, previousBytes, trimmedUntil uint64
 	for async.Sleep(ctx, memoryTrimPeriod) {
 		metrics.Read(samples)
 		cycleCount, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		if cycleCount == previousCycleCount && allocatedBytes-trimmedUntil >= minTrimmedBytes {
+		isQuiet := cycleCount == previousCycleCount && allocatedBytes-previousBytes <= maxQuietBytes
+		if isQuiet && allocatedBytes-trimmedUntil >= minTrimmedBytes {
 			debug.FreeOSMemory()
 			trimmedUntil = allocatedBytes
 		}
-		previousCycleCount = cycleCount
+		previousCycleCount, previousBytes = cycleCount, allocatedBytes
 	}
 }
