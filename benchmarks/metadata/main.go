@@ -157,7 +157,8 @@ func repeatCall(ctx context.Context, latencies *metadataload.Latencies, call fun
 		start := time.Now()
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		err := call(callCtx)
-		if cancel(); ctx.Err() == nil {
+		cancel()
+		if ctx.Err() == nil {
 			latencies.Record(start, err)
 		}
 		if err != nil {

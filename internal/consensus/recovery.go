@@ -8,7 +8,7 @@ package consensus
 //  1. It asks a majority of the other nodes for its highest incarnation, and
 //     takes the next one.
 //  2. A majority of the other nodes makes that incarnation durable, and then
-//     returns its promises and accepted values, which the node adopts.
+//     returns its promises and accepted values, which the node records as its own.
 //  3. It learns all that those nodes knew as chosen, and then votes again.
 //
 // Any quorum with a forgotten vote shares a node with the majority of step 2.

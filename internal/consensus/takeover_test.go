@@ -37,7 +37,7 @@ func TestRevokerSkipsUntilOwnerReturns(t *testing.T) {
 	require.Equal(t, uint64(1), c.sumCounter(getRevocations))
 }
 
-// The owner is alive and nobody suspects it, but its ballot is rejected.
+// The owner is alive and no peer has timed out on it, but its ballot is rejected.
 func TestOwnerRejoinsWhenRevokerCrashesAfterPrepare(t *testing.T) {
 	c := newTestCluster(t, 5)
 	c.drop(matchSentBy[prepare](1, 2, 3, 4))

@@ -97,7 +97,8 @@ func (d *directory) runAttempt(ctx context.Context, guard *diskguard.Guard) (was
 	defer tasks.Wait()
 	// This goroutine makes no call, so it can report a hang of the others.
 	tasks.Go(func() {
-		if guard.Watch(ctx, d.set.isStallShared); ctx.Err() == nil {
+		guard.Watch(ctx, d.set.isStallShared)
+		if ctx.Err() == nil {
 			d.setError(guard.Cause())
 		}
 	})
@@ -167,7 +168,8 @@ func (d *directory) checkNewDisk() error {
 
 // publishDisk puts disk into service.
 func (d *directory) publishDisk(disk *storage.Disk) error {
-	if d.measureSpace(disk); disk.Err() != nil {
+	d.measureSpace(disk)
+	if disk.Err() != nil {
 		return disk.Err()
 	}
 	d.set.mutex.Lock()

@@ -123,7 +123,8 @@ func TestServerStartsWithoutADirectoryThatFailsOrHangs(t *testing.T) {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			diskID, undo := f.getFirst().Disk, func() { f.SetHook(nil) }
 			require.NoError(t, f.restart(func() {
-				if f.injectFault(firstPath, func() error { return errno }); errno == 0 {
+				f.injectFault(firstPath, func() error { return errno })
+				if errno == 0 {
 					undo = f.injectHang(firstPath)
 				}
 			}))

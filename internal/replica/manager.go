@@ -164,7 +164,7 @@ func (e *MisdirectedError) Error() string {
 }
 
 // Resolve is Get for a replica that the server may not have learned of yet. It
-// fails with Misdirected, with NotFound on the metadata tier's word, or with Unavailable.
+// fails with Misdirected, with NotFound if a linearizable lookup finds no volume, or with Unavailable.
 func (m *Manager) Resolve(ctx context.Context, volume uint32) (*Replica, error) {
 	if replica := m.Get(volume); replica != nil {
 		return replica, nil

@@ -61,7 +61,8 @@ func (m *Manager) flushReports(ctx context.Context) {
 			reports, keyCount = append(reports, replica.describeHeld(page)), keyCount+len(page)
 		}
 	}
-	if send(); err != nil {
+	send()
+	if err != nil {
 		for replica := range queued {
 			replica.SetRepairHint()
 		}

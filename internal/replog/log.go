@@ -25,7 +25,7 @@ type Config struct {
 	// Directory holds the node's write-ahead log and snapshots.
 	Directory string
 	// Addresses lists the nodes in lane order. A node that replaces another takes over its index,
-	// and its peers adopt the address that it lists for itself.
+	// and its peers switch to the address that it lists for itself.
 	Addresses []string
 	NodeIndex int
 	// Window is the largest distance between a command's slot and the applied index at which it

@@ -135,7 +135,7 @@ func (t *transport) dispatchMessage(node *Node, message *receivedMessage, now ti
 	}
 }
 
-// identifySender returns the index of an encoded Sender. It adopts the sender's address if the
+// identifySender returns the index of an encoded Sender. It stores the sender's address if the
 // member's previous one is silent, which is how a node is replaced with no change to its peers.
 func (t *transport) identifySender(encoded []byte, now time.Duration) (int, error) {
 	for index := range t.members {

@@ -60,7 +60,8 @@ func TestUnusedAndDeletedKeysTakeNoSpace(t *testing.T) {
 	r := openReplica(t, memory)
 	var deleted []uint32
 	for i := range uint32(fileCount) {
-		if mustStore(t, r, i*keyDistance, 10); i%10 != 0 {
+		mustStore(t, r, i*keyDistance, 10)
+		if i%10 != 0 {
 			deleted = append(deleted, i*keyDistance)
 		}
 		if i%500 == 499 {

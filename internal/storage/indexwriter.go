@@ -200,7 +200,8 @@ type indexSource func(*blockAppender) (checkpoint, error)
 func (r *Replica) replaceIndex(source indexSource) error {
 	temporary := r.disk.newCachedFile(r.id.String() + indexSuffix + vfs.TemporarySuffix)
 	next, err := r.writeNewIndex(temporary, source)
-	if temporary.close(); err == nil {
+	temporary.close()
+	if err == nil {
 		err = r.renameIndex(temporary.path, next)
 	}
 	if err != nil {

@@ -179,7 +179,8 @@ func (j *journal) run(current *ring) {
 				j.disk.cycle.enqueue(b)
 				continue
 			}
-			if b.write(); b.needsSync && b.writeErr == nil {
+			b.write()
+			if b.needsSync && b.writeErr == nil {
 				current.addEntry(b)
 				b.startWriteback()
 			}

@@ -83,7 +83,8 @@ func (c *Common) runClosedLoop(duration time.Duration, workerCount int, operate 
 		workers.Go(func() {
 			for start := time.Now(); start.Sub(m.start) < duration; start = time.Now() {
 				byteCount, err := operate(worker)
-				if m.record(start, byteCount, err); err != nil {
+				m.record(start, byteCount, err)
+				if err != nil {
 					return
 				}
 			}

@@ -103,7 +103,8 @@ func (d *deployment) sampleUsage() map[string]float64 {
 
 // continueAfter records a call, and runs next unless the loop has ended. A failure ends it.
 func (l *closedLoop) continueAfter(recorded *metadataload.Latencies, start time.Time, err error, next func()) {
-	if recorded.Record(start, err); err != nil {
+	recorded.Record(start, err)
+	if err != nil {
 		l.reportWrongAnswer(fmt.Errorf("a call failed without a fault: %w", err))
 	}
 	if err != nil || l.isStopped.Load() {

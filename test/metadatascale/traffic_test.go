@@ -86,7 +86,8 @@ func (t *traffic) upload(group *rpc.Group, scheduled time.Time) {
 		request.Rack = getRack(1 + rand.Uint32N(rackCount))
 	}
 	response, err := call(context.Background(), group, protocol.Assign, request)
-	if t.assigns.Record(scheduled, err); err != nil {
+	t.assigns.Record(scheduled, err)
+	if err != nil {
 		return
 	}
 	commit := t.newCommit(response)
@@ -115,7 +116,8 @@ func (t *traffic) checkCommit(commit *protocol.CommitRequest, committed *protoco
 func (t *traffic) lookUp(group *rpc.Group, scheduled time.Time) {
 	volume := 1 + rand.Uint32N(t.size.volumeCount)
 	response, err := call(context.Background(), group, protocol.Lookup, &protocol.LookupRequest{Volume: volume})
-	if t.lookups.Record(scheduled, err); err == nil && len(response.Locations) != 3 {
+	t.lookups.Record(scheduled, err)
+	if err == nil && len(response.Locations) != 3 {
 		t.reportWrongAnswer(fmt.Errorf("volume %d has the locations %v", volume, response.Locations))
 	}
 }
