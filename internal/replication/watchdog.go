@@ -3,7 +3,6 @@ package replication
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -126,9 +125,17 @@ func (u *upload) prepareFailure() {
 
 // startLookupLocked runs the lookup of explainFailure while the upload still waits for votes.
 func (u *upload) startLookupLocked(timeout time.Duration) {
-	lookUp := sync.OnceValues(func() (*protocol.FileRecord, error) { return u.lookUpFile(u.replicator.ctx, timeout) })
-	u.getEarlyLookup = lookUp
-	u.replicator.tasks.Go(func() { _, _ = lookUp() })
+	var record *protocol.FileRecord
+	var err error
+	done := make(chan struct{})
+	u.getEarlyLookup = func() (*protocol.FileRecord, error) {
+		<-done
+		return record, err
+	}
+	u.replicator.tasks.Go(func() {
+		defer close(done)
+		record, err = u.lookUpFile(u.replicator.ctx, timeout)
+	})
 }
 
 // listUnresponsive returns the awaited replicas that are silent or, once a replica has refused
