@@ -42,6 +42,24 @@ func BenchmarkCommitFile(b *testing.B) {
 	b.ReportMetric(float64(commandBytes)/float64(b.N), "log-bytes/op")
 }
 
+// BenchmarkCheckTokens is what fencing adds to BenchmarkCommitFile, for the last of 12 disks.
+func BenchmarkCheckTokens(b *testing.B) {
+	c := metadatatest.New(b)
+	for server := range uint64(3) {
+		var disks []uint64
+		for index := range uint64(12) {
+			disks = append(disks, 1+12*server+index)
+		}
+		c.Register(newRegistration(string(rune('a'+server)), 1, disks...))
+	}
+	volume := c.CreateVolume(1, 1, 2, 3)
+	for b.Loop() {
+		if c.CheckToken(volume, 1, 0) != nil || c.CheckToken(volume, 2, 0) != nil {
+			b.Fatal("a current token is refused")
+		}
+	}
+}
+
 func BenchmarkFileState(b *testing.B) {
 	const keyCount = 13_334
 	c := newBenchmarkCluster(b)

@@ -20,6 +20,8 @@ import (
 const (
 	randomWindow      = 12
 	randomServerCount = 5
+	// The logs of this and later seeds raise the cluster version, and then move disks.
+	firstUpgradeSeed = 60
 )
 
 // records is a snapshot. It implements replog.RecordWriter.
@@ -78,6 +80,9 @@ func generateLog(seed uint64, slotCount int) *generator {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), state: metadata.New(randomWindow)}
 	g.slots = make([][]replog.Proposal, slotCount+randomWindow+1)
 	for slot := 1; slot < len(g.slots); slot++ {
+		if slot == 100 && seed >= firstUpgradeSeed {
+			g.slots[slot] = append(g.slots[slot], metadata.NewProposal(&metadata.RaiseVersion{ClusterVersion: 2, CheckedIndex: g.state.Index()}))
+		}
 		if slot <= slotCount {
 			// Validation sees slot-1, so the last permitted slot is slot-1+window.
 			delayed := slot + g.IntN(randomWindow)
@@ -98,6 +103,9 @@ func (g *generator) pickVolume() uint32 {
 
 func (g *generator) pickPlacement() *metadata.Placement {
 	server := g.state.Server(1 + g.Uint32N(randomServerCount))
+	if servers := g.state.Servers(); g.state.ClusterVersion() > 1 {
+		server = servers[g.IntN(len(servers))]
+	}
 	if server == nil {
 		return new(metadata.Placement)
 	}
@@ -107,7 +115,15 @@ func (g *generator) pickPlacement() *metadata.Placement {
 func (g *generator) newOrderedCommand() metadata.Body {
 	volume := g.state.Volume(g.pickVolume())
 	switch choice := g.IntN(20); {
-	case choice == 0 || len(g.state.Servers()) < randomServerCount:
+	case choice == 0 && g.state.ClusterVersion() > 1:
+		request := newRegistration(fmt.Sprint("server", g.IntN(2*randomServerCount)), byte(g.IntN(3)))
+		request.ObservedIndex, request.MaxClusterVersion = g.state.Index()-g.Uint64N(20), 2
+		for _, disk := range g.Perm(4 * randomServerCount)[:1+g.IntN(3)] {
+			request.Disks = append(request.Disks, &protocol.DiskStatus{Disk: uint64(1 + disk), CapacityBytes: diskSize})
+			request.Offers = append(request.Offers, &protocol.DiskOffer{Disk: uint64(1 + disk), Generations: []uint64{1 + g.Uint64N(3)}})
+		}
+		return &metadata.RegisterServer{Request: request}
+	case choice == 0 || g.state.ClusterVersion() == 1 && len(g.state.Servers()) < randomServerCount:
 		server := g.Uint64N(randomServerCount)
 		request := newRegistration(fmt.Sprint("server", server), byte(g.IntN(3)), 1+2*server+g.Uint64N(8)/7)
 		return &metadata.RegisterServer{Request: request}
@@ -194,8 +210,8 @@ func replayLog(t *testing.T, g *generator, state *metadata.State) {
 }
 
 func TestEveryReplayEqualsSequentialExecution(t *testing.T) {
-	var droppedCount, movedCount, liveCount int64
-	for seed := range uint64(60) {
+	var droppedCount, movedCount, liveCount, revokedCount int64
+	for seed := range uint64(firstUpgradeSeed + 30) {
 		g := generateLog(seed, 600)
 		state := metadata.New(randomWindow)
 		replayLog(t, g, state)
@@ -204,6 +220,11 @@ func TestEveryReplayEqualsSequentialExecution(t *testing.T) {
 
 		volumes := state.ListVolumes(0, 1000)
 		droppedCount += int64(state.NextVolumeID()) - 1 - int64(len(volumes))
+		for _, server := range state.Servers() {
+			if server.IsRevoked() {
+				revokedCount++
+			}
+		}
 		liveCount += state.Totals().LiveFileCount
 		for _, volume := range volumes {
 			if volume.FindReplica(1) == nil {
@@ -211,7 +232,7 @@ func TestEveryReplayEqualsSequentialExecution(t *testing.T) {
 			}
 		}
 	}
-	require.Positive(t, min(droppedCount, movedCount, liveCount), "the logs must drop volumes, move replicas and commit files")
+	require.Positive(t, min(droppedCount, movedCount, liveCount, revokedCount), "the logs must drop volumes, move replicas and disks, and commit files")
 }
 
 // TestReadersRunDuringApply is meant for the race detector, and checks that no
