@@ -52,6 +52,8 @@ type Controller struct {
 	uploads    atomic.Pointer[UploadLimiter] // Only a volume server has one.
 	// acceptDelay is the time.Duration for which the first data of the latest connection waited in the kernel.
 	acceptDelay atomic.Int64
+	// refusedHandshakeCount is reset by the UploadLimiter.
+	refusedHandshakeCount atomic.Int32
 }
 
 // NewController returns a controller, and registers its metrics.
@@ -99,9 +101,11 @@ func (c *Controller) LimitIdleTimeout(timeout time.Duration) time.Duration {
 func (c *Controller) EnableEarlyRefusals() { c.handshakes.refusesEarly = true }
 
 // takeArrivalDelay returns how long a request now waits before its handler starts. Handshakes
-// do not count, because they delay no request on an open connection.
-func (c *Controller) takeArrivalDelay() time.Duration {
-	return c.requests.queue.getDelay() + time.Duration(c.acceptDelay.Swap(0))
+// delay no request on an open connection, so they count only by the share of attempts that they end.
+func (c *Controller) takeArrivalDelay(requestCount int32) time.Duration {
+	refusedCount := c.refusedHandshakeCount.Swap(0)
+	handshakeDelay := poolHandshakeTimeout * time.Duration(refusedCount) / time.Duration(refusedCount+max(requestCount, minQueuedUploadCount))
+	return handshakeDelay + c.requests.queue.getDelay() + time.Duration(c.acceptDelay.Swap(0))
 }
 
 // newRefusalCounter registers the counter of a stage: handshake, request, assign or upload.

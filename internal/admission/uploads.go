@@ -120,12 +120,13 @@ func (l *UploadLimiter) advanceWindowLocked(now time.Time) {
 	} else if !hasQueue {
 		l.storeDelay = 0
 	}
-	if requestCount := max(l.controller.requests.startedCount.Swap(0), ended.uploadCount); requestCount > 0 {
+	requestCount := max(l.controller.requests.startedCount.Swap(0), ended.uploadCount)
+	if requestCount > 0 {
 		weight := float64(requestCount) / float64(requestCount+uploadShareSampleCount)
 		l.uploadShare += weight * (float64(ended.uploadCount)/float64(requestCount) - l.uploadShare)
 	}
 	// Fewer assigns cannot shorten a queue of reads, so the wait before a request counts by the share of uploads.
-	delay := l.storeDelay + time.Duration(float64(l.controller.takeArrivalDelay())*min(1, 2*l.uploadShare))
+	delay := l.storeDelay + time.Duration(float64(l.controller.takeArrivalDelay(requestCount))*min(1, 2*l.uploadShare))
 	if max(delay, l.reportedDelay) >= minReportedDelay {
 		l.reportDelay(delay)
 	}
