@@ -50,6 +50,9 @@ type Config struct {
 	TLS *tls.Config
 	// RetryTimeout is how long after its first failure a call is retried.
 	RetryTimeout time.Duration
+	// QueueTimeout is how long a small upload or a read waits for its turn in an overload, before it
+	// fails with ErrOverloaded. The default is RetryTimeout.
+	QueueTimeout time.Duration
 	// SpoolLimit bounds the total bytes of the temporary files from which long streams are
 	// sent again (see Upload). 0 means no limit, and a negative value no files.
 	SpoolLimit int64
@@ -141,6 +144,7 @@ func New(config Config) (*Client, error) {
 	}
 	config.Token = strings.TrimSpace(config.Token)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
+	config.QueueTimeout = cmp.Or(config.QueueTimeout, config.RetryTimeout)
 
 	c := &Client{config: config, pool: rpc.NewPool(rpc.Dialer{Token: config.Token, TLS: config.TLS, LocalAddress: config.LocalAddress})}
 	c.connections.tls, c.spoolBudget.limitBytes = config.TLS, config.SpoolLimit

@@ -109,7 +109,7 @@ func (c *Client) getInline(stream *rangeReader) (*File, error) {
 	}
 	var response *protocol.GetResponse
 	err := c.callReplicas(stream.ctx, stream.id, func(replicas []*rpc.Client) error {
-		return c.getLimiter.run(stream.ctx, c.config.RetryTimeout, func() (err error) {
+		return c.getLimiter.run(stream.ctx, c.config.QueueTimeout, func() (err error) {
 			response, err = protocol.Get.CallHedged(stream.ctx, &c.getHedger, replicas, request)
 			return err
 		})

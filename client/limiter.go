@@ -46,6 +46,9 @@ type limiter struct {
 	mutex        sync.Mutex
 	runningCount atomic.Int32 // The competitor reads it without the mutex.
 	waiters      list.List    // Of *waiter, oldest first.
+	// congestedUntil follows the last waiter that timed out. Until then the newest goes first, because
+	// the callers of the oldest may have given up without a deadline that tells so.
+	congestedUntil time.Time
 
 	meanLatency time.Duration
 	// Only a call that ends starts a new period, so an outage or idle time counts as one.
@@ -107,6 +110,9 @@ func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if ctx.Err() == nil {
+		l.congestedUntil = time.Now().Add(targetLatency)
+	}
 	if l.waiters.Remove(element); len(queued.admission) > 0 && <-queued.admission {
 		l.release()
 	}
@@ -130,8 +136,12 @@ func (l *limiter) admit(deadline time.Time) bool {
 
 func (l *limiter) release() {
 	for l.runningCount.Add(-1); l.waiters.Len() > 0 && l.hasRoom(); {
-		oldest := l.waiters.Remove(l.waiters.Front()).(*waiter)
-		oldest.admission <- l.admit(oldest.deadline)
+		element := l.waiters.Front()
+		if time.Now().Before(l.congestedUntil) {
+			element = l.waiters.Back()
+		}
+		next := l.waiters.Remove(element).(*waiter)
+		next.admission <- l.admit(next.deadline)
 	}
 }
 

@@ -200,3 +200,26 @@ func TestNewClientGetsItsShareOfAnOverloadedCluster(t *testing.T) {
 		require.Less(t, limiters[1].meanLatency, 2*targetLatency)
 	})
 }
+
+func TestLimiterServesTheNewestCallsOnceOthersTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration, queueTimeout = 15 * time.Second, 700 * time.Millisecond
+		var (
+			l           limiter
+			server      = queueingServer{serviceTime: serviceTime}
+			calls       sync.WaitGroup
+			timelyCount atomic.Int64
+		)
+		for range duration / (serviceTime / 2) {
+			time.Sleep(serviceTime / 2)
+			calls.Go(func() {
+				startTime := time.Now()
+				if l.run(t.Context(), queueTimeout, func() error { return server.call(t.Context()) }) == nil && time.Since(startTime) < time.Second {
+					timelyCount.Add(1)
+				}
+			})
+		}
+		calls.Wait()
+		require.Greater(t, timelyCount.Load(), int64(duration/serviceTime*8/10))
+	})
+}

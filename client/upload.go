@@ -75,7 +75,7 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 func (c *Client) limitUpload(ctx context.Context, body *source, attempt func() error) error {
 	switch {
 	case body.isInline():
-		return c.putLimiter.run(ctx, c.config.RetryTimeout, attempt)
+		return c.putLimiter.run(ctx, c.config.QueueTimeout, attempt)
 	case body.isHedgeable():
 		return c.photoLimiter.run(ctx, c.config.RetryTimeout, attempt)
 	}

@@ -23,6 +23,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
+// queueTimeout stands in for the deadline that an HTTP request does not carry.
+const queueTimeout = timeouts.Request
+
 // Config describes a gateway.
 type Config struct {
 	Client client.Config
@@ -60,6 +63,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		authorities.Store(config.Client.TLS.RootCAs)
 		config.Client.TLS = auth.NewReloadableTLS(authorities.Load)
 	}
+	config.Client.QueueTimeout = queueTimeout
 	store, err := client.New(config.Client)
 	if err != nil {
 		return nil, err

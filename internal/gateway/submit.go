@@ -104,6 +104,7 @@ func (s *submitService) getClient() (_ *client.Client, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.client == nil {
+		s.config.QueueTimeout = queueTimeout
 		s.client, err = client.New(s.config)
 	}
 	return s.client, err

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"testing"
 	"time"
 )
@@ -10,6 +11,11 @@ func TestSuccessorWaitsForTheShutdownOfItsPredecessor(t *testing.T) {
 	predecessor := startNode(t, new(*config))
 	predecessor.stop()
 	<-predecessor.service.drainStarted
-	time.AfterFunc(100*time.Millisecond, func() { predecessor.service.drainAllowed <- struct{}{} })
+	var drain sync.WaitGroup
+	defer drain.Wait()
+	drain.Go(func() {
+		time.Sleep(100 * time.Millisecond)
+		predecessor.service.drainAllowed <- struct{}{}
+	})
 	startNode(t, config) // Fails if the port is in use.
 }

@@ -163,6 +163,7 @@ func (p Procedure[Request, Response]) CallHedged(
 			}
 			if !CodeOf(result.err).IsNodeSpecific() {
 				if result.index >= initialCount {
+					hedger.addDebt(-hedgeCost)
 					for _, overtaken := range clients[:result.index] {
 						overtaken.markUnresponsive()
 					}
@@ -199,6 +200,7 @@ func (p Procedure[Request, Response]) CallHedged(
 			}
 			isHedged = true
 			hedger.hedgeCount.Add(1)
+			hedger.addDebt(hedgeCost)
 		case <-ctx.Done():
 			if lastError != nil {
 				return nil, Errorf(Unavailable, "call %s: %w (last error: %v)", p.name, ctx.Err(), lastError)

@@ -13,6 +13,9 @@ const (
 	// first. A backlog makes all calls late at once, and would otherwise be sent to every
 	// replica before the delay has adapted (journal/restart-backlog.md).
 	maxSpeculativeCount = 128
+	// While a node answers other calls, hedges that lose may add one call in hedgeCost, after a burst of maxSpeculativeCount.
+	hedgeCost    = 32
+	maxHedgeDebt = maxSpeculativeCount * hedgeCost
 )
 
 // Hedger estimates how long one kind of call may take before another node is
@@ -28,6 +31,8 @@ type Hedger struct {
 	mean, deviation atomic.Int64
 	// hedgeCount is the number of calls in progress that a timeout has sent to a further node.
 	hedgeCount atomic.Int32
+	// debt rises by hedgeCost for each hedge that has not won, and falls by one for each success.
+	debt atomic.Int32
 }
 
 // Delay returns how long to wait for one node before trying the next.
@@ -45,7 +50,14 @@ func (h *Hedger) getSilenceDelay(delay time.Duration) time.Duration {
 	return max(delay-time.Duration(h.mean.Load()), minHedgeDelay, h.MinDelay)
 }
 
+func (h *Hedger) addDebt(delta int32) {
+	if debt := h.debt.Load(); delta > 0 && debt < maxHedgeDebt || delta < 0 && debt > 0 {
+		h.debt.Add(delta)
+	}
+}
+
 func (h *Hedger) observe(latency time.Duration) {
+	h.addDebt(-1)
 	difference := int64(latency) - h.mean.Load()
 	h.mean.Add(difference / 16)
 	h.deviation.Add((max(difference, -difference) - h.deviation.Load()) / 16)
@@ -55,6 +67,9 @@ func (h *Hedger) observe(latency time.Duration) {
 // wait before it tries the first of untried, or 0 if it may do so now.
 func (h *Hedger) getPostponement(current *Client, untried []*Client, waitedTime time.Duration) time.Duration {
 	delay := h.Delay()
+	if h.debt.Load() >= maxHedgeDebt && !current.isSilentFor(min(waitedTime, maxHedgeDelay)/2) {
+		return min(waitedTime, maxHedgeDelay)
+	}
 	hasAnsweredSince := func(other *Client) bool {
 		return time.Duration(other.answeredAt.Load()-current.answeredAt.Load()) >= delay/2
 	}

@@ -23,6 +23,7 @@ const (
 func startBacklog(t *testing.T) (clients []*Client, countAttempts func(time.Duration) []int) {
 	for range 3 {
 		client := new(Client)
+		client.answeredAt.Store(int64(time.Since(processStart))) // Virtual time begins before the process.
 		client.connection.Store(newConnection())
 		clients = append(clients, client)
 	}
@@ -63,7 +64,7 @@ func TestBacklogAtASilentNodeIsHedgedAfterOneDelay(t *testing.T) {
 	for _, healthyIndex := range []int{1, 2} {
 		synctest.Test(t, func(t *testing.T) {
 			clients, countAttempts := startBacklog(t)
-			clients[healthyIndex].recordAnswer(testHedgeDelay)
+			clients[healthyIndex].recordAnswer(time.Since(processStart) + testHedgeDelay)
 			require.Equal(t, backlogLength, countAttempts(time.Duration(healthyIndex) * testHedgeDelay)[healthyIndex])
 		})
 	}
@@ -135,4 +136,23 @@ func TestCallToASilentNodeIsHedgedSoonerThanToASlowOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestHedgesThatLoseAreBoundedUnlessTheNodeIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 100 * hedgeCost
+		hedger, node, hedgedCount := new(Hedger), new(Client), 0
+		node.answeredAt.Store(int64(time.Since(processStart)))
+		hedger.debt.Store(maxHedgeDebt)
+		for range callCount {
+			hedger.observe(time.Second)
+			if hedger.getPostponement(node, nil, maxHedgeDelay) == 0 {
+				hedger.addDebt(hedgeCost)
+				hedgedCount++
+			}
+		}
+		require.Equal(t, callCount/hedgeCost, hedgedCount)
+		time.Sleep(maxHedgeDelay / 2)
+		require.Zero(t, hedger.getPostponement(node, nil, maxHedgeDelay))
+	})
 }
