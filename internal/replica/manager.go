@@ -198,11 +198,20 @@ func (m *Manager) Resolve(ctx context.Context, volume uint32) (*Replica, error) 
 func (m *Manager) waitForCreation(ctx context.Context, volume uint32) (isUnopened bool, err error) {
 	m.mutex.RLock()
 	placed := m.unopened[volume]
+	// In these cases the other replicas probably have their storage already.
+	prefersRedirect := placed != nil && placed.disk != nil &&
+		(placed.disk.Guard().IsSlow() || placed.volume.State != protocol.VolumeState_VOLUME_STATE_WRITABLE)
 	m.mutex.RUnlock()
 	if placed == nil {
 		return false, nil
 	}
+	var redirect <-chan time.Time
+	if prefersRedirect {
+		redirect = time.After(diskHedgeDelay)
+	}
 	select {
+	case <-redirect:
+		return true, nil
 	case <-placed.attempted:
 		return true, nil
 	case <-ctx.Done():
