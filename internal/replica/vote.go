@@ -25,10 +25,27 @@ func (r *Replica) GetVoter() (Voter, error) {
 	return voter, nil
 }
 
+// CheckVote precedes an upload's access to the store. It fails with storage.ErrDeleted, or with
+// storage.ErrNotFound if another copy of the disk may have voted for other content that is committed.
+// A commit has no digest, so a second vote for the local copy would make that saved too.
+func (r *Replica) CheckVote(key uint32) error {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	switch {
+	case r.deleted.Contains(key):
+		return storage.ErrDeleted
+	case !r.isDiverged || r.verified.Contains(key):
+		return nil
+	case r.unproven.Contains(key), !r.wasLoaded && (key < r.getKeyFloor() || !r.takesCommits()):
+		return storage.ErrNotFound
+	}
+	return nil
+}
+
 // GetUploadMode returns how an upload may write key. The replica claims a key only if
 // no vote of its own for other content, which its disk may have lost, is or can be committed.
 func (r *Replica) GetUploadMode(key uint32) storage.Mode {
-	if r.Volume().State >= protocol.VolumeState_VOLUME_STATE_SEALING {
+	if !r.takesCommits() {
 		return storage.Confirm
 	}
 	keyFloor := r.getKeyFloor()
@@ -38,6 +55,10 @@ func (r *Replica) GetUploadMode(key uint32) storage.Mode {
 		return storage.Confirm
 	}
 	return storage.Claim
+}
+
+func (r *Replica) takesCommits() bool {
+	return r.Volume().State < protocol.VolumeState_VOLUME_STATE_SEALING
 }
 
 func (r *Replica) getKeyFloor() uint32 {
@@ -53,7 +74,7 @@ func (r *Replica) getKeyFloor() uint32 {
 // in a volume that takes commits. No such vote is committed after the states were first loaded.
 func (r *Replica) hasFencedEarlierVotes() bool {
 	keyFloor := r.getKeyFloor()
-	return r.token != 0 && 0 < keyFloor && keyFloor < fileid.KeyLimit && r.Volume().State < protocol.VolumeState_VOLUME_STATE_SEALING
+	return r.token != 0 && 0 < keyFloor && keyFloor < fileid.KeyLimit && r.takesCommits()
 }
 
 // StartCommit commits a file whose content the holders have fsynced. It calls done

@@ -58,8 +58,8 @@ func (t *Target) needsComparison(mode storage.Mode, storeErr error) bool {
 
 // startVote stores content as one record. content must not change until done is called.
 func (r *Replicator) startVote(target *Target, sum digest.Sum, content [][]byte, done func(vote)) {
-	if target.Replica.IsDeleted(target.Key) {
-		done(target.makeVote(storage.ErrDeleted))
+	if err := target.Replica.CheckVote(target.Key); err != nil {
+		done(target.makeVote(err))
 		return
 	}
 	upload := target.describeUpload(sum)
@@ -94,8 +94,8 @@ type localCopy struct {
 // openCopy refuses at once what it can tell without the content. Its error is one for makeVote.
 func (r *Replicator) openCopy(target *Target, uploadID uint64, sizeHint int64) (*localCopy, error) {
 	c, store := &localCopy{replicator: r, target: target, uploadID: uploadID}, target.Replica.Store()
-	if target.Replica.IsDeleted(target.Key) {
-		return nil, storage.ErrDeleted
+	if err := target.Replica.CheckVote(target.Key); err != nil {
+		return nil, err
 	}
 	if _, err := store.Stat(target.Key); err == nil || target.Replica.GetUploadMode(target.Key) == storage.Confirm {
 		return c, err

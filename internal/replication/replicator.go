@@ -2,7 +2,7 @@
 // coordinator: it sends the content to the other replicas, collects their votes,
 // and commits the file once two have fsynced it.
 //
-// A replica votes for one content per key, ever, and any two pairs of three
+// A replica never votes against a commit that names it, and any two pairs of three
 // replicas overlap. So at most one content is committed for a key, without a
 // lock or a leader, and any replica may coordinate a retry at any time.
 package replication

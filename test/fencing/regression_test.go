@@ -260,6 +260,33 @@ func TestDiskThatIsRestoredTwiceServesTheSavedContent(t *testing.T) {
 	})
 }
 
+func TestOutdatedDiskDoesNotVoteForContentThatLost(t *testing.T) {
+	for name, failedContent := range map[string]string{"one record": "failed", "streamed": strings.Repeat("f", 9<<20)} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+				c.saveFiles(1)
+				id, older := c.assign(), servers[0].copyDisks()
+				// Servers 0 and 2 store failedContent, and its commit is lost.
+				c.network.cut(servers[0].endpoint, append(slices.Clone(c.metadataEndpoints), servers[1].endpoint)...)
+				c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, failedContent)
+				newer, thirdDisks := c.powerOff(servers[0]), c.powerOff(servers[2])
+				restored := c.startReady(servers[0].address, older...)
+				c.expect(http.StatusCreated, http.MethodPut, restored, id, "saved")
+				c.powerOff(restored)
+				holderDisks := c.powerOff(servers[1]) // Repair has no source.
+
+				c.startReady(servers[0].address, newer...)
+				c.expect(http.StatusServiceUnavailable, http.MethodPut, c.startReady(servers[2].address, thirdDisks...), id, failedContent)
+				c.startReady(servers[1].address, holderDisks...)
+				time.Sleep(time.Second)
+				for _, s := range c.listServers() {
+					require.Equal(c.t, "saved", c.expect(http.StatusOK, http.MethodGet, s, id, ""))
+				}
+			})
+		})
+	}
+}
+
 func TestOutdatedDiskIsDistrustedUntilItIsCompared(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		restored, id := c.restoreTwice(servers)
