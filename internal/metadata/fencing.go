@@ -61,3 +61,6 @@ func (s *State) EncodeRegistration(server *Server) *protocol.RegisterResponse {
 // DiskConflictKey is the conflict key of a registration that may take a disk from another
 // process. It is that of a file of volume 0, so it sorts before all others. Two disks may share one.
 func DiskConflictKey(disk uint64) uint64 { return protocol.PackFile(0, uint32(disk)) }
+
+// IsDiskConflictKey reports whether key is a result of DiskConflictKey.
+func IsDiskConflictKey(key uint64) bool { return key == DiskConflictKey(key) }

@@ -88,7 +88,7 @@ func (s *Server) checkProcess(serverID uint32, registration uint64, processID []
 // from the sender of request, or 0.
 func (s *Server) findPendingTakeover(round *replog.ReadRound, request *protocol.SyncRequest) (slot uint64) {
 	for _, conflict := range round.Conflicts {
-		if volume, _ := protocol.UnpackFile(conflict.Key); volume != 0 {
+		if !metadata.IsDiskConflictKey(conflict.Key) {
 			break
 		}
 		if conflict.Slot <= max(request.Registration, s.state.Index()) {

@@ -169,13 +169,17 @@ func (f *Feed) Read(server uint32, cursor uint64, conflicts []replog.Conflict) *
 func (f *Feed) listPendingDeletes(server uint32, cursor uint64, conflicts []replog.Conflict) (files []uint64) {
 	// A server that is ahead of this node may have replicas that this node does
 	// not know. Listing too much only costs lookups; waiting would stall its reads.
+	mayHaveUnknownDisk := cursor > f.index && slices.ContainsFunc(conflicts, func(conflict replog.Conflict) bool {
+		return metadata.IsDiskConflictKey(conflict.Key) && f.index < conflict.Slot && conflict.Slot <= cursor
+	})
 	mayHaveUnknownReplica := func(volumeID uint32) bool {
 		round := replog.ReadRound{Conflicts: conflicts}
-		return cursor > f.index && (volumeID >= f.NextVolumeID() || round.FindConflictSlot(metadata.VolumeConflictKey(volumeID)) != 0)
+		return mayHaveUnknownDisk ||
+			cursor > f.index && (volumeID >= f.NextVolumeID() || round.FindConflictSlot(metadata.VolumeConflictKey(volumeID)) != 0)
 	}
 	for _, conflict := range conflicts {
 		volumeID, _ := protocol.UnpackFile(conflict.Key)
-		if conflict.Key != metadata.VolumeConflictKey(volumeID) && conflict.Slot > max(cursor, f.index) &&
+		if metadata.IsDeleteConflictKey(conflict.Key) && conflict.Slot > max(cursor, f.index) &&
 			(hasServer(f.Volume(volumeID), server) || mayHaveUnknownReplica(volumeID)) {
 			files = append(files, conflict.Key)
 		}

@@ -138,6 +138,13 @@ func TestLaggingNodeListsTheDeletesOfReplicasThatItDoesNotKnow(t *testing.T) {
 	require.ElementsMatch(t, []uint64{protocol.PackFile(1, 80), protocol.PackFile(2, 90), protocol.PackFile(1, 100)}, response.PendingDeletes)
 }
 
+func TestLaggingNodeListsTheDeletesOfADiskWhoseMoveItDoesNotKnow(t *testing.T) {
+	feed, _ := newTestFeed(t)
+	feed.ApplyCommutative(10, encodeDelete(1, 100))
+	response := feed.Read(4, 7, []replog.Conflict{{Key: metadata.DiskConflictKey(1), Slot: 6}, {Key: protocol.PackFile(1, 80), Slot: 8}})
+	require.ElementsMatch(t, []uint64{protocol.PackFile(1, 80), protocol.PackFile(1, 100)}, response.PendingDeletes)
+}
+
 func TestCursorBelowTheTrimmedChangesIsReset(t *testing.T) {
 	feed, _ := newTestFeed(t)
 	keys := make([]uint32, 4096)
