@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -63,6 +64,22 @@ func (r *Replica) GetClaimMode() storage.Mode {
 		return storage.Create
 	}
 	return storage.Claim
+}
+
+// mayHaveCollidingCopy reports whether a local copy that is opened after the call may have the
+// committed digest and other content.
+func (r *Replica) mayHaveCollidingCopy(ctx context.Context, key uint32) bool {
+	if !r.digestScheme.IsWeak() {
+		return false
+	}
+	r.mutex.RLock()
+	isVerified := r.verified.Contains(key)
+	r.mutex.RUnlock()
+	if isVerified {
+		return false
+	}
+	record, err := r.LookupFile(ctx, key)
+	return err != nil || !slices.ContainsFunc(record.Holders, r.isMember)
 }
 
 // replaceIfColliding copies source unless the local copy, which has its digest, has its content.

@@ -239,6 +239,9 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 			return err
 		}
 	}
+	if len(request.Digest) > 0 && r.mayHaveCollidingCopy(ctx, request.Key) {
+		return errors.New("this replica is not a holder, and the volume's digest does not identify content")
+	}
 	local, err := r.store.Open(request.Key)
 	if err != nil {
 		if errors.Is(err, storage.ErrCorrupt) {

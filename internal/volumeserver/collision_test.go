@@ -70,3 +70,20 @@ func TestLosingCopyOfCollidingContentIsNotServed(t *testing.T) {
 		c.c.get(id).expectContent(first)
 	})
 }
+
+// A replica whose disk is slow or corrupt asks the others for the content with its digest.
+func TestLosingCopyOfCollidingContentIsNotSentToAnotherReplica(t *testing.T) {
+	forEachCollision(t, []int{smallSize}, func(c *testCluster, first, second []byte) {
+		id, savedDigest := c.assign(), c.computeDigest(first)
+		c.c.plant(id, second)
+		c.c.stop()
+		c.a.put(id, first).expect(http.StatusCreated, "")
+		c.a.stop()
+		c.b.stop()
+		c.c.start()
+		_, err := protocol.ReadCopy.Call(c.t.Context(), c.c.getClient(), &protocol.ReadCopyRequest{
+			Volume: id.Volume, Key: id.Key(), Length: smallSize, Digest: savedDigest[:],
+		})
+		require.Error(c.t, err)
+	})
+}
