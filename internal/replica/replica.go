@@ -35,6 +35,7 @@ type Replica struct {
 	hasRepairHint  atomic.Bool
 	missingCount   atomic.Uint32
 	finishedGrant  atomic.Uint64
+	unreported     []uint32  // Guarded by the mutex of Manager.reports.
 	uploadingUntil time.Time // Only DescribeReplicas uses it.
 
 	// The sets hold facts that never change, so they only grow.

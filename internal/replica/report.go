@@ -21,27 +21,33 @@ const (
 // reportQueue collects the verified copies that no commit named.
 type reportQueue struct {
 	mutex sync.Mutex
-	keys  map[*Replica][]uint32 // nil while no report is scheduled.
+	// replicas have unreported keys. A report is scheduled while there are any.
+	replicas []*Replica
 }
 
 func (m *Manager) queueReport(replica *Replica, key uint32) {
 	m.reports.mutex.Lock()
 	defer m.reports.mutex.Unlock()
-	if m.reports.keys == nil {
-		m.reports.keys = map[*Replica][]uint32{}
+	if len(m.reports.replicas) == 0 {
 		m.workers.Go(func() {
 			async.Sleep(m.ctx, reportInterval)
 			m.flushReports(m.ctx)
 		})
 	}
-	m.reports.keys[replica] = append(m.reports.keys[replica], key)
+	if len(replica.unreported) == 0 {
+		m.reports.replicas = append(m.reports.replicas, replica)
+	}
+	replica.unreported = append(replica.unreported, key)
 }
 
 // flushReports sends the queued reports once. After a failure, repair finds the same keys again.
 func (m *Manager) flushReports(ctx context.Context) {
 	m.reports.mutex.Lock()
-	queued := m.reports.keys
-	m.reports.keys = nil
+	queued, keys := m.reports.replicas, make([][]uint32, len(m.reports.replicas))
+	for index, replica := range queued {
+		keys[index], replica.unreported = replica.unreported, nil
+	}
+	m.reports.replicas = nil
 	m.reports.mutex.Unlock()
 
 	var reports []*protocol.HeldKeys
@@ -53,8 +59,8 @@ func (m *Manager) flushReports(ctx context.Context) {
 		}
 		reports, keyCount = nil, 0
 	}
-	for replica, keys := range queued {
-		for page := range slices.Chunk(keys, maxReportLength) {
+	for index, replica := range queued {
+		for page := range slices.Chunk(keys[index], maxReportLength) {
 			if keyCount+len(page) > maxReportLength {
 				send()
 			}
@@ -63,7 +69,7 @@ func (m *Manager) flushReports(ctx context.Context) {
 	}
 	send()
 	if err != nil {
-		for replica := range queued {
+		for _, replica := range queued {
 			replica.SetRepairHint()
 		}
 	}
