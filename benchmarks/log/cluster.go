@@ -85,7 +85,10 @@ func (c *cluster) waitUntilServing(ctx context.Context) error {
 		cancel()
 		if err == nil {
 			node++
-		} else if time.Sleep(10 * time.Millisecond); ctx.Err() != nil || time.Now().After(deadline) {
+			continue
+		}
+		time.Sleep(10 * time.Millisecond)
+		if ctx.Err() != nil || time.Now().After(deadline) {
 			log, _ := os.ReadFile(filepath.Join(c.directory, fmt.Sprint(node, ".log")))
 			return fmt.Errorf("node %d does not commit: %w\n%s", node, err, strings.TrimSpace(string(log)))
 		}

@@ -93,12 +93,12 @@ func (n *Node) startSnapshot() {
 	}, func() {
 		s.retained = append(s.retained, position)
 		n.counters.Snapshots++
-		n.adoptManifest(manifest)
+		n.setManifest(manifest)
 	})
 }
 
-// adoptManifest follows the commit of a snapshot or a merge.
-func (n *Node) adoptManifest(manifest snapshot.Manifest) {
+// setManifest follows the commit of a snapshot or a merge.
+func (n *Node) setManifest(manifest snapshot.Manifest) {
 	s := &n.snapshots
 	s.base, s.durable = manifest, manifest
 	if s.merge == nil && n.download == nil {
@@ -139,7 +139,7 @@ func (n *Node) commitMerge() {
 		return err
 	}, func() {
 		n.counters.Merges++
-		n.adoptManifest(manifest)
+		n.setManifest(manifest)
 	})
 }
 

@@ -51,21 +51,23 @@ func (unreadState) AppendConflictKeys(keys []uint64, _ []byte) []uint64 { return
 
 // loadOrCopy is load, but keeps the result in -cache-directory, and copies it from there in later runs.
 func loadOrCopy(t *testing.T, nodes []*cluster.Node, size size) {
+	defer syscall.Sync() // Writeback of the copies would otherwise start during the measurement.
 	cached := filepath.Join(*cacheDirectory, fmt.Sprintf("%d-%d-%d", size.serverCount, size.volumeCount, size.filesPerVolume))
 	if _, err := os.Stat(cached); *cacheDirectory != "" && err == nil {
 		for _, node := range nodes {
 			node.WipeDisk()
 			require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(filepath.Join(cached, node.Name()))))
 		}
-	} else if load(t, nodes, size); *cacheDirectory != "" {
+		return
+	}
+	load(t, nodes, size)
+	if *cacheDirectory != "" {
 		require.NoError(t, os.RemoveAll(cached+".tmp"))
 		for _, node := range nodes {
 			require.NoError(t, os.CopyFS(filepath.Join(cached+".tmp", node.Name()), os.DirFS(node.DataDirectory)))
 		}
 		require.NoError(t, os.Rename(cached+".tmp", cached))
 	}
-	// Writeback of the copies would otherwise start during the measurement.
-	syscall.Sync()
 }
 
 // load replaces the state of the stopped nodes.
