@@ -133,15 +133,19 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 
 // decideFiles commits the files of verified replicas, and compares the copies of all others.
 func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
-	var stored, verified storage.Bitmap
+	var verified storage.Bitmap
 	for _, holder := range v.members {
-		stored.AddAll(holder.stored)
 		verified.AddAll(holder.held)
 		if !holder.isPresent {
 			holder.held = holder.reported
 		}
 	}
 	v.committed.AddAll(verified)
+	v.reinstateRetired()
+	var stored storage.Bitmap
+	for _, holder := range v.members {
+		stored.AddAll(holder.stored)
+	}
 	for keys := range slices.Chunk(slices.Collect(stored.Subtract(verified).Subtract(v.deleted).Keys()), digestsPerCall) {
 		contents, err := v.listContents(ctx, disks, keys)
 		if err != nil {
@@ -152,6 +156,51 @@ func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
 		}
 	}
 	return nil
+}
+
+// reinstateRetired makes each retired replica that has kept uncommitted files the source of a move,
+// since the move that retired it did not copy them.
+func (v *mergedVolume) reinstateRetired() {
+	if !v.KeepsUncommitted {
+		return
+	}
+	var remaining []*member
+	for _, source := range v.retired {
+		target := v.findMoveTarget(source.Id)
+		if target == nil || source.stored.Subtract(v.committed).Subtract(v.deleted).Count() == 0 {
+			remaining = append(remaining, source)
+			continue
+		}
+		target.Replaces = source.Id
+		v.members = append(v.members, source)
+	}
+	v.retired = remaining
+	slices.SortFunc(v.members, func(a, b *member) int { return cmp.Compare(a.Id, b.Id) })
+}
+
+// findMoveTarget returns an added member that is part of no move. It returns nil if there is none, or if sourceID is not retired.
+func (v *mergedVolume) findMoveTarget(sourceID uint32) (target *member) {
+	for _, candidate := range v.members {
+		if candidate.Id == sourceID || sourceID >= v.NextReplica {
+			return nil
+		}
+		isSuccessor := func(other *member) bool { return other.Replaces == candidate.Id }
+		if candidate.Id > metadata.ReplicaCount && candidate.Replaces == 0 && !slices.ContainsFunc(v.members, isSuccessor) {
+			target = candidate
+		}
+	}
+	return target
+}
+
+// lacksVoter reports whether a replica that may have stored an uncommitted file gave no evidence.
+func (v *mergedVolume) lacksVoter() bool {
+	voterCount := 0
+	for _, replica := range slices.Concat(v.members, v.retired) {
+		if replica.Id <= metadata.ReplicaCount {
+			voterCount++
+		}
+	}
+	return v.absentCount > 0 || v.KeepsUncommitted && voterCount < metadata.ReplicaCount
 }
 
 // content is one of the contents of a key.
@@ -186,7 +235,7 @@ func (v *mergedVolume) listContents(ctx context.Context, disks diskSet, keys []u
 // its content, and a replica votes once.
 func (v *mergedVolume) decideFile(key uint32, contents []*content) {
 	readable := slices.DeleteFunc(slices.Clone(contents), func(candidate *content) bool { return len(candidate.digest) == 0 })
-	hasHiddenVote := v.absentCount > 0 || len(readable) < len(contents) || v.committed.Contains(key)
+	hasHiddenVote := v.lacksVoter() || len(readable) < len(contents) || v.committed.Contains(key)
 	readable = slices.DeleteFunc(readable, func(candidate *content) bool {
 		return slices.ContainsFunc(v.pinnedDigests, func(pinned *protocol.PinnedDigest) bool {
 			return pinned.Key == key && !bytes.Equal(pinned.Digest, candidate.digest)
@@ -205,6 +254,10 @@ func (v *mergedVolume) decideFile(key uint32, contents []*content) {
 	default:
 		// Without a holder, a read gets 503 and not a guess.
 		v.undecidedCount++
+	}
+	isMember := func(holder *member) bool { return slices.Contains(v.members, holder) }
+	if winner >= 0 && !slices.ContainsFunc(readable[winner].holders, isMember) {
+		return // A retired replica erases its copy of a committed file.
 	}
 	v.committed.Add(key)
 	if winner >= 0 {

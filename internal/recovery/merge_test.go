@@ -111,6 +111,26 @@ func TestVerifiedReplicaNeedsNoOther(t *testing.T) {
 	}
 }
 
+// The log had lost the commit of key 0, so the replicas 4 and 5 replaced 1 and 2 without copying it.
+func TestRetiredReplicaBecomesTheSourceOfItsUncommittedFiles(t *testing.T) {
+	for disks, expectedHolders := range map[testDisks][]uint32{"XX---": {1, 2}, "XXY--": {1, 2}, "X?---": {1}, "??X--": {3}} {
+		all, described := disks.listEvidence(), newTestVolume(1)
+		described.KeepsUncommitted, described.NextReplica = true, 6
+		described.Replicas = []*protocol.Replica{{Id: 3, Disk: 3}, {Id: 4, Disk: 4}, {Id: 5, Disk: 5}}
+		all[len(all)-1].Volume = described
+		sealed := disks.merge(t, all...).seal(1, func(*protocol.Replica) uint32 { return 1 })
+		var holders []uint32
+		for index, replica := range sealed.Replicas {
+			if len(sealed.Held[index]) > 0 {
+				holders = append(holders, replica.ID)
+			}
+			require.Equal(t, replica.ID < 3, sealed.FindSuccessor(replica.ID) != nil, disks)
+		}
+		require.Equal(t, expectedHolders, holders, disks)
+		require.Equal(t, keyZero, sealed.Committed, disks)
+	}
+}
+
 func TestOneSourceIsEnoughForADeleteOrADrop(t *testing.T) {
 	const disks testDisks = "X-?"
 	all := disks.listEvidence()
