@@ -24,6 +24,8 @@ const (
 	maxRequestsPerNode = 256
 	// A gateway gets the requests for all nodes.
 	maxRequestsPerGateway = 2048
+	// httpClientCount keeps the requests from queueing for the mutex of one connection pool.
+	httpClientCount = 16
 	// idleConnectionTimeout is below the servers', whose close would race with a request.
 	idleConnectionTimeout = 20 * time.Second
 )
@@ -41,13 +43,14 @@ type httpDriver struct {
 }
 
 type httpConnections struct {
-	recorder           *history.Recorder
-	client, slowClient *http.Client
-	scheme             string
-	token              string
-	assignOutcomes     map[int]history.Outcome
-	slots              sync.Map // node address to chan struct{}
-	aliases            sync.Map // node address to another that shares its requests
+	recorder       *history.Recorder
+	clients        []*http.Client
+	slowClient     *http.Client
+	scheme         string
+	token          string
+	assignOutcomes map[int]history.Outcome
+	slots          sync.Map // node address to chan struct{}
+	aliases        sync.Map // node address to another that shares its requests
 	// orphanedDigests holds the contents that may be saved under an id that the workload never
 	// got: those of failed calls, and of a /submit at a node, which may die before it deletes the id.
 	orphanedDigests digestSet
@@ -73,9 +76,13 @@ func newHTTPDriver(config Config, recorder *history.Recorder) httpDriver {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}
 	}
+	clients := make([]*http.Client, httpClientCount)
+	for i := range clients {
+		clients[i] = newClient(&net.Dialer{})
+	}
 	return httpDriver{httpConnections: &httpConnections{
 		recorder: recorder, scheme: scheme, token: config.Token, assignOutcomes: assignOutcomes,
-		client: newClient(&net.Dialer{}), slowClient: newClient(&net.Dialer{Control: limitReceiveBuffer}),
+		clients: clients, slowClient: newClient(&net.Dialer{Control: limitReceiveBuffer}),
 	}}
 }
 
@@ -200,7 +207,7 @@ func (d *httpDriver) roundTrip(ctx context.Context, address string, e *exchange)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	client := d.client
+	client := d.clients[rand.IntN(len(d.clients))]
 	if d.isSlow {
 		client = d.slowClient
 		if len(e.body) > 0 {

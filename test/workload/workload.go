@@ -125,7 +125,9 @@ func New(config Config) (*Workload, error) {
 
 // Close releases the workload's connections.
 func (w *Workload) Close() (err error) {
-	w.directHTTP.client.CloseIdleConnections()
+	for _, client := range w.directHTTP.clients {
+		client.CloseIdleConnections()
+	}
 	w.directHTTP.slowClient.CloseIdleConnections()
 	for _, goClient := range w.goClients {
 		err = errors.Join(err, goClient.close())
