@@ -27,6 +27,8 @@ import (
 const (
 	// reserveConnectionCount connections beyond the limit are accepted, for critical requests only.
 	reserveConnectionCount = 1024
+	// busyRequestCount requests in progress make a node busy.
+	busyRequestCount = 32
 	// minIdleTimeout applies at the limit of connections.
 	minIdleTimeout = 2 * time.Second
 )
@@ -95,10 +97,14 @@ func (c *Controller) LimitIdleTimeout(timeout time.Duration) time.Duration {
 	return min(timeout, max(minIdleTimeout, 2*timeout/time.Duration(c.maxConnectionCount)*time.Duration(freeCount)))
 }
 
-// EnableEarlyRefusals makes the node refuse a few of a client's handshakes as soon as they queue for the
-// budget. It is for nodes that can replace each other: the client then moves a part of its load, whereas a
+// EnableEarlyRefusals makes the node, while it is busy, refuse a few of a client's handshakes as soon as they
+// queue. It is for nodes that can replace each other: the client then moves a part of its load, whereas a
 // later refusal of all its handshakes moves the whole. It must be called before Accept.
-func (c *Controller) EnableEarlyRefusals() { c.handshakes.refusesEarly = true }
+func (c *Controller) EnableEarlyRefusals() {
+	c.handshakes.refusesEarly = func() bool {
+		return c.handshakes.queue.length.Load() > 0 || c.requests.runningCount.Load() >= busyRequestCount
+	}
+}
 
 // takeArrivalDelay returns how long a request now waits before its handler starts. Handshakes
 // delay no request on an open connection, so they count only by the share of attempts that they end.

@@ -36,8 +36,9 @@ const (
 // handshakeLimiter paces TLS handshakes by their measured cost. That is elapsed time, so the rate
 // also falls with a costlier key exchange, and when other processes take the cores.
 type handshakeLimiter struct {
-	saturation   saturationMeter
-	refusesEarly bool
+	saturation saturationMeter
+	// refusesEarly is nil unless Controller.EnableEarlyRefusals was called.
+	refusesEarly func() bool
 	// computationTime is a moving average. Racing updates may lose a sample, which is harmless.
 	computationTime            atomic.Int64
 	waitingCount, overdueCount atomic.Int32

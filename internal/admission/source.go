@@ -13,7 +13,7 @@ const (
 	sourceLIFODelay = 80 * time.Millisecond
 	// poolHandshakeTimeout applies once the node is saturated or the client gives up on handshakes. The
 	// retry finds an open connection. A shorter timeout makes the client spend its CPU on dials.
-	poolHandshakeTimeout = timeouts.Request
+	poolHandshakeTimeout = timeouts.Promised
 	// earlyRefusalInterval is both the wait that causes an early refusal, and the least time between two.
 	earlyRefusalInterval = 100 * time.Millisecond
 )
@@ -43,7 +43,7 @@ func newSource(limiter *handshakeLimiter) *source {
 
 func (s *source) getTimeout(isCongested bool) time.Duration {
 	switch l := s.limiter; {
-	case l.refusesEarly && l.queue.length.Load() > 0 && time.Since(s.refusalTime) >= earlyRefusalInterval:
+	case l.refusesEarly != nil && l.refusesEarly() && time.Since(s.refusalTime) >= earlyRefusalInterval:
 		return earlyRefusalInterval
 	case isCongested || l.saturation.isSaturated.Load():
 		return poolHandshakeTimeout
