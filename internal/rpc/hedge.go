@@ -163,7 +163,9 @@ func (p Procedure[Request, Response]) CallHedged(
 			}
 			if !CodeOf(result.err).IsNodeSpecific() {
 				if result.index >= initialCount {
-					hedger.addDebt(-hedgeCost)
+					if clients[0].isSilentFor(delay/2 + result.latency) {
+						hedger.addDebt(-hedgeCost)
+					}
 					for _, overtaken := range clients[:result.index] {
 						overtaken.markUnresponsive()
 					}

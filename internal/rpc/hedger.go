@@ -13,7 +13,7 @@ const (
 	// first. A backlog makes all calls late at once, and would otherwise be sent to every
 	// replica before the delay has adapted (journal/restart-backlog.md).
 	maxSpeculativeCount = 128
-	// While a node answers other calls, hedges that lose may add one call in hedgeCost, after a burst of maxSpeculativeCount.
+	// While a node answers other calls, hedges may add one call in hedgeCost, after a burst of maxSpeculativeCount.
 	hedgeCost    = 32
 	maxHedgeDebt = maxSpeculativeCount * hedgeCost
 )
@@ -31,7 +31,7 @@ type Hedger struct {
 	mean, deviation atomic.Int64
 	// hedgeCount is the number of calls in progress that a timeout has sent to a further node.
 	hedgeCount atomic.Int32
-	// debt rises by hedgeCost for each hedge that has not won, and falls by one for each success.
+	// debt rises by hedgeCost for each hedge, unless it overtakes a silent node, and falls by one for each success.
 	debt atomic.Int32
 }
 
@@ -67,7 +67,7 @@ func (h *Hedger) observe(latency time.Duration) {
 // wait before it tries the first of untried, or 0 if it may do so now.
 func (h *Hedger) getPostponement(current *Client, untried []*Client, waitedTime time.Duration) time.Duration {
 	delay := h.Delay()
-	if h.debt.Load() >= maxHedgeDebt && !current.isSilentFor(min(waitedTime, maxHedgeDelay)/2) {
+	if h.debt.Load() >= maxHedgeDebt && !current.isSilentFor(min(waitedTime, delay)) {
 		return min(waitedTime, maxHedgeDelay)
 	}
 	hasAnsweredSince := func(other *Client) bool {

@@ -138,7 +138,7 @@ func TestCallToASilentNodeIsHedgedSoonerThanToASlowOne(t *testing.T) {
 	}
 }
 
-func TestHedgesThatLoseAreBoundedUnlessTheNodeIsSilent(t *testing.T) {
+func TestHedgesAreBoundedUnlessTheNodeIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callCount = 100 * hedgeCost
 		hedger, node, hedgedCount := new(Hedger), new(Client), 0
@@ -152,7 +152,7 @@ func TestHedgesThatLoseAreBoundedUnlessTheNodeIsSilent(t *testing.T) {
 			}
 		}
 		require.Equal(t, callCount/hedgeCost, hedgedCount)
-		time.Sleep(maxHedgeDelay / 2)
+		time.Sleep(maxHedgeDelay)
 		require.Zero(t, hedger.getPostponement(node, nil, maxHedgeDelay))
 	})
 }
