@@ -24,6 +24,9 @@ The first plan put an incarnation into every message. An empty node has none and
 The new log instead starts above all earlier slots and disk versions. An old disk is then a rolled-back disk, which the protocol already handles, and the activation needs no
 agreement: a majority that got it brings in the rest.
 
+Each recovery first drew a new incarnation, and accepted those that its sources had named. After two recoveries in a row, one test run left a server refused: its disk still had a
+position from before the first. The incarnation now stays, and a counter tells the logs apart.
+
 ## Running volume servers
 
 Their cursors, tokens, server ids and verified sets all refer to the old log. Invalidating each was a list that every later change would have to extend. They restart within the process instead.

@@ -83,7 +83,7 @@ type Relation uint8
 const (
 	// Contained is a prefix of the chain.
 	Contained Relation = iota
-	// Replaced is from an incarnation that the chain's was rebuilt from.
+	// Replaced is from a log that a recovery has replaced.
 	Replaced
 	// AheadInEra is longer than the chain, and in its current era.
 	AheadInEra
@@ -110,7 +110,7 @@ func (c *Chain) comparePosition(position *Position) Relation {
 	switch {
 	case position == nil:
 		return Contained
-	case slices.Contains(r.Predecessors, position.Incarnation):
+	case position.RecoveryCount < r.RecoveryCount && slices.Contains(r.Predecessors, position.Incarnation):
 		return Replaced
 	case position.RecoveryCount > r.RecoveryCount:
 		return Ahead

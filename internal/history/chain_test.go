@@ -83,8 +83,9 @@ func TestWitnessRepeatsAStoredPositionUntilItIsChecked(t *testing.T) {
 func TestRebuiltChain(t *testing.T) {
 	original, other, rebuilt := new(Chain), new(Chain), new(Chain)
 	position := appendBatches(original, 1, 3)
-	rebuilt.Restore(&Record{Incarnation: 9, RecoveryCount: 1, Predecessors: []uint64{position.Incarnation}})
-	require.Equal(t, Replaced, rebuilt.Compare(rebuilt.GetPosition(), position))
+	rebuilt.Restore(&Record{Incarnation: position.Incarnation, RecoveryCount: 2, Predecessors: []uint64{position.Incarnation}})
+	require.Equal(t, Contained, rebuilt.Compare(rebuilt.GetPosition()))
+	require.Equal(t, Replaced, rebuilt.Compare(position))
 	require.Equal(t, Foreign, rebuilt.Compare(appendBatches(other, 2, 1)))
 	require.Equal(t, Ahead, original.Compare(rebuilt.GetPosition()))
 }

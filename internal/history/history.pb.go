@@ -24,7 +24,7 @@ const (
 // Position identifies a prefix of the log.
 type Position struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Differs between two bootstraps, and changes when the metadata is rebuilt.
+	// Differs between two bootstraps. A recovery keeps it, so a disk that misses several stays recognizable.
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The number of batches in the prefix.
 	Length uint64 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
@@ -32,7 +32,7 @@ type Position struct {
 	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The id of the era of the last batch.
 	Era uint64 `protobuf:"fixed64,4,opt,name=era,proto3" json:"era,omitempty"`
-	// How often the metadata was rebuilt before this incarnation.
+	// How often the metadata was rebuilt. Each time starts a new log.
 	RecoveryCount uint32 `protobuf:"varint,5,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -167,7 +167,7 @@ type Record struct {
 	Eras []*Era `protobuf:"bytes,4,rep,name=eras,proto3" json:"eras,omitempty"`
 	// For each lane, a hash of the process that proposed its last batch.
 	Proposers []uint64 `protobuf:"fixed64,5,rep,packed,name=proposers,proto3" json:"proposers,omitempty"`
-	// The incarnations that this one was rebuilt from.
+	// The incarnations whose earlier logs this one replaces.
 	Predecessors  []uint64 `protobuf:"fixed64,6,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
 	RecoveryCount uint32   `protobuf:"varint,7,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	unknownFields protoimpl.UnknownFields

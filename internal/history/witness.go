@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,10 +40,7 @@ func (w *Witness) Advance(checked []*Position, position *Position) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.unchecked = slices.DeleteFunc(w.unchecked, func(stored *Position) bool { return slices.Contains(checked, stored) })
-	switch {
-	case w.newest == nil,
-		position.Incarnation == w.newest.Incarnation && position.Length > w.newest.Length,
-		position.Incarnation != w.newest.Incarnation && slices.Contains(checked, w.newest):
+	if w.newest == nil || cmp.Or(cmp.Compare(position.RecoveryCount, w.newest.RecoveryCount), cmp.Compare(position.Length, w.newest.Length)) > 0 {
 		w.newest = position
 	}
 }

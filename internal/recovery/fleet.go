@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,6 +24,8 @@ type fleet struct {
 	byDisk      map[uint64]*metadata.Server
 	absent      []string
 	answerCount int
+	// minCapacityBytes stands for the capacity of an absent disk, which a cluster of three servers needs for new volumes.
+	minCapacityBytes uint64
 }
 
 type presentDisk struct {
@@ -43,6 +46,7 @@ func newFleet(servers []*source) (*fleet, error) {
 			if other := f.byDisk[status.Disk]; other != nil {
 				return nil, fmt.Errorf("%s and %s both have disk %016x; stop the one with the older copy", other.Location.Address, server.Location.Address, status.Disk)
 			}
+			f.minCapacityBytes = min(cmp.Or(f.minCapacityBytes, status.CapacityBytes), status.CapacityBytes)
 			f.present[status.Disk] = presentDisk{described, semaphore.NewWeighted(1)}
 			f.addDisk(server, metadata.Disk{ID: status.Disk, CapacityBytes: status.CapacityBytes})
 		}
@@ -73,7 +77,7 @@ func (f *fleet) findServerID(replica *protocol.Replica) uint32 {
 		server = f.addServer(replica.Location)
 	}
 	// An absent server gets the grace period. A disk that its running server lacks is replaced at once.
-	f.addDisk(server, metadata.Disk{ID: replica.Disk, Missing: int(server.ID) <= f.answerCount})
+	f.addDisk(server, metadata.Disk{ID: replica.Disk, CapacityBytes: f.minCapacityBytes, Missing: int(server.ID) <= f.answerCount})
 	f.absent = append(f.absent, server.Location.Address)
 	return server.ID
 }

@@ -30,7 +30,7 @@ type plan struct {
 	summary       *protocol.RecoveryPlan
 	nodes         []*source
 	recoveryCount uint32
-	predecessors  []uint64
+	predecessors  []uint64 // The first is that of a volume server, and continues.
 	pages         []*protocol.RecoveryPage
 	lastPageBytes int
 }
@@ -87,7 +87,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		// The operator resumes compaction, and with it the drop of volumes, after checking the result.
 		cluster: metadata.RecoveredCluster{NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
 	}
-	for _, described := range slices.Concat(nodes, servers) {
+	for _, described := range slices.Concat(servers, nodes) {
 		for _, position := range described.Positions {
 			p.recoveryCount = max(p.recoveryCount, position.RecoveryCount+1)
 			if !slices.Contains(p.predecessors, position.Incarnation) {

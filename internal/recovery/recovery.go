@@ -1,7 +1,7 @@
 // Package recovery rebuilds the metadata when no majority of the metadata nodes has an intact disk.
 //
 // One metadata node, the coordinator, merges the evidence of the volume servers and of the surviving
-// nodes into a snapshot. Every node copies that snapshot, and restarts on it as a new incarnation.
+// nodes into a snapshot. Every node copies that snapshot, and restarts on it with a new log.
 // The volume servers then restart too, since all that they know of the log is void.
 package recovery
 
@@ -125,8 +125,10 @@ func (s *Service) installRecovery(ctx context.Context, request *protocol.Install
 	switch {
 	case request.Process != s.process || s.isActivated:
 		return nil, rpc.Errorf(rpc.Conflict, "the node has restarted since the plan was built")
+	case len(request.Predecessors) == 0:
+		return nil, rpc.Errorf(rpc.InvalidArgument, "no source of the plan has a history")
 	case !request.Activate:
-		origin := &history.Record{Incarnation: request.Plan, RecoveryCount: request.RecoveryCount, Predecessors: request.Predecessors}
+		origin := &history.Record{Incarnation: request.Predecessors[0], RecoveryCount: request.RecoveryCount, Predecessors: request.Predecessors}
 		s.stagedPlan = 0
 		if s.activate, err = s.log.StageRebuild(origin, remotePlan{ctx, s.peers.BulkClient(request.Coordinator), request.Plan}); err != nil {
 			return nil, err

@@ -66,15 +66,17 @@ func TestRecoveryWaitsForASecondReplica(t *testing.T) {
 	s.recoverMetadata()
 }
 
-func TestDiskFromBeforeARecoveryIsReplaced(t *testing.T) {
+func TestNodesReturnWithDisksFromBeforeTwoRecoveries(t *testing.T) {
 	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3})
 	ids := s.saveFiles(10)
 	s.changeDisks((*cluster.Node).BackUpDisk, s.MetadataNodes[0])
+	cluster.Kill(s.VolumeServers[0])
 	for round := range 2 {
 		s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[1:]...)
 		s.recoverMetadata()
 		s.deleteFiles(ids[round:][:1])
 	}
+	cluster.Restart(s.VolumeServers[0])
 	cluster.WaitUntilReady(s.MetadataNodes...)
 	s.changeDisks((*cluster.Node).RollBackDisk, s.MetadataNodes[0])
 	cluster.WaitUntilReady(s.MetadataNodes[0])
