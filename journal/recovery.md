@@ -36,6 +36,7 @@ Their cursors, tokens, server ids and verified sets all refer to the old log. In
 300,000 volumes and 4.0 billion files from 600 simulated servers took 67 s, in one run on 16 cores of a shared machine. That includes 96 million digests of the 2,400 open volumes, and 2 s to find the
 servers. It was not profiled.
 
-## Not done
+## Replicas that were moved away
 
-A file whose commit was lost unnoticed stays on a replica that is moved away, and counts there as a vote. But if all its copies are on such replicas, a rebuild does not bring it back.
+A file whose commit was lost unnoticed stays on a replica that is moved away. At first it counted there only as a vote, so a file that only such replicas had stayed at 404. The
+replica now becomes the source of a move again.
