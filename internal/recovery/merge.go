@@ -245,7 +245,8 @@ func (v *mergedVolume) decideFile(key uint32, contents []*content) {
 	winner := slices.IndexFunc(readable, func(candidate *content) bool { return len(candidate.holders) >= 2 })
 	switch {
 	case winner >= 0:
-	case !hasHiddenVote:
+	// A content without a rival may have had its second vote from a disk that was restored since.
+	case !hasHiddenVote && (len(readable) != 1 || v.hasFinalFiles):
 		return
 	case slices.ContainsFunc(v.members, isReported):
 		winner = slices.IndexFunc(readable, func(candidate *content) bool { return slices.ContainsFunc(candidate.holders, isReported) })

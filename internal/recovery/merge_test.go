@@ -76,8 +76,8 @@ func (d testDisks) describeOutcome(volume *mergedVolume) string {
 func TestFileIsCommittedIfItMayHaveHadTwoVotes(t *testing.T) {
 	for disks, expected := range map[testDisks]string{
 		"XXX": "XXX", "XX-": "XX-", "YXX": "-XX", "XX?": "XX-",
-		"X--": "uncommitted", "XY-": "uncommitted", "XYZ": "uncommitted", "--?": "uncommitted",
-		"X-?": "X--", "X!-": "X--", "XY?": "---", "XY!": "---", "!!-": "---",
+		"XY-": "uncommitted", "XYZ": "uncommitted", "--?": "uncommitted",
+		"X--": "X--", "X-?": "X--", "X!-": "X--", "XY?": "---", "XY!": "---", "!!-": "---",
 	} {
 		volume := disks.merge(t, disks.listEvidence()...)
 		require.Equal(t, expected, disks.describeOutcome(volume), disks)
