@@ -52,6 +52,9 @@ func TestOverlappingFaults(t *testing.T) {
 	})
 	s.run.Recorder.NameNode(s.spare.Address, "spare")
 	s.run.BeginFault("standby", s.spare)
+	if *graceFlag < repairTimeout { // a server that is away can be replaced
+		s.run.BeginFault("repair").allowMoves()
+	}
 	s.run.WaitForUploads(20)
 	if *upgradeFromFlag != "" {
 		s.upgradeCluster(*upgradeFromFlag, cluster.BuildBinary(t))
@@ -85,7 +88,7 @@ func deploySite(t *testing.T, seed uint64) (*cluster.Cluster, *schedule) {
 	}
 	c := cluster.Deploy(t, cmp.Or(*upgradeFromFlag, cluster.BuildBinary(t)), racks)
 	for _, node := range c.MetadataNodes {
-		node.Command = append(node.Command, "--threads", "4", "--volume-size", *volumeSizeFlag)
+		node.Command = append(node.Command, "--threads", "4", "--volume-size", *volumeSizeFlag, "--repair-grace-period", graceFlag.String())
 		cluster.MountDisk(node, diskSize)
 	}
 	for i, server := range c.VolumeServers {
