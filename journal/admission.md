@@ -48,7 +48,10 @@ Below, "merge" kills and restarts three neighbouring metadata nodes, 3 s apart. 
 | ... oldest first, an early reset each 80 ms | 64 | 134,438 |
 
 More handshakes made it worse, against our guess. One early reset moves one slot, which spreads the load, as an early drop does for TCP flows. It fails
-a caller that does not retry, so only metadata nodes do it, and only while the budget binds. The final constants, 100 ms and 700 ms, lie between those tried.
+a caller that does not retry, so only busy metadata nodes do it.
+
+We first took "busy" to mean that handshakes wait for the budget, and shortened the timeout to 700 ms without a trial. With real power losses, two runs of three then failed again
+(68,827 / 146,820 / 1,617 of 1.4 million). Our guess is that a saturated tunnel makes handshakes wait for their client's reply instead. Both changes were undone.
 
 ### After a pause
 
@@ -90,6 +93,30 @@ now holds 2,048 at most, and leaves a quarter of the connections free because of
 | Also the queue of handshakes | Refused 170,154 assigns after a crash while the volume servers had idle CPU. Removed, although the next run refused nearly as many. |
 
 The commit is left out of the signal: refusals load the metadata nodes, which would lower the limit further.
+
+On separate machines over HTTPS, with three volume servers of one core each, twice the capacity kept 38% of the peak, and the volume servers refused 173,254 handshakes.
+**Counting the share of attempts that end in a refused handshake** gave 54%, and 44,835.
+
+## The gateway collapsed too
+
+Sixteen gateways before those three servers saved nothing from the third second at twice the capacity, and did not recover at 70%. One gateway on one machine had not shown it.
+
+- The Go client drops a call that cannot meet its deadline, but an HTTP request has none. Calls waited for up to 10 s, oldest first, for callers that had left. They now wait for 700 ms, and then the newest goes first.
+- Each gateway kept 128 hedges in progress, and hedged everything after 250 ms. In a closed loop of 8,192, the servers did 175,000 uploads for 100,000, and the rate was half that of a loop of 2,048. Hedges that lose now have a budget of one call in 32.
+
+Together they gave about half of the peak, and failures ended 3 s after the overload. Hedges were still a fifth of that run's uploads: a saturated server answers in bursts, so they often won. Now only a hedge that overtakes a silent node is free.
+
+With one gateway, a target latency of 200 ms in the client instead of 500 kept 87 and 80% of the peak against 82 and 65%. It was not adopted, because it would cap the throughput of disks that take longer than that.
+
+## Hedging a paused server
+
+Through gateways, a volume server's pause raised a second's p99.9 from about 50 ms to 115: the hedge waited for twice the mean latency plus four deviations. It now waits one mean less if
+the node answers no other call either, which gave 84 / 71 / 92 ms.
+
+## Wrong answers that were the test's
+
+Two runs reported 1 and 4 saved files as missing, all with "volume id 10 not found". A reset that the network drops leaves the generator's handshake hanging until a keepalive probe, 15 s later, and
+it then looks the volume up once more. By then the script had started the next run's empty cluster at the same addresses. In the second of these runs we had recorded that the generators ended 3 s after that start.
 
 ## What no server can do
 
