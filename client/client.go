@@ -50,7 +50,7 @@ type Config struct {
 	TLS *tls.Config
 	// RetryTimeout is how long after its first failure a call is retried.
 	RetryTimeout time.Duration
-	// QueueTimeout is how long a small upload or a read waits for its turn in an overload, before it
+	// QueueTimeout is how long a small upload or a read is queued in an overload, before it
 	// fails with ErrOverloaded. The default is RetryTimeout.
 	QueueTimeout time.Duration
 	// SpoolLimit bounds the total bytes of the temporary files from which long streams are

@@ -140,7 +140,8 @@ type abortingWriter struct {
 }
 
 func (w *abortingWriter) Write(data []byte) (int, error) {
-	if w.remaining -= int64(len(data)); w.remaining < 0 {
+	w.remaining -= int64(len(data))
+	if w.remaining < 0 {
 		panic(http.ErrAbortHandler)
 	}
 	return w.ResponseWriter.Write(data)

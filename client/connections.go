@@ -22,7 +22,7 @@ import (
 
 const (
 	// A read that outlasts pingInterval fails if its server misses a ping.
-	// A limit on progress would blame the server for a slow caller.
+	// A timeout on progress would count a slow caller as a failure of the server.
 	pingInterval = 100 * time.Millisecond
 	pingTimeout  = 600 * time.Millisecond
 

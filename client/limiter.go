@@ -47,7 +47,7 @@ type limiter struct {
 	runningCount atomic.Int32 // The competitor reads it without the mutex.
 	waiters      list.List    // Of *waiter, oldest first.
 	// congestedUntil follows the last waiter that timed out. Until then the newest goes first, because
-	// the callers of the oldest may have given up without a deadline that tells so.
+	// the callers of the oldest may have timed out, although their contexts have no deadline.
 	congestedUntil time.Time
 
 	meanLatency time.Duration
@@ -113,7 +113,8 @@ func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
 	if ctx.Err() == nil {
 		l.congestedUntil = time.Now().Add(targetLatency)
 	}
-	if l.waiters.Remove(element); len(queued.admission) > 0 && <-queued.admission {
+	l.waiters.Remove(element)
+	if len(queued.admission) > 0 && <-queued.admission {
 		l.release()
 	}
 	return false
@@ -125,7 +126,7 @@ func (l *limiter) hasRoom() bool { return int(l.runningCount.Load()) < l.getLimi
 
 // admit always starts a few calls, so that the latency estimate can recover.
 func (l *limiter) admit(deadline time.Time) bool {
-	// The cap keeps the slow calls of a passing stall from refusing the calls after it.
+	// The cap keeps the slow calls of a transient stall from refusing the calls after it.
 	neededTime := min(l.meanLatency, targetLatency) * 3 / 2
 	if l.runningCount.Load() >= minConcurrency && !deadline.IsZero() && time.Until(deadline) < neededTime {
 		return false

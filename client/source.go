@@ -94,7 +94,7 @@ func (s *source) close() {
 	}
 }
 
-// sourceError is a failure of the caller's reader, which no retry can cure.
+// sourceError is a failure of the caller's reader, which is not retried.
 type sourceError struct{ cause error }
 
 func (e *sourceError) Error() string { return fmt.Sprintf("read the content: %v", e.cause) }
@@ -123,7 +123,7 @@ func (r *sourceReader) Read(buffer []byte) (int, error) {
 }
 
 // checkEnd returns io.EOF if the content ends at its stated size. A server saves the file when it
-// has the last bytes, so those wait for a stream's last chance to fail, as on a wrong checksum.
+// has the last bytes, so those are withheld until the stream returns io.EOF. It may still fail, as on a wrong checksum.
 func (r *sourceReader) checkEnd() error {
 	count, err := 0, error(nil)
 	for count == 0 && err == nil {

@@ -57,7 +57,7 @@ func (r *rangeReader) Read(buffer []byte) (count int, err error) {
 	return count, exportError("get "+r.id.String(), err)
 }
 
-// readBody returns either bytes or an error. It gives up the connection when the response ends or fails.
+// readBody returns either bytes or an error. It releases or discards the connection when the response ends or fails.
 func (r *rangeReader) readBody(buffer []byte) (int, error) {
 	c := r.connection.Load()
 	if c == nil || r.isClosed.Load() {

@@ -11,7 +11,7 @@ import (
 )
 
 // attemptsPerID is how often Upload tries the replicas of one id before it
-// concludes that the volume, not the moment, is at fault.
+// treats the failure as specific to the volume, and assigns a new id.
 const attemptsPerID = 2
 
 // Upload saves content under a new id. When it returns without an error, the
@@ -54,7 +54,8 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 			c.metadata.Rotate()
 			err = rpc.Errorf(rpc.Sealed, "a new upload token was refused: %w", err)
 		}
-		if attemptsLeft--; attemptsLeft == 0 || needsNewID(err) {
+		attemptsLeft--
+		if attemptsLeft == 0 || needsNewID(err) {
 			attemptsLeft, assign = 0, c.assign
 			c.prefetcher.discardVolume(current.id.Volume)
 			c.abandon(current.id)

@@ -25,7 +25,7 @@ const (
 	// The recent rate falls no faster than at minCountedFactor, so it is still near the capacity when a long queue has drained.
 	minCountedFactor = 0.8
 	rateTimeConstant = 500 * time.Millisecond
-	// minAssignsPerSecond keeps uploads, and so reports, coming.
+	// minAssignsPerSecond is the lowest limit. Without uploads, no server would report its delay.
 	minAssignsPerSecond = 100
 	// minUploadShare of the cluster's uploads is left to HTTP callers while Go clients, which limit themselves, keep it saturated.
 	minUploadShare      = 0.3

@@ -137,7 +137,7 @@ func (c *Conn) advanceHandshake(data []byte) bool {
 func (c *Conn) admitFirstData(data []byte) bool {
 	isDisconnected, dataAge := inspectSocket(c.TCPConn)
 	c.controller.acceptDelay.Store(int64(dataAge))
-	// A node that is late finds thousands of connections whose clients have given up. Over plain
+	// After a stall, a node accepts thousands of connections that their clients have closed. Over plain
 	// TCP, a client may also close its side right after the request, and still expect the response.
 	if isDisconnected && (c.isTLS || dataAge >= requestTimeout) {
 		return false

@@ -11,7 +11,7 @@ const (
 	maxHandshakesPerSource = 16
 	// sourceLIFODelay is the wait from which a client's newest handshake goes first.
 	sourceLIFODelay = 80 * time.Millisecond
-	// poolHandshakeTimeout applies once the node is saturated or the client gives up on handshakes. The
+	// poolHandshakeTimeout applies once the node is saturated or the client cancels handshakes. The
 	// retry finds an open connection. A shorter timeout makes the client spend its CPU on dials.
 	poolHandshakeTimeout = timeouts.Promised
 	// earlyRefusalInterval is both the wait that causes an early refusal, and the least time between two.

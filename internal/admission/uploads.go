@@ -14,13 +14,13 @@ import (
 const (
 	// delayWindow is the period whose lowest latency is the queueing delay, as in CoDel.
 	delayWindow = 25 * time.Millisecond
-	// minQueuedUploadCount tells a queue from a few uploads to a slow disk.
+	// minQueuedUploadCount distinguishes a queue from a few uploads to a slow disk.
 	minQueuedUploadCount   = 32
 	uploadShareSampleCount = 256
 	// Fewer uploads do not shorten a slow fsync, for which an upload waits twice under load, or a
 	// slow link. Only the latency beyond twice that without a queue, plus storeAllowance, is delay.
 	storeAllowance = 120 * time.Millisecond
-	// minReportedDelay keeps a server without a queue silent.
+	// A delay below minReportedDelay is not reported.
 	minReportedDelay = 10 * time.Millisecond
 
 	// Uploads beyond overloadUploadCount are refused once the delay has exceeded overloadDelay for
@@ -35,7 +35,7 @@ var errTooManyUploads = rpc.Errorf(rpc.Overloaded,
 	"overloaded: more than %d uploads are in progress, and they take over %v", overloadUploadCount, overloadDelay)
 
 // UploadLimiter measures the queue of small uploads at a volume server, over HTTP and RPC, and bounds
-// it by time. The memory limit alone would admit more than can finish before their clients give up.
+// it by time. The memory limit alone would admit more than can finish before their clients time out.
 type UploadLimiter struct {
 	Photos PhotoLimiter
 

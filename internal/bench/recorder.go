@@ -84,7 +84,8 @@ func extend[T any](elements *[]T, index int) *T {
 func (s *series) findLongestGap(duration time.Duration) Milliseconds {
 	longest, current := 0, 0
 	for index := range int(duration.Milliseconds()) {
-		if current++; index < len(s.completions) && s.completions[index] {
+		current++
+		if index < len(s.completions) && s.completions[index] {
 			current = 0
 		}
 		longest = max(longest, current)

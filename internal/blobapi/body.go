@@ -23,7 +23,7 @@ type bodyReader struct {
 	body       io.Reader
 	controller *http.ResponseController
 	timeout    time.Duration
-	// allowance is how long the next read may wait. Waiting spends it, and bytes earn it back, up to timeout.
+	// allowance is how long the next read may wait. It decreases by the time waited, and increases with the bytes read, up to timeout.
 	allowance time.Duration
 	readBytes int64
 	// limitBytes bounds readBytes.

@@ -11,7 +11,7 @@ const (
 	// power loss leaves the other intact.
 	positionFileName = "history"
 	slotSize         = 4096
-	// positionSyncInterval bounds what a power loss takes from the position, at a cost of 0.2 syncs a second.
+	// positionSyncInterval bounds how far the stored position lags after a power loss, at a cost of 0.2 syncs a second.
 	positionSyncInterval = 5 * time.Second
 )
 

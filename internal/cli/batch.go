@@ -32,7 +32,8 @@ func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount
 		if groupCtx.Err() != nil {
 			break
 		}
-		if itemCount++; itemCount == longBatchCount {
+		itemCount++
+		if itemCount == longBatchCount {
 			debug.SetGCPercent(batchGCPercent)
 		}
 		group.Go(func() error {

@@ -13,7 +13,7 @@ func (c *Core) handleCommit(from NodeID, announcement commit) {
 		lane.lastCommit = announcement
 	}
 	if l := lane.leader; l != nil && l.ballot == announcement.ballot {
-		l.announcedEnd = max(l.announcedEnd, announcement.end) // a proxy's commit is news to the leader
+		l.announcedEnd = max(l.announcedEnd, announcement.end) // the leader does not know of a proxy's commit yet
 		c.advanceChosen(l)
 	}
 	c.learnCommitted(lane)

@@ -2,7 +2,7 @@ package consensus
 
 import "time"
 
-// Message is all that one node has to say to another at one time: a header of
+// Message is all that one node sends to another at one time: a header of
 // monotonic facts, which every message spreads, and a list of payloads.
 type Message struct {
 	From, To NodeID

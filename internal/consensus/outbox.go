@@ -69,7 +69,8 @@ func (c *Core) flushOutboxes() {
 		for payloads := box.payloads; len(payloads) > 0; {
 			count, size := 1, headerBytes+estimateSize(payloads[0])
 			for ; count < len(payloads); count++ {
-				if size += estimateSize(payloads[count]); size > MaxMessageBytes {
+				size += estimateSize(payloads[count])
+				if size > MaxMessageBytes {
 					break
 				}
 			}

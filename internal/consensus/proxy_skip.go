@@ -31,7 +31,8 @@ type proxySkip struct {
 // process ids are random and not zero.
 func (b Ballot) getPredecessor() Ballot {
 	for index := len(b.Process) - 1; index >= 0; index-- {
-		if b.Process[index]--; b.Process[index] != 0xff {
+		b.Process[index]--
+		if b.Process[index] != 0xff {
 			break
 		}
 	}

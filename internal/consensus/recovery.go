@@ -78,7 +78,7 @@ func (c *Core) startRecovery() {
 // countWitness notes that a node in the given phase has answered a probe, and so
 // has said what it knows of this node's disk.
 func (c *Core) countWitness(node NodeID, phase Phase) {
-	// After a restart of the whole cluster, checking nodes vouch for each other.
+	// After a restart of the whole cluster, nodes in PhaseChecking count as witnesses of each other.
 	if phase == PhaseVoting || phase == PhaseChecking && c.phase == PhaseChecking {
 		c.recovery.witnesses.add(node)
 	}

@@ -135,7 +135,7 @@ func (c *Core) startTakeovers() {
 }
 
 // isOverdue reports whether lane has blocked this node and a majority for timeout,
-// and no peer is past the problem, so that a fetch would do.
+// and no peer has the blocking slot as chosen, in which case a fetch would suffice.
 func (c *Core) isOverdue(lane *lane, reports []report, timeout time.Duration) bool {
 	if lane.stall.getElapsed(c.now) < timeout+c.getRankDelay(lane) {
 		return false

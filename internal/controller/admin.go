@@ -262,7 +262,8 @@ func (c *Controller) newUnlimitedPlanner() *scheduler.Planner {
 
 func (c *Controller) addMove(plan *protocol.Plan, volume, sourceServer, targetServer uint32, sizeBytes uint64) {
 	plan.TotalBytes += sizeBytes
-	if plan.MoveCount++; plan.MoveCount <= maxPlanLength {
+	plan.MoveCount++
+	if plan.MoveCount <= maxPlanLength {
 		plan.Moves = append(plan.Moves,
 			&protocol.Move{Volume: volume, Source: c.getAddress(sourceServer), Target: c.getAddress(targetServer), SizeBytes: sizeBytes})
 	}

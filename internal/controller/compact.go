@@ -35,7 +35,8 @@ func (c *Controller) compact(ctx context.Context, request *protocol.CompactReque
 				continue
 			}
 			response.GarbageBytes += report.GarbageBytes
-			if response.RemainingCount++; response.RemainingCount <= maxPlanLength {
+			response.RemainingCount++
+			if response.RemainingCount <= maxPlanLength {
 				response.Compactions = append(response.Compactions, c.describeCompaction(status, index))
 			}
 		}

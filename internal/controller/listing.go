@@ -30,7 +30,8 @@ func (c *Controller) listFiles(ctx context.Context, request *protocol.ListFilesR
 			listed.Macs[index] = signer.Sign(key, 1).MAC
 		}
 		response.Volumes = append(response.Volumes, listed)
-		if remainingCount -= len(keys); remainingCount == 0 {
+		remainingCount -= len(keys)
+		if remainingCount == 0 {
 			response.NextStart = protocol.PackFile(volume.ID, keys[len(keys)-1]+1)
 			return response, nil
 		}

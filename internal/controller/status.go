@@ -73,7 +73,8 @@ func (c *Controller) addJobs(status *protocol.ClusterStatus, volume metadata.Vol
 	for index, replica := range volume.Replicas {
 		if replica.Replaces != 0 {
 			departureCounts[volume.FindReplica(replica.Replaces).Disk]++
-			if status.MoveCount++; status.MoveCount <= maxStatusJobCount {
+			status.MoveCount++
+			if status.MoveCount <= maxStatusJobCount {
 				status.Moves = append(status.Moves, &protocol.Move{
 					Volume: volume.ID, Source: c.getAddress(volume.FindReplica(replica.Replaces).Server), Target: c.getAddress(replica.Server),
 					SizeBytes: replica.ReservedBytes, CopiedBytes: min(volume.Statuses[index].SizeBytes, replica.ReservedBytes),
@@ -81,7 +82,8 @@ func (c *Controller) addJobs(status *protocol.ClusterStatus, volume metadata.Vol
 			}
 		}
 		if replica.ID == volume.CompactingReplica {
-			if status.CompactionCount++; status.CompactionCount <= maxStatusJobCount {
+			status.CompactionCount++
+			if status.CompactionCount <= maxStatusJobCount {
 				status.Compactions = append(status.Compactions, c.describeCompaction(volume, index))
 			}
 		}

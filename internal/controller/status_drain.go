@@ -49,7 +49,8 @@ func (c *Controller) explainIdleDrain(server *metadata.Server) (reason string) {
 				return ""
 			}
 			reason = err.Error()
-			if attemptCount++; attemptCount == maxDrainSampleCount {
+			attemptCount++
+			if attemptCount == maxDrainSampleCount {
 				return reason
 			}
 		}

@@ -1,6 +1,6 @@
 // Package dial opens TCP connections whose timeout excludes the name lookup.
 //
-// A resolver waits for seconds before it asks the next name server, and a node is given up after
+// A resolver waits for seconds before it asks the next name server, and the connect timeout is
 // less than one. With one timeout for both, a silent name server would prevent every connection.
 package dial
 

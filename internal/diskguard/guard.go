@@ -34,7 +34,7 @@ const (
 	readQueueLimit     = 4096
 	slowReadQueueLimit = 64
 
-	// A disk fails once reads have failed in this many regions. One bad sector costs only its file.
+	// A disk fails once reads have failed in this many regions. One bad sector affects only its file.
 	badRegionLimit = 100
 	badRegionSize  = 1 << 20
 )

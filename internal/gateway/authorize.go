@@ -56,7 +56,7 @@ func newAuthorizer(config Config, metadata *rpc.Group) *authorizer {
 	return a
 }
 
-// Authorize implements node.Authorizer. A request is judged by its token, if it has one.
+// Authorize implements node.Authorizer. If a request has a token, only that token authorizes it.
 func (a *authorizer) Authorize(r *http.Request, scope auth.Scope) error {
 	if !a.isSecured {
 		return nil
@@ -121,7 +121,7 @@ func (a *authorizer) getUploadToken(ctx context.Context, upload *blobapi.Upload)
 	return upload.Token, localErr
 }
 
-// checkLocal returns nil if the request may borrow the gateway's token.
+// checkLocal returns nil if the request may use the gateway's token.
 func (a *authorizer) checkLocal(r *http.Request) error {
 	reason := "it runs with --require-token"
 	if !a.requiresToken {

@@ -23,7 +23,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
-// queueTimeout stands in for the deadline that an HTTP request does not carry.
+// queueTimeout replaces the deadline that an HTTP request does not carry.
 const queueTimeout = timeouts.Request
 
 // Config describes a gateway.
@@ -35,7 +35,7 @@ type Config struct {
 	Address string
 	// PublicAddress is returned as publicUrl. Optional; the default is the request's Host.
 	PublicAddress string
-	// RequireToken keeps the gateway from lending its token to local callers.
+	// RequireToken keeps the gateway from using its own token for local callers.
 	RequireToken bool
 	// MemoryLimit bounds the bytes of content in memory. A quarter is for reads, and the rest for uploads.
 	MemoryLimit int64
@@ -114,7 +114,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// writeError reports an error of the client. A stale location is not the caller's mistake.
+// writeError reports an error of the client. A stale location is not an error in the caller's request.
 func writeError(w http.ResponseWriter, err error) {
 	if rpc.CodeOf(err) == rpc.Misdirected {
 		err = rpc.Errorf(rpc.Unavailable, "%w", err)
@@ -142,7 +142,7 @@ func checkMajority(ctx context.Context, store *client.Client) error {
 	return err
 }
 
-// Drain has nothing to hand over.
+// Drain does nothing, because a gateway has no state.
 func (s *Server) Drain(context.Context) {}
 
 // Reload implements node.Reloader.

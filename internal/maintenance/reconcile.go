@@ -120,7 +120,7 @@ type difference struct {
 }
 
 // reconcile fetches and reports what the replica lacks. It returns when to run
-// again, or zero if the replica is complete for good.
+// again, or zero if the replica is permanently complete.
 func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 	r := &t.reconciliation
 	defer s.update(func() {
@@ -202,7 +202,7 @@ func (t *task) verifyKeysAtRisk(corrupt []uint32) ([]uint32, error) {
 }
 
 // repairPage holds a slot for one page only, so that the copy of a whole volume
-// takes turns with small repairs.
+// is interleaved with small repairs.
 func (t *task) repairPage(keys []uint32, absentCount int) error {
 	return t.limits.repairSlots.run(t.ctx, func() error {
 		if err := t.limits.repairRate.wait(t.ctx, absentCount*fileCost); err != nil {

@@ -66,7 +66,8 @@ func (s *Service) scrub(t *task) error {
 		return err
 	}
 	err = store.Scrub(t.ctx, stored, throttle, func(key uint32, corruption error) {
-		if pendingCost += fileCost; corruption != nil {
+		pendingCost += fileCost
+		if corruption != nil {
 			s.requestRepair(t, key, corruption)
 		}
 	})

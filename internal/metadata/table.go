@@ -62,7 +62,8 @@ func (t *table[T]) delete(id uint32) {
 	pointer := &t.getPages()[id/tablePageSize]
 	page := pointer.Load()
 	page.values[id%tablePageSize].Store(nil)
-	if page.valueCount--; page.valueCount == 0 {
+	page.valueCount--
+	if page.valueCount == 0 {
 		pointer.Store(nil)
 	}
 }

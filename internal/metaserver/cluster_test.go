@@ -127,7 +127,8 @@ func (c *testCluster) startVolumeServer(index int) *fakeVolumeServer {
 	go func() {
 		heartbeat := &protocol.HeartbeatRequest{Server: server.Server, Registration: server.Registration, Disks: disks}
 		for c.t.Context().Err() == nil {
-			if heartbeat.Sequence++; !server.isSilent.Load() {
+			heartbeat.Sequence++
+			if !server.isSilent.Load() {
 				_, _ = protocol.Heartbeat.CallAny(c.t.Context(), c.group, heartbeat)
 			}
 			time.Sleep(100 * time.Millisecond)

@@ -62,7 +62,8 @@ func (q *heartbeatQueue) takeBatch(now time.Time, statusLimit int) (batch []hear
 	totalCount := 0
 	for index, call := range calls {
 		statusCount := len(call.request.Replicas)
-		if totalCount += statusCount; totalCount > statusLimit && index > 0 && statusCount > 0 {
+		totalCount += statusCount
+		if totalCount > statusLimit && index > 0 && statusCount > 0 {
 			if now.Sub(call.arrivalTime) < maxHeartbeatWait {
 				continue
 			}

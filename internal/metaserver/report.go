@@ -13,7 +13,7 @@ const (
 )
 
 // reportSchedule has, for each server whose digest differs, when its full report
-// is due. drainHeartbeats bounds the rate at which reports are taken in. Only
+// is due. drainHeartbeats bounds the rate at which reports are committed. Only
 // the goroutine that answers heartbeats uses the schedule.
 type reportSchedule map[uint32]time.Time
 

@@ -144,7 +144,7 @@ func (s *Server) CheckReady(ctx context.Context) error {
 	return read.waitForAll(ctx)
 }
 
-// Drain has nothing to hand over: callers hedge to the other nodes, and those
+// Drain does nothing: callers hedge to the other nodes, and those
 // fill this node's lane.
 func (s *Server) Drain(context.Context) {}
 

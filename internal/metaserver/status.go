@@ -16,7 +16,7 @@ import (
 // when an operator needs them most. Their cost does not grow with the sealed volumes.
 
 // clusterStatus has SeaweedFS's fields, then the log's. Every node names itself
-// as the leader, which keeps a client that looks for one where it is.
+// as the leader, so a client that follows the leader stays at this node.
 type clusterStatus struct {
 	IsLeader    bool
 	Leader      string

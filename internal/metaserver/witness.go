@@ -80,7 +80,7 @@ func (s *Server) checkHistory(ctx context.Context, request protocol.WitnessReque
 	if !errors.Is(err, replog.ErrForeignHistory) {
 		return err
 	}
-	// One stray server must not stop a cluster that has volumes of its own.
+	// One server of another incarnation must not halt a cluster that has volumes of its own.
 	if s.state.NextVolumeID() == 1 {
 		if err := s.log.Halt(check.Witness + " belongs to an earlier bootstrap of the cluster, whose metadata this node lacks"); err != nil {
 			return err

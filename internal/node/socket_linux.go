@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// configureOutgoingSocket keeps the ephemeral ports of nodes that share a machine out of each other's way.
+// configureOutgoingSocket prevents conflicts over ephemeral ports between nodes that share a machine.
 // With SO_REUSEADDR, another node can listen on a port that this socket happens to use. With
 // IP_BIND_ADDRESS_NO_PORT, a socket that has a source address shares its port between destinations.
 func configureOutgoingSocket(_, _ string, socket syscall.RawConn) error {

@@ -76,7 +76,7 @@ func selectNewest(all []*protocol.Evidence) (newest *protocol.Volume, err error)
 			continue
 		}
 		if secret != nil && !bytes.Equal(secret, evidence.Volume.Secret) {
-			return nil, fmt.Errorf("two volumes with files have the id %d, one of them on disk %016x; stop the servers of the one to give up",
+			return nil, fmt.Errorf("two volumes with files have the id %d, one of them on disk %016x; stop the servers of the one to discard",
 				evidence.VolumeId, evidence.Replicas[0].Disk)
 		}
 		secret = evidence.Volume.Secret
@@ -245,7 +245,7 @@ func (v *mergedVolume) decideFile(key uint32, contents []*content) {
 	winner := slices.IndexFunc(readable, func(candidate *content) bool { return len(candidate.holders) >= 2 })
 	switch {
 	case winner >= 0:
-	// A content without a rival may have had its second vote from a disk that was restored since.
+	// If no copy has other content, the only content may have had its second vote from a disk that was restored since.
 	case !hasHiddenVote && (len(readable) != 1 || v.hasFinalFiles):
 		return
 	case slices.ContainsFunc(v.members, isReported):
@@ -253,7 +253,7 @@ func (v *mergedVolume) decideFile(key uint32, contents []*content) {
 	case len(readable) == 1:
 		winner = 0
 	default:
-		// Without a holder, a read gets 503 and not a guess.
+		// Without a holder, a read gets 503 instead of unverified content.
 		v.undecidedCount++
 	}
 	isMember := func(holder *member) bool { return slices.Contains(v.members, holder) }

@@ -2,7 +2,7 @@
 //
 // One metadata node, the coordinator, merges the evidence of the volume servers and of the surviving
 // nodes into a snapshot. Every node copies that snapshot, and restarts on it with a new log.
-// The volume servers then restart too, since all that they know of the log is void.
+// The volume servers then restart too, since their state refers to the replaced log.
 package recovery
 
 import (
@@ -28,7 +28,7 @@ import (
 const (
 	// discoveryTime lets a server notice the outage, and repeat a lost announcement.
 	discoveryTime = 4 * protocol.AnnouncementInterval
-	// restartDelay lets the replies to an activation leave.
+	// restartDelay leaves time to send the replies to an activation.
 	restartDelay = 250 * time.Millisecond
 )
 

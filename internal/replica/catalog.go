@@ -13,10 +13,10 @@ import (
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
-// catalogInterval bounds what a crash of the process takes from the history on a disk.
+// catalogInterval bounds how far the history position on a disk lags after a crash of the process.
 const catalogInterval = 200 * time.Millisecond
 
-// openCatalog reads the catalog of a disk, and requires its history of the metadata nodes.
+// openCatalog reads the catalog of a disk, and adds its positions to those that the metadata nodes must have.
 func (m *Manager) openCatalog(d *storage.Disk) *catalog.Catalog {
 	opened, positions, err := catalog.Open(d.Guard(), d.Directory())
 	if err != nil {

@@ -92,7 +92,7 @@ func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidence
 		}
 		response.Evidence, size = append(response.Evidence, evidence), size+evidence.SizeVT()
 	}
-	// The coordinator would take a disk that has failed meanwhile for one without files.
+	// The coordinator would treat a disk that has failed meanwhile as one without files.
 	for _, id := range request.Disks {
 		if m.findLoadedDisk(id) == nil {
 			return nil, rpc.Errorf(rpc.Unavailable, "disk %016x has failed; try again", id)

@@ -118,7 +118,7 @@ func (m *Manager) ApplyVolume(volume *protocol.Volume) {
 	m.changed.Notify()
 }
 
-// isRetired reports whether volume, which may be nil, has removed a replica for good.
+// isRetired reports whether volume, which may be nil, has permanently removed a replica.
 func isRetired(volume *protocol.Volume, replicaID uint32) bool {
 	return replicaID < volume.GetNextReplica() &&
 		!slices.ContainsFunc(volume.Replicas, func(member *protocol.Replica) bool { return member.Id == replicaID })

@@ -155,7 +155,7 @@ func (s *sink) callPeer(isWhole bool, send func(*remoteCopy) vote) vote {
 	}
 }
 
-// streamWithRetries starts over after a failure that may pass, such as a restart, until the content ends.
+// streamWithRetries starts over after a transient failure, such as a restart, until the content ends.
 func (s *sink) streamWithRetries() vote {
 	t := s.transfer
 	for delay, restartCount := minRetryDelay, 0; ; delay = min(2*delay, maxRetryDelay) {
@@ -167,7 +167,7 @@ func (s *sink) streamWithRetries() vote {
 		if s.writtenSize.Swap(-1) > 0 {
 			restartCount++
 		}
-		if !s.mayPass(result) || t.sum.Load() != nil || restartCount > maxRestartCount {
+		if !s.isRetryable(result) || t.sum.Load() != nil || restartCount > maxRestartCount {
 			return result
 		}
 		select {
@@ -179,9 +179,9 @@ func (s *sink) streamWithRetries() vote {
 	}
 }
 
-// mayPass reports whether another attempt may have a better result. A peer that has just
+// isRetryable reports whether another attempt may have a better result. A peer that has just
 // restarted refuses keys for which it could have forgotten a vote, until it has ruled that out.
-func (s *sink) mayPass(failure vote) bool {
+func (s *sink) isRetryable(failure vote) bool {
 	isSealed := s.transfer.Replica.Volume().State >= protocol.VolumeState_VOLUME_STATE_SEALING
 	return failure.kind == protocol.Vote_VOTE_UNKNOWN || failure.kind == protocol.Vote_VOTE_CLOSED && s.peer != nil && !isSealed
 }

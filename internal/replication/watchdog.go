@@ -59,7 +59,7 @@ func (p *peer) countAnswer(err error) {
 }
 
 // getRemainingTime returns how long the upload may wait for the metadata nodes.
-// If its votes came too late for a timely refusal, it has no reason to hurry.
+// If less than timeouts.LastStep of timeouts.Promised remains, it gets a full timeouts.Request.
 func (u *upload) getRemainingTime() time.Duration {
 	elapsed := time.Since(u.waitStartTime)
 	if elapsed > timeouts.Promised-timeouts.LastStep {
@@ -139,7 +139,7 @@ func (u *upload) startLookupLocked(timeout time.Duration) {
 }
 
 // listUnresponsive returns the awaited replicas that are silent or, once a replica has refused
-// the content, slow. The upload would depend on that one disk, and a new id is the quicker way,
+// the content, slow. The upload would depend on that one disk, and a retry with a new id is faster,
 // unless the content takes longer than that to send again.
 func (u *upload) listUnresponsive() []int {
 	isRefused := u.hasRefusal() && u.size <= storage.MaxAppendSize

@@ -33,7 +33,7 @@ func (s *sink) storeWhole() (result vote) {
 	return result
 }
 
-// sendWhole gives up if the content is incomplete and stops arriving, or has to be streamed.
+// sendWhole aborts if the content is incomplete and stops arriving, or has to be streamed.
 func (s *sink) sendWhole() vote {
 	t := s.transfer
 	return s.callPeer(true, func(remote *remoteCopy) vote {

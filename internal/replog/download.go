@@ -160,7 +160,8 @@ func (n *Node) storeChunk(chunk []byte) error {
 	}
 	n.startStoreJob(func(store snapshot.Store) error { return store.WriteChunk(target.layer, target.offset, chunk) }, func() {
 		n.counters.DownloadBytes += uint64(size)
-		if d.missing[0].offset += size; d.missing[0].offset == target.layer.Size {
+		d.missing[0].offset += size
+		if d.missing[0].offset == target.layer.Size {
 			d.missing = d.missing[1:]
 		}
 		d.attemptCount = 0

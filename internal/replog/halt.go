@@ -32,7 +32,7 @@ func (n *Node) isMajorityHalted() bool {
 	return n.comparisons.countPeers(func(peer peerComparison) bool { return peer.isHalted }) > n.config.NodeCount/2
 }
 
-// Halt stops the node's votes and answers for good. It still announces its position, which halts
+// Halt permanently stops the node's votes and answers. It still announces its position, which halts
 // the nodes on the other side of a divergence.
 func (n *Node) Halt(cause string) {
 	if n.haltReason != nil {

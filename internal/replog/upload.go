@@ -70,7 +70,7 @@ func (n *Node) sendChunk(peer int, request *TransferMessage) {
 	n.startJob(JobBackground, func() error {
 		size := int(min(int64(n.config.Limits.ChunkBytes), layer.Size-reply.Offset))
 		chunk := slices.Grow(getTransferBuffer(), size)[:size]
-		// A failure is the peer's to handle: it tries another node.
+		// After a failure, the peer tries another node.
 		if err := n.snapshots.store.ReadChunk(layer, reply.Offset, chunk); err != nil {
 			n.config.Logger.Warn("cannot read a snapshot chunk", "peer", peer, "error", err)
 		} else {

@@ -14,7 +14,7 @@ import (
 // A connection in use is closed after maxSilentChecks checks in which nothing
 // arrived. Waiting for TCP instead would leave it in retransmission backoff for
 // seconds after a partition heals. Counting checks, not elapsed time, keeps a
-// pause of this process from condemning its peers.
+// pause of this process from closing the connections to healthy peers.
 const (
 	checkInterval   = 500 * time.Millisecond
 	maxSilentChecks = 4
@@ -157,7 +157,7 @@ func (c *connection) checkLiveness() bool {
 	if c.watching {
 		c.watchdog.Reset(checkInterval)
 		if needsPing {
-			_ = c.queue.push(header{tag: pingProcedure}, new(Bytes), maxQueuedBytes) // A full queue provokes replies too.
+			_ = c.queue.push(header{tag: pingProcedure}, new(Bytes), maxQueuedBytes) // If the queue is full, its requests get replies too.
 		}
 	}
 	return true

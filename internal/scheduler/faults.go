@@ -14,7 +14,7 @@ import (
 const failedDiskDelay = 10 * time.Second
 
 // assessDiskFaults decides which slow disks to avoid, and which slow or failed ones to replace. A fault that many
-// disks share is in their server or in the load. It usually passes, and copying their data would not help.
+// disks share is in their server or in the load. It is usually transient, and copying their data would not help.
 func (p *Planner) assessDiskFaults(getFaultAge func(disk uint64) time.Duration) {
 	var slowDisks []*disk
 	slowCounts := map[uint32]int{} // by server

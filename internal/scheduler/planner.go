@@ -7,7 +7,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/metadata"
 )
 
-// Health is a node's opinion of a volume server.
+// Health is the reachability of a volume server, as one node observes it.
 type Health uint8
 
 const (

@@ -45,7 +45,7 @@ func (s *Session) setRefusal(reason error) error {
 	return reason
 }
 
-// halt ends the registration and the heartbeats for good, and closes all replicas. It returns reason.
+// halt permanently ends the registration and the heartbeats, and closes all replicas. It returns reason.
 // The process keeps running: a supervisor would restart it, and it would take the disks back.
 func (s *Session) halt(reason error) error {
 	s.config.Logger.Error("this volume server has stopped serving", "reason", s.setRefusal(reason))

@@ -67,8 +67,11 @@ func (s *Session) runRegistration(ctx context.Context) {
 		}
 		if err == nil || ctx.Err() != nil {
 			failureCount = 0
-		} else if failureCount++; failureCount&(failureCount-1) == 0 {
-			s.config.Logger.Warn("waiting to register with the metadata nodes", "attempt", failureCount, "error", err)
+		} else {
+			failureCount++
+			if failureCount&(failureCount-1) == 0 {
+				s.config.Logger.Warn("waiting to register with the metadata nodes", "attempt", failureCount, "error", err)
+			}
 		}
 		select {
 		case <-s.registration.wake:
@@ -130,7 +133,7 @@ func (s *Session) register(ctx context.Context, offers []*protocol.DiskOffer) er
 		return err
 	case response.Server == 0:
 		inUse := response.DisksInUse[0]
-		if s.isInUseForGood(offers[0]) {
+		if s.isPermanentlyInUse(offers[0]) {
 			return s.halt(newCopyError(inUse))
 		}
 		return s.setRefusal(newDiskInUseError(inUse))
@@ -184,7 +187,7 @@ func (s *Session) applyRegistration(offers []*protocol.DiskOffer, response *prot
 			grants[generation], r.offers[generation] = grant, offerState{wasGranted: true}
 		case inUse == nil:
 			s.refuseDisk(offer, errDiskSuperseded)
-		case s.isInUseForGood(offer):
+		case s.isPermanentlyInUse(offer):
 			s.refuseDisk(offer, newCopyError(inUse))
 		}
 	}
@@ -199,8 +202,8 @@ func (s *Session) applyRegistration(offers []*protocol.DiskOffer, response *prot
 	s.RequestHeartbeat()
 }
 
-// isInUseForGood records that a running server has the disk of offer, and reports whether diskInUseTimeout has passed.
-func (s *Session) isInUseForGood(offer *protocol.DiskOffer) bool {
+// isPermanentlyInUse records that a running server has the disk of offer, and reports whether diskInUseTimeout has passed.
+func (s *Session) isPermanentlyInUse(offer *protocol.DiskOffer) bool {
 	offers, generation := s.registration.offers, offer.Generation()
 	if offers[generation].firstInUseTime.IsZero() {
 		offers[generation] = offerState{firstInUseTime: time.Now()}

@@ -61,7 +61,7 @@ func (f *faultInjector) injectFault() {
 	}
 }
 
-// stop leaves the current faults in place for good.
+// stop leaves the current faults in place permanently.
 func (f *faultInjector) stop() { f.isStopped, f.onTakeover = true, nil }
 
 // scheduleUndo ends a fault after a random time.
@@ -192,7 +192,8 @@ func (f *faultInjector) interruptTakeovers(h *host) bool {
 	f.isolateBriefly(h)
 	remainingCount := 1 + f.random.IntN(4)
 	f.onTakeover = func(winner *host) {
-		if remainingCount--; remainingCount == 0 {
+		remainingCount--
+		if remainingCount == 0 {
 			f.onTakeover = nil
 		}
 		f.isolateBriefly(winner)

@@ -24,7 +24,8 @@ type event struct {
 }
 
 func (s *scheduler) schedule(delay time.Duration, run func()) {
-	if s.eventCount++; s.eventCount > maxEventCount {
+	s.eventCount++
+	if s.eventCount > maxEventCount {
 		panic(violation{errors.New("liveness: the nodes exceeded the event limit")})
 	}
 	heap.Push(&s.events, &event{s.now + delay, s.eventCount, run})

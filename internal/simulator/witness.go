@@ -16,7 +16,7 @@ func (w *workload) raiseVersion(p *process) {
 	p.propose(&metadata.RaiseVersion{ClusterVersion: uint32(version.MaxCluster), CheckedIndex: p.machine.Index()}, nil, func(replog.Result) {})
 }
 
-// checkWitness plays a volume server's heartbeat. done gets the result of the check.
+// checkWitness simulates a volume server's heartbeat. done gets the result of the check.
 func (s *simulation) checkWitness(p *process, done func(error)) {
 	seen := s.witness.ListPositions()
 	p.node.CheckHistory(replog.HistoryCheck{Witness: "the witness", Positions: seen}, func(err error) {

@@ -16,7 +16,7 @@ import (
 // serverCount leaves one volume server for a replica to move to.
 const serverCount = metadata.ReplicaCount + 1
 
-// workload plays the clients, the volume servers and the schedulers. Like them, it
+// workload simulates the clients, the volume servers and the schedulers. Like them, it
 // builds each command from one node's possibly stale state.
 type workload struct {
 	*simulation
@@ -168,7 +168,8 @@ func (w *workload) commitFile(p *process, file object) {
 	complete := w.history.invoke(file, effectCommitAttempt)
 	remainingCount := 2
 	finishStep := func() {
-		if remainingCount--; remainingCount == 0 && readFile(p, file) == (effect{effectRead, stateSaved}) {
+		remainingCount--
+		if remainingCount == 0 && readFile(p, file) == (effect{effectRead, stateSaved}) {
 			complete(effect{kind: effectCommit})
 		}
 	}

@@ -26,7 +26,7 @@ const (
 	// A node without a majority must still report in time, so its readiness check ends earlier.
 	reportTimeout    = 700 * time.Millisecond
 	readinessTimeout = 400 * time.Millisecond
-	// probeTimeout lets a volume server name the replica or the metadata nodes that it waited for in vain.
+	// probeTimeout lets a volume server name the replica or the metadata nodes that did not answer it.
 	probeTimeout = timeouts.Promised
 )
 

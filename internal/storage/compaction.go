@@ -238,7 +238,8 @@ func (c *compaction) moveFile(ctx context.Context, file keyedEntry) error {
 		}
 	}
 	c.moves = append(c.moves, move)
-	if c.moveBytes += int(file.recordLength); c.moveBytes >= moveBatchBytes || len(c.moves) >= moveBatchFileCount {
+	c.moveBytes += int(file.recordLength)
+	if c.moveBytes >= moveBatchBytes || len(c.moves) >= moveBatchFileCount {
 		return c.commitMoves(ctx)
 	}
 	return nil

@@ -118,7 +118,8 @@ func (f *cachedFile) release() {
 	cache := &f.disk.files
 	var unused vfs.File
 	cache.mutex.Lock()
-	if f.userCount--; f.closed || cache.openFiles.Len() > cache.limit {
+	f.userCount--
+	if f.closed || cache.openFiles.Len() > cache.limit {
 		unused = f.detachIfUnused()
 	}
 	cache.mutex.Unlock()

@@ -17,7 +17,7 @@ import (
 
 const (
 	identityFileName = "disk.json"
-	// A second copy keeps one bad sector from costing the whole disk.
+	// A second copy keeps one bad sector from making the whole disk unreadable.
 	identityCopyName = "disk.copy.json"
 	// orphanSuffix is added to the files of a disk that has lost its identity.
 	orphanSuffix = ".orphan"

@@ -72,7 +72,8 @@ func (b indexBlock) encode(s salt, at blockAddress, entries []keyedEntry) (count
 			break
 		}
 		tagsEnd += copy(b[tagsEnd:], encoded[:tagLength])
-		if valuesStart -= valueLength; valueLength > 0 {
+		valuesStart -= valueLength
+		if valueLength > 0 {
 			value, lastField := b[valuesStart:], e.chunkPageCount
 			if e.headerLength > 0 {
 				lastField = headerLengthPrefix | uint32(e.headerLength)

@@ -42,7 +42,8 @@ func (a *blockAppender) appendBlocks(firstKey uint32, entries []keyedEntry) erro
 		count := indexBlock(a.pending[len(a.pending)-sectorSize:]).encode(a.next.salt, at, entries)
 		a.next.blocks, a.next.keyLimit = append(a.next.blocks, at), max(a.next.keyLimit, entries[count-1].key+1)
 		firstKey, entries = entries[count-1].key+1, entries[count:]
-		if a.sector++; len(a.pending) == sectorsPerTransfer*sectorSize {
+		a.sector++
+		if len(a.pending) == sectorsPerTransfer*sectorSize {
 			if err := a.flush(nil); err != nil {
 				return err
 			}

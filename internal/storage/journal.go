@@ -78,7 +78,8 @@ func (j *journal) countBatch() {
 	if now := time.Now(); now.Sub(j.periodStart) > journalPeriod {
 		j.periodStart, j.batchCount = now, 0
 	}
-	if j.batchCount++; j.batchCount == minJournalBatchCount {
+	j.batchCount++
+	if j.batchCount == minJournalBatchCount {
 		j.isBusy = true
 		j.tasks.Go(j.open)
 	}

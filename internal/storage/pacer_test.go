@@ -57,7 +57,8 @@ func TestPacingDelaysNoOtherDisk(t *testing.T) {
 		"steady hard disk": {thumbnails, func(time.Time) time.Duration { return 15 * time.Millisecond }},
 		"small files":      {cycleSample{byteCount: 256 << 10}, newThrottledSync()},
 		"flash with stalls": {thumbnails, func(time.Time) time.Duration {
-			if syncCount++; syncCount%100 == 0 {
+			syncCount++
+			if syncCount%100 == 0 {
 				return time.Second
 			}
 			return time.Millisecond

@@ -17,7 +17,7 @@ type byteRange struct {
 // punchGarbage frees every range of the old segments that is not part of files.
 func (c *compaction) punchGarbage(files []keyedEntry) error {
 	r := c.replica
-	// The holes take tombstone records with them, so the index must have those.
+	// The holes also destroy tombstone records, so the index must have those.
 	if err := r.saveCheckpoint(); err != nil {
 		return err
 	}

@@ -325,7 +325,8 @@ func (f *Reader) WriteRange(output io.Writer, offset, length int64) (int64, erro
 			return written, err
 		}
 		count, err := output.Write(content)
-		if written += int64(count); err != nil {
+		written += int64(count)
+		if err != nil {
 			return written, err
 		}
 	}

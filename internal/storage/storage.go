@@ -9,7 +9,7 @@
 // disk become durable together (cycle.go, journal.go). docs/formats/volume.md
 // describes the bytes.
 //
-// Three invariants carry the design:
+// The design has three invariants:
 //
 //   - One batch at a time decides what the keys of a replica hold (commit.go).
 //     A file becomes visible only when all of its bytes are durable.

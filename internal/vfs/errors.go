@@ -15,7 +15,7 @@ const (
 	ClassHarmless ErrorClass = iota
 	// ClassNoSpace is a full file system or quota.
 	ClassNoSpace
-	// ClassShortage is a lack of descriptors or memory. It affects all disks of a process alike, and passes.
+	// ClassShortage is a lack of descriptors or memory. It affects all disks of a process alike, and is transient.
 	ClassShortage
 	// ClassFault is every other error: the device or the file system may be damaged.
 	ClassFault

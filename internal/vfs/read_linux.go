@@ -70,7 +70,8 @@ func (f directFile) ReadAt(output []byte, offset int64) (total int, err error) {
 		}); err != nil {
 			return total, err
 		}
-		if total += count; total < len(output) && (count == 0 || count%PageSize != 0) {
+		total += count
+		if total < len(output) && (count == 0 || count%PageSize != 0) {
 			return total, io.EOF
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // A download always has a buffer of minDownloadBuffer bytes. While memory is plentiful, it
-// borrows extraDownloadBuffer more, which saves system calls.
+// reserves extraDownloadBuffer more, which saves system calls.
 const (
 	minDownloadBuffer   = 32 << 10
 	extraDownloadBuffer = storage.MaxReadLength + tlsbatch.Size - minDownloadBuffer

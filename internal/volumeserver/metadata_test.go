@@ -196,7 +196,8 @@ func (m *fakeMetadata) register(request *protocol.RegisterRequest) *protocol.Reg
 		index, m.servers = len(m.servers), append(m.servers, nil)
 	}
 	m.servers[index] = request
-	if m.index++; m.volume != nil {
+	m.index++
+	if m.volume != nil {
 		m.changeVolume(func(volume *protocol.Volume) {
 			for _, member := range volume.Replicas {
 				if member.Server == uint32(index+1) {

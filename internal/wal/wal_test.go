@@ -85,7 +85,8 @@ func checkCrashes(t *testing.T, seed uint64, skipSyncs bool) error {
 		}
 		remainingOperations := random.IntN(30)
 		disk.SetHook(func(operation vfs.Operation, _ string) error {
-			if remainingOperations--; remainingOperations < 0 {
+			remainingOperations--
+			if remainingOperations < 0 {
 				return syscall.EIO
 			}
 			if skipSyncs && operation == vfs.OperationSync {
@@ -166,7 +167,8 @@ func TestFailedSyncIsNotRetried(t *testing.T) {
 	syncCount := 0
 	disk.SetHook(func(operation vfs.Operation, _ string) error {
 		if operation == vfs.OperationSync {
-			if syncCount++; syncCount == 1 {
+			syncCount++
+			if syncCount == 1 {
 				return syscall.EIO
 			}
 		}

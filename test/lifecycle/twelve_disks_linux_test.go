@@ -207,7 +207,8 @@ func (f *twelveDiskFixture) startLoad(popular []file) (stop func()) {
 					mutex.Lock()
 					defer mutex.Unlock()
 					if requestCount, maxLatency = requestCount+1, max(maxLatency, time.Since(startTime)); err != nil {
-						if failureCount++; failureCount <= 5 {
+						failureCount++
+						if failureCount <= 5 {
 							f.t.Error(time.Now().Format(time.TimeOnly), err)
 						}
 					}

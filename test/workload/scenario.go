@@ -38,7 +38,8 @@ func (s *scenario) runRandomScenario() {
 	s.pickRoute()
 	draw := s.random.IntN(100)
 	for _, entry := range scenarioMix {
-		if draw -= entry.percent; draw < 0 {
+		draw -= entry.percent
+		if draw < 0 {
 			entry.run(s)
 			break
 		}

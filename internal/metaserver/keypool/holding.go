@@ -52,7 +52,7 @@ func (h *holding) countBacklog() (idCount uint32) {
 	return idCount
 }
 
-// chooseRoute selects the one of the first routeCount routes with the smallest backlog. Equal ones take turns.
+// chooseRoute selects the one of the first routeCount routes with the smallest backlog. Ties are broken round-robin.
 func (h *holding) chooseRoute(routeCount int) *Route {
 	first := (h.routeIndex + 1) % routeCount
 	h.routeIndex = first
@@ -89,7 +89,8 @@ func (h *holding) take(idCount, batchCount, keyLimit uint32) (firstKey, takenCou
 		}
 		firstKey = r.first
 		h.backlogs[h.routeIndex].add(firstKey, takenCount)
-		if r.first += takenCount * batchCount; r.first == r.end {
+		r.first += takenCount * batchCount
+		if r.first == r.end {
 			h.ranges = slices.Delete(h.ranges, position, position+1)
 		}
 		return firstKey, takenCount

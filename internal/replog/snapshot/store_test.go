@@ -74,7 +74,8 @@ func TestCrashLeavesOldOrNewSnapshot(t *testing.T) {
 		for range 30 {
 			remainingOperations := random.IntN(60)
 			disk.SetHook(func(vfs.Operation, string) error {
-				if remainingOperations--; remainingOperations < 0 {
+				remainingOperations--
+				if remainingOperations < 0 {
 					return syscall.EIO
 				}
 				return nil
