@@ -37,11 +37,11 @@ type clusterKind struct {
 type cluster struct {
 	kind      clusterKind
 	directory string
-	// addresses lists the metadata nodes, with the victim of the faults first.
-	addresses []string
-	victim    node
-	serverIDs []int // Process ids.
-	children  []*exec.Cmd
+	// addresses lists the metadata nodes, with the target of the faults first.
+	addresses  []string
+	faultyNode node
+	serverIDs  []int // Process ids.
+	children   []*exec.Cmd
 }
 
 func (c *cluster) startProcess(environment []string, arguments ...string) (int, error) {
@@ -60,8 +60,8 @@ func (c *cluster) startProcess(environment []string, arguments ...string) (int, 
 	return command.Process.Pid, nil
 }
 
-func (c *cluster) restartVictim() (err error) {
-	c.victim.PID, err = c.startProcess(nil, c.victim.Command...)
+func (c *cluster) restartFaultyNode() (err error) {
+	c.faultyNode.PID, err = c.startProcess(nil, c.faultyNode.Command...)
 	return err
 }
 
@@ -123,7 +123,7 @@ func (c *cluster) startSmalti(ctx context.Context, binary string, volumeServerCo
 	if err != nil {
 		return err
 	}
-	c.victim = description.Nodes[0]
+	c.faultyNode = description.Nodes[0]
 	for _, n := range description.Nodes {
 		c.serverIDs = append(c.serverIDs, n.PID)
 		if n.Role == "metadata" {

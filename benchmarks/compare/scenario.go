@@ -41,7 +41,7 @@ var scenarios = []scenario{
 		{"none", 0, func(*cluster) error { return nil }},
 		{"pause", 3 * time.Second, pauseNode},
 		{"kill", 9 * time.Second, killNode},
-		{"restart", 12 * time.Second, (*cluster).restartVictim},
+		{"restart", 12 * time.Second, (*cluster).restartFaultyNode},
 		{"cut", 15 * time.Second, isolateNode},
 		{"heal", 18 * time.Second, func(*cluster) error { return runNFT("delete table ip smalti_compare") }},
 	}},
@@ -91,19 +91,19 @@ func injectFaults(target *cluster, faults []fault) error {
 	return nil
 }
 
-func killNode(target *cluster) error { return syscall.Kill(target.victim.PID, syscall.SIGKILL) }
+func killNode(target *cluster) error { return syscall.Kill(target.faultyNode.PID, syscall.SIGKILL) }
 
 func pauseNode(target *cluster) error {
-	if err := syscall.Kill(target.victim.PID, syscall.SIGSTOP); err != nil {
+	if err := syscall.Kill(target.faultyNode.PID, syscall.SIGSTOP); err != nil {
 		return err
 	}
 	time.Sleep(2 * time.Second)
-	return syscall.Kill(target.victim.PID, syscall.SIGCONT)
+	return syscall.Kill(target.faultyNode.PID, syscall.SIGCONT)
 }
 
 // isolateNode needs the private network namespace in which "make compare" runs.
 func isolateNode(target *cluster) error {
-	host, _, _ := strings.Cut(target.victim.HTTPAddress, ":")
+	host, _, _ := strings.Cut(target.faultyNode.HTTPAddress, ":")
 	return runNFT(fmt.Sprintf(`table ip smalti_compare {
 		chain input { type filter hook input priority 0; ip saddr %[1]s drop; ip daddr %[1]s drop; }
 	}`, host))

@@ -58,7 +58,7 @@ func (c *cluster) startSeaweedFS(ctx context.Context, binary string, volumeServe
 	return nil
 }
 
-// findLeader makes the leader the victim, once it lists every volume server.
+// findLeader makes the leader the target of the faults, once it lists every volume server.
 func (c *cluster) findLeader(volumeServerCount int) error {
 	for index, address := range c.addresses {
 		var status struct{ IsLeader bool }
@@ -72,7 +72,7 @@ func (c *cluster) findLeader(volumeServerCount int) error {
 		if count := strings.Count(string(topology), `"PublicUrl"`); count < volumeServerCount {
 			return fmt.Errorf("the leader lists %d of %d volume servers", count, volumeServerCount)
 		}
-		c.victim = node{HTTPAddress: address, PID: c.serverIDs[index]}
+		c.faultyNode = node{HTTPAddress: address, PID: c.serverIDs[index]}
 		c.addresses[0], c.addresses[index] = address, c.addresses[0]
 		return nil
 	}

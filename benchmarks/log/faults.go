@@ -42,10 +42,10 @@ var (
 	}
 )
 
-// inject returns once the victims commit again, so that the measurement covers their return.
-func (f fault) inject(ctx context.Context, target *cluster, victims []int) error {
-	changeVictims := func(change func(*cluster, int) error) (err error) {
-		for _, node := range victims {
+// inject returns once the faulty nodes commit again, so that the measurement covers their return.
+func (f fault) inject(ctx context.Context, target *cluster, faultyNodes []int) error {
+	changeFaultyNodes := func(change func(*cluster, int) error) (err error) {
+		for _, node := range faultyNodes {
 			err = errors.Join(err, change(target, node))
 		}
 		return err
@@ -54,11 +54,11 @@ func (f fault) inject(ctx context.Context, target *cluster, victims []int) error
 		if repeat > 0 {
 			time.Sleep(f.duration)
 		}
-		if err := changeVictims(f.begin); err != nil {
+		if err := changeFaultyNodes(f.begin); err != nil {
 			return err
 		}
 		time.Sleep(f.duration)
-		if err := changeVictims(f.end); err != nil {
+		if err := changeFaultyNodes(f.end); err != nil {
 			return err
 		}
 	}
@@ -77,25 +77,25 @@ func (c *faultsCommand) Run(ctx context.Context) error {
 		if !pattern.MatchString(f.name) {
 			continue
 		}
-		// Adjacent victims are the worse case: the second is the first one's preferred revoker.
-		for _, victims := range [][]int{{0}, {0, 1}} {
+		// Adjacent faulty nodes are the worse case: the second is the first one's preferred revoker.
+		for _, faultyNodes := range [][]int{{0}, {0, 1}} {
 			err := c.runCluster(ctx, "ordered", func(target *cluster) error {
 				commutative := target.client.(smaltiClient)
 				commutative.procedure = putProcedures[replog.Commutative]
-				gaps, err := measureGaps(ctx, target, victims, func() error { return f.inject(ctx, target, victims) }, target.client, commutative)
+				gaps, err := measureGaps(ctx, target, faultyNodes, func() error { return f.inject(ctx, target, faultyNodes) }, target.client, commutative)
 				if err != nil {
 					return err
 				}
 				failureCount := gaps[0].failureCount + gaps[1].failureCount
 				fmt.Printf("%-12s nodes %d  ordered %s  commutative %s  failed %d\n",
-					f.name, len(victims), formatMilliseconds(gaps[0].longest), formatMilliseconds(gaps[1].longest), failureCount)
+					f.name, len(faultyNodes), formatMilliseconds(gaps[0].longest), formatMilliseconds(gaps[1].longest), failureCount)
 				if failureCount > 0 || max(gaps[0].longest, gaps[1].longest) >= maxCommitDelay {
-					violations = errors.Join(violations, fmt.Errorf("%s of nodes %v failed a commit or delayed it by %v", f.name, victims, maxCommitDelay))
+					violations = errors.Join(violations, fmt.Errorf("%s of nodes %v failed a commit or delayed it by %v", f.name, faultyNodes, maxCommitDelay))
 				}
 				return nil
 			})
 			if err != nil {
-				return fmt.Errorf("%s of nodes %v: %w", f.name, victims, err)
+				return fmt.Errorf("%s of nodes %v: %w", f.name, faultyNodes, err)
 			}
 		}
 	}

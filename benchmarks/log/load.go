@@ -142,8 +142,8 @@ type gapResult struct {
 	failureCount int
 }
 
-// measureGaps runs inject while each client has four writers at every node, victims included.
-func measureGaps(ctx context.Context, target *cluster, victims []int, inject func() error, clients ...client) ([]gapResult, error) {
+// measureGaps runs inject while each client has four writers at every node, faulty nodes included.
+func measureGaps(ctx context.Context, target *cluster, faultyNodes []int, inject func() error, clients ...client) ([]gapResult, error) {
 	const writersPerClient = 4 * nodeCount
 	registers := newRegisters(len(clients) * writersPerClient)
 	results := make([]gapResult, len(registers))
@@ -178,7 +178,7 @@ func measureGaps(ctx context.Context, target *cluster, victims []int, inject fun
 	}
 	totals := make([]gapResult, len(clients))
 	for writer, result := range results {
-		if total := &totals[writer/writersPerClient]; !slices.Contains(victims, writer%nodeCount) {
+		if total := &totals[writer/writersPerClient]; !slices.Contains(faultyNodes, writer%nodeCount) {
 			total.longest = max(total.longest, result.longest)
 			total.failureCount += result.failureCount
 		}

@@ -78,13 +78,13 @@ func (c *killCommand) Run(ctx context.Context) error {
 	for range c.Runs {
 		for _, system := range c.Systems {
 			err := c.runCluster(ctx, system, func(target *cluster) error {
-				victim, err := target.findLeader(ctx)
+				faultyNode, err := target.findLeader(ctx)
 				if err != nil {
 					return err
 				}
-				gaps, err := measureGaps(ctx, target, []int{victim}, func() error {
+				gaps, err := measureGaps(ctx, target, []int{faultyNode}, func() error {
 					defer time.Sleep(3 * time.Second)
-					return target.killNode(victim)
+					return target.killNode(faultyNode)
 				}, target.client)
 				if err == nil {
 					fmt.Printf("%-11s longest gap %s\n", system, formatMilliseconds(gaps[0].longest))

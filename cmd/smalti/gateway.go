@@ -26,7 +26,7 @@ type gatewayCommand struct {
 	MemoryLimit   config.Size   `default:"1GiB" help:"Limit on file content in memory. Requests past it get 503."`
 	SpoolLimit    config.Size   `default:"16GiB" help:"Limit on the files in $$TMPDIR from which long uploads are sent again if their server fails. 0 keeps none."`
 
-	RequireToken   bool   `group:"Security" help:"Do not lend the gateway's token to local callers. Set it behind a reverse proxy."`
+	RequireToken   bool   `group:"Security" help:"Do not use the gateway's token for local callers. Set it behind a reverse proxy."`
 	PublicCertFile string `group:"Security" type:"path" placeholder:"FILE" help:"Certificate to serve HTTPS with."`
 	PublicKeyFile  string `group:"Security" type:"path" placeholder:"FILE" help:"Private key of --public-cert-file."`
 	node.ProcessConfig

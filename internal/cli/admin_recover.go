@@ -44,7 +44,7 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 		return nil
 	}
 	if len(plan.IncompleteVolumes) > 0 && !c.AcceptLoss {
-		return errors.New("saved files may be only on absent disks; start their servers, or add --accept-loss if they are gone for good")
+		return errors.New("saved files may be only on absent disks; start their servers, or add --accept-loss if they are permanently lost")
 	}
 	if _, err := protocol.ApplyRecovery.Call(ctx, coordinator, &protocol.ApplyRecoveryRequest{Plan: plan.Id}); err != nil {
 		return err

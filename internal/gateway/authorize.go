@@ -129,7 +129,7 @@ func (a *authorizer) checkLocal(r *http.Request) error {
 			return nil
 		}
 	}
-	return rpc.Errorf(rpc.Unauthenticated, "missing token: send \"Authorization: Bearer <token>\"; the gateway does not lend its own, because %s", reason)
+	return rpc.Errorf(rpc.Unauthenticated, "missing token: send \"Authorization: Bearer <token>\"; the gateway does not use its own, because %s", reason)
 }
 
 // relayHeaderPrefixes match what reverse proxies and browsers add. A page cannot remove Sec-Fetch-Site.

@@ -299,7 +299,7 @@ func TestCompactionFollowsItsGrant(t *testing.T) {
 	})
 }
 
-func TestFailedCompactionGivesUpItsGrant(t *testing.T) {
+func TestFailedCompactionReleasesItsGrant(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.saveFiles(0, 10)
 		f.addKeys(&f.deleted, 0, 5)

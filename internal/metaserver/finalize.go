@@ -66,7 +66,7 @@ func (s *Server) checkNodeVersions(ctx context.Context) error {
 func (s *Server) checkNodeVersion(ctx context.Context, address string) error {
 	response, err := protocol.GetNodeVersion.Call(ctx, s.environment.Peers.Client(address), new(protocol.Empty))
 	if err != nil && rpc.CodeOf(err) != rpc.Unimplemented {
-		return fmt.Errorf("%s does not answer; start it, or remove it if it is a volume server that is gone for good: %w", address, err)
+		return fmt.Errorf("%s does not answer; start it, or remove it if it is a volume server that is permanently lost: %w", address, err)
 	}
 	if supported := version.DecodeCluster(response.GetMaxClusterVersion()); supported < version.MaxCluster {
 		return fmt.Errorf("%s supports cluster versions up to %d; upgrade it", address, supported)

@@ -40,17 +40,17 @@ func TestMetadataNodeAndVolumeServerDieTogether(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{})
 	run := faults.StartRun(t, c, workload.Config{})
 	run.WaitForUploads(20)
-	victims := []*cluster.Node{c.MetadataNodes[0], c.FindNode(waitForSuccess(t, c.MetadataNodes[1], "/dir/assign").URL)}
-	fault := run.BeginFault("kill", victims...)
-	cluster.Kill(victims...)
+	faultyNodes := []*cluster.Node{c.MetadataNodes[0], c.FindNode(waitForSuccess(t, c.MetadataNodes[1], "/dir/assign").URL)}
+	fault := run.BeginFault("kill", faultyNodes...)
+	cluster.Kill(faultyNodes...)
 	cluster.WaitUntil(t, waitTimeout, "assigns avoid the dead server", func() bool {
 		return !slices.ContainsFunc(c.MetadataNodes[1:], func(node *cluster.Node) bool {
 			assigned := waitForSuccess(t, node, "/dir/assign")
-			return slices.Contains([]string{assigned.URL, assigned.Replicas[0].URL, assigned.Replicas[1].URL}, victims[1].Address)
+			return slices.Contains([]string{assigned.URL, assigned.Replicas[0].URL, assigned.Replicas[1].URL}, faultyNodes[1].Address)
 		})
 	})
 	run.WaitForUploads(chooseSize[int64](50, 300))
-	cluster.Launch(victims...)
+	cluster.Launch(faultyNodes...)
 	fault.End()
 	finishRun(t, run)
 }

@@ -70,10 +70,10 @@ func (s *schedule) runOutage() {
 }
 
 func (s *schedule) runTolerableFaults() {
-	victims := s.pickVictims()
-	groups := slices.Collect(slices.Chunk(victims, 1))
-	if s.random.IntN(3) == 0 { // one fault hits all victims at the same instant
-		groups = [][]*cluster.Node{victims}
+	faultyNodes := s.pickFaultyNodes()
+	groups := slices.Collect(slices.Chunk(faultyNodes, 1))
+	if s.random.IntN(3) == 0 { // one fault hits all faultyNodes at the same instant
+		groups = [][]*cluster.Node{faultyNodes}
 	}
 
 	var events []event
@@ -114,8 +114,8 @@ func (s *schedule) allowRepair(fault *Fault) {
 	}
 }
 
-// pickVictims returns up to two metadata nodes, then up to one volume server.
-func (s *schedule) pickVictims() []*cluster.Node {
+// pickFaultyNodes returns up to two metadata nodes, then up to one volume server.
+func (s *schedule) pickFaultyNodes() []*cluster.Node {
 	counts := [][2]int{{1, 0}, {2, 0}, {0, 1}, {1, 1}, {2, 1}, {2, 1}}[s.random.IntN(6)]
 	c := s.run.Cluster
 	return slices.Concat(s.pickNodes(c.MetadataNodes, counts[0]), s.pickNodes(c.VolumeServers, counts[1]))

@@ -212,7 +212,7 @@ func (s *schedule) swapDisksBetweenRacks(*Fault) func() {
 	return s.swapDisks(first, servers[(first.Index+serversPerRack)%len(servers)])
 }
 
-// swapDisks exchanges some or all disks of two servers, for good.
+// swapDisks permanently exchanges some or all disks of two servers.
 func (s *schedule) swapDisks(first, second *cluster.Node) func() {
 	cluster.Kill(first, second)
 	count, firstDisks, secondDisks := 1+s.random.IntN(disksPerServer), first.Disks, second.Disks

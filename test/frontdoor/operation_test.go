@@ -29,16 +29,16 @@ func TestGatewayHidesFaultsBetweenAssignAndUpload(t *testing.T) {
 		sizes := []int{smallSize, smallSize, smallSize, photoSize, photoSize, photoSize, videoSize}
 		// Consecutive keys start at different replicas, and the server of the rack has one.
 		batch := c.assign(fmt.Sprintf("?count=%d&rack=%c", len(sizes), 'a'+index))
-		victims := []*cluster.Node{d.VolumeServers[index], d.MetadataNodes[index]}
-		fault.inject(victims...)
+		faultyNodes := []*cluster.Node{d.VolumeServers[index], d.MetadataNodes[index]}
+		fault.inject(faultyNodes...)
 		for position, size := range slices.Backward(sizes) {
 			f, content := batch.withID(batch.FIDs[position]), makeContent(size)
 			f.put(content).expect(201, "")
 			f.get().expectContent(200, content)
 		}
 		c.save("x").delete(d.Token).expect(202, "")
-		fault.undo(victims...)
-		cluster.WaitUntilReady(victims...)
+		fault.undo(faultyNodes...)
+		cluster.WaitUntilReady(faultyNodes...)
 	}
 	cluster.Kill(d.MetadataNodes[:3]...)
 	c.send("GET", "/readyz", "").expectCode(503, "unavailable")

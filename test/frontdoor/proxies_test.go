@@ -59,7 +59,7 @@ func TestProxies(t *testing.T) {
 
 			public := d.connect(t, "https://"+publicAddress)
 			require.Equal(t, publicAddress, public.assign("").URL)
-			public.send("GET", "/dir/assign", "", "Host", d.gateway.Address).expect(401, "does not lend")
+			public.send("GET", "/dir/assign", "", "Host", d.gateway.Address).expect(401, "does not use its own")
 			testSizes(public)
 			testRanges(public)
 
@@ -74,6 +74,6 @@ func TestProxies(t *testing.T) {
 	t.Run("nginx without settings borrows no token", func(t *testing.T) {
 		address := reserveAddress(t)
 		startNginx(t, address, fmt.Sprintf("server { listen %s; location / { proxy_pass %s; } }", address, d.gateway.URL("")))
-		d.connect(t, "http://"+address).send("GET", "/dir/assign", "").expect(401, "does not lend")
+		d.connect(t, "http://"+address).send("GET", "/dir/assign", "").expect(401, "does not use its own")
 	})
 }

@@ -125,7 +125,7 @@ func (d *deployment) testLending(t *testing.T) {
 		{"Origin", "null"}, {"Sec-Fetch-Site", "cross-site"}, {"Host", "rebound.example:" + port}, {"Host", "localhost"},
 	} {
 		for _, request := range requests {
-			c.send(request[0], request[1], "", header...).expect(401, "does not lend")
+			c.send(request[0], request[1], "", header...).expect(401, "does not use its own")
 		}
 	}
 	strict := d.NewGateway(1)

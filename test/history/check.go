@@ -33,7 +33,7 @@ const (
 	FailingUploads     ViolationKind = "status healthy with failing uploads"
 	UnreportedDisk     ViolationKind = "failed disk not in the status"
 	AbandonedFile      ViolationKind = "abandoned id not deleted"
-	// IgnoredTimeout counts as a wrong answer because the answer cannot be judged.
+	// IgnoredTimeout counts as a wrong answer because the answer cannot be checked.
 	IgnoredTimeout ViolationKind = "call outlasted its timeout"
 )
 
@@ -54,9 +54,9 @@ func (k ViolationKind) IsSafety() bool {
 
 const (
 	// MaxOperationDuration must exceed every timeout of the workload. An operation
-	// is judged that long after its start, when all that began before it have ended.
+	// is checked that long after its start, when all that began before it have ended.
 	MaxOperationDuration = 35 * time.Second
-	// windowDuration is the range of start times that are judged together.
+	// windowDuration is the range of start times that are checked together.
 	windowDuration = 5 * time.Second
 	// workerCount is small, so that the check leaves the cores to the load.
 	workerCount = 4
@@ -75,8 +75,8 @@ type Checker struct {
 	latest *Segment
 	// cuts holds the faults that deny some node a majority.
 	cuts []Fault
-	// windows holds the operations that are not judged yet, by their start
-	// divided by windowDuration. All that began before horizon are judged.
+	// windows holds the operations that are not checked yet, by their start
+	// divided by windowDuration. All that began before horizon are checked.
 	windows       map[time.Duration][]Operation
 	horizon       time.Duration
 	volumes       map[uint32]*volumeState
@@ -97,7 +97,7 @@ func NewChecker() *Checker {
 	}
 }
 
-// AddSegment adds the next segment, and judges the operations that are old enough.
+// AddSegment adds the next segment, and checks the operations that are old enough.
 func (c *Checker) AddSegment(segment *Segment) {
 	c.latest = segment
 	c.cuts = slices.DeleteFunc(slices.Clone(segment.Faults), func(f Fault) bool { return f.CutEnd == 0 })
@@ -116,7 +116,7 @@ func (c *Checker) AddSegment(segment *Segment) {
 	}
 }
 
-// Finish judges all remaining operations. No segment may follow.
+// Finish checks all remaining operations. No segment may follow.
 func (c *Checker) Finish() *Report {
 	for len(c.windows) > 0 {
 		c.checkNextWindow()

@@ -32,7 +32,7 @@ func maySave(o *Operation) bool {
 
 func isAcknowledgedUpload(o *Operation) bool { return o.Kind == Upload && o.Outcome == OK }
 
-// checkFiles judges and forgets the files of a volume that are deleted; at the
+// checkFiles checks and forgets the files of a volume that are deleted; at the
 // end of the history, all of them.
 func (c *Checker) checkFiles(volume *volumeState) {
 	operations := listPointers(volume.fileOperations)
@@ -58,13 +58,13 @@ func (c *Checker) checkFiles(volume *volumeState) {
 
 // isSettled reports whether the file is deleted and no later operation overlaps
 // the given ones. Their verdict is then final, and checkDeletedFile suffices for
-// the later ones. A file is kept if it has a rival upload, to explain a late
+// the later ones. A file is kept if it has a conflicting upload, to explain a late
 // conflict, or a delete that is yet to succeed, for checkWriteHadMajority.
 func (c *Checker) isSettled(operations []*Operation) bool {
 	_, deletion := findLifetime(operations)
 	isAcknowledged := slices.ContainsFunc(operations, func(o *Operation) bool { return o.Kind == Delete && o.Outcome == OK })
 	return deletion != nil && !slices.ContainsFunc(operations, func(o *Operation) bool {
-		return o.End >= c.horizon || o.Kind == Delete && !isAcknowledged || o.Kind == Upload && hasRivalUpload(operations, o)
+		return o.End >= c.horizon || o.Kind == Delete && !isAcknowledged || o.Kind == Upload && hasConflictingUpload(operations, o)
 	})
 }
 
@@ -101,7 +101,7 @@ func (c *Checker) checkContent(operations []*Operation) (uploadStart time.Durati
 			c.addViolation(WrongContent, operations, o)
 		case provesPresence(o) && o.End < uploadStart:
 			c.addViolation(UnfoundedAnswer, operations, o)
-		case o.Outcome == Conflict && !hasRivalUpload(operations, o):
+		case o.Outcome == Conflict && !hasConflictingUpload(operations, o):
 			c.addViolation(UnfoundedAnswer, operations, o)
 		default:
 			continue
@@ -111,9 +111,9 @@ func (c *Checker) checkContent(operations []*Operation) (uploadStart time.Durati
 	return uploadStart
 }
 
-// hasRivalUpload reports whether other content was sent before upload ended.
-// Two racing uploads may each be refused, so the rival need not have won.
-func hasRivalUpload(operations []*Operation, upload *Operation) bool {
+// hasConflictingUpload reports whether other content was sent before upload ended.
+// Two racing uploads may each be refused, so the other need not have succeeded.
+func hasConflictingUpload(operations []*Operation, upload *Operation) bool {
 	return slices.ContainsFunc(operations, func(o *Operation) bool {
 		return o.Kind == Upload && o.Content != upload.Content && o.Start <= upload.End
 	})

@@ -109,7 +109,7 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 		{"corrupt read of a failed upload", WrongContent, []Operation{op(0, 1, Upload, Failed), op(2, 3, Read, OK).withContent(2)}, nil},
 		{"two contents saved", WrongContent, []Operation{saved, op(0, 1, Upload, OK).withContent(2)}, nil},
 		{"one of two contents saved", "", []Operation{saved, op(0, 1, Upload, Conflict).withContent(2)}, nil},
-		{"conflict without a rival", UnfoundedAnswer, []Operation{saved, op(2, 3, Upload, Conflict)}, nil},
+		{"conflict without other content", UnfoundedAnswer, []Operation{saved, op(2, 3, Upload, Conflict)}, nil},
 		{"file found before its upload", UnfoundedAnswer, []Operation{op(0, 1, LookupFile, OK), op(2, 3, Upload, OK)}, nil},
 
 		{"key repeats", DuplicateFileID, []Operation{op(0, 1, Assign, OK), op(2, 3, Assign, OK)}, nil},

@@ -92,7 +92,7 @@ func (c *Checker) checkVolumeLifetime(operations []*Operation) {
 // checkLocations checks the replica sets that assigns and lookups returned.
 func (c *Checker) checkLocations(operations []*Operation) {
 	answers := filterOperations(operations, func(o *Operation) bool {
-		// A move that is not judged yet can explain an answer that ends after the horizon.
+		// A move that is not checked yet can explain an answer that ends after the horizon.
 		return o.Kind != Move && o.Outcome == OK && o.Replicas != ReplicaSet{} && o.End < c.horizon
 	})
 	moves := filterOperations(operations, func(o *Operation) bool { return o.Kind == Move })

@@ -134,7 +134,7 @@ func TestMoveSurvivesTheCrashOfEachParticipant(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.Options{VolumeServerCount: 4, Environment: []string{"SMALTI_REPAIR_RATE=2MiB"}})
 	run := faults.StartRun(t, f.Cluster, workload.Config{Rate: selectSize(100, 1000)})
-	for _, victimRole := range slices.Repeat([]string{"source", "destination", "metadata"}, selectSize(1, 5)) {
+	for _, faultyNodeRole := range slices.Repeat([]string{"source", "destination", "metadata"}, selectSize(1, 5)) {
 		run.WaitForUploads(selectSize[int64](50, 2000))
 		var anchor file // keeps its volume from being dropped
 		var replicas []string
@@ -152,13 +152,13 @@ func TestMoveSurvivesTheCrashOfEachParticipant(t *testing.T) {
 		})
 		source := f.FindNode(replicas[0])
 		destination := f.VolumeServers[slices.IndexFunc(f.VolumeServers, func(node *cluster.Node) bool { return !slices.Contains(replicas, node.Address) })]
-		victim := map[string]*cluster.Node{"source": source, "destination": destination, "metadata": f.MetadataNodes[0]}[victimRole]
+		faultyNode := map[string]*cluster.Node{"source": source, "destination": destination, "metadata": f.MetadataNodes[0]}[faultyNodeRole]
 
 		f.RunCommand("admin", "move", anchor.getVolume(), source.Address, destination.Address, "--immediate", "--no-wait", "--metadata", f.MetadataNodes[0].Address)
 		f.waitUntil("the copy has started", func() bool { return len(listFiles(destination, anchor.getVolume()+"-*.data")) > 0 })
-		fault := run.BeginFault("kill "+victimRole, victim)
-		cluster.Kill(victim)
-		cluster.Launch(victim)
+		fault := run.BeginFault("kill "+faultyNodeRole, faultyNode)
+		cluster.Kill(faultyNode)
+		cluster.Launch(faultyNode)
 		fault.End()
 		f.waitUntil("volume "+strconv.Quote(anchor.getVolume())+" has moved", func() bool {
 			return lookUpReplicas() && slices.Contains(replicas, destination.Address) && !slices.Contains(replicas, source.Address)

@@ -23,10 +23,10 @@ type file struct {
 	// uploadToken is empty in a cluster without credentials.
 	uploadToken string
 	content     content
-	// rival is other content that races for the same id; its size is 0 if
+	// otherContent is other content that races for the same id; its size is 0 if
 	// there is none, and otherwise that of content.
-	rival      content
-	isDeleting atomic.Bool
+	otherContent content
+	isDeleting   atomic.Bool
 }
 
 func (f *file) newOperation(kind history.Kind) history.Operation {
@@ -41,10 +41,10 @@ func (f *file) excuseDownload(operation *history.Operation) {
 }
 
 func (f *file) listContents() []content {
-	if f.rival.size == 0 {
+	if f.otherContent.size == 0 {
 		return []content{f.content}
 	}
-	return []content{f.content, f.rival}
+	return []content{f.content, f.otherContent}
 }
 
 const keyDigitCount, countDigitCount, signatureDigitCount = 6, 2, 16

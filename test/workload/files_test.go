@@ -7,19 +7,19 @@ import (
 )
 
 func TestIdentifyContentOfARange(t *testing.T) {
-	f := &file{content: content{seed: 1, size: 4096}, rival: content{seed: 2, size: 4096}}
-	original, rival := f.content.generateBytes(), f.rival.generateBytes()
+	f := &file{content: content{seed: 1, size: 4096}, otherContent: content{seed: 2, size: 4096}}
+	original, otherContent := f.content.generateBytes(), f.otherContent.generateBytes()
 	part := byteRange{offset: 100, length: 50}
 	require.Equal(t, computeDigest(original), f.identifyContent(original[100:150], part))
-	require.Equal(t, computeDigest(rival), f.identifyContent(rival[100:150], part))
+	require.Equal(t, computeDigest(otherContent), f.identifyContent(otherContent[100:150], part))
 
 	sharedOffset := 0
-	for original[sharedOffset] != rival[sharedOffset] {
+	for original[sharedOffset] != otherContent[sharedOffset] {
 		sharedOffset++
 	}
-	require.Zero(t, f.identifyContent(rival[sharedOffset:][:1], byteRange{offset: sharedOffset, length: 1}))
+	require.Zero(t, f.identifyContent(otherContent[sharedOffset:][:1], byteRange{offset: sharedOffset, length: 1}))
 
-	legalDigests := []uint64{0, computeDigest(original), computeDigest(rival)}
+	legalDigests := []uint64{0, computeDigest(original), computeDigest(otherContent)}
 	for name, data := range map[string][]byte{
 		"shifted": original[101:151:151], "short": original[100:149:149], "whole file": original,
 	} {

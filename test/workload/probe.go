@@ -37,7 +37,7 @@ func (s *scenario) uploadCollidingContents() {
 	files, replicas := s.assignFiles(1)
 	for _, f := range files {
 		f.content = content{seed: f.content.seed, size: collidingContentSize, collisionIndex: 1}
-		f.rival = content{seed: f.content.seed, size: collidingContentSize, collisionIndex: 2}
+		f.otherContent = content{seed: f.content.seed, size: collidingContentSize, collisionIndex: 2}
 		s.raceContents(f, replicas)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // scenario is one short sequence of requests. It only chooses what to send;
-// the history's checker judges the answers.
+// the history's checker checks the answers.
 type scenario struct {
 	*Workload
 	random   *rand.Rand
@@ -145,7 +145,7 @@ func (s *scenario) raceUploads() {
 	files, replicas := s.assignFiles(1)
 	for _, f := range files {
 		f.content.size = max(f.content.size, 16)
-		f.rival = content{seed: s.random.Uint64(), size: f.content.size}
+		f.otherContent = content{seed: s.random.Uint64(), size: f.content.size}
 		s.raceContents(f, replicas)
 	}
 }
@@ -158,7 +158,7 @@ func (s *scenario) raceContents(f *file, replicas []string) {
 	}
 	runConcurrently(
 		func() { s.http.upload(first, f, f.content, false) },
-		func() { s.http.upload(second, f, f.rival, false) },
+		func() { s.http.upload(second, f, f.otherContent, false) },
 	)
 	s.readEveryReplica(f)
 }

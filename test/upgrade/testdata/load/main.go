@@ -2,7 +2,7 @@
 // result. "make test-upgrade" compiles it with the Go client of the previous release.
 //
 // Its arguments are the metadata nodes. For each line of input, it prints its counts after some more
-// calls. The line "audit" also makes it read every file, and keep half of them for good.
+// calls. The line "audit" also makes it read every file, and exempt half of them from deletes.
 package main
 
 import (
