@@ -263,8 +263,11 @@ func (u *upload) explainFailure(ctx context.Context, getSum func() (digest.Sum, 
 	if err != nil {
 		return err
 	}
-	if err = u.Replica.CompareSaved(ctx, u.Key, record, sum); errors.Is(err, storage.ErrConflict) {
+	switch err = u.Replica.CompareSaved(ctx, u.Key, record, sum); {
+	case errors.Is(err, storage.ErrConflict):
 		return errConflict
+	case rpc.CodeOf(err) == rpc.NotFound: // Since the lookup.
+		return errDeleted
 	}
 	return err
 }
