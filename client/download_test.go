@@ -48,6 +48,7 @@ func TestStreamedReadsAreClampedLikeFramedOnes(t *testing.T) {
 
 func TestStripesOfAFileAreReadFromDifferentReplicas(t *testing.T) {
 	cluster, store := startMockCluster(t)
+	store.getHedger.MinDelay = time.Hour // A hedge would make the client avoid a replica.
 	const rangeLength = 2 * maxFramedLength
 	content := newContent(3 * stripeLength)
 	id := uploadAndWarmUp(t, cluster, store, content)

@@ -43,6 +43,8 @@ commit drive; it has no goroutine. Larger content goes over pooled connections o
 replicas share by reference. A replica may be 4 MiB behind. A 5 GiB upload and four downloads raised the three volume
 servers' peak memory by 40, 50 and 10 MiB; the collector's default headroom alone allows 32.
 
+Release 0.2.0 replaced this path for large content; see [Photos and videos](photo-replication.md).
+
 ## Real bugs
 
 1. **The wrong replica was dropped.** A stream drops a replica that keeps the other two waiting. The first version took
