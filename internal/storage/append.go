@@ -83,10 +83,15 @@ func (r *Replica) StartDelete(keys []uint32) {
 }
 
 // Delete is like StartDelete, but waits until the tombstones are visible and,
-// unless the disk is full, durable.
+// unless the disk is full, durable. After ErrOverloaded, they may still be pending.
 func (r *Replica) Delete(keys []uint32) error {
+	retryCount := r.committer.retryCount.Load()
 	r.StartDelete(keys)
-	return r.committer.runBarrier(func() {})
+	err := r.committer.runBarrier(func() {})
+	if err == nil && r.committer.retryCount.Load() != retryCount {
+		return ErrOverloaded
+	}
+	return err
 }
 
 // Discard turns the files of keys into garbage, and frees the keys. It is for

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 )
@@ -156,14 +157,21 @@ func (b *batch) findChange(key uint32) (change, error) {
 }
 
 func (b *batch) stageTombstones(keys []uint32) {
+	var refusedKeys []uint32
 	keys = slices.DeleteFunc(keys, func(key uint32) bool {
 		staged, err := b.findChange(key)
+		if errors.Is(err, ErrOverloaded) {
+			refusedKeys = append(refusedKeys, key)
+		}
 		if err != nil || key > MaxKey || staged.next.state == stateDeleted {
 			return true
 		}
 		b.changes[key] = change{previous: staged.previous, next: staged.next.toTombstone()}
 		return false
 	})
+	if len(refusedKeys) > 0 {
+		b.replica.committer.retryTombstones(refusedKeys)
+	}
 	for part := range slices.Chunk(keys, maxTombstonesPerRecord) {
 		// Without space for the record, the index alone keeps the tombstones.
 		h, payload := encodeTombstones(part)

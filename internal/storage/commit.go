@@ -5,9 +5,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
 )
+
+const tombstoneRetryDelay = 250 * time.Millisecond
 
 // committer is the group commit of a replica. It turns all queued requests into
 // a batch, and starts the next batch when that one is finished. Batches are the
@@ -17,6 +21,8 @@ import (
 // in the journal or in the commit cycle. Any other runs on a goroutine of its own.
 type committer struct {
 	replica *Replica
+	// retryCount counts the calls of retryTombstones.
+	retryCount atomic.Int64
 
 	mutex      sync.Mutex
 	queue      []*request
@@ -35,6 +41,12 @@ func (c *committer) submit(q *request) {
 
 func (c *committer) submitTombstones(keys []uint32) {
 	c.enqueue(func() { c.tombstones = append(c.tombstones, keys...) })
+}
+
+// retryTombstones submits keys again whose index entries an overloaded disk has refused to read.
+func (c *committer) retryTombstones(keys []uint32) {
+	c.retryCount.Add(1)
+	time.AfterFunc(tombstoneRetryDelay, func() { c.submitTombstones(keys) })
 }
 
 func (c *committer) enqueue(add func()) bool {
