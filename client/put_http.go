@@ -73,6 +73,7 @@ func encodePutHeader(token string, body *source, attributes Attributes) ([]byte,
 	if token != "" {
 		header.Set("Authorization", "Bearer "+token)
 	}
+	header.Set("Content-Disposition", "inline") // Without it, a server parses content of the type multipart/form-data.
 	if attributes.Name != "" {
 		header.Set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": attributes.Name}))
 	}

@@ -61,7 +61,7 @@ func (u *Upload) OpenContent() (*Content, error) {
 		timeout: h.ClientTimeout, allowance: h.ClientTimeout, limitBytes: c.maxSize + maxFormOverhead,
 	}
 	open := c.openRawBody
-	if mediaType, _ := splitContentType(r.Header.Get("Content-Type")); mediaType == "multipart/form-data" {
+	if hasFormBody(r) {
 		open = c.openFormBody
 	}
 	if err := open(r.Header); err != nil {
@@ -74,6 +74,17 @@ func (u *Upload) OpenContent() (*Content, error) {
 	}
 	c.Attributes = c.Attributes.Normalize()
 	return c, c.Attributes.EnforceType(limits)
+}
+
+// hasFormBody reports whether the file is a part of the body. The body of a PUT
+// with "Content-Disposition: inline" is the file itself, whatever its type.
+func hasFormBody(r *http.Request) bool {
+	mediaType, _ := splitContentType(r.Header.Get("Content-Type"))
+	if mediaType != "multipart/form-data" {
+		return false
+	}
+	disposition, _ := splitContentType(r.Header.Get("Content-Disposition"))
+	return r.Method != http.MethodPut || disposition != "inline"
 }
 
 func (c *Content) openRawBody(header http.Header) error {

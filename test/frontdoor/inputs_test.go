@@ -24,6 +24,7 @@ func TestRequests(t *testing.T) {
 	d.runOnBothRoutes(t, "parameters", testParameters)
 	d.runOnBothRoutes(t, "names", testNames)
 	d.runOnBothRoutes(t, "stored types", testStoredTypes)
+	d.runOnBothRoutes(t, "form as content", testFormAsContent)
 	d.runOnBothRoutes(t, "detected types", testDetectedTypes)
 	d.runOnBothRoutes(t, "short ids", testIDWithoutLeadingZeros)
 	d.runOnBothRoutes(t, "ranges", testRanges)
@@ -116,6 +117,17 @@ func testStoredTypes(c caller) {
 		header := c.save(formatForm("a\r\nContent-Type: "+test.sent, page), formHeaders...).get().expectContent(200, page).Header
 		require.Equal(c.t, test.served, header.Get("Content-Type"))
 		require.Equal(c.t, test.policy, header.Get("Content-Security-Policy"), test.sent)
+	}
+}
+
+func testFormAsContent(c caller) {
+	const contentType = "multipart/form-data; boundary=INNER"
+	for _, size := range []int{smallSize, photoSize} {
+		content := strings.ReplaceAll(formatForm("inner.bin", makeContent(size)), "BOUNDARY", "INNER")
+		for _, name := range []string{"request.txt", `""`} {
+			saved := c.save(formatForm(name+"\r\nContent-Type: "+contentType, content), formHeaders...)
+			require.Equal(c.t, contentType, saved.get().expectContent(200, content).Header.Get("Content-Type"))
+		}
 	}
 }
 
