@@ -88,14 +88,19 @@ func encodePutHeader(token string, body *source, attributes Attributes) ([]byte,
 }
 
 func (r *putRequest) sendTo(ctx context.Context, replica *rpc.Client) (info FileInfo, err error) {
+	var finalErr error // It is hidden from the pool, which would try its other idle connections.
 	err = r.pool.use(ctx, replica, func(c *connection) (err error) {
 		if info, err = r.exchange(c); err == nil {
 			r.pool.release(c)
-		} else {
-			r.pool.discard(c)
+			return nil
+		}
+		r.pool.discard(c)
+		if _, isSourceError := errors.AsType[*sourceError](err); isSourceError || !r.body.isRepeatable() {
+			finalErr, err = err, nil
 		}
 		return err
 	})
+	err = cmp.Or(finalErr, err)
 	if failure, found := errors.AsType[*sourceError](err); found {
 		return info, failure
 	}

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"testing/iotest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -78,4 +80,27 @@ func TestStreamBeyondTheSpoolLimitIsSentOnce(t *testing.T) {
 	_, err = store.Upload(t.Context(), statedStream{bytes.NewReader(newContent(1 << 20)), -1}, Attributes{})
 	require.NoError(t, err)
 	require.Zero(t, store.spoolBudget.usedBytes.Load())
+}
+
+func TestFailedStreamLeavesOtherIdleConnectionsUnused(t *testing.T) {
+	const idleCount = 4
+	content := newContent(1 << 20)
+	for _, expectedErr := range []error{io.ErrUnexpectedEOF, ErrUnavailable} {
+		cluster, store := startMockCluster(t)
+		for _, location := range slices.Repeat(cluster.locations, idleCount) {
+			idle, err := store.connections.dial(t.Context(), store.pool.Client(location.Address))
+			require.NoError(t, err)
+			store.connections.release(idle)
+		}
+		stream := io.Reader(bytes.NewReader(content))
+		if errors.Is(expectedErr, ErrUnavailable) {
+			store.spoolBudget.limitBytes, cluster.abortOffset = -1, 500_000
+			cluster.abortCount.Store(1)
+		} else {
+			stream = io.MultiReader(stream, iotest.ErrReader(expectedErr))
+		}
+		_, err := store.Upload(t.Context(), statedStream{stream, -1}, Attributes{})
+		assert.ErrorIs(t, err, expectedErr)
+		assert.EqualValues(t, len(cluster.locations)*idleCount-1, store.connections.openCount.Load())
+	}
 }
