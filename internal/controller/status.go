@@ -138,7 +138,8 @@ func (c *Controller) describeVolume(status metadata.VolumeStatus) *protocol.Volu
 		report := status.Statuses[index]
 		detail.Replicas = append(detail.Replicas, &protocol.ReplicaDetail{
 			Id: replica.ID, Server: replica.Server, Address: c.getAddress(replica.Server), Disk: replica.Disk,
-			Available: c.isAvailable(replica), SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
+			Available: c.isAvailable(replica) && !c.state.Server(replica.Server).IsShadowed(status.Volume, replica.ID),
+			SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
 			MissingFileCount: max(report.EstimateMissingCount(), uint32(c.state.CountUnheldFiles(status.ID, replica.ID))),
 			Replaces:         replica.Replaces, Compacting: replica.ID == status.CompactingReplica,
 		})

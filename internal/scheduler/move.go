@@ -71,15 +71,14 @@ func (v *volumePlanner) isIncomplete(replicaIndex int) bool {
 		v.isAvailable(replicaIndex) && v.isRedundant(v.Replicas[replicaIndex].ID)
 }
 
-// isTargetUnusable reports whether a move cannot complete, or should not because its
-// source has returned: in a failure domain that the target would leave unused, or
-// on the target's server, which opens only one replica of a volume.
+// isTargetUnusable reports whether a move cannot complete, or should not because its source has returned in a
+// failure domain that the target would leave unused. A returned or moved disk may also shadow the target.
 func (v *volumePlanner) isTargetUnusable(target metadata.Replica) bool {
 	source, d := *v.FindReplica(target.Replaces), v.getDisk(target)
 	isOutOfSpace := d.isAvailable() && d.freeBytes < min(d.headroomBytes/2, d.pendingCopyBytes) && v.state.CountUnheldFiles(v.ID, target.ID) > 0
 	sourceDisk, peers := v.getDisk(source), v.listPeerDisks(target)
 	isSourceBetter := !sourceDisk.isEvacuated() && d.sharesDomain(peers, v.level) && !sourceDisk.sharesDomain(peers, v.level)
-	return d.needsReplacement || isOutOfSpace || sourceDisk.isAvailable() && (source.Server == target.Server || isSourceBetter)
+	return d.needsReplacement || isOutOfSpace || d.server.IsShadowed(v.Volume, target.ID) || sourceDisk.isAvailable() && isSourceBetter
 }
 
 // isIntact reports whether a replica is available and has every live file, both
