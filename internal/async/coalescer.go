@@ -1,6 +1,9 @@
 package async
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // Coalescer lets callers share an operation: all who arrive while earlier batches
 // are in progress join the next one. It adds no delay of its own, and has no
@@ -15,6 +18,7 @@ type Coalescer[Batch any] struct {
 	mutex       sync.Mutex
 	next        *Batch // nil if nobody waits.
 	workerCount int
+	workers     Tracker
 }
 
 // Join calls add with the next batch, which starts as a zero value. add runs under
@@ -26,11 +30,14 @@ func (c *Coalescer[Batch]) Join(add func(*Batch)) {
 		c.next = new(Batch)
 		if c.workerCount < c.MaxInFlight {
 			c.workerCount++
-			go c.runWorker()
+			c.workers.Go(c.runWorker)
 		}
 	}
 	add(c.next)
 }
+
+// Wait returns when no batch is waiting or in progress.
+func (c *Coalescer[Batch]) Wait() { c.workers.Wait(context.Background()) }
 
 func (c *Coalescer[Batch]) runWorker() {
 	for batch := c.takeNext(); batch != nil; batch = c.takeNext() {

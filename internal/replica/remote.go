@@ -214,7 +214,7 @@ func (r *Replica) findRemoteSize(ctx context.Context, key uint32) int64 {
 
 // handleReadCopy serves another replica's request.
 func (m *Manager) handleReadCopy(request *protocol.ReadCopyRequest, responder rpc.Responder[protocol.ReadCopyResponse]) {
-	go func() {
+	m.workers.Go(func() {
 		replica, err := m.Resolve(responder.Context(), request.Volume)
 		if err == nil {
 			err = replica.serveCopy(responder.Context(), request, func(response *protocol.ReadCopyResponse) { responder.Reply(response, nil) })
@@ -225,7 +225,7 @@ func (m *Manager) handleReadCopy(request *protocol.ReadCopyRequest, responder rp
 			// Misdirected sends the caller to the next replica, without counting this server as unresponsive.
 			responder.Reply(nil, rpc.Errorf(rpc.Misdirected, "%s: %v", m.session.Address(), err))
 		}
-	}()
+	})
 }
 
 // serveCopy calls reply, which must not retain the response, unless it fails.

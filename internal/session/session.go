@@ -116,7 +116,6 @@ func New(config Config) *Session {
 
 // Run registers the server and sends heartbeats until ctx ends.
 func (s *Session) Run(ctx context.Context, inventory Inventory) {
-	defer s.cancel()
 	s.inventory = inventory
 	registrationCtx, endRegistration := context.WithCancel(ctx)
 	defer endRegistration()
@@ -125,7 +124,12 @@ func (s *Session) Run(ctx context.Context, inventory Inventory) {
 	workers.Go(func() { s.runRegistration(registrationCtx) })
 	workers.Go(func() { s.runHeartbeats(registrationCtx) })
 	s.runRefusalReports(ctx)
+	s.cancel()
 	workers.Wait()
+	s.barriers.Wait()
+	s.commits.queue.Wait()
+	s.deletes.queue.Wait()
+	s.lookups.queue.Wait()
 }
 
 // retryUntilDone returns false if ctx ends before step succeeds.
