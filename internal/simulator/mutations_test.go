@@ -1,9 +1,7 @@
 package simulator
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -12,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/test/overlay"
 )
 
 var mutationSeedCount = flag.Int("mutation-seeds", 0, "the most seeds for each bug of TestMutations; 0 skips the test")
@@ -127,21 +127,11 @@ func TestMutations(t *testing.T) {
 
 // writeOverlay returns the path of a file for the -overlay flag of the go command.
 func writeOverlay(t *testing.T, edits []edit) string {
-	directory, replacements := t.TempDir(), map[string]string{}
-	for index, e := range edits {
-		path, err := filepath.Abs(filepath.Join("..", e.path))
-		require.NoError(t, err)
-		source, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(source), e.original), "occurrences of %q in %s", e.original, e.path)
-		replacements[path] = filepath.Join(directory, strconv.Itoa(index)+".go")
-		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), e.original, e.replacement, 1)), 0o600))
+	var converted []overlay.Edit
+	for _, e := range edits {
+		converted = append(converted, overlay.Edit{Path: filepath.Join("..", e.path), Original: e.original, Replacement: e.replacement})
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	require.NoError(t, err)
-	path := filepath.Join(directory, "overlay.json")
-	require.NoError(t, os.WriteFile(path, overlay, 0o600))
-	return path
+	return overlay.Write(t, converted)
 }
 
 func runTests(t *testing.T, overlay string, arguments ...string) string {

@@ -40,6 +40,7 @@ type cluster struct {
 	t                 *testing.T
 	network           *network
 	client            *http.Client
+	admin             *rpc.Client
 	metadataAddresses []string
 	metadata          []*metaserver.Server
 	metadataEndpoints []*endpoint
@@ -71,7 +72,10 @@ func simulate(t *testing.T, seed uint64, diskCounts []int, test func(c *cluster,
 		c := &cluster{t: t, network: newNetwork(seed), metadataAddresses: []string{"m0:1", "m1:1", "m2:1"}}
 		clientEndpoint := c.network.listen("client:1")
 		c.client = newHTTPClient(clientEndpoint)
+		pool := rpc.NewPool(rpc.Dialer{ClusterID: clusterID, Connect: clientEndpoint.connect})
+		c.admin = pool.Client(c.metadataAddresses[0])
 		t.Cleanup(func() {
+			pool.Close()
 			_ = clientEndpoint.Close()
 			time.Sleep(time.Minute) // The clock stops with the test, and goroutines may be sleeping.
 		})

@@ -1,6 +1,7 @@
 package fencing
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -46,6 +49,30 @@ func (c *cluster) saveFiles(count int) (ids []string) {
 	return ids
 }
 
+// saveFilesOnEachDisk is saveFiles for one file on each disk of s.
+func (c *cluster) saveFilesOnEachDisk(s *server) (ids []string) {
+	c.t.Helper()
+	for _, device := range s.mounts.listDisks() {
+		var id string
+		c.waitUntil("an id is assigned to the disk", func() bool {
+			id = c.assign()
+			parsed, err := fileid.Parse(id)
+			require.NoError(c.t, err)
+			names, _ := device.ReadDir("/data")
+			if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, fmt.Sprint(parsed.Volume, "-")) }) {
+				return true
+			}
+			// An idle cluster assigns from a few volumes only.
+			_, _ = protocol.SealVolume.Call(c.t.Context(), c.admin, &protocol.SealVolumeRequest{Volume: parsed.Volume})
+			return false
+		})
+		c.sendToAny(http.StatusCreated, http.MethodPut, id, id)
+		ids = append(ids, id)
+	}
+	time.Sleep(time.Second)
+	return ids
+}
+
 func (c *cluster) listServedFiles(s *server, ids []string) []string {
 	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
 		status, content := c.send(http.MethodGet, s.address, id, "")
@@ -63,7 +90,7 @@ func TestMovedDiskKeepsItsReplicas(t *testing.T) {
 	for name, movedDiskStartsFirst := range map[string]bool{"moved disk starts first": true, "kept disk starts first": false} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, []int{2, 1, 1}, func(c *cluster, servers []*server) {
-				ids := c.saveFiles(40)
+				ids := c.saveFilesOnEachDisk(servers[0])
 				disks, addresses := c.powerOff(servers[0]), []string{servers[0].address, c.newAddress()}
 				if movedDiskStartsFirst {
 					slices.Reverse(addresses)
@@ -129,7 +156,7 @@ func TestDiskMovesToARunningServer(t *testing.T) {
 
 func TestServerThatLosesItsIDServesNoDeletedFile(t *testing.T) {
 	simulate(t, 1, []int{2, 1, 1}, func(c *cluster, servers []*server) {
-		ids, original := c.saveFiles(20), servers[0]
+		ids, original := c.saveFilesOnEachDisk(servers[0]), servers[0]
 		require.Equal(c.t, ids, c.listServedFiles(original, ids))
 		c.network.cut(original.endpoint, c.metadataEndpoints...)
 		c.startReady(c.newAddress(), original.copyDisks()[1])
@@ -146,7 +173,7 @@ func TestServerThatLosesItsIDServesNoDeletedFile(t *testing.T) {
 
 func TestServerThatLosesOneDiskKeepsTheOthers(t *testing.T) {
 	simulate(t, 1, []int{3, 1, 1}, func(c *cluster, servers []*server) {
-		ids, original := c.saveFiles(40), servers[0]
+		ids, original := c.saveFilesOnEachDisk(servers[0]), servers[0]
 		require.Equal(c.t, ids, c.listServedFiles(original, ids))
 		c.network.cut(original.endpoint, c.metadataEndpoints...)
 		clone := c.startReady(c.newAddress(), original.copyDisks()[1])

@@ -1,0 +1,9 @@
+DISK_SEEDS ?= 200
+
+.PHONY: simulate-disks
+simulate-disks: ## Run DISK_SEEDS seeds, from SEED on, of moved, cloned and restored disks; a seed gives the same run every time
+	go test ./test/fencing -run TestRepeatableSeeds -v -timeout 0 -repeatable -seeds $(DISK_SEEDS) -first-seed $(SEED) $(DISK_FLAGS)
+
+.PHONY: simulate-disk-mutations
+simulate-disk-mutations: ## Build each deliberate bug of the fencing, and report the seed and the test that catch it
+	go test ./test/fencing -run TestMutations -v -timeout 0 -repeatable -seeds $(DISK_SEEDS)
