@@ -57,10 +57,10 @@ func (c *Client) newSource(content io.Reader) (*source, error) {
 		s.sizeHint = stream.ExpectedLength()
 	}
 	s.buffered = sourceBuffers.NewContent(s.size)
-	switch err := s.buffered.Fill(content, bufferedSize); {
-	case err == nil:
+	switch err := s.buffered.Fill(content, bufferedSize); err { //nolint:errorlint // A wrapped io.EOF is a truncation.
+	case nil:
 		s.tail = newSpool(content, &c.spoolBudget)
-	case err == io.EOF: //nolint:errorlint // A wrapped io.EOF is a truncation.
+	case io.EOF:
 		s.size = max(s.size, int64(s.buffered.Size())) // sourceReader reports a stream that is shorter than stated.
 	default:
 		s.close()
