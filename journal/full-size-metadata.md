@@ -1,6 +1,6 @@
 # Metadata at 4 billion files
 
-The current figures are in [docs/capacity.md](../docs/capacity.md). This is how they came about. The volume servers
+The final figures are in [capacity-runs.md](capacity-runs.md). This is how they came about. The volume servers
 are simulated throughout. Every figure is a single run unless it says otherwise. "Shared" means 18 cores of a busy machine, with
 the data on tmpfs; the other runs had 32 idle cores and a disk.
 

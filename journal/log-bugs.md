@@ -94,3 +94,8 @@ All 30 are caught, 22 of them by the simulator.
 
 The bugs that only a scripted test catches need several faults within a few milliseconds at particular nodes, which is why
 both kinds of test exist.
+
+## Fuzzing
+
+With a development build of release 0.1.0, the two targets of `make fuzz-consensus` ran for ten minutes each without a failure: 9.8 million
+messages and 12.6 million records. That run did not include the messages of proxy skips.

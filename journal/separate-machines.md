@@ -11,8 +11,8 @@ one core of a loaded host, and processor speeds differ between hosts. TLS and to
 | Volume | 20 | 4 | 30 servers, `--disk-size 2GiB --threads 2` |
 | Load | 3 | 8 | one `smalti bench` |
 
-Unless a section says otherwise, the figures are from commit 32a7937. The current ones are in
-[docs/capacity.md](../docs/capacity.md#separate-machines).
+Unless a section says otherwise, the figures are from commit 32a7937. Later ones are in
+[capacity-runs.md](capacity-runs.md#separate-machines).
 
 ## Five minutes with faults
 
@@ -96,7 +96,7 @@ For reads, the files were spread over all 600 servers (`--volume-size 1MiB`) and
 
 Half as many reads again cost the metadata tier nothing. A server has one Sync call in flight, so their rate is the number
 of servers divided by the latency of a call. The volume hosts set the limit. In the closed loop, uploads had a median of
-350 to 960 ms against 35 ms for reads. The customer's 800,000 reads/s were not reached.
+350 to 960 ms against 35 ms for reads. The reference cluster's 800,000 reads/s were not reached.
 
 ### The slow uploads were the client's limiter
 

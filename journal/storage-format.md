@@ -19,7 +19,7 @@ damaged `disk.json` would make every record look torn, so that file has its own 
 |---|---|
 | Reserve a contiguous range | Needs the length in advance |
 | Spool to a temporary file, then append | Writes every byte twice |
-| One file system file for each large file | The customer's mean file is 2 MB, so most files would cost an inode and a directory sync |
+| One file system file for each large file | The reference cluster's mean file is 2 MB, so most files would cost an inode and a directory sync |
 
 **Block checksums are running CRCs.** Each is the CRC-32C of the content up to the end of its block. One pass gives the block
 checksums and the ETag, and a run of blocks is verified by one call.

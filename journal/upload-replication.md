@@ -15,7 +15,7 @@ A rolled-back disk forgets its claims. Options:
 
 | Option | Outcome |
 |---|---|
-| Commit each file's digest | Rejected on paper: 16 bytes a file instead of 2 bits, 64 GB for the customer. |
+| Commit each file's digest | Rejected on paper: 16 bytes a file instead of 2 bits, 64 GB for the reference cluster. |
 | Seal a server's volumes when it restarts | Rejected on paper: a rolling restart would seal every volume. |
 | **A key floor**: after a restart, a replica claims only keys granted since | Chosen. One integer per replica. |
 
