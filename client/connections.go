@@ -53,8 +53,8 @@ type watchedSocket struct {
 	ctx     context.Context
 	// timeout, if not zero, bounds each read in place of the pings.
 	timeout time.Duration
-	// canGiveUp, if not nil, says whether a missed ping may fail the read.
-	canGiveUp func() bool
+	// canTimeOut, if not nil, says whether a missed ping may fail the read.
+	canTimeOut func() bool
 }
 
 func (s *watchedSocket) Read(buffer []byte) (int, error) {
@@ -68,7 +68,7 @@ func (s *watchedSocket) Read(buffer []byte) (int, error) {
 		if err == nil || s.timeout > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
-		if err := s.replica.Probe(s.ctx, pingTimeout); err != nil && (s.canGiveUp == nil || s.canGiveUp()) {
+		if err := s.replica.Probe(s.ctx, pingTimeout); err != nil && (s.canTimeOut == nil || s.canTimeOut()) {
 			return 0, fmt.Errorf("the server stopped answering: %s", err.Error())
 		}
 	}

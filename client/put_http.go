@@ -122,7 +122,7 @@ func (r *putRequest) exchange(c *connection) (FileInfo, error) {
 		firstErr.CompareAndSwap(nil, &err)
 		_ = c.socket.Close()
 	}
-	c.socket.canGiveUp = r.body.isRepeatable
+	c.socket.canTimeOut = r.body.isRepeatable
 	accepted := async.NewSignal()
 	reader.Go(func() {
 		defer close(accepted)
@@ -136,7 +136,7 @@ func (r *putRequest) exchange(c *connection) (FileInfo, error) {
 		fail(failure)
 	}
 	reader.Wait()
-	c.socket.canGiveUp = nil
+	c.socket.canTimeOut = nil
 	if err := firstErr.Load(); err != nil {
 		return FileInfo{}, *err
 	}

@@ -26,7 +26,7 @@ type testCluster struct {
 	now    time.Duration
 	nodes  []*testNode
 
-	// route, if not nil, decides the fate of each payload.
+	// route, if not nil, returns the routing of each payload.
 	route    func(from, to NodeID, p payload) routing
 	inflight []packet
 	held     []packet

@@ -99,7 +99,7 @@ func (n *Node) SetTime(now time.Duration) {
 
 // Receive handles a peer's message, and keeps it. An error means that the message was invalid.
 func (n *Node) Receive(message consensus.Message) error {
-	// The log cannot be truncated during a download, so during a very slow one, only dropping messages bounds its size.
+	// The log cannot be truncated during a download. If that is very slow, only dropping messages bounds the log.
 	if n.haltReason != nil || n.download != nil && n.snapshots.measureGrowth() > n.config.Limits.BacklogBytes {
 		return nil
 	}

@@ -137,7 +137,7 @@ func requireReadError(t testing.TB, r *Replica, key uint32, expected error) {
 	require.ErrorIs(t, err, expected, "key %d", key)
 }
 
-// editFile durably replaces the content of a file, behind the back of any open disk.
+// editFile durably replaces the content of a file, bypassing any open Disk.
 func editFile(t testing.TB, system vfs.FS, path string, edit func(content []byte) []byte) {
 	t.Helper()
 	content, err := vfs.ReadFile(system, path)

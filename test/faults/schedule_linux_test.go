@@ -72,7 +72,7 @@ func (s *schedule) runOutage() {
 func (s *schedule) runTolerableFaults() {
 	faultyNodes := s.pickFaultyNodes()
 	groups := slices.Collect(slices.Chunk(faultyNodes, 1))
-	if s.random.IntN(3) == 0 { // one fault hits all faultyNodes at the same instant
+	if s.random.IntN(3) == 0 { // one fault impairs all these nodes at the same instant
 		groups = [][]*cluster.Node{faultyNodes}
 	}
 

@@ -28,10 +28,10 @@ const faultsPerSeed = 10
 type schedule struct {
 	*workload
 	random *rand.Rand
-	// Unless mayLoseFiles is set, only the disks of the server at victimAddress are
+	// Unless mayLoseFiles is set, only the disks of the server at faulty nodeAddress are
 	// rolled back or wiped. Every saved file then keeps a copy, and must have three in the end.
-	victimAddress string
-	mayLoseFiles  bool
+	faultyNodeAddress string
+	mayLoseFiles      bool
 }
 
 var faults = []struct {
@@ -65,7 +65,7 @@ func runSeed(t *testing.T, seed uint64) {
 			cluster: c, random: rand.New(rand.NewPCG(seed, 3)),
 			files: map[string]fileState{}, statusCounts: map[string]int{}, answers: fnv.New64a(),
 		}
-		s := &schedule{workload: w, random: random, victimAddress: servers[0].address, mayLoseFiles: seed%2 == 0}
+		s := &schedule{workload: w, random: random, faultyNodeAddress: servers[0].address, mayLoseFiles: seed%2 == 0}
 		s.injectFaults()
 		if !s.mayLoseFiles {
 			c.waitUntilRepaired()
@@ -121,18 +121,18 @@ func (s *schedule) sleep(maxDuration time.Duration) {
 
 func (s *schedule) readRecentFiles() { s.readEverywhere(s.listRecentIDs(recentFileCount)) }
 
-// drawServers returns the servers in a random order, except that the victim is last.
+// drawServers returns the servers in a random order, except that the faulty node is last.
 func (s *schedule) drawServers() []*server {
 	servers := s.listServers()
 	s.random.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
 	if !s.mayLoseFiles {
-		victim, last := slices.IndexFunc(servers, func(server *server) bool { return server.address == s.victimAddress }), len(servers)-1
-		servers[victim], servers[last] = servers[last], servers[victim]
+		faultyNode, last := slices.IndexFunc(servers, func(server *server) bool { return server.address == s.faultyNodeAddress }), len(servers)-1
+		servers[faultyNode], servers[last] = servers[last], servers[faultyNode]
 	}
 	return servers
 }
 
-func (s *schedule) drawVictim() *server {
+func (s *schedule) drawFaultyNode() *server {
 	servers := s.drawServers()
 	return servers[len(servers)-1]
 }
@@ -208,14 +208,14 @@ func (s *schedule) reuseAddress() {
 }
 
 func (s *schedule) wipeServer() {
-	server := s.drawVictim()
+	server := s.drawFaultyNode()
 	s.powerOff(server)
 	s.start(server.address, newDisk(), newDisk())
 }
 
 // cloneDisks starts a second server on copies of some disks of one that keeps running, and later stops one of the two.
 func (s *schedule) cloneDisks() {
-	original := s.drawVictim()
+	original := s.drawFaultyNode()
 	copies := original.copyDisks()[:1+s.random.IntN(len(original.mounts))]
 	earlierIDs := s.listRecentIDs(recentFileCount / 2)
 	s.cutRandomLinks()
@@ -238,7 +238,7 @@ func (s *schedule) cloneDisks() {
 
 // restoreDisks restores a backup, and may then return to the disks that it replaced.
 func (s *schedule) restoreDisks() {
-	server := s.drawVictim()
+	server := s.drawFaultyNode()
 	backup := server.copyDisks()
 	for range 1 + s.random.IntN(3) {
 		s.partition()
