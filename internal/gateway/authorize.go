@@ -99,11 +99,16 @@ func (a *authorizer) verifyToken(ctx context.Context, key verification) error {
 	return nil
 }
 
+// hasShortContent is false for a compressed body, and for a form, whose part may be compressed.
+func hasShortContent(r *http.Request) bool {
+	return 0 <= r.ContentLength && r.ContentLength <= maxUnverifiedLength &&
+		r.Header.Get("Content-Encoding") == "" && !strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "multipart/")
+}
+
 // getUploadToken returns the token that the replicas will verify. It verifies that of a remote
-// caller at once if the content is long, so that a caller without one cannot fill the buffers.
+// caller at once if the content may be long, so that a caller without one cannot fill the buffers.
 func (a *authorizer) getUploadToken(ctx context.Context, upload *blobapi.Upload) (string, error) {
-	length := upload.Request.ContentLength
-	if isShort := 0 <= length && length <= maxUnverifiedLength; !a.isSecured || isShort && upload.Token != "" {
+	if !a.isSecured || upload.Token != "" && hasShortContent(upload.Request) {
 		return upload.Token, nil
 	}
 	target, localErr := &protocol.UploadTarget{Volume: upload.ID.Volume, BaseKey: upload.ID.BaseKey}, a.checkLocal(upload.Request)
