@@ -73,3 +73,16 @@ With the fix in place the seeds gave no wrong answer, but they and the scripts f
 - A disk that left a server's configuration was replaced at once, so it was copied while it moved. It now waits 10 s.
 - In 11 of 120 seeds the repair had not ended after five minutes. Of the seven that we examined, two only waited for the grace period.
   In five, a moved disk had brought a second replica to the server of a move's target, which never opened the target.
+
+Seeds 1 to 200 now pass. The first seed that finds each deliberate bug changes with the code; at the time of writing:
+
+| Deliberate bug | Wrong answer | First seed |
+|---|---|---|
+| A superseded process takes a new id and keeps its replicas | A deleted file | 13 |
+| Commits are not fenced | Two contents | 6 |
+| An outdated disk trusts its held bits | Two contents | 1 |
+| An outdated disk votes with an unproven copy | Two contents | 103 |
+| A refused commit reports the state of its file | Two contents | 6 |
+| A restored replica votes again for a committed key | Two contents | 1 |
+
+96 seeds missed the fourth while the simulated network still delivered a dead process's commits after a partition, and restores waited for repair.

@@ -6,4 +6,4 @@ simulate-disks: ## Run DISK_SEEDS seeds, from SEED on, of moved, cloned and rest
 
 .PHONY: simulate-disk-mutations
 simulate-disk-mutations: ## Build each deliberate bug of the fencing, and report the seed and the test that catch it
-	go test ./test/fencing -run TestMutations -v -timeout 0 -repeatable -seeds $(DISK_SEEDS)
+	go test ./test/fencing -run TestMutations -v -timeout 0 -repeatable -seeds 2000

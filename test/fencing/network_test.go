@@ -97,7 +97,7 @@ func (e *endpoint) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
-// Close also closes the endpoint's connections.
+// Close also closes the endpoint's connections, and drops what cut links hold of their data.
 func (e *endpoint) Close() error {
 	e.network.mutex.Lock()
 	defer e.network.mutex.Unlock()
@@ -107,6 +107,9 @@ func (e *endpoint) Close() error {
 	}
 	for _, c := range e.network.conns {
 		if c.owner == e {
+			if e.network.cutLinks[[2]*endpoint{e, c.peer.owner}] {
+				c.peer.incoming = nil
+			}
 			c.closeLocked()
 		}
 	}

@@ -246,7 +246,9 @@ func (s *schedule) restoreDisks() {
 		s.network.restoreLinks()
 		server, backup = s.startReady(server.address, backup...), replaced
 		s.repeatUploads(server, s.listRecentIDs(recentFileCount))
-		s.sleep(2 * time.Second)
-		s.readRecentFiles()
+		if s.random.IntN(2) == 0 { // Otherwise the next restore precedes the repair.
+			s.sleep(2 * time.Second)
+			s.readRecentFiles()
+		}
 	}
 }
