@@ -78,9 +78,6 @@ func (r *Replica) ID() uint32 { return r.id }
 // Volume returns the latest ordered state of the volume. The caller must not modify it.
 func (r *Replica) Volume() *protocol.Volume { return r.volume.Load() }
 
-// Store returns the replica's storage.
-func (r *Replica) Store() *storage.Replica { return r.store }
-
 // IsIssued reports whether the metadata tier issued id for this volume.
 func (r *Replica) IsIssued(id fileid.ID) bool { return r.signer.Verify(id) }
 

@@ -24,7 +24,7 @@ var writerMemory = map[version.Cluster]int{version.Cluster1: 1 << 20, version.Cl
 
 // getDiskQuota returns the bound on the large content that waits for the disk of local.
 func (r *Replicator) getDiskQuota(local *replica.Replica) *semaphore.Weighted {
-	disk := local.Store().Disk().ID()
+	disk := local.DiskID()
 	found, isKnown := r.diskQuotas.Load(disk)
 	if !isKnown {
 		found, _ = r.diskQuotas.LoadOrStore(disk, semaphore.NewWeighted(r.quotaBytes))
@@ -64,7 +64,7 @@ func (r *Replicator) startVote(target *Target, sum digest.Sum, content [][]byte,
 	}
 	upload := target.describeUpload(sum)
 	mode := upload.Mode
-	target.Replica.Store().StartAppend(upload, content, func(_ storage.FileInfo, err error) {
+	target.Replica.StartAppend(upload, content, func(_ storage.FileInfo, err error) {
 		if target.needsComparison(mode, err) {
 			r.tasks.Go(func() { done(target.makeVote(target.Replica.CompareCopy(target.Key, sum))) })
 			return
@@ -93,21 +93,21 @@ type localCopy struct {
 
 // openCopy refuses at once what it can tell without the content. Its error is one for makeVote.
 func (r *Replicator) openCopy(target *Target, uploadID uint64, sizeHint int64) (*localCopy, error) {
-	c, store := &localCopy{replicator: r, target: target, uploadID: uploadID}, target.Replica.Store()
+	c := &localCopy{replicator: r, target: target, uploadID: uploadID}
 	if err := target.Replica.CheckVote(target.Key); err != nil {
 		return nil, err
 	}
-	if _, err := store.Stat(target.Key); err == nil || target.Replica.GetUploadMode(target.Key) == storage.Confirm {
+	if _, err := target.Replica.StatCopy(target.Key); err == nil || target.Replica.GetUploadMode(target.Key) == storage.Confirm {
 		return c, err
 	}
-	if sizeHint > store.Disk().GetSpace().FreeBytes {
+	if sizeHint > target.Replica.GetFreeBytes() {
 		return nil, storage.ErrNoSpace
 	}
 	c.memoryBytes = writerMemory[target.Replica.Volume().FormatVersion()]
 	if err := r.buffers.Reserve(c.memoryBytes, bufferpool.ShareStream); err != nil {
 		return nil, err
 	}
-	c.writer = store.NewWriter()
+	c.writer = target.Replica.NewWriter()
 	r.writers.Store(uploadID, c.writer)
 	return c, nil
 }

@@ -70,7 +70,7 @@ func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
 	}
 	reply := statusReply{Version: version.Get(), Volumes: []volumeStatus{}, DiskStatuses: s.describeDisks()}
 	for _, local := range s.manager.ListReplicas() {
-		volume, stats := local.Volume(), local.Store().GetStats()
+		volume, stats := local.Volume(), local.GetStats()
 		reply.Volumes = append(reply.Volumes, volumeStatus{
 			ID: volume.Id, Size: stats.SizeBytes, FileCount: stats.FileCount, DeletedByteCount: stats.GarbageBytes,
 			ReadOnly: volume.State >= protocol.VolumeState_VOLUME_STATE_SEALING,

@@ -24,7 +24,7 @@ func (p uploadProber) probeUpload(ctx context.Context, request *protocol.ProbeUp
 	switch {
 	case err != nil:
 		return nil, err
-	case local.Store().Disk().GetSpace().FreeBytes == 0:
+	case local.GetFreeBytes() == 0:
 		return nil, rpc.Errorf(rpc.NoSpace, "no space left on the disk")
 	case request.IsForwarded:
 		return new(protocol.Empty), nil
