@@ -129,3 +129,11 @@ with 12 volume servers on disk. Median server CPU in µs, and its range over the
 
 Not built: an assign without its read round would save about a quarter of the metadata nodes' part, but a minority must refuse assigns. Skipping the read that finds nothing after
 each response would save about 3 µs, but Go's poller then loses events.
+
+### The mixed peak over HTTP on one machine
+
+**Missed too.** On an idle 32-core machine at `578a9c2`, three runs with 8 threads for the generator, the upload p50 was 1.9 to 8.3 s with 48 servers and 1.4 to 3.9 s with 600. The servers used 18 cores, so the
+generator may have been the limit. Letting all replicas on a shared host coordinate made it no better (2.5 to 3.9 s), and was dropped.
+
+With 600 servers and volumes of 1 MiB, half that rate collapses. The load then reaches every process, and nothing is batched: at 10,000 uploads/s on 16 busy cores, an upload and its read cost the volume servers 1.3 ms, a third
+of it in the Go scheduler. Twice that rate needs about 26 cores for them alone.
