@@ -13,8 +13,11 @@ const (
 	takeoverDuration = 500 * time.Millisecond
 	// maxTakeoverShare of the writable volumes' free space keeps idle nodes from holding all keys of small volumes.
 	maxTakeoverShare = 0.05
-	minHeldCount     = 1024
-	maxHeldCount     = 1 << 24
+	// idleHeldCount keys are held without traffic, within that share. For photos they can be more than a small
+	// volume takes, and pools that had each exhausted other volumes would not agree on the active ones.
+	idleHeldCount = 1024
+	minHeldCount  = 64
+	maxHeldCount  = 1 << 24
 
 	// One more volume becomes active for each of these amounts of cluster traffic.
 	// With fewer active volumes, each fsync of a replica covers more uploads.
@@ -78,7 +81,7 @@ func (d *demand) recordFiles(sizeBytes, fileCount uint64) {
 
 // getTargetCount returns the number of keys to hold.
 func (d *demand) getTargetCount() int {
-	takeoverCount := min(d.commitsPerSecond*takeoverDuration.Seconds(), maxTakeoverShare*float64(d.freeBytes)/d.fileSize)
+	takeoverCount := min(max(idleHeldCount, d.commitsPerSecond*takeoverDuration.Seconds()), maxTakeoverShare*float64(d.freeBytes)/d.fileSize)
 	expectedCount := max(d.keysPerSecond*prefetchDuration.Seconds(), takeoverCount)
 	return min(maxHeldCount, max(minHeldCount, d.missedCount, int(expectedCount)))
 }

@@ -384,7 +384,7 @@ func TestIDsThatAreNeverUploadedAreSpreadEvenly(t *testing.T) {
 
 func TestOneGrantCoversAllWaitingAssigns(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
-		const waiterCount = 20 * minHeldCount
+		const waiterCount = 20 * idleHeldCount
 		c.createVolumes(4, 30<<30)
 		c.update(func() {})
 		pool, takenCount := c.pools[0], 0
