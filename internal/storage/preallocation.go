@@ -19,7 +19,8 @@ func (s *segment) preallocate(start, end int64) {
 		return
 	}
 	s.preallocatedEnd = end + extraLength
-	if s.records.disk.GetSpace().FreeBytes >= minPreallocationFreeBytes {
+	// A configured capacity counts only written bytes, so it would be exceeded.
+	if disk := s.records.disk; disk.options.CapacityBytes == 0 && disk.GetSpace().FreeBytes >= minPreallocationFreeBytes {
 		_ = s.records.use(func(file vfs.File) error { return file.Preallocate(start, s.preallocatedEnd-start) })
 	}
 }

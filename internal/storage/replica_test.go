@@ -39,7 +39,7 @@ func testRoundTrips(t *testing.T, clusterVersion version.Cluster, isStreamed boo
 			require.NoError(t, err)
 			require.Equal(t, FileInfo{attributes, int64(size), crc32.Checksum(content, castagnoli), makeDigest(content)}, reader.Info())
 			require.NoError(t, checkFile(r, uint32(key), content))
-			for range 10 {
+			for range 30 {
 				start := random.IntN(size + 1)
 				length := random.IntN(size + 10)
 				var output bytes.Buffer
