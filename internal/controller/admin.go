@@ -63,12 +63,12 @@ func (c *Controller) moveReplica(ctx context.Context, request *protocol.MoveRepl
 	return plan, err
 }
 
-func (c *Controller) findMoveEndpoints(status metadata.VolumeStatus, request *protocol.MoveReplicaRequest) (source metadata.Replica, targetServer uint32, err error) {
+func (c *Controller) findMoveEndpoints(status metadata.VolumeStatus, request *protocol.MoveReplicaRequest) (source metadata.ReplicaPlacement, targetServer uint32, err error) {
 	sourceServer, err := c.findServer(request.Source)
 	if err != nil {
 		return source, 0, err
 	}
-	index := slices.IndexFunc(status.Replicas, func(replica metadata.Replica) bool { return replica.Server == sourceServer.ID })
+	index := slices.IndexFunc(status.Replicas, func(replica metadata.ReplicaPlacement) bool { return replica.Server == sourceServer.ID })
 	if index < 0 {
 		return source, 0, rpc.Errorf(rpc.NotFound, "server %s has no replica of volume %d", sourceServer.Location.Address, status.ID)
 	}

@@ -147,7 +147,7 @@ func (c *Controller) describeVolume(status metadata.VolumeStatus) *protocol.Volu
 	return detail
 }
 
-func (c *Controller) isAvailable(replica metadata.Replica) bool {
+func (c *Controller) isAvailable(replica metadata.ReplicaPlacement) bool {
 	return c.health.isReachable(replica.Server) && c.state.Server(replica.Server).HasDisk(replica.Disk)
 }
 

@@ -59,11 +59,11 @@ type Volume struct {
 	CompactingReplica uint32
 	CompactionGrant   uint64
 	// Replicas is sorted by id. It has more than ReplicaCount elements during a move.
-	Replicas []Replica
+	Replicas []ReplicaPlacement
 }
 
-// Replica is the ordered state of one copy of a volume.
-type Replica struct {
+// ReplicaPlacement is the ordered state of one copy of a volume.
+type ReplicaPlacement struct {
 	ID     uint32
 	Server uint32
 	Disk   uint64
@@ -77,7 +77,7 @@ type Replica struct {
 }
 
 // FindReplica returns the current replica with the given id, or nil.
-func (v *Volume) FindReplica(id uint32) *Replica {
+func (v *Volume) FindReplica(id uint32) *ReplicaPlacement {
 	for index := range v.Replicas {
 		if v.Replicas[index].ID == id {
 			return &v.Replicas[index]
@@ -87,7 +87,7 @@ func (v *Volume) FindReplica(id uint32) *Replica {
 }
 
 // FindSuccessor returns the replica that is taking over from replica id, or nil.
-func (v *Volume) FindSuccessor(id uint32) *Replica {
+func (v *Volume) FindSuccessor(id uint32) *ReplicaPlacement {
 	for index := range v.Replicas {
 		if v.Replicas[index].Replaces == id {
 			return &v.Replicas[index]
@@ -182,7 +182,7 @@ func (s *Server) HasDisk(id uint64) bool {
 // IsShadowed reports whether a working disk of the server has an earlier replica of volume than
 // its replica with the given id, as after the move of a disk. A server opens only the first.
 func (s *Server) IsShadowed(volume *Volume, replicaID uint32) bool {
-	return slices.ContainsFunc(volume.Replicas, func(other Replica) bool {
+	return slices.ContainsFunc(volume.Replicas, func(other ReplicaPlacement) bool {
 		return other.ID < replicaID && other.Server == s.ID && s.HasDisk(other.Disk)
 	})
 }

@@ -150,7 +150,7 @@ func EncodeDroppedVolume(id uint32) *protocol.Volume {
 	return &protocol.Volume{Id: id, Epoch: math.MaxUint64, State: Sealed, NextReplica: math.MaxUint32}
 }
 
-func (s *State) encodeReplica(replica Replica) *protocol.Replica {
+func (s *State) encodeReplica(replica ReplicaPlacement) *protocol.Replica {
 	return &protocol.Replica{
 		Id: replica.ID, Server: replica.Server, Disk: replica.Disk, KeyFloor: replica.KeyFloor, Replaces: replica.Replaces,
 		Location: s.Server(replica.Server).Location,

@@ -216,10 +216,10 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		ID: id, Epoch: record.Epoch, State: record.State, Secret: [fileid.SecretSize]byte(record.Secret),
 		SizeLimitBytes: record.SizeLimitBytes, NextKey: record.NextKey, NextReplica: record.NextReplica,
 		CompactingReplica: record.CompactingReplica, CompactionGrant: record.CompactionGrant,
-		Format: version.DecodeCluster(record.Format), KeepsUncommitted: record.KeepsUncommitted, Replicas: make([]Replica, len(record.Replicas)),
+		Format: version.DecodeCluster(record.Format), KeepsUncommitted: record.KeepsUncommitted, Replicas: make([]ReplicaPlacement, len(record.Replicas)),
 	}
 	for index, replica := range record.Replicas {
-		volume.Replicas[index] = Replica{
+		volume.Replicas[index] = ReplicaPlacement{
 			ID: replica.Id, Server: replica.Server, Disk: replica.Disk,
 			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes,
 		}

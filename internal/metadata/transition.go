@@ -29,7 +29,7 @@ func (t transition) publishVolume(previous, current *Volume) {
 	if previous == nil {
 		t.nextVolume.Store(id + 1)
 	}
-	if slices.ContainsFunc(previous.getReplicas(), func(replica Replica) bool { return current == nil || current.FindReplica(replica.ID) == nil }) {
+	if slices.ContainsFunc(previous.getReplicas(), func(replica ReplicaPlacement) bool { return current == nil || current.FindReplica(replica.ID) == nil }) {
 		t.state.retirementVersion.Add(1)
 	}
 	t.updateDiskUsage(previous, current)
@@ -41,7 +41,7 @@ func (t transition) publishVolume(previous, current *Volume) {
 	}
 }
 
-func (v *Volume) getReplicas() []Replica {
+func (v *Volume) getReplicas() []ReplicaPlacement {
 	if v == nil {
 		return nil
 	}
@@ -62,7 +62,7 @@ func (t transition) updateDiskUsage(previous, current *Volume) {
 	}
 }
 
-func (t transition) accountReplica(volume uint32, replica Replica, sign int) {
+func (t transition) accountReplica(volume uint32, replica ReplicaPlacement, sign int) {
 	server := t.getServer(replica.Server).clone()
 	server.FindDisk(replica.Disk).account(volume, replica, sign)
 	server.forgetEmptyMissingDisks()
@@ -70,7 +70,7 @@ func (t transition) accountReplica(volume uint32, replica Replica, sign int) {
 }
 
 // account adds a replica if sign is 1, and subtracts it if sign is -1.
-func (u *DiskUsage) account(volume uint32, replica Replica, sign int) {
+func (u *DiskUsage) account(volume uint32, replica ReplicaPlacement, sign int) {
 	u.ReservedBytes += uint64(sign) * replica.ReservedBytes
 	u.ReplicaCount += sign
 	u.replicaDigest ^= protocol.HashReplica(volume, replica.ID)
@@ -82,7 +82,7 @@ func (t transition) updateIndexes(id uint32, previous, current *Volume) {
 	t.writable = t.writable.update(id, current != nil && current.State == Writable)
 	t.busy = t.busy.update(id, current != nil && current.isBusy())
 	for _, replica := range previous.getReplicas() {
-		if !slices.ContainsFunc(current.getReplicas(), func(other Replica) bool { return other.Server == replica.Server }) {
+		if !slices.ContainsFunc(current.getReplicas(), func(other ReplicaPlacement) bool { return other.Server == replica.Server }) {
 			t.serverVolumes[replica.Server] = t.serverVolumes[replica.Server].update(id, false)
 		}
 	}

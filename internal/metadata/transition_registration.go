@@ -66,7 +66,7 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 	server.Registration = t.slot
 	t.serverIndex.add(server)
 	t.publishServer(server)
-	isAcquired := func(replica Replica) bool { return findDiskStatus(acquired, replica.Disk) != nil }
+	isAcquired := func(replica ReplicaPlacement) bool { return findDiskStatus(acquired, replica.Disk) != nil }
 	t.updateVolumes(server.ID, server.ID, isAcquired, server.isRelocatedFrom(previous))
 	for _, source := range sources {
 		t.updateVolumes(source, server.ID, isAcquired, false)
@@ -181,7 +181,7 @@ func (t transition) revokeServer(server *Server) {
 // updateVolumes visits the volumes of source, and gives the acquired replicas to target, with raised
 // key floors: their disks may have been rolled back. After a relocation every volume gets a new epoch,
 // which carries the address to the other replicas.
-func (t transition) updateVolumes(source, target uint32, isAcquired func(Replica) bool, isRelocated bool) {
+func (t transition) updateVolumes(source, target uint32, isAcquired func(ReplicaPlacement) bool, isRelocated bool) {
 	for _, id := range slices.Clone(t.serverVolumes[source]) {
 		previous := t.volumes.get(id).ordered.Load()
 		takesCommits := previous.State < Sealing

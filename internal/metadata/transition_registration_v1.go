@@ -36,7 +36,7 @@ func (t transition) registerUnfenced(request *protocol.RegisterRequest) (*Server
 	server.Registration = t.slot
 	t.serverIndex.add(server)
 	t.publishServer(server)
-	isAcquired := func(replica Replica) bool { return mayBeRolledBack && replica.Server == server.ID }
+	isAcquired := func(replica ReplicaPlacement) bool { return mayBeRolledBack && replica.Server == server.ID }
 	t.updateVolumes(server.ID, server.ID, isAcquired, server.isRelocatedFrom(previous))
 	return t.getServer(server.ID), nil
 }

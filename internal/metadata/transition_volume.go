@@ -35,10 +35,10 @@ func (t transition) createVolume(request *NewVolume) error {
 	}
 	volume := &Volume{
 		ID: id, Epoch: 1, Secret: [fileid.SecretSize]byte(request.Secret), SizeLimitBytes: request.SizeLimitBytes,
-		Format: t.version.Get(), NextReplica: 1, Replicas: make([]Replica, 0, ReplicaCount),
+		Format: t.version.Get(), NextReplica: 1, Replicas: make([]ReplicaPlacement, 0, ReplicaCount),
 	}
 	for _, target := range request.Replicas {
-		if err := t.appendReplica(volume, target, Replica{ReservedBytes: request.SizeLimitBytes}); err != nil {
+		if err := t.appendReplica(volume, target, ReplicaPlacement{ReservedBytes: request.SizeLimitBytes}); err != nil {
 			return err
 		}
 	}
@@ -47,7 +47,7 @@ func (t transition) createVolume(request *NewVolume) error {
 }
 
 // appendReplica places replica at target, if its reservation fits there.
-func (t transition) appendReplica(volume *Volume, target *Placement, replica Replica) error {
+func (t transition) appendReplica(volume *Volume, target *Placement, replica ReplicaPlacement) error {
 	server := t.getServer(target.GetServer())
 	if !server.HasDisk(target.GetDisk()) || server.Removed {
 		return newInvalidError("server %d has no working disk %016x", target.GetServer(), target.GetDisk())
@@ -154,7 +154,7 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 		}
 		volume.State = max(volume.State, Draining)
 		return t.appendReplica(volume, change.Target,
-			Replica{KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes})
+			ReplicaPlacement{KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes})
 	case VolumeChange_REMOVE_REPLICA:
 		return t.removeReplica(volume, *replica)
 	case VolumeChange_START_COMPACTION:
@@ -168,7 +168,7 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 
 // removeReplica ends a move: removing the source completes it, and removing the
 // target rolls it back. No other replica can be removed, so ReplicaCount remain.
-func (t transition) removeReplica(volume *Volume, replica Replica) error {
+func (t transition) removeReplica(volume *Volume, replica ReplicaPlacement) error {
 	if successor := volume.FindSuccessor(replica.ID); successor != nil {
 		if volume.State != Sealed {
 			return newInvalidError("replica %d of volume %d cannot be removed before the seal is final", replica.ID, volume.ID)
@@ -177,7 +177,7 @@ func (t transition) removeReplica(volume *Volume, replica Replica) error {
 	} else if replica.Replaces == 0 {
 		return newInvalidError("replica %d of volume %d has no replacement", replica.ID, volume.ID)
 	}
-	volume.Replicas = slices.DeleteFunc(volume.Replicas, func(other Replica) bool { return other.ID == replica.ID })
+	volume.Replicas = slices.DeleteFunc(volume.Replicas, func(other ReplicaPlacement) bool { return other.ID == replica.ID })
 	if volume.CompactingReplica == replica.ID {
 		volume.CompactingReplica = 0
 	}

@@ -24,7 +24,7 @@ func (s *Server) ProbeUploads(ctx context.Context) []error {
 	var group sync.WaitGroup
 	for _, index := range rand.Perm(len(volumes)) {
 		volume := volumes[index]
-		replicas := slices.DeleteFunc(slices.Clone(volume.Replicas), func(replica metadata.Replica) bool {
+		replicas := slices.DeleteFunc(slices.Clone(volume.Replicas), func(replica metadata.ReplicaPlacement) bool {
 			return !s.liveness.IsReachable(replica.Server) || s.state.GetDiskHealth(replica.Server, replica.Disk) == metadata.DiskFailed
 		})
 		if len(replicas) < metadata.ReplicaCount-1 {

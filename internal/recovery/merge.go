@@ -280,7 +280,7 @@ func (v *mergedVolume) seal(epoch uint64, findServerID func(*protocol.Replica) u
 	}
 	for _, holder := range v.members {
 		sealed.Held = append(sealed.Held, holder.held)
-		sealed.Replicas = append(sealed.Replicas, metadata.Replica{
+		sealed.Replicas = append(sealed.Replicas, metadata.ReplicaPlacement{
 			ID: holder.Id, Server: findServerID(holder.Replica), Disk: holder.Disk, KeyFloor: fileid.KeyLimit,
 			Replaces: holder.Replaces, ReservedBytes: v.sizeBytes,
 		})

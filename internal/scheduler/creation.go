@@ -43,7 +43,7 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 	targetCount := minWritableCount + spareCount
 	var healthyCount, usableCount int
 	for _, status := range p.writable {
-		if !slices.ContainsFunc(status.Replicas, func(replica metadata.Replica) bool { return !p.getDisk(replica).takesUploads() }) {
+		if !slices.ContainsFunc(status.Replicas, func(replica metadata.ReplicaPlacement) bool { return !p.getDisk(replica).takesUploads() }) {
 			healthyCount++
 		}
 		if p.CountAvailableReplicas(status.Volume) >= metadata.ReplicaCount-1 {

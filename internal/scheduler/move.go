@@ -73,7 +73,7 @@ func (v *volumePlanner) isIncomplete(replicaIndex int) bool {
 
 // isTargetUnusable reports whether a move cannot complete, or should not because its source has returned in a
 // failure domain that the target would leave unused. A returned or moved disk may also shadow the target.
-func (v *volumePlanner) isTargetUnusable(target metadata.Replica) bool {
+func (v *volumePlanner) isTargetUnusable(target metadata.ReplicaPlacement) bool {
 	source, d := *v.FindReplica(target.Replaces), v.getDisk(target)
 	isOutOfSpace := d.isAvailable() && d.freeBytes < min(d.headroomBytes/2, d.pendingCopyBytes) && v.state.CountUnheldFiles(v.ID, target.ID) > 0
 	sourceDisk, peers := v.getDisk(source), v.listPeerDisks(target)
@@ -109,19 +109,19 @@ func (v *volumePlanner) isRedundant(id uint32) bool {
 	return false
 }
 
-func (v *volumePlanner) isMoving(replica metadata.Replica) bool {
+func (v *volumePlanner) isMoving(replica metadata.ReplicaPlacement) bool {
 	return replica.Replaces != 0 || v.FindSuccessor(replica.ID) != nil
 }
 
 // isMisplaced reports whether a replica shares a failure domain with another. That
 // happens when racks are added or return, servers change racks, or disks change servers.
-func (v *volumePlanner) isMisplaced(replica metadata.Replica) bool {
+func (v *volumePlanner) isMisplaced(replica metadata.ReplicaPlacement) bool {
 	d := v.disksByID[replica.Disk]
 	return d != nil && d.sharesDomain(v.listPeerDisks(replica), v.level)
 }
 
 // listPeerDisks returns the disks of the other replicas that stay.
-func (v *volumePlanner) listPeerDisks(excluded metadata.Replica) []*disk {
+func (v *volumePlanner) listPeerDisks(excluded metadata.ReplicaPlacement) []*disk {
 	peers := make([]*disk, 0, metadata.ReplicaCount)
 	for _, replica := range v.Replicas {
 		if d := v.disksByID[replica.Disk]; d != nil && !d.Missing && replica.ID != excluded.ID &&
@@ -142,7 +142,7 @@ func (v *volumePlanner) getMoveSize() uint64 {
 
 // startMove adds the change that replaces source by a replica on the best of
 // candidates. isAcceptable, unless nil, restricts them further.
-func (v *volumePlanner) startMove(source metadata.Replica, candidates []*disk, isAcceptable func(*disk) bool) (started bool) {
+func (v *volumePlanner) startMove(source metadata.ReplicaPlacement, candidates []*disk, isAcceptable func(*disk) bool) (started bool) {
 	sizeBytes, sourceDisk := v.getMoveSize(), v.getDisk(source)
 	if !v.unlimited && sourceDisk.isAvailable() && !sourceDisk.departures.admits(sizeBytes, largeDeparturesPerDisk, smallJobBytesPerDisk) {
 		return false
@@ -169,14 +169,14 @@ func (v *volumePlanner) startMove(source metadata.Replica, candidates []*disk, i
 
 // hasReplicaOn ignores missing disks, so a wiped server can get its volumes back.
 func (v *volumePlanner) hasReplicaOn(server *metadata.Server) bool {
-	return slices.ContainsFunc(v.Replicas, func(replica metadata.Replica) bool {
+	return slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool {
 		return replica.Server == server.ID && server.HasDisk(replica.Disk)
 	})
 }
 
 // PlanMove returns the change that moves a replica to targetServer or, if that
 // is 0, to the best server.
-func (p *Planner) PlanMove(status metadata.VolumeStatus, source metadata.Replica, targetServer uint32) (*metadata.VolumeChange, error) {
+func (p *Planner) PlanMove(status metadata.VolumeStatus, source metadata.ReplicaPlacement, targetServer uint32) (*metadata.VolumeChange, error) {
 	v := &volumePlanner{Planner: p, VolumeStatus: status}
 	if v.isMoving(source) {
 		return nil, fmt.Errorf("replica %d of volume %d is already being moved", source.ID, v.ID)

@@ -194,14 +194,14 @@ func (p *Planner) CountAvailableReplicas(volume *metadata.Volume) (replicaCount 
 	return replicaCount
 }
 
-func (p *Planner) getDisk(replica metadata.Replica) *disk {
+func (p *Planner) getDisk(replica metadata.ReplicaPlacement) *disk {
 	if d := p.disksByID[replica.Disk]; d != nil {
 		return d
 	}
 	return newAbsentDisk()
 }
 
-func (p *Planner) isReplicaAvailable(volume *metadata.Volume, replica metadata.Replica) bool {
+func (p *Planner) isReplicaAvailable(volume *metadata.Volume, replica metadata.ReplicaPlacement) bool {
 	d := p.getDisk(replica)
 	return d.isAvailable() && !d.server.IsShadowed(volume, replica.ID)
 }

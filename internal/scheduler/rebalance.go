@@ -64,7 +64,7 @@ func (p *Planner) PlanRebalance() (changes []*metadata.VolumeChange, balanced bo
 
 // startBalancingMove adds the change that moves the volume off source, if that helps.
 func (v *volumePlanner) startBalancingMove(source *disk, targets []*disk) (started bool) {
-	index := slices.IndexFunc(v.Replicas, func(replica metadata.Replica) bool { return replica.Disk == source.ID })
+	index := slices.IndexFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return replica.Disk == source.ID })
 	sizeBytes := v.getMoveSize()
 	if v.State == metadata.Writable || v.LiveCount == 0 || sizeBytes == 0 || index < 0 || v.isMoving(v.Replicas[index]) {
 		return false
@@ -79,7 +79,7 @@ func (v *volumePlanner) startBalancingMove(source *disk, targets []*disk) (start
 func predictMove(status metadata.VolumeStatus, move *metadata.VolumeChange) metadata.VolumeStatus {
 	volume := *status.Volume
 	volume.Replicas = append(slices.Clip(volume.Replicas),
-		metadata.Replica{ID: volume.NextReplica, Server: move.Target.Server, Disk: move.Target.Disk, Replaces: move.Replica})
+		metadata.ReplicaPlacement{ID: volume.NextReplica, Server: move.Target.Server, Disk: move.Target.Disk, Replaces: move.Replica})
 	volume.Epoch++
 	volume.NextReplica++
 	status.Volume, status.Statuses = &volume, append(status.Statuses, metadata.ReplicaStatus{})

@@ -213,5 +213,5 @@ func listServers(volume *metadata.Volume) iter.Seq[uint32] {
 }
 
 func hasServer(volume *metadata.Volume, server uint32) bool {
-	return volume != nil && slices.ContainsFunc(volume.Replicas, func(replica metadata.Replica) bool { return replica.Server == server })
+	return volume != nil && slices.ContainsFunc(volume.Replicas, func(replica metadata.ReplicaPlacement) bool { return replica.Server == server })
 }

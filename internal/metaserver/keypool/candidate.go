@@ -75,7 +75,7 @@ func (p *Pool) listCandidates() (usable []candidate, commitCount int) {
 	return usable, commitCount
 }
 
-func (p *Pool) isInRack(replica metadata.Replica) bool {
+func (p *Pool) isInRack(replica metadata.ReplicaPlacement) bool {
 	return p.rack == "" || p.config.State.Server(replica.Server).Rack == p.rack
 }
 
@@ -133,7 +133,7 @@ func (p *Pool) rankCandidate(c *candidate) bool {
 	return intactCount >= 2
 }
 
-func (p *Pool) hasSpace(replica metadata.Replica, sizeBytes uint64) bool {
+func (p *Pool) hasSpace(replica metadata.ReplicaPlacement, sizeBytes uint64) bool {
 	if !p.config.State.Server(replica.Server).HasDisk(replica.Disk) {
 		return false
 	}

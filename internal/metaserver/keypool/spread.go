@@ -68,7 +68,7 @@ func (s *spreader) chooseActive(desiredCount int) (activeCount int, isSaturated 
 
 // choose adds best-ranked candidates, up to count in all, within the limits of volumes per disk and host.
 func (s *spreader) choose(count, diskLimit, hostLimit int) {
-	isLoaded := func(replica metadata.Replica) bool {
+	isLoaded := func(replica metadata.ReplicaPlacement) bool {
 		return s.diskLoads[replica.Disk] >= diskLimit || s.hostLoads[s.state.Server(replica.Server).Host] >= hostLimit
 	}
 	s.remaining = slices.DeleteFunc(s.remaining, func(c *candidate) bool {
