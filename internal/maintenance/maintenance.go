@@ -38,8 +38,8 @@ type Config struct {
 	ScrubRate      int64
 }
 
-// Replica is what maintenance uses of a *replica.Replica.
-type Replica interface {
+// Target is what maintenance uses of a *replica.Replica.
+type Target interface {
 	Volume() *protocol.Volume
 	Store() *storage.Replica
 	LoadStates(ctx context.Context) (*protocol.GetFileStatesResponse, error)
@@ -53,7 +53,7 @@ type Replica interface {
 }
 
 // Manager is what maintenance uses of a *replica.Manager.
-type Manager[R Replica] interface {
+type Manager[R Target] interface {
 	ListReplicas() []R
 	Changed() <-chan struct{}
 	IsCompactionPaused() bool
@@ -65,7 +65,7 @@ type Service struct {
 	logger  *slog.Logger
 	metrics *metrics
 
-	listReplicas       func() []Replica
+	listReplicas       func() []Target
 	changed            <-chan struct{}
 	isCompactionPaused func() bool
 
@@ -77,13 +77,13 @@ type Service struct {
 	// mutex guards the maps, and the scheduling fields of the tasks.
 	mutex sync.Mutex
 	round uint64 // counts the calls of schedule
-	tasks map[Replica]*task
+	tasks map[Target]*task
 	disks map[*storage.Disk]*diskLimits
 }
 
 // task is the maintenance state of one replica.
 type task struct {
-	replica     Replica
+	replica     Target
 	limits      *diskLimits
 	listedRound uint64
 	// ctx ends when the replica is retired.
@@ -95,7 +95,7 @@ type task struct {
 }
 
 // New returns a service that does nothing until Run.
-func New[R Replica](manager Manager[R], config Config, logger *slog.Logger, registerer prometheus.Registerer) *Service {
+func New[R Target](manager Manager[R], config Config, logger *slog.Logger, registerer prometheus.Registerer) *Service {
 	return &Service{
 		config: Config{
 			RepairRate:     cmp.Or(config.RepairRate, DefaultRepairRate),
@@ -104,7 +104,7 @@ func New[R Replica](manager Manager[R], config Config, logger *slog.Logger, regi
 		},
 		logger:  logger,
 		metrics: newMetrics(registerer),
-		listReplicas: func() (replicas []Replica) {
+		listReplicas: func() (replicas []Target) {
 			for _, replica := range manager.ListReplicas() {
 				replicas = append(replicas, replica)
 			}
@@ -115,7 +115,7 @@ func New[R Replica](manager Manager[R], config Config, logger *slog.Logger, regi
 		wake:               async.NewSignal(),
 		checkSlots:         make(slots, checkConcurrency),
 		checkRate:          newLimiter(checksPerSecond),
-		tasks:              map[Replica]*task{},
+		tasks:              map[Target]*task{},
 		disks:              map[*storage.Disk]*diskLimits{},
 	}
 }
@@ -169,7 +169,7 @@ func (s *Service) schedule(ctx context.Context) time.Time {
 	return next
 }
 
-func (s *Service) newTask(ctx context.Context, replica Replica, now time.Time) *task {
+func (s *Service) newTask(ctx context.Context, replica Target, now time.Time) *task {
 	disk := replica.Store().Disk()
 	if s.disks[disk] == nil {
 		s.disks[disk] = newDiskLimits(s.config, disk.Guard())
