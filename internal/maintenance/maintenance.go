@@ -41,7 +41,7 @@ type Config struct {
 // Target is what maintenance uses of a *replica.Replica.
 type Target interface {
 	Volume() *protocol.Volume
-	Store() *storage.Replica
+	Store() *storage.ReplicaStore
 	LoadStates(ctx context.Context) (*protocol.GetFileStatesResponse, error)
 	Repair(ctx context.Context, keys []uint32, throttle storage.Throttle) error
 	RepairCorrupt(ctx context.Context, key uint32, throttle storage.Throttle) error

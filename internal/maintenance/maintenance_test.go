@@ -32,7 +32,7 @@ const (
 type fixture struct {
 	t       *testing.T
 	memory  *vfs.Memory
-	store   *storage.Replica
+	store   *storage.ReplicaStore
 	service *Service
 	changed chan struct{}
 
@@ -76,7 +76,7 @@ func (f *fixture) ListReplicas() []*fixture        { return []*fixture{f} }
 func (f *fixture) Changed() <-chan struct{}        { return f.changed }
 func (f *fixture) IsCompactionPaused() bool        { return f.isPaused.Load() }
 func (f *fixture) Volume() *protocol.Volume        { return f.volume.Load() }
-func (f *fixture) Store() *storage.Replica         { return f.store }
+func (f *fixture) Store() *storage.ReplicaStore    { return f.store }
 func (f *fixture) UpdateCatalog(bool)              {}
 func (f *fixture) TakeRepairHint() bool            { return f.hasHint.Swap(false) }
 func (f *fixture) TakeCorruptKeys() storage.Bitmap { return nil }

@@ -46,7 +46,7 @@ func (m *Manager) syncCatalog(d *disk) error {
 	return d.catalog.Sync(m.witness.GetNewest)
 }
 
-func (m *Manager) createReplica(d *disk, id storage.ReplicaID) (*storage.Replica, error) {
+func (m *Manager) createReplica(d *disk, id storage.ReplicaID) (*storage.ReplicaStore, error) {
 	if err := m.syncCatalog(d); err != nil {
 		return nil, err
 	}

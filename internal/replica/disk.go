@@ -33,8 +33,8 @@ type disk struct {
 	// of the grant are known by then, and no command with an earlier token can follow.
 	isUsable     bool
 	listingIndex uint64
-	stores       map[storage.ReplicaID]*storage.Replica // All that are not retired.
-	retired      []*storage.Replica                     // To be erased.
+	stores       map[storage.ReplicaID]*storage.ReplicaStore // All that are not retired.
+	retired      []*storage.ReplicaStore                     // To be erased.
 }
 
 // listUnverifiedVolumesLocked omits the volumes of catalog.Entry.VerifiedReplica, which holds in every copy of the disk that records it.
@@ -152,7 +152,7 @@ func (m *Manager) loadDisk(d *disk) {
 	if err := errors.Join(d.lineage.load(d.Disk), d.lineage.store(d.Disk)); err != nil {
 		m.config.Logger.Warn("start a generation of the disk", "disk", d.Directory(), "error", err)
 	}
-	opened, stores := m.openCatalog(d.Disk), map[storage.ReplicaID]*storage.Replica{}
+	opened, stores := m.openCatalog(d.Disk), map[storage.ReplicaID]*storage.ReplicaStore{}
 	for _, store := range d.ListReplicas() {
 		stores[store.ID()] = store
 	}

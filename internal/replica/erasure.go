@@ -13,7 +13,7 @@ import (
 )
 
 // eraseRetired erases a retired replica, except for the files that protocol.Volume.KeepsUncommitted protects.
-func (m *Manager) eraseRetired(d *disk, store *storage.Replica) error {
+func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 	// A full disk must still free space.
 	if err := m.syncCatalog(d); err != nil && !errors.Is(err, syscall.ENOSPC) {
 		return err

@@ -54,7 +54,7 @@ func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.Re
 type diskVolume struct {
 	id     uint32
 	entry  *catalog.Entry
-	stores []*storage.Replica
+	stores []*storage.ReplicaStore
 }
 
 // listDiskVolumes returns the volumes from firstID on, in id order.
@@ -124,12 +124,12 @@ func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error)
 }
 
 func (m *Manager) listStoredDigests(_ context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
-	var stores []*storage.Replica
+	var stores []*storage.ReplicaStore
 	if d := m.findLoadedDisk(request.Disk); d != nil {
 		stores = d.ListReplicas()
 	}
 	id := storage.ReplicaID{Volume: request.Volume, Replica: request.Replica}
-	index := slices.IndexFunc(stores, func(store *storage.Replica) bool { return store.ID() == id })
+	index := slices.IndexFunc(stores, func(store *storage.ReplicaStore) bool { return store.ID() == id })
 	if index < 0 {
 		return nil, rpc.Errorf(rpc.Unavailable, "no working disk %016x has replica %v", request.Disk, id)
 	}

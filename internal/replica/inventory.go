@@ -217,7 +217,7 @@ func (m *Manager) listUnopened(d *disk) (unopened []*placement) {
 }
 
 // finishCreation opens the replica of placed, unless it was retired meanwhile. store is nil after a failure.
-func (m *Manager) finishCreation(placed *placement, store *storage.Replica) {
+func (m *Manager) finishCreation(placed *placement, store *storage.ReplicaStore) {
 	defer placed.endAttempt()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -21,7 +21,7 @@ type Replica struct {
 	signer       fileid.Signer
 	digestScheme *digest.Scheme
 	disk         *disk
-	store        *storage.Replica
+	store        *storage.ReplicaStore
 	volume       atomic.Pointer[protocol.Volume]
 	// isClosed is set when the replica is retired or its disk loses its grant. From
 	// then on it gets no tombstones, so its states are stale.
@@ -61,7 +61,7 @@ type Replica struct {
 	loading chan struct{}
 }
 
-func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *storage.Replica) *Replica {
+func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *storage.ReplicaStore) *Replica {
 	replica := &Replica{
 		manager: manager, volumeID: volume.Id, id: store.ID().Replica,
 		token: d.grant.Token, isDiverged: d.lineage.isDiverged(volume.Id),

@@ -3,7 +3,7 @@ package replica
 import "github.com/mosaic-lens/smalti/internal/storage"
 
 // Store returns the replica's storage, for maintenance. Requests use the other methods of this file.
-func (r *Replica) Store() *storage.Replica { return r.store }
+func (r *Replica) Store() *storage.ReplicaStore { return r.store }
 
 // DiskID returns the id of the replica's disk.
 func (r *Replica) DiskID() uint64 { return r.disk.ID() }

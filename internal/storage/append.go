@@ -16,7 +16,7 @@ const (
 // StartAppend stores the concatenation of content, at most MaxAppendSize bytes,
 // without blocking. It calls done once: when the file is durable, or with the
 // error. done must not block, and content must not change until then.
-func (r *Replica) StartAppend(upload Upload, content [][]byte, done func(FileInfo, error)) {
+func (r *ReplicaStore) StartAppend(upload Upload, content [][]byte, done func(FileInfo, error)) {
 	switch size := sumLengths(content); {
 	case size > MaxAppendSize:
 		done(FileInfo{}, fmt.Errorf("%w: an append has %d bytes, more than %d", ErrTooLarge, size, MaxAppendSize))
@@ -28,12 +28,12 @@ func (r *Replica) StartAppend(upload Upload, content [][]byte, done func(FileInf
 }
 
 // Append is the blocking form of StartAppend.
-func (r *Replica) Append(upload Upload, content ...[]byte) (FileInfo, error) {
+func (r *ReplicaStore) Append(upload Upload, content ...[]byte) (FileInfo, error) {
 	return async.Await(context.Background(), func(done func(FileInfo, error)) { r.StartAppend(upload, content, done) })
 }
 
 // startStore commits a file record. fields describe the content; the rest comes from upload.
-func (r *Replica) startStore(upload *Upload, fields *headerFields, payload [][]byte, done func(FileInfo, error)) {
+func (r *ReplicaStore) startStore(upload *Upload, fields *headerFields, payload [][]byte, done func(FileInfo, error)) {
 	fields.key, fields.attributes, fields.digest = upload.Key, upload.Attributes, upload.Digest
 	h := encodeHeader(fields, payload...)
 	queuedBytes := int64(h.payloadLength() + requestOverhead)
@@ -76,7 +76,7 @@ func (d *Disk) addQueuedBytes(delta int64) {
 // StartDelete gives keys a tombstone, soon and without blocking. It works on a
 // full disk and for keys that hold nothing. Tombstones cost no sync of their
 // own: they become durable with the next append or checkpoint.
-func (r *Replica) StartDelete(keys []uint32) {
+func (r *ReplicaStore) StartDelete(keys []uint32) {
 	if len(keys) > 0 {
 		r.committer.submitTombstones(keys)
 	}
@@ -84,7 +84,7 @@ func (r *Replica) StartDelete(keys []uint32) {
 
 // Delete is like StartDelete, but waits until the tombstones are visible and,
 // unless the disk is full, durable. After ErrOverloaded, they may still be pending.
-func (r *Replica) Delete(keys []uint32) error {
+func (r *ReplicaStore) Delete(keys []uint32) error {
 	retryCount := r.committer.retryCount.Load()
 	r.StartDelete(keys)
 	err := r.committer.runBarrier(func() {})
@@ -96,7 +96,7 @@ func (r *Replica) Delete(keys []uint32) error {
 
 // Discard turns the files of keys into garbage, and frees the keys. It is for
 // uploads that can no longer be committed. After a crash, the files may reappear.
-func (r *Replica) Discard(keys []uint32) error {
+func (r *ReplicaStore) Discard(keys []uint32) error {
 	requests := make([]*request, len(keys))
 	for i, key := range keys {
 		requests[i] = &request{operation: operationDiscard, key: key}

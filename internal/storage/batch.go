@@ -48,7 +48,7 @@ type change struct {
 // batch is one group commit of a replica. It is written, made durable and
 // finished, in that order, and a replica has one at a time.
 type batch struct {
-	replica    *Replica
+	replica    *ReplicaStore
 	tombstones []uint32
 	requests   []*request
 

@@ -16,7 +16,7 @@ const (
 )
 
 // scheduleCheckpointLocked is called when recentEntries has grown.
-func (r *Replica) scheduleCheckpointLocked() {
+func (r *ReplicaStore) scheduleCheckpointLocked() {
 	if r.checkpointTimer == nil {
 		r.checkpointTimer = time.AfterFunc(checkpointDelay, r.runScheduledCheckpoint)
 	}
@@ -30,7 +30,7 @@ func (r *Replica) scheduleCheckpointLocked() {
 
 // retryCheckpoint schedules a checkpoint, after the full delay, for entries
 // that an earlier one could not write.
-func (r *Replica) retryCheckpoint() {
+func (r *ReplicaStore) retryCheckpoint() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.checkpointTimer == nil && len(r.recentEntries) > 0 && !r.closed && r.disk.Err() == nil {
@@ -38,7 +38,7 @@ func (r *Replica) retryCheckpoint() {
 	}
 }
 
-func (r *Replica) runScheduledCheckpoint() {
+func (r *ReplicaStore) runScheduledCheckpoint() {
 	r.disk.checkpointSlots <- struct{}{}
 	err := r.checkpoint()
 	<-r.disk.checkpointSlots
@@ -55,7 +55,7 @@ func (r *Replica) runScheduledCheckpoint() {
 }
 
 // checkpoint writes the recent entries to the index. Appends continue meanwhile.
-func (r *Replica) checkpoint() error {
+func (r *ReplicaStore) checkpoint() error {
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
 	r.mutex.RLock()
@@ -69,7 +69,7 @@ func (r *Replica) checkpoint() error {
 
 // runCheckpoint passes the recent entries to write. If that finds an unreadable
 // block, it rebuilds the block and tries once more. It requires filesMutex.
-func (r *Replica) runCheckpoint(write func(map[uint32]entry, checkpoint) error) error {
+func (r *ReplicaStore) runCheckpoint(write func(map[uint32]entry, checkpoint) error) error {
 	err := r.tryCheckpoint(write)
 	if errors.Is(err, ErrCorrupt) {
 		if err = r.recountTotals(); err == nil { // its scan rebuilds the blocks
@@ -79,7 +79,7 @@ func (r *Replica) runCheckpoint(write func(map[uint32]entry, checkpoint) error) 
 	return err
 }
 
-func (r *Replica) tryCheckpoint(write func(map[uint32]entry, checkpoint) error) error {
+func (r *ReplicaStore) tryCheckpoint(write func(map[uint32]entry, checkpoint) error) error {
 	r.mutex.Lock()
 	next := checkpoint{logLocation: r.logEnd, totals: r.totals}
 	r.checkpointEntries, r.recentEntries, r.bytesSinceCheckpoint = r.recentEntries, nil, 0
@@ -102,7 +102,7 @@ func (r *Replica) tryCheckpoint(write func(map[uint32]entry, checkpoint) error) 
 
 // saveCheckpoint is a checkpoint that no power loss undoes, for a caller that
 // then destroys records. On a full disk it only syncs the log.
-func (r *Replica) saveCheckpoint() error {
+func (r *ReplicaStore) saveCheckpoint() error {
 	err := r.checkpoint()
 	if err == nil {
 		r.filesMutex.Lock()

@@ -61,7 +61,7 @@ func (c chunk) getPages() byteRange {
 }
 
 // allocateChunk returns the first page of a new chunk with room for contentLength bytes.
-func (r *Replica) allocateChunk(contentLength int, class spaceClass) (location, error) {
+func (r *ReplicaStore) allocateChunk(contentLength int, class spaceClass) (location, error) {
 	length := computeChunkSpace(contentLength)
 	if err := r.disk.space.reserve(length, class); err != nil {
 		return 0, err
@@ -80,7 +80,7 @@ func (r *Replica) allocateChunk(contentLength int, class spaceClass) (location, 
 }
 
 // changeChunkFile calls change with the chunk file that has a location, while no other stream writes to the disk.
-func (r *Replica) changeChunkFile(at location, change func(*segmentFile) error) error {
+func (r *ReplicaStore) changeChunkFile(at location, change func(*segmentFile) error) error {
 	s, err := r.findSegment(at)
 	if err != nil {
 		return err
@@ -91,7 +91,7 @@ func (r *Replica) changeChunkFile(at location, change func(*segmentFile) error) 
 }
 
 // writeChunkPages writes pages of a staging buffer, on the caller's goroutine and without a sync.
-func (r *Replica) writeChunkPages(at location, pages []byte, isExtent bool) error {
+func (r *ReplicaStore) writeChunkPages(at location, pages []byte, isExtent bool) error {
 	return r.changeChunkFile(at, func(file *segmentFile) error {
 		if isExtent || r.disk.options.DirectLargeFiles {
 			return file.writeDirect(at.offset(), pages)
@@ -105,7 +105,7 @@ func (r *Replica) writeChunkPages(at location, pages []byte, isExtent bool) erro
 }
 
 // copyChunk copies a chunk to the last segment without verifying its content, and returns the new location.
-func (r *Replica) copyChunk(c chunk) (location, error) {
+func (r *ReplicaStore) copyChunk(c chunk) (location, error) {
 	s, err := r.findSegment(c.location)
 	if err != nil {
 		return 0, err

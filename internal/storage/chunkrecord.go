@@ -22,7 +22,7 @@ func (c chunk) checkHeader(h header) error {
 	return nil
 }
 
-func (r *Replica) readChunkHeader(c chunk) (record, error) {
+func (r *ReplicaStore) readChunkHeader(c chunk) (record, error) {
 	s, err := r.findSegment(c.location)
 	if err != nil {
 		return record{}, err
@@ -61,7 +61,7 @@ func (w *Writer) appendChunkRecordLocked(payload []byte) error {
 }
 
 // startChunkedAppend is StartAppend for content that is too long for one record of format version 2.
-func (r *Replica) startChunkedAppend(upload Upload, content [][]byte, done func(FileInfo, error)) {
+func (r *ReplicaStore) startChunkedAppend(upload Upload, content [][]byte, done func(FileInfo, error)) {
 	queuedBytes := int64(sumLengths(content))
 	if err := r.disk.admitAppend(queuedBytes); err != nil {
 		done(FileInfo{}, err)

@@ -20,7 +20,7 @@ const tombstoneRetryDelay = 250 * time.Millisecond
 // A batch with uploads shares its sync with those of the disk's other replicas,
 // in the journal or in the commit cycle. Any other runs on a goroutine of its own.
 type committer struct {
-	replica *Replica
+	replica *ReplicaStore
 	// retryCount counts the calls of retryTombstones.
 	retryCount atomic.Int64
 

@@ -18,7 +18,7 @@ const (
 
 // compaction empties the old segments of a replica into a new one.
 type compaction struct {
-	replica  *Replica
+	replica  *ReplicaStore
 	throttle Throttle
 	// firstSegment is the new segment; all lower ones are old.
 	firstSegment uint32
@@ -40,7 +40,7 @@ type compaction struct {
 //
 // On a disk without space for a copy of the live files, it alternates between
 // punching holes in the old segments and moving what fits.
-func (r *Replica) Compact(ctx context.Context, throttle Throttle) error {
+func (r *ReplicaStore) Compact(ctx context.Context, throttle Throttle) error {
 	r.compactionMutex.Lock()
 	defer r.compactionMutex.Unlock()
 	c := &compaction{replica: r, throttle: throttle}

@@ -21,7 +21,7 @@ import (
 )
 
 // deleteFraction deletes a random fraction of files, from the replica and the map.
-func deleteFraction(t *testing.T, r *Replica, files map[uint32][]byte, fraction float64) []uint32 {
+func deleteFraction(t *testing.T, r *ReplicaStore, files map[uint32][]byte, fraction float64) []uint32 {
 	t.Helper()
 	var keys []uint32
 	for _, key := range rand.New(rand.NewPCG(1, 1)).Perm(len(files))[:int(fraction*float64(len(files)))] {
@@ -32,7 +32,7 @@ func deleteFraction(t *testing.T, r *Replica, files map[uint32][]byte, fraction 
 	return keys
 }
 
-func fillDisk(t *testing.T, r *Replica, size int) map[uint32][]byte {
+func fillDisk(t *testing.T, r *ReplicaStore, size int) map[uint32][]byte {
 	t.Helper()
 	files := map[uint32][]byte{}
 	for key := uint32(0); ; key++ {

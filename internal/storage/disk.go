@@ -90,7 +90,7 @@ type Disk struct {
 	syncedCreatedCount atomic.Int64
 
 	mutex    sync.Mutex
-	replicas map[ReplicaID]*Replica // nil once the disk is closed
+	replicas map[ReplicaID]*ReplicaStore // nil once the disk is closed
 }
 
 // OpenDisk locks a directory and recovers its replicas. It reads only the
@@ -114,7 +114,7 @@ func OpenDisk(options Options) (*Disk, error) {
 		files:           fileCache{limit: cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)},
 		space:           spaceAccount{fs: options.FS, directory: options.Directory, capacityBytes: options.CapacityBytes},
 		checkpointSlots: make(chan struct{}, checkpointConcurrency),
-		replicas:        map[ReplicaID]*Replica{},
+		replicas:        map[ReplicaID]*ReplicaStore{},
 	}
 	d.journal.disk = d
 	if err := d.load(); err != nil {
@@ -276,7 +276,7 @@ func (d *Disk) isDirectorySynced(createdCount int64) bool {
 }
 
 // ListReplicas returns the replicas in no particular order.
-func (d *Disk) ListReplicas() []*Replica {
+func (d *Disk) ListReplicas() []*ReplicaStore {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return slices.Collect(maps.Values(d.replicas))
@@ -285,7 +285,7 @@ func (d *Disk) ListReplicas() []*Replica {
 // CreateReplica returns the replica with the given id, and creates it if
 // needed. It does not sync: an empty replica may vanish in a power loss. The
 // id of an erased replica must not be used again.
-func (d *Disk) CreateReplica(id ReplicaID) (*Replica, error) {
+func (d *Disk) CreateReplica(id ReplicaID) (*ReplicaStore, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.replicas == nil {

@@ -198,7 +198,7 @@ func TestIdleReplicaIsCheckpointed(t *testing.T) {
 }
 
 // fillReplica stores fileCount files of size bytes under the keys from firstKey on.
-func fillReplica(t testing.TB, r *Replica, firstKey, fileCount uint32, size int) {
+func fillReplica(t testing.TB, r *ReplicaStore, firstKey, fileCount uint32, size int) {
 	t.Helper()
 	content := makeContent(0, size)
 	var pending sync.WaitGroup

@@ -166,7 +166,7 @@ func (w *Writer) finishExtentLocked() error {
 }
 
 // preallocateExtent keeps an extent contiguous on the device although it is written in parts.
-func (r *Replica) preallocateExtent(start location) error {
+func (r *ReplicaStore) preallocateExtent(start location) error {
 	return r.changeChunkFile(start, func(chunks *segmentFile) error {
 		return chunks.use(func(file vfs.File) error {
 			if err := file.Allocate(start.offset(), computeChunkSpace(ExtentSize)); !errors.Is(err, errors.ErrUnsupported) {
@@ -178,7 +178,7 @@ func (r *Replica) preallocateExtent(start location) error {
 }
 
 // freeChunkPages punches a hole. If the file system cannot, the pages remain as garbage.
-func (r *Replica) freeChunkPages(pages byteRange) error {
+func (r *ReplicaStore) freeChunkPages(pages byteRange) error {
 	return r.changeChunkFile(pages.start, func(chunks *segmentFile) error {
 		if chunks.use(func(file vfs.File) error { return file.PunchHole(pages.start.offset(), pages.length) }) == nil {
 			r.mutex.Lock()

@@ -35,7 +35,7 @@ type faultRun struct {
 	t             *testing.T
 	description   atomic.Value // of the fault, once it is injected
 	guard         atomic.Pointer[diskguard.Guard]
-	replica       atomic.Pointer[Replica]
+	replica       atomic.Pointer[ReplicaStore]
 	openFileCount atomic.Int64
 	// acknowledged has the files that were stored, and that no delete was attempted for.
 	acknowledged map[uint32][]byte
@@ -61,7 +61,7 @@ func (f countedFile) Close() error {
 }
 
 // runProcess opens the disk, calls work if that succeeds, and closes the disk.
-func (run *faultRun) runProcess(work func(*Replica)) {
+func (run *faultRun) runProcess(work func(*ReplicaStore)) {
 	options := makeOptions(run)
 	options.Guard = diskguard.New(run, testDirectory)
 	options.ClusterVersion = new(version.Active)
@@ -82,7 +82,7 @@ var makeFaultContents = sync.OnceValue(func() [][]byte {
 	return [][]byte{makeContent(0, 100), makeContent(1, 9000), makeContent(2, 100), makeContent(3, 300<<10), makeContent(4, 100)}
 })
 
-func (run *faultRun) storeFile(r *Replica, key uint32) {
+func (run *faultRun) storeFile(r *ReplicaStore, key uint32) {
 	content := makeFaultContents()[key]
 	w := r.NewWriter()
 	defer w.Close()
@@ -94,7 +94,7 @@ func (run *faultRun) storeFile(r *Replica, key uint32) {
 	}
 }
 
-func (run *faultRun) readFiles(r *Replica) {
+func (run *faultRun) readFiles(r *ReplicaStore) {
 	for key, expected := range makeFaultContents() {
 		if run.acknowledged[uint32(key)] != nil {
 			content, err := readFile(r, uint32(key))
@@ -107,7 +107,7 @@ func (run *faultRun) readFiles(r *Replica) {
 // runWorkload ignores errors. What matters is which stores were acknowledged.
 func (run *faultRun) runWorkload() {
 	throttle := func(context.Context, int) error { return nil }
-	run.runProcess(func(r *Replica) {
+	run.runProcess(func(r *ReplicaStore) {
 		run.storeFile(r, 2)
 		run.storeFile(r, 3)
 		r.disk.journal.open()

@@ -40,12 +40,12 @@ func runInEachFormat(t *testing.T, test func(*testing.T, version.Cluster)) {
 	t.Run("extents", func(t *testing.T) { test(t, version.Cluster2) })
 }
 
-func openReplica(t testing.TB, system vfs.FS) *Replica {
+func openReplica(t testing.TB, system vfs.FS) *ReplicaStore {
 	t.Helper()
 	return openReplicaWith(t, makeOptions(system))
 }
 
-func openReplicaWith(t testing.TB, options Options) *Replica {
+func openReplicaWith(t testing.TB, options Options) *ReplicaStore {
 	t.Helper()
 	disk, err := OpenDisk(options)
 	require.NoError(t, err)
@@ -75,7 +75,7 @@ func makeDigest(content []byte) Digest {
 	return Digest(sum[:])
 }
 
-func storeFile(r *Replica, upload Upload, content []byte) (FileInfo, error) {
+func storeFile(r *ReplicaStore, upload Upload, content []byte) (FileInfo, error) {
 	upload.Digest = makeDigest(content)
 	if len(content) <= maxUnchunkedLength {
 		return r.Append(upload, content)
@@ -83,7 +83,7 @@ func storeFile(r *Replica, upload Upload, content []byte) (FileInfo, error) {
 	return streamFile(r, upload, content)
 }
 
-func streamFile(r *Replica, upload Upload, parts ...[]byte) (FileInfo, error) {
+func streamFile(r *ReplicaStore, upload Upload, parts ...[]byte) (FileInfo, error) {
 	w := r.NewWriter()
 	defer w.Close()
 	for _, part := range parts {
@@ -94,7 +94,7 @@ func streamFile(r *Replica, upload Upload, parts ...[]byte) (FileInfo, error) {
 	return w.Commit(upload)
 }
 
-func mustStore(t testing.TB, r *Replica, key uint32, size int) []byte {
+func mustStore(t testing.TB, r *ReplicaStore, key uint32, size int) []byte {
 	t.Helper()
 	content := makeContent(key, size)
 	_, err := storeFile(r, Upload{Key: key}, content)
@@ -102,7 +102,7 @@ func mustStore(t testing.TB, r *Replica, key uint32, size int) []byte {
 	return content
 }
 
-func readFile(r *Replica, key uint32) ([]byte, error) {
+func readFile(r *ReplicaStore, key uint32) ([]byte, error) {
 	reader, err := r.Open(key)
 	if err != nil {
 		return nil, err
@@ -113,7 +113,7 @@ func readFile(r *Replica, key uint32) ([]byte, error) {
 	return content.Bytes(), err
 }
 
-func checkFile(r *Replica, key uint32, expected []byte) error {
+func checkFile(r *ReplicaStore, key uint32, expected []byte) error {
 	content, err := readFile(r, key)
 	if err != nil {
 		return fmt.Errorf("key %d: %w", key, err)
@@ -124,14 +124,14 @@ func checkFile(r *Replica, key uint32, expected []byte) error {
 	return nil
 }
 
-func requireFiles(t testing.TB, r *Replica, files map[uint32][]byte) {
+func requireFiles(t testing.TB, r *ReplicaStore, files map[uint32][]byte) {
 	t.Helper()
 	for key, content := range files {
 		require.NoError(t, checkFile(r, key, content))
 	}
 }
 
-func requireReadError(t testing.TB, r *Replica, key uint32, expected error) {
+func requireReadError(t testing.TB, r *ReplicaStore, key uint32, expected error) {
 	t.Helper()
 	_, err := readFile(r, key)
 	require.ErrorIs(t, err, expected, "key %d", key)
@@ -164,7 +164,7 @@ func flipByte(t testing.TB, system vfs.FS, path string, pattern []byte, distance
 }
 
 // getLogStats returns the statistics without the index, whose size depends on when it was written.
-func getLogStats(r *Replica) Stats {
+func getLogStats(r *ReplicaStore) Stats {
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
 	stats := r.GetStats()

@@ -133,23 +133,23 @@ func (f badPageFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 func TestUnreadableIndexPageIsRebuiltFromTheLog(t *testing.T) {
 	const fileCount = 1000
 	var system *badPageFS
-	for name, trigger := range map[string]func(*testing.T, *Replica) *Replica{
-		"listing": func(t *testing.T, r *Replica) *Replica {
+	for name, trigger := range map[string]func(*testing.T, *ReplicaStore) *ReplicaStore{
+		"listing": func(t *testing.T, r *ReplicaStore) *ReplicaStore {
 			stored, _, err := r.ListKeys()
 			require.NoError(t, err)
 			require.Equal(t, fileCount-2, stored.Count())
 			require.True(t, r.TakeLossHint())
 			return r
 		},
-		"checkpoint": func(t *testing.T, r *Replica) *Replica {
+		"checkpoint": func(t *testing.T, r *ReplicaStore) *ReplicaStore {
 			require.NoError(t, r.checkpoint())
 			return r
 		},
-		"compaction": func(t *testing.T, r *Replica) *Replica {
+		"compaction": func(t *testing.T, r *ReplicaStore) *ReplicaStore {
 			require.NoError(t, r.Compact(t.Context(), nil))
 			return r
 		},
-		"restart": func(t *testing.T, r *Replica) *Replica {
+		"restart": func(t *testing.T, r *ReplicaStore) *ReplicaStore {
 			restarted := &badPageFS{FS: crashClone(system.FS.(*vfs.Memory), vfs.DropUnsynced)}
 			restarted.page.Store(system.page.Load())
 			system = restarted

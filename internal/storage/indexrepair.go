@@ -5,7 +5,7 @@ import "slices"
 // rebuildBlocks reads the log for the entries of unreadable index blocks, and
 // returns them. They stay in memory until a checkpoint replaces the index file.
 // Meanwhile the replica serves every other key. It requires filesMutex.
-func (r *Replica) rebuildBlocks(damaged []int) (map[uint32]entry, error) {
+func (r *ReplicaStore) rebuildBlocks(damaged []int) (map[uint32]entry, error) {
 	x := r.index
 	r.disk.options.Logger.Warn("rebuilding damaged index blocks from the log", "replica", r.id, "block_count", len(damaged))
 	r.mutex.RLock()
@@ -48,7 +48,7 @@ func (r *Replica) rebuildBlocks(damaged []int) (map[uint32]entry, error) {
 }
 
 // recountTotals corrects the totals while batches continue. It requires filesMutex.
-func (r *Replica) recountTotals() error {
+func (r *ReplicaStore) recountTotals() error {
 	var recounted totals
 	snapshot, err := r.takeSnapshot()
 	if err == nil {
@@ -66,4 +66,4 @@ func (r *Replica) recountTotals() error {
 }
 
 // TakeLossHint reports whether files may have left ListKeys through damage since the last call.
-func (r *Replica) TakeLossHint() bool { return r.hasLostFiles.Swap(false) }
+func (r *ReplicaStore) TakeLossHint() bool { return r.hasLostFiles.Swap(false) }

@@ -82,7 +82,7 @@ func (a *blockAppender) finishAfter(previous *index) (*index, error) {
 
 // writeIndex makes changes durable, and then advances the checkpoint. It requires
 // filesMutex, and fails with ErrCorrupt if a block that it needs is unreadable.
-func (r *Replica) writeIndex(changes map[uint32]entry, c checkpoint) error {
+func (r *ReplicaStore) writeIndex(changes map[uint32]entry, c checkpoint) error {
 	x := r.index
 	if x.isDamaged || x.getSize() > vfs.PageSize+int64(c.totals.fileCount+c.totals.tombstoneCount)*maxIndexBytesPerEntry {
 		if err := r.rewriteIndex(changes, c); x.isDamaged || !errors.Is(err, ErrNoSpace) {
@@ -94,7 +94,7 @@ func (r *Replica) writeIndex(changes map[uint32]entry, c checkpoint) error {
 
 // updateIndex writes only the blocks that change. It does not sync the header or
 // the file's name: without them, recovery replays more of the log.
-func (r *Replica) updateIndex(changes []keyedEntry, c checkpoint) error {
+func (r *ReplicaStore) updateIndex(changes []keyedEntry, c checkpoint) error {
 	x := r.index
 	if err := x.create(); err != nil {
 		return err
@@ -144,7 +144,7 @@ func (r *Replica) updateIndex(changes []keyedEntry, c checkpoint) error {
 
 // rewriteIndex replaces the file by one with full blocks, and no unused ones. A
 // tombstone whose record is gone loses its location, or is freed if it is released.
-func (r *Replica) rewriteIndex(changes map[uint32]entry, c checkpoint) error {
+func (r *ReplicaStore) rewriteIndex(changes map[uint32]entry, c checkpoint) error {
 	x, logStart, isReleased := r.index, makeLocation(r.segments[0].number, 0), r.releasesTombstones.Load()
 	freedCount := 0
 	err := r.replaceIndex(func(appender *blockAppender) (checkpoint, error) {
@@ -198,7 +198,7 @@ func (x *index) mergeRuns(changes []keyedEntry, visit func(run []keyedEntry) err
 type indexSource func(*blockAppender) (checkpoint, error)
 
 // replaceIndex durably and atomically replaces the file.
-func (r *Replica) replaceIndex(source indexSource) error {
+func (r *ReplicaStore) replaceIndex(source indexSource) error {
 	temporary := r.disk.newCachedFile(r.id.String() + indexSuffix + vfs.TemporarySuffix)
 	next, err := r.writeNewIndex(temporary, source)
 	temporary.close()
@@ -211,7 +211,7 @@ func (r *Replica) replaceIndex(source indexSource) error {
 	return r.disk.syncDirectory(r.disk.createdCount.Add(1))
 }
 
-func (r *Replica) writeNewIndex(file *cachedFile, source indexSource) (*index, error) {
+func (r *ReplicaStore) writeNewIndex(file *cachedFile, source indexSource) (*index, error) {
 	if err := file.create(); err != nil {
 		return nil, err
 	}
@@ -231,7 +231,7 @@ func (r *Replica) writeNewIndex(file *cachedFile, source indexSource) (*index, e
 }
 
 // renameIndex closes the old file first, so that no lookup opens the new one with the old directory.
-func (r *Replica) renameIndex(temporaryPath string, next *index) error {
+func (r *ReplicaStore) renameIndex(temporaryPath string, next *index) error {
 	r.overwriteMutex.Lock()
 	defer r.overwriteMutex.Unlock()
 	previous := *r.index
@@ -245,11 +245,11 @@ func (r *Replica) renameIndex(temporaryPath string, next *index) error {
 	return err
 }
 
-func (r *Replica) newEmptyIndex() *index {
+func (r *ReplicaStore) newEmptyIndex() *index {
 	return &index{cachedFile: r.disk.newCachedFile(r.id.String() + indexSuffix), salt: r.salt}
 }
 
-func (r *Replica) setIndex(next *index) {
+func (r *ReplicaStore) setIndex(next *index) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.disk.space.adjust(next.getSize() - r.index.getSize())
@@ -257,7 +257,7 @@ func (r *Replica) setIndex(next *index) {
 }
 
 // packIndex rewrites the index after a compaction, if that frees a page. It requires filesMutex.
-func (r *Replica) packIndex() error {
+func (r *ReplicaStore) packIndex() error {
 	r.mutex.RLock()
 	packedSize := 3*sectorSize + int64(r.totals.fileCount*packedFileBytes+r.countKeptTombstonesLocked()*packedTombstoneBytes)
 	r.mutex.RUnlock()

@@ -219,7 +219,7 @@ func (b *batch) startWriteback() {
 }
 
 // syncLogs makes the journal entries of the replicas redundant.
-func syncLogs(replicas map[*Replica]struct{}) error {
+func syncLogs(replicas map[*ReplicaStore]struct{}) error {
 	var group errgroup.Group
 	group.SetLimit(2)
 	for r := range replicas {

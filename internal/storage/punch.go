@@ -39,7 +39,7 @@ func (c *compaction) punchGarbage(files []keyedEntry) error {
 }
 
 // listRanges returns the ranges that files occupy, in log order. files are in that order.
-func (r *Replica) listRanges(files []keyedEntry) (records, chunks []byteRange, err error) {
+func (r *ReplicaStore) listRanges(files []keyedEntry) (records, chunks []byteRange, err error) {
 	for _, file := range files {
 		records = append(records, byteRange{file.location, int64(file.recordLength)})
 		if file.chunkPageCount == 0 {
@@ -62,7 +62,7 @@ func (r *Replica) listRanges(files []keyedEntry) (records, chunks []byteRange, e
 }
 
 // punchBetween frees the whole pages of a segment's file that none of liveRanges touches.
-func (r *Replica) punchBetween(f *segmentFile, segment uint32, liveRanges []byteRange) error {
+func (r *ReplicaStore) punchBetween(f *segmentFile, segment uint32, liveRanges []byteRange) error {
 	size, err := r.measureFile(f)
 	var start int64
 	punchUntil := func(end int64) {

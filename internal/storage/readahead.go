@@ -43,7 +43,7 @@ func (f *Reader) prefetchPayload(end int64) {
 }
 
 // prefetchChunk requests what is needed to read the range [start, end) of a chunk's content.
-func (r *Replica) prefetchChunk(c chunk, start, end int) {
+func (r *ReplicaStore) prefetchChunk(c chunk, start, end int) {
 	if c.isExtent {
 		blocks := coverWithBlocks(start, end, c.length, extentBlockSize)
 		r.prefetchRange(kindChunk, c.location+location(locateChecksum(blocks.blocksStart)), measureExtent(blocks.blocksEnd-blocks.blocksStart))
@@ -59,7 +59,7 @@ func (r *Replica) prefetchChunk(c chunk, start, end int) {
 }
 
 // prefetchRange requests length bytes at a location in the file for kind, unless compaction has removed that file.
-func (r *Replica) prefetchRange(kind recordKind, at location, length int) {
+func (r *ReplicaStore) prefetchRange(kind recordKind, at location, length int) {
 	if s, err := r.findSegment(at); err == nil {
 		s.getFile(kind).random.prefetch(at.offset(), int64(length))
 	}

@@ -34,7 +34,7 @@ func (rec *record) release() {
 
 // readRecordFrom reads and verifies the header at a location in file.
 // It reads at least prefetchLength bytes, if the file has them.
-func (r *Replica) readRecordFrom(file *cachedFile, at location, prefetchLength int) (record, error) {
+func (r *ReplicaStore) readRecordFrom(file *cachedFile, at location, prefetchLength int) (record, error) {
 	data := getBuffer(max(prefetchLength, fixedHeaderSize))
 	count, err := file.readAvailable(at.offset(), data.bytes)
 	length, ok := header(data.bytes[:count]).parseLength(r.salt)
@@ -53,7 +53,7 @@ func (r *Replica) readRecordFrom(file *cachedFile, at location, prefetchLength i
 }
 
 // readPayload fills output from an offset in the payload of rec.
-func (r *Replica) readPayload(rec *record, offset int, output []byte) error {
+func (r *ReplicaStore) readPayload(rec *record, offset int, output []byte) error {
 	s, err := r.findSegment(rec.location)
 	if err != nil {
 		return err
@@ -62,7 +62,7 @@ func (r *Replica) readPayload(rec *record, offset int, output []byte) error {
 }
 
 // readFileRecord reads the file record of key at the location in e.
-func (r *Replica) readFileRecord(key uint32, e entry, prefetchLength int) (record, error) {
+func (r *ReplicaStore) readFileRecord(key uint32, e entry, prefetchLength int) (record, error) {
 	s, err := r.findSegment(e.location)
 	if err != nil {
 		return record{}, err
@@ -84,7 +84,7 @@ func (r *Replica) readFileRecord(key uint32, e entry, prefetchLength int) (recor
 // holds no lock and no open file, and follows the file if compaction moves it.
 // It is for one goroutine at a time.
 type Reader struct {
-	replica     *Replica
+	replica     *ReplicaStore
 	key         uint32
 	info        FileInfo
 	file        record
@@ -96,7 +96,7 @@ type Reader struct {
 
 // Open returns a reader for the file of key. For a file of up to 64 KiB, it
 // does all the I/O: one read of the index and one of the log.
-func (r *Replica) Open(key uint32) (*Reader, error) {
+func (r *ReplicaStore) Open(key uint32) (*Reader, error) {
 	file, err := r.openRecord(key, maxPrefetchLength)
 	if err != nil {
 		return nil, r.describeReadError(key, err)
@@ -106,7 +106,7 @@ func (r *Replica) Open(key uint32) (*Reader, error) {
 
 // Stat returns the description of the file of key, without reading its content.
 // With ErrDeleted it also returns the description, until compaction drops the file.
-func (r *Replica) Stat(key uint32) (FileInfo, error) {
+func (r *ReplicaStore) Stat(key uint32) (FileInfo, error) {
 	file, err := r.openRecord(key, 0)
 	if errors.Is(err, ErrDeleted) {
 		return r.describeDeletedFile(key), err
@@ -119,7 +119,7 @@ func (r *Replica) Stat(key uint32) (FileInfo, error) {
 }
 
 // GetSize is like Stat for the size alone, which the index has for most files.
-func (r *Replica) GetSize(key uint32) (int64, error) {
+func (r *ReplicaStore) GetSize(key uint32) (int64, error) {
 	if e, err := r.findEntry(key); err == nil && e.headerLength > 0 {
 		return int64(e.recordLength) - int64(e.headerLength), e.checkStored()
 	}
@@ -127,7 +127,7 @@ func (r *Replica) GetSize(key uint32) (int64, error) {
 	return info.Size, err
 }
 
-func (r *Replica) describeDeletedFile(key uint32) FileInfo {
+func (r *ReplicaStore) describeDeletedFile(key uint32) FileInfo {
 	e, err := r.findEntry(key)
 	if err != nil {
 		return FileInfo{}
@@ -142,7 +142,7 @@ func (r *Replica) describeDeletedFile(key uint32) FileInfo {
 
 // openRecord reads the current record of key; whole, if it has at most wholeLength bytes.
 // A wholeLength of 0 means that the caller needs no content.
-func (r *Replica) openRecord(key uint32, wholeLength int) (record, error) {
+func (r *ReplicaStore) openRecord(key uint32, wholeLength int) (record, error) {
 	var failed entry
 	var readErr error
 	for {
@@ -178,7 +178,7 @@ func (e entry) estimateHeaderLength() int {
 	return headerPrefetchLength + kindFile.countChunks(e.getStoredBytes())*locationSize
 }
 
-func (r *Replica) describeReadError(key uint32, err error) error {
+func (r *ReplicaStore) describeReadError(key uint32, err error) error {
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}

@@ -18,7 +18,7 @@ const (
 
 // recover brings the index up to date with the log, and cuts off a torn tail.
 // It runs before the replica is shared.
-func (r *Replica) recover(journaled []journalEntry) error {
+func (r *ReplicaStore) recover(journaled []journalEntry) error {
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
 	c, err := r.loadIndex()
@@ -35,7 +35,7 @@ func (r *Replica) recover(journaled []journalEntry) error {
 }
 
 // loadIndex returns the checkpoint of the index, or removes an unusable index and returns the zero checkpoint.
-func (r *Replica) loadIndex() (checkpoint, error) {
+func (r *ReplicaStore) loadIndex() (checkpoint, error) {
 	loaded, c, err := r.index.load()
 	if err == nil {
 		r.setIndex(loaded)
@@ -51,7 +51,7 @@ func (r *Replica) loadIndex() (checkpoint, error) {
 }
 
 // removeIndex durably removes the file, whose sectors may be unreadable.
-func (r *Replica) removeIndex(cause error) error {
+func (r *ReplicaStore) removeIndex(cause error) error {
 	r.disk.options.Logger.Warn("rebuilding an index from the log", "replica", r.id, "error", cause)
 	r.disk.options.Metrics.rebuiltIndexes.Inc()
 	if err := r.index.remove(); err != nil {
@@ -63,7 +63,7 @@ func (r *Replica) removeIndex(cause error) error {
 
 // redoWrites repeats the journaled writes from start on. The replay of the log then syncs them.
 // A missing file is left to recoverIndex: written here, it would seem to have all that the index refers to.
-func (r *Replica) redoWrites(entries []journalEntry, start location) error {
+func (r *ReplicaStore) redoWrites(entries []journalEntry, start location) error {
 	for _, e := range entries {
 		if s, err := r.findSegment(e.location); err == nil && e.location >= start {
 			if err := s.records.writeAt(e.location.offset(), e.records); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -74,7 +74,7 @@ func (r *Replica) redoWrites(entries []journalEntry, start location) error {
 	return nil
 }
 
-func (r *Replica) recoverIndex(c checkpoint) error {
+func (r *ReplicaStore) recoverIndex(c checkpoint) error {
 	ends := make([]location, len(r.segments))
 	for i, s := range r.segments {
 		// A crash can leave the chunk file of a segment without its record file.
@@ -126,7 +126,7 @@ func (r *Replica) recoverIndex(c checkpoint) error {
 }
 
 // checkpointReplay leaves the entries in memory if the disk is full.
-func (r *Replica) checkpointReplay() error {
+func (r *ReplicaStore) checkpointReplay() error {
 	if err := r.runCheckpoint(r.writeIndex); !errors.Is(err, ErrNoSpace) {
 		return err
 	}
@@ -135,7 +135,7 @@ func (r *Replica) checkpointReplay() error {
 
 // replayRecords applies the intact records between two locations, and returns
 // the end of the last one.
-func (r *Replica) replayRecords(s *segmentFile, from, end location) (location, error) {
+func (r *ReplicaStore) replayRecords(s *segmentFile, from, end location) (location, error) {
 	// Replay must see only what is durable. A killed process leaves dirty
 	// pages, and a failed sync leaves clean pages that were never written.
 	s.isDirty.Store(true)
@@ -148,7 +148,7 @@ func (r *Replica) replayRecords(s *segmentFile, from, end location) (location, e
 	return r.scanLog(s, from, end, r.replayEntry)
 }
 
-func (r *Replica) replayEntry(at location, key uint32, next entry) error {
+func (r *ReplicaStore) replayEntry(at location, key uint32, next entry) error {
 	previous, err := r.findEntry(key)
 	if err != nil || previous.state == stateDeleted {
 		return err
@@ -166,7 +166,7 @@ func (r *Replica) replayEntry(at location, key uint32, next entry) error {
 type logVisitor func(at location, key uint32, next entry) error
 
 // scanLog visits the intact records between two locations, and returns the end of the last one.
-func (r *Replica) scanLog(s *segmentFile, from, end location, visit logVisitor) (location, error) {
+func (r *ReplicaStore) scanLog(s *segmentFile, from, end location, visit logVisitor) (location, error) {
 	validEnd := from
 	for at := from; at < end; {
 		rec, err := r.readRecordFrom(s.cachedFile, at, replayPrefetchLength)
@@ -192,7 +192,7 @@ func (r *Replica) scanLog(s *segmentFile, from, end location, visit logVisitor) 
 }
 
 // findMarker returns the first location from which a record could start, or end.
-func (r *Replica) findMarker(s *segmentFile, from, end location) (location, error) {
+func (r *ReplicaStore) findMarker(s *segmentFile, from, end location) (location, error) {
 	marker := binary.LittleEndian.AppendUint32(nil, r.salt.marker())
 	window := getBuffer(markerSearchLength)
 	defer window.release()
@@ -209,7 +209,7 @@ func (r *Replica) findMarker(s *segmentFile, from, end location) (location, erro
 }
 
 // visitRecord visits the keys of a record unless its payload is torn.
-func (r *Replica) visitRecord(rec *record, visit logVisitor) (isIntact bool, err error) {
+func (r *ReplicaStore) visitRecord(rec *record, visit logVisitor) (isIntact bool, err error) {
 	h := rec.header
 	if !h.kind().isFile() && h.kind() != kindTombstones {
 		return false, fmt.Errorf("%w: the record at %v has the unknown kind %d", ErrNewerFormat, rec.location, h.kind())
@@ -237,7 +237,7 @@ func (r *Replica) visitRecord(rec *record, visit logVisitor) (isIntact bool, err
 }
 
 // truncateLog durably removes the torn records that follow validEnd.
-func (r *Replica) truncateLog(validEnd location) error {
+func (r *ReplicaStore) truncateLog(validEnd location) error {
 	last := &r.segments[len(r.segments)-1].records
 	if validEnd != r.tail {
 		if err := last.truncate(validEnd.offset()); err != nil {

@@ -128,7 +128,7 @@ func (m *crashModel) change(t *testing.T, content []byte, keys []uint32, action 
 	}
 }
 
-func (m *crashModel) check(r *Replica) error {
+func (m *crashModel) check(r *ReplicaStore) error {
 	fileCount := 0
 	for key, allowed := range m.allowed {
 		content, err := readFile(r, key)

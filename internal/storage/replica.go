@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// Replica is one copy of a volume: a map from keys to immutable files.
-type Replica struct {
+// ReplicaStore is one copy of a volume: a map from keys to immutable files.
+type ReplicaStore struct {
 	disk      *Disk
 	id        ReplicaID
 	salt      salt
@@ -52,8 +52,8 @@ type Replica struct {
 	checkpointIsDue      bool
 }
 
-func (d *Disk) newReplica(id ReplicaID, segmentNumbers []uint32) *Replica {
-	r := &Replica{disk: d, id: id, salt: d.identity.deriveSalt(id)}
+func (d *Disk) newReplica(id ReplicaID, segmentNumbers []uint32) *ReplicaStore {
+	r := &ReplicaStore{disk: d, id: id, salt: d.identity.deriveSalt(id)}
 	r.index = r.newEmptyIndex()
 	r.committer.replica = r
 	for _, number := range segmentNumbers {
@@ -65,10 +65,10 @@ func (d *Disk) newReplica(id ReplicaID, segmentNumbers []uint32) *Replica {
 }
 
 // ID returns the replica's id.
-func (r *Replica) ID() ReplicaID { return r.id }
+func (r *ReplicaStore) ID() ReplicaID { return r.id }
 
 // Disk returns the disk that stores the replica.
-func (r *Replica) Disk() *Disk { return r.disk }
+func (r *ReplicaStore) Disk() *Disk { return r.disk }
 
 // Stats describe the contents of a replica.
 type Stats struct {
@@ -80,7 +80,7 @@ type Stats struct {
 }
 
 // GetStats returns the current statistics without I/O.
-func (r *Replica) GetStats() Stats {
+func (r *ReplicaStore) GetStats() Stats {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	var logBytes int64
@@ -97,10 +97,10 @@ func (r *Replica) GetStats() Stats {
 
 // ReleaseTombstones lets compaction free a deleted file's key with its record.
 // It is for a replica that takes no more uploads, and lasts until the disk is closed.
-func (r *Replica) ReleaseTombstones() { r.releasesTombstones.Store(true) }
+func (r *ReplicaStore) ReleaseTombstones() { r.releasesTombstones.Store(true) }
 
 // countKeptTombstonesLocked returns how many tombstones a compaction would keep.
-func (r *Replica) countKeptTombstonesLocked() int {
+func (r *ReplicaStore) countKeptTombstonesLocked() int {
 	if r.releasesTombstones.Load() {
 		return 0
 	}
@@ -108,7 +108,7 @@ func (r *Replica) countKeptTombstonesLocked() int {
 }
 
 // ListKeys returns the keys that hold a file, and those that have a tombstone.
-func (r *Replica) ListKeys() (stored, deleted Bitmap, err error) {
+func (r *ReplicaStore) ListKeys() (stored, deleted Bitmap, err error) {
 	err = r.scanEntries(func(key uint32, e entry) {
 		switch e.state {
 		case stateStored:
@@ -122,7 +122,7 @@ func (r *Replica) ListKeys() (stored, deleted Bitmap, err error) {
 }
 
 // scanEntries calls visit for each key that is not free. It rebuilds the index blocks that it cannot read.
-func (r *Replica) scanEntries(visit func(key uint32, e entry)) error {
+func (r *ReplicaStore) scanEntries(visit func(key uint32, e entry)) error {
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
 	snapshot, err := r.takeSnapshot()
@@ -139,7 +139,7 @@ type entrySnapshot struct {
 	totals totals
 }
 
-func (r *Replica) takeSnapshot() (entrySnapshot, error) {
+func (r *ReplicaStore) takeSnapshot() (entrySnapshot, error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	if r.closed {
@@ -148,7 +148,7 @@ func (r *Replica) takeSnapshot() (entrySnapshot, error) {
 	return entrySnapshot{maps.Clone(r.recentEntries), r.index, r.totals}, nil
 }
 
-func (r *Replica) scanSnapshot(snapshot entrySnapshot, visit func(key uint32, e entry)) error {
+func (r *ReplicaStore) scanSnapshot(snapshot entrySnapshot, visit func(key uint32, e entry)) error {
 	for key, e := range snapshot.recent {
 		visit(key, e)
 	}
@@ -169,7 +169,7 @@ func (r *Replica) scanSnapshot(snapshot entrySnapshot, visit func(key uint32, e 
 }
 
 // findEntry returns what key holds, with at most one read unless that fails.
-func (r *Replica) findEntry(key uint32) (entry, error) {
+func (r *ReplicaStore) findEntry(key uint32) (entry, error) {
 	e, err := r.findEntryOnce(key)
 	if err != nil {
 		// The read may have overlapped a write of its block, or the replacement of the file.
@@ -183,7 +183,7 @@ func (r *Replica) findEntry(key uint32) (entry, error) {
 	return e, err
 }
 
-func (r *Replica) findEntryOnce(key uint32) (entry, error) {
+func (r *ReplicaStore) findEntryOnce(key uint32) (entry, error) {
 	r.mutex.RLock()
 	e, found := r.recentEntries[key]
 	if !found {
@@ -201,7 +201,7 @@ func (r *Replica) findEntryOnce(key uint32) (entry, error) {
 }
 
 // setEntryLocked changes what key holds.
-func (r *Replica) setEntryLocked(key uint32, previous, next entry) {
+func (r *ReplicaStore) setEntryLocked(key uint32, previous, next entry) {
 	if r.recentEntries == nil {
 		r.recentEntries = map[uint32]entry{}
 	}
@@ -209,7 +209,7 @@ func (r *Replica) setEntryLocked(key uint32, previous, next entry) {
 	r.totals.replaceEntry(previous, next)
 }
 
-func (r *Replica) checkOpen() error {
+func (r *ReplicaStore) checkOpen() error {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	if r.closed {
@@ -219,7 +219,7 @@ func (r *Replica) checkOpen() error {
 }
 
 // close fails later calls, and waits for the commit and the checkpoint in progress.
-func (r *Replica) close() {
+func (r *ReplicaStore) close() {
 	r.mutex.Lock()
 	r.closed = true
 	if r.checkpointTimer != nil {
@@ -237,7 +237,7 @@ func (r *Replica) close() {
 
 // Erase closes the replica and removes its files. After a crash, part of it
 // may reappear, and must be erased again.
-func (r *Replica) Erase() error {
+func (r *ReplicaStore) Erase() error {
 	r.close()
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()

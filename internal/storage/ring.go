@@ -49,10 +49,10 @@ type ring struct {
 	offset int64
 	half   int64
 	// replicas have entries in the current half.
-	replicas map[*Replica]struct{}
+	replicas map[*ReplicaStore]struct{}
 
 	// otherReplicas have entries in the other half, which is in use until their logs are synced.
-	otherReplicas    map[*Replica]struct{}
+	otherReplicas    map[*ReplicaStore]struct{}
 	isOtherHalfInUse atomic.Bool
 	reclaiming       sync.WaitGroup
 }
@@ -61,7 +61,7 @@ func createRing(d *Disk) (*ring, error) {
 	if d.GetSpace().FreeBytes < minJournalFreeBytes {
 		return nil, ErrNoSpace
 	}
-	r := &ring{disk: d, file: d.newCachedFile(journalFileName), frame: vfs.AllocateAligned(maxFrameLength)[:frameHeaderSize], replicas: map[*Replica]struct{}{}}
+	r := &ring{disk: d, file: d.newCachedFile(journalFileName), frame: vfs.AllocateAligned(maxFrameLength)[:frameHeaderSize], replicas: map[*ReplicaStore]struct{}{}}
 	r.file.flags = vfs.Direct
 	// Disks that share a device and have equal load then reclaim at different times.
 	r.offset = alignDown(rand.Int64N(journalHalfSize))
@@ -109,7 +109,7 @@ func (r *ring) makeRoom(length int) bool {
 	}
 	r.half ^= 1
 	r.offset = r.half * journalHalfSize
-	r.otherReplicas, r.replicas = r.replicas, map[*Replica]struct{}{}
+	r.otherReplicas, r.replicas = r.replicas, map[*ReplicaStore]struct{}{}
 	r.isOtherHalfInUse.Store(true)
 	r.reclaiming.Go(func() { r.isOtherHalfInUse.Store(syncLogs(r.otherReplicas) != nil) })
 	return true

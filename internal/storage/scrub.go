@@ -22,7 +22,7 @@ const (
 // scrubber verifies the files of a replica with direct I/O. Through the page cache, it would miss corruption
 // under cached pages and displace hot ones, and the kernel would read ahead by megabytes whatever the throttle.
 type scrubber struct {
-	replica  *Replica
+	replica  *ReplicaStore
 	throttle Throttle
 	// directFiles has a handle for direct I/O of each file that the current batch has read.
 	directFiles map[*segmentFile]*cachedFile
@@ -39,7 +39,7 @@ type scrubWindow struct {
 
 // Scrub reads the files of keys from the device, and verifies their checksums. It calls throttle before each read,
 // and report for each file that is still stored, with nil or an ErrCorrupt.
-func (r *Replica) Scrub(ctx context.Context, keys Bitmap, throttle Throttle, report func(key uint32, corruption error)) error {
+func (r *ReplicaStore) Scrub(ctx context.Context, keys Bitmap, throttle Throttle, report func(key uint32, corruption error)) error {
 	s := &scrubber{replica: r, throttle: throttle, directFiles: map[*segmentFile]*cachedFile{}}
 	var files []keyedEntry
 	for key := range keys.Keys() {
@@ -59,7 +59,7 @@ func (r *Replica) Scrub(ctx context.Context, keys Bitmap, throttle Throttle, rep
 
 // ListKeysAtRisk returns the keys that have chunks if the chunk files are too short for all of
 // them, and otherwise none. Recovery reads no chunk, so it does not notice that such a file is lost.
-func (r *Replica) ListKeysAtRisk() (keys Bitmap, err error) {
+func (r *ReplicaStore) ListKeysAtRisk() (keys Bitmap, err error) {
 	var missingBytes int64
 	err = r.scanEntries(func(key uint32, e entry) {
 		if e.state == stateStored && e.chunkPageCount > 0 {

@@ -19,7 +19,7 @@ type scrubResult struct {
 }
 
 // runScrub scrubs all files of r. It calls beforeRead, unless nil, before each read.
-func runScrub(t *testing.T, r *Replica, beforeRead func(readIndex int)) (result scrubResult) {
+func runScrub(t *testing.T, r *ReplicaStore, beforeRead func(readIndex int)) (result scrubResult) {
 	t.Helper()
 	stored, _, err := r.ListKeys()
 	require.NoError(t, err)

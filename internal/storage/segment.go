@@ -38,7 +38,7 @@ type segmentFile struct {
 	usedBytes int64
 }
 
-func (r *Replica) newSegment(number uint32) *segment {
+func (r *ReplicaStore) newSegment(number uint32) *segment {
 	return &segment{
 		number:  number,
 		records: r.disk.newSegmentFile(formatSegmentName(r.id, number, segmentSuffix)),
@@ -71,7 +71,7 @@ func (s *segment) close() {
 	s.chunks.close()
 }
 
-func (r *Replica) findSegment(at location) (*segment, error) {
+func (r *ReplicaStore) findSegment(at location) (*segment, error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for _, s := range r.segments {
@@ -87,7 +87,7 @@ func (r *Replica) findSegment(at location) (*segment, error) {
 
 // allocateRecords returns a range at the end of the log, for whose length the caller has
 // reserved space. With isPageAligned, padding makes it start and end at a page boundary.
-func (r *Replica) allocateRecords(length int64, isPageAligned bool) (last *segment, start, end location, err error) {
+func (r *ReplicaStore) allocateRecords(length int64, isPageAligned bool) (last *segment, start, end location, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if last, err = r.getSegmentWithRoomLocked(length); err != nil {
@@ -108,7 +108,7 @@ func (r *Replica) allocateRecords(length int64, isPageAligned bool) (last *segme
 }
 
 // allocateChunkPages returns a range at the end of the chunk file, for which the caller has reserved space.
-func (r *Replica) allocateChunkPages(length int64) (*segment, location, error) {
+func (r *ReplicaStore) allocateChunkPages(length int64) (*segment, location, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	last, err := r.getSegmentWithRoomLocked(length)
@@ -124,7 +124,7 @@ func (r *Replica) allocateChunkPages(length int64) (*segment, location, error) {
 
 // getSegmentWithRoomLocked returns the segment to append length bytes to, or releases
 // their reservation. Its ranges are never reused while the replica is open.
-func (r *Replica) getSegmentWithRoomLocked(length int64) (*segment, error) {
+func (r *ReplicaStore) getSegmentWithRoomLocked(length int64) (*segment, error) {
 	if r.closed {
 		r.disk.space.adjust(-length)
 		return nil, ErrClosed
@@ -139,17 +139,17 @@ func (r *Replica) getSegmentWithRoomLocked(length int64) (*segment, error) {
 }
 
 // syncLog makes all completed writes of file records and tombstones durable.
-func (r *Replica) syncLog() error {
+func (r *ReplicaStore) syncLog() error {
 	return r.syncSegments(func(s *segment) (*cachedFile, int64) { return s.records.cachedFile, r.creationNumber })
 }
 
 // syncChunks makes all completed writes of chunks durable. That precedes the
 // record that lists them, so recovery never reads a chunk.
-func (r *Replica) syncChunks() error {
+func (r *ReplicaStore) syncChunks() error {
 	return r.syncSegments(func(s *segment) (*cachedFile, int64) { return s.chunks.cachedFile, s.chunksCreationNumber.Load() })
 }
 
-func (r *Replica) syncSegments(selectFile func(*segment) (file *cachedFile, creationNumber int64)) error {
+func (r *ReplicaStore) syncSegments(selectFile func(*segment) (file *cachedFile, creationNumber int64)) error {
 	r.mutex.RLock()
 	segments := r.segments
 	r.mutex.RUnlock()
@@ -167,7 +167,7 @@ func (r *Replica) syncSegments(selectFile func(*segment) (file *cachedFile, crea
 }
 
 // removeSegmentsBefore requires filesMutex.
-func (r *Replica) removeSegmentsBefore(number uint32) error {
+func (r *ReplicaStore) removeSegmentsBefore(number uint32) error {
 	for len(r.segments) > 0 && r.segments[0].number < number {
 		oldest := r.segments[0]
 		oldest.close()
@@ -185,7 +185,7 @@ func (r *Replica) removeSegmentsBefore(number uint32) error {
 }
 
 // measureFile returns the length of a file, 0 if it does not exist, and accounts for its space.
-func (r *Replica) measureFile(f *segmentFile) (int64, error) {
+func (r *ReplicaStore) measureFile(f *segmentFile) (int64, error) {
 	var size, allocatedSize int64
 	err := f.use(func(file vfs.File) (err error) {
 		if size, err = file.Size(); err == nil {
@@ -200,7 +200,7 @@ func (r *Replica) measureFile(f *segmentFile) (int64, error) {
 	return size, nil
 }
 
-func (r *Replica) setUsedBytes(f *segmentFile, usedBytes int64) {
+func (r *ReplicaStore) setUsedBytes(f *segmentFile, usedBytes int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.disk.space.adjust(usedBytes - f.usedBytes)

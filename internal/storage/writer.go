@@ -17,7 +17,7 @@ var errWriterFinished = errors.New("writer is committed or closed")
 // so a stalled upload blocks nobody, and keeps about 12 KiB of memory (1 MiB in format version 2).
 // It is safe for concurrent use.
 type Writer struct {
-	replica  *Replica
+	replica  *ReplicaStore
 	uploadID uint32
 	// kind is that of the file record, and so decides the layout of the chunks.
 	kind    recordKind
@@ -43,7 +43,7 @@ type Writer struct {
 }
 
 // NewWriter starts an upload. The caller must call Close.
-func (r *Replica) NewWriter() *Writer {
+func (r *ReplicaStore) NewWriter() *Writer {
 	w := &Writer{replica: r, uploadID: rand.Uint32(), kind: kindExtentFile, maxSize: MaxFileSize, unitSize: extentBlockSize, pending: getBuffer(0)}
 	if !r.disk.writesCurrentFormat() {
 		w.kind, w.unitSize = kindFile, chunkRecordSize
@@ -52,7 +52,7 @@ func (r *Replica) NewWriter() *Writer {
 }
 
 // NewSizedWriter is NewWriter for content of a known size. If one record can hold it, it stays in memory until Commit.
-func (r *Replica) NewSizedWriter(size int64) *Writer {
+func (r *ReplicaStore) NewSizedWriter(size int64) *Writer {
 	w := r.NewWriter()
 	if size <= MaxAppendSize && w.kind == kindExtentFile {
 		w.pending.release()

@@ -25,7 +25,7 @@ func TestStreamSurvivesPausesReadsAndCompactions(t *testing.T) {
 	})
 }
 
-func testInterruptedStream(t *testing.T, r *Replica, random *rand.Rand) {
+func testInterruptedStream(t *testing.T, r *ReplicaStore, random *rand.Rand) {
 	content := makeContent(1, 2*ExtentSize+random.IntN(ExtentSize))
 	w := r.NewWriter()
 	defer w.Close()

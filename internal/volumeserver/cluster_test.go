@@ -260,7 +260,7 @@ func (s *testServer) pause() (resume func()) {
 	return resume
 }
 
-func (s *testServer) getStore() *storage.Replica { return s.manager.Get(testVolume).Store() }
+func (s *testServer) getStore() *storage.ReplicaStore { return s.manager.Get(testVolume).Store() }
 
 // plant stores content at this replica alone, as an upload that fails elsewhere does.
 func (s *testServer) plant(id fileid.ID, content []byte) {

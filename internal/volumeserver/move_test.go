@@ -99,7 +99,7 @@ func (f *moveFixture) listHeldKeys() (keys []uint32) {
 	return keys
 }
 
-func readStoredFile(store *storage.Replica, key uint32) ([]byte, error) {
+func readStoredFile(store *storage.ReplicaStore, key uint32) ([]byte, error) {
 	reader, err := store.Open(key)
 	if err != nil {
 		return nil, err

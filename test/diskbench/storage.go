@@ -37,7 +37,7 @@ type Layout struct {
 // store is a set of open disks. File i has key i/n in replica i%n of its n replicas.
 type store struct {
 	disks    []*storage.Disk
-	replicas []*storage.Replica
+	replicas []*storage.ReplicaStore
 	// content has the content of every file, each at its own offset.
 	content          []byte
 	minSize, maxSize int
@@ -79,7 +79,7 @@ func (s *store) close() error {
 	return group.Wait()
 }
 
-func (s *store) locateFile(index int64) (replica *storage.Replica, key uint32, content []byte) {
+func (s *store) locateFile(index int64) (replica *storage.ReplicaStore, key uint32, content []byte) {
 	count := int64(len(s.replicas))
 	_, quantile := math.Modf(float64(index) * math.Phi)
 	size := int(float64(s.minSize) * math.Pow(float64(s.maxSize)/float64(max(s.minSize, 1)), quantile))
