@@ -23,16 +23,16 @@ import (
 )
 
 type command struct {
-	Scenarios *regexp.Regexp `arg:"" default:"." help:"Pattern of the scenarios to run."`
-	Protocols []string       `default:"client,client-http,http,raw,seaweedfs" help:"The values of 'smalti bench --protocol' to run. raw: synced appends to plain files, beside each upload scenario."`
-	Runs      int            `default:"3"`
-	Duration  time.Duration  `default:"20s" help:"Length of a run, unless its scenario sets one."`
-	Extra     string         `help:"More flags for 'smalti bench', which override the scenario's."`
-	Smalti    string         `default:"bin/smalti" type:"path"`
-	Diskbench string         `default:"bin/diskbench" type:"path"`
-	Weed      string         `default:"weed"`
-	Output    string         `default:"dist/compare" help:"Directory for the reports and timelines."`
-	Reuse     bool           `help:"Keep a cluster for the next run of the same system and size. It saves SeaweedFS's start-up of 18 s."`
+	Scenarios []regexp.Regexp `arg:"" default:"." help:"Patterns of the scenarios to run, in this order."`
+	Protocols []string        `default:"client,client-http,http,raw,seaweedfs" help:"The values of 'smalti bench --protocol' to run. raw: synced appends to plain files, beside each upload scenario."`
+	Runs      int             `default:"3"`
+	Duration  time.Duration   `default:"20s" help:"Length of a run, unless its scenario sets one."`
+	Extra     string          `help:"More flags for 'smalti bench', which override the scenario's."`
+	Smalti    string          `default:"bin/smalti" type:"path"`
+	Diskbench string          `default:"bin/diskbench" type:"path"`
+	Weed      string          `default:"weed"`
+	Output    string          `default:"dist/compare" help:"Directory for the reports and timelines."`
+	Reuse     bool            `help:"Keep a cluster for the next run of the same system and size. It saves SeaweedFS's start-up of 18 s."`
 
 	current *cluster
 }
@@ -49,10 +49,11 @@ func (c *command) run(ctx context.Context) (err error) {
 	if err := os.MkdirAll(c.Output, 0o755); err != nil {
 		return err
 	}
-	for _, s := range scenarios {
-		if !c.Scenarios.MatchString(s.name) {
-			continue
-		}
+	selected, err := selectScenarios(c.Scenarios)
+	if err != nil {
+		return err
+	}
+	for _, s := range selected {
 		for run := range c.Runs {
 			for _, protocol := range s.protocols {
 				if !slices.Contains(c.Protocols, protocol) {
@@ -82,7 +83,7 @@ func (c *command) stopCluster() error {
 }
 
 func (c *command) prepareCluster(ctx context.Context, s scenario, isSeaweedFS bool) error {
-	kind := clusterKind{isSeaweedFS, s.volumeServerCount, len(s.faults) > 0, s.isCold()}
+	kind := clusterKind{isSeaweedFS, s.volumeServerCount, len(s.faults) > 0, s.isCold() && !isSeaweedFS}
 	if c.Reuse && c.current != nil && c.current.kind == kind && !kind.hasFaults {
 		syscall.Sync()
 		return nil

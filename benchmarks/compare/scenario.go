@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -54,6 +55,7 @@ var scenarios = []scenario{
 	{"upload-4k", 12, []string{"client", rawProtocol}, "--sizes 4KiB --concurrency 8192", nil},
 	{"upload-4k", 12, onlySmalti[1:], "--sizes 4KiB --concurrency 2048", nil},
 	{"upload-4k", 12, onlySeaweedFS, "--sizes 4KiB --concurrency 256", nil}, // It is slower with more.
+	{"upload-4k-512", 12, everyProtocol[1:], "--sizes 4KiB --concurrency 512", nil},
 	// Each rate is about twice that of upload-4k.
 	{"overload", 12, onlyClient, "--sizes 4KiB --rate 260000 --concurrency 1000000 --timeout 1s --warmup 2s", nil},
 	{"overload", 12, everyProtocol[1:2], "--sizes 4KiB --rate 150000 --timeout 1s --warmup 2s", nil},
@@ -63,6 +65,7 @@ var scenarios = []scenario{
 	{"overload-unbounded", 12, everyProtocol[1:2], "--sizes 4KiB --rate 150000 --timeout 1s --warmup 2s --concurrency 1000000 --connections 1100 --retry-after", nil},
 	{"upload-64k", 12, withRaw, "--sizes 64KiB --concurrency 512", nil},
 	{"upload-1m", 12, withRaw, "--sizes 1MiB --concurrency 48", nil},
+	{"upload-photo", 12, withRaw, "--sizes 220KB-8MB --concurrency 48", nil},
 	{"upload-1g", 12, withRaw, "--sizes 1GiB --concurrency 2 --warmup 0s --timeout 2m", nil},
 	{"read-4k", 12, append(onlySmalti, "seaweedfs"), "--mix read --sizes 4KiB --preload 50000 --concurrency 2048", nil},
 	{"read-64k", 12, everyProtocol, "--mix read --sizes 64KiB --preload 10000 --concurrency 1024", nil},
@@ -78,6 +81,22 @@ var scenarios = []scenario{
 	// Each system gets more files than it can delete in the time.
 	{"delete", 12, everyProtocol[:2], "--mix delete --sizes 128B --preload 800000 --concurrency 2048 --warmup 0s --duration 2s", nil},
 	{"delete", 12, onlySeaweedFS, "--mix delete --sizes 128B --preload 80000 --warmup 0s --duration 2s", nil},
+}
+
+// selectScenarios returns the matches of each pattern in turn.
+func selectScenarios(patterns []regexp.Regexp) (selected []scenario, err error) {
+	for _, pattern := range patterns {
+		previousCount := len(selected)
+		for _, s := range scenarios {
+			if pattern.MatchString(s.name) {
+				selected = append(selected, s)
+			}
+		}
+		if len(selected) == previousCount {
+			return nil, fmt.Errorf("no scenario matches %q", pattern.String())
+		}
+	}
+	return selected, nil
 }
 
 func injectFaults(target *cluster, faults []fault) error {
