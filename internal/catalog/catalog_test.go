@@ -48,7 +48,7 @@ func TestSyncedEntriesSurviveRewritesAndPowerLosses(t *testing.T) {
 	disk := vfs.NewMemory(1)
 	c, _ := openCatalog(t, disk)
 	for epoch := uint64(1); epoch <= 3*minRewriteCount; epoch++ {
-		c.PutVolume(&protocol.Volume{Id: 7, Epoch: epoch, Replicas: []*protocol.Replica{{Id: 2}}})
+		c.PutVolume(&protocol.Volume{Id: 7, Epoch: epoch, Replicas: []*protocol.VolumeMember{{Id: 2}}})
 		c.PutVolume(&protocol.Volume{Id: 7, Epoch: epoch - 1})
 		if epoch == 1 {
 			c.MarkVerified(7, 2)

@@ -136,7 +136,7 @@ func (s *State) EncodeVolume(volume *Volume) *protocol.Volume {
 		Id: volume.ID, Epoch: volume.Epoch, State: volume.State, Secret: volume.Secret[:],
 		NextReplica: volume.NextReplica, CompactingReplica: volume.CompactingReplica,
 		CompactionGrant: volume.CompactionGrant, SizeLimitBytes: volume.SizeLimitBytes,
-		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: make([]*protocol.Replica, len(volume.Replicas)),
+		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: make([]*protocol.VolumeMember, len(volume.Replicas)),
 	}
 	for index, replica := range volume.Replicas {
 		encoded.Replicas[index] = s.encodeReplica(replica)
@@ -150,8 +150,8 @@ func EncodeDroppedVolume(id uint32) *protocol.Volume {
 	return &protocol.Volume{Id: id, Epoch: math.MaxUint64, State: Sealed, NextReplica: math.MaxUint32}
 }
 
-func (s *State) encodeReplica(replica ReplicaPlacement) *protocol.Replica {
-	return &protocol.Replica{
+func (s *State) encodeReplica(replica ReplicaPlacement) *protocol.VolumeMember {
+	return &protocol.VolumeMember{
 		Id: replica.ID, Server: replica.Server, Disk: replica.Disk, KeyFloor: replica.KeyFloor, Replaces: replica.Replaces,
 		Location: s.Server(replica.Server).Location,
 	}

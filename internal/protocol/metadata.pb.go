@@ -886,10 +886,10 @@ type Volume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Grows with every ordered change; of two copies, the higher epoch is newer.
-	Epoch    uint64      `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	State    VolumeState `protobuf:"varint,3,opt,name=state,proto3,enum=smalti.protocol.VolumeState" json:"state,omitempty"`
-	Secret   []byte      `protobuf:"bytes,4,opt,name=secret,proto3" json:"secret,omitempty"`
-	Replicas []*Replica  `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Epoch    uint64          `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	State    VolumeState     `protobuf:"varint,3,opt,name=state,proto3,enum=smalti.protocol.VolumeState" json:"state,omitempty"`
+	Secret   []byte          `protobuf:"bytes,4,opt,name=secret,proto3" json:"secret,omitempty"`
+	Replicas []*VolumeMember `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Every replica id below this one that is not in replicas is retired, and its
 	// data may be erased. A dropped volume has no replicas.
 	NextReplica uint32 `protobuf:"varint,6,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"`
@@ -964,7 +964,7 @@ func (x *Volume) GetSecret() []byte {
 	return nil
 }
 
-func (x *Volume) GetReplicas() []*Replica {
+func (x *Volume) GetReplicas() []*VolumeMember {
 	if x != nil {
 		return x.Replicas
 	}
@@ -1013,7 +1013,7 @@ func (x *Volume) GetKeepsUncommitted() bool {
 	return false
 }
 
-type Replica struct {
+type VolumeMember struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Server   uint32                 `protobuf:"varint,2,opt,name=server,proto3" json:"server,omitempty"`
@@ -1030,20 +1030,20 @@ type Replica struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Replica) Reset() {
-	*x = Replica{}
+func (x *VolumeMember) Reset() {
+	*x = VolumeMember{}
 	mi := &file_internal_protocol_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Replica) String() string {
+func (x *VolumeMember) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Replica) ProtoMessage() {}
+func (*VolumeMember) ProtoMessage() {}
 
-func (x *Replica) ProtoReflect() protoreflect.Message {
+func (x *VolumeMember) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_protocol_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1055,54 +1055,54 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Replica.ProtoReflect.Descriptor instead.
-func (*Replica) Descriptor() ([]byte, []int) {
+// Deprecated: Use VolumeMember.ProtoReflect.Descriptor instead.
+func (*VolumeMember) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Replica) GetId() uint32 {
+func (x *VolumeMember) GetId() uint32 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Replica) GetServer() uint32 {
+func (x *VolumeMember) GetServer() uint32 {
 	if x != nil {
 		return x.Server
 	}
 	return 0
 }
 
-func (x *Replica) GetDisk() uint64 {
+func (x *VolumeMember) GetDisk() uint64 {
 	if x != nil {
 		return x.Disk
 	}
 	return 0
 }
 
-func (x *Replica) GetLocation() *Location {
+func (x *VolumeMember) GetLocation() *Location {
 	if x != nil {
 		return x.Location
 	}
 	return nil
 }
 
-func (x *Replica) GetKeyFloor() uint32 {
+func (x *VolumeMember) GetKeyFloor() uint32 {
 	if x != nil {
 		return x.KeyFloor
 	}
 	return 0
 }
 
-func (x *Replica) GetOutOfService() bool {
+func (x *VolumeMember) GetOutOfService() bool {
 	if x != nil {
 		return x.OutOfService
 	}
 	return false
 }
 
-func (x *Replica) GetReplaces() uint32 {
+func (x *VolumeMember) GetReplaces() uint32 {
 	if x != nil {
 		return x.Replaces
 	}
@@ -2307,8 +2307,8 @@ type FileRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State FileState              `protobuf:"varint,1,opt,name=state,proto3,enum=smalti.protocol.FileState" json:"state,omitempty"`
 	// The current replicas that hold a saved file.
-	Holders       []*Replica `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
-	PinnedDigest  []byte     `protobuf:"bytes,3,opt,name=pinned_digest,json=pinnedDigest,proto3" json:"pinned_digest,omitempty"`
+	Holders       []*VolumeMember `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
+	PinnedDigest  []byte          `protobuf:"bytes,3,opt,name=pinned_digest,json=pinnedDigest,proto3" json:"pinned_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2350,7 +2350,7 @@ func (x *FileRecord) GetState() FileState {
 	return FileState_FILE_STATE_NOT_SAVED
 }
 
-func (x *FileRecord) GetHolders() []*Replica {
+func (x *FileRecord) GetHolders() []*VolumeMember {
 	if x != nil {
 		return x.Holders
 	}
@@ -2658,20 +2658,20 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x123\n" +
 	"\x06health\x18\x05 \x01(\x0e2\x1b.smalti.protocol.DiskHealthR\x06health\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12,\n" +
-	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\"\x9c\x03\n" +
+	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\"\xa1\x03\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
-	"\x06secret\x18\x04 \x01(\fR\x06secret\x124\n" +
-	"\breplicas\x18\x05 \x03(\v2\x18.smalti.protocol.ReplicaR\breplicas\x12!\n" +
+	"\x06secret\x18\x04 \x01(\fR\x06secret\x129\n" +
+	"\breplicas\x18\x05 \x03(\v2\x1d.smalti.protocol.VolumeMemberR\breplicas\x12!\n" +
 	"\fnext_replica\x18\x06 \x01(\rR\vnextReplica\x12-\n" +
 	"\x12compacting_replica\x18\a \x01(\rR\x11compactingReplica\x12)\n" +
 	"\x10compaction_grant\x18\b \x01(\x04R\x0fcompactionGrant\x12(\n" +
 	"\x10size_limit_bytes\x18\t \x01(\x04R\x0esizeLimitBytes\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12+\n" +
-	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\"\xdb\x01\n" +
-	"\aReplica\x12\x0e\n" +
+	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\"\xe0\x01\n" +
+	"\fVolumeMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x125\n" +
@@ -2769,11 +2769,11 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\x12;\n" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"L\n" +
 	"\x13LookupFilesResponse\x125\n" +
-	"\arecords\x18\x01 \x03(\v2\x1b.smalti.protocol.FileRecordR\arecords\"\x97\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.smalti.protocol.FileRecordR\arecords\"\x9c\x01\n" +
 	"\n" +
 	"FileRecord\x120\n" +
-	"\x05state\x18\x01 \x01(\x0e2\x1a.smalti.protocol.FileStateR\x05state\x122\n" +
-	"\aholders\x18\x02 \x03(\v2\x18.smalti.protocol.ReplicaR\aholders\x12#\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1a.smalti.protocol.FileStateR\x05state\x127\n" +
+	"\aholders\x18\x02 \x03(\v2\x1d.smalti.protocol.VolumeMemberR\aholders\x12#\n" +
 	"\rpinned_digest\x18\x03 \x01(\fR\fpinnedDigest\"\xa2\x01\n" +
 	"\x14GetFileStatesRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
@@ -2834,7 +2834,7 @@ var file_internal_protocol_metadata_proto_goTypes = []any{
 	(*RegisterResponse)(nil),      // 10: smalti.protocol.RegisterResponse
 	(*DiskStatus)(nil),            // 11: smalti.protocol.DiskStatus
 	(*Volume)(nil),                // 12: smalti.protocol.Volume
-	(*Replica)(nil),               // 13: smalti.protocol.Replica
+	(*VolumeMember)(nil),          // 13: smalti.protocol.VolumeMember
 	(*SyncRequest)(nil),           // 14: smalti.protocol.SyncRequest
 	(*SyncResponse)(nil),          // 15: smalti.protocol.SyncResponse
 	(*ListVolumesRequest)(nil),    // 16: smalti.protocol.ListVolumesRequest
@@ -2874,8 +2874,8 @@ var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	36, // 9: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
 	0,  // 10: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
 	1,  // 11: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
-	13, // 12: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.Replica
-	3,  // 13: smalti.protocol.Replica.location:type_name -> smalti.protocol.Location
+	13, // 12: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
+	3,  // 13: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
 	36, // 14: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
 	12, // 15: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
 	36, // 16: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
@@ -2896,7 +2896,7 @@ var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	36, // 31: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
 	30, // 32: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
 	2,  // 33: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 34: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.Replica
+	13, // 34: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
 	36, // 35: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
 	12, // 36: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
 	27, // 37: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest

@@ -68,7 +68,7 @@ func (f *fleet) addDisk(server *metadata.Server, disk metadata.Disk) {
 }
 
 // findServerID returns the server of a replica. It adds an absent disk to the server at its last known address.
-func (f *fleet) findServerID(replica *protocol.Replica) uint32 {
+func (f *fleet) findServerID(replica *protocol.VolumeMember) uint32 {
 	if server := f.byDisk[replica.Disk]; server != nil {
 		return server.ID
 	}

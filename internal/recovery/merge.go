@@ -37,7 +37,7 @@ type mergedVolume struct {
 
 // member is a replica.
 type member struct {
-	*protocol.Replica
+	*protocol.VolumeMember
 	isPresent bool
 	stored    storage.Bitmap
 	// reported is held according to a metadata node. held is the result of the merge.
@@ -53,7 +53,7 @@ func mergeVolume(ctx context.Context, disks diskSet, all []*protocol.Evidence) (
 	v := &mergedVolume{Volume: newest}
 	for _, replica := range v.Replicas {
 		isPresent := disks.isPresent(replica.Disk)
-		v.members = append(v.members, &member{Replica: replica, isPresent: isPresent})
+		v.members = append(v.members, &member{VolumeMember: replica, isPresent: isPresent})
 		if !isPresent {
 			v.absentCount++
 		}
@@ -119,7 +119,7 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 		v.stored.AddAll(replica.Stored)
 		holder := v.findMember(replica.Id, replica.Disk)
 		if holder == nil {
-			v.retired = append(v.retired, &member{Replica: &protocol.Replica{Id: replica.Id, Disk: replica.Disk}, stored: replica.Stored})
+			v.retired = append(v.retired, &member{VolumeMember: &protocol.VolumeMember{Id: replica.Id, Disk: replica.Disk}, stored: replica.Stored})
 			continue
 		}
 		holder.stored, v.sizeBytes = replica.Stored, max(v.sizeBytes, replica.SizeBytes)
@@ -269,7 +269,7 @@ func (v *mergedVolume) decideFile(key uint32, contents []*content) {
 }
 
 // seal returns the volume's state. No key of it is issued again, since it takes no more uploads.
-func (v *mergedVolume) seal(epoch uint64, findServerID func(*protocol.Replica) uint32) *metadata.RecoveredVolume {
+func (v *mergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMember) uint32) *metadata.RecoveredVolume {
 	sealed := &metadata.RecoveredVolume{
 		Volume: metadata.Volume{
 			ID: v.Id, State: metadata.Sealed, Epoch: epoch, Secret: [fileid.SecretSize]byte(v.Secret), Format: v.FormatVersion(),
@@ -281,7 +281,7 @@ func (v *mergedVolume) seal(epoch uint64, findServerID func(*protocol.Replica) u
 	for _, holder := range v.members {
 		sealed.Held = append(sealed.Held, holder.held)
 		sealed.Replicas = append(sealed.Replicas, metadata.ReplicaPlacement{
-			ID: holder.Id, Server: findServerID(holder.Replica), Disk: holder.Disk, KeyFloor: fileid.KeyLimit,
+			ID: holder.Id, Server: findServerID(holder.VolumeMember), Disk: holder.Disk, KeyFloor: fileid.KeyLimit,
 			Replaces: holder.Replaces, ReservedBytes: v.sizeBytes,
 		})
 	}

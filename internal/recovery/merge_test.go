@@ -36,7 +36,7 @@ func (d testDisks) listDigests(_ context.Context, request *protocol.ListStoredDi
 func newTestVolume(secret byte) *protocol.Volume {
 	return &protocol.Volume{
 		Id: 7, Epoch: 1, NextReplica: 4, Secret: bytes.Repeat([]byte{secret}, fileid.SecretSize),
-		Replicas: []*protocol.Replica{{Id: 1, Disk: 1}, {Id: 2, Disk: 2}, {Id: 3, Disk: 3}},
+		Replicas: []*protocol.VolumeMember{{Id: 1, Disk: 1}, {Id: 2, Disk: 2}, {Id: 3, Disk: 3}},
 	}
 }
 
@@ -83,7 +83,7 @@ func TestFileIsCommittedIfItMayHaveHadTwoVotes(t *testing.T) {
 		require.Equal(t, expected, disks.describeOutcome(volume), disks)
 		require.Equal(t, expected == "---", volume.undecidedCount == 1, disks)
 		if expected == "uncommitted" {
-			require.True(t, volume.seal(1, func(*protocol.Replica) uint32 { return 1 }).KeepsUncommitted, disks)
+			require.True(t, volume.seal(1, func(*protocol.VolumeMember) uint32 { return 1 }).KeepsUncommitted, disks)
 		}
 	}
 }
@@ -116,9 +116,9 @@ func TestRetiredReplicaBecomesTheSourceOfItsUncommittedFiles(t *testing.T) {
 	for disks, expectedHolders := range map[testDisks][]uint32{"XX---": {1, 2}, "XXY--": {1, 2}, "X?---": {1}, "??X--": {3}} {
 		all, described := disks.listEvidence(), newTestVolume(1)
 		described.KeepsUncommitted, described.NextReplica = true, 6
-		described.Replicas = []*protocol.Replica{{Id: 3, Disk: 3}, {Id: 4, Disk: 4}, {Id: 5, Disk: 5}}
+		described.Replicas = []*protocol.VolumeMember{{Id: 3, Disk: 3}, {Id: 4, Disk: 4}, {Id: 5, Disk: 5}}
 		all[len(all)-1].Volume = described
-		sealed := disks.merge(t, all...).seal(1, func(*protocol.Replica) uint32 { return 1 })
+		sealed := disks.merge(t, all...).seal(1, func(*protocol.VolumeMember) uint32 { return 1 })
 		var holders []uint32
 		for index, replica := range sealed.Replicas {
 			if len(sealed.Held[index]) > 0 {

@@ -13,7 +13,7 @@ import (
 // findAgreedDigest returns the digest of a saved file of which no holder has a verified copy, as when
 // all their disks were restored, or nil. Every holder in service must answer, at least two must have a copy, and
 // all copies must be equal. So the result is right if any holder in service still has the saved content.
-func (r *Replica) findAgreedDigest(ctx context.Context, key uint32, holders []*protocol.Replica) (digest []byte) {
+func (r *Replica) findAgreedDigest(ctx context.Context, key uint32, holders []*protocol.VolumeMember) (digest []byte) {
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
 	responses, failures := make([]*protocol.ReadCopyResponse, len(holders)), make([]error, len(holders))

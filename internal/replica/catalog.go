@@ -32,7 +32,7 @@ func (m *Manager) openCatalog(d *storage.Disk) *catalog.Catalog {
 // recordVolumeLocked adds volume to the catalogs of the disks that have or had a replica of it.
 func (m *Manager) recordVolumeLocked(volume *protocol.Volume) {
 	for _, d := range m.listGrantedDisksLocked() {
-		if d.catalog.HasVolume(volume.Id) || slices.ContainsFunc(volume.Replicas, func(member *protocol.Replica) bool { return member.Disk == d.ID() }) {
+		if d.catalog.HasVolume(volume.Id) || slices.ContainsFunc(volume.Replicas, func(member *protocol.VolumeMember) bool { return member.Disk == d.ID() }) {
 			d.catalog.PutVolume(volume)
 		}
 	}

@@ -121,7 +121,7 @@ func (m *Manager) ApplyVolume(volume *protocol.Volume) {
 // isRetired reports whether volume, which may be nil, has permanently removed a replica.
 func isRetired(volume *protocol.Volume, replicaID uint32) bool {
 	return replicaID < volume.GetNextReplica() &&
-		!slices.ContainsFunc(volume.Replicas, func(member *protocol.Replica) bool { return member.Id == replicaID })
+		!slices.ContainsFunc(volume.Replicas, func(member *protocol.VolumeMember) bool { return member.Id == replicaID })
 }
 
 // copyVolume returns a deep copy. A decoded message refers to the bytes of its whole response.

@@ -86,7 +86,7 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 		// The holders' first blocks may be corrupt. With the digest, any replica is a source.
 		return r.openRemote(ctx, key, record, accessInfo)
 	}
-	if err != nil && request.Digest == nil && (!errors.Is(err, errNoAnswer) || slices.ContainsFunc(sources, (*protocol.Replica).GetOutOfService)) {
+	if err != nil && request.Digest == nil && (!errors.Is(err, errNoAnswer) || slices.ContainsFunc(sources, (*protocol.VolumeMember).GetOutOfService)) {
 		if request.Digest = r.findAgreedDigest(ctx, key, sources); request.Digest != nil {
 			response, err = r.readCopy(ctx, sources, request, timeouts.Request)
 		}
@@ -120,7 +120,7 @@ var errNoAnswer = errors.New("does not answer")
 
 // readCopy asks the other replicas among sources. It waits at most answerTimeout for one that does not answer at all.
 func (r *Replica) readCopy(
-	ctx context.Context, sources []*protocol.Replica, request *protocol.ReadCopyRequest, answerTimeout time.Duration,
+	ctx context.Context, sources []*protocol.VolumeMember, request *protocol.ReadCopyRequest, answerTimeout time.Duration,
 ) (*protocol.ReadCopyResponse, error) {
 	var clients []*rpc.Client
 	for _, source := range sources {

@@ -68,7 +68,7 @@ func (r *Replica) applyRecords(ctx context.Context, keys []uint32, records []*pr
 }
 
 // isMember reports whether member is this replica, on this server.
-func (r *Replica) isMember(member *protocol.Replica) bool {
+func (r *Replica) isMember(member *protocol.VolumeMember) bool {
 	return member.Id == r.id && member.Server == r.manager.session.ServerID()
 }
 

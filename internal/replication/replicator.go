@@ -107,7 +107,7 @@ type Target struct {
 	blockChecksums *storage.BlockChecksums
 }
 
-func (t *Target) encode(member *protocol.Replica) *protocol.ReplicateRequest {
+func (t *Target) encode(member *protocol.VolumeMember) *protocol.ReplicateRequest {
 	return &protocol.ReplicateRequest{
 		Volume: t.Replica.Volume().Id, Replica: member.Id, Key: t.Key,
 		Name: t.Name, ContentType: t.ContentType, ModifiedAtUnix: t.ModifiedAt,

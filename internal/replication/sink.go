@@ -33,7 +33,7 @@ type copyWriter interface {
 // sink is the goroutine that passes a transfer's content to one replica, and records its vote.
 type sink struct {
 	transfer *transfer
-	member   *protocol.Replica
+	member   *protocol.VolumeMember
 	peer     *peer // nil for the local replica.
 	// quota bounds the content that all sinks hold for the peer or the local disk, in case that hangs.
 	quota *semaphore.Weighted

@@ -61,7 +61,7 @@ type upload struct {
 }
 
 type voter struct {
-	member *protocol.Replica
+	member *protocol.VolumeMember
 	peer   *peer // nil for the local replica.
 	vote
 	hasVoted bool

@@ -83,7 +83,7 @@ func (s *Session) MayHaveReplica(ctx context.Context, volume uint32) (bool, erro
 	if len(response.GetVolumes()) == 0 {
 		return true, err // The node has not applied the creation yet.
 	}
-	return slices.ContainsFunc(response.Volumes[0].Replicas, func(member *protocol.Replica) bool { return member.Server == s.ServerID() }), nil
+	return slices.ContainsFunc(response.Volumes[0].Replicas, func(member *protocol.VolumeMember) bool { return member.Server == s.ServerID() }), nil
 }
 
 // GetFileStates returns the linearizable file states of a replica. They, and the

@@ -163,7 +163,7 @@ func (m *fakeMetadata) findServer(address string) int {
 func (m *fakeMetadata) addReplica(address string) {
 	index := m.findServer(address)
 	m.changeVolume(func(volume *protocol.Volume) {
-		volume.Replicas = append(volume.Replicas, &protocol.Replica{
+		volume.Replicas = append(volume.Replicas, &protocol.VolumeMember{
 			Id: volume.NextReplica, Server: uint32(index + 1), Disk: m.servers[index].Disks[0].Disk, Location: m.servers[index].Location,
 		})
 		volume.NextReplica++
@@ -172,7 +172,7 @@ func (m *fakeMetadata) addReplica(address string) {
 
 func (m *fakeMetadata) removeReplica(address string) {
 	m.changeVolume(func(volume *protocol.Volume) {
-		volume.Replicas = slices.DeleteFunc(volume.Replicas, func(member *protocol.Replica) bool { return member.Location.Address == address })
+		volume.Replicas = slices.DeleteFunc(volume.Replicas, func(member *protocol.VolumeMember) bool { return member.Location.Address == address })
 	})
 }
 
@@ -274,8 +274,8 @@ func (m *fakeMetadata) reportHeld(request *protocol.ReportHeldRequest) *protocol
 	return &protocol.Empty{}
 }
 
-func (m *fakeMetadata) listHolders(key uint32) []*protocol.Replica {
-	return slices.DeleteFunc(slices.Clone(m.volume.Replicas), func(member *protocol.Replica) bool { return !m.held[[2]uint32{member.Id, key}] })
+func (m *fakeMetadata) listHolders(key uint32) []*protocol.VolumeMember {
+	return slices.DeleteFunc(slices.Clone(m.volume.Replicas), func(member *protocol.VolumeMember) bool { return !m.held[[2]uint32{member.Id, key}] })
 }
 
 func (m *fakeMetadata) lookupFiles(request *protocol.LookupFilesRequest) *protocol.LookupFilesResponse {

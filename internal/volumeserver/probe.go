@@ -32,12 +32,12 @@ func (p uploadProber) probeUpload(ctx context.Context, request *protocol.ProbeUp
 	if err := p.manager.CheckReady(ctx); err != nil {
 		return nil, err
 	}
-	others := slices.DeleteFunc(slices.Clone(local.Volume().Replicas), func(member *protocol.Replica) bool { return member.Id == local.ID() })
+	others := slices.DeleteFunc(slices.Clone(local.Volume().Replicas), func(member *protocol.VolumeMember) bool { return member.Id == local.ID() })
 	return new(protocol.Empty), p.findSecondVoter(ctx, request.Volume, others)
 }
 
 // findSecondVoter returns nil as soon as one of members passes the probe.
-func (p uploadProber) findSecondVoter(ctx context.Context, volume uint32, members []*protocol.Replica) error {
+func (p uploadProber) findSecondVoter(ctx context.Context, volume uint32, members []*protocol.VolumeMember) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make([]error, len(members))

@@ -37,7 +37,7 @@ func (f simulatedFleet) describeVolume(id uint32) *protocol.Volume {
 	volume := &protocol.Volume{Id: id, Epoch: 1, Secret: make([]byte, fileid.SecretSize), NextReplica: 4}
 	for index := range uint32(3) {
 		disk := (3*id + index) % (serverCount * disksPerServer)
-		volume.Replicas = append(volume.Replicas, &protocol.Replica{Id: index + 1, Disk: uint64(disk) + 1, Location: f[disk%serverCount]})
+		volume.Replicas = append(volume.Replicas, &protocol.VolumeMember{Id: index + 1, Disk: uint64(disk) + 1, Location: f[disk%serverCount]})
 	}
 	return volume
 }
