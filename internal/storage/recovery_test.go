@@ -236,6 +236,7 @@ func runCrashSteps(t *testing.T, seed uint64, skipped skippedSync) (violation er
 	runStep := func(name string, action func()) {
 		if step, isChecking = name, isChecking || name == skipped.step; violation == nil {
 			action()
+			r.disk.disposer.running.Wait() // Its calls run the hook, which reads step.
 			checkCrashes()
 		}
 	}
