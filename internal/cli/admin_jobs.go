@@ -21,6 +21,8 @@ type jobFlags struct {
 	NoWait bool `env:"-" help:"Return when the operation has started."`
 }
 
+func (f jobFlags) isWaiting() bool { return !f.DryRun && !f.NoWait }
+
 // progress is the state of an operation. It is complete when remainingCount is 0.
 type progress struct {
 	remainingCount int
@@ -46,19 +48,18 @@ func (s *adminSession) followPlan(ctx context.Context, flags jobFlags, plan *pro
 		// The plan is pessimistic: sealing a volume releases the unused part of its reservation.
 		fmt.Fprintf(os.Stderr, "No disk in a free failure domain has space for %d more replicas at present.\n", noSpaceCount)
 	}
-	isWaiting := !flags.DryRun && !flags.NoWait
-	if err == nil && plan.NoServerCount > 0 {
-		cause := fmt.Sprintf("%d replicas have no target: every server in service has a replica of their volume or shares a failure domain with one, "+
-			"and a replica cannot move between two disks of one server", plan.NoServerCount)
-		if isWaiting {
-			return fmt.Errorf("%s; the drain stays in effect until you add a server or repeat the command with --cancel", cause)
-		}
-		fmt.Fprintln(os.Stderr, cause+".")
+	if plan.NoServerCount > 0 {
+		fmt.Fprintln(os.Stderr, describeMissingTargets(plan)+".")
 	}
-	if err != nil || !isWaiting {
+	if err != nil || !flags.isWaiting() {
 		return err
 	}
 	return s.waitForCompletion(ctx, getProgress)
+}
+
+func describeMissingTargets(plan *protocol.Plan) string {
+	return fmt.Sprintf("%d replicas have no target: every server in service has a replica of their volume or shares a failure domain with one, "+
+		"and a replica cannot move between two disks of one server", plan.NoServerCount)
 }
 
 func (s *adminSession) waitForCompletion(ctx context.Context, getProgress func() (progress, error)) error {
@@ -156,14 +157,26 @@ type drainCommand struct {
 	jobFlags
 }
 
+// startDrain changes nothing if the command would wait for a drain that cannot end.
+func (c *drainCommand) startDrain(ctx context.Context, s *adminSession) (*protocol.Plan, error) {
+	request := &protocol.DrainServerRequest{Server: c.Server, Disk: c.Disk, Cancel: c.Cancel, DryRun: true}
+	plan, err := callProcedure(ctx, s.session, protocol.DrainServer, request)
+	if err != nil || c.DryRun {
+		return plan, err
+	}
+	if c.isWaiting() && plan.NoServerCount > 0 {
+		return nil, fmt.Errorf("the drain was not started, because %s; add a server first", describeMissingTargets(plan))
+	}
+	request.DryRun = false
+	return callProcedure(ctx, s.session, protocol.DrainServer, request)
+}
+
 func (c *drainCommand) Run(ctx context.Context, s *adminSession) error {
-	plan, err := callProcedure(ctx, s.session, protocol.DrainServer, &protocol.DrainServerRequest{
-		Server: c.Server, Disk: c.Disk, Cancel: c.Cancel, DryRun: c.DryRun,
-	})
+	c.NoWait = c.NoWait || c.Cancel
+	plan, err := c.startDrain(ctx, s)
 	if err != nil {
 		return err
 	}
-	c.NoWait = c.NoWait || c.Cancel
 	return s.followPlan(ctx, c.jobFlags, plan, func() (progress, error) {
 		status, err := s.getClusterStatus(ctx)
 		if err != nil {

@@ -51,11 +51,12 @@ type deployment struct {
 }
 
 func startDeployment(t *testing.T, size size) *deployment {
-	processes := cluster.Start(t, cluster.Options{VolumeServerCount: 3, VolumeSize: "30GiB", DiskSize: "1TiB"})
+	processes := cluster.Start(t, cluster.Options{VolumeServerCount: 3})
 	cluster.Kill(processes.Nodes()...)
 	d := &deployment{t: t, size: size, nodes: processes.MetadataNodes, addresses: cluster.ListAddresses(processes.MetadataNodes)}
 	for _, node := range d.nodes {
 		node.Command[slices.Index(node.Command, "--cluster-id")+1] = clusterID
+		node.Command[slices.Index(node.Command, "--volume-size")+1] = "30GiB"
 	}
 	start := time.Now()
 	loadOrCopy(t, d.nodes, size)

@@ -74,7 +74,7 @@ func TestDrainWithoutATargetLeavesUploadsWorking(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{MetadataNodeCount: 1, VolumeServerCount: 3})
 	output, err := c.NewCommand("admin", "drain", c.VolumeServers[0].Address).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(output), "has no target and was not started")
+	require.Contains(t, string(output), "was not started")
 	require.NotContains(t, waitForStatus(t, c, `is healthy`), "left)")
 }
 
