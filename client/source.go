@@ -57,10 +57,10 @@ func (c *Client) newSource(content io.Reader) (*source, error) {
 		s.sizeHint = stream.ExpectedLength()
 	}
 	s.buffered = sourceBuffers.NewContent(s.size)
-	switch err := s.buffered.Fill(content, bufferedSize); err { //nolint:errorlint // A wrapped io.EOF is a truncation.
+	switch err := s.buffered.Fill(content, bufferedSize); err {
 	case nil:
 		s.tail = newSpool(content, &c.spoolBudget)
-	case io.EOF:
+	case io.EOF: //nolint:errorlint // A wrapped io.EOF is a truncation.
 		s.size = max(s.size, int64(s.buffered.Size())) // sourceReader reports a stream that is shorter than stated.
 	default:
 		s.close()
