@@ -17,10 +17,10 @@ func (r *Replica) GetStats() storage.Stats { return r.store.GetStats() }
 // StatCopy describes the local copy of key, which may not be the saved content.
 func (r *Replica) StatCopy(key uint32) (storage.FileInfo, error) { return r.store.Stat(key) }
 
-// StartAppend is storage.Replica.StartAppend. CheckVote precedes it.
+// StartAppend is storage.ReplicaStore.StartAppend. CheckVote precedes it.
 func (r *Replica) StartAppend(upload storage.Upload, content [][]byte, done func(storage.FileInfo, error)) {
 	r.store.StartAppend(upload, content, done)
 }
 
-// NewWriter is storage.Replica.NewWriter. CheckVote precedes it.
+// NewWriter is storage.ReplicaStore.NewWriter. CheckVote precedes it.
 func (r *Replica) NewWriter() *storage.Writer { return r.store.NewWriter() }

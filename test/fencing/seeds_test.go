@@ -28,7 +28,7 @@ const faultsPerSeed = 10
 type schedule struct {
 	*workload
 	random *rand.Rand
-	// Unless mayLoseFiles is set, only the disks of the server at faulty nodeAddress are
+	// Unless mayLoseFiles is set, only the disks of the server at faultyNodeAddress are
 	// rolled back or wiped. Every saved file then keeps a copy, and must have three in the end.
 	faultyNodeAddress string
 	mayLoseFiles      bool

@@ -1,6 +1,6 @@
 // Command recorder checks a cluster that runs on other machines. `record` loads
 // the cluster and saves the history, while something else injects faults.
-// `check` checks that history, given a list of those faults.
+// `check` verifies that history, given a list of those faults.
 package main
 
 import (

@@ -9,7 +9,7 @@ import (
 )
 
 // scenario is one short sequence of requests. It only chooses what to send;
-// the history's checker checks the answers.
+// the history's checker verifies the answers.
 type scenario struct {
 	*Workload
 	random   *rand.Rand
