@@ -2,7 +2,9 @@ package operations
 
 import (
 	"io"
+	"io/fs"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -42,4 +44,16 @@ func TestListFindsOrphansWhateverTheSpellingOfKnownIDs(t *testing.T) {
 	}
 	require.Equal(t, orphan, listExcept(0, "https://media.example/"+batch.FID+"_2.jpg\r\n"))
 	require.Empty(t, listExcept(cli.ExitUsage, "fid\n"))
+}
+
+func TestGetIgnoresFurtherColumnsOfAList(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{MetadataNodeCount: 1, VolumeServerCount: 3})
+	id, outputDirectory := strings.TrimSpace(string(c.RunCommand("put", "list_test.go"))), t.TempDir()
+	get := c.NewCommand("get", "-", "-o", outputDirectory)
+	get.Stdin = strings.NewReader(id + "\ta.jpg\t\r\n" + id + "\tb.jpg\t2048\n" + id + "\t\n")
+	requireExit(t, 0, get)
+	names, err := fs.Glob(os.DirFS(outputDirectory), "*")
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{"a.jpg", "b.jpg", id}, names)
 }
