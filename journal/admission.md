@@ -17,7 +17,7 @@ Four traits of the generator decide most of what follows, and we learned each fr
 
 1. A request that finds no idle connection dials, and then waits for that connection even if others become free.
 2. Its handshake has no read timeout. An assign to a paused node hangs for the whole pause.
-3. It has five slots for metadata nodes, and any error moves a slot to the next node for good. Slots that meet stay together.
+3. It has five slots for metadata nodes, and any error moves a slot to the next node permanently. Slots that meet stay together.
 4. A full pool serves its waiters oldest first, so each gets a connection at its deadline, times out, and closes it.
 
 ## Handshakes

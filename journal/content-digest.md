@@ -3,9 +3,9 @@
 ## Problem
 
 Replicas vote for a digest, and compare their copies by it. Release 0.1.0 used XXH3-128, chosen for speed against accidents. But the
-content comes from strangers. XXH3 multiplies the two halves of each 8-byte word after mixing in a public secret. If one half
+content is untrusted. XXH3 multiplies the two halves of each 8-byte word after mixing in a public secret. If one half
 equals the secret, the product is zero, and the word is only added to the state, so two such words can be swapped. Both contents got 201
-for one id, and when they were sent at once, the replicas kept different bytes and believed them equal.
+for one id, and when they were sent at once, the replicas kept different bytes and treated them as equal.
 
 ## Options
 

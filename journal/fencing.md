@@ -34,7 +34,7 @@ Three holes appeared only when we wrote the argument down:
 ## Who wins
 
 "The newest registration wins" is safe, but lets a month-old copy displace the original. "The first wins" needs to know that a
-process is dead. We use the second as a courtesy and the first for safety. A refused copy gives up after a minute; otherwise it would take over at the original's next pause of a second.
+process is dead. We use the second as a best-effort check and the first for safety. A refused copy stops offering its disk after a minute; otherwise it would take over at the original's next pause of a second.
 
 A wiped server used to inherit the id at its address. It now gets a new one, and the old server's disks count as missing, so repair still starts at once.
 Halting that old server was the first plan, but then a copied config file stops a healthy server. It renews its registration instead.

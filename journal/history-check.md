@@ -1,7 +1,7 @@
 # Detecting restored metadata
 
 In 0.1.0, five metadata directories restored from a copy made a healthy cluster. It answered 404 for every later file, issued their ids again, and had the
-volume servers erase them. One restored node with two outdated ones split the cluster for good.
+volume servers erase them. One restored node with two outdated ones split the cluster permanently.
 
 ## What identifies a history
 

@@ -1,7 +1,7 @@
 # Checking a deployed site under overlapping faults
 
 The [first outside check](outside-check.md) judged 930 million operations on release 0.1.0 and saw none of its wrong answers. Its peak load was tiny
-files through the Go client, its cluster healed between rounds, each server had one disk, and it believed the status. `TestOverlappingFaults` closes those
+files through the Go client, its cluster healed between rounds, each server had one disk, and it did not verify the status. `TestOverlappingFaults` closes those
 gaps. It was written from the requirements and the manual, without reading the servers' code, while they were being changed. The first check keeps its
 schedule, seeds and limits.
 
@@ -23,7 +23,7 @@ A fault starts as soon as the nodes of the previous one are ready. Two limits re
 and an outage waits for the metadata faults in progress, because a node on an old disk must be able to reach its witnesses. A fault of a second replica during a repair counts as an outage.
 
 A repair ends only when the volume is sealed, 62 s after its last assign. In one run of 144 s, that left time for three disk faults. Three episodes in four now
-seal the draining volumes, as an impatient operator would.
+seal the draining volumes, as an operator can.
 
 ## False alarms
 

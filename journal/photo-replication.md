@@ -4,7 +4,7 @@
 
 In 0.1.0 every upload over 256 KiB was streamed to all three replicas, and reserved 1 MiB at each before its content arrived.
 Reads shared that memory, 512 MiB. So about 110 slow uploads, or 1,280 slow downloads, made a server refuse photos. A replica that
-lagged once was dropped from the upload for good, so a video failed if two replicas paused at different times. A rolling restart
+lagged once was dropped from the upload permanently, so a video failed if two replicas paused at different times. A rolling restart
 failed 35 of 143 uploads of 80 s. [Architecture](../docs/architecture.md#photos-and-videos) describes what replaced this.
 
 "Separate machines" below are 12 volume servers of 4 cores, with disks capped at 200 operations/s and 180 MiB/s, 6 load hosts, TLS, and a network of

@@ -130,7 +130,7 @@ The [outside check](outside-check.md), run with `read-lease` on for the first ti
 | A removed replica renews its lease at a node that has not applied the removal | A `Sync` whose round finds such a pending change grants no lease. |
 | A new replica is served under a lease from before it was opened, whose invalidations its server ignored | That lease does not count. |
 
-Waiting a whole lease in every volume that has ever lost a replica is simpler, but would slow most deletes of an old cluster for good.
+Waiting a whole lease in every volume that has ever lost a replica is simpler, but would slow most deletes of an old cluster permanently.
 
 The same check then found what a lease gives up even with good clocks. While a delete is in flight, one replica has the tombstone and another
 still serves the file under its lease, so a client can see it deleted and then present. Telling the replicas before the commit would hide

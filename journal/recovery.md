@@ -15,7 +15,7 @@ catalog keeps them as one bit each, instead of 5 bytes in the replica.
 
 ## Which files were saved
 
-Reading the digests of 12 billion copies would take hours on hard disks. A replica therefore notes when it has matched the metadata after its seal, and is then believed. Only the
+Reading the digests of 12 billion copies would take hours on hard disks. A replica therefore notes when it has matched the metadata after its seal, and is then trusted. Only the
 others are compared. A surviving node's held bits would save those reads too, but they may describe another copy of the disk, so they only break ties.
 
 ## Keeping old nodes out

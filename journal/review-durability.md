@@ -3,7 +3,7 @@
 ## Method
 
 The storage, metadata and log packages were read for executions that lose a saved file, restore a deleted one, repeat an
-id, diverge the state machine, grow without bound or stop for good. A suspicion counted only with a failing test. The
+id, diverge the state machine, grow without bound or stop permanently. A suspicion counted only with a failing test. The
 reading found none of the first four kinds. It found three ways for repair to stop, and one leak.
 
 ## Empty volumes blocked repair

@@ -1,0 +1,100 @@
+# Journal
+
+One entry for each design decision, with its options, measurements and wrong guesses. An entry describes the code at the time
+of writing, and a later one may supersede it. The [manual](../docs/architecture.md) describes the present.
+
+## The log
+
+| Entry | Subject |
+|---|---|
+| [log-design](log-design.md) | What the protocol takes from Mencius and EPaxos, and where it departs from them |
+| [commutative-commit](commutative-commit.md) | Commutative commits against commits in slot order |
+| [proxy-skips](proxy-skips.md) | Filling the other lanes in the round trip of a batch |
+| [log-storage](log-storage.md) | The write-ahead log, snapshots and their transfer |
+| [log-speed](log-speed.md) | The log alone, beside etcd |
+| [log-bugs](log-bugs.md) | Real and deliberate bugs, and the checks that found them |
+| [slow-peers](slow-peers.md) | Why two slow peers delayed the commits of the other nodes |
+
+## Metadata
+
+| Entry | Subject |
+|---|---|
+| [per-file-commit](per-file-commit.md) | A commit in the log for every file, at two bits each |
+| [metadata-calls](metadata-calls.md) | Assigns, lookups and the `Sync` feed |
+| [key-prefetch](key-prefetch.md) | Prefetched keys, and the choice of volume and coordinator |
+| [scheduling](scheduling.md) | Placement, repair and compaction without a coordinator |
+| [cluster-version](cluster-version.md) | Rolling upgrades and `admin finalize` |
+| [history-check](history-check.md) | Detecting metadata that was restored from a copy |
+| [recovery](recovery.md) | Rebuilding the metadata from the volume servers |
+
+## Uploads and reads
+
+| Entry | Subject |
+|---|---|
+| [upload-replication](upload-replication.md) | Votes instead of a lock, on two of three replicas |
+| [photo-replication](photo-replication.md) | Photos and videos from slow clients: forwarding, memory and lagging replicas |
+| [content-digest](content-digest.md) | A keyed digest, for which an uploader cannot construct a collision |
+| [fencing](fencing.md) | Moved, cloned and restored disks |
+| [read-barrier](read-barrier.md) | The check for deletes on every read, against leases |
+| [read-path](read-path.md) | Cached reads, and the read cache |
+| [read-cold](read-cold.md) | Cold reads of large files in volume format 2 |
+
+## Storage and disks
+
+| Entry | Subject |
+|---|---|
+| [storage-format](storage-format.md) | The volume format and compaction |
+| [sparse-index](sparse-index.md) | An index of only the keys in use |
+| [group-commit](group-commit.md) | Small appends: a sync for each volume, or a journal for each disk |
+| [commit-cycle](commit-cycle.md) | One commit cycle for each hard disk, and its pacing |
+| [direct-io](direct-io.md) | The page cache against `O_DIRECT`, in volume format 2 |
+| [large-records](large-records.md) | A photo as one record, and when it bypasses the page cache |
+| [extents](extents.md) | Videos with inline checksums |
+| [sustained-writes](sustained-writes.md) | Why uploads are slower over 20 s than over 4 s |
+| [maintenance](maintenance.md) | Repair, scrub and compaction beside uploads |
+| [idle-time](idle-time.md) | Background work in a disk's idle time |
+| [disk-health](disk-health.md) | Detecting failed, hung, slow and unmounted disks |
+
+## Interfaces
+
+| Entry | Subject |
+|---|---|
+| [rpc](rpc.md) | Calls between processes |
+| [http-server](http-server.md) | An HTTP/1.1 server against `net/http` |
+| [client-transport](client-transport.md) | The Go client: HTTP or multiplexed frames |
+| [gateway](gateway.md) | The gateway's tokens, buffering, failover and CPU time |
+| [client-input](client-input.md) | Names, types and parameters that real HTTP clients send |
+| [tokens](tokens.md) | The token format, its scopes and limits, and the cost of TLS |
+| [command-line](command-line.md) | The commands and `smalti dev` |
+| [status](status.md) | The evidence on which the status reports health |
+
+## Overload and tail latency
+
+| Entry | Subject |
+|---|---|
+| [overload](overload.md) | The Go client's limiter, and the first limits at the servers |
+| [admission](admission.md) | Limits on handshakes, requests and assigns |
+| [restart-backlog](restart-backlog.md) | The backlog after a restart of all nodes |
+| [upload-tail](upload-tail.md) | The slowest 1% of uploads at the mixed peak |
+| [wake-up-cost](wake-up-cost.md) | The CPU time of waking threads |
+| [timer-slack](timer-slack.md) | Fewer wake-ups through the kernel's timer slack |
+
+## Measurements
+
+| Entry | Subject |
+|---|---|
+| [baseline](baseline.md) | The first measurements, with which later ones are compared |
+| [roofline](roofline.md) | The hardware's limits for an upload, and the distance to them |
+| [capacity-runs](capacity-runs.md) | The runs behind the capacity formulas |
+| [full-size-metadata](full-size-metadata.md) | Metadata at 4 billion files |
+| [separate-machines](separate-machines.md) | 600 volume servers, on one machine and on many |
+
+## Checks and reviews
+
+| Entry | Subject |
+|---|---|
+| [outside-check](outside-check.md) | Checking the promises from outside, under rounds of random faults |
+| [overlapping-faults](overlapping-faults.md) | The same on a deployed site, with overlapping faults and a scan of the disks |
+| [review-design](review-design.md) | Package boundaries, duplicated logic and unsafe defaults |
+| [review-durability](review-durability.md) | Durability and progress in storage, metadata and the log |
+| [review-interfaces](review-interfaces.md) | The HTTP API, the command line and the volume server |
