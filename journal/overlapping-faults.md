@@ -35,3 +35,34 @@ seal the draining volumes, as an operator can.
 | Writes without a majority | A partition of a second replica was one record, both outage and cut, which says that all nodes are cut off. | Two records. |
 | One colliding content with two copies | The collision overwrote one of its markers, and a read boundary probably split the other. | The collision is at offset 1,024. |
 | A cluster that stayed degraded after a clone | The stopped clone had replicas on its own empty disks, and a dead server is replaced only after 5 minutes. | The test drains and removes it, as the runbook says. |
+| HTTP requests of up to 2.2 s at 8,000 uploads/s, while the Go client took 0.3 s at most | Direct and gateway requests were equally slow, which pointed to their one connection pool in the recorder. | 16 pools. The same seed then had no delay over 0.87 s (one run each). |
+
+## Release 0.1.0
+
+Each of nine runs of 38 to 130 s failed, with `SMALTI_TEST_BINARY` set to that release and `-gateways=0`.
+
+| Faults | Violations |
+|---|---|
+| Any | Both colliding contents saved, and a batch's other file read through the first one's id: at nearly every probe |
+| Twice-restored disks | 5 reads of other content; 364 files that lacked a copy under a healthy status |
+| Cloned disks | Two ordinary contents saved for one id; one read of other content |
+| Power losses; a moved disk | 26, and 9, files that lacked a copy under a healthy status |
+| Hung disk | Not in the status after 30 s |
+
+These runs did not reach two known faults of that release: deleted files served after a disk's move, and a healthy status with failing uploads.
+
+## Bugs found
+
+All were in code that had not been released. The machine was shared, so of the delays only those of several seconds were judged.
+
+| Symptom | Fault | Fix |
+|---|---|---|
+| Uploads to the `fids` of a batch got 403. | A rolling upgrade, with tokens | `fids` is omitted until the upgrade is finalized. |
+| A deleted file returned. In another run, two volumes stayed degraded, because the replicas had erased files that the metadata listed. | All metadata disks restored from old copies, and then the current ones put back | The restored nodes acknowledged deletes in the 14 ms before they halted. Deletes and commits now wait for the volume servers' confirmation. |
+| `/submit` took 2.6 to 4.3 s to refuse. | A node without a majority | It refuses within a second. |
+| An upload got 404. | It lost a race, and the file was deleted while the contents were compared. | 410. |
+
+Two faults of 0.1.0 were also reproduced until their fixes were complete: the losing content after two restores, and replicas on the file system under an unmounted disk.
+
+One failure is unexplained. After both servers of a rack returned with new disks, 5 volumes still had two copies 3 minutes later, with no move running. It came minutes
+after the change that gives such a server a new id, and did not recur in two repeats with that seed or in any later run.
