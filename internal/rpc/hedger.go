@@ -13,7 +13,7 @@ const (
 	// first. A backlog makes all calls late at once, and would otherwise be sent to every
 	// replica before the delay has adapted (journal/restart-backlog.md).
 	maxSpeculativeCount = 128
-	// While a node answers other calls, hedges may add one call in hedgeCost, after a burst of maxSpeculativeCount.
+	// In an overload, while a node answers other calls, hedges may add one call in hedgeCost, after a burst of maxSpeculativeCount.
 	hedgeCost    = 32
 	maxHedgeDebt = maxSpeculativeCount * hedgeCost
 )
@@ -67,7 +67,8 @@ func (h *Hedger) observe(latency time.Duration) {
 // wait before it tries the first of untried, or 0 if it may do so now.
 func (h *Hedger) getPostponement(current *Client, untried []*Client, waitedTime time.Duration) time.Duration {
 	delay := h.Delay()
-	if h.debt.Load() >= maxHedgeDebt && !current.isSilentFor(min(waitedTime, delay)) {
+	// Only an overload makes most calls slow. A node with one slow disk also answers other calls, but hedges help.
+	if time.Duration(h.mean.Load()) >= maxHedgeDelay && h.debt.Load() >= maxHedgeDebt && !current.isSilentFor(min(waitedTime, delay)) {
 		return min(waitedTime, maxHedgeDelay)
 	}
 	hasAnsweredSince := func(other *Client) bool {

@@ -138,12 +138,14 @@ func TestCallToASilentNodeIsHedgedSoonerThanToASlowOne(t *testing.T) {
 	}
 }
 
-func TestHedgesAreBoundedUnlessTheNodeIsSilent(t *testing.T) {
+func TestHedgesInAnOverloadAreBoundedUnlessTheNodeIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callCount = 100 * hedgeCost
 		hedger, node, hedgedCount := new(Hedger), new(Client), 0
 		node.answeredAt.Store(int64(time.Since(processStart)))
 		hedger.debt.Store(maxHedgeDebt)
+		require.Zero(t, hedger.getPostponement(node, nil, maxHedgeDelay), "most calls are fast")
+		hedger.mean.Store(int64(time.Second))
 		for range callCount {
 			hedger.observe(time.Second)
 			if hedger.getPostponement(node, nil, maxHedgeDelay) == 0 {
