@@ -92,7 +92,7 @@ Shares of the servers' CPU in a profile of the whole cluster: 12 volume servers,
 | CRC-32C and XXH3, including the coordinator's second pass | 2% | 7% |
 | Copies in user space | 2% | 2% |
 
-Hashing twice and copying between buffers were suspects, and together are about 3%; both stay. The floor for a MiB, from the
+Hashing twice and copying between buffers were candidate causes, and together are about 3%; both stay. The floor for a MiB, from the
 unit costs, is three buffered writes of 0.6 ms, five socket transfers of about 0.25 ms and 0.3 ms of checksums: 3.4 ms, which
 is what a MiB of a 1 GiB file costs. A third of SeaweedFS is 4.2 ms. That leaves 0.8 ms for all that is paid per upload, and
 the metadata nodes alone take 1.6 ms, because 800 commits a second share few batches.
@@ -129,7 +129,7 @@ nodes then used 0.5 ms more, and first reads are cold. Even with no metadata cos
 
 ### The 64 KiB benchmark measured latency
 
-We had blamed the journal and the syncs for 66% of the disk. The cause was the closed loop: 128 uploads in flight, each of which
+We had attributed the limit at 66% of the disk to the journal and the syncs. The cause was the closed loop: 128 uploads in flight, each of which
 waits for two syncs in sequence, do not fill it. Single runs of 2 s on 18 cores of a shared machine, so the disk's rate varies:
 
 | In flight | Go client, uploads/s | HTTP | SeaweedFS | Three copies, against raw appends in the same series |

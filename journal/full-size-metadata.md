@@ -67,7 +67,7 @@ objects to mark.
 
 ## The stall during snapshots
 
-Two runs had stalled for three to four seconds, with a commit p99.9 of up to 429 ms. There were three suspects, and all were
+Two runs had stalled for three to four seconds, with a commit p99.9 of up to 429 ms. There were three candidate causes, and all were
 removed together.
 
 - **A delete rewrote 3.6 KB of bitmaps.** 2,000 deletes/s on random volumes made 7 MB/s of layers, so a merge of the whole
@@ -88,7 +88,7 @@ The slower merge broke `TestDownloadResumesAfterRestart`: a merge that ended dur
 restarted receiver began again. The sender now repeats a manifest for as long as its index is current.
 
 **Unexplained.** In two of four runs with a disk, commit p99.9 in the third measured second was 58 and 28 ms, while assigns were
-unaffected. The first was blamed on the truncation of a file that an interrupted merge had left, which is now freed in steps.
+unaffected. The first was attributed to the truncation of a file that an interrupted merge had left, which is now freed in steps.
 The second came after that change. Both came about 10 s after five nodes had started on freshly written directories.
 
 ## Scans
@@ -118,7 +118,7 @@ calls of a batch into one command should raise the limit, and was not tried: it 
 
 ## Sparse keys
 
-A fault run ended with 220 MB on disk for 40 MB of live files, over the limit of 4.5 times. The first suspect was a
+A fault run ended with 220 MB on disk for 40 MB of live files, over the limit of 4.5 times. The first hypothesis was a
 compaction that was never granted, but every replica was under the threshold. A third of the space was indexes. Each restart
 of a volume server discards the prefetched keys, so with a restart every few seconds only 5 to 10% of the keys of a 4 MiB
 volume were used, and the index has 16 bytes for every key. The bound in [docs/maintenance.md](../docs/maintenance.md)

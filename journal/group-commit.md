@@ -67,7 +67,7 @@ What the journal costs, and how that is limited:
 - **Pacing.** The guess: on a congested disk, a writer that waits before it syncs keeps the queue short for everybody. The journal
   slept for the part of its last sync that exceeded twice its best. It saved about 6 µs for each append, and raised the median in
   the storage benchmark and in the cluster (18 to 32 ms against 16 to 20). Removed.
-- **A p99 of 70 ms was blamed on writeback, mostly wrongly.** All 48 disks did reclaim their rings at once, and writing back
+- **A p99 of 70 ms was attributed to writeback, mostly wrongly.** All 48 disks did reclaim their rings at once, and writing back
   in pieces of about 256 KiB does lower p99, as the table shows. But most of the 70 ms was the benchmark's first 0.4 s, before
   the journals had opened. The benchmark now warms up.
 - **Starting writeback from the journal's own loop** blocked it in the kernel's writeback throttle on a busy disk. It now runs on a goroutine.

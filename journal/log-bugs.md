@@ -24,7 +24,7 @@ healed. TCP delivered thousands of requests from abandoned connections, and each
 simulator charges nothing for CPU time, so it could not see this. With a cap of 512 entries the gap was 22 ms. The reply now
 checks that cap by binary search, before any scan (`TestReadFarBehindIsAnsweredWithoutScan`).
 
-**A lane stopped for good after its slots were chosen twice.** Liveness; seed 187255 at the time, the only failure in 87,255
+**A lane stopped permanently after its slots were chosen twice.** Liveness; seed 187255 at the time, the only failure in 87,255
 consecutive seeds. A node remembered the Commit that covered the most slots, to apply it to entries that arrive late. The one node
 that knew the values lost its disk, a revoker chose the same slots again, and its Commit covered no more than the old one and was
 ignored. Any later slot would have cured it, but the window was full. Commits are now compared by ballot first
@@ -33,7 +33,7 @@ ignored. Any later slot would have cured it, but the window was full. Commits ar
 No run found two nodes that disagreed, a lost command or a repeated id.
 
 **A returning node stalled the healthy ones.** After a pause of 10 s, commits at the other nodes waited for up to 340 ms, also on a memory
-file system. We had blamed a loaded machine for the 155 ms of an earlier run. A profile of the 600 ms after the return showed the healthy
+file system. We had attributed the 155 ms of an earlier run to a loaded machine. A profile of the 600 ms after the return showed the healthy
 nodes' goroutines mostly encoding fetch replies. The returning node read its replies late, asked again after each timeout, and followed up every
 reply that brought news, so streams of 1 MiB fetches multiplied. Only the last request is followed up now, and a reply has 64 KiB: 29 ms
 in the same test. The two changes were not measured apart (`TestOnlyReplyToLastFetchIsFollowedUp`, `TestSlowCatchUpDoesNotFloodPeers`).

@@ -128,7 +128,7 @@ batch was staged. A repair that started before the batch was published still saw
 
 ## A drain within one server
 
-A disk drain has no target in a cluster of three servers. It used to wait three minutes, and then blame free space.
+A disk drain has no target in a cluster of three servers. It used to wait three minutes, and then report a lack of free space.
 
 | Option | Why not |
 |---|---|

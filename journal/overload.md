@@ -45,7 +45,7 @@ connection, all on the cores that the accepted ones need. Refusing at the assign
 ## The limiter's own collapse
 
 The trials above ran on one core. On 32 idle cores, at 200,000 uploads/s against a peak of 108,000, the Go client saved
-163, 0 and 0 a second while most cores idled. We first blamed the load generator's limit on calls in flight; raising it
+163, 0 and 0 a second while most cores idled. We first attributed that to the load generator's limit on calls in flight; raising it
 changed nothing. With over 100,000 callers, those that waited and retried held up the limiter's mutex, which a call also
 needs to end. Callers past 20,480 are now refused by an atomic counter:
 80,535, 93,726 and 94,519 a second in alternating runs of 3 s. A longer backoff that came with it was dead code, since such

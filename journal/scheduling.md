@@ -70,7 +70,7 @@ a disk that really fills drains its volumes.
 **A replica that lacks files, on a full disk,** could neither catch up nor move. It now moves, but only after the seal,
 when it cannot be merely lagging, and only if another replica is complete, or the move could never end.
 
-**Overlapping copysets.** The slack of an eighth of the disks was blamed for idle hosts, but those hosts did have writable
+**Overlapping copysets.** Idle hosts were attributed to the slack of an eighth of the disks, but those hosts did have writable
 volumes. Servers that register one by one each get a volume with two earlier servers, and assigns use a set of disjoint
 volumes, which then covered 9 of 12 hosts. The scheduler now counts a disk as idle unless it is in that set. The slack
 stays: without it copysets never change, and a dead server's replicas would have only two sources.

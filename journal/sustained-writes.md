@@ -3,7 +3,7 @@
 ## The problem
 
 4 KiB uploads through the Go client fell from 130,000/s in runs of 4 s to 71,000 to 104,000 in runs of 20 s. At 64 KiB and 1 MiB,
-three copies were 64 to 70% of the disk's rate, and 0.8 times SeaweedFS. There were four suspects: our own write amplification, the
+three copies were 64 to 70% of the disk's rate, and 0.8 times SeaweedFS. There were four hypotheses: our own write amplification, the
 discards of the previous run's files, memory that the virtual machine had never touched, and the virtual disk.
 
 ## The profile
@@ -28,7 +28,7 @@ An idle 32-core machine. The device's counters (`/sys/block/vda/stat`) were read
 within a run. One run of 25 GB of overwrites did not slow, which speaks against our guess of a limit on bytes written. It behaves like a write cache in
 the host that fills, which we cannot confirm from inside. In both phases the uploads of 64 KiB and 1 MiB keep the device within the range of plain appends.
 
-| Suspect | Finding |
+| Hypothesis | Finding |
 |---|---|
 | Write amplification | Device bytes for each byte of three copies: 1.04 at 4 KiB through the Go client (a mean of 1,381 MB/s against 1,324). Over HTTP the device took 943 MB/s for 876: 1.08. So little goes through the journal at these rates. At the mixed peak, where it is in use: 1.33. |
 | Requests | 11,800/s of 94 KiB at 4 KiB; 4,000 to 5,000/s of 270 to 340 KiB for larger files, as for raw appends. |
