@@ -147,6 +147,7 @@ func (c *testCluster) runUploads(filesPerSecond int, duration time.Duration) (fi
 	fileCounts = make(map[uint32]int)
 	random := rand.New(rand.NewPCG(1, 2))
 	for range duration / time.Millisecond {
+		synctest.Wait() // A refresh that is due at this instant would otherwise run at a random point of the assigns.
 		commit := new(metadata.CommitFiles)
 		for range filesPerSecond / 1000 {
 			runs := cmp.Or(c.onlyPool, c.pools[random.IntN(testNodeCount)]).Take(nil, 1, 1)
