@@ -13,8 +13,8 @@ const (
 	takeoverDuration = 500 * time.Millisecond
 	// maxTakeoverShare of the writable volumes' free space keeps idle nodes from holding all keys of small volumes.
 	maxTakeoverShare = 0.05
-	// idleHeldCount keys are held without traffic, within that share. For photos they can be more than a small
-	// volume takes, and pools that had each exhausted other volumes would not agree on the active ones.
+	// idleHeldCount keys are held without traffic. For large files that share limits them too: they can be
+	// more than a small volume takes, and pools that had each exhausted other volumes would not agree on the active ones.
 	idleHeldCount = 1024
 	minHeldCount  = 64
 	maxHeldCount  = 1 << 24
@@ -83,6 +83,9 @@ func (d *demand) recordFiles(sizeBytes, fileCount uint64) {
 func (d *demand) getTargetCount() int {
 	takeoverCount := min(max(idleHeldCount, d.commitsPerSecond*takeoverDuration.Seconds()), maxTakeoverShare*float64(d.freeBytes)/d.fileSize)
 	expectedCount := max(d.keysPerSecond*prefetchDuration.Seconds(), takeoverCount)
+	if d.fileSize < largeFileSize {
+		expectedCount = max(expectedCount, idleHeldCount) // A burst of small files would exhaust fewer keys before the next grant.
+	}
 	return min(maxHeldCount, max(minHeldCount, d.missedCount, int(expectedCount)))
 }
 
