@@ -105,6 +105,7 @@ Sixteen gateways before those three servers saved nothing from the third second 
 - Each gateway kept 128 hedges in progress, and hedged everything after 250 ms. In a closed loop of 8,192, the servers did 175,000 uploads for 100,000, and the rate was half that of a loop of 2,048. Hedges that lose now have a budget of one call in 32.
 
 Together they gave about half of the peak, and failures ended 3 s after the overload. Hedges were still a fifth of that run's uploads: a saturated server answers in bursts, so they often won. Now only a hedge that overtakes a silent node is free.
+A fault run then had reads of up to 2.4 s at slow disks, which that budget could explain, so it applies only while the mean latency exceeds 250 ms.
 
 With one gateway, a target latency of 200 ms in the client instead of 500 kept 87 and 80% of the peak against 82 and 65%. It was not adopted, because it would cap the throughput of disks that take longer than that.
 
@@ -122,3 +123,33 @@ it then looks the volume up once more. By then the script had started the next r
 
 A caller that retries at once tries nine times in 2 s. At twice the capacity P, that makes about 13 P attempts a second, each of which costs a node 35 µs and the generator 70. That is
 twice the servers' CPU for P uploads, and four times as much again for the caller. The limits hold only where both have that much to spare.
+
+## Results at `8acbcb8`
+
+Separate machines, TLS, default settings, 40,000 uploads/s of 512 B to 4 KiB with as many reads, a timeout of 2 s, and a new cluster for each of three runs. Gateways ran on 16 load hosts, and the Go client on 4.
+A window's figure is each load host's worst one-second p99.9 among the seconds that overlap its 3 s, and then the median host. Upload latency in ms:
+
+| | Through gateways | Go client | Directly over HTTPS |
+|---|---|---|---|
+| Failed uploads | 0 / 0 / 0 of 1.8 million | 0 / 0 / 0 of 1.8 million | **38,611 / 12 / 67,816** of 1.4 million |
+| p50 of the run | 20 / 20 / 23 | 16 / 17 / 17 | 54 / 35 / 50 |
+| p99.9 of the run | 58 / 65 / 65 | 45 / 47 / 60 | failed / 1,948 / failed |
+| No fault | 87 / 61 / 73 | 52 / 56 / 66 | 97 / 74 / 85 |
+| A metadata node pauses for 2 s | 62 / 48 / 75 | 48 / 49 / 60 | 2,048 / 2,007 / 2,032 |
+| It resumes | 58 / 49 / 73 | 43 / 60 / 61 | |
+| The next one loses power | 49 / 58 / 58 | 40 / 49 / 69 | 161 / 1,720 / 1,794 |
+| It restarts | 50 / 48 / 56 | 57 / 44 / 70 | 113 / 79 / 143 |
+| The next one is partitioned | 48 / 71 / 62 | 45 / 38 / 63 | failed / 1,425 / failed |
+| The partition heals | 48 / 73 / 71 | 48 / 51 / 47 | failed / 1,368 / failed |
+| A volume server pauses for 2 s | 64 / 71 / 57 | 55 / 46 / 60 | |
+| It resumes | 59 / 63 / 64 | 40 / 41 / 52 | |
+| Another is killed | 54 / 82 / 68 | 41 / 50 / 59 | |
+
+No answer was wrong. On the worst host, no window after a fault exceeded 94 ms through gateways or 81 with the Go client.
+
+**Direct HTTPS misses its goal.** Nothing failed from the cold start. The pause failed 57 / 6 / 39 uploads and the power loss 0 / 0 / 200. The third fault, after which up to four of the generator's slots meet at one node, failed
+up to 28% of a second's uploads, for 10 s in two runs. After a power loss of all nodes (one run), uploads failed until the load ended, 12 s after the last node had answered `/readyz`. The rate rose from 1,000 to 35,000 a second meanwhile.
+That is slower than after the kills above, and we do not know why.
+
+**Overload misses its goals too** (single runs, three volume servers of one core). Gateways kept 67% of a peak of 18,500 uploads/s at 2.7 times that load; the hosts were slower than planned, so the load afterwards was 95%, and failures lasted for 9 s.
+Direct HTTPS at `26c3fc4` kept 54%, and failures lasted for 9 s after the return to 70%. On one machine, callers that obey `Retry-After` kept the whole peak through a gateway, and failed no more once the overload had ended.
