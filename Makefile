@@ -28,6 +28,7 @@ race: ## Run the in-process tests with the race detector (needs a C compiler)
 lint: ## Check formatting and run the linters
 	! gofmt -l . | grep .
 	go vet -tags $(TEST_TAGS) ./...
+	go vet -C benchmarks/log ./...
 	go tool -modfile=tools/lint.mod golangci-lint run --build-tags $(TEST_TAGS)
 
 .PHONY: format

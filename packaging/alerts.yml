@@ -41,7 +41,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: Over 1% of the requests to volume servers fail}
       - alert: SmaltiOverloaded
-        expr: increase(smalti_log_rejections_total[5m]) > 0 or increase(smalti_connections_refused_total[5m]) > 0
+        expr: increase(smalti_log_rejections_total[5m]) > 0 or increase(smalti_connections_refused_total[5m]) > 0 or increase(smalti_admission_refused_total[5m]) > 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} refuses work because a limit is reached"}

@@ -46,6 +46,8 @@ type testCluster struct {
 	fileCounts map[uint32]uint32
 	// onlyPool, if set, gets all the assigns of runUploads.
 	onlyPool *Pool
+	// waitsForRefresh keeps runUploads from racing with a refresh that is due at the same instant.
+	waitsForRefresh bool
 }
 
 func runWithCluster(t *testing.T, test func(c *testCluster)) { runWithHosts(t, 1, test) }
@@ -147,7 +149,9 @@ func (c *testCluster) runUploads(filesPerSecond int, duration time.Duration) (fi
 	fileCounts = make(map[uint32]int)
 	random := rand.New(rand.NewPCG(1, 2))
 	for range duration / time.Millisecond {
-		synctest.Wait() // A refresh that is due at this instant would otherwise run at a random point of the assigns.
+		if c.waitsForRefresh {
+			synctest.Wait()
+		}
 		commit := new(metadata.CommitFiles)
 		for range filesPerSecond / 1000 {
 			runs := cmp.Or(c.onlyPool, c.pools[random.IntN(testNodeCount)]).Take(nil, 1, 1)
@@ -282,6 +286,7 @@ func TestKeysBelowARestartedServersFloorAreDiscarded(t *testing.T) {
 func TestRestartOfAllServersKeepsTheLoadSpread(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		const filesPerVolume, spreadCount = 16384, testServerCount / metadata.ReplicaCount
+		c.waitsForRefresh = true // The race can shift a few ids between volumes, and the bound is exact.
 		c.createVolumes(spreadCount, filesPerVolume*testFileSize)
 		c.update(func() { c.onlyPool = c.pools[0] })
 		c.runUploads(40_000, 200*time.Millisecond)
