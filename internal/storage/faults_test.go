@@ -166,7 +166,7 @@ func injectFault(t *testing.T, initial *vfs.Memory, faultIndex int64, errno sysc
 	for key, content := range run.acknowledged {
 		assert.NoError(t, checkFile(r, key, content), description)
 	}
-	return description != nil
+	return callCount.Load() > faultIndex // A writeback can take that call and set the description after the workload has ended.
 }
 
 // The package treats the errnos of one class alike, so by default each call gets one of each class, each that has a
