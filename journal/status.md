@@ -43,6 +43,20 @@ It ran until no replica had garbage, which never happens while files are deleted
 current grant number, and a replica is done once it has finished a later grant. The state stays with the caller, so the command
 can change nodes.
 
+## Wrong guesses
+
+- A stuck drain was first only reported. The runbook for removing a disk of three servers runs a drain that exits with 1 and then waits for
+  `status --check`, which would never have passed. The command now starts no drain that has no target.
+- The pass over 300,000 volumes was estimated at 40 ms. It took 240 ms on a busy machine, so a page that stays open costs about a sixth of a core.
+- At 40,000 uploads/s on separate machines, five of six calls in the first 12 s of a cold start said "degraded" with no fault. Third copies probably
+  lagged by more than 1.5 s; that was not examined.
+
+## Listing
+
+`smalti ls` printed 1,177,042 ids in 0.69, 0.41 and 0.54 s on a busy machine. Its effect on upload p99 is not measured: another load overlapped those runs.
+The metadata does not record batches, so a file that was uploaded as `fid_2` is listed under its separately signed id. Comparing text would call it an orphan,
+hence `--except`.
+
 ## Not checked
 
 The dashboard's queries parse with promtool, and its metrics exist on running nodes. It was not loaded into a Grafana server.
