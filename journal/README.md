@@ -88,6 +88,8 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [capacity-runs](capacity-runs.md) | The runs behind the capacity formulas |
 | [full-size-metadata](full-size-metadata.md) | Metadata at 4 billion files |
 | [separate-machines](separate-machines.md) | 600 volume servers, on one machine and on many |
+| [performance-0.1.0](performance-0.1.0.md) | The comparison of release 0.1.0 with SeaweedFS |
+| [performance-0.2.0](performance-0.2.0.md) | The runs of release 0.2.0 beside 0.1.0 and SeaweedFS |
 
 ## Checks and reviews
 
