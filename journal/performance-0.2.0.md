@@ -35,7 +35,7 @@ A time limit ended each round of `8a30cc8` in `delete`, and SeaweedFS's in `cold
 - The machine slowed from round to round, for both releases. `8a30cc8` ran last in each, which may count against it.
 - The vCPUs waited for their host for 2.2 / 11 / 3.0% of their CPU time under 0.1.0 and SeaweedFS, and 1.0 / 0.6 / 4.6% under `8a30cc8`.
 - SeaweedFS kept one cluster for all closed loops, so its disk held more new data. In two runs of `upload-photo` the device wrote a steady 400 to 450 MB/s, as in its [slow phase](sustained-writes.md).
-- `read-4k` over HTTP took 82 µs of CPU in two runs of `8a30cc8`, and 55 in the other. We did not find the cause, nor that of the other regressions.
+- `read-4k` over HTTP took 82 µs of CPU in two runs of `8a30cc8`, and 55 in the other.
 
 ## Results
 
@@ -99,3 +99,15 @@ In `failover`, the p99.9 of `8a30cc8` in the 250 ms after the kill was 14.9 / 17
 | The restart | 36.1 / 35.6 / 81.9 | 728 / 761 / 686 | 29.2 / 25.5 / 29.2 | 656 / 737 / 754 |
 | The partition | 47.6 / 23.9 / 31.4 | 710 / 789 / 704 | 33.8 / 25.2 / 30.1 | 675 / 784 / 763 |
 | The heal | 62.0 / 27.5 / 60.4 | 682 / 749 / 709 | 1409.0 / 57.3 / 399.4 | 448 / 759 / 696 |
+
+## Slower reads of 4 KiB over HTTP
+
+The regression repeats. Seven alternating runs of `read-4k` with one load generator, on 16 cores of a busy machine, so exploratory:
+
+| | Thousands of reads/s | CPU seconds of the two busiest of 12 volume servers, last three runs |
+|---|---|---|
+| 0.1.0 | 89, 134, 145, 128, 116, 122, 164 | 4.3 and 4.5; 5.7 and 5.8; 5.0 and 5.0 |
+| `d139402` | 89, 92, 73, 94, 97, 98, 62 | 7.4 and 8.5; 7.2 and 8.5; 6.7 and 8.9 |
+
+At `d139402` no other server used over 3.9 s, and the third busiest of 0.1.0 used 3.8 to 4.9. So the load is less even, probably because of where the assigns put the
+preloaded files. We did not confirm that, nor find the causes of the other regressions.
