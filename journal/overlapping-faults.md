@@ -66,3 +66,40 @@ Two faults of 0.1.0 were also reproduced until their fixes were complete: the lo
 
 One failure is unexplained. After both servers of a rack returned with new disks, 5 volumes still had two copies 3 minutes later, with no move running. It came minutes
 after the change that gives such a server a new id, and did not recur in two repeats with that seed or in any later run.
+
+## The last runs
+
+None gave a wrong answer. None was repeated, and no cause below is established.
+
+### One machine
+
+| Test, seed | Commit | Length | Operations | Longest commit, read, refusal | Violations |
+|---|---|---|---|---|---|
+| Overlapping, with the upgrade; 20270108 | `62c8bbe` | 16.7 minutes | 37,650,245 | 703, 337, 898 ms | 1 failed gateway request |
+| Rounds; 17445860380617335358 | `1796a19` | Aborted after 7.8 minutes | 78,056,930 | 2,994, 2,769, 1,021 ms | 64,128 late answers; a repair over 3 minutes |
+| Overlapping; 20270108 | `1b7712a` | 2.8 minutes | 5,477,153 | 704, 218, 811 ms | None |
+
+The gateway's read began 19 ms before the delete of its file, and the connection closed with no header. The check excuses that only after the headers, and was left so.
+
+**The rounds are a regression: 0.1.0 passed an hour with that seed and load,** though not on this machine. A server returned on an old disk 2 s after a pause of several nodes. The late answers that were
+printed began within 7 s of that, apart from one earlier refusal. Three minutes later, the metrics still showed a degraded volume or a missing disk. Three earlier repairs in the run had ended in time.
+Two guesses, both untested: repair now keeps only a quarter of its rate on a disk that is never idle, and the stricter count of degraded volumes is rarely 0 at this rate.
+
+### Separate machines
+
+There were 5 metadata nodes and 6 volume servers of 8 cores, with TLS. The seed was 20270108, and every audit passed. No id was issued to two recorders, and
+a file written without fsync was lost in each power loss. The reclaim of space was not checked.
+
+| Schedule and load | Commit | Faults | Power losses: some, all nodes | Operations | Longest commit, read, refusal | Late | Failed long transfers |
+|---|---|---|---|---|---|---|---|
+| Overlapping; 6 recorders with gateways and media | `fdfac82` | 35 in 234 s | 2, 2 | 46 million | 5,630, 2,445, 1,118 ms | 7,694 | 1 |
+| The same | `1796a19` | 84 in 580 s | 6, 3 | 108 million | 5,435, 6,103, 836 ms | 2,404 | 13 |
+| In sequence; the 4 recorders of the earlier runs | `1b7712a` | 11 in 223 s | 1, 1 | 47 million | 748, 770, 827 ms | 0 | 0 |
+
+- The scripts of the earlier runs were lost. The last row is the start of a new schedule with their mix of faults, so it does not show that their failure is fixed.
+- In the first two rows the median host was 72% and 80% busy at the end. Most late answers came in the first 2 s of the load, or in the first second after a rack and a metadata node lost power.
+- In the first row, 1,323 reads were late while a rack's disks were capped at 20 operations/s. The client's hedge budget was then restricted to overloads, and that group did not recur.
+- Gateway uploads took 5.0 to 5.6 s while a rack was down. Some of them raced with other content.
+- Most of the failed long transfers were uploads whose connection closed within 0.4 s, several just after an outage.
+- At this rate the status was rarely healthy: in 1 of 6 calls before the first fault, and 8 of 183 in the whole second run. So every fault that would have destroyed a
+  volume server's copies was reduced to a kill.
