@@ -142,6 +142,9 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 		// The third copy of a recent upload is usually in flight.
 		needed = d.unheld.Intersect(r.previousUnheld)
 		needed.AddAll(d.lost)
+		if !r.hasCompared {
+			needed.AddAll(d.unheld.Subtract(d.absent)) // No upload in flight will verify an earlier process's copy.
+		}
 		switch {
 		case d.absent.Subtract(needed).Count() > 0:
 			interval = recheckInterval
@@ -155,10 +158,10 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 		r.previousUnheld = nil
 	}
 	corrupt = slices.DeleteFunc(corrupt, func(key uint32) bool { return !d.live.Contains(key) })
-	missing := d.absent.Intersect(needed)
+	missing := needed // A copy that is not verified counts too, since it cannot be served by itself.
 	if !r.hasCompared {
 		// The replica may have been offline, so nothing shows that an absent file is in flight.
-		missing, r.hasCompared = d.absent, true
+		missing, r.hasCompared = d.unheld, true
 	}
 	missingCount := missing.Count() + len(corrupt)
 	reduceMissing := func(repairedCount int) {
@@ -180,7 +183,7 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 		absentCount := countContained(d.absent, page)
 		repairErr := t.repairPage(page, absentCount)
 		if err = cmp.Or(err, repairErr); repairErr == nil {
-			reduceMissing(absentCount)
+			reduceMissing(len(page))
 		} else if t.ctx.Err() != nil || errors.Is(repairErr, storage.ErrNoSpace) {
 			break
 		}
