@@ -57,6 +57,9 @@ can change nodes.
 The metadata does not record batches, so a file that was uploaded as `fid_2` is listed under its separately signed id. Comparing text would call it an orphan,
 hence `--except`.
 
-## Not checked
+## Not checked, and found late
 
 The dashboard's queries parse with promtool, and its metrics exist on running nodes. It was not loaded into a Grafana server.
+
+The end-to-end test of a restored disk failed in most runs: a replica counted only absent files as missing, not the present ones that it had yet to verify. It now
+counts both, and the test passed 12 of 12. In the outside check at 40,000 uploads/s, `status --check` passed only 8 of 183 times, most of them during faults. That is not explained.
