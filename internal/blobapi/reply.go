@@ -91,7 +91,7 @@ func (c *contentReply) ReadFrom(source io.Reader) (int64, error) {
 
 func (c *contentReply) finish() (int64, error) {
 	switch {
-	case c.err != nil && c.isStarted:
+	case c.err != nil && c.isStarted && !c.retract():
 		panic(http.ErrAbortHandler) // Closing the connection is the only way left to report the failure.
 	case c.err != nil:
 		c.Header().Del("Content-Range")
@@ -106,6 +106,12 @@ func (c *contentReply) finish() (int64, error) {
 		c.ResponseWriter.WriteHeader(c.status)
 	}
 	return c.writtenBytes, nil
+}
+
+// retract takes back a response that is still in the server's buffer, as short first pieces of a file are.
+func (c *contentReply) retract() bool {
+	response, isRetractable := c.ResponseWriter.(interface{ Retract() bool })
+	return isRetractable && response.Retract()
 }
 
 // fileSeeker is the io.ReadSeeker that http.ServeContent needs.

@@ -39,7 +39,9 @@ type response struct {
 	// declaredSize is negative without a Content-Length.
 	declaredSize, writtenSize int64
 	isFramed, isChunked       bool
-	err                       error
+	// isCommitted is set once a byte may have reached the socket.
+	isCommitted bool
+	err         error
 }
 
 func (r *response) reset(c *connection, request *http.Request) {
@@ -178,7 +180,7 @@ func (r *response) appendContent(data []byte) {
 		c.writeDeadline.Extend(c.server.config.StallTimeout)
 		r.vector = append(r.vectorArray[:0], r.output, data)
 		r.err = tlsbatch.Write(c.socket, &r.vector)
-		r.output, r.vectorArray = r.output[:0], [2][]byte{}
+		r.output, r.vectorArray, r.isCommitted = r.output[:0], [2][]byte{}, true
 	}
 	if r.isChunked {
 		r.output = append(r.output, "\r\n"...)
@@ -193,13 +195,22 @@ func (r *response) FlushError() error {
 	}
 	if r.err == nil && len(r.output) > 0 {
 		r.err = r.connection.write(r.output)
-		r.output = r.output[:0]
+		r.output, r.isCommitted = r.output[:0], true
 	}
 	return r.err
 }
 
 // Flush implements http.Flusher.
 func (r *response) Flush() { _ = r.FlushError() }
+
+// Retract discards the status and the body, so that the handler can respond anew. It returns false if a part has been sent.
+func (r *response) Retract() bool {
+	if r.isCommitted || r.err != nil {
+		return false
+	}
+	r.status, r.declaredSize, r.writtenSize, r.isFramed, r.isChunked = 0, -1, 0, false, false
+	return true
+}
 
 // finish sends the rest of the response.
 func (r *response) finish() error {

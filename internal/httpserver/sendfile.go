@@ -23,7 +23,7 @@ func (r *response) WriteMapped(content []byte, source *os.File, offset int64) (i
 	if r.err = sendFile(socket, r.output, source, offset, len(content)); r.err != nil {
 		return 0, r.err
 	}
-	r.output = r.output[:0]
+	r.output, r.isCommitted = r.output[:0], true
 	r.writtenSize += int64(len(content))
 	return len(content), nil
 }
