@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -31,6 +32,7 @@ type clusterKind struct {
 	isSeaweedFS       bool
 	volumeServerCount int
 	hasFaults, isCold bool
+	hasTinyVolumes    bool
 }
 
 // cluster is a running system of either kind.
@@ -78,17 +80,32 @@ func (c *cluster) stop() error {
 	return os.RemoveAll(c.directory)
 }
 
-// getCPUTime sums the user and system time of the servers that are running.
-func (c *cluster) getCPUTime() time.Duration {
+// getCPUTime sums the user and system time of the servers. It fails if one has ended, whose time would be missing.
+func (c *cluster) getCPUTime() (time.Duration, error) {
 	seconds := 0.0
 	for _, id := range c.serverIDs {
-		if process, err := procfs.NewProc(id); err == nil {
-			if stat, err := process.Stat(); err == nil {
-				seconds += stat.CPUTime()
-			}
+		process, err := procfs.NewProc(id)
+		if err != nil {
+			return 0, fmt.Errorf("find server process %d: %w", id, err)
 		}
+		stat, err := process.Stat()
+		if err != nil {
+			return 0, fmt.Errorf("read the CPU time of server process %d: %w", id, err)
+		}
+		if stat.State == "Z" {
+			return 0, fmt.Errorf("server process %d has exited", id)
+		}
+		seconds += stat.CPUTime()
 	}
-	return time.Duration(seconds * float64(time.Second))
+	return time.Duration(seconds * float64(time.Second)), nil
+}
+
+// measureCPUTime returns the servers' CPU time from now until end.
+func (c *cluster) measureCPUTime(end <-chan time.Time) (time.Duration, error) {
+	before, beforeErr := c.getCPUTime()
+	<-end
+	after, afterErr := c.getCPUTime()
+	return after - before, cmp.Or(beforeErr, afterErr)
 }
 
 func waitUntil(ctx context.Context, check func() error) error {
@@ -107,8 +124,14 @@ func (c *cluster) startSmalti(ctx context.Context, binary string, volumeServerCo
 	if c.kind.isCold {
 		environment = []string{"SMALTI_READ_CACHE_SIZE=0"}
 	}
-	_, err := c.startProcess(environment, binary, "dev", "--distinct-addresses", "--dir", c.directory,
-		"--base-port", strconv.Itoa(basePort), "--volume-servers", strconv.Itoa(volumeServerCount))
+	arguments := []string{
+		binary, "dev", "--distinct-addresses", "--dir", c.directory,
+		"--base-port", strconv.Itoa(basePort), "--volume-servers", strconv.Itoa(volumeServerCount),
+	}
+	if c.kind.hasTinyVolumes {
+		arguments = append(arguments, "--volume-size", "1MiB")
+	}
+	_, err := c.startProcess(environment, arguments...)
 	if err != nil {
 		return err
 	}

@@ -83,7 +83,7 @@ func (c *command) stopCluster() error {
 }
 
 func (c *command) prepareCluster(ctx context.Context, s scenario, isSeaweedFS bool) error {
-	kind := clusterKind{isSeaweedFS, s.volumeServerCount, len(s.faults) > 0, s.isCold() && !isSeaweedFS}
+	kind := clusterKind{isSeaweedFS, s.volumeServerCount, len(s.faults) > 0, s.isCold() && !isSeaweedFS, s.hasTinyVolumes()}
 	if c.Reuse && c.current != nil && c.current.kind == kind && !kind.hasFaults {
 		syscall.Sync()
 		return nil
@@ -124,10 +124,15 @@ func (c *command) measure(ctx context.Context, s scenario, protocol, name string
 	observed := make(chan error, 1)
 	report, err := load.Measure(ctx, client.Config{Addresses: target.addresses}, func() {
 		end := time.After(load.Duration)
-		before, getDiskUsage := target.getCPUTime(), target.observeDisk(load.Duration)
-		err := injectFaults(target, s.faults)
-		<-end
-		cpuTime, disk = target.getCPUTime()-before, getDiskUsage()
+		getDiskUsage := target.observeDisk(load.Duration)
+		var err error
+		if len(s.faults) > 0 {
+			err = injectFaults(target, s.faults)
+			<-end
+		} else {
+			cpuTime, err = target.measureCPUTime(end)
+		}
+		disk = getDiskUsage()
 		observed <- err
 	})
 	if err = errors.Join(err, ctx.Err()); err != nil {

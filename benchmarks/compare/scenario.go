@@ -34,7 +34,12 @@ var (
 	onlySeaweedFS = []string{"seaweedfs"}
 )
 
-const peakLoad = "--mix upload=20,read=20,delete=1 --rate 82000 --concurrency 16384 --sizes 512B-16KiB --warmup 3s --threads 8"
+const (
+	peakMix = "--mix upload=20,read=20,delete=1 --concurrency 16384 --sizes 512B-16KiB --warmup 3s"
+	// A collection occupies all of the generator's threads, so it gets no more than it needs: over HTTP, about 10 cores.
+	peakLoad     = peakMix + " --rate 82000 --threads 8"
+	httpPeakLoad = peakMix + " --rate 82000 --threads 16"
+)
 
 var scenarios = []scenario{
 	{"peak", 48, onlyClient, peakLoad + " --read-back", nil},
@@ -46,8 +51,9 @@ var scenarios = []scenario{
 		{"cut", 15 * time.Second, isolateNode},
 		{"heal", 18 * time.Second, func(*cluster) error { return runNFT("delete table ip smalti_compare") }},
 	}},
-	{"peak-http", 48, everyProtocol[1:2], peakLoad, nil},
-	{"peak-http-600", 600, everyProtocol[1:2], peakLoad, nil},
+	{"peak-http", 48, everyProtocol[1:2], httpPeakLoad, nil},
+	{"peak-http-600", 600, everyProtocol[1:2], httpPeakLoad, nil},
+	{"tiny-volumes", 600, everyProtocol[1:2], peakMix + " --rate 41000 --threads 16", nil},
 	{"peak-uploads", 48, everyProtocol[:2], "--rate 40000 --concurrency 16384 --sizes 512B-16KiB --warmup 3s --read-back", nil},
 	{"servers-600", 600, onlyClient, "--rate 40000 --concurrency 16384 --sizes 512B-16KiB --warmup 3s --read-back", nil},
 	{"failover", 12, everyProtocol, "--rate 4000 --duration 25s --interval 250ms --timeout 5s", []fault{{"kill", 5 * time.Second, killNode}}},
@@ -98,6 +104,9 @@ func selectScenarios(patterns []regexp.Regexp) (selected []scenario, err error) 
 	}
 	return selected, nil
 }
+
+// hasTinyVolumes reports whether the scenario runs with volumes of 1 MiB.
+func (s scenario) hasTinyVolumes() bool { return s.name == "tiny-volumes" }
 
 func injectFaults(target *cluster, faults []fault) error {
 	start := time.Now()

@@ -1,0 +1,21 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCPUTimeOfAnEndedServerIsAnError(t *testing.T) {
+	target := cluster{serverIDs: []int{os.Getpid()}}
+	_, err := target.getCPUTime()
+	require.NoError(t, err)
+
+	ended := exec.Command("true")
+	require.NoError(t, ended.Run())
+	target.serverIDs = append(target.serverIDs, ended.Process.Pid)
+	_, err = target.getCPUTime()
+	require.ErrorContains(t, err, "server process")
+}
