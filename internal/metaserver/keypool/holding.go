@@ -43,6 +43,8 @@ type holding struct {
 	backlogs [metadata.ReplicaCount]backlog
 	// routeIndex is that of the last run.
 	routeIndex int
+	// committedCount is the volume's at the last refresh.
+	committedCount uint32
 }
 
 func (h *holding) countBacklog() (idCount uint32) {
@@ -52,12 +54,12 @@ func (h *holding) countBacklog() (idCount uint32) {
 	return idCount
 }
 
-// chooseRoute selects the one of the first routeCount routes with the smallest backlog. Ties are broken round-robin.
-func (h *holding) chooseRoute(routeCount int) *Route {
-	first := (h.routeIndex + 1) % routeCount
-	h.routeIndex = first
-	for offset := 1; offset < routeCount; offset++ {
-		if index := (first + offset) % routeCount; h.backlogs[index].idCount < h.backlogs[h.routeIndex].idCount {
+// chooseRoute selects the route in [first, end) with the smallest backlog. Ties are broken round-robin.
+func (h *holding) chooseRoute(first, end int) *Route {
+	routeCount, previous := end-first, h.routeIndex
+	h.routeIndex = first + (previous+1)%routeCount
+	for offset := 2; offset <= routeCount; offset++ {
+		if index := first + (previous+offset)%routeCount; h.backlogs[index].idCount < h.backlogs[h.routeIndex].idCount {
 			h.routeIndex = index
 		}
 	}

@@ -9,12 +9,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/metadata"
 )
 
-// runCoordinators assigns 24 ids a millisecond for a second, and returns their number by coordinator.
+// runCoordinators assigns idCount ids a millisecond for a second, and returns their number by coordinator.
 // A coordinator commits as many files each millisecond as getCapacity returns.
-func (c *testCluster) runCoordinators(getCapacity func(address string) int) map[string]int {
+func (c *testCluster) runCoordinators(idCount int, getCapacity func(address string) int) map[string]int {
 	idCounts, queues := make(map[string]int), make(map[string][]Run)
 	for range 1000 {
-		for index := range 24 {
+		for index := range idCount {
 			for _, run := range c.pools[index%testNodeCount].Take(nil, 1, 1) {
 				address := run.Locations[0].Address
 				queues[address] = append(queues[address], run)
@@ -39,11 +39,25 @@ func TestEveryHostCoordinatesAnEqualShare(t *testing.T) {
 	runWithHosts(t, testServerCount, func(c *testCluster) {
 		c.createVolumes(8, 30<<30)
 		c.update(func() {})
-		idCounts := c.runCoordinators(func(string) int { return 100 })
+		idCounts := c.runCoordinators(24, func(string) int { return 100 })
 		require.Len(t, idCounts, testServerCount)
 		require.Len(t, c.pools[0].ListCoordinators(), testServerCount)
 		for _, idCount := range idCounts {
 			require.InEpsilon(t, 2000, idCount, 0.1)
+		}
+	})
+}
+
+func TestReplicasOnOneHostTakeTurnsAsTheCoordinator(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.createVolumes(4, 30<<30)
+		c.update(func() {})
+		c.runCoordinators(7, func(string) int { return 100 })
+		idCounts := c.runCoordinators(7, func(string) int { return 100 })
+		require.Len(t, c.pools[0].ListCoordinators(), minActiveCount, "a volume has one coordinator at a time")
+		require.Len(t, idCounts, minActiveCount*metadata.ReplicaCount)
+		for _, idCount := range idCounts {
+			require.Less(t, idCount, 2200, "a fixed coordinator gets 3500")
 		}
 	})
 }
@@ -54,7 +68,7 @@ func TestSlowCoordinatorGetsWhatItCanServe(t *testing.T) {
 			c.createVolumes(8, 30<<30)
 			c.update(func() {})
 			slowAddress := c.Server(1).Location.Address
-			idCounts := c.runCoordinators(func(address string) int {
+			idCounts := c.runCoordinators(24, func(address string) int {
 				if address == slowAddress {
 					return capacity
 				}

@@ -112,8 +112,12 @@ func (p *Pool) Take(runs []Run, idCount, batchCount uint32) []Run {
 	return runs
 }
 
-// maxRunLength keeps the ids of a large request from all going to one volume.
-const maxRunLength = 64
+const (
+	// maxRunLength keeps the ids of a large request from all going to one volume.
+	maxRunLength = 64
+	// filesPerTurn is long enough that two coordinators of a volume rarely have uploads in progress together.
+	filesPerTurn = 1024
+)
 
 // takeRun tries an active source, then all sources in order.
 func (p *Pool) takeRun(idCount, batchCount uint32) (Run, bool) {
@@ -148,7 +152,7 @@ func (p *Pool) takeFromSource(position int, idCount, batchCount uint32) (run Run
 	// A new epoch may be a drain, a move or a key floor; the next refresh decides.
 	current := p.config.State.Volume(source.target.Volume)
 	if current != nil && current.Epoch == source.target.epoch {
-		run.Target, run.Route = source.target, source.chooseRoute(p.countRoutes(source.target))
+		run.Target, run.Route = source.target, source.chooseRoute(p.getRouteRange(source.holding))
 		run.FirstKey, run.IDCount = source.take(min(idCount, maxRunLength), batchCount, source.keyLimit)
 		if source.hasKeyBelow(source.keyLimit) {
 			return run, false
@@ -158,13 +162,17 @@ func (p *Pool) takeFromSource(position int, idCount, batchCount uint32) (run Run
 	return run, true
 }
 
-// countRoutes returns how many routes of target are in use. A coordinator does most of an upload's
+// getRouteRange returns the range of h.target.routes that is in use. A coordinator does most of an upload's
 // work. A single one batches best, but leaves the cores of the other replicas' hosts idle.
-func (p *Pool) countRoutes(target *Target) int {
-	if p.isSaturated || target.spansHosts {
-		return min(len(target.routes), metadata.ReplicaCount)
+func (p *Pool) getRouteRange(h *holding) (first, end int) {
+	routeCount := min(len(h.target.routes), metadata.ReplicaCount)
+	if p.isSaturated || h.target.spansHosts {
+		return 0, routeCount
 	}
-	return 1
+	// The replicas take turns, because clients read a file from the server that they uploaded it to.
+	// All nodes have about the same committedCount, and so agree on the coordinator.
+	first = int(h.committedCount/filesPerTurn) % routeCount
+	return first, first + 1
 }
 
 func (p *Pool) countActiveSources() int {
@@ -212,7 +220,8 @@ func (p *Pool) ListCoordinators() (addresses []string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, source := range p.sources[:p.countActiveSources()] {
-		for _, route := range source.target.routes[:p.countRoutes(source.target)] {
+		first, end := p.getRouteRange(source.holding)
+		for _, route := range source.target.routes[first:end] {
 			addresses = append(addresses, route.Locations[0].Address)
 		}
 	}

@@ -100,7 +100,7 @@ func (p *Pool) rebuildSources(candidates []candidate) {
 		if holding == nil {
 			continue
 		}
-		holding.target = p.updateTarget(holding.target, c)
+		holding.target, holding.committedCount = p.updateTarget(holding.target, c), c.CommittedCount
 		holding.discardBelow(c.KeyFloor())
 		p.heldCount += holding.countKeys(fileid.KeyLimit, 1)
 		if c.rank == rankHealthy && holding.hasKeyBelow(c.keyLimit) {
