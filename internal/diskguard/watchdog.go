@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/async"
 )
 
 const (
-	tickInterval = 250 * time.Millisecond
+	tickInterval = async.TickInterval
 
 	// A disk is slow while a call is older than stallTimeout.
 	stallTimeout = 2 * time.Second
@@ -30,15 +32,14 @@ const (
 // reports whether many disks of the server are stalled.
 func (g *Guard) Watch(ctx context.Context, isStallShared func() bool) {
 	w := watchdog{Guard: g}
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
 	for {
+		dueTime := async.GetNextTick(tickInterval)
 		select {
 		case <-ctx.Done():
 			return
 		case <-g.failed:
 			return
-		case dueTime := <-ticker.C:
+		case <-time.After(time.Until(dueTime)):
 			if err := w.advanceTick(time.Since(dueTime), g.IsStalled() && isStallShared()); err != nil {
 				_ = g.Fail(err) // The next iteration returns.
 			}

@@ -28,7 +28,7 @@ const (
 	// A mount or an unmount ends the delay.
 	mountPollInterval = time.Second
 
-	spaceInterval = 300 * time.Millisecond
+	spaceInterval = async.TickInterval
 	// maxReasonLength bounds a reason, which every heartbeat repeats.
 	maxReasonLength = 400
 
@@ -112,7 +112,7 @@ func (d *directory) runAttempt(ctx context.Context, guard *diskguard.Guard) (was
 		return false, closeDisk(disk)
 	}
 	tasks.Go(func() { guard.RunProbes(ctx) })
-	for async.Sleep(ctx, spaceInterval) && guard.Err() == nil {
+	for async.SleepUntilTick(ctx, spaceInterval) && guard.Err() == nil {
 		d.measureSpace(disk)
 	}
 	tasks.Wait() // A probe needs the lock that Close releases.

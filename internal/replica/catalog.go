@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/catalog"
@@ -14,7 +13,7 @@ import (
 )
 
 // catalogInterval bounds how far the history position on a disk lags after a crash of the process.
-const catalogInterval = 200 * time.Millisecond
+const catalogInterval = async.TickInterval
 
 // openCatalog reads the catalog of a disk, and adds its positions to those that the metadata nodes must have.
 func (m *Manager) openCatalog(d *storage.Disk) *catalog.Catalog {
@@ -57,7 +56,7 @@ func (m *Manager) createReplica(d *disk, id storage.ReplicaID) (*storage.Replica
 func (m *Manager) runCatalog(ctx context.Context, d *disk) {
 	var lastErr error
 	for isRunning := true; isRunning && d.Err() == nil; {
-		isRunning = async.Sleep(ctx, catalogInterval)
+		isRunning = async.SleepUntilTick(ctx, catalogInterval)
 		position := m.witness.GetNewest()
 		if position == nil {
 			continue
