@@ -18,7 +18,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
-	"github.com/mosaic-lens/smalti/internal/bytepool"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/tlsbatch"
 )
@@ -152,14 +151,14 @@ func (r *putRequest) writeRequest(c *connection, accepted async.Signal) error {
 			return nil
 		}
 	}
-	buffer := bytepool.Get(bufferpool.SegmentSize)
-	defer bytepool.Put(buffer)
+	buffer := bufferpool.Get(bufferpool.SegmentSize)
+	defer buffer.Release()
 	content := &sourceReader{source: r.body}
 	if r.body.size >= 0 {
-		_, err := io.CopyBuffer(tlsbatch.Writer{Conn: c.stream}, content, *buffer)
+		_, err := io.CopyBuffer(tlsbatch.Writer{Conn: c.stream}, content, buffer.Bytes)
 		return err
 	}
-	if _, err := io.CopyBuffer(httputil.NewChunkedWriter(tlsbatch.Writer{Conn: c.stream}), content, *buffer); err != nil {
+	if _, err := io.CopyBuffer(httputil.NewChunkedWriter(tlsbatch.Writer{Conn: c.stream}), content, buffer.Bytes); err != nil {
 		return err
 	}
 	_, err := io.WriteString(c.stream, "0\r\n\r\n")

@@ -13,7 +13,7 @@ import (
 const maxHedgedSize = 8 << 20
 
 // sourceBuffers has no effective limit: the callers bound their uploads in progress.
-var sourceBuffers = bufferpool.New(1 << 50)
+var sourceBuffers = bufferpool.NewBudget(bufferpool.Unlimited)
 
 // source is the content of an upload, in a form that can be sent more than once.
 type source struct {

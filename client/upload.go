@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io"
 
-	"github.com/mosaic-lens/smalti/internal/bytepool"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -118,9 +118,9 @@ func (c *Client) put(ctx context.Context, to target, body *source, attributes At
 	if !body.isInline() || c.config.HTTPOnly {
 		return c.putOverHTTP(ctx, to, body, attributes)
 	}
-	buffer := bytepool.Get(int(body.size))
-	defer bytepool.Put(buffer)
-	content := *buffer
+	buffer := bufferpool.Get(int(body.size))
+	defer buffer.Release()
+	content := buffer.Bytes
 	if _, err := io.ReadFull(&sourceReader{source: body}, content); err != nil {
 		return FileInfo{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 )
 
 const (
@@ -29,6 +30,7 @@ func trimMemory(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/cycles/automatic:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}}
 	var previousCycleCount, previousBytes, trimmedUntil uint64
 	for async.Sleep(ctx, memoryTrimPeriod) {
+		bufferpool.Trim()
 		metrics.Read(samples)
 		cycleCount, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		isQuiet := cycleCount == previousCycleCount && allocatedBytes-previousBytes <= maxQuietBytes

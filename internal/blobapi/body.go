@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -55,6 +56,9 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 func describeBodyError(err error) error {
 	if coded, found := errors.AsType[*rpc.Error](err); found {
 		return coded
+	}
+	if errors.Is(err, bufferpool.ErrExhausted) {
+		return err
 	}
 	return rpc.Errorf(rpc.InvalidArgument, "malformed or truncated body: %v", err)
 }

@@ -14,7 +14,7 @@ import (
 type Handler struct {
 	Backend Backend
 	// Buffers is charged for the memory of the form parser and the decompressor.
-	Buffers     *bufferpool.Pool
+	Buffers     *bufferpool.Budget
 	MaxFileSize int64
 	// ClientTimeout ends a transfer that makes no progress for this long, or an upload that
 	// falls this far behind minClientRate.

@@ -14,7 +14,7 @@ const (
 
 // reservation is the memory that the parsers of one request hold.
 type reservation struct {
-	pool      *bufferpool.Pool
+	pool      *bufferpool.Budget
 	byteCount int
 }
 

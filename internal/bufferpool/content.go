@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/bytepool"
 	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
@@ -22,24 +21,24 @@ const (
 // Content is a reference-counted sequence of bytes whose memory grows as they arrive.
 // One goroutine fills it; after that, any number may read it.
 type Content struct {
-	pool           *Pool
+	budget         *Budget
 	sizeHint       int64
 	size           int
-	slices         []*[]byte
-	firstSlice     [1]*[]byte // Saves an allocation for small content.
+	buffers        []*Buffer
+	firstBuffer    [1]*Buffer // Saves an allocation for small content.
 	referenceCount atomic.Int32
 }
 
 // NewContent returns empty content with one reference. sizeHint is the expected size, or negative.
-func (p *Pool) NewContent(sizeHint int64) *Content {
-	c := &Content{pool: p, sizeHint: sizeHint}
-	c.slices = c.firstSlice[:0]
+func (b *Budget) NewContent(sizeHint int64) *Content {
+	c := &Content{budget: b, sizeHint: sizeHint}
+	c.buffers = c.firstBuffer[:0]
 	c.referenceCount.Store(1)
 	return c
 }
 
 // Preallocate gives empty content its whole first segment, for a source that is known to be fast.
-func (c *Content) Preallocate() { c.slices = append(c.slices, c.pool.allocate(SegmentSize)) }
+func (c *Content) Preallocate() { c.buffers = append(c.buffers, c.budget.Get(SegmentSize)) }
 
 // Size returns the number of bytes.
 func (c *Content) Size() int { return c.size }
@@ -65,16 +64,16 @@ func (c *Content) Fill(source io.Reader, size int) error {
 func (c *Content) getFreeSpace() ([]byte, error) {
 	index, offset := c.size/SegmentSize, c.size%SegmentSize
 	switch {
-	case index < len(c.slices) && offset < len(*c.slices[index]):
+	case index < len(c.buffers) && offset < len(c.buffers[index].Bytes):
 	case index == 0:
 		c.growFirstSegment()
 	default:
-		if err := c.pool.waitForRoom(ShareStream); err != nil {
+		if err := c.budget.waitForRoom(ShareStream); err != nil {
 			return nil, err
 		}
-		c.slices = append(c.slices, c.pool.allocate(SegmentSize))
+		c.buffers = append(c.buffers, c.budget.Get(SegmentSize))
 	}
-	return (*c.slices[index])[offset:], nil
+	return c.buffers[index].Bytes[offset:], nil
 }
 
 func (c *Content) growFirstSegment() {
@@ -83,12 +82,12 @@ func (c *Content) growFirstSegment() {
 	if c.sizeHint >= int64(c.size) {
 		capacity = min(capacity-1, c.sizeHint) + 1
 	}
-	larger := c.pool.allocate(int(min(capacity, SegmentSize)))
-	if len(c.slices) > 0 {
-		copy(*larger, *c.slices[0])
-		c.pool.free(c.slices[0])
+	larger := c.budget.Get(int(min(capacity, SegmentSize)))
+	if len(c.buffers) > 0 {
+		copy(larger.Bytes, c.buffers[0].Bytes)
+		c.buffers[0].Release()
 	}
-	c.slices = append(c.slices[:0], larger)
+	c.buffers = append(c.buffers[:0], larger)
 }
 
 // Segments returns the bytes, in a new list that has at least one element.
@@ -103,7 +102,7 @@ func (c *Content) Segments() [][]byte {
 // getSuffix returns the bytes from offset to the end of their segment.
 func (c *Content) getSuffix(offset int) []byte {
 	index := offset / SegmentSize
-	return (*c.slices[index])[offset%SegmentSize : min(c.size-index*SegmentSize, SegmentSize)]
+	return c.buffers[index].Bytes[offset%SegmentSize : min(c.size-index*SegmentSize, SegmentSize)]
 }
 
 // ReadAt implements io.ReaderAt.
@@ -123,29 +122,18 @@ func (c *Content) Retain() { c.referenceCount.Add(1) }
 // Release removes a reference, and recycles the memory if that was the last.
 func (c *Content) Release() {
 	if c.referenceCount.Add(-1) == 0 {
-		for _, slice := range c.slices {
-			c.pool.free(slice)
+		for _, buffer := range c.buffers {
+			buffer.Release()
 		}
-		c.slices = nil
+		c.buffers = nil
 	}
 }
 
-func (p *Pool) allocate(length int) *[]byte {
-	slice := bytepool.Get(length)
-	p.usedBytes.Add(int64(cap(*slice)))
-	return slice
-}
-
-func (p *Pool) free(slice *[]byte) {
-	p.usedBytes.Add(-int64(cap(*slice)))
-	bytepool.Put(slice)
-}
-
 // waitForRoom polls, so that releasing memory stays one atomic operation.
-func (p *Pool) waitForRoom(share Share) error {
-	for waitedTime := time.Duration(0); !p.HasRoom(share); waitedTime += roomPollInterval {
+func (b *Budget) waitForRoom(share Share) error {
+	for waitedTime := time.Duration(0); !b.HasRoom(share); waitedTime += roomPollInterval {
 		if waitedTime >= timeouts.Request {
-			return p.overloaded
+			return b.overloaded
 		}
 		time.Sleep(roomPollInterval)
 	}

@@ -18,36 +18,36 @@ func TestContentHasTheBytesOfItsSource(t *testing.T) {
 		for _, sizeHint := range []int64{-1, 0, int64(size / 2), int64(size), math.MaxInt64} {
 			expected := make([]byte, size)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
-			pool := New(1 << 30)
-			content := pool.NewContent(sizeHint)
+			budget := NewBudget(1 << 30)
+			content := budget.NewContent(sizeHint)
 			require.ErrorIs(t, content.Fill(iotest.HalfReader(bytes.NewReader(expected)), size+1), io.EOF)
 			require.True(t, bytes.Equal(expected, bytes.Join(content.Segments(), nil)))
 			actual, err := io.ReadAll(io.NewSectionReader(content, 0, int64(size)+1))
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(expected, actual))
 			content.Release()
-			require.Zero(t, pool.GetUsedBytes())
+			require.Zero(t, budget.GetUsedBytes())
 		}
 	}
 }
 
 func TestMemoryFollowsTheBytesAndNotTheHint(t *testing.T) {
-	pool := New(1 << 30)
-	content := pool.NewContent(8 << 20)
-	for size, maxUsedBytes := range []int64{1: 18 << 10, 20: 66 << 10, 300: 515 << 10} {
+	budget := NewBudget(1 << 30)
+	content := budget.NewContent(8 << 20)
+	for size, maxUsedBytes := range []int64{1: 18 << 10, 20: 69 << 10, 300: 521 << 10} {
 		if maxUsedBytes > 0 {
 			require.NoError(t, content.Fill(rand.NewChaCha8([32]byte{}), size<<10))
-			require.Less(t, pool.GetUsedBytes(), maxUsedBytes)
+			require.Less(t, budget.GetUsedBytes(), maxUsedBytes)
 		}
 	}
 }
 
 func TestFillWaitsForMemoryAndThenFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, source := New(1<<20), rand.NewChaCha8([32]byte{})
-		content := pool.NewContent(-1)
-		require.NoError(t, pool.Reserve(1<<20, ShareRequest))
-		time.AfterFunc(100*time.Millisecond, func() { pool.Unreserve(1 << 20) })
+		budget, source := NewBudget(1<<20), rand.NewChaCha8([32]byte{})
+		content := budget.NewContent(-1)
+		require.NoError(t, budget.Reserve(1<<20, ShareRequest))
+		time.AfterFunc(100*time.Millisecond, func() { budget.Unreserve(1 << 20) })
 		require.NoError(t, content.Fill(source, 2*SegmentSize))
 		require.ErrorContains(t, content.Fill(source, 2<<20), "overloaded")
 	})

@@ -48,7 +48,7 @@ type Server struct {
 	authorities *atomic.Pointer[x509.CertPool]
 	*authorizer
 	uploader                                    uploader
-	readBuffers                                 *bufferpool.Pool
+	readBuffers                                 *bufferpool.Budget
 	files                                       *blobapi.Handler
 	assignMetrics, lookupMetrics, submitMetrics blobapi.OperationMetrics
 	// lastLocation saves encoding the same location for each assign.
@@ -71,7 +71,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	readLimit := config.MemoryLimit / 4
 	s := &Server{
 		config: config, client: store, authorities: authorities, authorizer: newAuthorizer(config, store.MetadataNodes()),
-		uploader: uploader{bufferpool.New(config.MemoryLimit - readLimit)}, readBuffers: bufferpool.New(readLimit),
+		uploader: uploader{bufferpool.NewBudget(config.MemoryLimit - readLimit)}, readBuffers: bufferpool.NewBudget(readLimit),
 	}
 	s.files = &blobapi.Handler{
 		Backend: s, Buffers: s.uploader.buffers, MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout,

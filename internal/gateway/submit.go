@@ -41,7 +41,7 @@ type submitService struct {
 func WrapSubmit(service node.Service, metadataAddresses []string, environment node.Environment) node.Service {
 	return &submitService{
 		Service: service, authority: environment.Auth,
-		handler: &blobapi.Handler{Buffers: bufferpool.New(submitMemoryLimit), MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout},
+		handler: &blobapi.Handler{Buffers: bufferpool.NewBudget(submitMemoryLimit), MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout},
 		config: client.Config{
 			Addresses: metadataAddresses, TLS: environment.ClientTLS, LocalAddress: environment.SourceAddress,
 			RetryTimeout: submitRetryTimeout, SpoolLimit: -1,

@@ -32,7 +32,7 @@ const (
 
 // uploader passes the content of requests to the client, in bounded memory.
 type uploader struct {
-	buffers *bufferpool.Pool
+	buffers *bufferpool.Budget
 }
 
 // SaveFile implements blobapi.Backend.

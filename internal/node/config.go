@@ -112,7 +112,7 @@ func (c *Config) NewLogger() *slog.Logger {
 }
 
 // gcBallast stays reachable until the process exits. Without it, a heap of a few MiB is collected hundreds of times a second.
-var gcBallast []byte
+var gcBallast *ballast.Ballast
 
 // TuneRuntime applies the settings that affect the whole process.
 func (c *Config) TuneRuntime() {

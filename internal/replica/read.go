@@ -31,6 +31,7 @@ type File struct {
 	// fetched is the last range that another replica sent.
 	fetched       []byte
 	fetchedOffset int64
+	recycler      *rpc.Recycler // Of fetched; nil before the first fetch.
 	isBackground  bool
 }
 

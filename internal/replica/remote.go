@@ -81,14 +81,14 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 	for _, holder := range record.Holders {
 		request.Holders = append(request.Holders, holder.Id)
 	}
-	response, err := r.readCopy(ctx, sources, request, timeouts.Request-timeouts.Ping)
+	response, err := r.readCopy(ctx, sources, request, timeouts.Request-timeouts.Ping, nil)
 	if err != nil && access != accessInfo && !errors.Is(err, errNoAnswer) {
 		// The holders' first blocks may be corrupt. With the digest, any replica is a source.
 		return r.openRemote(ctx, key, record, accessInfo)
 	}
 	if err != nil && request.Digest == nil && (!errors.Is(err, errNoAnswer) || slices.ContainsFunc(sources, (*protocol.VolumeMember).GetOutOfService)) {
 		if request.Digest = r.findAgreedDigest(ctx, key, sources); request.Digest != nil {
-			response, err = r.readCopy(ctx, sources, request, timeouts.Request)
+			response, err = r.readCopy(ctx, sources, request, timeouts.Request, nil)
 		}
 	}
 	if err != nil {
@@ -102,10 +102,15 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 
 // fetch reads a prefix of the range from any other replica that has the file's content.
 func (f *File) fetch(ctx context.Context, offset, length int64) error {
+	if f.recycler == nil {
+		f.recycler = new(rpc.Recycler)
+	}
+	f.fetched = nil
+	f.recycler.Recycle()
 	response, err := f.replica.readCopy(ctx, f.replica.Volume().Replicas, &protocol.ReadCopyRequest{
 		Volume: f.replica.volumeID, Key: f.key, Offset: uint64(offset), Length: uint64(length), Digest: f.Info.Digest[:],
 		Background: f.isBackground,
-	}, copyTimeout)
+	}, copyTimeout, f.recycler)
 	if err != nil {
 		return err
 	}
@@ -119,8 +124,9 @@ func (f *File) fetch(ctx context.Context, offset, length int64) error {
 var errNoAnswer = errors.New("does not answer")
 
 // readCopy asks the other replicas among sources. It waits at most answerTimeout for one that does not answer at all.
+// recycler may be nil.
 func (r *Replica) readCopy(
-	ctx context.Context, sources []*protocol.VolumeMember, request *protocol.ReadCopyRequest, answerTimeout time.Duration,
+	ctx context.Context, sources []*protocol.VolumeMember, request *protocol.ReadCopyRequest, answerTimeout time.Duration, recycler *rpc.Recycler,
 ) (*protocol.ReadCopyResponse, error) {
 	var clients []*rpc.Client
 	for _, source := range sources {
@@ -135,9 +141,9 @@ func (r *Replica) readCopy(
 	if request.Background {
 		hedger = &rpc.Hedger{MinDelay: backgroundHedgeDelay} // An early hedge would read the file on two disks.
 	}
-	response, err := protocol.ReadCopy.CallHedged(hedgedCtx, hedger, clients, request)
+	response, err := protocol.ReadCopy.WithRecycler(recycler).CallHedged(hedgedCtx, hedger, clients, request)
 	if err != nil && len(clients) > 0 && ctx.Err() == nil {
-		response, err = r.manager.readFirstCopy(ctx, clients, request, answerDeadline)
+		response, err = r.manager.readFirstCopy(ctx, clients, request, answerDeadline, recycler)
 	}
 	if err == nil && len(response.Digest) != len(storage.Digest{}) {
 		err = errors.New("the response has no digest")
@@ -150,7 +156,7 @@ func (r *Replica) readCopy(
 
 // readFirstCopy asks all clients at once. It gives up on each one that has not answered a ping by answerDeadline.
 func (m *Manager) readFirstCopy(
-	ctx context.Context, clients []*rpc.Client, request *protocol.ReadCopyRequest, answerDeadline time.Time,
+	ctx context.Context, clients []*rpc.Client, request *protocol.ReadCopyRequest, answerDeadline time.Time, recycler *rpc.Recycler,
 ) (*protocol.ReadCopyResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
@@ -166,7 +172,7 @@ func (m *Manager) readFirstCopy(
 		})
 		calls.Go(func() {
 			defer cancelCall(nil)
-			switch response, err := protocol.ReadCopy.Call(ctx, client, request); {
+			switch response, err := protocol.ReadCopy.WithRecycler(recycler).Call(ctx, client, request); {
 			case err == nil:
 				responses[index] = response
 				cancel()
@@ -208,7 +214,7 @@ func (r *Replica) findRemoteSize(ctx context.Context, key uint32) int64 {
 	for _, member := range members {
 		request.Holders = append(request.Holders, member.Id)
 	}
-	response, _ := r.readCopy(ctx, members, request, sizeTimeout) // The size is informational.
+	response, _ := r.readCopy(ctx, members, request, sizeTimeout, nil) // The size is informational.
 	return int64(response.GetSize())
 }
 

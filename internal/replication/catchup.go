@@ -7,6 +7,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 // readBack returns the content [start, end), which has left the window, from a replica that has written it.
@@ -40,8 +41,9 @@ func (s *sink) rankAsSource() int64 {
 
 // uploadReader reads what the replica of a sink has written.
 type uploadReader struct {
-	source *sink
-	offset int64
+	source   *sink
+	offset   int64
+	recycler rpc.Recycler
 }
 
 func (r *uploadReader) Read(buffer []byte) (int, error) {
@@ -52,11 +54,13 @@ func (r *uploadReader) Read(buffer []byte) (int, error) {
 		}
 	} else {
 		request := &protocol.ReadUploadRequest{UploadId: t.id, Offset: uint64(r.offset), Length: uint64(len(buffer))}
-		content, err := protocol.ReadUpload.Call(t.ctx, t.replicator.clients.BulkClient(r.source.peer.client.Address()), request)
+		client := t.replicator.clients.BulkClient(r.source.peer.client.Address())
+		content, err := protocol.ReadUpload.WithRecycler(&r.recycler).Call(t.ctx, client, request)
 		if err != nil {
 			return 0, err
 		}
 		count = copy(buffer, *content)
+		r.recycler.Recycle()
 	}
 	r.offset += int64(count)
 	return count, nil

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -14,13 +13,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
-	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // This file stores uploads in the local replica, for this coordinator or for another.
 
-// writerMemory is what a storage.Writer and its stream hold, by the format of the volume.
-var writerMemory = map[version.Cluster]int{version.Cluster1: 1 << 20, version.Cluster2: 64 << 10}
+// streamMemory is what a stream holds besides the buffers that are counted by themselves.
+const streamMemory = 64 << 10
 
 // getDiskQuota returns the bound on the large content that waits for the disk of local.
 func (r *Replicator) getDiskQuota(local *replica.Replica) *semaphore.Weighted {
@@ -86,9 +84,8 @@ type localCopy struct {
 	target     *Target
 	uploadID   uint64
 	// writer is nil if the key already has a copy, with which the content is only compared.
-	writer      *storage.Writer
-	memoryBytes int
-	isStored    bool
+	writer   *storage.Writer
+	isStored bool
 }
 
 // openCopy refuses at once what it can tell without the content. Its error is one for makeVote.
@@ -103,8 +100,7 @@ func (r *Replicator) openCopy(target *Target, uploadID uint64, sizeHint int64) (
 	if sizeHint > target.Replica.GetFreeBytes() {
 		return nil, storage.ErrNoSpace
 	}
-	c.memoryBytes = writerMemory[target.Replica.Volume().FormatVersion()]
-	if err := r.buffers.Reserve(c.memoryBytes, bufferpool.ShareStream); err != nil {
+	if err := r.buffers.Reserve(streamMemory, bufferpool.ShareStream); err != nil {
 		return nil, err
 	}
 	c.writer = target.Replica.NewWriter()
@@ -120,6 +116,9 @@ func (c *localCopy) write(content [][]byte) (refusal vote, isWritten bool) {
 		if _, err := c.writer.Write(segment); err != nil {
 			return c.target.makeVote(err), false
 		}
+	}
+	if !c.replicator.buffers.HasRoom(bufferpool.ShareOptional) {
+		c.writer.Flush()
 	}
 	return vote{}, true
 }
@@ -143,7 +142,7 @@ func (c *localCopy) close() {
 	closeWriter := func() {
 		c.replicator.writers.CompareAndDelete(c.uploadID, c.writer)
 		c.writer.Close()
-		c.replicator.buffers.Unreserve(c.memoryBytes)
+		c.replicator.buffers.Unreserve(streamMemory)
 	}
 	if c.isStored {
 		time.AfterFunc(gracePeriod, closeWriter)
@@ -172,7 +171,10 @@ func (r *Replicator) readUpload(uploadID uint64, buffer []byte, offset int64) er
 	return nil
 }
 
-func (r *Replicator) handleReadUpload(_ context.Context, request *protocol.ReadUploadRequest) (*rpc.Bytes, error) {
-	content := make(rpc.Bytes, min(request.Length, bufferpool.SegmentSize))
-	return &content, r.readUpload(request.UploadId, content, int64(request.Offset))
+func (r *Replicator) handleReadUpload(request *protocol.ReadUploadRequest, responder rpc.Responder[rpc.Bytes]) {
+	r.tasks.Go(func() {
+		buffer := r.buffers.Get(int(min(request.Length, bufferpool.SegmentSize)))
+		defer buffer.Release()
+		responder.Reply(new(rpc.Bytes(buffer.Bytes)), r.readUpload(request.UploadId, buffer.Bytes, int64(request.Offset)))
+	})
 }

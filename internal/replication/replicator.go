@@ -32,7 +32,7 @@ const RequestOverhead = 2 << 10
 // Config holds what a Replicator needs.
 type Config struct {
 	Manager *replica.Manager
-	Buffers *bufferpool.Pool
+	Buffers *bufferpool.Budget
 	Metrics prometheus.Registerer
 	RPC     *rpc.Server
 	Peers   *rpc.Pool
@@ -44,7 +44,7 @@ type Config struct {
 // Replicator coordinates this server's uploads, and votes on those of other servers.
 type Replicator struct {
 	manager                    *replica.Manager
-	buffers                    *bufferpool.Pool
+	buffers                    *bufferpool.Budget
 	clients                    *rpc.Pool
 	peers                      sync.Map // Address to *peer.
 	admission                  *admission.UploadLimiter
@@ -81,7 +81,7 @@ func New(config Config) *Replicator {
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	protocol.Replicate.HandleInlineRecycled(config.RPC, r.handleReplicate)
 	protocol.Notify.HandleInline(config.RPC, r.handleNotify)
-	protocol.ReadUpload.Handle(config.RPC, r.handleReadUpload)
+	protocol.ReadUpload.HandleInline(config.RPC, r.handleReadUpload)
 	protocol.ReplicateStream.Handle(config.RPC, r.serveStream)
 	return r
 }

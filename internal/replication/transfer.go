@@ -159,6 +159,7 @@ func (t *transfer) streamExtents() error {
 		}
 		t.window.add(content)
 		content.Release()
+		t.trimWindow()
 		t.wakeSinks()
 	}
 	return t.waitForQuorum()
@@ -211,9 +212,9 @@ func (t *transfer) countWritten(size int64) (count int) {
 
 // trimWindow keeps an extent that a quorum has written only while the last replica is likely to need it soon.
 func (t *transfer) trimWindow() {
-	t.window.trim(func(oldest *extent, extentCount int) bool {
+	t.window.trim(func(oldest *extent, windowSize int64) bool {
 		writtenCount := t.countWritten(oldest.end)
-		return writtenCount >= quorum && (writtenCount == len(t.sinks) || extentCount > maxWindowLength ||
+		return writtenCount >= quorum && (writtenCount == len(t.sinks) || windowSize > maxWindowSize ||
 			time.Since(oldest.addedAt) > gracePeriod || !t.hasSpareMemory())
 	})
 }
@@ -233,5 +234,5 @@ func (t *transfer) endRequest(outcome error) {
 // close stops the sinks, and frees the content. It is idempotent.
 func (t *transfer) close(cause error) {
 	t.cancel(cause)
-	t.window.trim(func(*extent, int) bool { return true })
+	t.window.trim(func(*extent, int64) bool { return true })
 }

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
-// maxWindowLength is the number of extents that the last replica may lag before it reads them from a disk.
-const maxWindowLength = 4
+// maxWindowSize is how far the last replica may lag before its content is read from a disk. It exceeds the first two
+// extents. Besides the window, a stream holds the extent that is arriving, and the one that the last replica is writing.
+const maxWindowSize = 4 * storage.ExtentSize
 
 // extent is a part of an upload's content.
 type extent struct {
@@ -69,10 +71,10 @@ func (w *window) find(offset int64) extent {
 }
 
 // trim frees the oldest extent while isUnneeded returns true for it.
-func (w *window) trim(isUnneeded func(oldest *extent, extentCount int) bool) {
+func (w *window) trim(isUnneeded func(oldest *extent, windowSize int64) bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(w.extents) > 0 && isUnneeded(&w.extents[0], len(w.extents)) {
+	for len(w.extents) > 0 && isUnneeded(&w.extents[0], w.end-w.extents[0].offset) {
 		w.extents[0].content.Release()
 		w.extents = slices.Delete(w.extents, 0, 1)
 	}

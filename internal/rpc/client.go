@@ -75,8 +75,8 @@ type Client struct {
 // Address returns the node's address.
 func (c *Client) Address() string { return c.address }
 
-// start sends a request; done is nil if it needs no response.
-func (c *Client) start(procedure uint16, request Message, done func([]byte, error)) {
+// start sends a request; call.done is nil if it needs no response.
+func (c *Client) start(procedure uint16, request Message, call pendingCall) {
 	current := c.connection.Load()
 	if current == nil || current.isReplaceable() {
 		if next := newConnection(); c.connection.CompareAndSwap(current, next) {
@@ -84,7 +84,7 @@ func (c *Client) start(procedure uint16, request Message, done func([]byte, erro
 		}
 		current = c.connection.Load()
 	}
-	if err := current.start(procedure, request, done); err != nil && done != nil {
-		done(nil, err)
+	if err := current.start(procedure, request, call); err != nil && call.done != nil {
+		call.done(nil, err)
 	}
 }

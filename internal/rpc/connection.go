@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 )
 
 // A connection in use is closed after maxSilentChecks checks in which nothing
@@ -28,12 +30,18 @@ type connection struct {
 	failure  atomic.Pointer[failure]
 
 	mutex        sync.Mutex
-	pending      map[uint64]func([]byte, error) // nil after a failure.
+	pending      map[uint64]pendingCall // nil after a failure.
 	lastCallID   uint64
 	watchdog     *time.Timer
 	watching     bool
 	sentOneWay   bool // Since the last check.
 	silentChecks int
+}
+
+// pendingCall is a call that waits for its response. The zero value is no call.
+type pendingCall struct {
+	done     func([]byte, error)
+	recycler *Recycler
 }
 
 type failure struct {
@@ -42,7 +50,7 @@ type failure struct {
 }
 
 func newConnection() *connection {
-	return &connection{queue: newSendQueue(), pending: map[uint64]func([]byte, error){}}
+	return &connection{queue: newSendQueue(), pending: map[uint64]pendingCall{}}
 }
 
 func (c *connection) isReplaceable() bool {
@@ -50,18 +58,18 @@ func (c *connection) isReplaceable() bool {
 	return failed != nil && time.Since(failed.time) >= redialDelay
 }
 
-// start returns an error if and only if done will not be called.
-func (c *connection) start(procedure uint16, request Message, done func([]byte, error)) error {
+// start returns an error if and only if call.done will not be called.
+func (c *connection) start(procedure uint16, request Message, call pendingCall) error {
 	h := header{tag: procedure}
 	c.mutex.Lock()
 	if c.pending == nil {
 		c.mutex.Unlock()
 		return c.failure.Load().err
 	}
-	if done != nil {
+	if call.done != nil {
 		c.lastCallID++
 		h.callID = c.lastCallID
-		c.pending[h.callID] = done
+		c.pending[h.callID] = call
 	} else {
 		c.sentOneWay = true
 	}
@@ -71,18 +79,18 @@ func (c *connection) start(procedure uint16, request Message, done func([]byte, 
 	}
 	c.mutex.Unlock()
 
-	if err := c.queue.push(h, request, maxQueuedBytes); err != nil && c.takePending(h.callID) != nil {
+	if err := c.queue.push(h, request, maxQueuedBytes); err != nil && c.takePending(h.callID).done != nil {
 		return err
 	}
 	return nil
 }
 
-func (c *connection) takePending(callID uint64) func([]byte, error) {
+func (c *connection) takePending(callID uint64) pendingCall {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	done := c.pending[callID]
+	call := c.pending[callID]
 	delete(c.pending, callID)
-	return done
+	return call
 }
 
 func (c *connection) run(pool *Pool, address string) {
@@ -125,18 +133,47 @@ func (r activityReader) Read(buffer []byte) (int, error) {
 func (c *connection) readResponses(socket net.Conn) error {
 	reader := bufio.NewReaderSize(activityReader{socket, &c.received}, readBufferSize)
 	for {
-		h, payload, err := readFrame(reader, MaxPayloadSize)
+		h, size, err := readHeader(reader, MaxPayloadSize)
 		if err != nil {
 			return err
 		}
-		switch done := c.takePending(h.callID); {
-		case done == nil:
-		case h.tag == 0:
-			done(payload, nil)
-		default:
-			done(nil, decodeError(Code(h.tag), string(payload)))
+		if err := c.readResponse(reader, h, size); err != nil {
+			return err
 		}
 	}
+}
+
+// readResponse reads a payload of size bytes, and completes its call.
+func (c *connection) readResponse(reader io.Reader, h header, size int) error {
+	var payload []byte
+	if recycler := c.findRecycler(h.callID, size); recycler != nil {
+		buffer := bufferpool.Get(size)
+		defer recycler.add(buffer) // Last, because the caller may have stopped waiting, and may recycle at any time.
+		payload = buffer.Bytes
+	} else {
+		payload = make([]byte, size)
+	}
+	if _, err := io.ReadFull(reader, payload); err != nil {
+		return err
+	}
+	switch done := c.takePending(h.callID).done; {
+	case done == nil:
+	case h.tag == 0:
+		done(payload, nil)
+	default:
+		done(nil, decodeError(Code(h.tag), string(payload)))
+	}
+	return nil
+}
+
+// findRecycler returns nil unless the response is to be recycled. A small one is not worth the lock.
+func (c *connection) findRecycler(callID uint64, size int) *Recycler {
+	if size < minRecycledSize || size > bufferpool.MaxLength {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pending[callID].recycler
 }
 
 // checkLiveness returns false if the peer has been silent for too long. It
@@ -172,7 +209,7 @@ func (c *connection) fail(err error) {
 	pending := c.pending
 	c.pending = nil
 	c.mutex.Unlock()
-	for _, done := range pending {
-		done(nil, err)
+	for _, call := range pending {
+		call.done(nil, err)
 	}
 }

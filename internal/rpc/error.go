@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 )
 
 // Code classifies an error. Its value is the HTTP status that reports it.
@@ -84,7 +86,7 @@ func decodeError(code Code, text string) error {
 }
 
 // CodeOf returns the code of the first *Error in err's tree. Without one, it
-// returns 0 for nil, Unavailable for an ended context, and otherwise Internal.
+// returns 0 for nil, Unavailable for an ended context or an exhausted memory limit, and otherwise Internal.
 func CodeOf(err error) Code {
 	if err == nil {
 		return 0
@@ -92,7 +94,7 @@ func CodeOf(err error) Code {
 	if coded, found := errors.AsType[*Error](err); found {
 		return coded.Code
 	}
-	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, bufferpool.ErrExhausted) {
 		return Unavailable
 	}
 	return Internal

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"slices"
 )
 
@@ -45,17 +44,6 @@ func appendFrame(buffer []byte, h header, message Message, size int) []byte {
 		panic(fmt.Sprintf("encode %T of %d bytes: %v", message, size, err))
 	}
 	return buffer
-}
-
-// readFrame returns the next frame, with its payload in a new buffer.
-func readFrame(reader *bufio.Reader, maxSize uint32) (header, []byte, error) {
-	h, size, err := readHeader(reader, maxSize)
-	if err != nil {
-		return h, nil, err
-	}
-	payload := make([]byte, size)
-	_, err = io.ReadFull(reader, payload)
-	return h, payload, err
 }
 
 // readHeader returns the header of the next frame, and the size of its payload.

@@ -5,7 +5,7 @@
 // goroutine writes in batches, and a full queue is an Unavailable error.
 //
 // A message that is sent is encoded before the call returns. A message that is
-// received owns its bytes, and may be kept, except in HandleInlineRecycled.
+// received owns its bytes, and may be kept, except with HandleInlineRecycled and WithRecycler.
 package rpc
 
 import (
@@ -60,9 +60,10 @@ type messagePointer[T any] interface {
 
 // Procedure is a remote procedure from Request to Response.
 type Procedure[Request, Response any] struct {
-	number uint16
-	name   string
-	role   Role
+	number   uint16
+	name     string
+	role     Role
+	recycler *Recycler // nil except in a result of WithRecycler.
 }
 
 // Declare returns the procedure with the given wire number, which connections
@@ -90,13 +91,13 @@ func decode[T any](payload []byte) (*T, error) {
 // done runs on the connection's read goroutine or, if the request cannot be
 // queued, before Start returns. It must not block.
 func (p Procedure[Request, Response]) Start(client *Client, request *Request, done func(*Response, error)) {
-	client.start(p.number, any(request).(Message), func(payload []byte, err error) {
+	client.start(p.number, any(request).(Message), pendingCall{recycler: p.recycler, done: func(payload []byte, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		done(decode[Response](payload))
-	})
+	}})
 }
 
 // Call sends request and waits for the response. The end of ctx does not cancel the handler.
@@ -112,7 +113,7 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, 
 // arrive in order, and any of them may be lost. It needs RoleNode: the server
 // closes any other connection.
 func (p Procedure[Request, Response]) Send(client *Client, request *Request) {
-	client.start(p.number, any(request).(Message), nil)
+	client.start(p.number, any(request).(Message), pendingCall{})
 }
 
 // Responder completes one call of an inline handler.

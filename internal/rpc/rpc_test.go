@@ -230,9 +230,13 @@ func FuzzReadFrame(f *testing.F) {
 		reader := bufio.NewReader(bytes.NewReader(input))
 		var encoded []byte
 		for {
-			h, payload, err := readFrame(reader, maxSize)
-			require.LessOrEqual(t, len(payload), maxSize)
+			h, size, err := readHeader(reader, maxSize)
 			if err != nil {
+				break
+			}
+			require.LessOrEqual(t, size, maxSize)
+			payload := make([]byte, size)
+			if _, err := io.ReadFull(reader, payload); err != nil {
 				break
 			}
 			encoded = appendFrame(encoded, h, new(Bytes(payload)), len(payload))

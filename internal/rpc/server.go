@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/bytepool"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/deadline"
 )
 
@@ -144,9 +144,9 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn, grant Grant) {
 		}
 		call := serverCall{session: peer, id: h.callID}
 		var payload []byte
-		if s.handlers[h.tag].recyclesPayload && size <= bytepool.MaxLength {
-			call.recycled = bytepool.Get(size)
-			payload = *call.recycled
+		if s.handlers[h.tag].recyclesPayload && size <= bufferpool.MaxLength {
+			call.recycled = bufferpool.Get(size)
+			payload = call.recycled.Bytes
 		} else {
 			payload = make([]byte, size)
 		}
@@ -195,14 +195,12 @@ func (s *Server) dispatch(call serverCall, h header, payload []byte) {
 type serverCall struct {
 	session *session
 	id      uint64
-	// recycled, if not nil, is the payload, which reply returns to bytepool.
-	recycled *[]byte
+	// recycled, if not nil, is the payload, which reply releases.
+	recycled *bufferpool.Buffer
 }
 
 func (c serverCall) reply(response Message, err error) {
-	if c.recycled != nil {
-		defer bytepool.Put(c.recycled)
-	}
+	defer c.recycled.Release()
 	if c.id == 0 {
 		return
 	}

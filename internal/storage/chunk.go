@@ -110,8 +110,8 @@ func (r *ReplicaStore) copyChunk(c chunk) (location, error) {
 	if err != nil {
 		return 0, err
 	}
-	staging, source := getStagingBuffer(), c.getPages()
-	defer stagingPool.Put(staging)
+	staging, source := r.disk.getStagingBuffer(), c.getPages()
+	defer staging.Release()
 	pages := staging.Bytes[:source.length]
 	count, err := s.chunks.direct.readAvailable(source.start.offset(), pages)
 	if err != nil {

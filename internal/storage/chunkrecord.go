@@ -54,8 +54,8 @@ func (w *Writer) appendChunkRecordLocked(payload []byte) error {
 	h.bind(w.replica.salt, at)
 	w.chunks, w.chunksLength, w.chunksChecksum = append(w.chunks, at), h.getFileSize(), h.getFinalChecksum()
 
-	staging := getStagingBuffer()
-	defer stagingPool.Put(staging)
+	staging := w.replica.disk.getStagingBuffer()
+	defer staging.Release()
 	clear(staging.Bytes[:headerOffset])
 	return w.replica.writeChunkPages(start, padToPage(append(append(staging.Bytes[:headerOffset], h...), payload...)), false)
 }

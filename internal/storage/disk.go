@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/diskguard"
 	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
@@ -50,6 +51,8 @@ type Options struct {
 	MaxOpenFiles int
 	// MaxQueuedBytes bounds the appends that wait for their sync. It defaults to 256 MiB.
 	MaxQueuedBytes int64
+	// Buffers counts the memory of writes in progress. The default has no limit.
+	Buffers *bufferpool.Budget
 	// DisableJournal syncs every batch in its own replica. That writes small
 	// files once instead of twice, which matters on flash with little write
 	// endurance. It is off because it multiplies the syncs, and so the latency,
@@ -108,6 +111,7 @@ func OpenDisk(options Options) (*Disk, error) {
 	}
 	options.ClusterVersion = cmp.Or(options.ClusterVersion, &version.Active{})
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, defaultMaxQueuedBytes)
+	options.Buffers = cmp.Or(options.Buffers, bufferpool.NewBudget(bufferpool.Unlimited))
 	options.Logger = cmp.Or(options.Logger, slog.Default()).With("disk", options.Directory)
 	d := &Disk{
 		options:         options,

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -76,7 +77,7 @@ type openExtent struct {
 	// contentLength is the content so far, of which the device has been sent writtenLength.
 	contentLength, writtenLength int
 	// staging has the rest, at its offsets in the extent. It is nil if there is none.
-	staging *vfs.HugeBuffer
+	staging *bufferpool.Buffer
 	// lastPage is the written part of the last page, which the next write repeats.
 	lastPage []byte
 	timer    *time.Timer
@@ -90,7 +91,7 @@ func (e *openExtent) getUnwrittenOffset() int64 {
 func (e *openExtent) releaseStaging() {
 	if e.staging != nil {
 		e.timer.Stop()
-		stagingPool.Put(e.staging)
+		e.staging.Release()
 		e.staging = nil
 	}
 }
@@ -98,7 +99,7 @@ func (e *openExtent) releaseStaging() {
 func (w *Writer) appendExtentBlockLocked(block []byte) error {
 	e := &w.extent
 	if e.staging == nil {
-		e.staging, e.timer = getStagingBuffer(), time.AfterFunc(maxStagingDelay, w.flushExtent)
+		e.staging, e.timer = w.replica.disk.getStagingBuffer(), time.AfterFunc(maxStagingDelay, w.Flush)
 		copy(e.staging.Bytes[e.getUnwrittenOffset():], e.lastPage)
 		w.stageChecksumLocked()
 	}
@@ -117,7 +118,8 @@ func (w *Writer) stageChecksumLocked() {
 	binary.LittleEndian.PutUint32(w.extent.staging.Bytes[locateChecksum(w.extent.contentLength):], masked)
 }
 
-func (w *Writer) flushExtent() {
+// Flush writes an incomplete extent now, to release its staging buffer. A later call reports an error.
+func (w *Writer) Flush() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.flushExtentLocked()

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 )
 
 // The index file is a B-tree of two levels: blocks (indexblock.go), and a
@@ -152,29 +154,29 @@ func (x *index) readEntry(key uint32) (entry, error) {
 	if number < 0 || x.blocks[number].sector == 0 {
 		return entry{}, x.disk.Err()
 	}
-	block := getBuffer(sectorSize)
-	defer block.release()
-	if err := x.readBlock(x.blocks[number], block.bytes); err != nil {
+	block := bufferpool.Get(sectorSize)
+	defer block.Release()
+	if err := x.readBlock(x.blocks[number], block.Bytes); err != nil {
 		return entry{}, err
 	}
-	return indexBlock(block.bytes).findEntry(x.blocks[number], key), nil
+	return indexBlock(block.Bytes).findEntry(x.blocks[number], key), nil
 }
 
 // blockScanner reads blocks, and with them the following ones if their sectors are consecutive.
 type blockScanner struct {
 	index   *index
-	window  *buffer
+	window  *bufferpool.Buffer
 	first   int // the number of the first block in window
 	entries []keyedEntry
 }
 
 func (x *index) newScanner() blockScanner {
-	window := getBuffer(sectorsPerTransfer * sectorSize)
-	window.bytes = window.bytes[:0]
+	window := bufferpool.Get(sectorsPerTransfer * sectorSize)
+	window.Bytes = window.Bytes[:0]
 	return blockScanner{index: x, window: window}
 }
 
-func (s *blockScanner) release() { s.window.release() }
+func (s *blockScanner) release() { s.window.Release() }
 
 // readEntries returns the entries of a block, which are valid until the next
 // call. Block numbers must increase, and stay below endNumber.
@@ -183,19 +185,19 @@ func (s *blockScanner) readEntries(number, endNumber int) ([]keyedEntry, error) 
 	if at.sector == 0 {
 		return nil, nil
 	}
-	if number >= s.first+len(s.window.bytes)/sectorSize {
+	if number >= s.first+len(s.window.Bytes)/sectorSize {
 		count := 1
 		for count < sectorsPerTransfer && number+count < endNumber && x.blocks[number+count].sector == at.sector+uint32(count) {
 			count++
 		}
-		s.first, s.window.bytes = number, s.window.bytes[:count*sectorSize]
-		if err := x.readAt(getSectorOffset(at.sector), s.window.bytes); errors.Is(err, ErrCorrupt) {
-			clear(s.window.bytes) // its blocks are read one by one
+		s.first, s.window.Bytes = number, s.window.Bytes[:count*sectorSize]
+		if err := x.readAt(getSectorOffset(at.sector), s.window.Bytes); errors.Is(err, ErrCorrupt) {
+			clear(s.window.Bytes) // its blocks are read one by one
 		} else if err != nil {
 			return nil, err
 		}
 	}
-	block := indexBlock(s.window.bytes[(number-s.first)*sectorSize:][:sectorSize])
+	block := indexBlock(s.window.Bytes[(number-s.first)*sectorSize:][:sectorSize])
 	if !block.isValid(x.salt, at) {
 		if err := x.readBlock(at, block); err != nil {
 			return nil, err

@@ -4,14 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 const (
 	// maxPrefetchLength is the longest record that Open reads whole.
-	maxPrefetchLength = 64<<10 + bufferSlack
+	maxPrefetchLength = 64<<10 + vfs.PageSize
 	// maxOpenReadaheadLength is the longest record that Open requests from the device with its header.
 	// A hard disk transfers that much in the time that a second request would take.
-	maxOpenReadaheadLength = 1<<20 + bufferSlack
+	maxOpenReadaheadLength = 1<<20 + vfs.PageSize
 	// headerPrefetchLength covers most headers with one read.
 	headerPrefetchLength = 1024
 	// MaxReadLength bounds one read of a large file, and so a Reader's memory.
@@ -24,31 +27,31 @@ type record struct {
 	header   header
 	// prefetched is the part of the payload that was read with the header.
 	prefetched []byte
-	buffer     *buffer
+	buffer     *bufferpool.Buffer
 }
 
 func (rec *record) release() {
-	rec.buffer.release()
+	rec.buffer.Release()
 	*rec = record{}
 }
 
 // readRecordFrom reads and verifies the header at a location in file.
 // It reads at least prefetchLength bytes, if the file has them.
 func (r *ReplicaStore) readRecordFrom(file *cachedFile, at location, prefetchLength int) (record, error) {
-	data := getBuffer(max(prefetchLength, fixedHeaderSize))
-	count, err := file.readAvailable(at.offset(), data.bytes)
-	length, ok := header(data.bytes[:count]).parseLength(r.salt)
+	data := bufferpool.Get(max(prefetchLength, fixedHeaderSize))
+	count, err := file.readAvailable(at.offset(), data.Bytes)
+	length, ok := header(data.Bytes[:count]).parseLength(r.salt)
 	switch {
 	case err != nil:
-	case ok && length <= count && header(data.bytes[:length]).isBound(r.salt, at):
-		return record{at, data.bytes[:length], data.bytes[length:count], data}, nil
-	case ok && length > count && count == len(data.bytes):
-		data.release()
+	case ok && length <= count && header(data.Bytes[:length]).isBound(r.salt, at):
+		return record{at, data.Bytes[:length], data.Bytes[length:count], data}, nil
+	case ok && length > count && count == len(data.Bytes):
+		data.Release()
 		return r.readRecordFrom(file, at, length)
 	default:
 		err = fmt.Errorf("%w: invalid record header at %v", ErrCorrupt, at)
 	}
-	data.release()
+	data.Release()
 	return record{}, err
 }
 
@@ -89,7 +92,7 @@ type Reader struct {
 	info        FileInfo
 	file        record
 	chunkRecord record // the last one that was read
-	window      *buffer
+	window      *bufferpool.Buffer
 	// Prefetch has requested the content in [readaheadStart, readaheadEnd).
 	readaheadStart, readaheadEnd int64
 }
@@ -275,9 +278,13 @@ func (b blockRange) trimBlocks(blocks []byte) []byte {
 
 // resizeWindow returns the reader's buffer with the given length and arbitrary content.
 func (f *Reader) resizeWindow(length int) []byte {
-	f.window.release()
-	f.window = getBuffer(length)
-	return f.window.bytes
+	// A buffer that is kept stays in this processor's cache. One that is much too long exceeds the caller's reservation.
+	if f.window == nil || cap(f.window.Bytes) < length || cap(f.window.Bytes) > 2*length {
+		f.window.Release()
+		f.window = bufferpool.Get(length)
+	}
+	f.window.Bytes = f.window.Bytes[:length]
+	return f.window.Bytes
 }
 
 func (f *Reader) readFromRecord(source *record, offset, length int64) ([]byte, error) {
@@ -336,7 +343,7 @@ func (f *Reader) WriteRange(output io.Writer, offset, length int64) (int64, erro
 func (f *Reader) Close() error {
 	f.file.release()
 	f.chunkRecord.release()
-	f.window.release()
+	f.window.Release()
 	f.window = nil
 	return nil
 }

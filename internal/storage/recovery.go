@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -194,14 +195,14 @@ func (r *ReplicaStore) scanLog(s *segmentFile, from, end location, visit logVisi
 // findMarker returns the first location from which a record could start, or end.
 func (r *ReplicaStore) findMarker(s *segmentFile, from, end location) (location, error) {
 	marker := binary.LittleEndian.AppendUint32(nil, r.salt.marker())
-	window := getBuffer(markerSearchLength)
-	defer window.release()
+	window := bufferpool.Get(markerSearchLength)
+	defer window.Release()
 	for ; from < end; from += location(markerSearchLength - len(marker)) {
-		count, err := s.readAvailable(from.offset(), window.bytes)
+		count, err := s.readAvailable(from.offset(), window.Bytes)
 		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return 0, err
 		}
-		if index := bytes.Index(window.bytes[:count], marker); index >= 0 {
+		if index := bytes.Index(window.Bytes[:count], marker); index >= 0 {
 			return from + location(index), nil
 		}
 	}
@@ -216,9 +217,9 @@ func (r *ReplicaStore) visitRecord(rec *record, visit logVisitor) (isIntact bool
 	}
 	payload := rec.prefetched[:min(len(rec.prefetched), h.payloadLength())]
 	if len(payload) < h.payloadLength() {
-		data := getBuffer(h.payloadLength())
-		defer data.release()
-		payload = data.bytes
+		data := bufferpool.Get(h.payloadLength())
+		defer data.Release()
+		payload = data.Bytes
 		err = r.readPayload(rec, 0, payload)
 	}
 	if errors.Is(err, ErrCorrupt) || err == nil && !h.verifyBlocks(0, payload) {

@@ -1,8 +1,7 @@
 package storage
 
 import (
-	"sync"
-
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -19,10 +18,20 @@ const (
 	stagingBuffersPerWrite = 4
 )
 
-// stagingPool has the buffers from which whole pages are written. Each holds one extent.
-var stagingPool = sync.Pool{New: func() any { return vfs.NewHugeBuffer(int(computeChunkSpace(ExtentSize))) }}
+func alignDown(offset int64) int64 { return offset &^ (vfs.PageSize - 1) }
+func alignUp(offset int64) int64   { return alignDown(offset + vfs.PageSize - 1) }
 
-func getStagingBuffer() *vfs.HugeBuffer { return stagingPool.Get().(*vfs.HugeBuffer) }
+func sumLengths(buffers [][]byte) (length int) {
+	for _, part := range buffers {
+		length += len(part)
+	}
+	return length
+}
+
+// getStagingBuffer returns a buffer from which whole pages are written. It holds one extent.
+func (d *Disk) getStagingBuffer() *bufferpool.Buffer {
+	return d.options.Buffers.Get(int(computeChunkSpace(ExtentSize)))
+}
 
 // needsDirectWrite reports whether the batch bypasses the page cache (journal/large-records.md).
 func (b *batch) needsDirectWrite() bool {
@@ -43,8 +52,8 @@ func (f *segmentFile) writeStaged(offset int64, buffers [][]byte) error {
 	remainingLength := sumLengths(buffers)
 	staged := make([][]byte, min(stagingBuffersPerWrite, (remainingLength+ExtentSize-1)/ExtentSize))
 	for i := range staged {
-		staging := getStagingBuffer()
-		defer stagingPool.Put(staging)
+		staging := f.disk.getStagingBuffer()
+		defer staging.Release()
 		staged[i] = staging.Bytes[:ExtentSize]
 	}
 	source := bufferCursor{buffers: buffers}

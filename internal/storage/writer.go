@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 )
 
 var errWriterFinished = errors.New("writer is committed or closed")
@@ -28,7 +29,7 @@ type Writer struct {
 	mutex sync.Mutex
 	// Content goes to the chunks in units of unitSize. pending has the rest, which becomes the file record's payload.
 	unitSize int
-	pending  *buffer
+	pending  *bufferpool.Buffer
 	extent   openExtent
 	chunks   []location
 	// The length and the CRC-32C of the content before pending.
@@ -44,7 +45,8 @@ type Writer struct {
 
 // NewWriter starts an upload. The caller must call Close.
 func (r *ReplicaStore) NewWriter() *Writer {
-	w := &Writer{replica: r, uploadID: rand.Uint32(), kind: kindExtentFile, maxSize: MaxFileSize, unitSize: extentBlockSize, pending: getBuffer(0)}
+	w := &Writer{replica: r, uploadID: rand.Uint32(), kind: kindExtentFile, maxSize: MaxFileSize, unitSize: extentBlockSize}
+	w.pending = r.disk.options.Buffers.Get(0)
 	if !r.disk.writesCurrentFormat() {
 		w.kind, w.unitSize = kindFile, chunkRecordSize
 	}
@@ -55,9 +57,9 @@ func (r *ReplicaStore) NewWriter() *Writer {
 func (r *ReplicaStore) NewSizedWriter(size int64) *Writer {
 	w := r.NewWriter()
 	if size <= MaxAppendSize && w.kind == kindExtentFile {
-		w.pending.release()
-		w.pending = getBuffer(int(size))
-		w.pending.bytes = w.pending.bytes[:0]
+		w.pending.Release()
+		w.pending = r.disk.options.Buffers.Get(int(size))
+		w.pending.Bytes = w.pending.Bytes[:0]
 		w.kind, w.unitSize, w.maxSize = kindFile, MaxAppendSize+1, MaxAppendSize
 	}
 	return w
@@ -74,13 +76,13 @@ func (w *Writer) Write(content []byte) (int, error) {
 		w.err = fmt.Errorf("%w: the content is longer than %d bytes", ErrTooLarge, w.maxSize)
 	}
 	for rest := content; len(rest) > 0 && w.err == nil; {
-		unit := rest[:min(len(rest), w.unitSize-len(w.pending.bytes))]
+		unit := rest[:min(len(rest), w.unitSize-len(w.pending.Bytes))]
 		rest = rest[len(unit):]
 		if len(unit) < w.unitSize {
-			if w.pending = w.pending.appendBytes(unit); len(w.pending.bytes) < w.unitSize {
+			if w.appendPendingLocked(unit); len(w.pending.Bytes) < w.unitSize {
 				break
 			}
-			unit, w.pending.bytes = w.pending.bytes, w.pending.bytes[:0]
+			unit, w.pending.Bytes = w.pending.Bytes, w.pending.Bytes[:0]
 		}
 		if w.kind == kindExtentFile {
 			w.err = w.appendExtentBlockLocked(unit)
@@ -93,6 +95,16 @@ func (w *Writer) Write(content []byte) (int, error) {
 	}
 	w.size.Add(int64(len(content)))
 	return len(content), nil
+}
+
+func (w *Writer) appendPendingLocked(content []byte) {
+	if length := len(w.pending.Bytes) + len(content); length > cap(w.pending.Bytes) {
+		larger := w.replica.disk.options.Buffers.Get(length)
+		larger.Bytes = append(larger.Bytes[:0], w.pending.Bytes...)
+		w.pending.Release()
+		w.pending = larger
+	}
+	w.pending.Bytes = append(w.pending.Bytes, content...)
 }
 
 // allocateChunkLocked returns the first page of the writer's next chunk.
@@ -147,8 +159,8 @@ func (w *Writer) openReaderLocked() (*Reader, error) {
 	if w.err != nil {
 		return nil, w.err
 	}
-	h := encodeHeader(w.describeChunksLocked(), w.pending.bytes)
-	return &Reader{replica: w.replica, info: h.getFileInfo(), file: record{header: h, prefetched: w.pending.bytes}}, nil
+	h := encodeHeader(w.describeChunksLocked(), w.pending.Bytes)
+	return &Reader{replica: w.replica, info: h.getFileInfo(), file: record{header: h, prefetched: w.pending.Bytes}}, nil
 }
 
 // Commit ends the content, stores it under upload.Key, and returns when it is
@@ -167,7 +179,7 @@ func (w *Writer) Commit(upload Upload) (FileInfo, error) {
 		return FileInfo{}, w.err
 	}
 	info, err := async.Await(context.Background(), func(done func(FileInfo, error)) {
-		w.replica.startStore(&upload, w.describeChunksLocked(), [][]byte{w.pending.bytes}, done)
+		w.replica.startStore(&upload, w.describeChunksLocked(), [][]byte{w.pending.Bytes}, done)
 	})
 	if err == nil {
 		w.finishLocked()
@@ -193,6 +205,6 @@ func (w *Writer) finishLocked() {
 		r.mutex.Unlock()
 	}
 	w.extent.releaseStaging()
-	w.pending.release()
+	w.pending.Release()
 	w.pending, w.chunks, w.allocatedBytes, w.isComplete, w.err = nil, nil, 0, true, errWriterFinished
 }

@@ -44,7 +44,7 @@ func testInterruptedStream(t *testing.T, r *ReplicaStore, random *rand.Rand) {
 		case 0:
 			require.NoError(t, r.Compact(t.Context(), nil))
 		case 1, 2:
-			w.flushExtent()
+			w.Flush()
 		case 3, 4:
 			readBack()
 		}
@@ -96,7 +96,7 @@ func TestUnfinishedStreamIsVerifiedWhenItIsReadBack(t *testing.T) {
 	content := makeContent(1, 3*extentBlockSize)
 	_, err := w.Write(content)
 	require.NoError(t, err)
-	w.flushExtent()
+	w.Flush()
 	editFile(t, memory, testChunksPath, func(extent []byte) []byte {
 		copy(extent, extent[locateChecksum(extentBlockSize):]) // Every block keeps its checksums.
 		return extent

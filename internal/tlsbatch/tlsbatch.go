@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/mosaic-lens/smalti/internal/bytepool"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 )
 
 const (
@@ -23,7 +23,7 @@ type batchingConn struct {
 	net.Conn
 
 	mutex sync.Mutex
-	batch *[]byte // nil outside of a batch.
+	batch *bufferpool.Buffer // nil outside of a batch.
 }
 
 // Wrap returns socket in a form that lets Write batch the records of a tls.Conn on it.
@@ -66,8 +66,8 @@ func (w Writer) Write(buffer []byte) (int, error) {
 func (c *batchingConn) beginBatch(plaintextLength int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.batch = bytepool.Get(plaintextLength)
-	*c.batch = (*c.batch)[:0]
+	c.batch = bufferpool.Get(plaintextLength)
+	c.batch.Bytes = c.batch.Bytes[:0]
 }
 
 // Write is called by the tls.Conn with whole records, also by its reader for an alert.
@@ -77,13 +77,13 @@ func (c *batchingConn) Write(record []byte) (int, error) {
 	if c.batch == nil {
 		return c.Conn.Write(record)
 	}
-	if len(*c.batch)+len(record) > cap(*c.batch) {
-		if _, err := c.Conn.Write(*c.batch); err != nil {
+	if len(c.batch.Bytes)+len(record) > cap(c.batch.Bytes) {
+		if _, err := c.Conn.Write(c.batch.Bytes); err != nil {
 			return 0, err
 		}
-		*c.batch = (*c.batch)[:0]
+		c.batch.Bytes = c.batch.Bytes[:0]
 	}
-	*c.batch = append(*c.batch, record...)
+	c.batch.Bytes = append(c.batch.Bytes, record...)
 	return len(record), nil
 }
 
@@ -91,8 +91,8 @@ func (c *batchingConn) flush() (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.batch != nil {
-		_, err = c.Conn.Write(*c.batch)
-		bytepool.Put(c.batch)
+		_, err = c.Conn.Write(c.batch.Bytes)
+		c.batch.Release()
 		c.batch = nil
 	}
 	return err

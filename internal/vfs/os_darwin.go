@@ -39,5 +39,3 @@ func getCreationTime(path string) (int64, error) {
 	err := unix.Stat(path, &status)
 	return status.Btim.Nano(), err
 }
-
-func adviseHugePages([]byte) {}

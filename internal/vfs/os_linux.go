@@ -41,9 +41,6 @@ func (f osFile) Prefetch(offset, length int64) (err error) {
 	return err
 }
 
-// adviseHugePages ignores a kernel without transparent huge pages.
-func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
-
 func (f osFile) EvictCache(offset, length int64) error {
 	return f.advise(offset, length, unix.FADV_DONTNEED)
 }

@@ -231,6 +231,8 @@ func (s *testServer) launch() {
 		if err := <-result; !errors.Is(err, storage.ErrDiskFailed) {
 			assert.NoError(c.t, err)
 		}
+		isReleased := func() bool { return server.uploadBuffers.GetUsedBytes()+server.readBuffers.GetUsedBytes() == 0 }
+		assert.Eventually(c.t, isReleased, time.Minute, time.Millisecond, "the stopped server has released its buffers")
 	})
 }
 

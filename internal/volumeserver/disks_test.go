@@ -27,11 +27,11 @@ func TestServerStartsWithoutABrokenDisk(t *testing.T) {
 	memory := vfs.NewMemory(1)
 	memory.SetHook(failBrokenDirectory)
 	environment := node.Environment{Version: new(version.Active), Logger: slog.New(slog.DiscardHandler)}
-	disks, err := openDisks(Config{FileSystem: memory, Directories: []string{"/broken", "/working"}}, environment)
+	disks, err := openDisks(Config{FileSystem: memory, Directories: []string{"/broken", "/working"}}, environment, nil)
 	require.NoError(t, err)
 	require.NoError(t, disks.Close())
 
-	_, err = openDisks(Config{FileSystem: memory, Directories: []string{"/broken"}}, environment)
+	_, err = openDisks(Config{FileSystem: memory, Directories: []string{"/broken"}}, environment, nil)
 	require.ErrorIs(t, err, syscall.EIO)
 }
 

@@ -22,7 +22,7 @@ const (
 // download is an open file and the memory that is reserved for reading it.
 type download struct {
 	*replica.File
-	buffers        *bufferpool.Pool
+	buffers        *bufferpool.Budget
 	reservedBytes  int
 	hasExtraBuffer bool
 }

@@ -8,12 +8,12 @@ import (
 	"github.com/mosaic-lens/smalti/internal/readcache"
 )
 
-func registerMemoryMetrics(registerer prometheus.Registerer, uploadBuffers, readBuffers *bufferpool.Pool, readCache *readcache.Cache) {
+func registerMemoryMetrics(registerer prometheus.Registerer, uploadBuffers, readBuffers *bufferpool.Budget, readCache *readcache.Cache) {
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "smalti_volume_request_memory_bytes", Help: "Memory of the requests in progress, which the memory limit bounds.",
 	}, func() float64 { return float64(uploadBuffers.GetUsedBytes() + readBuffers.GetUsedBytes()) })
-	for operation, buffers := range map[string]*bufferpool.Pool{"upload": uploadBuffers, "read": readBuffers} {
+	for operation, buffers := range map[string]*bufferpool.Budget{"upload": uploadBuffers, "read": readBuffers} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "smalti_volume_request_memory_ratio", ConstLabels: prometheus.Labels{"operation": operation},
 			Help: "Used fraction of the operation's part of the memory limit. From 0.85, large transfers are refused.",

@@ -32,7 +32,7 @@ type Server struct {
 	disks   *diskset.Set
 	session *session.Session
 	// Reads have memory of their own, which uploads cannot take.
-	uploadBuffers, readBuffers *bufferpool.Pool
+	uploadBuffers, readBuffers *bufferpool.Budget
 	readCache                  *readcache.Cache
 	manager                    *replica.Manager
 	replicator                 *replication.Replicator
@@ -51,13 +51,14 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	disks, err := openDisks(config, environment)
+	uploadBuffers := bufferpool.NewBudget(config.MemoryLimit - config.getReadMemory())
+	disks, err := openDisks(config, environment, uploadBuffers)
 	if err != nil {
 		return nil, err
 	}
 	s := &Server{
 		config: config, disks: disks, auth: environment.Auth, readCache: readcache.New(config.ReadCacheSize),
-		uploadBuffers: bufferpool.New(config.MemoryLimit - config.getReadMemory()), readBuffers: bufferpool.New(config.getReadMemory()),
+		uploadBuffers: uploadBuffers, readBuffers: bufferpool.NewBudget(config.getReadMemory()),
 	}
 	registerMemoryMetrics(environment.Metrics, s.uploadBuffers, s.readBuffers, s.readCache)
 	s.metrics = blobapi.NewMetrics(environment.Metrics, "volume")
@@ -87,10 +88,10 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	return s, nil
 }
 
-func openDisks(config Config, environment node.Environment) (*diskset.Set, error) {
+func openDisks(config Config, environment node.Environment, buffers *bufferpool.Budget) (*diskset.Set, error) {
 	return diskset.Open(config.Directories, storage.Options{
 		FS: cmp.Or[vfs.FS](config.FileSystem, vfs.OS{}), ClusterID: config.ClusterID, ClusterVersion: environment.Version,
-		CapacityBytes: int64(config.DiskCapacity), MaxQueuedBytes: config.getDiskMemory(),
+		CapacityBytes: int64(config.DiskCapacity), MaxQueuedBytes: config.getDiskMemory(), Buffers: buffers,
 		DisableJournal: config.DisableJournal, DirectLargeFiles: config.DirectLargeFiles,
 		Logger: environment.Logger, Metrics: storage.NewMetrics(environment.Metrics),
 	}, environment.Metrics)

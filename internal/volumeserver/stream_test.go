@@ -28,6 +28,7 @@ const shortExtentSize = 1 << 20
 func (c *testCluster) beginStream(extentCount int) *streamedUpload {
 	for c.a.uploadBuffers.GetUsedFraction() < 0.7 {
 		require.NoError(c.t, c.a.uploadBuffers.Reserve(1<<20, bufferpool.ShareRequest))
+		c.t.Cleanup(func() { c.a.uploadBuffers.Unreserve(1 << 20) })
 	}
 	id, content := c.assign(), makeContent(1, extentCount*shortExtentSize+17)
 	return &streamedUpload{c.a.beginPut(id, len(content), nil), id, content, content}
@@ -120,7 +121,8 @@ func TestHungDiskHoldsABoundedPartOfTheMemory(t *testing.T) {
 	for range 6 {
 		c.a.put(c.assign(), content).expect(http.StatusCreated, "")
 	}
-	c.waitUntil("the disk's quota", func() bool { return c.a.uploadBuffers.GetUsedBytes() < 18<<20 })
+	const stagingBytes = storage.ExtentSize // Of the write that hangs.
+	c.waitUntil("the disk's quota", func() bool { return c.a.uploadBuffers.GetUsedBytes() < 18<<20+stagingBytes })
 }
 
 func TestContentLengthAboveTheFreeSpaceIsRefusedAtOnce(t *testing.T) {

@@ -4,10 +4,12 @@ package transfer
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"testing"
 
@@ -48,4 +50,20 @@ func checkFile(ctx context.Context, store *client.Client, id string, expected xx
 		err = fmt.Errorf("file %s has other content", id)
 	}
 	return errors.Join(err, file.Close())
+}
+
+// startUpload sends request without a retry. The channel gets the status and the body of the reply, or the error.
+func startUpload(request *http.Request, tlsConfig *tls.Config) <-chan string {
+	reply := make(chan string, 1)
+	go func() {
+		response, err := (&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}).RoundTrip(request)
+		if err != nil {
+			reply <- err.Error()
+			return
+		}
+		defer response.Body.Close()
+		text, _ := io.ReadAll(response.Body)
+		reply <- response.Status + string(text)
+	}()
+	return reply
 }

@@ -35,17 +35,7 @@ func TestVideoSurvivesPausesAndRestartsOfItsOtherReplicas(t *testing.T) {
 	require.NoError(t, err)
 	request.ContentLength = partCount * partSize
 	request.Header.Set("Authorization", "Bearer "+assignment.Token)
-	reply := make(chan string, 1)
-	go func() {
-		response, err := (&http.Transport{TLSClientConfig: c.TLS, DisableKeepAlives: true}).RoundTrip(request)
-		if err != nil {
-			reply <- err.Error()
-			return
-		}
-		defer response.Body.Close()
-		text, _ := io.ReadAll(response.Body)
-		reply <- response.Status + string(text)
-	}()
+	reply := startUpload(request, c.TLS)
 
 	hasher := xxh3.New()
 	content, sentSize := io.TeeReader(newContent(1, request.ContentLength), hasher), int64(0)

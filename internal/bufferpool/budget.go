@@ -1,0 +1,79 @@
+package bufferpool
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+)
+
+// ErrExhausted is the cause of every refusal.
+var ErrExhausted = errors.New("overloaded: the requests in progress use the memory limit")
+
+// Share is the percentage of the limit up to which a kind of work may reserve
+// memory. Work with a low share cannot starve work with a higher one.
+type Share int64
+
+// The shares.
+const (
+	// ShareOptional is for buffering that only makes a transfer faster.
+	ShareOptional Share = 60
+	// ShareStream is for transfers that a slow client can prolong.
+	ShareStream Share = 85
+	// ShareRequest is for requests that end within a few round trips.
+	ShareRequest Share = 100
+)
+
+// Unlimited is a limit that no process reaches.
+const Unlimited = 1 << 50
+
+// Budget counts memory against a limit. It is safe for concurrent use.
+type Budget struct {
+	limitBytes int64
+	usedBytes  atomic.Int64
+	overloaded error
+}
+
+// NewBudget returns a budget that refuses reservations past limitBytes.
+func NewBudget(limitBytes int64) *Budget {
+	return &Budget{
+		limitBytes: limitBytes,
+		overloaded: fmt.Errorf("%w of %d bytes", ErrExhausted, limitBytes),
+	}
+}
+
+// GetUsedBytes returns the bytes that are reserved.
+func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
+
+// GetUsedFraction returns the reserved bytes as a fraction of the limit.
+func (b *Budget) GetUsedFraction() float64 {
+	return float64(b.usedBytes.Load()) / float64(b.limitBytes)
+}
+
+// HasRoom reports whether less than share is reserved.
+func (b *Budget) HasRoom(share Share) bool { return b.usedBytes.Load()*100 < b.limitBytes*int64(share) }
+
+// Reserve counts byteCount bytes until Unreserve. It fails with ErrExhausted once share is used up.
+func (b *Budget) Reserve(byteCount int, share Share) error {
+	if !b.HasRoom(share) {
+		return b.overloaded
+	}
+	b.usedBytes.Add(int64(byteCount))
+	return nil
+}
+
+// Unreserve ends a reservation.
+func (b *Budget) Unreserve(byteCount int) { b.usedBytes.Add(-int64(byteCount)) }
+
+// Get returns a counted buffer of length bytes, at most MaxLength, of arbitrary content. It is never
+// refused: the caller has been admitted by Reserve. The caller must release it. From a length of
+// SegmentSize, the buffer is outside the Go heap, and is aligned for direct I/O.
+func (b *Budget) Get(length int) *Buffer {
+	allocate := Get
+	if findClass(length) >= findClass(SegmentSize) {
+		allocate = getMapped
+	}
+	buffer := allocate(length)
+	buffer.budget = b
+	b.usedBytes.Add(int64(getCapacity(buffer.class)))
+	return buffer
+}
