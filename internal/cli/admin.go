@@ -128,6 +128,8 @@ func describeReplica(replica *protocol.ReplicaDetail) string {
 		return "(copying)"
 	case replica.MissingFileCount > 0:
 		return fmt.Sprintf("(%d missing)", replica.MissingFileCount)
+	case replica.Unverified:
+		return "(not verified)"
 	case replica.Compacting:
 		return "(compacting)"
 	default:

@@ -96,7 +96,7 @@ func (c *Controller) drainServer(ctx context.Context, request *protocol.DrainSer
 	plan := new(protocol.Plan)
 	command := &metadata.ConfigureServer{Action: metadata.ConfigureServer_UNDRAIN, Server: server.ID, Disk: request.Disk}
 	if !request.Cancel {
-		plan, command.Action = c.planDrain(server.ID, request.Disk), metadata.ConfigureServer_DRAIN
+		plan, command.Action = c.planDrain(server, request.Disk), metadata.ConfigureServer_DRAIN
 	}
 	if request.DryRun {
 		return plan, nil
@@ -115,34 +115,6 @@ func (c *Controller) wouldDrainStopUploads(server uint32, disk uint64) bool {
 	}
 	planner.AssumeDraining(server, disk)
 	return errors.Is(planner.CheckCreation(), scheduler.ErrTooFewDomains)
-}
-
-// planDrain predicts the moves of a drain. The controllers choose the real targets later.
-func (c *Controller) planDrain(server uint32, disk uint64) *protocol.Plan {
-	plan, planner := new(protocol.Plan), c.newUnlimitedPlanner()
-	planner.AssumeDraining(server, disk)
-	for _, volume := range c.listServerVolumes(server) {
-		status, found := c.state.GetVolumeStatus(volume.ID)
-		if !found {
-			continue
-		}
-		for _, replica := range status.Replicas {
-			if replica.Server != server || disk != 0 && replica.Disk != disk || replica.Replaces != 0 {
-				continue
-			}
-			if successor := status.FindSuccessor(replica.ID); successor != nil {
-				c.addMove(plan, status.ID, server, successor.Server, successor.ReservedBytes)
-			} else if move, err := planner.PlanMove(status, replica, 0); err == nil {
-				c.addMove(plan, status.ID, server, move.Target.Server, move.SizeBytes)
-			} else {
-				plan.UnplaceableCount++
-				if errors.Is(err, scheduler.ErrNoServer) {
-					plan.NoServerCount++
-				}
-			}
-		}
-	}
-	return plan
 }
 
 func (c *Controller) removeServer(ctx context.Context, request *protocol.RemoveServerRequest) (*protocol.Empty, error) {

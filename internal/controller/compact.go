@@ -24,13 +24,13 @@ func (c *Controller) compact(ctx context.Context, request *protocol.CompactReque
 	if err != nil {
 		return nil, err
 	}
-	response, planner := new(protocol.CompactResponse), c.newPlanner()
+	response, planner, assessor := new(protocol.CompactResponse), c.newPlanner(), c.newReplicaAssessor()
 	var grants []*metadata.VolumeChange
 	for _, target := range targets {
 		status, _ := c.state.GetVolumeStatus(target.Volume)
 		previousCount := response.RemainingCount
 		for index, report := range status.Statuses {
-			if report.FinishedCompactionGrant > target.LastGrant || !c.isAvailable(status.Replicas[index]) ||
+			if report.FinishedCompactionGrant > target.LastGrant || !assessor.isAvailable(status.Volume, status.Replicas[index]) ||
 				!scheduler.HasGarbage(report.ReplicaReport, request.MinGarbageRatio) {
 				continue
 			}

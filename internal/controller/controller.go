@@ -12,7 +12,6 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -75,6 +74,8 @@ type Controller struct {
 	// drainCount is the number of volumes that stopped being writable since the last round.
 	drainCount atomic.Int64
 	outOfSpace atomic.Bool
+	// creationError, unless nil, is why uploads stop once the writable volumes are full.
+	creationError atomic.Pointer[error]
 	// restartDrainRounds counts down from restartDrainRoundCount.
 	restartDrainRounds atomic.Int64
 
@@ -139,6 +140,9 @@ func (c *Controller) observeState() {
 
 // Run plans rounds until ctx ends, and then returns nil.
 func (c *Controller) Run(ctx context.Context) error {
+	var sampling sync.WaitGroup
+	defer sampling.Wait()
+	sampling.Go(func() { c.lag.run(ctx, c.catchUp) })
 	phase := roundPeriod * time.Duration(c.config.NodeIndex) / time.Duration(max(c.config.NodeCount, 1))
 	for {
 		// The wall clock only staggers the nodes. Skew costs some lost races.
@@ -173,7 +177,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	}
 	c.settings = settings
 	planner := c.newPlanner()
-	c.outOfSpace.Store(c.restartDrainRounds.Add(-1) < 0 && planner.IsOutOfSpace())
+	c.assessCapacity(planner)
 	var racks []string
 	if c.config.ListRequestedRacks != nil {
 		racks = c.config.ListRequestedRacks()
@@ -181,9 +185,6 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	creations := planner.PlanCreations(c.predictDemand(), racks...)
 	c.enqueueEvacuations(planner)
 	changes, completeReplicas := c.planVolumes(planner, now)
-	if c.roundCount%lagSampleRoundCount == 0 {
-		c.lag.takeSample(maps.Keys(c.ages))
-	}
 	balanced := false
 	if settings.Rebalancing && !settings.RepairPaused && c.roundCount%rebalanceRoundCount == 0 {
 		var moves []*metadata.VolumeChange
@@ -202,6 +203,18 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 		_, _ = c.log.Propose(ctx, metadata.NewProposal(&metadata.ConfigureCluster{Rebalancing: new(false)}))
 	}
 	group.Wait()
+}
+
+// assessCapacity must precede the planning of new volumes, which reserves their space.
+func (c *Controller) assessCapacity(planner *scheduler.Planner) {
+	isOutOfSpace := c.restartDrainRounds.Add(-1) < 0 && planner.IsOutOfSpace()
+	c.outOfSpace.Store(isOutOfSpace)
+	// ErrNoVolumeSpace alone is no fault: the reservations of writable volumes may take all the space of a small cluster.
+	if err := planner.CheckCreation(); isOutOfSpace || errors.Is(err, scheduler.ErrTooFewDomains) {
+		c.creationError.Store(&err)
+	} else {
+		c.creationError.Store(nil)
+	}
 }
 
 // predictDemand returns the number of volumes that were drained recently.

@@ -76,7 +76,7 @@ func (s *simulation) runFor(duration time.Duration) {
 	for end := s.now.Add(duration); s.now.Before(end); s.now = s.now.Add(roundPeriod) {
 		for _, volume := range s.ListVolumes(0, math.MaxInt) {
 			for _, replica := range volume.Replicas {
-				if s.controllers[0].isAvailable(replica) {
+				if !s.unreachable[replica.Server] && s.Server(replica.Server).HasDisk(replica.Disk) {
 					s.runReplica(volume, replica.ID)
 				}
 			}
@@ -174,4 +174,8 @@ func (s *simulation) countAddedReplicas() (replicaCount int) {
 		replicaCount += int(volume.NextReplica) - 1 - metadata.ReplicaCount
 	}
 	return replicaCount
+}
+
+func (s *simulation) raiseVersion() {
+	require.Nil(s.t, s.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster2), CheckedIndex: s.Index()}))
 }

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 
@@ -26,13 +25,12 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 		DrainingVolumeCount: uint64(totals.VolumeCounts[metadata.Draining]),
 		SealedVolumeCount:   uint64(totals.VolumeCounts[metadata.Sealing] + totals.VolumeCounts[metadata.Sealed]),
 		StoredBytes:         sums.storedBytes, GarbageBytes: sums.garbageBytes, MissingCopyCount: sums.missingCopyCount,
-		DegradedVolumeCount: sums.degradedVolumeCount, Redundancy: &sums.redundancy,
+		DegradedVolumeCount: sums.degradedVolumeCount, Redundancy: &sums.redundancy, UnavailableReplicaCount: sums.unavailableReplicaCount,
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
 		FailureDomain: scheduler.GetFailureDomain(servers),
 	}
-	// The reservations of writable volumes may take all the space of a small cluster.
-	if err := c.newPlanner().CheckCreation(); errors.Is(err, scheduler.ErrTooFewDomains) || err != nil && c.IsOutOfSpace() {
-		status.CreationError = err.Error()
+	if err := c.creationError.Load(); err != nil {
+		status.CreationError = (*err).Error()
 	}
 	departureCounts := map[uint64]uint32{} // By disk.
 	for _, volume := range c.state.BusyVolumes() {
@@ -44,11 +42,6 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 		described := c.describeServer(server)
 		described.Drain = c.describeDrain(server, departureCounts)
 		status.Servers = append(status.Servers, described)
-		for _, disk := range described.Disks {
-			if disk.Missing || !described.Reachable {
-				status.UnavailableReplicaCount += uint64(disk.ReplicaCount)
-			}
-		}
 	}
 	return status
 }
@@ -121,34 +114,30 @@ func (c *Controller) listVolumeDetails(ctx context.Context, request *protocol.Li
 		volumes = c.state.ListVolumes(request.AfterVolume, volumePageSize+1)
 		volumes, response.More = volumes[:min(len(volumes), volumePageSize)], len(volumes) > volumePageSize
 	}
+	assessor := c.newReplicaAssessor()
 	for _, volume := range volumes {
 		if status, found := c.state.GetVolumeStatus(volume.ID); found {
-			response.Volumes = append(response.Volumes, c.describeVolume(status))
+			response.Volumes = append(response.Volumes, c.describeVolume(status, assessor))
 		}
 	}
 	return response, nil
 }
 
-func (c *Controller) describeVolume(status metadata.VolumeStatus) *protocol.VolumeDetail {
+func (c *Controller) describeVolume(status metadata.VolumeStatus, assessor *replicaAssessor) *protocol.VolumeDetail {
 	detail := &protocol.VolumeDetail{
 		Id: status.ID, State: status.State, SizeLimitBytes: status.SizeLimitBytes,
 		LiveFileCount: status.LiveCount, DeletedFileCount: status.CommittedCount - status.LiveCount,
 	}
 	for index, replica := range status.Replicas {
-		report := status.Statuses[index]
+		report, condition := status.Statuses[index], assessor.assessReplica(status, index)
 		detail.Replicas = append(detail.Replicas, &protocol.ReplicaDetail{
 			Id: replica.ID, Server: replica.Server, Address: c.getAddress(replica.Server), Disk: replica.Disk,
-			Available: c.isAvailable(replica) && !c.state.Server(replica.Server).IsShadowed(status.Volume, replica.ID),
+			Available: condition.isAvailable, Unverified: !condition.isVerified, MissingFileCount: condition.countMissingFiles(),
 			SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
-			MissingFileCount: max(report.EstimateMissingCount(), uint32(c.state.CountUnheldFiles(status.ID, replica.ID))),
-			Replaces:         replica.Replaces, Compacting: replica.ID == status.CompactingReplica,
+			Replaces: replica.Replaces, Compacting: replica.ID == status.CompactingReplica,
 		})
 	}
 	return detail
-}
-
-func (c *Controller) isAvailable(replica metadata.ReplicaPlacement) bool {
-	return c.health.isReachable(replica.Server) && c.state.Server(replica.Server).HasDisk(replica.Disk)
 }
 
 func (c *Controller) getAddress(server uint32) string {

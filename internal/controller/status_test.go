@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // listCopyCounts returns the numbers of volumes with no copy, one, two, and three unverified ones.
@@ -30,28 +32,20 @@ func TestStatusCountsCopiesWithoutWaitingForARound(t *testing.T) {
 	require.Equal(t, [4]uint64{3: 5}, s.listCopyCounts())
 }
 
-func TestStatusSeparatesMissedFilesFromUploadsInFlight(t *testing.T) {
+func TestShadowedReplicaIsUnavailableInEveryPartOfTheStatus(t *testing.T) {
 	s := newSimulation(t, 3)
-	s.runFor(4 * time.Second)
-	// The replicas keep reporting that they lack nothing.
-	runRound := func() { s.controllers[0].runRound(t.Context(), s.now) }
-	thirdReplica := s.Volume(1).Replicas[2].ID
-	uploadForTwoSamples := func(check func()) {
-		for range 2 * lagSampleRoundCount {
-			keys := s.Save(1, 1)
-			runRound()
-			check()
-			s.Hold(1, thirdReplica, keys...)
-		}
-	}
-	uploadForTwoSamples(func() { require.Zero(t, s.getStatus().DegradedVolumeCount) })
-
-	missed := s.Save(1, 2)
-	uploadForTwoSamples(func() {})
+	volume := s.addSealedVolumes(1)[0]
+	s.raiseVersion()
+	first, second := s.Server(1), s.Server(2)
+	s.Register(&protocol.RegisterRequest{
+		Location: first.Location, ProcessId: []byte("with both disks"), ObservedIndex: s.Index(), MaxClusterVersion: uint32(version.Cluster2),
+		Disks: []*protocol.DiskStatus{{Disk: first.Disks[0].ID, CapacityBytes: diskSize}, {Disk: second.Disks[0].ID, CapacityBytes: diskSize}},
+	})
+	listing, err := s.controllers[0].listVolumeDetails(t.Context(), &protocol.ListVolumeDetailsRequest{Volume: volume})
+	require.NoError(t, err)
+	require.Len(t, slices.DeleteFunc(listing.Volumes[0].Replicas, (*protocol.ReplicaDetail).GetAvailable), 1)
 	require.Equal(t, [4]uint64{2: 1}, s.listCopyCounts())
-	require.EqualValues(t, 2, s.getStatus().MissingCopyCount)
-	s.Hold(1, thirdReplica, missed...)
-	require.Zero(t, s.getStatus().DegradedVolumeCount)
+	require.EqualValues(t, s.NextVolumeID()-1, s.getStatus().UnavailableReplicaCount)
 }
 
 func TestStatusSeparatesStuckRunningAndFinishedDrains(t *testing.T) {

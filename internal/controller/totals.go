@@ -22,8 +22,9 @@ type volumeTotals struct {
 	storedBytes uint64
 	// Sums over the available replicas.
 	garbageBytes, missingCopyCount uint64
-	degradedVolumeCount            uint64
-	redundancy                     protocol.Redundancy
+
+	unavailableReplicaCount, degradedVolumeCount uint64
+	redundancy                                   protocol.Redundancy
 }
 
 type totalsCache struct {
@@ -44,84 +45,51 @@ func (c *Controller) getVolumeTotals() *volumeTotals {
 	return cache.totals
 }
 
-// diskView is what the totals need of a disk. The zero value is a missing disk.
-type diskView struct {
-	server                 *metadata.Server
-	isAvailable, isHealthy bool
-}
-
 func (c *Controller) sumVolumes(volumes []*metadata.Volume) *volumeTotals {
-	disks := map[uint64]diskView{}
-	for _, server := range c.state.Servers() {
-		for _, disk := range c.state.ListDiskConditions(server) {
-			if !disk.Missing {
-				disks[disk.ID] = diskView{
-					server: server, isHealthy: disk.Health == metadata.DiskHealthy,
-					isAvailable: disk.Health != metadata.DiskFailed && c.health.isReachable(server.ID),
-				}
-			}
-		}
-	}
-	totals := new(volumeTotals)
+	totals, assessor := new(volumeTotals), c.newReplicaAssessor()
 	for _, volume := range volumes {
 		if status, found := c.state.GetVolumeStatus(volume.ID); found {
-			c.addVolume(totals, status, disks)
+			totals.addVolume(status, assessor)
 		}
 	}
 	return totals
 }
 
-func (c *Controller) addVolume(totals *volumeTotals, status metadata.VolumeStatus, disks map[uint64]diskView) {
-	var completeCount, unverifiedCount int
+func (t *volumeTotals) addVolume(status metadata.VolumeStatus, assessor *replicaAssessor) {
+	copies, verifiedCopies := make(copySet, 0, metadata.ReplicaCount), make(copySet, 0, metadata.ReplicaCount)
 	for index, replica := range status.Replicas {
-		report := &status.Statuses[index]
-		disk := disks[replica.Disk]
-		if disk.server != nil {
-			totals.storedBytes += report.SizeBytes
+		report, condition := &status.Statuses[index], assessor.assessReplica(status, index)
+		if _, isRegistered := assessor.disks[replica.Disk]; isRegistered {
+			t.storedBytes += report.SizeBytes
 		}
-		if !disk.isAvailable {
+		if !condition.isAvailable {
+			t.unavailableReplicaCount++
 			continue
 		}
-		missingCount := c.countMissingFiles(status, index)
-		totals.garbageBytes += report.GarbageBytes
-		totals.missingCopyCount += uint64(missingCount)
-		switch {
-		case missingCount > 0:
-		case status.LiveCount == 0 || disk.isHealthy && report.IsMissingCountKnown(disk.server):
-			completeCount++
-		default:
-			unverifiedCount++
+		t.garbageBytes += report.GarbageBytes
+		t.missingCopyCount += uint64(condition.countMissingFiles())
+		if condition.reportedCount > 0 {
+			continue // It may lack any file.
+		}
+		if copies = append(copies, condition.missed); condition.isVerified {
+			verifiedCopies = append(verifiedCopies, condition.missed)
 		}
 	}
-	if completeCount >= metadata.ReplicaCount {
+	if verifiedCopies.countCopies() >= metadata.ReplicaCount {
 		return
 	}
-	totals.degradedVolumeCount++
-	switch redundancy := &totals.redundancy; {
-	case status.LiveCount == 0:
-	case completeCount+unverifiedCount == 0:
-		redundancy.NoCopyVolumeCount++
-	case completeCount+unverifiedCount == 1:
-		redundancy.OneCopyVolumeCount++
-	case completeCount+unverifiedCount == 2:
-		redundancy.TwoCopyVolumeCount++
+	t.degradedVolumeCount++
+	if status.LiveCount == 0 {
+		return
+	}
+	switch copies.countCopies() {
+	case 0:
+		t.redundancy.NoCopyVolumeCount++
+	case 1:
+		t.redundancy.OneCopyVolumeCount++
+	case 2:
+		t.redundancy.TwoCopyVolumeCount++
 	default:
-		redundancy.UnverifiedVolumeCount++
+		t.redundancy.UnverifiedVolumeCount++
 	}
-}
-
-// countMissingFiles returns the number of live files that a replica is known to lack, from its own
-// report or from the held bitmaps. The second needs no cooperation of its server.
-func (c *Controller) countMissingFiles(status metadata.VolumeStatus, replicaIndex int) (missingCount uint32) {
-	replica, report := status.Replicas[replicaIndex], &status.Statuses[replicaIndex]
-	if report.MissingCount != protocol.UnknownMissingCount {
-		missingCount = min(report.MissingCount, status.LiveCount)
-	}
-	switch {
-	case report.Complete:
-		return missingCount
-	case replica.Replaces != 0:
-		return max(missingCount, uint32(c.state.CountUnheldFiles(status.ID, replica.ID)))
-	}
-	return max(missingCount, uint32(c.lag.countMissedFiles(status.ID, replica.ID)))
 }

@@ -70,18 +70,10 @@ type ReplicaReport struct {
 	Uploading               bool
 }
 
-// EstimateMissingCount counts a replica that has not been compared as lacking one file.
-func (r *ReplicaReport) EstimateMissingCount() uint32 {
-	if r.MissingCount == protocol.UnknownMissingCount {
-		return 1
-	}
-	return r.MissingCount
-}
-
 // ConfirmsAllFiles reports whether the current process of server has reported
 // that the replica lacks no file. An earlier report may predate a rollback of the disk.
 func (r *ReplicaReport) ConfirmsAllFiles(server *Server) bool {
-	return r.Version.Registration >= server.Registration && r.MissingCount == 0
+	return r.IsMissingCountKnown(server) && r.MissingCount == 0
 }
 
 // join applies a commutative command.

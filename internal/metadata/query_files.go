@@ -3,7 +3,6 @@ package metadata
 import (
 	"errors"
 	"maps"
-	"math/bits"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -140,27 +139,4 @@ func (s *State) GetVolumeStatus(id uint32) (VolumeStatus, bool) {
 		status.Statuses[index] = ReplicaStatus{ReplicaReport: data.report, Complete: data.complete}
 	}
 	return status, true
-}
-
-// CountUnheldFiles returns the number of live files that a replica is not known
-// to hold. If it is 0 for a volume that was Sealed before the call, it stays 0.
-func (s *State) CountUnheldFiles(volumeID, replica uint32) (fileCount int) {
-	_, entry, err := s.current.Load().lookUpVolume(volumeID)
-	if err != nil {
-		return 0
-	}
-	entry.mutex.Lock()
-	defer entry.mutex.Unlock()
-	return entry.countUnheldFiles(new(entry.getReplica(replica)))
-}
-
-func (e *volumeEntry) countUnheldFiles(data *replicaData) (fileCount int) {
-	if !data.complete {
-		for wordIndex, word := range e.committed.allWords() {
-			if unheld := word &^ data.held.getWord(wordIndex); unheld != 0 {
-				fileCount += bits.OnesCount64(unheld &^ e.deleted.getWord(wordIndex))
-			}
-		}
-	}
-	return fileCount
 }

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -68,56 +67,4 @@ func findDiskStatus(statuses []*protocol.DiskStatus, disk uint64) *protocol.Disk
 // every copy that is known to be lost. It may lack recent uploads; see ListUnheldFiles.
 func (r *ReplicaReport) IsMissingCountKnown(server *Server) bool {
 	return r.Version.Registration >= server.Registration && r.MissingCount != protocol.UnknownMissingCount
-}
-
-// UnheldFiles are the live files that a replica was not known to hold at one instant. Some are
-// uploads in flight, whose third copy is about to be reported. Those that stay unheld are missing.
-type UnheldFiles struct {
-	volume, replica uint32
-	words           []bitmapWord
-}
-
-type bitmapWord struct {
-	index uint32
-	bits  uint64
-}
-
-// ListUnheldFiles returns nil if the replica holds every live file.
-func (s *State) ListUnheldFiles(volumeID, replica uint32) *UnheldFiles {
-	_, entry, err := s.current.Load().lookUpVolume(volumeID)
-	if err != nil {
-		return nil
-	}
-	entry.mutex.Lock()
-	defer entry.mutex.Unlock()
-	data := entry.getReplica(replica)
-	if data.complete {
-		return nil
-	}
-	var words []bitmapWord
-	for index, committed := range entry.committed.allWords() {
-		if unheld := committed &^ data.held.getWord(index) &^ entry.deleted.getWord(index); unheld != 0 {
-			words = append(words, bitmapWord{index, unheld})
-		}
-	}
-	if words == nil {
-		return nil
-	}
-	return &UnheldFiles{volumeID, replica, words}
-}
-
-// CountStillUnheld returns how many of files are still live and not known to be held.
-func (s *State) CountStillUnheld(files *UnheldFiles) (fileCount int) {
-	volume, entry, err := s.current.Load().lookUpVolume(files.volume)
-	if err != nil || volume.FindReplica(files.replica) == nil {
-		return 0
-	}
-	entry.mutex.Lock()
-	defer entry.mutex.Unlock()
-	if data := entry.getReplica(files.replica); !data.complete {
-		for _, word := range files.words {
-			fileCount += bits.OnesCount64(word.bits &^ data.held.getWord(word.index) &^ entry.deleted.getWord(word.index))
-		}
-	}
-	return fileCount
 }

@@ -948,15 +948,17 @@ type ReplicaDetail struct {
 	Server  uint32                 `protobuf:"varint,2,opt,name=server,proto3" json:"server,omitempty"`
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Disk    uint64                 `protobuf:"fixed64,4,opt,name=disk,proto3" json:"disk,omitempty"`
-	// The server is reachable and has the disk.
+	// A reachable server has opened the replica on a working disk.
 	Available    bool   `protobuf:"varint,5,opt,name=available,proto3" json:"available,omitempty"`
 	SizeBytes    uint64 `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	GarbageBytes uint64 `protobuf:"varint,7,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
-	// Live files that the replica does not hold yet.
+	// Live files that the replica is known to lack, apart from uploads in flight.
 	MissingFileCount uint32 `protobuf:"varint,8,opt,name=missing_file_count,json=missingFileCount,proto3" json:"missing_file_count,omitempty"`
 	// The replica that this one is taking over from, or 0.
-	Replaces      uint32 `protobuf:"varint,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	Compacting    bool   `protobuf:"varint,10,opt,name=compacting,proto3" json:"compacting,omitempty"`
+	Replaces   uint32 `protobuf:"varint,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Compacting bool   `protobuf:"varint,10,opt,name=compacting,proto3" json:"compacting,omitempty"`
+	// Its server has not compared it since a start, or its disk is slow, so it may lack more files.
+	Unverified    bool `protobuf:"varint,11,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1059,13 @@ func (x *ReplicaDetail) GetReplaces() uint32 {
 func (x *ReplicaDetail) GetCompacting() bool {
 	if x != nil {
 		return x.Compacting
+	}
+	return false
+}
+
+func (x *ReplicaDetail) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
 	}
 	return false
 }
@@ -1789,7 +1798,7 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x10size_limit_bytes\x18\x03 \x01(\x04R\x0esizeLimitBytes\x12&\n" +
 	"\x0flive_file_count\x18\x04 \x01(\rR\rliveFileCount\x12,\n" +
 	"\x12deleted_file_count\x18\x05 \x01(\rR\x10deletedFileCount\x12:\n" +
-	"\breplicas\x18\x06 \x03(\v2\x1e.smalti.protocol.ReplicaDetailR\breplicas\"\xb1\x02\n" +
+	"\breplicas\x18\x06 \x03(\v2\x1e.smalti.protocol.ReplicaDetailR\breplicas\"\xd1\x02\n" +
 	"\rReplicaDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
@@ -1804,7 +1813,10 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
 	"compacting\x18\n" +
 	" \x01(\bR\n" +
-	"compacting\"\xc8\x01\n" +
+	"compacting\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\v \x01(\bR\n" +
+	"unverified\"\xc8\x01\n" +
 	"\x04Plan\x12+\n" +
 	"\x05moves\x18\x01 \x03(\v2\x15.smalti.protocol.MoveR\x05moves\x12\x1d\n" +
 	"\n" +

@@ -841,6 +841,16 @@ func (m *ReplicaDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unverified {
+		i--
+		if m.Unverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Compacting {
 		i--
 		if m.Compacting {
@@ -1845,6 +1855,9 @@ func (m *ReplicaDetail) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replaces))
 	}
 	if m.Compacting {
+		n += 2
+	}
+	if m.Unverified {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4332,6 +4345,26 @@ func (m *ReplicaDetail) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Compacting = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unverified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7880,6 +7913,26 @@ func (m *ReplicaDetail) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Compacting = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unverified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
