@@ -62,12 +62,13 @@ type Guard struct {
 	mutex                 sync.Mutex
 	reads, writes, probes threadPool
 	// tick counts the wake-ups of Watch. Unlike a clock, it stops while the process is paused.
-	tick          int64
-	lastProbeTick int64
-	idleSince     time.Duration // since startTime
-	load          load
-	badRegions    map[region]struct{}
-	stats         Stats
+	tick           int64
+	lastProbeTick  int64
+	idleSince      time.Duration // since startTime
+	endedCallCount int64
+	load           load
+	badRegions     map[region]struct{}
+	stats          Stats
 }
 
 type failure struct{ err, cause error }
@@ -240,6 +241,7 @@ func (g *Guard) endCall(pool *threadPool, index int, class vfs.ErrorClass) {
 	g.addBusyTimeLocked(now)
 	g.load.addCall(&pool.calls[index], now, pool == &g.probes)
 	g.idleSince = now
+	g.endedCallCount++
 	g.stats.CallsInFlight--
 	g.stats.ErrorCounts[class]++
 	pool.calls[index], pool.freeIndexes = call{}, append(pool.freeIndexes, index)

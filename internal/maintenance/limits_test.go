@@ -15,8 +15,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
-// countSteps runs background work for a minute, on a disk that has gap between syncs of 70 ms.
-func countSteps(t *testing.T, gap time.Duration) (stepCount, collisionCount int) {
+// countSteps runs background work for a minute, on a disk that has gap between its syncs.
+func countSteps(t *testing.T, syncDuration, gap time.Duration) (stepCount, collisionCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := vfs.NewMemory(1)
 		guard := diskguard.New(memory, "/")
@@ -24,7 +24,7 @@ func countSteps(t *testing.T, gap time.Duration) (stepCount, collisionCount int)
 		require.NoError(t, err)
 		memory.SetHook(func(operation vfs.Operation, _ string) error {
 			if operation == vfs.OperationSync {
-				time.Sleep(70 * time.Millisecond)
+				time.Sleep(syncDuration)
 			}
 			return nil
 		})
@@ -44,12 +44,17 @@ func countSteps(t *testing.T, gap time.Duration) (stepCount, collisionCount int)
 }
 
 func TestStepsStartInIdleTime(t *testing.T) {
-	stepCount, collisionCount := countSteps(t, 61*time.Millisecond+time.Microsecond)
+	stepCount, collisionCount := countSteps(t, 70*time.Millisecond, 61*time.Millisecond+time.Microsecond)
 	require.Greater(t, stepCount, 400)
 	require.Zero(t, collisionCount)
 }
 
 func TestDiskThatIsNeverIdleDoesNotStarveTheSteps(t *testing.T) {
-	stepCount, _ := countSteps(t, time.Microsecond)
+	stepCount, _ := countSteps(t, 70*time.Millisecond, time.Microsecond)
 	require.InDelta(t, 600/maxSlowdown, stepCount, 15)
+}
+
+func TestFastDiskThatIsNeverIdleKeepsTheFullRate(t *testing.T) {
+	stepCount, _ := countSteps(t, 250*time.Microsecond, time.Microsecond)
+	require.InDelta(t, 600, stepCount, 15)
 }

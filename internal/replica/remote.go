@@ -20,8 +20,7 @@ const (
 	minCopyHedgeDelay = 20 * time.Millisecond
 	// hedgedCopyTimeout ends the attempt that asks one replica after another.
 	hedgedCopyTimeout = 300 * time.Millisecond
-	// maxBackgroundDelay is how long the source of a repair waits for its disk to be idle.
-	maxBackgroundDelay   = 150 * time.Millisecond
+	// backgroundHedgeDelay exceeds maxExtentDelay.
 	backgroundHedgeDelay = 250 * time.Millisecond
 	// copyTimeout is the wait for a replica that answers pings, and whose disk is busy.
 	copyTimeout = 5 * time.Second
@@ -239,9 +238,8 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 	if len(request.Digest) == 0 && !slices.Contains(request.Holders, r.id) {
 		return errors.New("this replica is not a holder")
 	}
-	// Prefetch reads an extent at a time, so the other calls find their content in the page cache.
-	if request.Background && request.Offset%storage.ExtentSize == 0 {
-		if err := r.store.Disk().Guard().WaitUntilIdle(ctx, maxBackgroundDelay); err != nil {
+	if request.Background {
+		if err := r.waitUntilDiskIsIdle(ctx, request.Key, int64(request.Offset)); err != nil {
 			return err
 		}
 	}
