@@ -28,8 +28,8 @@ const (
 
 // diskLimits bound the background work on one disk.
 type diskLimits struct {
-	repairRate, compactionRate, scrubRate    *diskThrottle
-	checkSlots, repairSlots, compactionSlots slots
+	repairRate, compactionRate, scrubRate                 *diskThrottle
+	checkSlots, repairSlots, missedSlots, compactionSlots slots
 }
 
 func newDiskLimits(config Config, guard *diskguard.Guard) *diskLimits {
@@ -39,6 +39,7 @@ func newDiskLimits(config Config, guard *diskguard.Guard) *diskLimits {
 		scrubRate:       newDiskThrottle(guard, config.ScrubRate),
 		checkSlots:      make(slots, checkConcurrency),
 		repairSlots:     make(slots, repairConcurrency),
+		missedSlots:     make(slots, repairConcurrency),
 		compactionSlots: make(slots, compactionConcurrency),
 	}
 }

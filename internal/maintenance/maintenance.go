@@ -47,6 +47,9 @@ type Target interface {
 	RepairCorrupt(ctx context.Context, key uint32, throttle storage.Throttle) error
 	TakeRepairHint() bool
 	TakeCorruptKeys() storage.Bitmap
+	TakeMissedKeys() []uint32
+	IsDeleted(key uint32) bool
+	IsMissingCountKnown() bool
 	SetMissingCount(count uint32)
 	FinishCompaction(grant uint64)
 	UpdateCatalog(isVerified bool)
@@ -90,8 +93,9 @@ type task struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	reconciliation reconciliation
-	compaction     compaction
+	reconciliation   reconciliation
+	compaction       compaction
+	isFetchingMissed bool
 }
 
 // New returns a service that does nothing until Run.
@@ -154,6 +158,7 @@ func (s *Service) schedule(ctx context.Context) time.Time {
 		}
 		t.listedRound = s.round
 		s.scheduleCompaction(t)
+		s.scheduleMissedFiles(t)
 		if due := s.scheduleReconciliation(t, now); !due.IsZero() && due.Before(next) {
 			next = due
 		}

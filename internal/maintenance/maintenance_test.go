@@ -47,6 +47,7 @@ type fixture struct {
 
 	mutex                    sync.Mutex
 	committed, deleted, held storage.Bitmap
+	missed                   []uint32
 	// laggingStates, if set, is what LoadStates returns.
 	laggingStates atomic.Pointer[protocol.GetFileStatesResponse]
 }

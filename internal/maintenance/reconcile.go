@@ -41,6 +41,8 @@ type reconciliation struct {
 
 	// These belong to the run in progress.
 	previousUnheld storage.Bitmap
+	// unconfirmed are the files that have been unheld since the replica's missing count was last unknown.
+	unconfirmed    storage.Bitmap
 	hasCompared    bool
 	committedCount int
 	retryDelay     time.Duration
@@ -137,58 +139,74 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 			return 0, err
 		}
 	}
-	needed, interval := d.unheld, time.Duration(0)
-	if !d.isSealed {
-		// The third copy of a recent upload is usually in flight.
-		needed = d.unheld.Intersect(r.previousUnheld)
-		needed.AddAll(d.lost)
-		if !r.hasCompared {
-			needed.AddAll(d.unheld.Subtract(d.absent)) // No upload in flight will verify an earlier process's copy.
-		}
-		switch {
-		case d.absent.Subtract(needed).Count() > 0:
-			interval = recheckInterval
-		case d.committedCount != r.committedCount || d.unheld.Count() > 0:
-			interval = activeInterval
-		default:
-			interval = idleInterval
-		}
-		r.previousUnheld, r.committedCount = d.unheld, d.committedCount
-	} else {
-		r.previousUnheld = nil
-	}
+	r.hasCompared = true
 	corrupt = slices.DeleteFunc(corrupt, func(key uint32) bool { return !d.live.Contains(key) })
-	missing := needed // A copy that is not verified counts too, since it cannot be served by itself.
-	if !r.hasCompared {
-		// The replica may have been offline, so nothing shows that an absent file is in flight.
-		missing, r.hasCompared = d.unheld, true
-	}
-	missingCount := missing.Count() + len(corrupt)
-	reduceMissing := func(repairedCount int) {
-		missingCount -= repairedCount
-		t.replica.SetMissingCount(uint32(missingCount))
+	plan := r.planRepair(d, t.replica.IsMissingCountKnown())
+	reportedCount := plan.reported.Count() + len(corrupt)
+	missingCount := reportedCount + plan.needed.Subtract(plan.reported).Count()
+	reduceMissing := func(repairedCount, repairedReportedCount int) {
+		missingCount, reportedCount = missingCount-repairedCount, reportedCount-repairedReportedCount
+		t.replica.SetMissingCount(uint32(reportedCount))
 		s.update(func() { r.missingCount = missingCount })
 	}
-	reduceMissing(0)
+	reduceMissing(0, 0)
 
 	// A file that cannot be repaired does not hold up the others.
 	corrupt = slices.DeleteFunc(corrupt, func(key uint32) bool {
 		repairErr := t.replica.RepairCorrupt(t.ctx, key, t.limits.repairRate.wait)
 		if err = cmp.Or(err, repairErr); repairErr == nil {
-			reduceMissing(1)
+			reduceMissing(1, 1)
 		}
 		return repairErr == nil
 	})
-	for page := range slices.Chunk(slices.Collect(needed.Keys()), repairPageLength) {
-		absentCount := countContained(d.absent, page)
-		repairErr := t.repairPage(page, absentCount)
+	for page := range slices.Chunk(slices.Collect(plan.needed.Keys()), repairPageLength) {
+		// A slot is held for one page only, so that the copy of a whole volume is interleaved with small repairs.
+		repairErr := t.repairFiles(t.limits.repairSlots, page, d.absent.Contains)
 		if err = cmp.Or(err, repairErr); repairErr == nil {
-			reduceMissing(len(page))
+			reduceMissing(len(page), countKeys(page, plan.reported.Contains))
 		} else if t.ctx.Err() != nil || errors.Is(repairErr, storage.ErrNoSpace) {
 			break
 		}
 	}
-	return interval, err
+	return plan.interval, err
+}
+
+// repairPlan is what follows from one comparison.
+type repairPlan struct {
+	// needed are the files to fetch or verify now.
+	needed storage.Bitmap
+	// reported are the files that heartbeats count as missing. The uploads that a running replica
+	// lacks are not among them: the metadata nodes see those in the held bitmaps, and know their age.
+	reported storage.Bitmap
+	// interval is the time to the next comparison, or zero for none.
+	interval time.Duration
+}
+
+// planRepair takes isMissingCountKnown as false if the replica may have been offline or have lost files.
+func (r *reconciliation) planRepair(d difference, isMissingCountKnown bool) (plan repairPlan) {
+	if d.isSealed {
+		r.previousUnheld, r.unconfirmed = nil, nil
+		return repairPlan{needed: d.unheld, reported: d.unheld}
+	}
+	// The third copy of a recent upload is usually in flight.
+	plan.needed = d.unheld.Intersect(r.previousUnheld)
+	plan.needed.AddAll(d.lost)
+	if r.unconfirmed = d.unheld.Intersect(r.unconfirmed); !isMissingCountKnown {
+		r.unconfirmed = d.unheld
+		plan.needed.AddAll(d.unheld.Subtract(d.absent)) // No upload in flight will verify an earlier process's copy.
+	}
+	plan.reported.AddAll(r.unconfirmed)
+	plan.reported.AddAll(d.lost)
+	switch {
+	case d.absent.Subtract(plan.needed).Count() > 0:
+		plan.interval = recheckInterval
+	case d.committedCount != r.committedCount || d.unheld.Count() > 0:
+		plan.interval = activeInterval
+	default:
+		plan.interval = idleInterval
+	}
+	r.previousUnheld, r.committedCount = d.unheld, d.committedCount
+	return plan
 }
 
 // verifyKeysAtRisk adds to corrupt the files whose content was lost while the disk was closed.
@@ -204,20 +222,22 @@ func (t *task) verifyKeysAtRisk(corrupt []uint32) ([]uint32, error) {
 	return corrupt, err
 }
 
-// repairPage holds a slot for one page only, so that the copy of a whole volume
-// is interleaved with small repairs.
-func (t *task) repairPage(keys []uint32, absentCount int) error {
-	return t.limits.repairSlots.run(t.ctx, func() error {
-		if err := t.limits.repairRate.wait(t.ctx, absentCount*fileCost); err != nil {
+// repairFiles takes no part of the repair rate for a file that has been deleted meanwhile.
+func (t *task) repairFiles(concurrency slots, keys []uint32, isAbsent func(key uint32) bool) error {
+	if keys = slices.DeleteFunc(slices.Clone(keys), t.replica.IsDeleted); len(keys) == 0 {
+		return nil
+	}
+	return concurrency.run(t.ctx, func() error {
+		if err := t.limits.repairRate.wait(t.ctx, countKeys(keys, isAbsent)*fileCost); err != nil {
 			return err
 		}
 		return t.replica.Repair(t.ctx, keys, t.limits.repairRate.wait)
 	})
 }
 
-func countContained(set storage.Bitmap, keys []uint32) (count int) {
+func countKeys(keys []uint32, isCounted func(key uint32) bool) (count int) {
 	for _, key := range keys {
-		if set.Contains(key) {
+		if isCounted(key) {
 			count++
 		}
 	}

@@ -375,6 +375,8 @@ type NotifyRequest struct {
 	UnnamedFiles []uint64 `protobuf:"fixed64,3,rep,packed,name=unnamed_files,json=unnamedFiles,proto3" json:"unnamed_files,omitempty"`
 	// Volumes with committed files that the receiver did not confirm.
 	MissedVolumes []uint32 `protobuf:"varint,4,rep,packed,name=missed_volumes,json=missedVolumes,proto3" json:"missed_volumes,omitempty"`
+	// Some of those files, which the receiver can fetch without a comparison.
+	MissedFiles   []uint64 `protobuf:"fixed64,5,rep,packed,name=missed_files,json=missedFiles,proto3" json:"missed_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +435,13 @@ func (x *NotifyRequest) GetUnnamedFiles() []uint64 {
 func (x *NotifyRequest) GetMissedVolumes() []uint32 {
 	if x != nil {
 		return x.MissedVolumes
+	}
+	return nil
+}
+
+func (x *NotifyRequest) GetMissedFiles() []uint64 {
+	if x != nil {
+		return x.MissedFiles
 	}
 	return nil
 }
@@ -663,13 +672,14 @@ const file_internal_protocol_replication_proto_rawDesc = "" +
 	"\x04vote\x18\x01 \x01(\x0e2\x15.smalti.protocol.VoteR\x04vote\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x04R\x05token\"\x9e\x01\n" +
+	"\x05token\x18\x04 \x01(\x04R\x05token\"\xc1\x01\n" +
 	"\rNotifyRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vnamed_files\x18\x02 \x03(\x06R\n" +
 	"namedFiles\x12#\n" +
 	"\runnamed_files\x18\x03 \x03(\x06R\funnamedFiles\x12%\n" +
-	"\x0emissed_volumes\x18\x04 \x03(\rR\rmissedVolumes\"\xec\x01\n" +
+	"\x0emissed_volumes\x18\x04 \x03(\rR\rmissedVolumes\x12!\n" +
+	"\fmissed_files\x18\x05 \x03(\x06R\vmissedFiles\"\xec\x01\n" +
 	"\x0fReadCopyRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\rR\x03key\x12\x16\n" +

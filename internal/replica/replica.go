@@ -34,6 +34,7 @@ type Replica struct {
 	sawUpload      atomic.Bool
 	hasRepairHint  atomic.Bool
 	missingCount   atomic.Uint32
+	missed         missedKeys
 	finishedGrant  atomic.Uint64
 	unreported     []uint32  // Guarded by the mutex of Manager.reports.
 	uploadingUntil time.Time // Only DescribeReplicas uses it.

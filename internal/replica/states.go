@@ -120,6 +120,11 @@ func (r *Replica) updateDivergenceLocked() {
 	}
 }
 
+// IsMissingCountKnown reports whether the last count that was set is not protocol.UnknownMissingCount.
+func (r *Replica) IsMissingCountKnown() bool {
+	return r.missingCount.Load() != protocol.UnknownMissingCount
+}
+
 // getMissingCount returns the count for heartbeats. A diverged replica is not intact, even if it lacks no file.
 func (r *Replica) getMissingCount() uint32 {
 	r.mutex.RLock()

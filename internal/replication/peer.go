@@ -21,6 +21,8 @@ const (
 	// or maxMissedAttempts have failed. It also finds them by itself, later.
 	missedInterval    = 500 * time.Millisecond
 	maxMissedAttempts = 600
+	// maxMissedFileCount bounds the files that one such message names. The peer finds the others by a comparison.
+	maxMissedFileCount = 4096
 )
 
 // peer is another volume server.
@@ -35,6 +37,8 @@ type peer struct {
 	mutex  sync.Mutex
 	notice *protocol.NotifyRequest // nil while none is scheduled.
 	missed map[uint32]struct{}     // Volumes; nil while no attempt is scheduled.
+	// missedFiles are sent once, with the next attempt.
+	missedFiles []uint64
 }
 
 func (r *Replicator) getPeer(address string) *peer {
@@ -69,11 +73,18 @@ func (p *peer) sendNotice() {
 	protocol.Notify.Send(p.client, notice)
 }
 
-func (p *peer) queueMissed(volumes ...uint32) { p.scheduleMissed(volumes, 1) }
-
-func (p *peer) scheduleMissed(volumes []uint32, attempt int) {
+// queueMissed tells the peer that it lacks a saved file.
+func (p *peer) queueMissed(file uint64) {
+	volume, _ := protocol.UnpackFile(file)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.scheduleMissedLocked([]uint32{volume}, 1)
+	if len(p.missedFiles) < maxMissedFileCount {
+		p.missedFiles = append(p.missedFiles, file)
+	}
+}
+
+func (p *peer) scheduleMissedLocked(volumes []uint32, attempt int) {
 	if p.missed == nil {
 		p.missed = map[uint32]struct{}{}
 		time.AfterFunc(missedInterval, func() { p.sendMissed(attempt) })
@@ -85,12 +96,14 @@ func (p *peer) scheduleMissed(volumes []uint32, attempt int) {
 
 func (p *peer) sendMissed(attempt int) {
 	p.mutex.Lock()
-	volumes := slices.Collect(maps.Keys(p.missed))
-	p.missed = nil
+	request := &protocol.NotifyRequest{MissedVolumes: slices.Collect(maps.Keys(p.missed)), MissedFiles: p.missedFiles}
+	p.missed, p.missedFiles = nil, nil
 	p.mutex.Unlock()
-	protocol.Notify.Start(p.client, &protocol.NotifyRequest{MissedVolumes: volumes}, func(_ *protocol.Empty, err error) {
+	protocol.Notify.Start(p.client, request, func(_ *protocol.Empty, err error) {
 		if err != nil && attempt < maxMissedAttempts && p.replicator.ctx.Err() == nil {
-			p.scheduleMissed(volumes, attempt+1)
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.scheduleMissedLocked(request.MissedVolumes, attempt+1)
 		}
 	})
 }
@@ -101,6 +114,12 @@ func (r *Replicator) handleNotify(request *protocol.NotifyRequest, responder rpc
 	}
 	for _, file := range request.UnnamedFiles {
 		r.manager.MarkSaved(request.Incarnation, file, false)
+	}
+	for _, file := range request.MissedFiles {
+		volume, key := protocol.UnpackFile(file)
+		if local := r.manager.Get(volume); local != nil {
+			local.AddMissedKey(key)
+		}
 	}
 	for _, volume := range request.MissedVolumes {
 		if local := r.manager.Get(volume); local != nil {

@@ -226,18 +226,18 @@ func (u *upload) finishCommit(state protocol.FileState, err error) {
 
 // notify tells a replica that has voted that the file is saved.
 func (u *upload) notify(v *voter) {
-	volume := u.Replica.Volume().Id
+	file := protocol.PackFile(u.Replica.Volume().Id, u.Key)
 	switch isStored := v.kind == protocol.Vote_VOTE_STORED; {
 	case isStored && v.peer == nil:
 		u.Replica.MarkSaved(u.Key, v.isNamed)
 	case isStored:
-		v.peer.queueSaved(protocol.PackFile(volume, u.Key), v.Incarnation, v.isNamed)
+		v.peer.queueSaved(file, v.Incarnation, v.isNamed)
 	case v.peer == nil:
 		u.replicator.missedCopies.Inc()
-		u.Replica.SetRepairHint()
+		u.Replica.AddMissedKey(u.Key)
 	default:
 		u.replicator.missedCopies.Inc()
-		v.peer.queueMissed(volume)
+		v.peer.queueMissed(file)
 	}
 }
 
