@@ -10,9 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -21,13 +23,20 @@ const (
 	volumesFileName = "volumes"
 	// minRewriteCount is the number of obsolete entries below which the file is not rewritten.
 	minRewriteCount = 256
+	// tombstonesPerEntry take about as much space as an entry.
+	tombstonesPerEntry = 64
+	// minTombstoneSyncGap bounds the syncs that deletes alone cause, whatever their rate and the number of their volumes.
+	minTombstoneSyncGap = 300 * time.Millisecond
 )
 
 // Catalog is safe for concurrent use. Only Open, StorePosition and Sync wait for the disk.
 type Catalog struct {
 	mutex    sync.Mutex
-	entries  map[uint32]*Entry // Immutable, by volume.
+	entries  map[uint32]*Entry // By volume.
 	unsynced map[uint32]bool
+	// unsyncedTombstones has the next Update.DeletedFiles.
+	unsyncedTombstones []uint64
+	syncTime           time.Time
 
 	// fileMutex is taken before mutex.
 	fileMutex    sync.Mutex
@@ -67,9 +76,16 @@ func (c *Catalog) loadVolumes() (position *history.Position, err error) {
 		for _, entry := range update.Entries {
 			c.entries[entry.Volume.GetId()] = entry
 		}
+		for _, file := range update.DeletedFiles {
+			c.addTombstoneLocked(protocol.UnpackFile(file))
+		}
 		position = cmp.Or(update.Position, position)
-		c.fileSize, c.fileEntryCount = c.fileSize+int64(frameSize), c.fileEntryCount+len(update.Entries)
+		c.fileSize, c.fileEntryCount = c.fileSize+int64(frameSize), c.fileEntryCount+update.countEntries()
 	}
+}
+
+func (u *Update) countEntries() int {
+	return len(u.Entries) + (len(u.DeletedFiles)+tombstonesPerEntry-1)/tombstonesPerEntry
 }
 
 // PutVolume records volume, which must not be modified afterwards, unless the catalog has its epoch or a later one.
@@ -80,12 +96,9 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 		if len(volume.Replicas) == 0 {
 			previous = nil // A drop stands for all tombstones.
 		}
-		c.putLocked(&Entry{Volume: volume, VerifiedReplica: previous.GetVerifiedReplica(), Deleted: previous.GetDeleted()})
+		c.entries[volume.Id] = &Entry{Volume: volume, VerifiedReplica: previous.GetVerifiedReplica(), Deleted: previous.GetDeleted()}
+		c.unsynced[volume.Id] = true
 	}
-}
-
-func (c *Catalog) putLocked(entry *Entry) {
-	c.entries[entry.Volume.Id], c.unsynced[entry.Volume.Id] = entry, true
 }
 
 // HasVolume reports whether PutVolume has recorded a volume.
@@ -99,56 +112,83 @@ func (c *Catalog) HasVolume(id uint32) bool {
 func (c *Catalog) MarkVerified(volume, replica uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if previous := c.entries[volume]; previous != nil && previous.VerifiedReplica != replica {
-		c.putLocked(&Entry{Volume: previous.Volume, VerifiedReplica: replica, Deleted: previous.Deleted})
+	if entry := c.entries[volume]; entry != nil && entry.VerifiedReplica != replica {
+		entry.VerifiedReplica, c.unsynced[volume] = replica, true
 	}
 }
 
-// SetDeleted sets Entry.Deleted of a volume that the catalog has.
-func (c *Catalog) SetDeleted(volume uint32, deleted []uint64) {
+// AddTombstones adds to Entry.Deleted of a volume that the catalog has.
+func (c *Catalog) AddTombstones(volume uint32, keys []uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if previous := c.entries[volume]; previous != nil && !slices.Equal(previous.Deleted, deleted) {
-		c.putLocked(&Entry{Volume: previous.Volume, VerifiedReplica: previous.VerifiedReplica, Deleted: slices.Clone(deleted)})
+	for _, key := range keys {
+		if c.addTombstoneLocked(volume, key) && !c.unsynced[volume] {
+			c.unsyncedTombstones = append(c.unsyncedTombstones, protocol.PackFile(volume, key))
+		}
 	}
 }
 
-// ListEntries returns the entries in no particular order. The caller must not modify them.
-func (c *Catalog) ListEntries() []*Entry {
+func (c *Catalog) addTombstoneLocked(volume, key uint32) (isNew bool) {
+	entry := c.entries[volume]
+	if entry == nil || storage.Bitmap(entry.Deleted).Contains(key) {
+		return false
+	}
+	(*storage.Bitmap)(&entry.Deleted).Add(key)
+	return true
+}
+
+// ListEntries returns the entries in no particular order. The caller must not modify their volumes.
+func (c *Catalog) ListEntries() (entries []*Entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.Collect(maps.Values(c.entries))
+	for _, entry := range c.entries {
+		entries = append(entries, entry.clone())
+	}
+	return entries
+}
+
+func (e *Entry) clone() *Entry {
+	return &Entry{Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted)}
 }
 
 // Sync makes all earlier changes of entries durable, with the position that getPosition returns after them.
+// If those are only tombstones, it may leave them to a call after minTombstoneSyncGap.
 func (c *Catalog) Sync(getPosition func() *history.Position) (err error) {
 	c.fileMutex.Lock()
 	defer c.fileMutex.Unlock()
-	entries, isRewrite := c.takeUnsynced()
-	if len(entries) == 0 {
+	update, isRewrite := c.takeUnsynced()
+	if update.countEntries() == 0 {
 		return nil
 	}
-	frame := encodeFrame(&Update{Position: getPosition(), Entries: entries})
+	update.Position = getPosition()
+	frame := encodeFrame(update)
 	if isRewrite {
 		c.fileSize, c.fileEntryCount = 0, 0
 		err = vfs.WriteFileAtomic(c.volumesFile.system, c.volumesFile.path, frame)
 	} else {
 		err = c.volumesFile.writeAt(frame, c.fileSize, true)
 	}
-	c.fileSize, c.fileEntryCount, c.hasDamagedTail = c.fileSize+int64(len(frame)), c.fileEntryCount+len(entries), err != nil
+	c.fileSize, c.fileEntryCount, c.hasDamagedTail = c.fileSize+int64(len(frame)), c.fileEntryCount+update.countEntries(), err != nil
 	return err
 }
 
-// takeUnsynced returns the entries to append, or all of them if the file needs a rewrite.
-func (c *Catalog) takeUnsynced() (entries []*Entry, isRewrite bool) {
+// takeUnsynced returns the changes to append, or all entries if the file needs a rewrite.
+func (c *Catalog) takeUnsynced() (update *Update, isRewrite bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	defer clear(c.unsynced)
-	if c.hasDamagedTail || c.fileEntryCount > 2*len(c.entries)+minRewriteCount {
-		return slices.Collect(maps.Values(c.entries)), true
+	update, volumes := new(Update), maps.Keys(c.unsynced)
+	switch isRewrite = c.hasDamagedTail || c.fileEntryCount > 2*len(c.entries)+minRewriteCount; {
+	case isRewrite:
+		volumes = maps.Keys(c.entries)
+	case len(c.unsynced) == 0 && (len(c.unsyncedTombstones) == 0 || time.Since(c.syncTime) < minTombstoneSyncGap):
+		return update, false
+	default:
+		update.DeletedFiles = c.unsyncedTombstones
 	}
-	for volume := range c.unsynced {
-		entries = append(entries, c.entries[volume])
+	for volume := range volumes {
+		update.Entries = append(update.Entries, c.entries[volume].clone())
 	}
-	return entries, false
+	clear(c.unsynced)
+	c.unsyncedTombstones, c.syncTime = nil, time.Now()
+	return update, isRewrite
 }

@@ -29,7 +29,7 @@ type Entry struct {
 	Volume *protocol.Volume       `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	// A replica on this disk that has the committed content of every live file, and no other file; or 0.
 	VerifiedReplica uint32 `protobuf:"varint,2,opt,name=verified_replica,json=verifiedReplica,proto3" json:"verified_replica,omitempty"`
-	// A bitmap of deleted keys. A sealed replica's own tombstones do not outlast a compaction.
+	// A bitmap of deleted keys. The replica's own tombstones are synced later, and do not outlast a compaction.
 	Deleted       []uint64 `protobuf:"fixed64,3,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -90,8 +90,10 @@ func (x *Entry) GetDeleted() []uint64 {
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Includes the changes in entries.
-	Position      *history.Position `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	Entries       []*Entry          `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Position *history.Position `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Entries  []*Entry          `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Additions to Entry.deleted, each as volume<<32 | key.
+	DeletedFiles  []uint64 `protobuf:"fixed64,3,rep,packed,name=deleted_files,json=deletedFiles,proto3" json:"deleted_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +142,13 @@ func (x *Update) GetEntries() []*Entry {
 	return nil
 }
 
+func (x *Update) GetDeletedFiles() []uint64 {
+	if x != nil {
+		return x.DeletedFiles
+	}
+	return nil
+}
+
 var File_internal_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalog_proto_rawDesc = "" +
@@ -148,10 +157,11 @@ const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\x05Entry\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12)\n" +
 	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\x12\x18\n" +
-	"\adeleted\x18\x03 \x03(\x06R\adeleted\"o\n" +
+	"\adeleted\x18\x03 \x03(\x06R\adeleted\"\x94\x01\n" +
 	"\x06Update\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12/\n" +
-	"\aentries\x18\x02 \x03(\v2\x15.smalti.catalog.EntryR\aentriesB0Z.github.com/mosaic-lens/smalti/internal/catalogb\x06proto3"
+	"\aentries\x18\x02 \x03(\v2\x15.smalti.catalog.EntryR\aentries\x12#\n" +
+	"\rdeleted_files\x18\x03 \x03(\x06R\fdeletedFilesB0Z.github.com/mosaic-lens/smalti/internal/catalogb\x06proto3"
 
 var (
 	file_internal_catalog_catalog_proto_rawDescOnce sync.Once

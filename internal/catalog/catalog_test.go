@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -80,4 +81,36 @@ func TestDamagedFileIsRewritten(t *testing.T) {
 	putVolumes()
 	c, _ = openCatalog(t, disk)
 	require.Len(t, c.ListEntries(), 3)
+}
+
+func TestTombstonesOfAllVolumesShareFewSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const volumeCount, roundCount, roundTime = 100, 400, 200 * time.Millisecond
+		disk, getPosition, syncCount := vfs.NewMemory(1), func() *history.Position { return nil }, 0
+		c, _ := openCatalog(t, disk)
+		for id := range uint32(volumeCount) {
+			c.PutVolume(&protocol.Volume{Id: id, Epoch: 1})
+		}
+		require.NoError(t, c.Sync(getPosition))
+		disk.SetHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationSync {
+				syncCount++
+			}
+			return nil
+		})
+		for key := range uint32(roundCount) {
+			for id := range uint32(volumeCount) {
+				c.AddTombstones(id, []uint32{key})
+			}
+			time.Sleep(roundTime)
+			require.NoError(t, c.Sync(getPosition))
+		}
+		require.InDelta(t, roundCount/2, syncCount, 2)
+		disk.Crash(vfs.TearUnsynced)
+		c, _ = openCatalog(t, disk)
+		require.Len(t, c.ListEntries(), volumeCount)
+		for _, entry := range c.ListEntries() {
+			require.GreaterOrEqual(t, storage.Bitmap(entry.Deleted).Count(), roundCount-1)
+		}
+	})
 }

@@ -17,6 +17,7 @@ const maxListedVolumeCount = 20
 type recoverCommand struct {
 	Yes        bool `env:"-" help:"Replace the metadata. Without it, the command prints what it found and changes nothing."`
 	AcceptLoss bool `env:"-" help:"Go on although saved files may be only on absent disks."`
+	TrustDisks bool `env:"-" help:"State that no disk of a volume server was restored or copied since it was last in use. Two equal copies then outvote a third."`
 }
 
 func (*recoverCommand) Help() string {
@@ -32,7 +33,7 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 	// The calls have no timeout, since their time grows with the cluster.
 	coordinator := s.pool.Client(s.addresses[s.current])
 	fmt.Fprintln(os.Stderr, "Reading the volumes of all servers...")
-	plan, err := protocol.PlanRecovery.Call(ctx, coordinator, &protocol.Empty{})
+	plan, err := protocol.PlanRecovery.Call(ctx, coordinator, &protocol.PlanRecoveryRequest{TrustsDisks: c.TrustDisks})
 	if err != nil {
 		return err
 	}
@@ -69,7 +70,8 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 			len(ids), ids[:min(len(ids), maxListedVolumeCount)]))
 	}
 	if plan.UndecidedFileCount > 0 {
-		missing = append(missing, fmt.Sprintf("Files whose copies differ or cannot be read: %d. They would get 503.", plan.UndecidedFileCount))
+		missing = append(missing, fmt.Sprintf("Files whose saved content is not proven: %d. They would get 503, and keep every copy. "+
+			"Absent disks may decide them, and so may --trust-disks.", plan.UndecidedFileCount))
 	}
 	if plan.UnknownVolumeCount > 0 {
 		missing = append(missing, fmt.Sprintf("Volume ids that no source knows: %d. They were dropped or skipped, or all their replicas are absent.", plan.UnknownVolumeCount))

@@ -12,7 +12,8 @@ import (
 
 // ListCommand is "smalti ls".
 type ListCommand struct {
-	Except *os.File `env:"-" placeholder:"FILE" help:"Omit the files whose ids, in any spelling, are in this list; - is standard input."`
+	Except      *os.File `env:"-" placeholder:"FILE" help:"Omit the files whose ids, in any spelling, are in this list; - is standard input."`
+	Uncommitted bool     `env:"-" help:"List instead what failed uploads have left in sealed volumes. It gets 404, and keeps its space until it is deleted."`
 	config.Connection
 }
 
@@ -23,7 +24,8 @@ func (*ListCommand) Help() string {
 Examples:
 
     smalti ls | smalti get - -o backup/
-    smalti ls --except known-ids.txt > orphans.txt`
+    smalti ls --except known-ids.txt > orphans.txt
+    smalti ls --uncommitted --except known-ids.txt | smalti rm -`
 }
 
 // Run prints the ids.
@@ -37,11 +39,18 @@ func (c *ListCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer s.pool.Close()
+	procedure := protocol.ListFiles
+	if c.Uncommitted {
+		procedure = protocol.ListUncommittedFiles
+	}
 	var text []byte
 	for request := new(protocol.ListFilesRequest); ; text = text[:0] {
-		page, err := callProcedure(ctx, s, protocol.ListFiles, request)
+		page, err := callProcedure(ctx, s, procedure, request)
 		if err != nil {
 			return err
+		}
+		for _, address := range page.AbsentServers {
+			fmt.Fprintf(os.Stderr, "The volume server %s does not answer, so the list may lack its files.\n", address)
 		}
 		for _, listed := range page.Volumes {
 			for index, key := range listed.Keys {

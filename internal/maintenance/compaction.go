@@ -65,7 +65,6 @@ func (s *Service) compact(ctx context.Context, t *task) error {
 	if err := store.Compact(ctx, throttle); err != nil {
 		return err
 	}
-	t.replica.UpdateCatalog(false) // for the tombstones that arrived after the comparison
 	s.metrics.compactions.Inc()
 	s.logger.Debug("compacted", "volume", store.ID().Volume, "garbage_bytes", before.GarbageBytes, "size_bytes", before.SizeBytes)
 	return nil

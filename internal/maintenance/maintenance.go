@@ -52,7 +52,7 @@ type Target interface {
 	IsMissingCountKnown() bool
 	SetMissingCount(count uint32)
 	FinishCompaction(grant uint64)
-	UpdateCatalog(isVerified bool)
+	RecordComparison(uncommitted storage.Bitmap, isComplete bool)
 }
 
 // Manager is what maintenance uses of a *replica.Manager.

@@ -44,6 +44,7 @@ type fixture struct {
 	finishedGrant atomic.Uint64
 	loadCount     atomic.Int64
 	fetchCount    atomic.Int64
+	uncommitted   atomic.Pointer[storage.Bitmap]
 
 	mutex                    sync.Mutex
 	committed, deleted, held storage.Bitmap
@@ -78,11 +79,14 @@ func (f *fixture) Changed() <-chan struct{}        { return f.changed }
 func (f *fixture) IsCompactionPaused() bool        { return f.isPaused.Load() }
 func (f *fixture) Volume() *protocol.Volume        { return f.volume.Load() }
 func (f *fixture) Store() *storage.ReplicaStore    { return f.store }
-func (f *fixture) UpdateCatalog(bool)              {}
 func (f *fixture) TakeRepairHint() bool            { return f.hasHint.Swap(false) }
 func (f *fixture) TakeCorruptKeys() storage.Bitmap { return nil }
 func (f *fixture) SetMissingCount(count uint32)    { f.missingCount.Store(count) }
 func (f *fixture) FinishCompaction(grant uint64)   { f.finishedGrant.Store(grant) }
+
+func (f *fixture) RecordComparison(uncommitted storage.Bitmap, _ bool) {
+	f.uncommitted.Store(&uncommitted)
+}
 
 func (f *fixture) LoadStates(context.Context) (*protocol.GetFileStatesResponse, error) {
 	f.loadCount.Add(1)
@@ -223,22 +227,27 @@ func TestNewReplicaIsCopiedAtTheRepairRate(t *testing.T) {
 	})
 }
 
-func TestUncommittedFileIsDiscardedOnlyAfterTheSealIsFinal(t *testing.T) {
+func TestUncommittedFileIsRecordedAfterTheSealAndKeptUntilItsDelete(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.saveFiles(0, 2)
 		f.storeFiles(2, 4)
 		f.setState(protocol.VolumeState_VOLUME_STATE_SEALING)
 		f.grantCompaction(3)
 		advanceTime(time.Minute)
-		require.Equal(t, 4, f.store.GetStats().FileCount)
+		require.Nil(t, f.uncommitted.Load())
 
 		f.addKeys(&f.committed, 2, 3) // validated before the seal, chosen after it
 		f.setState(protocol.VolumeState_VOLUME_STATE_SEALED)
-		advanceTime(time.Second)
+		f.grantCompaction(3)
+		advanceTime(time.Minute)
+		require.Equal(t, []uint32{3}, slices.Collect(f.uncommitted.Load().Keys()))
+		require.Equal(t, 4, f.store.GetStats().FileCount)
+
+		f.addKeys(&f.deleted, 3, 4)
+		f.grantCompaction(3)
+		advanceTime(time.Minute)
+		require.Zero(t, f.uncommitted.Load().Count())
 		require.Equal(t, 3, f.store.GetStats().FileCount)
-		require.Greater(t, f.store.GetStats().GarbageBytes, int64(testFileSize))
-		_, err := f.store.Stat(3)
-		require.ErrorIs(t, err, storage.ErrNotFound)
 	})
 }
 
@@ -260,12 +269,11 @@ func TestBitmapOfALaggingNodeDiscardsNoSavedFile(t *testing.T) {
 		advanceTime(time.Minute)
 		require.EqualValues(t, 1, f.finishedGrant.Load())
 		require.Equal(t, 3, f.store.GetStats().FileCount, "only the deleted file may be removed")
+		require.Nil(t, f.uncommitted.Load())
 
 		f.laggingStates.Store(nil)
 		advanceTime(2 * idleInterval)
-		_, err = f.store.Stat(3)
-		require.ErrorIs(t, err, storage.ErrNotFound)
-		require.Equal(t, 2, f.store.GetStats().FileCount)
+		require.Equal(t, []uint32{3}, slices.Collect(f.uncommitted.Load().Keys()))
 		require.Zero(t, f.fetchCount.Load(), "the saved file must have kept its copy")
 	})
 }

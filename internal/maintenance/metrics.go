@@ -8,7 +8,6 @@ import (
 type metrics struct {
 	missingFiles       prometheus.Gauge
 	repairFailures     prometheus.Counter
-	abandonedFiles     prometheus.Counter
 	scrubbedBytes      prometheus.Counter
 	scrubErrors        prometheus.Counter
 	scrubFailures      prometheus.Counter
@@ -29,7 +28,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Help: "Saved files that this server should have an intact copy of, and does not.",
 		}),
 		repairFailures:     newCounter("smalti_maintenance_repair_failures_total", "Attempts to reconcile a replica that failed and will be repeated."),
-		abandonedFiles:     newCounter("smalti_maintenance_abandoned_files_total", "Copies discarded because their volume was sealed without them."),
 		scrubbedBytes:      newCounter("smalti_maintenance_scrubbed_bytes_total", "Bytes that the scrub has read from the disks."),
 		scrubErrors:        newCounter("smalti_maintenance_scrub_errors_total", "Corrupt copies found by the scrub."),
 		scrubFailures:      newCounter("smalti_maintenance_scrub_failures_total", "Scrubs of a replica that ended early after an error."),

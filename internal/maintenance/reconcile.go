@@ -244,8 +244,7 @@ func countKeys(keys []uint32, isCounted func(key uint32) bool) (count int) {
 	return count
 }
 
-// compare returns what the replica lacks, and turns what it has in excess into
-// garbage: deleted files and, once the seal is final, files never committed.
+// compare returns what the replica lacks, and turns its deleted files into garbage.
 func (s *Service) compare(ctx context.Context, t *task) (d difference, err error) {
 	// A slot of the server is not held during disk I/O, or one hung disk would stop all comparisons.
 	err = t.limits.checkSlots.run(ctx, func() error {
@@ -290,17 +289,8 @@ func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse) 
 			return d, err
 		}
 	}
-	abandoned := slices.Collect(stored.Subtract(committed).Subtract(deleted).Keys())
-	if !d.isSealed {
-		return d, nil
+	if d.isSealed {
+		t.replica.RecordComparison(stored.Subtract(committed).Subtract(deleted), d.unheld.Count() == 0)
 	}
-	keepsFiles := len(abandoned) > 0 && states.Volume.KeepsUncommitted
-	if len(abandoned) > 0 && !keepsFiles {
-		s.metrics.abandonedFiles.Add(float64(len(abandoned)))
-		if err := store.Discard(abandoned); err != nil {
-			return d, err
-		}
-	}
-	t.replica.UpdateCatalog(d.unheld.Count() == 0 && !keepsFiles)
 	return d, nil
 }

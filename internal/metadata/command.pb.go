@@ -1151,15 +1151,17 @@ func (x *ChangeVolumes) GetExpectedStartedMoveCount() uint64 {
 
 // VolumeChange is a compare-and-swap on the epoch, which it increments.
 type VolumeChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Action        VolumeChange_Action    `protobuf:"varint,1,opt,name=action,proto3,enum=smalti.metadata.VolumeChange_Action" json:"action,omitempty"`
-	Volume        uint32                 `protobuf:"varint,2,opt,name=volume,proto3" json:"volume,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Replica       uint32                 `protobuf:"varint,4,opt,name=replica,proto3" json:"replica,omitempty"`
-	SizeBytes     uint64                 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Target        *Placement             `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Action    VolumeChange_Action    `protobuf:"varint,1,opt,name=action,proto3,enum=smalti.metadata.VolumeChange_Action" json:"action,omitempty"`
+	Volume    uint32                 `protobuf:"varint,2,opt,name=volume,proto3" json:"volume,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Replica   uint32                 `protobuf:"varint,4,opt,name=replica,proto3" json:"replica,omitempty"`
+	SizeBytes uint64                 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Target    *Placement             `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
+	// With REMOVE_REPLICA, from cluster version 2 on: sets the volume's keeps_uncommitted.
+	KeepsUncommitted bool `protobuf:"varint,13,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VolumeChange) Reset() {
@@ -1232,6 +1234,13 @@ func (x *VolumeChange) GetTarget() *Placement {
 		return x.Target
 	}
 	return nil
+}
+
+func (x *VolumeChange) GetKeepsUncommitted() bool {
+	if x != nil {
+		return x.KeepsUncommitted
+	}
+	return false
 }
 
 // ConfigureCluster changes the settings that are present.
@@ -1475,7 +1484,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\rChangeVolumes\x127\n" +
 	"\achanges\x18\x01 \x03(\v2\x1d.smalti.metadata.VolumeChangeR\achanges\x12B\n" +
 	"\x1bexpected_started_move_count\x18\x02 \x01(\x04H\x00R\x18expectedStartedMoveCount\x88\x01\x01B\x1e\n" +
-	"\x1c_expected_started_move_count\"\x88\x03\n" +
+	"\x1c_expected_started_move_count\"\xb5\x03\n" +
 	"\fVolumeChange\x12<\n" +
 	"\x06action\x18\x01 \x01(\x0e2$.smalti.metadata.VolumeChange.ActionR\x06action\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\rR\x06volume\x12\x14\n" +
@@ -1483,7 +1492,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\areplica\x18\x04 \x01(\rR\areplica\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x122\n" +
-	"\x06target\x18\x06 \x01(\v2\x1a.smalti.metadata.PlacementR\x06target\"\x9e\x01\n" +
+	"\x06target\x18\x06 \x01(\v2\x1a.smalti.metadata.PlacementR\x06target\x12+\n" +
+	"\x11keeps_uncommitted\x18\r \x01(\bR\x10keepsUncommitted\"\x9e\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\b\n" +

@@ -63,11 +63,11 @@ func (v Version) IsAfter(other Version) bool {
 // ReplicaReport is the newest protocol.ReplicaStatus of a replica.
 type ReplicaReport struct {
 	// Version is zero until the server has reported the replica.
-	Version                 Version
-	SizeBytes, GarbageBytes uint64
-	FinishedCompactionGrant uint64
-	FileCount, MissingCount uint32
-	Uploading               bool
+	Version                       Version
+	SizeBytes, GarbageBytes       uint64
+	FinishedCompactionGrant       uint64
+	FileCount, MissingCount       uint32
+	Uploading, MayHaveUncommitted bool
 }
 
 // ConfirmsAllFiles reports whether the current process of server has reported
@@ -169,8 +169,8 @@ func (c *contents) joinHeartbeat(heartbeat *protocol.HeartbeatRequest) {
 		if replica := entry.ensureReplica(status.Replica); version.IsAfter(replica.report.Version) {
 			replica.report = ReplicaReport{
 				Version: version, SizeBytes: status.SizeBytes, GarbageBytes: status.GarbageBytes,
-				FinishedCompactionGrant: status.FinishedCompactionGrant,
-				FileCount:               status.FileCount, MissingCount: status.MissingCount, Uploading: status.Uploading,
+				FinishedCompactionGrant: status.FinishedCompactionGrant, MayHaveUncommitted: status.MayHaveUncommitted,
+				FileCount: status.FileCount, MissingCount: status.MissingCount, Uploading: status.Uploading,
 			}
 		}
 		entry.mutex.Unlock()

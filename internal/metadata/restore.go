@@ -138,8 +138,8 @@ func (r *restorer) putVolume(id uint32, value []byte) error {
 	for _, report := range record.Reports {
 		entry.ensureReplica(report.Replica).report = ReplicaReport{
 			Version: Version{report.Registration, report.Sequence}, SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
-			FinishedCompactionGrant: report.FinishedCompactionGrant,
-			FileCount:               report.FileCount, MissingCount: report.MissingCount, Uploading: report.Uploading,
+			FinishedCompactionGrant: report.FinishedCompactionGrant, MayHaveUncommitted: report.MayHaveUncommitted,
+			FileCount: report.FileCount, MissingCount: report.MissingCount, Uploading: report.Uploading,
 		}
 	}
 	if record.Ordered == nil {

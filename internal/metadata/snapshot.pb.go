@@ -1018,6 +1018,7 @@ type ReportRecord struct {
 	MissingCount            uint32                 `protobuf:"varint,7,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	Uploading               bool                   `protobuf:"varint,8,opt,name=uploading,proto3" json:"uploading,omitempty"`
 	FinishedCompactionGrant uint64                 `protobuf:"varint,9,opt,name=finished_compaction_grant,json=finishedCompactionGrant,proto3" json:"finished_compaction_grant,omitempty"`
+	MayHaveUncommitted      bool                   `protobuf:"varint,13,opt,name=may_have_uncommitted,json=mayHaveUncommitted,proto3" json:"may_have_uncommitted,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1115,6 +1116,13 @@ func (x *ReportRecord) GetFinishedCompactionGrant() uint64 {
 	return 0
 }
 
+func (x *ReportRecord) GetMayHaveUncommitted() bool {
+	if x != nil {
+		return x.MayHaveUncommitted
+	}
+	return false
+}
+
 var File_internal_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_snapshot_proto_rawDesc = "" +
@@ -1208,7 +1216,7 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"HeldRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xca\x02\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xfc\x02\n" +
 	"\fReportRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -1220,7 +1228,8 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"file_count\x18\x06 \x01(\rR\tfileCount\x12#\n" +
 	"\rmissing_count\x18\a \x01(\rR\fmissingCount\x12\x1c\n" +
 	"\tuploading\x18\b \x01(\bR\tuploading\x12:\n" +
-	"\x19finished_compaction_grant\x18\t \x01(\x04R\x17finishedCompactionGrantB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
+	"\x19finished_compaction_grant\x18\t \x01(\x04R\x17finishedCompactionGrant\x120\n" +
+	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommittedB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_snapshot_proto_rawDescOnce sync.Once

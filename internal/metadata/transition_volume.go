@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 func (t transition) createVolumes(command *CreateVolumes) CreateResult {
@@ -156,6 +157,7 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 		return t.appendReplica(volume, change.Target,
 			ReplicaPlacement{KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes})
 	case VolumeChange_REMOVE_REPLICA:
+		volume.KeepsUncommitted = volume.KeepsUncommitted || change.KeepsUncommitted && t.version.Get() >= version.Cluster2
 		return t.removeReplica(volume, *replica)
 	case VolumeChange_START_COMPACTION:
 		volume.CompactingReplica = replica.ID

@@ -53,6 +53,7 @@ type fakeVolumeServer struct {
 	*protocol.RegisterResponse
 	request  *protocol.RegisterRequest
 	isSilent atomic.Bool
+	statuses atomic.Pointer[[]*protocol.ReplicaStatus]
 }
 
 func startTestCluster(t *testing.T, serverCount int) *testCluster {
@@ -128,6 +129,9 @@ func (c *testCluster) startVolumeServer(index int) *fakeVolumeServer {
 		heartbeat := &protocol.HeartbeatRequest{Server: server.Server, Registration: server.Registration, Disks: disks}
 		for c.t.Context().Err() == nil {
 			heartbeat.Sequence++
+			if statuses := server.statuses.Swap(nil); statuses != nil {
+				heartbeat.Replicas = *statuses
+			}
 			if !server.isSilent.Load() {
 				_, _ = protocol.Heartbeat.CallAny(c.t.Context(), c.group, heartbeat)
 			}

@@ -102,6 +102,7 @@ func (s *Server) registerProcedures() {
 	protocol.Members.Handle(server, s.serveMembers)
 	protocol.GetNodeVersion.Handle(server, protocol.ServeNodeVersion)
 	protocol.Finalize.Handle(server, s.serveFinalize)
+	protocol.ListUncommittedFiles.Handle(server, s.serveListUncommittedFiles)
 	protocol.Register.Handle(server, requireHistory(s, s.serveRegister))
 	protocol.Heartbeat.HandleInline(server, s.serveWitnessedHeartbeat)
 	protocol.Sync.HandleInline(server, requireHistoryInline(s, s.serveSync))

@@ -99,7 +99,10 @@ func TestSealedVolumeConfirmsOnlySavedFiles(t *testing.T) {
 		require.NotEqual(t, run.Volume, c.assignFile(0).Volume)
 	}
 
-	// The controller drops the volume once its last file is deleted.
+	// The controller drops the volume once its last file is deleted, and no replica has an uncommitted one.
+	c.servers[0].statuses.Store(&[]*protocol.ReplicaStatus{
+		{Volume: run.Volume, Replica: 1}, {Volume: run.Volume, Replica: 2}, {Volume: run.Volume, Replica: 3},
+	})
 	call(c, 1, protocol.Delete, &protocol.DeleteRequest{Files: packFile(saved)})
 	c.waitUntil("the volume is dropped", func() bool { return call(c, 2, protocol.Lookup, &protocol.LookupRequest{Volume: run.Volume}).Dropped })
 	for method, expected := range map[string]int{http.MethodGet: 404, http.MethodPut: 410, http.MethodDelete: 202} {

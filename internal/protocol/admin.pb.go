@@ -1401,7 +1401,7 @@ func (x *RebalanceRequest) GetDryRun() bool {
 	return false
 }
 
-// SealVolumeRequest closes a volume. Its abandoned uploads then become garbage.
+// SealVolumeRequest closes a volume.
 type SealVolumeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`

@@ -73,7 +73,9 @@ type ListFilesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Volumes []*ListedFiles         `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	// The start of the next page, or 0 after the last. A page before the last may be empty.
-	NextStart     uint64 `protobuf:"fixed64,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	NextStart uint64 `protobuf:"fixed64,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	// Of ListUncommittedFiles: the volume servers that did not answer.
+	AbsentServers []string `protobuf:"bytes,13,rep,name=absent_servers,json=absentServers,proto3" json:"absent_servers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +122,13 @@ func (x *ListFilesResponse) GetNextStart() uint64 {
 		return x.NextStart
 	}
 	return 0
+}
+
+func (x *ListFilesResponse) GetAbsentServers() []string {
+	if x != nil {
+		return x.AbsentServers
+	}
+	return nil
 }
 
 // ListedFiles are the ids of single files: each has the batch count 1. The arrays are parallel.
@@ -183,21 +192,69 @@ func (x *ListedFiles) GetMacs() []uint64 {
 	return nil
 }
 
+type UncommittedCopies struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is volume<<32 | key.
+	Files         []uint64 `protobuf:"fixed64,1,rep,packed,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UncommittedCopies) Reset() {
+	*x = UncommittedCopies{}
+	mi := &file_internal_protocol_listing_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UncommittedCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UncommittedCopies) ProtoMessage() {}
+
+func (x *UncommittedCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_listing_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UncommittedCopies.ProtoReflect.Descriptor instead.
+func (*UncommittedCopies) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_listing_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UncommittedCopies) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 var File_internal_protocol_listing_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_listing_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/protocol/listing.proto\x12\x0fsmalti.protocol\"(\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\x06R\x05start\"j\n" +
+	"\x05start\x18\x01 \x01(\x06R\x05start\"\x91\x01\n" +
 	"\x11ListFilesResponse\x126\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1c.smalti.protocol.ListedFilesR\avolumes\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\x02 \x01(\x06R\tnextStart\"M\n" +
+	"next_start\x18\x02 \x01(\x06R\tnextStart\x12%\n" +
+	"\x0eabsent_servers\x18\r \x03(\tR\rabsentServers\"M\n" +
 	"\vListedFiles\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\rR\x04keys\x12\x12\n" +
-	"\x04macs\x18\x03 \x03(\x06R\x04macsB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
+	"\x04macs\x18\x03 \x03(\x06R\x04macs\")\n" +
+	"\x11UncommittedCopies\x12\x14\n" +
+	"\x05files\x18\x01 \x03(\x06R\x05filesB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_listing_proto_rawDescOnce sync.Once
@@ -211,11 +268,12 @@ func file_internal_protocol_listing_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_listing_proto_rawDescData
 }
 
-var file_internal_protocol_listing_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_protocol_listing_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_protocol_listing_proto_goTypes = []any{
 	(*ListFilesRequest)(nil),  // 0: smalti.protocol.ListFilesRequest
 	(*ListFilesResponse)(nil), // 1: smalti.protocol.ListFilesResponse
 	(*ListedFiles)(nil),       // 2: smalti.protocol.ListedFiles
+	(*UncommittedCopies)(nil), // 3: smalti.protocol.UncommittedCopies
 }
 var file_internal_protocol_listing_proto_depIdxs = []int32{
 	2, // 0: smalti.protocol.ListFilesResponse.volumes:type_name -> smalti.protocol.ListedFiles
@@ -237,7 +295,7 @@ func file_internal_protocol_listing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_listing_proto_rawDesc), len(file_internal_protocol_listing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

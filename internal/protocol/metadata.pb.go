@@ -899,8 +899,8 @@ type Volume struct {
 	SizeLimitBytes    uint64 `protobuf:"varint,9,opt,name=size_limit_bytes,json=sizeLimitBytes,proto3" json:"size_limit_bytes,omitempty"`
 	// The cluster version at the creation of the volume; 0 means 1. It never changes.
 	Format uint32 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
-	// The volume took commits when a majority of the metadata nodes restarted. Those may have lost
-	// the last commits unnoticed, so only a tombstone permits the erasure of a file's last copy.
+	// A retired replica may have files that are not committed, or the volume took commits when a
+	// majority of the metadata nodes restarted. Such a file may be saved, with a commit that was lost.
 	KeepsUncommitted bool `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1583,9 +1583,11 @@ type ReplicaStatus struct {
 	// The last compaction grant that this replica has finished or given up.
 	FinishedCompactionGrant uint64 `protobuf:"varint,7,opt,name=finished_compaction_grant,json=finishedCompactionGrant,proto3" json:"finished_compaction_grant,omitempty"`
 	// Committed files that are not deleted and have no intact copy here, or UnknownMissingCount.
-	MissingCount  uint32 `protobuf:"varint,8,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MissingCount uint32 `protobuf:"varint,8,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	// Cleared once the volume is sealed, and every stored file is found to be committed or deleted.
+	MayHaveUncommitted bool `protobuf:"varint,13,opt,name=may_have_uncommitted,json=mayHaveUncommitted,proto3" json:"may_have_uncommitted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1672,6 +1674,13 @@ func (x *ReplicaStatus) GetMissingCount() uint32 {
 		return x.MissingCount
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetMayHaveUncommitted() bool {
+	if x != nil {
+		return x.MayHaveUncommitted
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -2153,9 +2162,10 @@ func (x *HeldKeys) GetToken() uint64 {
 }
 
 type PinnedDigest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           uint32                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   uint32                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	// In a volume of format 1, the keyed digest follows, unless release 0.1.0 pinned it.
+	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2717,7 +2727,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x06cursor\x18\a \x01(\x04R\x06cursor\x12\x18\n" +
 	"\aleaving\x18\b \x01(\bR\aleaving\x126\n" +
 	"\x17certificate_expiry_unix\x18\t \x01(\x03R\x15certificateExpiryUnix\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xa3\x02\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xd5\x02\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x1d\n" +
@@ -2728,7 +2738,8 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"file_count\x18\x05 \x01(\rR\tfileCount\x12\x1c\n" +
 	"\tuploading\x18\x06 \x01(\bR\tuploading\x12:\n" +
 	"\x19finished_compaction_grant\x18\a \x01(\x04R\x17finishedCompactionGrant\x12#\n" +
-	"\rmissing_count\x18\b \x01(\rR\fmissingCount\"\xdf\x01\n" +
+	"\rmissing_count\x18\b \x01(\rR\fmissingCount\x120\n" +
+	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommitted\"\xdf\x01\n" +
 	"\x11HeartbeatResponse\x127\n" +
 	"\achanges\x18\x01 \x01(\v2\x1d.smalti.protocol.SyncResponseR\achanges\x12\x1d\n" +
 	"\n" +

@@ -18,7 +18,7 @@ var (
 	ListStoredDigests = rpc.Declare[ListStoredDigestsRequest, ListStoredDigestsResponse](115, "ListStoredDigests", rpc.RoleNode)
 
 	// PlanRecovery changes nothing. ApplyRecovery goes to the same node.
-	PlanRecovery     = rpc.Declare[Empty, RecoveryPlan](116, "PlanRecovery", rpc.RoleAdmin)
+	PlanRecovery     = rpc.Declare[PlanRecoveryRequest, RecoveryPlan](116, "PlanRecovery", rpc.RoleAdmin)
 	ApplyRecovery    = rpc.Declare[ApplyRecoveryRequest, Empty](117, "ApplyRecovery", rpc.RoleAdmin)
 	InstallRecovery  = rpc.Declare[InstallRecoveryRequest, Empty](118, "InstallRecovery", rpc.RoleNode)
 	ReadRecoveryPage = rpc.Declare[ReadRecoveryPageRequest, RecoveryPage](119, "ReadRecoveryPage", rpc.RoleNode)

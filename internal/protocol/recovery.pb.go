@@ -24,6 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Provenance says whether another copy of a replica's disk may have voted for other content.
+type Provenance int32
+
+const (
+	// The disk has not been registered since it was opened.
+	Provenance_PROVENANCE_UNKNOWN Provenance = 0
+	Provenance_PROVENANCE_CURRENT Provenance = 1
+	// The disk was found to be an outdated copy, and the replica has not been compared since.
+	Provenance_PROVENANCE_OUTDATED Provenance = 2
+)
+
+// Enum value maps for Provenance.
+var (
+	Provenance_name = map[int32]string{
+		0: "PROVENANCE_UNKNOWN",
+		1: "PROVENANCE_CURRENT",
+		2: "PROVENANCE_OUTDATED",
+	}
+	Provenance_value = map[string]int32{
+		"PROVENANCE_UNKNOWN":  0,
+		"PROVENANCE_CURRENT":  1,
+		"PROVENANCE_OUTDATED": 2,
+	}
+)
+
+func (x Provenance) Enum() *Provenance {
+	p := new(Provenance)
+	*p = x
+	return p
+}
+
+func (x Provenance) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Provenance) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_recovery_proto_enumTypes[0].Descriptor()
+}
+
+func (Provenance) Type() protoreflect.EnumType {
+	return &file_internal_protocol_recovery_proto_enumTypes[0]
+}
+
+func (x Provenance) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Provenance.Descriptor instead.
+func (Provenance) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{0}
+}
+
 // RecoverySource describes a volume server or a metadata node.
 type RecoverySource struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -37,7 +89,8 @@ type RecoverySource struct {
 	IsIntact bool   `protobuf:"varint,6,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
 	Process  uint64 `protobuf:"fixed64,7,opt,name=process,proto3" json:"process,omitempty"`
 	// The deletes that it has accepted, and does not know as chosen; each volume<<32 | key.
-	PendingDeletes []uint64 `protobuf:"fixed64,8,rep,packed,name=pending_deletes,json=pendingDeletes,proto3" json:"pending_deletes,omitempty"`
+	PendingDeletes []uint64       `protobuf:"fixed64,8,rep,packed,name=pending_deletes,json=pendingDeletes,proto3" json:"pending_deletes,omitempty"`
+	GrantedDisks   []*GrantedDisk `protobuf:"bytes,9,rep,name=granted_disks,json=grantedDisks,proto3" json:"granted_disks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -128,6 +181,82 @@ func (x *RecoverySource) GetPendingDeletes() []uint64 {
 	return nil
 }
 
+func (x *RecoverySource) GetGrantedDisks() []*GrantedDisk {
+	if x != nil {
+		return x.GrantedDisks
+	}
+	return nil
+}
+
+// GrantedDisk is the last grant of a disk, by which an outdated copy of it is recognized.
+type GrantedDisk struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Disk           uint64                 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	Token          uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Generation     uint64                 `protobuf:"fixed64,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	DivergenceSlot uint64                 `protobuf:"varint,4,opt,name=divergence_slot,json=divergenceSlot,proto3" json:"divergence_slot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GrantedDisk) Reset() {
+	*x = GrantedDisk{}
+	mi := &file_internal_protocol_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantedDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantedDisk) ProtoMessage() {}
+
+func (x *GrantedDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantedDisk.ProtoReflect.Descriptor instead.
+func (*GrantedDisk) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GrantedDisk) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *GrantedDisk) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *GrantedDisk) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *GrantedDisk) GetDivergenceSlot() uint64 {
+	if x != nil {
+		return x.DivergenceSlot
+	}
+	return 0
+}
+
 // ListEvidenceRequest asks for the volumes from first_volume up to, and not including, end_volume.
 type ListEvidenceRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -141,7 +270,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[1]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +282,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[1]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +295,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListEvidenceRequest) GetFirstVolume() uint32 {
@@ -201,7 +330,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[2]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +342,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[2]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +355,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -253,8 +382,9 @@ type Evidence struct {
 	// Of a disk.
 	Replicas []*StoredReplica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Of a metadata node.
-	Committed     []uint64        `protobuf:"fixed64,5,rep,packed,name=committed,proto3" json:"committed,omitempty"`
-	Held          []*HeldBitmap   `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty"`
+	Committed []uint64      `protobuf:"fixed64,5,rep,packed,name=committed,proto3" json:"committed,omitempty"`
+	Held      []*HeldBitmap `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty"`
+	// Of either.
 	PinnedDigests []*PinnedDigest `protobuf:"bytes,7,rep,name=pinned_digests,json=pinnedDigests,proto3" json:"pinned_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -262,7 +392,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[3]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +404,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[3]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +417,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Evidence) GetVolumeId() uint32 {
@@ -345,15 +475,18 @@ type StoredReplica struct {
 	Disk   uint64                 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
 	Stored []uint64               `protobuf:"fixed64,3,rep,packed,name=stored,proto3" json:"stored,omitempty"`
 	// Every stored file is committed, with the content that it has here.
-	IsVerified    bool   `protobuf:"varint,4,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	SizeBytes     uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	IsVerified bool   `protobuf:"varint,4,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	SizeBytes  uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// Unless is_verified: the keys that the running process knows to have the committed content here, if no pinned digest contradicts.
+	VerifiedKeys  []uint64   `protobuf:"fixed64,6,rep,packed,name=verified_keys,json=verifiedKeys,proto3" json:"verified_keys,omitempty"`
+	Provenance    Provenance `protobuf:"varint,7,opt,name=provenance,proto3,enum=smalti.protocol.Provenance" json:"provenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredReplica) Reset() {
 	*x = StoredReplica{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[4]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +498,7 @@ func (x *StoredReplica) String() string {
 func (*StoredReplica) ProtoMessage() {}
 
 func (x *StoredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[4]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +511,7 @@ func (x *StoredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReplica.ProtoReflect.Descriptor instead.
 func (*StoredReplica) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredReplica) GetId() uint32 {
@@ -416,6 +549,20 @@ func (x *StoredReplica) GetSizeBytes() uint64 {
 	return 0
 }
 
+func (x *StoredReplica) GetVerifiedKeys() []uint64 {
+	if x != nil {
+		return x.VerifiedKeys
+	}
+	return nil
+}
+
+func (x *StoredReplica) GetProvenance() Provenance {
+	if x != nil {
+		return x.Provenance
+	}
+	return Provenance_PROVENANCE_UNKNOWN
+}
+
 type HeldBitmap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
@@ -427,7 +574,7 @@ type HeldBitmap struct {
 
 func (x *HeldBitmap) Reset() {
 	*x = HeldBitmap{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[5]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +586,7 @@ func (x *HeldBitmap) String() string {
 func (*HeldBitmap) ProtoMessage() {}
 
 func (x *HeldBitmap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[5]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +599,7 @@ func (x *HeldBitmap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldBitmap.ProtoReflect.Descriptor instead.
 func (*HeldBitmap) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeldBitmap) GetReplica() uint32 {
@@ -477,18 +624,21 @@ func (x *HeldBitmap) GetKeys() []uint64 {
 }
 
 type ListStoredDigestsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Disk          uint64                 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
-	Volume        uint32                 `protobuf:"varint,2,opt,name=volume,proto3" json:"volume,omitempty"`
-	Replica       uint32                 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
-	Keys          []uint32               `protobuf:"varint,4,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Disk    uint64                 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	Volume  uint32                 `protobuf:"varint,2,opt,name=volume,proto3" json:"volume,omitempty"`
+	Replica uint32                 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	Keys    []uint32               `protobuf:"varint,4,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	// The volume's, for its digest scheme.
+	Format        uint32 `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
+	Secret        []byte `protobuf:"bytes,6,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListStoredDigestsRequest) Reset() {
 	*x = ListStoredDigestsRequest{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[6]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +650,7 @@ func (x *ListStoredDigestsRequest) String() string {
 func (*ListStoredDigestsRequest) ProtoMessage() {}
 
 func (x *ListStoredDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[6]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +663,7 @@ func (x *ListStoredDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoredDigestsRequest.ProtoReflect.Descriptor instead.
 func (*ListStoredDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListStoredDigestsRequest) GetDisk() uint64 {
@@ -544,7 +694,21 @@ func (x *ListStoredDigestsRequest) GetKeys() []uint32 {
 	return nil
 }
 
-// ListStoredDigestsResponse has one digest for each key. It is empty if the file cannot be read.
+func (x *ListStoredDigestsRequest) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *ListStoredDigestsRequest) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+// ListStoredDigestsResponse has one digest for each key, as in PinnedDigest. It is empty if the file cannot be read.
 type ListStoredDigestsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
@@ -554,7 +718,7 @@ type ListStoredDigestsResponse struct {
 
 func (x *ListStoredDigestsResponse) Reset() {
 	*x = ListStoredDigestsResponse{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[7]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +730,7 @@ func (x *ListStoredDigestsResponse) String() string {
 func (*ListStoredDigestsResponse) ProtoMessage() {}
 
 func (x *ListStoredDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[7]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +743,7 @@ func (x *ListStoredDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoredDigestsResponse.ProtoReflect.Descriptor instead.
 func (*ListStoredDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListStoredDigestsResponse) GetDigests() [][]byte {
@@ -587,6 +751,51 @@ func (x *ListStoredDigestsResponse) GetDigests() [][]byte {
 		return x.Digests
 	}
 	return nil
+}
+
+type PlanRecoveryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The operator states that no disk was restored or copied, so PROVENANCE_UNKNOWN counts as PROVENANCE_CURRENT.
+	TrustsDisks   bool `protobuf:"varint,1,opt,name=trusts_disks,json=trustsDisks,proto3" json:"trusts_disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanRecoveryRequest) Reset() {
+	*x = PlanRecoveryRequest{}
+	mi := &file_internal_protocol_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanRecoveryRequest) ProtoMessage() {}
+
+func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*PlanRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PlanRecoveryRequest) GetTrustsDisks() bool {
+	if x != nil {
+		return x.TrustsDisks
+	}
+	return false
 }
 
 // RecoveryPlan describes rebuilt metadata, which the node that built it keeps until its next plan.
@@ -605,7 +814,7 @@ type RecoveryPlan struct {
 	DeletedFileCount uint64   `protobuf:"varint,9,opt,name=deleted_file_count,json=deletedFileCount,proto3" json:"deleted_file_count,omitempty"`
 	// Volumes of which two replicas are absent, and no other is known to have every file.
 	IncompleteVolumes []uint32 `protobuf:"varint,10,rep,packed,name=incomplete_volumes,json=incompleteVolumes,proto3" json:"incomplete_volumes,omitempty"`
-	// Files whose present copies differ, while an absent replica may have decided between them.
+	// Files for which nothing proves which content was saved.
 	UndecidedFileCount uint64 `protobuf:"varint,11,opt,name=undecided_file_count,json=undecidedFileCount,proto3" json:"undecided_file_count,omitempty"`
 	// Ids below the highest known one that no source can describe.
 	UnknownVolumeCount uint64 `protobuf:"varint,12,opt,name=unknown_volume_count,json=unknownVolumeCount,proto3" json:"unknown_volume_count,omitempty"`
@@ -615,7 +824,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[8]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +836,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[8]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +849,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryPlan) GetId() uint64 {
@@ -736,7 +945,7 @@ type ApplyRecoveryRequest struct {
 
 func (x *ApplyRecoveryRequest) Reset() {
 	*x = ApplyRecoveryRequest{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[9]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +957,7 @@ func (x *ApplyRecoveryRequest) String() string {
 func (*ApplyRecoveryRequest) ProtoMessage() {}
 
 func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[9]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +970,7 @@ func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ApplyRecoveryRequest) GetPlan() uint64 {
@@ -787,7 +996,7 @@ type InstallRecoveryRequest struct {
 
 func (x *InstallRecoveryRequest) Reset() {
 	*x = InstallRecoveryRequest{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +1008,7 @@ func (x *InstallRecoveryRequest) String() string {
 func (*InstallRecoveryRequest) ProtoMessage() {}
 
 func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +1021,7 @@ func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*InstallRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InstallRecoveryRequest) GetPlan() uint64 {
@@ -867,7 +1076,7 @@ type ReadRecoveryPageRequest struct {
 
 func (x *ReadRecoveryPageRequest) Reset() {
 	*x = ReadRecoveryPageRequest{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1088,7 @@ func (x *ReadRecoveryPageRequest) String() string {
 func (*ReadRecoveryPageRequest) ProtoMessage() {}
 
 func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1101,7 @@ func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecoveryPageRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecoveryPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadRecoveryPageRequest) GetPlan() uint64 {
@@ -920,7 +1129,7 @@ type RecoveryPage struct {
 
 func (x *RecoveryPage) Reset() {
 	*x = RecoveryPage{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1141,7 @@ func (x *RecoveryPage) String() string {
 func (*RecoveryPage) ProtoMessage() {}
 
 func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1154,7 @@ func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPage.ProtoReflect.Descriptor instead.
 func (*RecoveryPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveryPage) GetKeys() []uint64 {
@@ -966,7 +1175,7 @@ var File_internal_protocol_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\x1a internal/protocol/metadata.proto\"\xba\x02\n" +
+	" internal/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\x1a internal/protocol/metadata.proto\"\xfd\x02\n" +
 	"\x0eRecoverySource\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
@@ -975,7 +1184,15 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x05disks\x18\x05 \x03(\v2\x1b.smalti.protocol.DiskStatusR\x05disks\x12\x1b\n" +
 	"\tis_intact\x18\x06 \x01(\bR\bisIntact\x12\x18\n" +
 	"\aprocess\x18\a \x01(\x06R\aprocess\x12'\n" +
-	"\x0fpending_deletes\x18\b \x03(\x06R\x0ependingDeletes\"m\n" +
+	"\x0fpending_deletes\x18\b \x03(\x06R\x0ependingDeletes\x12A\n" +
+	"\rgranted_disks\x18\t \x03(\v2\x1c.smalti.protocol.GrantedDiskR\fgrantedDisks\"\x80\x01\n" +
+	"\vGrantedDisk\x12\x12\n" +
+	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x06R\n" +
+	"generation\x12'\n" +
+	"\x0fdivergence_slot\x18\x04 \x01(\x04R\x0edivergenceSlot\"m\n" +
 	"\x13ListEvidenceRequest\x12!\n" +
 	"\ffirst_volume\x18\x01 \x01(\rR\vfirstVolume\x12\x1d\n" +
 	"\n" +
@@ -992,7 +1209,7 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x1e.smalti.protocol.StoredReplicaR\breplicas\x12\x1c\n" +
 	"\tcommitted\x18\x05 \x03(\x06R\tcommitted\x12/\n" +
 	"\x04held\x18\x06 \x03(\v2\x1b.smalti.protocol.HeldBitmapR\x04held\x12D\n" +
-	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"\x8b\x01\n" +
+	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"\xed\x01\n" +
 	"\rStoredReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x16\n" +
@@ -1000,19 +1217,27 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\vis_verified\x18\x04 \x01(\bR\n" +
 	"isVerified\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\"N\n" +
+	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12#\n" +
+	"\rverified_keys\x18\x06 \x03(\x06R\fverifiedKeys\x12;\n" +
+	"\n" +
+	"provenance\x18\a \x01(\x0e2\x1b.smalti.protocol.ProvenanceR\n" +
+	"provenance\"N\n" +
 	"\n" +
 	"HeldBitmap\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\x06R\x04keys\"t\n" +
+	"\x04keys\x18\x03 \x03(\x06R\x04keys\"\xa4\x01\n" +
 	"\x18ListStoredDigestsRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\rR\areplica\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\rR\x04keys\"5\n" +
+	"\x04keys\x18\x04 \x03(\rR\x04keys\x12\x16\n" +
+	"\x06format\x18\x05 \x01(\rR\x06format\x12\x16\n" +
+	"\x06secret\x18\x06 \x01(\fR\x06secret\"5\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
-	"\adigests\x18\x01 \x03(\fR\adigests\"\xe8\x03\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\"8\n" +
+	"\x13PlanRecoveryRequest\x12!\n" +
+	"\ftrusts_disks\x18\x01 \x01(\bR\vtrustsDisks\"\xe8\x03\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1042,7 +1267,12 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x04page\x18\x02 \x01(\rR\x04page\":\n" +
 	"\fRecoveryPage\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x06R\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06valuesB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
+	"\x06values\x18\x02 \x03(\fR\x06values*U\n" +
+	"\n" +
+	"Provenance\x12\x16\n" +
+	"\x12PROVENANCE_UNKNOWN\x10\x00\x12\x16\n" +
+	"\x12PROVENANCE_CURRENT\x10\x01\x12\x17\n" +
+	"\x13PROVENANCE_OUTDATED\x10\x02B1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_recovery_proto_rawDescOnce sync.Once
@@ -1056,41 +1286,47 @@ func file_internal_protocol_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_recovery_proto_rawDescData
 }
 
-var file_internal_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_recovery_proto_goTypes = []any{
-	(*RecoverySource)(nil),            // 0: smalti.protocol.RecoverySource
-	(*ListEvidenceRequest)(nil),       // 1: smalti.protocol.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),      // 2: smalti.protocol.ListEvidenceResponse
-	(*Evidence)(nil),                  // 3: smalti.protocol.Evidence
-	(*StoredReplica)(nil),             // 4: smalti.protocol.StoredReplica
-	(*HeldBitmap)(nil),                // 5: smalti.protocol.HeldBitmap
-	(*ListStoredDigestsRequest)(nil),  // 6: smalti.protocol.ListStoredDigestsRequest
-	(*ListStoredDigestsResponse)(nil), // 7: smalti.protocol.ListStoredDigestsResponse
-	(*RecoveryPlan)(nil),              // 8: smalti.protocol.RecoveryPlan
-	(*ApplyRecoveryRequest)(nil),      // 9: smalti.protocol.ApplyRecoveryRequest
-	(*InstallRecoveryRequest)(nil),    // 10: smalti.protocol.InstallRecoveryRequest
-	(*ReadRecoveryPageRequest)(nil),   // 11: smalti.protocol.ReadRecoveryPageRequest
-	(*RecoveryPage)(nil),              // 12: smalti.protocol.RecoveryPage
-	(*history.Position)(nil),          // 13: smalti.history.Position
-	(*Location)(nil),                  // 14: smalti.protocol.Location
-	(*DiskStatus)(nil),                // 15: smalti.protocol.DiskStatus
-	(*Volume)(nil),                    // 16: smalti.protocol.Volume
-	(*PinnedDigest)(nil),              // 17: smalti.protocol.PinnedDigest
+	(Provenance)(0),                   // 0: smalti.protocol.Provenance
+	(*RecoverySource)(nil),            // 1: smalti.protocol.RecoverySource
+	(*GrantedDisk)(nil),               // 2: smalti.protocol.GrantedDisk
+	(*ListEvidenceRequest)(nil),       // 3: smalti.protocol.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),      // 4: smalti.protocol.ListEvidenceResponse
+	(*Evidence)(nil),                  // 5: smalti.protocol.Evidence
+	(*StoredReplica)(nil),             // 6: smalti.protocol.StoredReplica
+	(*HeldBitmap)(nil),                // 7: smalti.protocol.HeldBitmap
+	(*ListStoredDigestsRequest)(nil),  // 8: smalti.protocol.ListStoredDigestsRequest
+	(*ListStoredDigestsResponse)(nil), // 9: smalti.protocol.ListStoredDigestsResponse
+	(*PlanRecoveryRequest)(nil),       // 10: smalti.protocol.PlanRecoveryRequest
+	(*RecoveryPlan)(nil),              // 11: smalti.protocol.RecoveryPlan
+	(*ApplyRecoveryRequest)(nil),      // 12: smalti.protocol.ApplyRecoveryRequest
+	(*InstallRecoveryRequest)(nil),    // 13: smalti.protocol.InstallRecoveryRequest
+	(*ReadRecoveryPageRequest)(nil),   // 14: smalti.protocol.ReadRecoveryPageRequest
+	(*RecoveryPage)(nil),              // 15: smalti.protocol.RecoveryPage
+	(*history.Position)(nil),          // 16: smalti.history.Position
+	(*Location)(nil),                  // 17: smalti.protocol.Location
+	(*DiskStatus)(nil),                // 18: smalti.protocol.DiskStatus
+	(*Volume)(nil),                    // 19: smalti.protocol.Volume
+	(*PinnedDigest)(nil),              // 20: smalti.protocol.PinnedDigest
 }
 var file_internal_protocol_recovery_proto_depIdxs = []int32{
-	13, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
-	14, // 1: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
-	15, // 2: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
-	3,  // 3: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
-	16, // 4: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
-	4,  // 5: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
-	5,  // 6: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
-	17, // 7: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
+	17, // 1: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
+	18, // 2: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
+	2,  // 3: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
+	5,  // 4: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
+	19, // 5: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
+	6,  // 6: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
+	7,  // 7: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
+	20, // 8: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	0,  // 9: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_recovery_proto_init() }
@@ -1104,13 +1340,14 @@ func file_internal_protocol_recovery_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_recovery_proto_rawDesc), len(file_internal_protocol_recovery_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   13,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_protocol_recovery_proto_goTypes,
 		DependencyIndexes: file_internal_protocol_recovery_proto_depIdxs,
+		EnumInfos:         file_internal_protocol_recovery_proto_enumTypes,
 		MessageInfos:      file_internal_protocol_recovery_proto_msgTypes,
 	}.Build()
 	File_internal_protocol_recovery_proto = out.File

@@ -462,7 +462,12 @@ type ReadCopyRequest struct {
 	// Any copy of a holder will do. One that has no intact copy fails with NotFound.
 	AcceptsUnverified bool `protobuf:"varint,8,opt,name=accepts_unverified,json=acceptsUnverified,proto3" json:"accepts_unverified,omitempty"`
 	// No client waits for the content, so it is read in the disk's idle time.
-	Background    bool `protobuf:"varint,7,opt,name=background,proto3" json:"background,omitempty"`
+	Background bool `protobuf:"varint,7,opt,name=background,proto3" json:"background,omitempty"`
+	// With accepts_unverified: the replica reads its copy, and returns the keyed digest.
+	NeedsKeyedDigest bool `protobuf:"varint,13,opt,name=needs_keyed_digest,json=needsKeyedDigest,proto3" json:"needs_keyed_digest,omitempty"`
+	// With digest, in a volume of format 1: the keyed digest of the saved content. There
+	// a replica answers only if it knows its copy to be that content, or finds so by this.
+	KeyedDigest   []byte `protobuf:"bytes,14,opt,name=keyed_digest,json=keyedDigest,proto3" json:"keyed_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +558,20 @@ func (x *ReadCopyRequest) GetBackground() bool {
 	return false
 }
 
+func (x *ReadCopyRequest) GetNeedsKeyedDigest() bool {
+	if x != nil {
+		return x.NeedsKeyedDigest
+	}
+	return false
+}
+
+func (x *ReadCopyRequest) GetKeyedDigest() []byte {
+	if x != nil {
+		return x.KeyedDigest
+	}
+	return nil
+}
+
 type ReadCopyResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Size           uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
@@ -562,6 +581,7 @@ type ReadCopyResponse struct {
 	ModifiedAtUnix int64                  `protobuf:"varint,5,opt,name=modified_at_unix,json=modifiedAtUnix,proto3" json:"modified_at_unix,omitempty"`
 	Digest         []byte                 `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	Content        []byte                 `protobuf:"bytes,7,opt,name=content,proto3" json:"content,omitempty"`
+	KeyedDigest    []byte                 `protobuf:"bytes,13,opt,name=keyed_digest,json=keyedDigest,proto3" json:"keyed_digest,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -645,6 +665,13 @@ func (x *ReadCopyResponse) GetContent() []byte {
 	return nil
 }
 
+func (x *ReadCopyResponse) GetKeyedDigest() []byte {
+	if x != nil {
+		return x.KeyedDigest
+	}
+	return nil
+}
+
 var File_internal_protocol_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_replication_proto_rawDesc = "" +
@@ -679,7 +706,7 @@ const file_internal_protocol_replication_proto_rawDesc = "" +
 	"namedFiles\x12#\n" +
 	"\runnamed_files\x18\x03 \x03(\x06R\funnamedFiles\x12%\n" +
 	"\x0emissed_volumes\x18\x04 \x03(\rR\rmissedVolumes\x12!\n" +
-	"\fmissed_files\x18\x05 \x03(\x06R\vmissedFiles\"\xec\x01\n" +
+	"\fmissed_files\x18\x05 \x03(\x06R\vmissedFiles\"\xbd\x02\n" +
 	"\x0fReadCopyRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\rR\x03key\x12\x16\n" +
@@ -690,7 +717,9 @@ const file_internal_protocol_replication_proto_rawDesc = "" +
 	"\x12accepts_unverified\x18\b \x01(\bR\x11acceptsUnverified\x12\x1e\n" +
 	"\n" +
 	"background\x18\a \x01(\bR\n" +
-	"background\"\xd5\x01\n" +
+	"background\x12,\n" +
+	"\x12needs_keyed_digest\x18\r \x01(\bR\x10needsKeyedDigest\x12!\n" +
+	"\fkeyed_digest\x18\x0e \x01(\fR\vkeyedDigest\"\xf8\x01\n" +
 	"\x10ReadCopyResponse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x12\n" +
@@ -698,7 +727,8 @@ const file_internal_protocol_replication_proto_rawDesc = "" +
 	"\fcontent_type\x18\x04 \x01(\tR\vcontentType\x12(\n" +
 	"\x10modified_at_unix\x18\x05 \x01(\x03R\x0emodifiedAtUnix\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x18\n" +
-	"\acontent\x18\a \x01(\fR\acontent*r\n" +
+	"\acontent\x18\a \x01(\fR\acontent\x12!\n" +
+	"\fkeyed_digest\x18\r \x01(\fR\vkeyedDigest*r\n" +
 	"\x04Vote\x12\x10\n" +
 	"\fVOTE_UNKNOWN\x10\x00\x12\x0f\n" +
 	"\vVOTE_STORED\x10\x01\x12\x11\n" +

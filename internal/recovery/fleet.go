@@ -17,7 +17,10 @@ const digestsPerCall = 1024
 
 // fleet is the volume servers of a rebuilt state.
 type fleet struct {
-	present map[uint64]presentDisk // Immutable.
+	present     map[uint64]presentDisk // Immutable.
+	trustsDisks bool
+	// grants has the last one of each disk that a surviving node knows.
+	grants map[uint64]*protocol.GrantedDisk
 
 	servers     []*metadata.Server
 	byAddress   map[string]*metadata.Server
@@ -34,10 +37,17 @@ type presentDisk struct {
 	reader *semaphore.Weighted
 }
 
-func newFleet(servers []*source) (*fleet, error) {
+func newFleet(nodes, servers []*source) (*fleet, error) {
 	f := &fleet{
 		present: map[uint64]presentDisk{}, byAddress: map[string]*metadata.Server{}, byDisk: map[uint64]*metadata.Server{},
-		answerCount: len(servers),
+		answerCount: len(servers), grants: map[uint64]*protocol.GrantedDisk{},
+	}
+	for _, member := range nodes {
+		for _, grant := range member.GrantedDisks {
+			if grant.Token >= f.grants[grant.Disk].GetToken() {
+				f.grants[grant.Disk] = grant
+			}
+		}
 	}
 	for _, described := range servers {
 		server := f.addServer(described.Location)
@@ -77,7 +87,12 @@ func (f *fleet) findServerID(replica *protocol.VolumeMember) uint32 {
 		server = f.addServer(replica.Location)
 	}
 	// An absent server gets the grace period. A disk that its running server lacks is replaced at once.
-	f.addDisk(server, metadata.Disk{ID: replica.Disk, CapacityBytes: f.minCapacityBytes, Missing: int(server.ID) <= f.answerCount})
+	// Its held bits are those of the surviving nodes, and hold only for a copy that has their generation.
+	grant := f.grants[replica.Disk]
+	f.addDisk(server, metadata.Disk{
+		ID: replica.Disk, CapacityBytes: f.minCapacityBytes, Missing: int(server.ID) <= f.answerCount,
+		Generation: grant.GetGeneration(), DivergenceSlot: grant.GetDivergenceSlot(),
+	})
 	f.absent = append(f.absent, server.Location.Address)
 	return server.ID
 }
@@ -88,6 +103,10 @@ func (f *fleet) summarize(summary *protocol.RecoveryPlan) {
 }
 
 func (f *fleet) isPresent(disk uint64) bool { return f.present[disk].server != nil }
+
+func (f *fleet) isCurrent(provenance protocol.Provenance) bool {
+	return provenance == protocol.Provenance_PROVENANCE_CURRENT || provenance == protocol.Provenance_PROVENANCE_UNKNOWN && f.trustsDisks
+}
 
 // listDigests returns the digests of at most digestsPerCall keys on a present disk.
 func (f *fleet) listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) ([][]byte, error) {

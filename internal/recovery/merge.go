@@ -16,6 +16,7 @@ import (
 // diskSet is the part of a fleet that a merge uses. It is safe for concurrent use.
 type diskSet interface {
 	isPresent(disk uint64) bool
+	isCurrent(provenance protocol.Provenance) bool
 	listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) ([][]byte, error)
 }
 
@@ -39,7 +40,9 @@ type mergedVolume struct {
 type member struct {
 	*protocol.VolumeMember
 	isPresent bool
-	stored    storage.Bitmap
+	// isCurrent is set if no other copy of the disk has voted, and isOutdated if one may have.
+	isCurrent, isOutdated bool
+	stored, verified      storage.Bitmap
 	// reported is held according to a metadata node. held is the result of the merge.
 	reported, held storage.Bitmap
 }
@@ -60,7 +63,7 @@ func mergeVolume(ctx context.Context, disks diskSet, all []*protocol.Evidence) (
 	}
 	for _, evidence := range all {
 		if evidence.Volume == nil || bytes.Equal(evidence.Volume.Secret, v.Secret) {
-			v.addEvidence(evidence)
+			v.addEvidence(evidence, disks)
 		}
 	}
 	return v, v.decideFiles(ctx, disks)
@@ -105,10 +108,13 @@ func (v *mergedVolume) findMember(id uint32, disk uint64) *member {
 	return nil
 }
 
-func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
+func (v *mergedVolume) addEvidence(evidence *protocol.Evidence, disks diskSet) {
 	v.deleted.AddAll(evidence.Deleted)
 	v.committed.AddAll(evidence.Committed)
 	v.pinnedDigests = append(v.pinnedDigests, evidence.PinnedDigests...)
+	for _, pinned := range evidence.PinnedDigests {
+		v.committed.Add(pinned.Key)
+	}
 	for _, held := range evidence.Held {
 		v.hasFinalFiles = v.hasFinalFiles || evidence.Volume.State == metadata.Sealed && !evidence.Volume.KeepsUncommitted
 		if holder := v.findMember(held.Replica, held.Disk); holder != nil {
@@ -118,11 +124,17 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 	for _, replica := range evidence.Replicas {
 		v.stored.AddAll(replica.Stored)
 		holder := v.findMember(replica.Id, replica.Disk)
-		if holder == nil {
-			v.retired = append(v.retired, &member{VolumeMember: &protocol.VolumeMember{Id: replica.Id, Disk: replica.Disk}, stored: replica.Stored})
+		isRetired := holder == nil
+		if isRetired {
+			holder = &member{VolumeMember: &protocol.VolumeMember{Id: replica.Id, Disk: replica.Disk}}
+			v.retired = append(v.retired, holder)
+		}
+		holder.stored, holder.verified = replica.Stored, replica.VerifiedKeys
+		holder.isCurrent, holder.isOutdated = disks.isCurrent(replica.Provenance), replica.Provenance == protocol.Provenance_PROVENANCE_OUTDATED
+		if isRetired {
 			continue
 		}
-		holder.stored, v.sizeBytes = replica.Stored, max(v.sizeBytes, replica.SizeBytes)
+		v.sizeBytes = max(v.sizeBytes, replica.SizeBytes)
 		v.hasFinalFiles = v.hasFinalFiles || replica.IsVerified
 		// A replica that was added later takes no uploads, so it has only verified copies.
 		if replica.IsVerified || replica.Id > metadata.ReplicaCount {
@@ -131,7 +143,7 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 	}
 }
 
-// decideFiles commits the files of verified replicas, and compares the copies of all others.
+// decideFiles commits the files of verified replicas and those whose copies are all verified. It compares the copies of all others.
 func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
 	var verified storage.Bitmap
 	for _, holder := range v.members {
@@ -142,11 +154,19 @@ func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
 	}
 	v.committed.AddAll(verified)
 	v.reinstateRetired()
-	var stored storage.Bitmap
-	for _, holder := range v.members {
-		stored.AddAll(holder.stored)
+	var pinned, unproven storage.Bitmap
+	for _, digest := range v.pinnedDigests {
+		pinned.Add(digest.Key)
 	}
-	for keys := range slices.Chunk(slices.Collect(stored.Subtract(verified).Subtract(v.deleted).Keys()), digestsPerCall) {
+	for _, holder := range v.members {
+		unproven.AddAll(holder.stored.Subtract(holder.verified.Subtract(pinned)))
+	}
+	for _, holder := range v.members {
+		proven := holder.stored.Subtract(unproven)
+		holder.held.AddAll(proven)
+		v.committed.AddAll(proven)
+	}
+	for keys := range slices.Chunk(slices.Collect(unproven.Subtract(verified).Subtract(v.deleted).Keys()), digestsPerCall) {
 		contents, err := v.listContents(ctx, disks, keys)
 		if err != nil {
 			return err
@@ -190,82 +210,6 @@ func (v *mergedVolume) findMoveTarget(sourceID uint32) (target *member) {
 		}
 	}
 	return target
-}
-
-// lacksVoter reports whether a replica that may have stored an uncommitted file gave no evidence.
-func (v *mergedVolume) lacksVoter() bool {
-	voterCount := 0
-	for _, replica := range slices.Concat(v.members, v.retired) {
-		if replica.Id <= metadata.ReplicaCount {
-			voterCount++
-		}
-	}
-	return v.absentCount > 0 || v.KeepsUncommitted && voterCount < metadata.ReplicaCount
-}
-
-// content is one of the contents of a key.
-type content struct {
-	digest  []byte
-	holders []*member
-}
-
-func (v *mergedVolume) listContents(ctx context.Context, disks diskSet, keys []uint32) (map[uint32][]*content, error) {
-	contents := make(map[uint32][]*content, len(keys))
-	for _, holder := range slices.Concat(v.members, v.retired) {
-		stored := slices.DeleteFunc(slices.Clone(keys), func(key uint32) bool { return !holder.stored.Contains(key) })
-		if len(stored) == 0 {
-			continue
-		}
-		digests, err := disks.listDigests(ctx, &protocol.ListStoredDigestsRequest{Disk: holder.Disk, Volume: v.Id, Replica: holder.Id, Keys: stored})
-		if err != nil {
-			return nil, err
-		}
-		for position, key := range stored {
-			index := slices.IndexFunc(contents[key], func(other *content) bool { return bytes.Equal(other.digest, digests[position]) })
-			if index < 0 {
-				index, contents[key] = len(contents[key]), append(contents[key], &content{digest: digests[position]})
-			}
-			contents[key][index].holders = append(contents[key][index].holders, holder)
-		}
-	}
-	return contents, nil
-}
-
-// decideFile commits key if an upload of it may have been acknowledged. That needed two votes for
-// its content, and a replica votes once.
-func (v *mergedVolume) decideFile(key uint32, contents []*content) {
-	readable := slices.DeleteFunc(slices.Clone(contents), func(candidate *content) bool { return len(candidate.digest) == 0 })
-	hasHiddenVote := v.lacksVoter() || len(readable) < len(contents) || v.committed.Contains(key)
-	readable = slices.DeleteFunc(readable, func(candidate *content) bool {
-		return slices.ContainsFunc(v.pinnedDigests, func(pinned *protocol.PinnedDigest) bool {
-			return pinned.Key == key && !bytes.Equal(pinned.Digest, candidate.digest)
-		})
-	})
-	isReported := func(holder *member) bool { return holder.reported.Contains(key) }
-	winner := slices.IndexFunc(readable, func(candidate *content) bool { return len(candidate.holders) >= 2 })
-	switch {
-	case winner >= 0:
-	// If no copy has other content, the only content may have had its second vote from a disk that was restored since.
-	case !hasHiddenVote && (len(readable) != 1 || v.hasFinalFiles):
-		return
-	case slices.ContainsFunc(v.members, isReported):
-		winner = slices.IndexFunc(readable, func(candidate *content) bool { return slices.ContainsFunc(candidate.holders, isReported) })
-	case len(readable) == 1:
-		winner = 0
-	default:
-		// Without a holder, a read gets 503 instead of unverified content.
-		v.undecidedCount++
-	}
-	isMember := func(holder *member) bool { return slices.Contains(v.members, holder) }
-	if winner >= 0 && !slices.ContainsFunc(readable[winner].holders, isMember) {
-		return // A retired replica erases its copy of a committed file.
-	}
-	v.committed.Add(key)
-	if winner >= 0 {
-		for _, holder := range readable[winner].holders {
-			holder.held.Add(key)
-		}
-	}
 }
 
 // seal returns the volume's state. No key of it is issued again, since it takes no more uploads.

@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
 // The states of a replica's copy of key 0, other than a content such as 'X'.
@@ -25,6 +26,10 @@ var keyZero = []uint64{1}
 type testDisks string
 
 func (d testDisks) isPresent(disk uint64) bool { return d[disk-1] != absentDisk }
+
+func (testDisks) isCurrent(provenance protocol.Provenance) bool {
+	return new(fleet).isCurrent(provenance)
+}
 
 func (d testDisks) listDigests(_ context.Context, request *protocol.ListStoredDigestsRequest) ([][]byte, error) {
 	if state := d[request.Disk-1]; state != unreadable {
@@ -42,7 +47,7 @@ func newTestVolume(secret byte) *protocol.Volume {
 
 func (d testDisks) listEvidence() (all []*protocol.Evidence) {
 	for index, state := range d {
-		replica := &protocol.StoredReplica{Id: uint32(index + 1), Disk: uint64(index + 1)}
+		replica := &protocol.StoredReplica{Id: uint32(index + 1), Disk: uint64(index + 1), Provenance: protocol.Provenance_PROVENANCE_CURRENT}
 		if state != noCopy {
 			replica.Stored = keyZero
 		}
@@ -88,6 +93,39 @@ func TestFileIsCommittedIfItMayHaveHadTwoVotes(t *testing.T) {
 	}
 }
 
+func TestCopyOnADiskThatMayBeRestoredIsNoVote(t *testing.T) {
+	for _, test := range []struct {
+		disks             testDisks
+		unknown, outdated string // The outcome with that provenance of the first disk.
+	}{
+		{"XYX", "---", "---"}, {"XY-", "---", "---"}, {"YXX", "-XX", "-XX"},
+		{"XX-", "XX-", "XX-"}, {"X?X", "X-X", "---"}, {"-?X", "--X", "---"},
+	} {
+		for provenance, expected := range map[protocol.Provenance]string{
+			protocol.Provenance_PROVENANCE_UNKNOWN: test.unknown, protocol.Provenance_PROVENANCE_OUTDATED: test.outdated,
+		} {
+			all := test.disks.listEvidence()
+			all[0].Replicas[0].Provenance = provenance
+			require.Equal(t, expected, test.disks.describeOutcome(test.disks.merge(t, all...)), "%s %v", test.disks, provenance)
+		}
+	}
+}
+
+func TestProofOutweighsTheCopyOnARestoredDisk(t *testing.T) {
+	const disks testDisks = "XYX"
+	for name, addProof := range map[string]func(all []*protocol.Evidence){
+		"a running server has verified its copy": func(all []*protocol.Evidence) { all[1].Replicas[0].VerifiedKeys = keyZero },
+		"a node has the held bits": func(all []*protocol.Evidence) {
+			all[1].Held = []*protocol.HeldBitmap{{Replica: 1, Disk: 1, Keys: keyZero}, {Replica: 2, Disk: 2, Keys: keyZero}}
+		},
+	} {
+		all := disks.listEvidence()
+		all[0].Replicas[0].Provenance = protocol.Provenance_PROVENANCE_UNKNOWN
+		addProof(all)
+		require.Equal(t, "-Y-", disks.describeOutcome(disks.merge(t, all...)), name)
+	}
+}
+
 func TestSurvivingNodeDecidesBetweenCopies(t *testing.T) {
 	held := &protocol.Evidence{Volume: newTestVolume(1), Committed: keyZero, Held: []*protocol.HeldBitmap{
 		{Replica: 2, Disk: 2, Keys: keyZero}, {Replica: 3, Disk: 3, Keys: keyZero},
@@ -121,7 +159,7 @@ func TestRetiredReplicaBecomesTheSourceOfItsUncommittedFiles(t *testing.T) {
 		sealed := disks.merge(t, all...).seal(1, func(*protocol.VolumeMember) uint32 { return 1 })
 		var holders []uint32
 		for index, replica := range sealed.Replicas {
-			if len(sealed.Held[index]) > 0 {
+			if storage.Bitmap(sealed.Held[index]).Contains(0) {
 				holders = append(holders, replica.ID)
 			}
 			require.Equal(t, replica.ID < 3, sealed.FindSuccessor(replica.ID) != nil, disks)

@@ -59,11 +59,12 @@ type planner struct {
 	highestVolume  uint32
 }
 
-func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
+func buildPlan(ctx context.Context, nodes, servers []*source, trustsDisks bool) (*plan, error) {
 	p, err := newPlanner(nodes, servers)
 	if err != nil {
 		return nil, err
 	}
+	p.fleet.trustsDisks = trustsDisks
 	for p.sources = slices.Concat(nodes, servers); len(p.sources) > 0; {
 		evidence, err := p.listNextRange(ctx)
 		if err != nil {
@@ -106,7 +107,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 			p.pendingDeletes[volume] = keys
 		}
 	}
-	p.fleet, err = newFleet(servers)
+	p.fleet, err = newFleet(nodes, servers)
 	return p, err
 }
 

@@ -113,6 +113,12 @@ func (s *Service) describeSource(ctx context.Context, _ *protocol.Empty) (*proto
 		IsIntact: s.log.Status().Intact, Process: s.process,
 		PendingDeletes: slices.DeleteFunc(keys, func(key uint64) bool { return !metadata.IsDeleteConflictKey(key) }),
 	}
+	for _, server := range s.state.Servers() {
+		for _, disk := range server.Disks {
+			source.GrantedDisks = append(source.GrantedDisks,
+				&protocol.GrantedDisk{Disk: disk.ID, Token: disk.Token, Generation: disk.Generation, DivergenceSlot: disk.DivergenceSlot})
+		}
+	}
 	if position := s.log.History().GetPosition(); position != nil {
 		source.Positions = append(source.Positions, position)
 	}

@@ -13,6 +13,7 @@ import (
 )
 
 // catalogInterval bounds how far the history position on a disk lags after a crash of the process.
+// A tombstone is synced within two intervals.
 const catalogInterval = async.TickInterval
 
 // openCatalog reads the catalog of a disk, and adds its positions to those that the metadata nodes must have.
@@ -69,17 +70,12 @@ func (m *Manager) runCatalog(ctx context.Context, d *disk) {
 	}
 }
 
-// UpdateCatalog records the tombstones of a sealed volume, and whether the replica has been found to
-// have the committed content of every live file and no other file.
-func (r *Replica) UpdateCatalog(isVerified bool) {
-	r.disk.catalog.SetDeleted(r.volumeID, r.copyDeleted())
-	if isVerified {
+// RecordComparison takes the result of comparing the replica with its sealed volume: the stored keys
+// that are neither committed nor deleted, and whether it has the committed content of every live file.
+func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) {
+	r.manager.uncommitted.put(r.store, uncommitted)
+	r.isComparedAfterSeal.Store(true)
+	if isComplete && uncommitted.Count() == 0 {
 		r.disk.catalog.MarkVerified(r.volumeID, r.id)
 	}
-}
-
-func (r *Replica) copyDeleted() storage.Bitmap {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return slices.Clone(r.deleted)
 }

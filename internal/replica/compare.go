@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -10,6 +11,14 @@ import (
 )
 
 // This file decides whether two contents are the same. Under a weak digest scheme, that takes reading them.
+
+const digestSize = len(storage.Digest{})
+
+// contentID is a digest. Under a weak scheme, the keyed digest follows it.
+type contentID []byte
+
+func (c contentID) getDigest() storage.Digest { return storage.Digest(c) }
+func (c contentID) getKeyed() []byte          { return c[min(len(c), digestSize):] }
 
 // DigestScheme returns the scheme of the replica's volume.
 func (r *Replica) DigestScheme() *digest.Scheme { return r.digestScheme }
@@ -29,11 +38,41 @@ func (r *Replica) CompareCopy(key uint32, sum digest.Sum) error {
 	if !r.digestScheme.IsWeak() {
 		return nil
 	}
-	hasher := r.digestScheme.NewHasher()
-	if _, err = local.WriteRange(hasher, 0, info.Size); err == nil && hasher.Sum() != sum {
+	localSum, err := computeLocalSum(r.digestScheme, local)
+	if err == nil && localSum != sum {
 		return storage.ErrConflict
 	}
 	return err
+}
+
+func computeLocalSum(scheme *digest.Scheme, local *storage.Reader) (digest.Sum, error) {
+	hasher := scheme.NewHasher()
+	_, err := local.WriteRange(hasher, 0, local.Info().Size)
+	return hasher.Sum(), err
+}
+
+// identifyCopy reads the copy of key in store, if scheme is weak.
+func identifyCopy(scheme *digest.Scheme, store *storage.ReplicaStore, key uint32) (contentID, error) {
+	if !scheme.IsWeak() {
+		info, err := store.Stat(key)
+		return info.Digest[:], err
+	}
+	local, err := store.Open(key)
+	if err != nil {
+		return nil, err
+	}
+	defer local.Close()
+	sum, err := computeLocalSum(scheme, local)
+	return slices.Concat(sum.Digest[:], sum.Keyed[:]), err
+}
+
+// identify reads the file, if the scheme is weak.
+func (f *File) identify(ctx context.Context, throttle storage.Throttle) (contentID, error) {
+	if !f.replica.digestScheme.IsWeak() {
+		return f.Info.Digest[:], nil
+	}
+	sum, err := f.computeSum(ctx, throttle)
+	return slices.Concat(sum.Digest[:], sum.Keyed[:]), err
 }
 
 // CompareSaved is CompareCopy for the committed content, wherever it is. record is the result of a lookup, with the state SAVED.
@@ -67,32 +106,45 @@ func (r *Replica) GetClaimMode() storage.Mode {
 }
 
 // mayHaveCollidingCopy reports whether a local copy that is opened after the call may have the
-// committed digest and other content.
-func (r *Replica) mayHaveCollidingCopy(ctx context.Context, key uint32) bool {
+// committed digest and other content. A key is marked as verified only after such a copy is replaced.
+func (r *Replica) mayHaveCollidingCopy(key uint32) bool {
 	if !r.digestScheme.IsWeak() {
 		return false
 	}
 	r.mutex.RLock()
-	isVerified := r.verified.Contains(key)
-	r.mutex.RUnlock()
-	if isVerified {
-		return false
-	}
-	record, err := r.LookupFile(ctx, key)
-	return err != nil || !slices.ContainsFunc(record.Holders, r.isMember)
+	defer r.mutex.RUnlock()
+	return !r.verified.Contains(key)
 }
 
-// replaceIfColliding copies source unless the local copy, which has its digest, has its content.
-func (r *Replica) replaceIfColliding(ctx context.Context, source *File, throttle storage.Throttle) error {
-	if !r.digestScheme.IsWeak() || r.isVerified(source.key, source.Info.Digest) {
+// verifyContent marks key as verified if the local copy has savedKeyed, the keyed digest of the saved content, which may be empty.
+func (r *Replica) verifyContent(key uint32, savedKeyed []byte) {
+	if len(savedKeyed) == 0 || !r.mayHaveCollidingCopy(key) {
+		return
+	}
+	if local, err := identifyCopy(r.digestScheme, r.store, key); err == nil && bytes.Equal(local.getKeyed(), savedKeyed) {
+		r.markVerified(key)
+	}
+}
+
+// excludeCollision returns nil if a local copy that is opened after the call has the saved content or another digest.
+func (r *Replica) excludeCollision(ctx context.Context, key uint32, savedKeyed []byte) error {
+	if r.verifyContent(key, savedKeyed); !r.mayHaveCollidingCopy(key) {
 		return nil
 	}
-	sum, err := source.computeSum(ctx, throttle)
-	if err != nil || r.CompareCopy(source.key, sum) == nil {
-		return err
+	info, err := r.store.Stat(key)
+	if err == nil && !r.verifyCopy(ctx, key, info.Digest) {
+		return errUnverified
 	}
-	defer r.collisionCount.Add(1)
-	return r.copyFile(ctx, source, storage.Replace, throttle)
+	return err
+}
+
+// hasContentOf reports whether the local copy, which has the digest of source, is intact and has its content.
+func (r *Replica) hasContentOf(ctx context.Context, source *File, throttle storage.Throttle) (bool, error) {
+	if !r.digestScheme.IsWeak() {
+		return true, nil
+	}
+	sum, err := source.computeSum(ctx, throttle)
+	return err == nil && r.CompareCopy(source.key, sum) == nil, err
 }
 
 func (f *File) computeSum(ctx context.Context, throttle storage.Throttle) (digest.Sum, error) {

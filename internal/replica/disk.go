@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
@@ -24,6 +25,8 @@ type disk struct {
 	lineage                   lineage
 	wakeCreation, wakeErasure async.Signal
 	stopWorkers               context.CancelFunc
+	// displacementMutex guards the temporary file of a displaced copy.
+	displacementMutex sync.Mutex
 
 	// The remaining fields are guarded by Manager.mutex.
 	generation uint64           // 0 until the disk may be offered.
@@ -190,26 +193,6 @@ func (m *Manager) runCreation(ctx context.Context, d *disk) {
 				retry = time.After(session.HeartbeatInterval)
 			}
 			m.finishCreation(placed, store)
-		}
-	}
-}
-
-// runErasure erases the disk's retired replicas.
-func (m *Manager) runErasure(ctx context.Context, d *disk) {
-	for {
-		select {
-		case <-d.wakeErasure:
-		case <-ctx.Done():
-			return
-		}
-		m.mutex.Lock()
-		retired := d.retired
-		d.retired = nil
-		m.mutex.Unlock()
-		for _, store := range retired {
-			if err := m.eraseRetired(d, store); err != nil && ctx.Err() == nil {
-				m.config.Logger.Error("erase retired replica", "volume", store.ID().Volume, "error", err)
-			}
 		}
 	}
 }

@@ -7,11 +7,13 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/catalog"
+	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // RegisterRecovery registers the procedures with which a metadata node collects the server's evidence.
@@ -52,6 +54,7 @@ func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.Re
 
 // diskVolume is what one disk has of a volume.
 type diskVolume struct {
+	disk   *disk
 	id     uint32
 	entry  *catalog.Entry
 	stores []*storage.ReplicaStore
@@ -62,11 +65,11 @@ func (m *Manager) listDiskVolumes(firstID uint32) (volumes []diskVolume) {
 	for _, d := range m.listLoadedDisks() {
 		byID := map[uint32]diskVolume{}
 		for _, entry := range d.catalog.ListEntries() {
-			byID[entry.Volume.Id] = diskVolume{id: entry.Volume.Id, entry: entry}
+			byID[entry.Volume.Id] = diskVolume{disk: d, id: entry.Volume.Id, entry: entry}
 		}
 		for _, store := range d.ListReplicas() {
 			id := store.ID().Volume
-			byID[id] = diskVolume{id, byID[id].entry, append(byID[id].stores, store)}
+			byID[id] = diskVolume{d, id, byID[id].entry, append(byID[id].stores, store)}
 		}
 		for id, volume := range byID {
 			if id >= firstID {
@@ -105,22 +108,47 @@ func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error)
 	evidence := &protocol.Evidence{VolumeId: volume.id, Volume: volume.entry.GetVolume()}
 	var deleted storage.Bitmap
 	deleted.AddAll(volume.entry.GetDeleted())
-	if open := m.Get(volume.id); open != nil {
-		deleted.AddAll(open.copyDeleted())
-	}
 	for _, store := range volume.stores {
 		stored, tombstones, err := store.ListKeys()
 		if err != nil {
 			return nil, err
 		}
 		deleted.AddAll(tombstones)
-		evidence.Replicas = append(evidence.Replicas, &protocol.StoredReplica{
+		described := &protocol.StoredReplica{
 			Id: store.ID().Replica, Disk: store.Disk().ID(), Stored: stored, SizeBytes: uint64(store.GetStats().SizeBytes),
-			IsVerified: store.ID().Replica == volume.entry.GetVerifiedReplica(),
-		})
+			IsVerified: store.ID().Replica == volume.entry.GetVerifiedReplica(), Provenance: m.getProvenance(volume),
+		}
+		if open := m.Get(volume.id); open != nil && open.store == store {
+			open.addProofs(evidence, described)
+		}
+		evidence.Replicas = append(evidence.Replicas, described)
 	}
 	evidence.Deleted = deleted
 	return evidence, nil
+}
+
+func (m *Manager) getProvenance(volume diskVolume) protocol.Provenance {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	switch {
+	case volume.disk.lineage.isDiverged(volume.id):
+		return protocol.Provenance_PROVENANCE_OUTDATED
+	case volume.disk.grant != nil:
+		return protocol.Provenance_PROVENANCE_CURRENT
+	}
+	return protocol.Provenance_PROVENANCE_UNKNOWN
+}
+
+// addProofs adds what this process learned from the lost metadata about the content of its copies.
+func (r *Replica) addProofs(evidence *protocol.Evidence, described *protocol.StoredReplica) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for key, pinned := range r.pinned {
+		evidence.PinnedDigests = append(evidence.PinnedDigests, &protocol.PinnedDigest{Key: key, Digest: pinned})
+	}
+	if !described.IsVerified {
+		described.VerifiedKeys = slices.Clone(r.verified)
+	}
 }
 
 func (m *Manager) listStoredDigests(_ context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
@@ -134,9 +162,10 @@ func (m *Manager) listStoredDigests(_ context.Context, request *protocol.ListSto
 		return nil, rpc.Errorf(rpc.Unavailable, "no working disk %016x has replica %v", request.Disk, id)
 	}
 	response := &protocol.ListStoredDigestsResponse{Digests: make([][]byte, len(request.Keys))}
+	scheme := digest.NewScheme(version.DecodeCluster(request.Format), request.Secret)
 	for position, key := range request.Keys {
-		if info, err := stores[index].Stat(key); err == nil {
-			response.Digests[position] = info.Digest[:]
+		if found, err := identifyCopy(scheme, stores[index], key); err == nil {
+			response.Digests[position] = found
 		}
 	}
 	return response, stores[index].Disk().Err()

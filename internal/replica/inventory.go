@@ -41,6 +41,7 @@ func (m *Manager) DescribeReplicas() []session.ReplicaStatus {
 			Volume: r.volumeID, Replica: r.id,
 			SizeBytes: uint64(stats.SizeBytes), GarbageBytes: uint64(stats.GarbageBytes), FileCount: uint32(stats.FileCount),
 			IsUploading: now.Before(r.uploadingUntil), FinishedCompactionGrant: r.finishedGrant.Load(), MissingCount: r.getMissingCount(),
+			MayHaveUncommitted: r.mayHaveUncommitted(),
 		}
 	}
 	return statuses

@@ -65,10 +65,11 @@ type Manager struct {
 	changed          async.Signal
 	compactionPaused atomic.Bool
 
-	reports    reportQueue
-	repairs    repairSet
-	copyHedger rpc.Hedger
-	diskHedges *semaphore.Weighted
+	reports     reportQueue
+	repairs     repairSet
+	uncommitted uncommittedSet
+	copyHedger  rpc.Hedger
+	diskHedges  *semaphore.Weighted
 
 	// mutex is never held during disk I/O.
 	mutex    sync.RWMutex
@@ -91,6 +92,7 @@ func NewManager(config Config) *Manager {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.metrics = newMetrics(m)
 	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
+	protocol.ListUncommittedCopies.Handle(config.RPC, m.uncommitted.servePage)
 	return m
 }
 

@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	remoteReads, hedgedReads, corruptReads prometheus.Counter
-	repairedFiles, repairedBytes           prometheus.Counter
+	remoteReads, hedgedReads, corruptReads       prometheus.Counter
+	repairedFiles, repairedBytes, displacedFiles prometheus.Counter
 }
 
 func newMetrics(m *Manager) *metrics {
@@ -18,10 +18,11 @@ func newMetrics(m *Manager) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "replicas", Help: "Replicas on this server."},
 		func() float64 { return float64(len(m.ListReplicas())) })
 	return &metrics{
-		remoteReads:   newCounter("remote_reads_total", "Reads that were served from another replica's copy."),
-		hedgedReads:   newCounter("hedged_reads_total", "Reads that were also sent to another replica, because the local disk was slow."),
-		corruptReads:  newCounter("corrupt_reads_total", "Reads that found the local copy corrupt."),
-		repairedFiles: newCounter("fetched_files_total", "Files that were copied from other replicas."),
-		repairedBytes: newCounter("fetched_bytes_total", "Bytes that were copied from other replicas."),
+		remoteReads:    newCounter("remote_reads_total", "Reads that were served from another replica's copy."),
+		hedgedReads:    newCounter("hedged_reads_total", "Reads that were also sent to another replica, because the local disk was slow."),
+		corruptReads:   newCounter("corrupt_reads_total", "Reads that found the local copy corrupt."),
+		repairedFiles:  newCounter("fetched_files_total", "Files that were copied from other replicas."),
+		repairedBytes:  newCounter("fetched_bytes_total", "Bytes that were copied from other replicas."),
+		displacedFiles: newCounter("displaced_files_total", "Copies that were replaced because they differed from the committed content."),
 	}
 }

@@ -38,14 +38,14 @@ type File struct {
 // Open opens a file if it is saved and not deleted at some instant during the
 // call. Otherwise it fails with NotFound, or with Unavailable if it cannot know.
 func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
-	for {
-		collisionCount := r.collisionCount.Load()
-		file, err := r.openOnce(ctx, key)
-		if err != nil || collisionCount == r.collisionCount.Load() {
-			return file, err
-		}
-		file.Close()
+	mayCollide := r.mayHaveCollidingCopy(key)
+	file, err := r.openOnce(ctx, key)
+	if err != nil || !mayCollide || !file.isLocal() {
+		return file, err
 	}
+	// Repair may have replaced the copy between its opening and its verification.
+	file.Close()
+	return r.openOnce(ctx, key)
 }
 
 func (r *Replica) openOnce(ctx context.Context, key uint32) (*File, error) {

@@ -30,8 +30,8 @@ const (
 
 // findSavedDigest returns the digest of the file whose lookup returned record, with the state SAVED.
 func (r *Replica) findSavedDigest(ctx context.Context, key uint32, record *protocol.FileRecord) (storage.Digest, error) {
-	if digest, isPinned := r.getPinned(key); isPinned {
-		return digest, nil
+	if pinned := r.getPinned(key); pinned != nil {
+		return pinned.getDigest(), nil
 	}
 	r.startLoading()
 	var remote *File
@@ -74,8 +74,10 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 		request.Length, request.Background = storage.MaxFileSize, true
 	}
 	sources := record.Holders
-	if digest, isPinned := r.getPinned(key); isPinned {
-		request.Digest, sources = digest[:], slices.Concat(sources, r.Volume().Replicas)
+	if pinned := r.getPinned(key); pinned != nil {
+		request.Digest, request.KeyedDigest, sources = pinned[:digestSize], pinned.getKeyed(), slices.Concat(sources, r.Volume().Replicas)
+	} else if len(sources) == 0 {
+		sources = r.Volume().Replicas // A recovery left the content undecided, so only their agreement finds it.
 	}
 	for _, holder := range record.Holders {
 		request.Holders = append(request.Holders, holder.Id)
@@ -86,7 +88,8 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 		return r.openRemote(ctx, key, record, accessInfo)
 	}
 	if err != nil && request.Digest == nil && (!errors.Is(err, errNoAnswer) || slices.ContainsFunc(sources, (*protocol.VolumeMember).GetOutOfService)) {
-		if request.Digest = r.findAgreedDigest(ctx, key, sources); request.Digest != nil {
+		if agreed := r.findAgreedContent(ctx, key, sources); agreed != nil {
+			request.Digest, request.KeyedDigest = agreed[:digestSize], agreed.getKeyed()
 			response, err = r.readCopy(ctx, sources, request, timeouts.Request, nil)
 		}
 	}
@@ -120,7 +123,10 @@ func (f *File) fetch(ctx context.Context, offset, length int64) error {
 	return nil
 }
 
-var errNoAnswer = errors.New("does not answer")
+var (
+	errNoAnswer   = errors.New("does not answer")
+	errUnverified = errors.New("this replica's copy is not known to be the saved content")
+)
 
 // readCopy asks the other replicas among sources. It waits at most answerTimeout for one that does not answer at all.
 // recycler may be nil.
@@ -243,8 +249,10 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 			return err
 		}
 	}
-	if len(request.Digest) > 0 && r.mayHaveCollidingCopy(ctx, request.Key) {
-		return errors.New("this replica is not a holder, and the volume's digest does not identify content")
+	if !request.AcceptsUnverified {
+		if err := r.excludeCollision(ctx, request.Key, request.KeyedDigest); err != nil {
+			return err
+		}
 	}
 	local, err := r.store.Open(request.Key)
 	if err != nil {
@@ -256,7 +264,7 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 	defer local.Close()
 	info := local.Info()
 	if len(request.Digest) == 0 && !request.AcceptsUnverified && !r.verifyCopy(ctx, request.Key, info.Digest) {
-		return errors.New("this replica's copy is not known to be the saved content")
+		return errUnverified
 	}
 	if len(request.Digest) > 0 && !bytes.Equal(request.Digest, info.Digest[:]) {
 		return storage.ErrConflict
@@ -264,6 +272,13 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 	response := &protocol.ReadCopyResponse{
 		Size: uint64(info.Size), Checksum: info.Checksum, Digest: info.Digest[:],
 		Name: info.Name, ContentType: info.ContentType, ModifiedAtUnix: info.ModifiedAt,
+	}
+	if request.NeedsKeyedDigest {
+		sum, err := computeLocalSum(r.digestScheme, local)
+		if err != nil {
+			return err
+		}
+		response.KeyedDigest = sum.Keyed[:]
 	}
 	if request.Offset < response.Size && request.Length > 0 {
 		offset, length := int64(request.Offset), int64(min(request.Length, response.Size-request.Offset))

@@ -94,7 +94,8 @@ func (r *Replica) repairFile(
 ) error {
 	local, localErr := r.store.Stat(key)
 	source := &File{replica: r, key: key, Info: local, isBackground: true}
-	if localErr != nil || !r.isVerified(key, local.Digest) {
+	isWinner := localErr == nil && r.isVerified(key, local.Digest)
+	if !isWinner {
 		access := accessInfo
 		if localErr != nil {
 			access = accessForRepair
@@ -104,9 +105,14 @@ func (r *Replica) repairFile(
 			return err
 		}
 	}
-	isWinner := localErr == nil && local.Digest == source.Info.Digest
+	if !isWinner && localErr == nil && local.Digest == source.Info.Digest {
+		var err error
+		if isWinner, err = r.hasContentOf(ctx, source, throttle); err != nil {
+			return err
+		}
+	}
 	if isWinner && !isCorrupt {
-		return r.replaceIfColliding(ctx, source, throttle)
+		return nil
 	}
 	bufferedBytes := min(source.Info.Size, storage.MaxAppendSize)
 	if err := memory.Acquire(ctx, bufferedBytes); err != nil {
@@ -120,8 +126,11 @@ func (r *Replica) repairFile(
 		}
 	}
 	if !isWinner {
-		if err := r.pinDigest(ctx, key, source.Info.Digest); err != nil {
+		if err := r.pinDigest(ctx, source, throttle); err != nil {
 			return err
+		}
+		if err := r.keepDisplacedCopy(key); err != nil {
+			return fmt.Errorf("keep the copy that has other content: %w", err)
 		}
 	}
 	return r.copyFile(ctx, source, storage.Replace, throttle)
@@ -129,14 +138,19 @@ func (r *Replica) repairFile(
 
 // pinDigest commits the digest of a file before its local copy is replaced. If
 // the disk is later rolled back to that copy, the pin shows that it lost.
-func (r *Replica) pinDigest(ctx context.Context, key uint32, digest storage.Digest) error {
-	err := r.manager.session.ReportHeld(ctx, &protocol.HeldKeys{
-		Volume: r.volumeID, Replica: r.id, Token: r.token, PinnedDigests: []*protocol.PinnedDigest{{Key: key, Digest: digest[:]}},
+func (r *Replica) pinDigest(ctx context.Context, source *File, throttle storage.Throttle) error {
+	key := source.key
+	saved, err := source.identify(ctx, throttle)
+	if err != nil {
+		return err
+	}
+	err = r.manager.session.ReportHeld(ctx, &protocol.HeldKeys{
+		Volume: r.volumeID, Replica: r.id, Token: r.token, PinnedDigests: []*protocol.PinnedDigest{{Key: key, Digest: saved}},
 	})
 	if err == nil {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.pinLocked(key, digest[:])
+		r.pinLocked(key, saved)
 	}
 	return err
 }

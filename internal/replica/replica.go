@@ -25,10 +25,8 @@ type Replica struct {
 	volume       atomic.Pointer[protocol.Volume]
 	// isClosed is set when the replica is retired or its disk loses its grant. From
 	// then on it gets no tombstones, so its states are stale.
-	isClosed atomic.Bool
-	// collisionCount grows when repair has replaced other content that had the committed digest, before
-	// the key counts as verified. No pin tells a read that the copy which it opened earlier was that content.
-	collisionCount atomic.Uint32
+	isClosed            atomic.Bool
+	isComparedAfterSeal atomic.Bool
 
 	uploadCount    atomic.Int32
 	sawUpload      atomic.Bool
@@ -46,7 +44,7 @@ type Replica struct {
 	// committed content, unless it contradicts pinned.
 	verified storage.Bitmap
 	// pinned has the committed digests of files for which some replica had other content.
-	pinned map[uint32]storage.Digest
+	pinned map[uint32]contentID
 	// isLoaded is set while the sets include a GetFileStates response and every change since.
 	isLoaded bool
 	// wasLoaded is set by the first response. Commands with earlier tokens precede that.
@@ -140,26 +138,27 @@ func (r *Replica) markDeleted(keys []uint32) {
 	}
 	r.mutex.Unlock()
 	if len(keys) > 0 {
+		r.disk.catalog.AddTombstones(r.volumeID, keys)
 		r.store.StartDelete(keys)
 	}
 }
 
 // pinLocked ignores a digest of the wrong length, which is an absent one.
 func (r *Replica) pinLocked(key uint32, digest []byte) {
-	if len(digest) != len(storage.Digest{}) {
+	if len(digest) != digestSize && len(digest) != 2*digestSize {
 		return
 	}
 	if r.pinned == nil {
-		r.pinned = map[uint32]storage.Digest{}
+		r.pinned = map[uint32]contentID{}
 	}
-	r.pinned[key] = storage.Digest(digest)
+	r.pinned[key] = slices.Clone(digest)
 }
 
-func (r *Replica) getPinned(key uint32) (digest storage.Digest, isPinned bool) {
+// getPinned returns nil if key is not pinned.
+func (r *Replica) getPinned(key uint32) contentID {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	digest, isPinned = r.pinned[key]
-	return digest, isPinned
+	return r.pinned[key]
 }
 
 // isVerified reports whether a local copy with the given digest is the committed content.
@@ -173,7 +172,7 @@ func (r *Replica) isVerified(key uint32, digest storage.Digest) bool {
 
 func (r *Replica) isVerifiedLocked(key uint32, digest storage.Digest) bool {
 	if pinned, isPinned := r.pinned[key]; isPinned {
-		return r.isLoaded && pinned == digest
+		return r.isLoaded && pinned.getDigest() == digest && (len(pinned.getKeyed()) == 0 || r.verified.Contains(key))
 	}
 	return r.isLoaded && r.verified.Contains(key)
 }

@@ -83,7 +83,7 @@ func (r *Replica) describeHeld(keys []uint32) *protocol.HeldKeys {
 	defer r.mutex.RUnlock()
 	for _, key := range keys {
 		if digest, isPinned := r.pinned[key]; isPinned {
-			report.PinnedDigests = append(report.PinnedDigests, &protocol.PinnedDigest{Key: key, Digest: digest[:]})
+			report.PinnedDigests = append(report.PinnedDigests, &protocol.PinnedDigest{Key: key, Digest: digest})
 		}
 	}
 	return report

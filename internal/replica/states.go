@@ -52,6 +52,9 @@ func (r *Replica) applyRecords(ctx context.Context, keys []uint32, records []*pr
 	}
 	r.mutex.Unlock()
 	r.markDeleted(deleted)
+	for index, record := range records {
+		r.verifyContent(keys[index], contentID(record.PinnedDigest).getKeyed())
+	}
 	if len(held) == 0 {
 		return
 	}
@@ -106,6 +109,7 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 		unproven.Add(pin.Key) // The disk may have been rolled back to the content that lost.
 	}
 	states.Held = storage.Bitmap(states.Held).Subtract(unproven.Subtract(r.verified))
+	r.disk.catalog.AddTombstones(r.volumeID, slices.Collect(storage.Bitmap(states.Deleted).Subtract(r.deleted).Keys()))
 	r.deleted.AddAll(states.Deleted)
 	r.verified.AddAll(states.Held)
 	r.updateDivergenceLocked()

@@ -34,6 +34,8 @@ func (r *Replica) CheckVote(key uint32) error {
 	switch {
 	case r.deleted.Contains(key):
 		return storage.ErrDeleted
+	case !r.verified.Contains(key) && r.Volume().State == protocol.VolumeState_VOLUME_STATE_SEALED:
+		return storage.ErrNotFound // Two votes would decide a file that a recovery left undecided.
 	case !r.isDiverged || r.verified.Contains(key):
 		return nil
 	case r.unproven.Contains(key), !r.wasLoaded && (key < r.getKeyFloor() || !r.takesCommits()):

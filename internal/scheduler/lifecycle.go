@@ -1,14 +1,14 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 )
 
 const (
-	// maxWritableAge bounds how long an abandoned upload can stay in a volume
-	// that fills slowly: only a seal turns it into garbage.
+	// maxWritableAge bounds how long the replicas of a volume that fills slowly stay unverified.
 	maxWritableAge = 24 * time.Hour
 	// sealMargin covers the assigns of nodes that applied the drain later than this one.
 	sealMargin = 2 * time.Second
@@ -103,15 +103,14 @@ func (v *volumePlanner) planLifecycle() {
 // mayHaveUncommittedFiles reports whether a drop could erase a saved file whose commit the log has lost.
 // A retired replica keeps such files too, and reports nothing.
 func (v *volumePlanner) mayHaveUncommittedFiles() bool {
-	if !v.KeepsUncommitted {
-		return false
-	}
-	for index, replica := range v.Replicas {
-		if !v.isAvailable(index) || !v.Statuses[index].ConfirmsAllFiles(v.state.Server(replica.Server)) {
-			return true
-		}
-	}
-	return v.hasFiles() || v.NextReplica > metadata.ReplicaCount+1
+	return v.KeepsUncommitted && v.NextReplica > metadata.ReplicaCount+1 ||
+		slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return v.mayHaveUncommittedCopy(replica.ID) })
+}
+
+// mayHaveUncommittedCopy is true of a replica that took uploads, until it reports otherwise.
+func (v *volumePlanner) mayHaveUncommittedCopy(replicaID uint32) bool {
+	report := &v.Statuses[slices.IndexFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return replica.ID == replicaID })]
+	return replicaID <= metadata.ReplicaCount && (report.Version == metadata.Version{} || report.MayHaveUncommitted)
 }
 
 func (v *volumePlanner) hasFiles() bool {

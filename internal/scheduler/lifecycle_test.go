@@ -24,7 +24,7 @@ func TestSealWaitsForAssignsAndUploads(t *testing.T) {
 	require.Equal(t, []string{"SEAL"}, f.step(volume, expired))
 }
 
-func TestAbandonedUploadsAreRemovedWithTheirVolume(t *testing.T) {
+func TestVolumeIsNotDroppedWhileAReplicaMayHaveUncommittedFiles(t *testing.T) {
 	f := newFixture(t, 3)
 	volume := f.CreateVolume(volumeSize, 1, 2, 3)
 	require.Empty(t, f.step(volume, Ages{State: maxWritableAge}), "an unused volume stays")
@@ -33,7 +33,28 @@ func TestAbandonedUploadsAreRemovedWithTheirVolume(t *testing.T) {
 	require.Equal(t, []string{"SEAL", "RESERVE"}, f.step(volume, Ages{State: time.Hour}))
 	require.Empty(t, f.settle(volume), "a commit can arrive until the seal is final")
 	f.Finalize()
+	require.Empty(t, f.settle(volume), "two replicas have not reported")
+	f.ReportSize(volume, 100, 0)
+	f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 1, SizeBytes: 100, MayHaveUncommitted: true})
+	require.Empty(t, f.settle(volume))
+	f.ReportSize(volume, 100, 0)
 	require.Equal(t, []string{"DROP"}, f.settle(volume))
+}
+
+func TestVolumeIsNotDroppedIfARetiredReplicaMayHaveUncommittedFiles(t *testing.T) {
+	for _, mayHaveUncommitted := range []bool{false, true} {
+		f := newFixture(t, 4)
+		f.Apply(&metadata.RaiseVersion{ClusterVersion: 2, CheckedIndex: f.Index()})
+		volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+		f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 1, SizeBytes: volumeSize, MayHaveUncommitted: mayHaveUncommitted})
+		f.health[1] = Dead
+		f.settle(volume)
+		f.copyFiles(volume, 4)
+		require.Equal(t, []string{"REMOVE_REPLICA"}, f.settle(volume))
+		f.Delete(volume, 0, 1)
+		f.settle(volume)
+		require.Equal(t, mayHaveUncommitted, f.Volume(volume) != nil)
+	}
 }
 
 func TestVolumeIsDroppedWithItsLastFile(t *testing.T) {

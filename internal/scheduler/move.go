@@ -31,7 +31,7 @@ func (v *volumePlanner) planMoves() {
 		// The end of a move also depends on reachability, which changes no state.
 		v.revisitAfter(retryDelay)
 		if v.isIntact(index) && v.countIntactReplicas(replica.Replaces) >= metadata.ReplicaCount-1 {
-			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: replica.Replaces})
+			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: replica.Replaces, KeepsUncommitted: v.mayHaveUncommittedCopy(replica.Replaces)})
 			return
 		}
 		if v.isTargetUnusable(replica) && v.isRedundant(replica.ID) {

@@ -13,17 +13,18 @@ const maxHeartbeatLength = 512
 
 // ReplicaStatus is the comparable form of protocol.ReplicaStatus.
 type ReplicaStatus struct {
-	Volume, Replica         uint32
-	SizeBytes, GarbageBytes uint64
-	FileCount, MissingCount uint32
-	IsUploading             bool
-	FinishedCompactionGrant uint64
+	Volume, Replica                 uint32
+	SizeBytes, GarbageBytes         uint64
+	FileCount, MissingCount         uint32
+	IsUploading, MayHaveUncommitted bool
+	FinishedCompactionGrant         uint64
 }
 
 func (s *ReplicaStatus) encode() *protocol.ReplicaStatus {
 	return &protocol.ReplicaStatus{
 		Volume: s.Volume, Replica: s.Replica, SizeBytes: s.SizeBytes, GarbageBytes: s.GarbageBytes, FileCount: s.FileCount,
 		Uploading: s.IsUploading, FinishedCompactionGrant: s.FinishedCompactionGrant, MissingCount: s.MissingCount,
+		MayHaveUncommitted: s.MayHaveUncommitted,
 	}
 }
 

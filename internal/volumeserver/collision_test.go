@@ -1,6 +1,7 @@
 package volumeserver
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"net/http"
@@ -10,8 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/digest"
+	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // makeCollision returns two contents with the same XXH3-128 and CRC-32C.
@@ -85,5 +88,98 @@ func TestLosingCopyOfCollidingContentIsNotSentToAnotherReplica(t *testing.T) {
 			Volume: id.Volume, Key: id.Key(), Length: smallSize, Digest: savedDigest[:],
 		})
 		require.Error(c.t, err)
+	})
+}
+
+// repairCollision returns a saved file, and the disk of c from before its colliding copy was replaced.
+func (c *testCluster) repairCollision(saved, losing []byte) (id fileid.ID, earlierDisk *vfs.Memory) {
+	id = c.assign()
+	c.c.plant(id, losing)
+	earlierDisk = c.c.copyDisk()
+	c.a.put(id, saved).expect(http.StatusCreated, "")
+	c.c.get(id).expectContent(saved)
+	c.waitForHolders(id, 3)
+	return id, earlierDisk
+}
+
+func TestLosingCopyOfCollidingContentIsNotServedAfterARestore(t *testing.T) {
+	forEachCollision(t, []int{smallSize}, func(c *testCluster, first, second []byte) {
+		id, earlierDisk := c.repairCollision(first, second)
+		c.a.stop()
+		c.b.stop()
+		c.c.restartOn(earlierDisk)
+		c.c.get(id).expect(http.StatusServiceUnavailable, "")
+		savedDigest := c.computeDigest(first)
+		for _, request := range []*protocol.ReadCopyRequest{{Digest: savedDigest[:]}, {Holders: []uint32{3}}} {
+			request.Volume, request.Key, request.Length = id.Volume, id.Key(), smallSize
+			_, err := protocol.ReadCopy.Call(c.t.Context(), c.c.getClient(), request)
+			require.Error(c.t, err)
+		}
+		c.a.start()
+		c.c.get(id).expectContent(first)
+	})
+}
+
+func TestEachHolderOfCollidingContentServesItAloneAfterARestart(t *testing.T) {
+	forEachCollision(t, []int{smallSize}, func(c *testCluster, first, second []byte) {
+		id, _ := c.repairCollision(first, second)
+		for _, server := range c.replicas {
+			server.stop()
+		}
+		for _, server := range c.replicas {
+			server.start()
+			server.get(id).expectContent(first)
+			server.stop()
+		}
+	})
+}
+
+// The request opens the losing copy, and repair replaces it while the request waits for the metadata.
+func TestCollidingCopyThatRepairReplacesMeanwhileIsNotSent(t *testing.T) {
+	first, second := makeCollision(t, smallSize)
+	c := startClusterOfVersion(t, version.Cluster1)
+	id := c.assign()
+	c.c.plant(id, second)
+	c.a.put(id, first).expect(http.StatusCreated, "")
+	c.a.get(id).expectContent(first)
+	_, err := c.c.manager.Get(testVolume).LoadStates(t.Context())
+	require.NoError(t, err)
+
+	release, callCount := c.metadata.delayCalls("LookupFiles"), c.metadata.getCallCount("LookupFiles")
+	defer release()
+	contents := make(chan []byte)
+	go func() {
+		request := &protocol.ReadCopyRequest{Volume: id.Volume, Key: id.Key(), Length: smallSize, Holders: []uint32{3}}
+		response, _ := protocol.ReadCopy.Call(t.Context(), c.c.getClient(), request)
+		contents <- response.GetContent()
+	}()
+	c.waitUntil("a lookup", func() bool { return c.metadata.getCallCount("LookupFiles") > callCount })
+	c.metadata.update(func() { delete(c.metadata.gates, "LookupFiles") })
+	require.NoError(t, c.c.manager.Get(testVolume).Repair(t.Context(), []uint32{id.Key()}, nil))
+	release()
+	require.False(t, bytes.Equal(second, <-contents), "the losing content was sent")
+}
+
+// A file without a holder is one whose replicas were all restored, or that a recovery left undecided.
+func TestCollidingCopiesDoNotAgree(t *testing.T) {
+	forEachCollision(t, []int{protocol.MaxInlineSize + 1}, func(c *testCluster, first, second []byte) {
+		agreed, disputed := c.assign(), c.assign()
+		for index, server := range c.replicas {
+			server.plant(agreed, first)
+			server.plant(disputed, [][]byte{second, first, first}[index])
+		}
+		c.metadata.update(func() { c.metadata.committed[agreed.Key()], c.metadata.committed[disputed.Key()] = true, true })
+		digests := map[string]bool{}
+		for index, server := range c.replicas {
+			server.get(agreed).expectContent(first)
+			server.get(disputed).expect(http.StatusServiceUnavailable, "")
+			response, err := protocol.ListStoredDigests.Call(c.t.Context(), server.getClient(), &protocol.ListStoredDigestsRequest{
+				Disk: server.getStore().Disk().ID(), Volume: testVolume, Replica: uint32(index + 1), Keys: []uint32{disputed.Key()},
+				Format: uint32(c.metadata.format), Secret: testSecret,
+			})
+			require.NoError(c.t, err)
+			digests[string(response.Digests[0])] = true
+		}
+		require.Len(c.t, digests, 2, "a recovery must tell the contents apart")
 	})
 }

@@ -251,7 +251,10 @@ func TestSourceOfAMoveIsErasedAfterPowerLossAtEverySyncPoint(t *testing.T) {
 		}
 		return nil
 	})
-	f.metadata.update(func() { f.metadata.removeReplica(source.address) })
+	f.metadata.update(func() {
+		f.metadata.showsCommitted = true
+		f.metadata.removeReplica(source.address)
+	})
 	waitUntilErased()
 	source.disk.SetHook(nil)
 	recordCrashes()

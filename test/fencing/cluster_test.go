@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -44,6 +45,7 @@ type cluster struct {
 	metadataAddresses []string
 	metadata          []*metaserver.Server
 	metadataEndpoints []*endpoint
+	metadataNodes     []*metadataNode
 	addressCount      int
 
 	mutex   sync.Mutex
@@ -56,6 +58,11 @@ type process struct {
 	environment node.Environment
 	service     node.Service
 	stop        func()
+}
+
+type metadataNode struct {
+	*process
+	disk disk
 }
 
 type server struct {
@@ -79,8 +86,12 @@ func simulate(t *testing.T, seed uint64, diskCounts []int, test func(c *cluster,
 			_ = clientEndpoint.Close()
 			time.Sleep(time.Minute) // The clock stops with the test, and goroutines may be sleeping.
 		})
-		for index := range c.metadataAddresses {
-			c.startMetadataNode(index)
+		nodeCount := len(c.metadataAddresses)
+		c.metadata, c.metadataEndpoints, c.metadataNodes = make([]*metaserver.Server, nodeCount), make([]*endpoint, nodeCount), make([]*metadataNode, nodeCount)
+		for index := range nodeCount {
+			device := newDisk()
+			require.NoError(t, metaserver.Bootstrap(c.configureMetadataNode(index, device)))
+			c.startMetadataNode(index, device)
 		}
 		for _, diskCount := range diskCounts {
 			disks := make([]disk, diskCount)
@@ -125,7 +136,7 @@ func (c *cluster) startProcess(address string, newService func(node.Environment)
 	var workers sync.WaitGroup
 	workers.Go(func() { _ = http.Serve(p.endpoint, mux) })
 	workers.Go(func() {
-		if err := p.service.Run(ctx); ctx.Err() == nil {
+		if err := p.service.Run(ctx); ctx.Err() == nil && !errors.Is(err, node.ErrRestart) {
 			c.t.Errorf("%s has exited: %v", address, err)
 		}
 	})
@@ -140,15 +151,24 @@ func (c *cluster) startProcess(address string, newService func(node.Environment)
 	return p
 }
 
-func (c *cluster) startMetadataNode(index int) {
-	config := metaserver.Config{
-		ClusterID: clusterID, FileSystem: newDisk(), Directory: "/data", Addresses: c.metadataAddresses, NodeIndex: index, VolumeSizeBytes: 1 << 20,
+func (c *cluster) configureMetadataNode(index int, device disk) metaserver.Config {
+	return metaserver.Config{
+		ClusterID: clusterID, FileSystem: device, Directory: "/data", Addresses: c.metadataAddresses, NodeIndex: index, VolumeSizeBytes: 1 << 20,
 	}
-	require.NoError(c.t, metaserver.Bootstrap(config))
+}
+
+func (c *cluster) startMetadataNode(index int, device disk) {
 	p := c.startProcess(c.metadataAddresses[index], func(environment node.Environment) (node.Service, error) {
-		return metaserver.New(config, environment)
+		return metaserver.New(c.configureMetadataNode(index, device), environment)
 	})
-	c.metadata, c.metadataEndpoints = append(c.metadata, p.service.(*metaserver.Server)), append(c.metadataEndpoints, p.endpoint)
+	c.metadata[index], c.metadataEndpoints[index], c.metadataNodes[index] = p.service.(*metaserver.Server), p.endpoint, &metadataNode{p, device}
+}
+
+// powerOffMetadataNode returns the node's disk, without what was not synced.
+func (c *cluster) powerOffMetadataNode(index int) disk {
+	defer c.metadataNodes[index].stop()
+	_ = c.metadataEndpoints[index].Close()
+	return copyDisks(c.metadataNodes[index].disk)[0]
 }
 
 func (c *cluster) newAddress() string {

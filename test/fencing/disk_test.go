@@ -1,8 +1,10 @@
 package fencing
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -22,6 +24,15 @@ func copyDisks(disks ...disk) (copies []disk) {
 		copies = append(copies, copied)
 	}
 	return copies
+}
+
+// listFilesWith returns the names of the files in the data directory that contain text.
+func listFilesWith(device disk, text string) []string {
+	names, _ := device.ReadDir("/data")
+	return slices.DeleteFunc(names, func(name string) bool {
+		content, _ := vfs.ReadFile(device, "/data/"+name)
+		return !bytes.Contains(content, []byte(text))
+	})
 }
 
 // mounts is a file system in which disk i, of at most 10, is mounted at /i.

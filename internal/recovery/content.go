@@ -1,0 +1,131 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+// This file decides which content of a key was saved. That needed two votes, and a replica votes once.
+// But another copy of its disk may have voted too, so only the copies on current disks count as votes.
+
+// content is one of the contents of a key.
+type content struct {
+	digest  []byte
+	holders []*member
+}
+
+func (v *mergedVolume) listContents(ctx context.Context, disks diskSet, keys []uint32) (map[uint32][]*content, error) {
+	contents := make(map[uint32][]*content, len(keys))
+	for _, holder := range slices.Concat(v.members, v.retired) {
+		stored := slices.DeleteFunc(slices.Clone(keys), func(key uint32) bool { return !holder.stored.Contains(key) })
+		if len(stored) == 0 {
+			continue
+		}
+		digests, err := disks.listDigests(ctx, &protocol.ListStoredDigestsRequest{
+			Disk: holder.Disk, Volume: v.Id, Replica: holder.Id, Keys: stored, Format: v.Format, Secret: v.Secret,
+		})
+		if err != nil {
+			return nil, err
+		}
+		for position, key := range stored {
+			index := slices.IndexFunc(contents[key], func(other *content) bool { return bytes.Equal(other.digest, digests[position]) })
+			if index < 0 {
+				index, contents[key] = len(contents[key]), append(contents[key], &content{digest: digests[position]})
+			}
+			contents[key][index].holders = append(contents[key][index].holders, holder)
+		}
+	}
+	return contents, nil
+}
+
+// decideFile commits key if an upload of it may have been acknowledged.
+func (v *mergedVolume) decideFile(key uint32, contents []*content) {
+	holders, mayBeSaved := v.findHolders(key, contents)
+	isMember := func(holder *member) bool { return slices.Contains(v.members, holder) }
+	// A retired replica would erase its copy of a committed file.
+	if !mayBeSaved || len(holders) > 0 && !slices.ContainsFunc(holders, isMember) {
+		return
+	}
+	v.committed.Add(key)
+	for _, holder := range holders {
+		holder.held.Add(key)
+	}
+	// Without a holder, a read gets 503 until all replicas answer with one content.
+	if !slices.ContainsFunc(v.members, func(holder *member) bool { return holder.held.Contains(key) }) {
+		v.undecidedCount++
+	}
+}
+
+// findHolders returns the present replicas that have the saved content of key, or none if that is not known.
+func (v *mergedVolume) findHolders(key uint32, contents []*content) (holders []*member, mayBeSaved bool) {
+	readable := slices.DeleteFunc(slices.Clone(contents), func(candidate *content) bool { return len(candidate.digest) == 0 })
+	hasHiddenVote := v.lacksVoter() || len(readable) < len(contents) || v.committed.Contains(key)
+	if proven, isProofKnown := v.findProvenHolders(key, readable); isProofKnown {
+		return proven, true
+	}
+	voters := slices.Concat(v.members, v.retired)
+	// With no other content in sight, only the pair of an outdated disk and a hidden vote is known to put one in doubt.
+	if len(readable) == 1 && (!hasHiddenVote || !slices.ContainsFunc(voters, func(voter *member) bool { return voter.isOutdated })) {
+		holders = readable[0].holders
+	}
+	isReported := func(holder *member) bool { return holder.reported.Contains(key) }
+	switch {
+	case len(holders) >= 2:
+		return holders, true
+	case !hasHiddenVote && v.hasFinalFiles:
+		return nil, false
+	case !hasHiddenVote && len(readable) > 1:
+		return nil, slices.ContainsFunc(voters, func(voter *member) bool { return !voter.isCurrent })
+	case slices.ContainsFunc(v.members, isReported) && !slices.ContainsFunc(holders, isReported):
+		return nil, true
+	}
+	// A single copy may have had its second vote from a disk that was restored since.
+	return holders, true
+}
+
+// findProvenHolders applies the strongest proof that exists for key. It returns no holders if proofs contradict each other.
+func (v *mergedVolume) findProvenHolders(key uint32, readable []*content) (holders []*member, isProofKnown bool) {
+	if index := slices.IndexFunc(v.pinnedDigests, func(pinned *protocol.PinnedDigest) bool { return pinned.Key == key }); index >= 0 {
+		holders, _ = selectOnly(readable, func(candidate *content) bool { return bytes.HasPrefix(candidate.digest, v.pinnedDigests[index].Digest) })
+		return holders, true
+	}
+	holders, isProofKnown = selectOnly(readable, func(candidate *content) bool {
+		return slices.ContainsFunc(candidate.holders, func(holder *member) bool {
+			return holder.verified.Contains(key) || holder.isCurrent && holder.reported.Contains(key)
+		})
+	})
+	if isProofKnown {
+		return holders, true
+	}
+	return selectOnly(readable, func(candidate *content) bool {
+		return len(slices.DeleteFunc(slices.Clone(candidate.holders), func(holder *member) bool { return !holder.isCurrent })) >= 2
+	})
+}
+
+// selectOnly returns the holders of the content that matches, unless several do.
+func selectOnly(contents []*content, matches func(*content) bool) (holders []*member, hasMatch bool) {
+	for _, candidate := range contents {
+		if matches(candidate) {
+			if hasMatch {
+				return nil, true
+			}
+			holders, hasMatch = candidate.holders, true
+		}
+	}
+	return holders, hasMatch
+}
+
+// lacksVoter reports whether a replica that may have stored an uncommitted file gave no evidence.
+func (v *mergedVolume) lacksVoter() bool {
+	voterCount := 0
+	for _, replica := range slices.Concat(v.members, v.retired) {
+		if replica.Id <= metadata.ReplicaCount {
+			voterCount++
+		}
+	}
+	return v.absentCount > 0 || v.KeepsUncommitted && voterCount < metadata.ReplicaCount
+}

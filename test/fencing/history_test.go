@@ -1,0 +1,237 @@
+package fencing
+
+import (
+	"net/http"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+// erasureTime is enough for a server to erase what it keeps outside its open replicas.
+const erasureTime = 70 * time.Second
+
+func (c *cluster) powerOffAll() (servers []*server, disks [][]disk) {
+	servers = c.listServers()
+	for _, s := range servers {
+		_ = s.Close()
+		disks = append(disks, s.copyDisks())
+	}
+	for _, s := range servers {
+		c.powerOff(s)
+	}
+	return servers, disks
+}
+
+func (c *cluster) restartAll(servers []*server, disks [][]disk) {
+	for index, s := range servers {
+		c.start(s.address, disks[index]...)
+	}
+}
+
+func (c *cluster) wipeMetadataNodes(indexes ...int) {
+	for _, index := range indexes {
+		c.powerOffMetadataNode(index)
+	}
+	for _, index := range indexes {
+		c.startMetadataNode(index, newDisk())
+	}
+}
+
+// recoverMetadata also restarts every node, as its process would.
+func (c *cluster) recoverMetadata(request *protocol.PlanRecoveryRequest) *protocol.RecoveryPlan {
+	c.t.Helper()
+	time.Sleep(2 * time.Second)
+	plan, err := protocol.PlanRecovery.Call(c.t.Context(), c.admin, request)
+	require.NoError(c.t, err)
+	_, err = protocol.ApplyRecovery.Call(c.t.Context(), c.admin, &protocol.ApplyRecoveryRequest{Plan: plan.Id})
+	require.NoError(c.t, err)
+	time.Sleep(time.Second)
+	servers, disks := c.powerOffAll()
+	for index := range c.metadataNodes {
+		c.startMetadataNode(index, c.powerOffMetadataNode(index))
+	}
+	c.restartAll(servers, disks)
+	c.waitUntilReady(c.listServers()...)
+	return plan
+}
+
+func (c *cluster) expectEverywhere(expectedStatus int, id, expectedContent string) {
+	c.t.Helper()
+	for _, s := range c.listServers() {
+		require.Contains(c.t, c.expect(expectedStatus, http.MethodGet, s, id, ""), expectedContent)
+	}
+}
+
+// countCopies returns the number of running servers whose disk has content.
+func (c *cluster) countCopies(content string) int {
+	return len(slices.DeleteFunc(c.listServers(), func(s *server) bool { return len(listFilesWith(s.mounts[0].Load(), content)) == 0 }))
+}
+
+func (c *cluster) sealAndCompact(id string) {
+	parsed, err := fileid.Parse(id)
+	require.NoError(c.t, err)
+	_, err = protocol.SealVolume.Call(c.t.Context(), c.admin, &protocol.SealVolumeRequest{Volume: parsed.Volume, Immediate: true})
+	require.NoError(c.t, err)
+	time.Sleep(repairTime)
+	_, _ = protocol.Compact.Call(c.t.Context(), c.admin, &protocol.CompactRequest{Volume: parsed.Volume})
+	time.Sleep(repairTime)
+}
+
+func TestRecoveryAfterAPowerLossUndoesNoDeleteOlderThanASecond(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		ids := c.saveFiles(30)
+		for _, id := range ids {
+			time.Sleep(70 * time.Millisecond)
+			c.sendToAny(http.StatusAccepted, http.MethodDelete, id, "")
+		}
+		time.Sleep(800 * time.Millisecond) // A real disk gets the rest of the second for its sync.
+		servers, disks := c.powerOffAll()
+		c.wipeMetadataNodes(0, 1, 2)
+		c.restartAll(servers[1:], disks[1:]) // The server that took the deletes is absent.
+		c.recoverMetadata(new(protocol.PlanRecoveryRequest))
+		for _, id := range ids {
+			c.expectEverywhere(http.StatusNotFound, id, "")
+		}
+	})
+}
+
+// loseCommit saves a file, and restores a node that then joins one which was cut off. No disk has a position that shows it.
+func (c *cluster) loseCommit(content string) (id string) {
+	id = c.assign()
+	time.Sleep(10 * time.Second)
+	isolated, servers := c.metadataEndpoints[0], c.listServers()
+	c.network.cut(isolated, c.metadataEndpoints[1], c.metadataEndpoints[2], servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+	backup := copyDisks(c.metadataNodes[1].disk)[0]
+	c.waitUntil("the upload is saved", func() bool {
+		status, _ := c.send(http.MethodPut, servers[0].address, id, content)
+		return status == http.StatusCreated
+	})
+	time.Sleep(10 * time.Millisecond)
+	servers, disks := c.powerOffAll()
+	for _, serverDisks := range disks {
+		require.NoError(c.t, serverDisks[0].Remove("/data/history"))
+	}
+	c.powerOffMetadataNode(1)
+	c.powerOffMetadataNode(2)
+	c.startMetadataNode(1, backup)
+	time.Sleep(2 * time.Second)
+	c.restartAll(servers, disks)
+	c.waitUntilReady(c.listServers()...)
+	c.expectEverywhere(http.StatusNotFound, id, "never saved")
+	return id
+}
+
+func TestFileWhoseCommitWasLostIsNotErased(t *testing.T) {
+	const content = "content whose commit is lost"
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		id := c.loseCommit(content)
+		c.sealAndCompact(id)
+		require.Equal(c.t, 3, c.countCopies(content))
+		c.wipeMetadataNodes(0, 1, 2)
+		c.recoverMetadata(new(protocol.PlanRecoveryRequest))
+		c.expectEverywhere(http.StatusOK, id, content)
+	})
+}
+
+func TestUncommittedFileIsListedUntilItsDeleteErasesIt(t *testing.T) {
+	const content = "content of a failed upload"
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.assign()
+		c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+		c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, content)
+		c.restartAll(c.powerOffAll())
+		c.waitUntilReady(c.listServers()...)
+		c.sealAndCompact(id)
+		parsed, _ := fileid.Parse(id)
+		added := c.startReady(c.newAddress(), newDisk())
+		_, err := protocol.MoveReplica.Call(c.t.Context(), c.admin, &protocol.MoveReplicaRequest{
+			Volume: parsed.Volume, Source: servers[0].address, Target: added.address,
+		})
+		require.NoError(c.t, err)
+		time.Sleep(repairTime)
+		require.Empty(c.t, c.getStatus().Moves)
+		require.Equal(c.t, 1, c.countCopies(content))
+
+		listed, err := protocol.ListUncommittedFiles.Call(c.t.Context(), c.admin, new(protocol.ListFilesRequest))
+		require.NoError(c.t, err)
+		require.Len(c.t, listed.Volumes, 1)
+		files := listed.Volumes[0]
+		c.sendToAny(http.StatusAccepted, http.MethodDelete, fileid.ID{Volume: files.Volume, BaseKey: files.Keys[0], BatchCount: 1, MAC: files.Macs[0]}.String(), "")
+		time.Sleep(erasureTime)
+		require.Zero(c.t, c.countCopies(content))
+	})
+}
+
+// outvoteSavedContent saves "saved" at the servers 0 and 1, and leaves "failed" at server 2 and on a copy of the disk of server 0.
+// It returns the disks of the three stopped servers, with that copy.
+func (c *cluster) outvoteSavedContent(servers []*server) (id string, disks [][]disk) {
+	c.saveFiles(1)
+	id, older := c.assign(), servers[0].copyDisks()
+	c.network.cut(servers[0].endpoint, append(slices.Clone(c.metadataEndpoints), servers[1].endpoint)...)
+	c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "failed")
+	newer, thirdDisks := c.powerOff(servers[0]), c.powerOff(servers[2])
+	restored := c.startReady(servers[0].address, older...)
+	c.expect(http.StatusCreated, http.MethodPut, servers[1], id, "saved")
+	c.powerOff(restored)
+	return id, [][]disk{newer, nil, thirdDisks}
+}
+
+func TestRecoveryDoesNotChooseContentThatARestoreBroughtBack(t *testing.T) {
+	for name, holderRestarts := range map[string]bool{"the holder keeps running": false, "the holder restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+				id, disks := c.outvoteSavedContent(servers)
+				c.wipeMetadataNodes(0, 1, 2)
+				c.start(servers[0].address, disks[0]...)
+				c.start(servers[2].address, disks[2]...)
+				if !holderRestarts {
+					require.Zero(c.t, c.recoverMetadata(new(protocol.PlanRecoveryRequest)).UndecidedFileCount)
+					c.expectEverywhere(http.StatusOK, id, "saved")
+					return
+				}
+				c.start(servers[1].address, c.powerOff(servers[1])...)
+				require.EqualValues(c.t, 1, c.recoverMetadata(new(protocol.PlanRecoveryRequest)).UndecidedFileCount)
+				c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "failed")
+				time.Sleep(repairTime)
+				c.expectEverywhere(http.StatusServiceUnavailable, id, "")
+			})
+		})
+	}
+}
+
+func TestSavedContentThatARecoveryDidNotSeeIsKeptUntilItsDelete(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id, disks := c.outvoteSavedContent(servers)
+		holderDisks := c.powerOff(servers[1])
+		c.wipeMetadataNodes(0, 1, 2)
+		c.start(servers[0].address, disks[0]...)
+		c.start(servers[2].address, disks[2]...)
+		c.recoverMetadata(new(protocol.PlanRecoveryRequest))
+		holder := c.startReady(servers[1].address, holderDisks...)
+		isDisplaced := func(name string) bool { return path.Ext(name) == ".displaced" }
+		time.Sleep(repairTime)
+		require.True(c.t, slices.ContainsFunc(listFilesWith(holder.copyDisks()[0], "saved"), isDisplaced))
+		c.expect(http.StatusAccepted, http.MethodDelete, holder, id, "")
+		time.Sleep(erasureTime)
+		require.False(c.t, slices.ContainsFunc(listFilesWith(holder.mounts[0].Load(), "saved"), isDisplaced))
+	})
+}
+
+func TestAbsentDiskThatReturnsAsAnOutdatedCopyAfterARecoveryIsCompared(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.network.cut(servers[0].endpoint, servers[2].endpoint) // A second losing copy would get the digest pinned.
+		id, disks := c.outvoteSavedContent(servers)
+		time.Sleep(time.Second)
+		c.wipeMetadataNodes(1, 2)
+		c.start(servers[2].address, disks[2]...)
+		c.recoverMetadata(new(protocol.PlanRecoveryRequest))
+		c.startReady(servers[0].address, disks[0]...)
+		c.expectEverywhere(http.StatusOK, id, "saved")
+	})
+}
