@@ -145,21 +145,26 @@ func (x *index) readBlock(at blockAddress, block indexBlock) error {
 	return err
 }
 
-// readEntry returns what key holds, with at most one read.
-func (x *index) readEntry(key uint32) (entry, error) {
+// readEntry returns what key holds, with at most one read. If that read finds key free, so are the keys of free.
+func (x *index) readEntry(key uint32) (e entry, free keyRange, err error) {
 	number := -1
 	if key < x.keyLimit {
 		number = x.findBlock(key)
 	}
 	if number < 0 || x.blocks[number].sector == 0 {
-		return entry{}, x.disk.Err()
+		return e, free, x.disk.Err()
 	}
 	block := bufferpool.Get(sectorSize)
 	defer block.Release()
 	if err := x.readBlock(x.blocks[number], block.Bytes); err != nil {
-		return entry{}, err
+		return e, free, err
 	}
-	return indexBlock(block.Bytes).findEntry(x.blocks[number], key), nil
+	endKey := x.keyLimit
+	if number+1 < len(x.blocks) {
+		endKey = x.blocks[number+1].firstKey
+	}
+	e, free = indexBlock(block.Bytes).findEntry(x.blocks[number], endKey, key)
+	return e, free, nil
 }
 
 // blockScanner reads blocks, and with them the following ones if their sectors are consecutive.

@@ -43,9 +43,17 @@ func TestIndexMatchesAMap(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, damaged)
 			require.Equal(t, expected, scanned)
+			// Consecutive keys cross both ends of the ranges that are known to be free.
+			for first, offset := random.Uint32N(keyCount), uint32(0); offset < 64; offset++ {
+				for _, key := range []uint32{first + offset, first - min(first, offset)} {
+					e, err := r.findEntry(key)
+					require.NoError(t, err)
+					require.Equal(t, expected[key], e)
+				}
+			}
 			for key := range changes {
 				for _, neighbor := range []uint32{key, key + 1} {
-					e, err := loaded.readEntry(neighbor)
+					e, _, err := loaded.readEntry(neighbor)
 					require.NoError(t, err)
 					require.Equal(t, expected[neighbor], e)
 				}

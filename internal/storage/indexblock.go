@@ -140,13 +140,18 @@ func (c *blockCursor) getEntry() entry {
 	}
 }
 
-func (b indexBlock) findEntry(at blockAddress, key uint32) entry {
-	for c := b.newCursor(at); c.advance() && c.key <= key; {
+// findEntry returns the entry of key or, if it has none, the free keys around it. The block's keys are below endKey.
+func (b indexBlock) findEntry(at blockAddress, endKey, key uint32) (e entry, free keyRange) {
+	free = keyRange{at.firstKey, endKey}
+	for c := b.newCursor(at); c.advance(); free.first = c.key + 1 {
 		if c.key == key {
-			return c.getEntry()
+			return c.getEntry(), keyRange{}
+		}
+		if c.key > key {
+			return entry{}, keyRange{free.first, c.key}
 		}
 	}
-	return entry{}
+	return entry{}, free
 }
 
 func (b indexBlock) appendEntries(output []keyedEntry, at blockAddress) []keyedEntry {

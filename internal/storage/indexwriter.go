@@ -254,6 +254,7 @@ func (r *ReplicaStore) setIndex(next *index) {
 	defer r.mutex.Unlock()
 	r.disk.space.adjust(next.getSize() - r.index.getSize())
 	r.index = next
+	r.freeKeys.Store(nil) // It would keep the previous directory in memory.
 }
 
 // packIndex rewrites the index after a compaction, if that frees a page. It requires filesMutex.

@@ -28,6 +28,7 @@ type ReplicaStore struct {
 
 	hasLostFiles       atomic.Bool
 	releasesTombstones atomic.Bool
+	freeKeys           atomic.Pointer[freeKeys]
 
 	mutex  sync.RWMutex
 	closed bool
@@ -197,7 +198,7 @@ func (r *ReplicaStore) findEntryOnce(key uint32) (entry, error) {
 	if found {
 		return e, r.disk.Err()
 	}
-	return x.readEntry(key)
+	return r.readIndexEntry(x, key)
 }
 
 // setEntryLocked changes what key holds.
