@@ -11,36 +11,38 @@ type Coarse struct {
 	set      func(time.Time) error
 	expiry   time.Time
 	isPinned bool
+	// pinnedExpiry differs from expiry until Extend has applied it.
+	pinnedExpiry time.Time
 }
 
 // NewCoarse returns a deadline that calls set, such as net.Conn.SetReadDeadline, to move.
 func NewCoarse(set func(time.Time) error) Coarse { return Coarse{set: set} }
 
-// Extend makes the deadline expire after timeout, or up to 1/32 of it earlier, unless it is pinned.
+// Extend must precede each read or write. It makes the deadline expire after timeout, or up to 1/32 of it earlier, unless it is pinned.
 func (d *Coarse) Extend(timeout time.Duration) {
-	if d.isPinned {
-		return
+	expiry := d.pinnedExpiry
+	if !d.isPinned {
+		if remaining := time.Until(d.expiry); remaining <= timeout && remaining >= timeout-timeout/toleranceDivisor {
+			return
+		}
+		expiry = time.Now().Add(timeout)
 	}
-	if remaining := time.Until(d.expiry); remaining > timeout || remaining < timeout-timeout/toleranceDivisor {
-		d.expiry = time.Now().Add(timeout)
-		_ = d.set(d.expiry) // On a closed socket, the read or write fails too.
+	if !expiry.Equal(d.expiry) {
+		d.expiry = expiry
+		_ = d.set(expiry) // On a closed socket, the read or write fails too.
 	}
 }
 
-// Pin sets the deadline to expiry, and disables Extend until Unpin.
-func (d *Coarse) Pin(expiry time.Time) error {
-	d.expiry, d.isPinned = expiry, true
-	return d.set(expiry)
-}
+// Pin makes each Extend until Unpin set the deadline to expiry. Input that is already buffered thus costs no timer.
+func (d *Coarse) Pin(expiry time.Time) { d.pinnedExpiry, d.isPinned = expiry, true }
 
 // PinApproximately is Pin with the tolerance of Extend.
-func (d *Coarse) PinApproximately(expiry time.Time) error {
+func (d *Coarse) PinApproximately(expiry time.Time) {
 	if extension := expiry.Sub(d.expiry); extension >= 0 && extension < time.Until(expiry)/toleranceDivisor {
-		d.isPinned = true
-		return nil
+		expiry = d.expiry
 	}
-	return d.Pin(expiry)
+	d.Pin(expiry)
 }
 
-// Unpin enables Extend again. It does not move the deadline.
+// Unpin lets Extend use its timeout again. It does not move the deadline.
 func (d *Coarse) Unpin() { d.isPinned = false }

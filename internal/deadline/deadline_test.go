@@ -31,13 +31,14 @@ func TestExtendMovesOnlyOutsideTheTolerance(t *testing.T) {
 	})
 }
 
-func TestPinDisablesExtend(t *testing.T) {
+func TestPinOverridesTheTimeoutOfExtend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		deadline, expiries := newRecorded()
-		require.NoError(t, deadline.Pin(time.Now().Add(timeout)))
+		deadline.Pin(time.Now().Add(timeout))
+		require.Empty(t, *expiries)
 		deadline.Extend(time.Second)
 		deadline.Unpin()
-		require.NoError(t, deadline.PinApproximately(time.Now().Add(timeout+time.Second/2)))
+		deadline.PinApproximately(time.Now().Add(timeout + time.Second/2))
 		deadline.Extend(time.Second)
 		require.Equal(t, []time.Duration{timeout}, *expiries)
 

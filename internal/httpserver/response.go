@@ -230,14 +230,16 @@ func (r *response) finish() error {
 	return err
 }
 
-// SetReadDeadline is called by http.ResponseController.
+// SetReadDeadline is called by http.ResponseController. Like SetWriteDeadline, it does not affect a call in progress.
 func (r *response) SetReadDeadline(expiry time.Time) error {
-	return r.connection.readDeadline.Pin(expiry)
+	r.connection.readDeadline.Pin(expiry)
+	return nil
 }
 
 // SetWriteDeadline is called by http.ResponseController.
 func (r *response) SetWriteDeadline(expiry time.Time) error {
-	return r.connection.writeDeadline.PinApproximately(expiry)
+	r.connection.writeDeadline.PinApproximately(expiry)
+	return nil
 }
 
 // Hijack implements http.Hijacker.
