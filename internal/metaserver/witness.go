@@ -38,7 +38,7 @@ func requireHistoryInline[Request protocol.WitnessRequest, Response any](
 			serve(request, responder)
 			return
 		}
-		async.StartHandler(func() {
+		responder.Go(func() {
 			deadline := time.Now().Add(requestTimeout)
 			err := s.checkHistory(responder.Context(), request)
 			if err == nil {
@@ -55,7 +55,7 @@ func requireHistoryInline[Request protocol.WitnessRequest, Response any](
 
 // serveWitnessedHeartbeat checks the history exactly, because heartbeats are what confirms it.
 func (s *Server) serveWitnessedHeartbeat(request *protocol.HeartbeatRequest, responder rpc.Responder[protocol.HeartbeatResponse]) {
-	async.StartHandler(func() {
+	responder.Go(func() {
 		if err := s.checkHistory(responder.Context(), request); err != nil {
 			responder.Reply(nil, err)
 			return

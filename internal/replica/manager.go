@@ -58,6 +58,7 @@ type Manager struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers async.Tracker
+	readers *async.WorkerPool // Of the local disks.
 
 	// incarnation is random, and changes whenever a replica is closed.
 	incarnation atomic.Uint64
@@ -90,6 +91,7 @@ func NewManager(config Config) *Manager {
 	}
 	m.incarnation.Store(rand.Uint64())
 	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.readers = async.NewWorkerPool(m.ctx)
 	m.metrics = newMetrics(m)
 	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
 	protocol.ListUncommittedCopies.Handle(config.RPC, m.uncommitted.servePage)

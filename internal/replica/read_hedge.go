@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -42,7 +41,7 @@ func (r *Replica) runHedged(ctx context.Context, read hedgedRead) (isLocal bool,
 	// localCtx ends when readLocal returns.
 	localCtx, endLocal := context.WithCancel(context.Background())
 	readLocal := read.readLocal
-	async.StartHandler(func() {
+	r.manager.readers.Go(func() {
 		defer endLocal()
 		readLocal()
 	})

@@ -34,7 +34,9 @@ type header struct {
 
 // appendFrame appends a frame whose payload is message, which has size bytes.
 func appendFrame(buffer []byte, h header, message Message, size int) []byte {
-	buffer = slices.Grow(buffer, headerSize+size)
+	if cap(buffer)-len(buffer) < headerSize+size {
+		buffer = slices.Grow(buffer, len(buffer)+headerSize+size) // At append's factor of 1.25, each byte is copied four times.
+	}
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(size))
 	buffer = binary.LittleEndian.AppendUint16(buffer, h.tag)
 	buffer = binary.LittleEndian.AppendUint64(buffer, h.callID)

@@ -16,6 +16,7 @@ import (
 // channel that is closed when the server has released the connection.
 func servePipe(t *testing.T, role Role, handle func(context.Context, *Bytes) (*Bytes, error)) (net.Conn, <-chan struct{}) {
 	server := NewServer("cluster-a", authorizeByToken)
+	t.Cleanup(server.Close)
 	echo.Handle(server, handle)
 	clientEnd, serverEnd := net.Pipe()
 	t.Cleanup(func() { _ = clientEnd.Close() })

@@ -128,6 +128,9 @@ func (r Responder[Response]) Reply(response *Response, err error) {
 // Context ends when the caller's connection closes.
 func (r Responder[Response]) Context() context.Context { return r.call.session.ctx }
 
+// Go runs the part of an inline handler that may block on another goroutine.
+func (r Responder[Response]) Go(task func()) { r.call.session.workers.Go(task) }
+
 // Role returns the privilege of the caller.
 func (r Responder[Response]) Role() Role { return r.call.session.role }
 
@@ -157,6 +160,6 @@ func (p Procedure[Request, Response]) register(server *Server, handle func(*Requ
 // ends when the caller's connection closes.
 func (p Procedure[Request, Response]) Handle(server *Server, handle func(context.Context, *Request) (*Response, error)) {
 	p.HandleInline(server, func(request *Request, responder Responder[Response]) {
-		async.StartHandler(func() { responder.Reply(handle(responder.Context(), request)) })
+		responder.Go(func() { responder.Reply(handle(responder.Context(), request)) })
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/deadline"
 )
@@ -39,6 +40,7 @@ type Server struct {
 	authorize func(*http.Request) (Grant, error)
 	handlers  map[uint16]handler
 	streams   map[string]streamHandler
+	workers   *async.WorkerPool
 	ctx       context.Context
 	cancel    context.CancelFunc
 }
@@ -55,7 +57,7 @@ type handler struct {
 func NewServer(clusterID string, authorize func(*http.Request) (Grant, error)) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Server{
-		clusterID: clusterID, authorize: authorize, ctx: ctx, cancel: cancel,
+		clusterID: clusterID, authorize: authorize, workers: async.NewWorkerPool(ctx), ctx: ctx, cancel: cancel,
 		handlers: map[uint16]handler{}, streams: map[string]streamHandler{},
 	}
 }
@@ -111,6 +113,7 @@ type session struct {
 	role          Role
 	refusal       error
 	queue         *sendQueue
+	workers       *async.WorkerPool
 	callsInFlight atomic.Int32
 }
 
@@ -118,7 +121,7 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn, grant Grant) {
 	role := grant.Role
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peer := &session{ctx: ctx, role: role, refusal: grant.Refusal, queue: newSendQueue()}
+	peer := &session{ctx: ctx, role: role, refusal: grant.Refusal, queue: newSendQueue(), workers: s.workers}
 	go func() {
 		_ = peer.queue.writeTo(ctx, conn) // The client notices the closed connection.
 		cancel()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
@@ -109,7 +108,7 @@ func (s *Server) handleGet(request *protocol.GetRequest, responder rpc.Responder
 		reply(nil, err)
 		return
 	}
-	async.StartHandler(func() {
+	responder.Go(func() {
 		defer s.readBuffers.Unreserve(readMemory)
 		if err := s.serveGet(responder.Context(), request, reply); err != nil {
 			reply(nil, err)
