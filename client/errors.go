@@ -74,7 +74,7 @@ func isTransient(err error) bool {
 }
 
 func parseID(text string) (fileid.ID, error) {
-	id, err := fileid.Parse(text)
+	id, err := fileid.ParseAny(text)
 	if err != nil {
 		return id, rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}

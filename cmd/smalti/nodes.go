@@ -18,6 +18,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/config"
 	"github.com/mosaic-lens/smalti/internal/gateway"
 	"github.com/mosaic-lens/smalti/internal/maintenance"
+	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/metaserver"
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/statuspage"
@@ -55,7 +56,8 @@ func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
 }
 
 type bootstrapCommand struct {
-	Flags metadataFlags `embed:""`
+	Flags         metadataFlags `embed:""`
+	FirstVolumeID uint32        `default:"1" help:"Id of the first volume. The lower ones are reserved for \"smalti import\". Give every node the same."`
 }
 
 func (*bootstrapCommand) Help() string {
@@ -71,6 +73,10 @@ func (c *bootstrapCommand) Run() error {
 	if err != nil {
 		return cli.MarkUsageError(err)
 	}
+	if c.FirstVolumeID == 0 || c.FirstVolumeID > metadata.MaxFirstVolumeID {
+		return cli.MarkUsageError(fmt.Errorf("--first-volume-id is %d, expected 1 to %d", c.FirstVolumeID, metadata.MaxFirstVolumeID))
+	}
+	serverConfig.FirstVolumeID = c.FirstVolumeID
 	return metaserver.Bootstrap(serverConfig)
 }
 

@@ -30,15 +30,22 @@ Examples:
 
 // Run prints the ids.
 func (c *ListCommand) Run(ctx context.Context) error {
-	omitted, err := c.readOmittedFiles()
-	if err != nil {
-		return err
-	}
 	s, err := openSession(ctx, &c.Connection)
 	if err != nil {
 		return err
 	}
 	defer s.pool.Close()
+	settings, err := getImportSettings(ctx, s)
+	if err != nil {
+		return err
+	}
+	omitted, err := c.readOmittedFiles(settings)
+	if err == nil && settings != nil && !c.Uncommitted {
+		err = listImportedFiles(ctx, &c.Connection, omitted)
+	}
+	if err != nil {
+		return err
+	}
 	procedure := protocol.ListFiles
 	if c.Uncommitted {
 		procedure = protocol.ListUncommittedFiles
@@ -67,30 +74,39 @@ func (c *ListCommand) Run(ctx context.Context) error {
 }
 
 // readOmittedFiles refuses a line without an id, since its file would be listed as an orphan.
-func (c *ListCommand) readOmittedFiles() (fileSet, error) {
-	files := fileSet{}
+func (c *ListCommand) readOmittedFiles(settings *protocol.ImportSettings) (*fileSet, error) {
+	files := &fileSet{words: map[uint64]uint64{}, needleKeys: map[uint32][]uint64{}}
 	if c.Except == nil {
 		return files, nil
 	}
 	defer c.Except.Close()
 	input := newLineReader(c.Except)
 	for line := range input.listLines {
-		id, err := fileid.Parse(extractID(line))
-		if err != nil {
+		switch id, err := fileid.ParseAny(extractID(line)); {
+		case err != nil:
 			return nil, MarkUsageError(fmt.Errorf("%s: %w", c.Except.Name(), err))
+		case settings.IsReserved(id.Volume):
+			files.needleKeys[id.Volume] = append(files.needleKeys[id.Volume], id.Needle().Key)
+		case id.IsNeedle:
+			return nil, MarkUsageError(fmt.Errorf("%s: %w", c.Except.Name(), id.NewNeedleError()))
+		default:
+			files.add(id)
 		}
-		files.add(id)
 	}
 	return files, input.Err()
 }
 
-// fileSet has one word for 64 consecutive keys, because the keys of a volume are dense.
-type fileSet map[uint64]uint64
-
-func (s fileSet) add(id fileid.ID) {
-	s[protocol.PackFile(id.Volume, id.Key()/64)] |= 1 << (id.Key() % 64)
+type fileSet struct {
+	// words has one word for 64 consecutive keys, because the keys of a volume are dense.
+	words map[uint64]uint64
+	// needleKeys has the keys of imported files, by volume.
+	needleKeys map[uint32][]uint64
 }
 
-func (s fileSet) contains(id fileid.ID) bool {
-	return s[protocol.PackFile(id.Volume, id.Key()/64)]>>(id.Key()%64)&1 != 0
+func (s *fileSet) add(id fileid.ID) {
+	s.words[protocol.PackFile(id.Volume, id.Key()/64)] |= 1 << (id.Key() % 64)
+}
+
+func (s *fileSet) contains(id fileid.ID) bool {
+	return s.words[protocol.PackFile(id.Volume, id.Key()/64)]>>(id.Key()%64)&1 != 0
 }

@@ -18,6 +18,9 @@ func (c *Controller) listFiles(ctx context.Context, request *protocol.ListFilesR
 	response, remainingCount := new(protocol.ListFilesResponse), filePageSize
 	volumes := c.state.ListVolumes(max(startVolume, 1)-1, volumePageSize)
 	for _, volume := range volumes {
+		if volume.Import != nil {
+			continue // Only its map has the ids of its files.
+		}
 		if volume.ID != startVolume {
 			startKey = 0
 		}

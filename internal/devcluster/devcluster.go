@@ -135,7 +135,7 @@ func (c *Command) prepareNodes(ctx context.Context) (metadata, volumes []Node, e
 	}
 	if isNew {
 		for _, node := range metadata {
-			command := exec.CommandContext(ctx, executable, append([]string{"bootstrap"}, node.Command[2:]...)...)
+			command := exec.CommandContext(ctx, executable, append([]string{"bootstrap", fmt.Sprint("--first-volume-id=", layout.FirstVolumeID)}, node.Command[2:]...)...)
 			command.Env = getChildEnvironment()
 			if output, err := command.CombinedOutput(); err != nil {
 				return nil, nil, fmt.Errorf("bootstrap %s: %w: %s", node.getName(), err, output)

@@ -41,6 +41,7 @@ type Layout struct {
 	DistinctAddresses *bool         `json:"distinct_addresses" help:"Give each node its own loopback address, so that a firewall rule can cut any link (Linux)."`
 	RepairGracePeriod time.Duration `json:"repair_grace_period" placeholder:"DURATION" help:"As for the metadata command."`
 	GarbageThreshold  float64       `json:"garbage_threshold" placeholder:"FRACTION" help:"As for the metadata command."`
+	FirstVolumeID     uint32        `json:"first_volume_id" placeholder:"1" help:"Id of the first volume. The lower ones are reserved for \"smalti import\"."`
 	Threads           int           `json:"threads" placeholder:"N" help:"Threads of each node. Default: by the number of cores and nodes."`
 
 	ClusterID string `json:"cluster_id" kong:"-"`
@@ -82,12 +83,17 @@ func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, e
 		DistinctAddresses: cmp.Or(flags.DistinctAddresses, stored.DistinctAddresses),
 		RepairGracePeriod: cmp.Or(flags.RepairGracePeriod, stored.RepairGracePeriod),
 		GarbageThreshold:  cmp.Or(flags.GarbageThreshold, stored.GarbageThreshold),
+		FirstVolumeID:     cmp.Or(flags.FirstVolumeID, stored.FirstVolumeID, 1),
 		Threads:           cmp.Or(flags.Threads, stored.Threads),
 		ClusterID:         stored.ClusterID,
 	}
 	if !isNew && layout.MetadataNodes != stored.MetadataNodes {
 		return Layout{}, false, fmt.Errorf("--metadata-nodes is %d, but the cluster in %s was created with %d",
 			layout.MetadataNodes, directory, stored.MetadataNodes)
+	}
+	if first := cmp.Or(stored.FirstVolumeID, 1); !isNew && layout.FirstVolumeID != first {
+		return Layout{}, false, fmt.Errorf(`--first-volume-id is %d, but the cluster in %s was created with %d; see "smalti admin reserve"`,
+			layout.FirstVolumeID, directory, first)
 	}
 	return layout, isNew, layout.validate()
 }

@@ -34,7 +34,9 @@ type ID struct {
 	BaseKey    uint32
 	BatchCount uint8
 	BatchIndex uint8
-	MAC        uint64
+	// IsNeedle is set if the text is no id of this system. The other fields then hold the bits of a Needle.
+	IsNeedle bool
+	MAC      uint64
 }
 
 // New returns the id with the given fields, or an error that names the one out of range.
@@ -90,16 +92,26 @@ func newSyntaxError(text, cause string) error {
 	return fmt.Errorf("malformed file id %.64q: %s", text, cause)
 }
 
-// Key returns the file's key in its volume.
-func (id ID) Key() uint32 { return id.BaseKey + uint32(id.BatchIndex) }
+// Key returns the file's key in its volume. For a needle, it returns the low bits of its key.
+func (id ID) Key() uint32 {
+	if id.IsNeedle {
+		return uint32(id.Needle().Key) % KeyLimit
+	}
+	return id.BaseKey + uint32(id.BatchIndex)
+}
 
 // Append appends the text form of id to buffer.
 func (id ID) Append(buffer []byte) []byte {
 	var raw [binarySize]byte
 	binary.BigEndian.PutUint32(raw[:], id.BaseKey<<8|uint32(id.BatchCount))
 	binary.BigEndian.PutUint64(raw[4:], id.MAC)
+	digits := raw[:]
+	// SeaweedFS omits the leading zero bytes of a key.
+	for id.IsNeedle && len(digits) > 1+cookieDigitCount/2 && digits[0] == 0 {
+		digits = digits[1:]
+	}
 	buffer = strconv.AppendUint(buffer, uint64(id.Volume), 10)
-	buffer = hex.AppendEncode(append(buffer, ','), raw[:])
+	buffer = hex.AppendEncode(append(buffer, ','), digits)
 	if id.BatchIndex > 0 {
 		buffer = strconv.AppendUint(append(buffer, '_'), uint64(id.BatchIndex), 10)
 	}

@@ -39,5 +39,5 @@ func (s Signer) Sign(baseKey uint32, batchCount uint8) ID {
 
 // Verify reports whether id was issued for this volume.
 func (s Signer) Verify(id ID) bool {
-	return id.Volume == s.volume && id.BatchIndex < id.BatchCount && id.MAC == s.Sign(id.BaseKey, id.BatchCount).MAC
+	return id.Volume == s.volume && !id.IsNeedle && id.BatchIndex < id.BatchCount && id.MAC == s.Sign(id.BaseKey, id.BatchCount).MAC
 }

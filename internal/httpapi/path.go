@@ -19,7 +19,7 @@ func ParseFilePath(path string) (id fileid.ID, name string, err error) {
 		text = volume + "," + rest
 	}
 	text, _, _ = strings.Cut(text, ".")
-	if id, err = fileid.Parse(text); err != nil {
+	if id, err = fileid.ParseAny(text); err != nil {
 		return fileid.ID{}, "", rpc.Errorf(rpc.InvalidArgument, "%v", err)
 	}
 	return id, name, nil

@@ -30,6 +30,8 @@ func (x *ChangeVolumes) wrap() isCommand_Kind    { return &Command_ChangeVolumes
 func (x *ConfigureCluster) wrap() isCommand_Kind { return &Command_ConfigureCluster{x} }
 func (x *RaiseVersion) wrap() isCommand_Kind     { return &Command_RaiseVersion{x} }
 func (x *RecordRestart) wrap() isCommand_Kind    { return &Command_RecordRestart{x} }
+func (x *ConfigureImports) wrap() isCommand_Kind { return &Command_ConfigureImports{x} }
+func (x *ChangeImport) wrap() isCommand_Kind     { return &Command_ChangeImport{x} }
 
 // Encode returns body as a command of the log.
 func Encode(body Body) []byte {
@@ -133,12 +135,14 @@ func IsDeleteConflictKey(key uint64) bool {
 
 // The field numbers of the only kinds of Command that have conflict keys.
 const (
-	deleteFilesField    = 2
-	registerServerField = 5
-	changeVolumesField  = 9
+	deleteFilesField      = 2
+	registerServerField   = 5
+	changeVolumesField    = 9
+	configureImportsField = 11
+	changeImportField     = 12
 )
 
-// AppendConflictKeys implements replog.StateMachine. Only deletes, changes of a replica set
+// AppendConflictKeys implements replog.StateMachine. Only deletes, changes of a replica set or an import,
 // and takeovers of a disk have keys. The other commands change nothing that a lookup
 // of an existing file returns, so no read waits for their position in the order.
 func (s *State) AppendConflictKeys(keys []uint64, encoded []byte) []uint64 {
@@ -152,6 +156,12 @@ func (s *State) AppendConflictKeys(keys []uint64, encoded []byte) []uint64 {
 			if !offer.WasGranted {
 				keys = append(keys, DiskConflictKey(offer.Disk))
 			}
+		}
+	case configureImportsField:
+		keys = append(keys, ImportSettingsConflictKey)
+	case changeImportField:
+		if request := s.decode(encoded).GetChangeImport().GetRequest(); changesImportLookups(request.GetAction()) {
+			keys = append(keys, VolumeConflictKey(request.GetSource()))
 		}
 	case changeVolumesField:
 		for _, change := range s.decode(encoded).GetChangeVolumes().Changes {

@@ -170,6 +170,8 @@ type Command struct {
 	//	*Command_ConfigureCluster
 	//	*Command_RaiseVersion
 	//	*Command_RecordRestart
+	//	*Command_ConfigureImports
+	//	*Command_ChangeImport
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -320,6 +322,24 @@ func (x *Command) GetRecordRestart() *RecordRestart {
 	return nil
 }
 
+func (x *Command) GetConfigureImports() *ConfigureImports {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ConfigureImports); ok {
+			return x.ConfigureImports
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetChangeImport() *ChangeImport {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ChangeImport); ok {
+			return x.ChangeImport
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -374,6 +394,14 @@ type Command_RecordRestart struct {
 	RecordRestart *RecordRestart `protobuf:"bytes,14,opt,name=record_restart,json=recordRestart,proto3,oneof"`
 }
 
+type Command_ConfigureImports struct {
+	ConfigureImports *ConfigureImports `protobuf:"bytes,11,opt,name=configure_imports,json=configureImports,proto3,oneof"`
+}
+
+type Command_ChangeImport struct {
+	ChangeImport *ChangeImport `protobuf:"bytes,12,opt,name=change_import,json=changeImport,proto3,oneof"`
+}
+
 func (*Command_CommitFiles) isCommand_Kind() {}
 
 func (*Command_DeleteFiles) isCommand_Kind() {}
@@ -397,6 +425,10 @@ func (*Command_ConfigureCluster) isCommand_Kind() {}
 func (*Command_RaiseVersion) isCommand_Kind() {}
 
 func (*Command_RecordRestart) isCommand_Kind() {}
+
+func (*Command_ConfigureImports) isCommand_Kind() {}
+
+func (*Command_ChangeImport) isCommand_Kind() {}
 
 // CommitFiles sets committed bits, and the held bits of the two holders. The
 // arrays are parallel: bit b of words[i] is key 64*word_indexes[i] + b of volumes[i].
@@ -1359,6 +1391,105 @@ func (x *RaiseVersion) GetCheckedIndex() uint64 {
 	return 0
 }
 
+// ConfigureImports changes the settings of imports. Its result is nil or an error.
+type ConfigureImports struct {
+	state         protoimpl.MessageState            `protogen:"open.v1"`
+	Request       *protocol.ConfigureImportsRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureImports) Reset() {
+	*x = ConfigureImports{}
+	mi := &file_internal_metadata_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureImports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureImports) ProtoMessage() {}
+
+func (x *ConfigureImports) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureImports.ProtoReflect.Descriptor instead.
+func (*ConfigureImports) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ConfigureImports) GetRequest() *protocol.ConfigureImportsRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+// ChangeImport changes the state of a reserved volume. Its result is an ImportResult.
+type ChangeImport struct {
+	state   protoimpl.MessageState        `protogen:"open.v1"`
+	Request *protocol.ChangeImportRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// The part to create, if the volume has none or the request adds one.
+	NewPart       *NewVolume `protobuf:"bytes,2,opt,name=new_part,json=newPart,proto3" json:"new_part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeImport) Reset() {
+	*x = ChangeImport{}
+	mi := &file_internal_metadata_command_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeImport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeImport) ProtoMessage() {}
+
+func (x *ChangeImport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_command_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeImport.ProtoReflect.Descriptor instead.
+func (*ChangeImport) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ChangeImport) GetRequest() *protocol.ChangeImportRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *ChangeImport) GetNewPart() *NewVolume {
+	if x != nil {
+		return x.NewPart
+	}
+	return nil
+}
+
 // RecordRestart follows a restart of a majority of the nodes. It drains the volumes, and sets
 // their keeps_uncommitted.
 type RecordRestart struct {
@@ -1370,7 +1501,7 @@ type RecordRestart struct {
 
 func (x *RecordRestart) Reset() {
 	*x = RecordRestart{}
-	mi := &file_internal_metadata_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1513,7 @@ func (x *RecordRestart) String() string {
 func (*RecordRestart) ProtoMessage() {}
 
 func (x *RecordRestart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1526,7 @@ func (x *RecordRestart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRestart.ProtoReflect.Descriptor instead.
 func (*RecordRestart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordRestart) GetVolumes() []uint32 {
@@ -1409,7 +1540,7 @@ var File_internal_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/metadata/command.proto\x12\x0fsmalti.metadata\x1a internal/protocol/metadata.proto\"\xf1\x06\n" +
+	"\x1finternal/metadata/command.proto\x12\x0fsmalti.metadata\x1a\x1finternal/protocol/imports.proto\x1a internal/protocol/metadata.proto\"\x89\b\n" +
 	"\aCommand\x12A\n" +
 	"\fcommit_files\x18\x01 \x01(\v2\x1c.smalti.metadata.CommitFilesH\x00R\vcommitFiles\x12A\n" +
 	"\fdelete_files\x18\x02 \x01(\v2\x1c.smalti.metadata.DeleteFilesH\x00R\vdeleteFiles\x12>\n" +
@@ -1426,7 +1557,9 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x11configure_cluster\x18\n" +
 	" \x01(\v2!.smalti.metadata.ConfigureClusterH\x00R\x10configureCluster\x12D\n" +
 	"\rraise_version\x18\r \x01(\v2\x1d.smalti.metadata.RaiseVersionH\x00R\fraiseVersion\x12G\n" +
-	"\x0erecord_restart\x18\x0e \x01(\v2\x1e.smalti.metadata.RecordRestartH\x00R\rrecordRestartB\x06\n" +
+	"\x0erecord_restart\x18\x0e \x01(\v2\x1e.smalti.metadata.RecordRestartH\x00R\rrecordRestart\x12P\n" +
+	"\x11configure_imports\x18\v \x01(\v2!.smalti.metadata.ConfigureImportsH\x00R\x10configureImports\x12D\n" +
+	"\rchange_import\x18\f \x01(\v2\x1d.smalti.metadata.ChangeImportH\x00R\fchangeImportB\x06\n" +
 	"\x04kind\"\xac\x01\n" +
 	"\vCommitFiles\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\x12!\n" +
@@ -1513,7 +1646,12 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\f_rebalancing\"\\\n" +
 	"\fRaiseVersion\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12#\n" +
-	"\rchecked_index\x18\x02 \x01(\x04R\fcheckedIndex\")\n" +
+	"\rchecked_index\x18\x02 \x01(\x04R\fcheckedIndex\"V\n" +
+	"\x10ConfigureImports\x12B\n" +
+	"\arequest\x18\x01 \x01(\v2(.smalti.protocol.ConfigureImportsRequestR\arequest\"\x85\x01\n" +
+	"\fChangeImport\x12>\n" +
+	"\arequest\x18\x01 \x01(\v2$.smalti.protocol.ChangeImportRequestR\arequest\x125\n" +
+	"\bnew_part\x18\x02 \x01(\v2\x1a.smalti.metadata.NewVolumeR\anewPart\")\n" +
 	"\rRecordRestart\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumesB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
 
@@ -1530,31 +1668,35 @@ func file_internal_metadata_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_metadata_command_proto_goTypes = []any{
-	(ConfigureServer_Action)(0),       // 0: smalti.metadata.ConfigureServer.Action
-	(VolumeChange_Action)(0),          // 1: smalti.metadata.VolumeChange.Action
-	(*Command)(nil),                   // 2: smalti.metadata.Command
-	(*CommitFiles)(nil),               // 3: smalti.metadata.CommitFiles
-	(*DeleteFiles)(nil),               // 4: smalti.metadata.DeleteFiles
-	(*ReportHeld)(nil),                // 5: smalti.metadata.ReportHeld
-	(*ReplicaName)(nil),               // 6: smalti.metadata.ReplicaName
-	(*Heartbeats)(nil),                // 7: smalti.metadata.Heartbeats
-	(*RegisterServer)(nil),            // 8: smalti.metadata.RegisterServer
-	(*ConfigureServer)(nil),           // 9: smalti.metadata.ConfigureServer
-	(*CreateVolumes)(nil),             // 10: smalti.metadata.CreateVolumes
-	(*NewVolume)(nil),                 // 11: smalti.metadata.NewVolume
-	(*Placement)(nil),                 // 12: smalti.metadata.Placement
-	(*GrantKeyRanges)(nil),            // 13: smalti.metadata.GrantKeyRanges
-	(*KeyRequest)(nil),                // 14: smalti.metadata.KeyRequest
-	(*ChangeVolumes)(nil),             // 15: smalti.metadata.ChangeVolumes
-	(*VolumeChange)(nil),              // 16: smalti.metadata.VolumeChange
-	(*ConfigureCluster)(nil),          // 17: smalti.metadata.ConfigureCluster
-	(*RaiseVersion)(nil),              // 18: smalti.metadata.RaiseVersion
-	(*RecordRestart)(nil),             // 19: smalti.metadata.RecordRestart
-	(*protocol.HeldKeys)(nil),         // 20: smalti.protocol.HeldKeys
-	(*protocol.HeartbeatRequest)(nil), // 21: smalti.protocol.HeartbeatRequest
-	(*protocol.RegisterRequest)(nil),  // 22: smalti.protocol.RegisterRequest
+	(ConfigureServer_Action)(0),              // 0: smalti.metadata.ConfigureServer.Action
+	(VolumeChange_Action)(0),                 // 1: smalti.metadata.VolumeChange.Action
+	(*Command)(nil),                          // 2: smalti.metadata.Command
+	(*CommitFiles)(nil),                      // 3: smalti.metadata.CommitFiles
+	(*DeleteFiles)(nil),                      // 4: smalti.metadata.DeleteFiles
+	(*ReportHeld)(nil),                       // 5: smalti.metadata.ReportHeld
+	(*ReplicaName)(nil),                      // 6: smalti.metadata.ReplicaName
+	(*Heartbeats)(nil),                       // 7: smalti.metadata.Heartbeats
+	(*RegisterServer)(nil),                   // 8: smalti.metadata.RegisterServer
+	(*ConfigureServer)(nil),                  // 9: smalti.metadata.ConfigureServer
+	(*CreateVolumes)(nil),                    // 10: smalti.metadata.CreateVolumes
+	(*NewVolume)(nil),                        // 11: smalti.metadata.NewVolume
+	(*Placement)(nil),                        // 12: smalti.metadata.Placement
+	(*GrantKeyRanges)(nil),                   // 13: smalti.metadata.GrantKeyRanges
+	(*KeyRequest)(nil),                       // 14: smalti.metadata.KeyRequest
+	(*ChangeVolumes)(nil),                    // 15: smalti.metadata.ChangeVolumes
+	(*VolumeChange)(nil),                     // 16: smalti.metadata.VolumeChange
+	(*ConfigureCluster)(nil),                 // 17: smalti.metadata.ConfigureCluster
+	(*RaiseVersion)(nil),                     // 18: smalti.metadata.RaiseVersion
+	(*ConfigureImports)(nil),                 // 19: smalti.metadata.ConfigureImports
+	(*ChangeImport)(nil),                     // 20: smalti.metadata.ChangeImport
+	(*RecordRestart)(nil),                    // 21: smalti.metadata.RecordRestart
+	(*protocol.HeldKeys)(nil),                // 22: smalti.protocol.HeldKeys
+	(*protocol.HeartbeatRequest)(nil),        // 23: smalti.protocol.HeartbeatRequest
+	(*protocol.RegisterRequest)(nil),         // 24: smalti.protocol.RegisterRequest
+	(*protocol.ConfigureImportsRequest)(nil), // 25: smalti.protocol.ConfigureImportsRequest
+	(*protocol.ChangeImportRequest)(nil),     // 26: smalti.protocol.ChangeImportRequest
 }
 var file_internal_metadata_command_proto_depIdxs = []int32{
 	3,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
@@ -1568,23 +1710,28 @@ var file_internal_metadata_command_proto_depIdxs = []int32{
 	15, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
 	17, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
 	18, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
-	19, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
-	20, // 12: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
-	6,  // 13: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
-	21, // 14: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
-	22, // 15: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
-	0,  // 16: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
-	11, // 17: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
-	12, // 18: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
-	14, // 19: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
-	16, // 20: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
-	1,  // 21: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
-	12, // 22: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	21, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
+	19, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
+	20, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
+	22, // 14: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
+	6,  // 15: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
+	23, // 16: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
+	24, // 17: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
+	0,  // 18: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
+	11, // 19: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
+	12, // 20: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
+	14, // 21: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
+	16, // 22: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
+	1,  // 23: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
+	12, // 24: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
+	25, // 25: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
+	26, // 26: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
+	11, // 27: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_command_proto_init() }
@@ -1605,6 +1752,8 @@ func file_internal_metadata_command_proto_init() {
 		(*Command_ConfigureCluster)(nil),
 		(*Command_RaiseVersion)(nil),
 		(*Command_RecordRestart)(nil),
+		(*Command_ConfigureImports)(nil),
+		(*Command_ChangeImport)(nil),
 	}
 	file_internal_metadata_command_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_metadata_command_proto_msgTypes[15].OneofWrappers = []any{}
@@ -1614,7 +1763,7 @@ func file_internal_metadata_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_command_proto_rawDesc), len(file_internal_metadata_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -60,6 +60,8 @@ type Volume struct {
 	CompactionGrant   uint64
 	// Replicas is sorted by id. It has more than ReplicaCount elements during a move.
 	Replicas []ReplicaPlacement
+	// Import is set if the volume is a part of an imported one. It is immutable.
+	Import *protocol.ImportState
 }
 
 // ReplicaPlacement is the ordered state of one copy of a volume.

@@ -135,7 +135,7 @@ func (s *State) EncodeVolume(volume *Volume) *protocol.Volume {
 	encoded := &protocol.Volume{
 		Id: volume.ID, Epoch: volume.Epoch, State: volume.State, Secret: volume.Secret[:],
 		NextReplica: volume.NextReplica, CompactingReplica: volume.CompactingReplica,
-		CompactionGrant: volume.CompactionGrant, SizeLimitBytes: volume.SizeLimitBytes,
+		CompactionGrant: volume.CompactionGrant, SizeLimitBytes: volume.SizeLimitBytes, Import: volume.Import, ImportSettings: s.ImportSettings(),
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: make([]*protocol.VolumeMember, len(volume.Replicas)),
 	}
 	for index, replica := range volume.Replicas {

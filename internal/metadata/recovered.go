@@ -54,6 +54,7 @@ type RecoveredCluster struct {
 	NextVolume     uint32
 	UnknownVolumes []*VolumeRange
 	Settings       Settings
+	ImportSettings *protocol.ImportSettings
 }
 
 // WriteTo writes the snapshot records of the cluster and its servers.
@@ -62,6 +63,7 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	c.version.Raise(version.Cluster2)
 	c.nextVolume.Store(r.NextVolume)
 	c.settings.Store(&r.Settings)
+	c.importSettings.Store(r.ImportSettings)
 	c.nextServer, c.unknownVolumes = uint32(len(r.Servers)+1), r.UnknownVolumes
 	captured := &changes{cluster: c.encodeCluster()}
 	for _, server := range r.Servers {
@@ -80,6 +82,10 @@ func (c *contents) isUnknownToRecovery(id uint32) bool {
 func (s *State) ListEvidence(request *protocol.ListEvidenceRequest) *protocol.ListEvidenceResponse {
 	response, size := new(protocol.ListEvidenceResponse), 0
 	for id := max(request.FirstVolume, 1); id < s.NextVolumeID(); id++ {
+		if settings := s.ImportSettings(); settings.IsReserved(id) {
+			id = settings.EndReserved - 1
+			continue
+		}
 		if id >= request.EndVolume || size >= protocol.RecoveryPageBytes {
 			response.NextVolume = id
 			return response

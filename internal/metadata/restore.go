@@ -5,6 +5,9 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -95,6 +98,7 @@ func (r *restorer) putCluster(value []byte) error {
 	}
 	r.version.Raise(version.Cluster(record.FormatVersion - recordVersionOffset))
 	r.nextVolume.Store(record.NextVolume)
+	r.importSettings.Store(record.ImportSettings)
 	r.startedMoveCount.Store(record.StartedMoveCount)
 	r.nextServer, r.withdrawals, r.unknownVolumes = record.NextServer, record.Withdrawals, record.UnknownVolumes
 	r.settings.Store(&Settings{
@@ -197,6 +201,7 @@ func (r *restorer) indexVolume(volume *Volume) {
 	if volume.State == Writable {
 		r.writable = append(r.writable, volume.ID)
 	}
+	r.indexPart(volume, true)
 	if volume.isBusy() {
 		r.busy = append(r.busy, volume.ID)
 	}
@@ -217,6 +222,11 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		SizeLimitBytes: record.SizeLimitBytes, NextKey: record.NextKey, NextReplica: record.NextReplica,
 		CompactingReplica: record.CompactingReplica, CompactionGrant: record.CompactionGrant,
 		Format: version.DecodeCluster(record.Format), KeepsUncommitted: record.KeepsUncommitted, Replicas: make([]ReplicaPlacement, len(record.Replicas)),
+	}
+	if record.Import != nil {
+		// The record aliases the buffer of the snapshot.
+		volume.Import = proto.CloneOf(record.Import)
+		volume.Import.Owner = strings.Clone(record.Import.Owner)
 	}
 	for index, replica := range record.Replicas {
 		volume.Replicas[index] = ReplicaPlacement{

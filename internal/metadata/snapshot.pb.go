@@ -80,14 +80,15 @@ func (Withdrawal_Kind) EnumDescriptor() ([]byte, []int) {
 type ClusterRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster version plus 2, so a binary refuses the records of a version that it lacks.
-	FormatVersion    uint32        `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	NextVolume       uint32        `protobuf:"varint,2,opt,name=next_volume,json=nextVolume,proto3" json:"next_volume,omitempty"`
-	NextServer       uint32        `protobuf:"varint,3,opt,name=next_server,json=nextServer,proto3" json:"next_server,omitempty"`
-	CompactionPaused bool          `protobuf:"varint,4,opt,name=compaction_paused,json=compactionPaused,proto3" json:"compaction_paused,omitempty"`
-	RepairPaused     bool          `protobuf:"varint,5,opt,name=repair_paused,json=repairPaused,proto3" json:"repair_paused,omitempty"`
-	Rebalancing      bool          `protobuf:"varint,6,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
-	Withdrawals      []*Withdrawal `protobuf:"bytes,7,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
-	StartedMoveCount uint64        `protobuf:"varint,8,opt,name=started_move_count,json=startedMoveCount,proto3" json:"started_move_count,omitempty"`
+	FormatVersion    uint32                   `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	NextVolume       uint32                   `protobuf:"varint,2,opt,name=next_volume,json=nextVolume,proto3" json:"next_volume,omitempty"`
+	NextServer       uint32                   `protobuf:"varint,3,opt,name=next_server,json=nextServer,proto3" json:"next_server,omitempty"`
+	CompactionPaused bool                     `protobuf:"varint,4,opt,name=compaction_paused,json=compactionPaused,proto3" json:"compaction_paused,omitempty"`
+	RepairPaused     bool                     `protobuf:"varint,5,opt,name=repair_paused,json=repairPaused,proto3" json:"repair_paused,omitempty"`
+	Rebalancing      bool                     `protobuf:"varint,6,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	Withdrawals      []*Withdrawal            `protobuf:"bytes,7,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	StartedMoveCount uint64                   `protobuf:"varint,8,opt,name=started_move_count,json=startedMoveCount,proto3" json:"started_move_count,omitempty"`
+	ImportSettings   *protocol.ImportSettings `protobuf:"bytes,13,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
 	// The ids that a recovery skipped or found no evidence of, ascending. They do not count as dropped.
 	UnknownVolumes []*VolumeRange `protobuf:"bytes,15,rep,name=unknown_volumes,json=unknownVolumes,proto3" json:"unknown_volumes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -178,6 +179,13 @@ func (x *ClusterRecord) GetStartedMoveCount() uint64 {
 		return x.StartedMoveCount
 	}
 	return 0
+}
+
+func (x *ClusterRecord) GetImportSettings() *protocol.ImportSettings {
+	if x != nil {
+		return x.ImportSettings
+	}
+	return nil
 }
 
 func (x *ClusterRecord) GetUnknownVolumes() []*VolumeRange {
@@ -750,6 +758,7 @@ type OrderedVolumeRecord struct {
 	CompactingReplica uint32                 `protobuf:"varint,7,opt,name=compacting_replica,json=compactingReplica,proto3" json:"compacting_replica,omitempty"`
 	CompactionGrant   uint64                 `protobuf:"varint,8,opt,name=compaction_grant,json=compactionGrant,proto3" json:"compaction_grant,omitempty"`
 	Replicas          []*ReplicaRecord       `protobuf:"bytes,9,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Import            *protocol.ImportState  `protobuf:"bytes,12,opt,name=import,proto3" json:"import,omitempty"`
 	KeepsUncommitted  bool                   `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
 	Format            uint32                 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -845,6 +854,13 @@ func (x *OrderedVolumeRecord) GetCompactionGrant() uint64 {
 func (x *OrderedVolumeRecord) GetReplicas() []*ReplicaRecord {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *OrderedVolumeRecord) GetImport() *protocol.ImportState {
+	if x != nil {
+		return x.Import
 	}
 	return nil
 }
@@ -1127,7 +1143,7 @@ var File_internal_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	" internal/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a internal/protocol/metadata.proto\"\xa0\x03\n" +
+	" internal/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\xea\x03\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1138,7 +1154,8 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\rrepair_paused\x18\x05 \x01(\bR\frepairPaused\x12 \n" +
 	"\vrebalancing\x18\x06 \x01(\bR\vrebalancing\x12=\n" +
 	"\vwithdrawals\x18\a \x03(\v2\x1b.smalti.metadata.WithdrawalR\vwithdrawals\x12,\n" +
-	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\x12E\n" +
+	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\x12H\n" +
+	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12E\n" +
 	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\"7\n" +
 	"\vVolumeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
@@ -1192,7 +1209,7 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xba\x03\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xf0\x03\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -1202,7 +1219,8 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\fnext_replica\x18\x06 \x01(\rR\vnextReplica\x12-\n" +
 	"\x12compacting_replica\x18\a \x01(\rR\x11compactingReplica\x12)\n" +
 	"\x10compaction_grant\x18\b \x01(\x04R\x0fcompactionGrant\x12:\n" +
-	"\breplicas\x18\t \x03(\v2\x1e.smalti.metadata.ReplicaRecordR\breplicas\x12+\n" +
+	"\breplicas\x18\t \x03(\v2\x1e.smalti.metadata.ReplicaRecordR\breplicas\x124\n" +
+	"\x06import\x18\f \x01(\v2\x1c.smalti.protocol.ImportStateR\x06import\x12+\n" +
 	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\"\xab\x01\n" +
 	"\rReplicaRecord\x12\x0e\n" +
@@ -1260,28 +1278,32 @@ var file_internal_metadata_snapshot_proto_goTypes = []any{
 	(*ReplicaRecord)(nil),             // 11: smalti.metadata.ReplicaRecord
 	(*HeldRecord)(nil),                // 12: smalti.metadata.HeldRecord
 	(*ReportRecord)(nil),              // 13: smalti.metadata.ReportRecord
-	(*protocol.HeartbeatRequest)(nil), // 14: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 15: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 16: smalti.protocol.VolumeState
+	(*protocol.ImportSettings)(nil),   // 14: smalti.protocol.ImportSettings
+	(*protocol.HeartbeatRequest)(nil), // 15: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 16: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 17: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 18: smalti.protocol.ImportState
 }
 var file_internal_metadata_snapshot_proto_depIdxs = []int32{
 	3,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
-	2,  // 1: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
-	0,  // 2: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
-	5,  // 3: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	14, // 4: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
-	6,  // 5: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	10, // 6: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	13, // 7: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	12, // 8: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	15, // 9: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	16, // 10: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	11, // 11: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
+	2,  // 2: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
+	0,  // 3: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
+	5,  // 4: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
+	15, // 5: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	6,  // 6: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
+	10, // 7: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	13, // 8: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	12, // 9: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	16, // 10: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	17, // 11: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	11, // 12: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	18, // 13: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_snapshot_proto_init() }

@@ -102,7 +102,7 @@ func (e *volumeEncoder) encodeOrdered(volume *Volume) *OrderedVolumeRecord {
 	e.ordered = OrderedVolumeRecord{
 		Epoch: volume.Epoch, State: volume.State, Secret: volume.Secret[:], SizeLimitBytes: volume.SizeLimitBytes,
 		NextKey: volume.NextKey, NextReplica: volume.NextReplica,
-		CompactingReplica: volume.CompactingReplica, CompactionGrant: volume.CompactionGrant,
+		CompactingReplica: volume.CompactingReplica, CompactionGrant: volume.CompactionGrant, Import: volume.Import,
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: e.ordered.Replicas[:0],
 	}
 	for _, replica := range volume.Replicas {

@@ -53,8 +53,10 @@ type contents struct {
 	nextVolume       atomic.Uint32
 	startedMoveCount atomic.Uint64
 	settings         atomic.Pointer[Settings]
+	importSettings   atomic.Pointer[protocol.ImportSettings]
 	volumes          table[volumeEntry]
 	servers          table[serverEntry]
+	importParts      table[idSet]   // by reserved id; each set is immutable
 	unknownVolumes   []*VolumeRange // immutable
 
 	volumeCounts  [Sealed + 1]atomic.Int64 // by state
@@ -143,6 +145,10 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 		apply.configureCluster(kind.ConfigureCluster)
 	case *Command_RaiseVersion:
 		return apply.raiseVersion(kind.RaiseVersion)
+	case *Command_ConfigureImports:
+		return apply.configureImports(kind.ConfigureImports.GetRequest())
+	case *Command_ChangeImport:
+		return apply.changeImport(kind.ChangeImport)
 	case *Command_RecordRestart:
 		apply.recordRestart(kind.RecordRestart)
 	default:
@@ -255,7 +261,7 @@ func (c *contents) lookUpVolume(id uint32) (*Volume, *volumeEntry, error) {
 			return volume, entry, nil
 		}
 	}
-	if c.isUnknownToRecovery(id) {
+	if c.isUnknownToRecovery(id) || c.importSettings.Load().IsReserved(id) {
 		return nil, nil, ErrUnknownVolume
 	}
 	return nil, nil, ErrVolumeDropped

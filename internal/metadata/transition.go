@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -80,6 +81,7 @@ func (t transition) updateIndexes(id uint32, previous, current *Volume) {
 	t.indexMutex.Lock()
 	defer t.indexMutex.Unlock()
 	t.writable = t.writable.update(id, current != nil && current.State == Writable)
+	t.indexPart(cmp.Or(current, previous), current != nil)
 	t.busy = t.busy.update(id, current != nil && current.isBusy())
 	for _, replica := range previous.getReplicas() {
 		if !slices.ContainsFunc(current.getReplicas(), func(other ReplicaPlacement) bool { return other.Server == replica.Server }) {

@@ -9,9 +9,12 @@ import (
 )
 
 // NewInitialState returns the snapshot that a new cluster starts from. A cluster of release 0.1.0
-// started from no snapshot, which stands for version 1.
-func NewInitialState() replog.Changes {
+// started from no snapshot, which stands for version 1. The ids below firstVolumeID are reserved for imports.
+func NewInitialState(firstVolumeID uint32) replog.Changes {
 	c := newContents()
+	if firstVolumeID > 1 {
+		c.reserveVolumeIDs(&protocol.ImportSettings{Revision: 1}, firstVolumeID)
+	}
 	c.version.Raise(version.MaxCluster)
 	return &changes{cluster: c.encodeCluster()}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
@@ -17,7 +18,7 @@ func (t transition) createVolumes(command *CreateVolumes) CreateResult {
 		return result
 	}
 	for _, request := range command.Volumes {
-		if result.Err = t.createVolume(request); result.Err != nil {
+		if result.Err = t.createVolume(request, nil); result.Err != nil {
 			break
 		}
 		result.CreatedCount++
@@ -25,18 +26,22 @@ func (t transition) createVolumes(command *CreateVolumes) CreateResult {
 	return result
 }
 
-func (t transition) createVolume(request *NewVolume) error {
+// createVolume creates a part if imported is not nil.
+func (t transition) createVolume(request *NewVolume, imported *protocol.ImportState) error {
 	id := t.nextVolume.Load()
 	if id == math.MaxUint32 {
 		return newInvalidError("all volume ids are used")
 	}
-	if len(request.Secret) != fileid.SecretSize || len(request.Replicas) != ReplicaCount {
+	if len(request.GetSecret()) != fileid.SecretSize || len(request.Replicas) != ReplicaCount {
 		return newInvalidError("new volume has %d replicas and a secret of %d bytes, expected %d and %d",
-			len(request.Replicas), len(request.Secret), ReplicaCount, fileid.SecretSize)
+			len(request.GetReplicas()), len(request.GetSecret()), ReplicaCount, fileid.SecretSize)
 	}
 	volume := &Volume{
 		ID: id, Epoch: 1, Secret: [fileid.SecretSize]byte(request.Secret), SizeLimitBytes: request.SizeLimitBytes,
 		Format: t.version.Get(), NextReplica: 1, Replicas: make([]ReplicaPlacement, 0, ReplicaCount),
+	}
+	if imported != nil {
+		volume.State, volume.Import = Draining, imported
 	}
 	for _, target := range request.Replicas {
 		if err := t.appendReplica(volume, target, ReplicaPlacement{ReservedBytes: request.SizeLimitBytes}); err != nil {

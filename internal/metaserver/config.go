@@ -25,15 +25,18 @@ type Config struct {
 	RepairGracePeriod time.Duration
 	// GarbageThreshold is the fraction of garbage, between 0 and 1, at which a replica is compacted.
 	GarbageThreshold float64
+	// FirstVolumeID is used only by Bootstrap, and must be the same on every node. The default is 1.
+	FirstVolumeID uint32
 	// Version is the release that the status endpoints report.
 	Version string
 }
 
 // Bootstrap initializes config.Directory as a founding node of a new cluster. It runs once for each
 // node, before the first start: a node that starts on an empty directory recovers from its peers.
+// The volume ids below config.FirstVolumeID are reserved for imports.
 func Bootstrap(config Config) error {
 	logConfig := config.newLogConfig()
-	logConfig.InitialState = metadata.NewInitialState()
+	logConfig.InitialState = replog.SeedHistory(metadata.NewInitialState(config.FirstVolumeID), uint64(max(config.FirstVolumeID, 1)-1))
 	return replog.Bootstrap(logConfig)
 }
 

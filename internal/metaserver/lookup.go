@@ -24,7 +24,7 @@ func (s *Server) parseLookup(request *protocol.LookupRequest) (lookup, error) {
 	if request.FileId == "" {
 		return lookup{ID: fileid.ID{Volume: request.Volume}}, nil
 	}
-	id, err := fileid.Parse(request.FileId)
+	id, err := fileid.ParseAny(request.FileId)
 	if err != nil {
 		return lookup{}, rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
@@ -50,7 +50,7 @@ func (s *Server) serveLookup(request *protocol.LookupRequest, responder rpc.Resp
 		switch read := (linearizableRead{s, round, deadline}); {
 		case err != nil:
 			responder.Reply(nil, err)
-		case s.isConfirmed() && read.isVolumeSettled(l.Volume) &&
+		case s.isConfirmed() && read.isVolumeSettled(l.Volume) && !s.state.ImportSettings().IsReserved(l.Volume) &&
 			(!l.isFile || l.wasVerified && l.wasSaved && read.isSavedAndSettled(l.Volume, l.Key())):
 			responder.Reply(read.finishLookup(responder.Context(), l))
 		default:
@@ -79,6 +79,10 @@ func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol
 	}
 	volume, err := r.getVolume(ctx, l.Volume)
 	switch {
+	case rpc.CodeOf(err) == rpc.NotFound && r.server.state.ImportSettings().IsReserved(l.Volume):
+		return r.finishImportLookup(ctx, l)
+	case l.IsNeedle && (err == nil || errors.Is(err, metadata.ErrVolumeDropped)):
+		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", l.NewNeedleError())
 	case err != nil && !errors.Is(err, metadata.ErrVolumeDropped):
 		return nil, err
 	case l.isFile:

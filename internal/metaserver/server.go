@@ -49,6 +49,7 @@ type Server struct {
 	refusals      refusalTable
 	assignLimiter *admission.AssignLimiter
 	bulkReads     chan struct{}
+	importHedger  rpc.Hedger
 }
 
 var _ node.Service = (*Server)(nil)
@@ -95,6 +96,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 
 func (s *Server) registerProcedures() {
 	server := s.environment.RPC
+	s.registerImportProcedures(server)
 	protocol.Assign.Handle(server, s.serveAssign)
 	protocol.Lookup.HandleInline(server, s.serveLookup)
 	protocol.VerifyToken.Handle(server, s.serveVerifyToken)

@@ -505,7 +505,10 @@ type LookupResponse struct {
 	// Reachable replicas are first.
 	Locations []*Location `protobuf:"bytes,1,rep,name=locations,proto3" json:"locations,omitempty"`
 	// The volume existed, and was dropped because it had no live file.
-	Dropped       bool `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped bool `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// Set as in ImportSettings, if the volume id is reserved for imports.
+	FirstReserved uint32 `protobuf:"varint,3,opt,name=first_reserved,json=firstReserved,proto3" json:"first_reserved,omitempty"`
+	EndReserved   uint32 `protobuf:"varint,4,opt,name=end_reserved,json=endReserved,proto3" json:"end_reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +555,20 @@ func (x *LookupResponse) GetDropped() bool {
 		return x.Dropped
 	}
 	return false
+}
+
+func (x *LookupResponse) GetFirstReserved() uint32 {
+	if x != nil {
+		return x.FirstReserved
+	}
+	return 0
+}
+
+func (x *LookupResponse) GetEndReserved() uint32 {
+	if x != nil {
+		return x.EndReserved
+	}
+	return 0
 }
 
 // RegisterRequest is sent once per process start, and again when its disks change. A repeat with
@@ -897,6 +914,10 @@ type Volume struct {
 	CompactingReplica uint32 `protobuf:"varint,7,opt,name=compacting_replica,json=compactingReplica,proto3" json:"compacting_replica,omitempty"`
 	CompactionGrant   uint64 `protobuf:"varint,8,opt,name=compaction_grant,json=compactionGrant,proto3" json:"compaction_grant,omitempty"`
 	SizeLimitBytes    uint64 `protobuf:"varint,9,opt,name=size_limit_bytes,json=sizeLimitBytes,proto3" json:"size_limit_bytes,omitempty"`
+	// Set if the volume is a part of an imported one.
+	Import *ImportState `protobuf:"bytes,12,opt,name=import,proto3" json:"import,omitempty"`
+	// The cluster's settings, for a recovery.
+	ImportSettings *ImportSettings `protobuf:"bytes,13,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
 	// The cluster version at the creation of the volume; 0 means 1. It never changes.
 	Format uint32 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
 	// A retired replica may have files that are not committed, or the volume took commits when a
@@ -997,6 +1018,20 @@ func (x *Volume) GetSizeLimitBytes() uint64 {
 		return x.SizeLimitBytes
 	}
 	return 0
+}
+
+func (x *Volume) GetImport() *ImportState {
+	if x != nil {
+		return x.Import
+	}
+	return nil
+}
+
+func (x *Volume) GetImportSettings() *ImportSettings {
+	if x != nil {
+		return x.ImportSettings
+	}
+	return nil
 }
 
 func (x *Volume) GetFormat() uint32 {
@@ -2610,7 +2645,7 @@ var File_internal_protocol_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\x1a$internal/protocol/registration.proto\"K\n" +
+	" internal/protocol/metadata.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\x1a$internal/protocol/import_state.proto\x1a$internal/protocol/registration.proto\"K\n" +
 	"\bLocation\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
 	"\x0epublic_address\x18\x02 \x01(\tR\rpublicAddress\"_\n" +
@@ -2631,10 +2666,12 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\bkey_macs\x18\x06 \x03(\x06R\akeyMacs\"@\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x17\n" +
-	"\afile_id\x18\x02 \x01(\tR\x06fileId\"c\n" +
+	"\afile_id\x18\x02 \x01(\tR\x06fileId\"\xad\x01\n" +
 	"\x0eLookupResponse\x127\n" +
 	"\tlocations\x18\x01 \x03(\v2\x19.smalti.protocol.LocationR\tlocations\x12\x18\n" +
-	"\adropped\x18\x02 \x01(\bR\adropped\"\xa2\x03\n" +
+	"\adropped\x18\x02 \x01(\bR\adropped\x12%\n" +
+	"\x0efirst_reserved\x18\x03 \x01(\rR\rfirstReserved\x12!\n" +
+	"\fend_reserved\x18\x04 \x01(\rR\vendReserved\"\xa2\x03\n" +
 	"\x0fRegisterRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -2668,7 +2705,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x123\n" +
 	"\x06health\x18\x05 \x01(\x0e2\x1b.smalti.protocol.DiskHealthR\x06health\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12,\n" +
-	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\"\xa1\x03\n" +
+	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\"\xa1\x04\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -2678,7 +2715,9 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\fnext_replica\x18\x06 \x01(\rR\vnextReplica\x12-\n" +
 	"\x12compacting_replica\x18\a \x01(\rR\x11compactingReplica\x12)\n" +
 	"\x10compaction_grant\x18\b \x01(\x04R\x0fcompactionGrant\x12(\n" +
-	"\x10size_limit_bytes\x18\t \x01(\x04R\x0esizeLimitBytes\x12\x16\n" +
+	"\x10size_limit_bytes\x18\t \x01(\x04R\x0esizeLimitBytes\x124\n" +
+	"\x06import\x18\f \x01(\v2\x1c.smalti.protocol.ImportStateR\x06import\x12H\n" +
+	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12+\n" +
 	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\"\xe0\x01\n" +
 	"\fVolumeMember\x12\x0e\n" +
@@ -2871,6 +2910,8 @@ var file_internal_protocol_metadata_proto_goTypes = []any{
 	(*history.Position)(nil),      // 36: smalti.history.Position
 	(*DiskGrant)(nil),             // 37: smalti.protocol.DiskGrant
 	(*DiskInUse)(nil),             // 38: smalti.protocol.DiskInUse
+	(*ImportState)(nil),           // 39: smalti.protocol.ImportState
+	(*ImportSettings)(nil),        // 40: smalti.protocol.ImportSettings
 }
 var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
@@ -2886,36 +2927,38 @@ var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	0,  // 10: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
 	1,  // 11: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
 	13, // 12: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
-	3,  // 13: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
-	36, // 14: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
-	12, // 15: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	36, // 16: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
-	36, // 17: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 18: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	36, // 19: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
-	11, // 20: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
-	19, // 21: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	36, // 22: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
-	15, // 23: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	36, // 24: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
-	2,  // 25: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	36, // 26: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	36, // 27: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
-	26, // 28: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	36, // 29: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
-	27, // 30: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	36, // 31: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
-	30, // 32: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	2,  // 33: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 34: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
-	36, // 35: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 36: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	27, // 37: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	39, // 13: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
+	40, // 14: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
+	3,  // 15: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
+	36, // 16: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
+	12, // 17: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
+	36, // 18: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
+	36, // 19: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 20: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
+	36, // 21: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
+	11, // 22: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
+	19, // 23: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
+	36, // 24: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
+	15, // 25: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
+	36, // 26: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	2,  // 27: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
+	36, // 28: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	36, // 29: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
+	26, // 30: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	36, // 31: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
+	27, // 32: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	36, // 33: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
+	30, // 34: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 35: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 36: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
+	36, // 37: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 38: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	27, // 39: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_metadata_proto_init() }
@@ -2923,6 +2966,7 @@ func file_internal_protocol_metadata_proto_init() {
 	if File_internal_protocol_metadata_proto != nil {
 		return
 	}
+	file_internal_protocol_import_state_proto_init()
 	file_internal_protocol_registration_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -30,11 +30,16 @@ func HashReplica(volume, replica uint32) uint64 {
 func EncodeFileID(id fileid.ID) *FileID {
 	return &FileID{
 		Volume: id.Volume, BaseKey: id.BaseKey, Mac: id.MAC,
-		BatchCount: uint32(id.BatchCount), BatchIndex: uint32(id.BatchIndex),
+		BatchCount: uint32(id.BatchCount), BatchIndex: uint32(id.BatchIndex), IsNeedle: id.IsNeedle,
 	}
 }
 
 // Decode returns the id, or an error if a field is out of range.
 func (x *FileID) Decode() (fileid.ID, error) {
+	if x.GetIsNeedle() {
+		return fileid.ID{
+			Volume: x.Volume, BaseKey: x.BaseKey % fileid.KeyLimit, BatchCount: uint8(x.BatchCount), BatchIndex: uint8(x.BatchIndex), MAC: x.Mac, IsNeedle: true,
+		}, nil
+	}
 	return fileid.New(x.GetVolume(), x.GetBaseKey(), x.GetBatchCount(), x.GetBatchIndex(), x.GetMac())
 }

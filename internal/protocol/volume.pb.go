@@ -26,12 +26,14 @@ const (
 )
 
 type FileID struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	BaseKey       uint32                 `protobuf:"varint,2,opt,name=base_key,json=baseKey,proto3" json:"base_key,omitempty"`
-	BatchCount    uint32                 `protobuf:"varint,3,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
-	Mac           uint64                 `protobuf:"fixed64,4,opt,name=mac,proto3" json:"mac,omitempty"`
-	BatchIndex    uint32                 `protobuf:"varint,5,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Volume     uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	BaseKey    uint32                 `protobuf:"varint,2,opt,name=base_key,json=baseKey,proto3" json:"base_key,omitempty"`
+	BatchCount uint32                 `protobuf:"varint,3,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
+	Mac        uint64                 `protobuf:"fixed64,4,opt,name=mac,proto3" json:"mac,omitempty"`
+	BatchIndex uint32                 `protobuf:"varint,5,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
+	// The id can only be one of SeaweedFS. The other fields hold its 96 bits.
+	IsNeedle      bool `protobuf:"varint,6,opt,name=is_needle,json=isNeedle,proto3" json:"is_needle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *FileID) GetBatchIndex() uint32 {
 		return x.BatchIndex
 	}
 	return 0
+}
+
+func (x *FileID) GetIsNeedle() bool {
+	if x != nil {
+		return x.IsNeedle
+	}
+	return false
 }
 
 type FileInfo struct {
@@ -435,7 +444,7 @@ var File_internal_protocol_volume_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/protocol/volume.proto\x12\x0fsmalti.protocol\"\x8f\x01\n" +
+	"\x1einternal/protocol/volume.proto\x12\x0fsmalti.protocol\"\xac\x01\n" +
 	"\x06FileID\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x19\n" +
 	"\bbase_key\x18\x02 \x01(\rR\abaseKey\x12\x1f\n" +
@@ -443,7 +452,8 @@ const file_internal_protocol_volume_proto_rawDesc = "" +
 	"batchCount\x12\x10\n" +
 	"\x03mac\x18\x04 \x01(\x06R\x03mac\x12\x1f\n" +
 	"\vbatch_index\x18\x05 \x01(\rR\n" +
-	"batchIndex\"\xd5\x01\n" +
+	"batchIndex\x12\x1b\n" +
+	"\tis_needle\x18\x06 \x01(\bR\bisNeedle\"\xd5\x01\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12\x12\n" +

@@ -218,9 +218,13 @@ func (v *mergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 		Volume: metadata.Volume{
 			ID: v.Id, State: metadata.Sealed, Epoch: epoch, Secret: [fileid.SecretSize]byte(v.Secret), Format: v.FormatVersion(),
 			KeepsUncommitted: v.KeepsUncommitted || v.absentCount > 0 && !v.hasFinalFiles || v.stored.Subtract(v.committed).Subtract(v.deleted).Count() > 0,
-			SizeLimitBytes:   v.SizeLimitBytes, NextKey: fileid.KeyLimit, NextReplica: v.NextReplica,
+			SizeLimitBytes:   v.SizeLimitBytes, NextKey: fileid.KeyLimit, NextReplica: v.NextReplica, Import: v.Import,
 		},
 		Committed: v.committed, Deleted: v.deleted, PinnedDigests: v.pinnedDigests,
+	}
+	if v.Import != nil {
+		// The state may be older than its importer knows, so that one must open the volume again.
+		v.Import.Session, v.Import.Owner = 0, ""
 	}
 	for _, holder := range v.members {
 		sealed.Held = append(sealed.Held, holder.held)

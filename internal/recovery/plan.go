@@ -74,8 +74,9 @@ func buildPlan(ctx context.Context, nodes, servers []*source, trustsDisks bool) 
 			return nil, err
 		}
 	}
-	p.skipVolumesBelow(p.highestVolume + 1 + skippedVolumeCount)
-	p.summary.UnknownVolumeCount -= skippedVolumeCount
+	reserved := p.cluster.ImportSettings
+	p.skipVolumesBelow(max(p.highestVolume+1, reserved.GetEndReserved()) + skippedVolumeCount)
+	p.summary.UnknownVolumeCount -= skippedVolumeCount + uint64(reserved.GetEndReserved()-reserved.GetFirstReserved())
 	p.cluster.Servers = p.fleet.servers
 	p.fleet.summarize(p.summary)
 	return p.plan, p.cluster.WriteTo(p.plan)
@@ -148,6 +149,11 @@ func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protoco
 	volumes := make([]*mergedVolume, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, id := range ids {
+		for _, described := range evidence[id] {
+			if settings := described.Volume.GetImportSettings(); settings.GetRevision() > p.cluster.ImportSettings.GetRevision() {
+				p.cluster.ImportSettings = settings
+			}
+		}
 		group.Go(func() (err error) {
 			volumes[index], err = mergeVolume(ctx, p.fleet, append(evidence[id], &protocol.Evidence{Deleted: p.pendingDeletes[id]}))
 			return err

@@ -65,6 +65,8 @@ type Manager struct {
 
 	changed          async.Signal
 	compactionPaused atomic.Bool
+	// reserved has the volume ids that are reserved for imports, once a lookup has returned them. They never change.
+	reserved atomic.Pointer[protocol.ImportSettings]
 
 	reports     reportQueue
 	repairs     repairSet
@@ -93,6 +95,7 @@ func NewManager(config Config) *Manager {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.readers = async.NewWorkerPool(m.ctx)
 	m.metrics = newMetrics(m)
+	protocol.PersistImport.Handle(config.RPC, m.persistImport)
 	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
 	protocol.ListUncommittedCopies.Handle(config.RPC, m.uncommitted.servePage)
 	return m
@@ -168,10 +171,13 @@ func (e *MisdirectedError) Error() string {
 }
 
 // Resolve is Get for a replica that the server may not have learned of yet. It
-// fails with Misdirected, with NotFound if a linearizable lookup finds no volume, or with Unavailable.
+// fails with Misdirected, with NotFound if a linearizable lookup finds no volume, with ErrReserved, or with Unavailable.
 func (m *Manager) Resolve(ctx context.Context, volume uint32) (*Replica, error) {
 	if replica := m.Get(volume); replica != nil {
 		return replica, nil
+	}
+	if m.reserved.Load().IsReserved(volume) {
+		return nil, ErrReserved
 	}
 	deadline := time.Now().Add(session.RequestTimeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -228,6 +234,10 @@ func (m *Manager) locateElsewhere(ctx context.Context, volume uint32, isUnopened
 	response, err := m.session.LookupVolume(ctx, volume)
 	if err != nil {
 		return err
+	}
+	if response.EndReserved != 0 {
+		m.reserved.Store(&protocol.ImportSettings{FirstReserved: response.FirstReserved, EndReserved: response.EndReserved})
+		return ErrReserved
 	}
 	if response.Dropped {
 		return rpc.Errorf(rpc.NotFound, "volume %d was dropped: %w", volume, ErrDropped)

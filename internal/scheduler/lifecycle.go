@@ -50,7 +50,7 @@ type volumePlanner struct {
 // when one of its disks appears in ListEvacuatedDisks.
 func (p *Planner) PlanVolume(status metadata.VolumeStatus, ages Ages) VolumePlan {
 	v := &volumePlanner{Planner: p, VolumeStatus: status, ages: ages}
-	if v.State == metadata.Sealed && v.LiveCount == 0 && !v.mayHaveUncommittedFiles() && !p.settings.CompactionPaused {
+	if v.State == metadata.Sealed && v.LiveCount == 0 && !v.KeepsImportState() && !v.mayHaveUncommittedFiles() && !p.settings.CompactionPaused {
 		v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_DROP})
 		return v.VolumePlan
 	}
@@ -86,6 +86,8 @@ func (v *volumePlanner) planLifecycle() {
 	case metadata.Draining:
 		if remaining := v.config.AssignLifetime + sealMargin - v.ages.State; remaining > 0 {
 			v.revisitAfter(remaining)
+		} else if v.awaitsImportedFiles() {
+			v.revisitAfter(maxWritableAge - v.ages.State)
 		} else if v.isUploading() {
 			v.revisitAfter(retryDelay)
 		} else {
@@ -152,7 +154,7 @@ func (v *volumePlanner) planReservation() {
 	}
 	for _, replica := range v.Replicas {
 		difference := max(sizeBytes, replica.ReservedBytes) - min(sizeBytes, replica.ReservedBytes)
-		if difference > sizeBytes/reservationToleranceDivisor && (sizeBytes > replica.ReservedBytes || !v.isUploading()) {
+		if difference > sizeBytes/reservationToleranceDivisor && (sizeBytes > replica.ReservedBytes || !v.isUploading() && !v.isBeingImported()) {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_RESERVE, SizeBytes: sizeBytes})
 			return
 		}

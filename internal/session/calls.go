@@ -83,6 +83,8 @@ type metadataClient struct {
 	heartbeat     *metadataCall[protocol.HeartbeatRequest, protocol.HeartbeatResponse]
 	register      *metadataCall[protocol.RegisterRequest, protocol.RegisterResponse]
 	listVolumes   *metadataCall[protocol.ListVolumesRequest, protocol.ListVolumesResponse]
+	lookupImport  *metadataCall[protocol.LookupImportRequest, protocol.LookupImportResponse]
+	changeImport  *metadataCall[protocol.ChangeImportRequest, protocol.ChangeImportResponse]
 }
 
 // newMetadataClient hedges large and background calls late. An early hedge would
@@ -101,5 +103,7 @@ func newMetadataClient(group *rpc.Group, witness *history.Witness) metadataClien
 		heartbeat:     newCall(group, witness, protocol.Heartbeat, 120*time.Millisecond), // Nodes collect them for 50 ms.
 		register:      newCall(group, witness, protocol.Register, 250*time.Millisecond),
 		listVolumes:   newCall(group, witness, protocol.ListVolumes, 500*time.Millisecond),
+		lookupImport:  newCall(group, witness, protocol.LookupImport, 0),
+		changeImport:  newCall(group, witness, protocol.ChangeImport, 120*time.Millisecond),
 	}
 }

@@ -2,6 +2,7 @@ package volumeserver
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/mosaic-lens/smalti/internal/blobapi"
@@ -28,13 +29,16 @@ type download struct {
 }
 
 // OpenFile implements blobapi.Backend.
-func (s *Server) OpenFile(ctx context.Context, id fileid.ID, _ blobapi.Range) (blobapi.File, error) {
+func (s *Server) OpenFile(ctx context.Context, id fileid.ID, expected blobapi.Range) (blobapi.File, error) {
 	if err := s.readBuffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
 		return nil, err
 	}
 	file, err := s.openFile(ctx, id)
 	if err != nil {
 		s.readBuffers.Unreserve(readMemory)
+		if errors.Is(err, replica.ErrReserved) {
+			return s.imported.Open(ctx, id.Needle(), expected)
+		}
 		return nil, err
 	}
 	d := &download{File: file, buffers: s.readBuffers, reservedBytes: readMemory}

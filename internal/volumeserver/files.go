@@ -27,6 +27,9 @@ func (s *Server) openFile(ctx context.Context, id fileid.ID) (*replica.File, err
 }
 
 func newNotIssuedError(code rpc.Code, id fileid.ID) error {
+	if id.IsNeedle {
+		return rpc.Errorf(rpc.InvalidArgument, "%w", id.NewNeedleError())
+	}
 	return rpc.Errorf(code, "file id %v was never assigned: its signature is invalid", id)
 }
 
@@ -68,6 +71,9 @@ func (s *Server) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err 
 	local, err := s.resolveForWrite(ctx, id)
 	if errors.Is(err, replica.ErrDropped) {
 		return 0, nil
+	}
+	if errors.Is(err, replica.ErrReserved) {
+		return s.imported.Delete(ctx, id.Needle())
 	}
 	if err != nil {
 		return 0, err

@@ -1,8 +1,9 @@
 package volumeserver
 
 import (
-	"bytes"
 	"context"
+	"errors"
+	"math"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/auth"
@@ -123,11 +124,30 @@ func (s *Server) serveGet(ctx context.Context, request *protocol.GetRequest, rep
 		return err
 	}
 	file, err := s.openFile(ctx, id)
+	if errors.Is(err, replica.ErrReserved) {
+		return s.serveImportedGet(ctx, id, request, reply)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	return s.replyWithRange(ctx, file, &file.Info, request, reply)
+}
+
+func (s *Server) serveImportedGet(ctx context.Context, id fileid.ID, request *protocol.GetRequest, reply func(*protocol.GetResponse, error)) error {
+	expected := blobapi.Range{Offset: int64(min(request.Offset, math.MaxInt64/2)), Length: int64(min(request.Length, protocol.MaxInlineSize))}
+	file, err := s.imported.Open(ctx, id.Needle(), expected)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	response := &protocol.GetResponse{Info: encodeInfo(&file.Info)}
+	info := file.GetInfo()
+	return s.replyWithRange(ctx, file, &storage.FileInfo{Attributes: storage.Attributes(info.Attributes), Size: info.Size, Checksum: info.Checksum}, request, reply)
+}
+
+func (s *Server) replyWithRange(
+	ctx context.Context, file blobapi.RangeReader, info *storage.FileInfo, request *protocol.GetRequest, reply func(*protocol.GetResponse, error),
+) (err error) {
+	response := &protocol.GetResponse{Info: encodeInfo(info)}
 	offset := min(request.Offset, response.Info.Size)
 	length := min(request.Length, response.Info.Size-offset)
 	if length > protocol.MaxInlineSize {
@@ -137,26 +157,15 @@ func (s *Server) serveGet(ctx context.Context, request *protocol.GetRequest, rep
 		if err := s.readBuffers.Reserve(2*int(length), bufferpool.ShareRequest); err != nil {
 			return err
 		}
-		defer s.readBuffers.Unreserve(2 * int(length)) // The storage buffer, and the copy in readContiguous.
+		defer s.readBuffers.Unreserve(2 * int(length)) // The storage buffer, and the copy in ReadContiguous.
 	}
 	if length > 0 {
-		if response.Content, err = readContiguous(ctx, file, int64(offset), int64(length)); err != nil {
+		if response.Content, err = blobapi.ReadContiguous(ctx, file, int64(offset), int64(length)); err != nil {
 			return err
 		}
 	}
 	reply(response, nil)
 	return nil
-}
-
-// readContiguous returns a range, whose bytes are valid until the file is closed.
-func readContiguous(ctx context.Context, file *replica.File, offset, length int64) ([]byte, error) {
-	prefix, err := file.Next(ctx, offset, length)
-	if err != nil || int64(len(prefix)) == length {
-		return prefix, err
-	}
-	content := bytes.NewBuffer(append(make([]byte, 0, length), prefix...))
-	err = file.WriteRange(ctx, content, offset+int64(len(prefix)), length-int64(len(prefix)))
-	return content.Bytes(), err
 }
 
 func (s *Server) handleRemove(ctx context.Context, request *protocol.FileID) (*protocol.RemoveResponse, error) {

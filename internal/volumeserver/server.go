@@ -14,6 +14,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/diskset"
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/imported"
 	"github.com/mosaic-lens/smalti/internal/maintenance"
 	"github.com/mosaic-lens/smalti/internal/node"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -37,6 +38,7 @@ type Server struct {
 	manager                    *replica.Manager
 	replicator                 *replication.Replicator
 	maintenance                *maintenance.Service
+	imported                   *imported.Service
 	redirector                 httpapi.Redirector
 	files                      *blobapi.Handler
 	metrics                    *blobapi.Metrics
@@ -81,6 +83,9 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		Admission: environment.Admission.NewUploadLimiter(environment.Metrics, s.session.ReportDelay),
 	})
 	s.maintenance = maintenance.New(s.manager, config.Maintenance, environment.Logger, environment.Metrics)
+	s.imported = imported.New(s.session, &imported.Parts{
+		Local: s, Manager: s.manager, Session: s.session, Peers: environment.Peers, Buffers: s.readBuffers,
+	}, s.readBuffers)
 	s.registerProcedures(environment.RPC)
 	protocol.ProbeUpload.Handle(environment.RPC, uploadProber{s.manager, environment.Peers}.probeUpload)
 	s.manager.RegisterRecovery()
@@ -115,6 +120,7 @@ func (s *Server) Run(ctx context.Context) error {
 	group.Go(func() error { return s.maintenance.Run(ctx) })
 	err := group.Wait()
 	s.replicator.Close()
+	s.imported.Close()
 	s.readCache.Clear()
 	return errors.Join(err, s.disks.Close())
 }

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/oldcluster"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+type reserveCommand struct {
+	FirstVolumeID uint32 `arg:"" help:"The id of the next volume."`
+}
+
+func (*reserveCommand) Help() string {
+	return `It does for a running cluster what --first-volume-id does for a new one, once. The ids that the cluster has already used cannot be imported.`
+}
+
+func (c *reserveCommand) Run(ctx context.Context, s *adminSession) error {
+	return s.configureImports(ctx, &protocol.ConfigureImportsRequest{EndReserved: &c.FirstVolumeID})
+}
+
+type forwardCommand struct {
+	Masters []string `arg:"" optional:"" help:"The HTTP addresses of the SeaweedFS masters."`
+	Stop    bool     `env:"-" help:"Stop forwarding."`
+}
+
+func (*forwardCommand) Help() string {
+	return `Volume servers then pass the reads and deletes of reserved volumes that are not switched yet to that cluster.
+
+Example:
+
+    smalti admin forward 10.0.9.1:9333 10.0.9.2:9333 10.0.9.3:9333`
+}
+
+func (c *forwardCommand) Run(ctx context.Context, s *adminSession) error {
+	request := &protocol.ConfigureImportsRequest{SetsOldMasters: true}
+	for text := range strings.FieldsFuncSeq(strings.Join(c.Masters, ","), func(r rune) bool { return r == ',' || r == ' ' }) {
+		master, err := parseMasterURL(text)
+		if err != nil {
+			return MarkUsageError(err)
+		}
+		request.OldMasters = append(request.OldMasters, master)
+	}
+	if c.Stop == (len(request.OldMasters) > 0) {
+		return MarkUsageError(errors.New("expected either the addresses of masters or --stop"))
+	}
+	if err := checkMasters(ctx, request.OldMasters); err != nil {
+		return err
+	}
+	return s.configureImports(ctx, request)
+}
+
+// parseMasterURL also accepts SeaweedFS's form host:port.grpcPort.
+func parseMasterURL(text string) (string, error) {
+	address, isSecure := strings.CutPrefix(strings.ToLower(text), "https://")
+	host, port, err := net.SplitHostPort(strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/"))
+	if err != nil {
+		return "", fmt.Errorf("expected host:port of a SeaweedFS master: %w", err)
+	}
+	port, _, _ = strings.Cut(port, ".")
+	if isSecure {
+		return "https://" + net.JoinHostPort(host, port), nil
+	}
+	return "http://" + net.JoinHostPort(host, port), nil
+}
+
+// checkMasters refuses a wrong address, at which every forwarded request would fail.
+func checkMasters(ctx context.Context, masters []string) error {
+	old := oldcluster.New()
+	defer old.Close()
+	for _, master := range masters {
+		if err := old.CheckMaster(ctx, master); err != nil {
+			return fmt.Errorf("no SeaweedFS master answers at %s: %w", master, err)
+		}
+	}
+	return nil
+}
+
+func (s *adminSession) configureImports(ctx context.Context, request *protocol.ConfigureImportsRequest) error {
+	settings, err := callProcedure(ctx, s.session, protocol.ConfigureImports, request)
+	if err != nil {
+		return err
+	}
+	return s.printResult(settings, func() error {
+		forwarding := "Requests are not forwarded"
+		if len(settings.OldMasters) > 0 {
+			forwarding = "Requests for volumes that are not switched are forwarded to " + strings.Join(settings.OldMasters, ", ")
+		}
+		_, err := fmt.Printf("The volume ids from %d to %d are reserved for imports. %s.\n", settings.FirstReserved, settings.EndReserved-1, forwarding)
+		return err
+	})
+}

@@ -1,0 +1,141 @@
+package importclient
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/needlemap"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+const (
+	checkpointInterval = 5 * time.Second
+	// minBytesPerMapByte keeps the maps of checkpoints to a small share of what a pass writes.
+	minBytesPerMapByte = 16
+	filesPerDelete     = 1 << 14
+)
+
+// CommitOptions modify a commit.
+type CommitOptions struct {
+	// Progress, unless nil, is stored with the map.
+	Progress []byte
+	// Switch makes this cluster serve the volume from now on. A delete at the old cluster then has no effect
+	// until a later session repeats it, so that cluster must refuse deletes first, or not be in use.
+	Switch bool
+}
+
+// publication is a commit that has begun.
+type publication struct {
+	encoded  []byte
+	switches bool
+	// file is 0 until encoded is saved.
+	file    uint64
+	garbage []uint64
+}
+
+// Commit publishes the changes that were made before the call. Every later read reflects them, if the
+// volume is switched, and so does a recovery of the metadata. After a failure it may be called again.
+func (s *Session) Commit(ctx context.Context, options CommitOptions) error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	err := s.finishPublication(ctx)
+	if err == nil {
+		s.pending = s.startPublication(options)
+		err = s.finishPublication(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("commit volume %d: %w", s.lease.volume, err)
+	}
+	return nil
+}
+
+// startPublication returns nil if nothing has changed.
+func (s *Session) startPublication(options CommitOptions) *publication {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if options.Progress != nil && !bytes.Equal(options.Progress, s.progress) {
+		s.progress, s.isDirty = slices.Clone(options.Progress), true
+	}
+	if !s.isDirty && (s.isSwitched || !options.Switch) {
+		return nil
+	}
+	s.isSwitched = s.isSwitched || options.Switch
+	started := &publication{encoded: needlemap.Encode(s.mergeChangesLocked(), s.progress), switches: s.isSwitched, garbage: s.garbage}
+	s.isDirty, s.unpublishedBytes, s.garbage = false, 0, nil
+	return started
+}
+
+// finishPublication repeats no step that has succeeded, and every step may be repeated.
+func (s *Session) finishPublication(ctx context.Context) (err error) {
+	p := s.pending
+	if p == nil {
+		return nil
+	}
+	if p.file == 0 {
+		content := io.NewSectionReader(bytes.NewReader(p.encoded), 0, int64(len(p.encoded)))
+		if p.file, _, err = s.writer.upload(ctx, content, client.Attributes{}, s.addGarbage); err != nil {
+			return err
+		}
+	}
+	state, err := s.publish(ctx, p.file, s.mapVersion+1, p.switches)
+	if err != nil {
+		return err
+	}
+	// Volume servers notice the new map by the deletion of the previous one.
+	garbage := slices.Concat(p.garbage, s.listRecordedFiles(state))
+	if s.mapFile != 0 {
+		garbage = slices.Insert(garbage, 0, s.mapFile)
+	}
+	if err := s.deleteFiles(ctx, garbage); err != nil {
+		return err
+	}
+	s.mapFile, s.mapVersion, s.pending = p.file, s.mapVersion+1, nil
+	return nil
+}
+
+func (s *Session) publish(ctx context.Context, mapFile, mapVersion uint64, switches bool) (*protocol.ImportState, error) {
+	response, err := s.lease.change(ctx, &protocol.ChangeImportRequest{
+		Action: protocol.ChangeImportRequest_PUBLISH, MapFile: mapFile, MapVersion: mapVersion, Switches: switches,
+	})
+	return response.GetState(), err
+}
+
+// listRecordedFiles returns the files of the deletes that the old cluster refused. Nothing serves them, but they take space.
+func (s *Session) listRecordedFiles(state *protocol.ImportState) (files []uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tombstones.addRecorded(state)
+	for deleted := range s.tombstones.recorded {
+		if entry, _ := s.findLocked(deleted.key); entry.Cookie == deleted.cookie {
+			files = append(files, entry.ListFiles()...)
+		}
+	}
+	return files
+}
+
+func (s *Session) deleteFiles(ctx context.Context, files []uint64) error {
+	for batch := range slices.Chunk(files, filesPerDelete) {
+		if _, err := callMetadata(ctx, s.lease.cluster, protocol.DeletePartFiles, &protocol.DeleteRequest{Files: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runCheckpoints bounds the work that a kill loses. The caller's commit repeats a checkpoint that failed.
+func (s *Session) runCheckpoints(ctx context.Context) {
+	for async.Sleep(ctx, checkpointInterval) {
+		s.mutex.Lock()
+		isDue := s.unpublishedBytes >= minBytesPerMapByte*needlemap.GetSize(len(s.entries)+len(s.changes))
+		s.mutex.Unlock()
+		if isDue {
+			_ = s.Commit(ctx, CommitOptions{})
+		}
+	}
+}

@@ -1,0 +1,180 @@
+// Package imported serves the ids of SeaweedFS at a volume server. Until a volume is switched, it
+// forwards their reads and deletes to the old cluster. Afterwards it translates them, with the
+// volume's map, to the ids of ordinary files. docs/imports.md has the protocol.
+package imported
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/mosaic-lens/smalti/internal/blobapi"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/oldcluster"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/session"
+)
+
+// maxAttemptCount bounds how often a request follows a change of its volume.
+const maxAttemptCount = 5
+
+// Metadata is the part of *session.Session that a Service uses.
+type Metadata interface {
+	LookupImport(ctx context.Context, source uint32) (*protocol.LookupImportResponse, error)
+	ChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error)
+}
+
+// Files reaches the files of parts by their ordinary ids.
+type Files interface {
+	OpenFile(ctx context.Context, id fileid.ID, expected blobapi.Range) (blobapi.File, error)
+	DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error)
+	// GetLocalState returns the state that this server's replica of part has, or nil without one.
+	GetLocalState(part uint32) *protocol.ImportState
+	// RequireLocal fails with Misdirected unless this server has a replica of part.
+	RequireLocal(ctx context.Context, part uint32) error
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	metadata Metadata
+	files    Files
+	buffers  *bufferpool.Budget
+	old      *oldcluster.Client
+	// volumes has a *switchedVolume by reserved id, for those of which this server had a part.
+	volumes sync.Map
+}
+
+// New returns a service that charges the reads from the old cluster to buffers. The caller closes it.
+func New(metadata Metadata, files Files, buffers *bufferpool.Budget) *Service {
+	return &Service{metadata: metadata, files: files, buffers: buffers, old: oldcluster.New()}
+}
+
+// Close closes the connections to the old cluster.
+func (s *Service) Close() { s.old.Close() }
+
+// route says who serves a volume. Exactly one field is set.
+type route struct {
+	switched  *switchedVolume
+	forwarded *protocol.LookupImportResponse
+}
+
+// isSame reports whether r and other give the same answers.
+func (r route) isSame(other route) bool {
+	if r.switched == nil || other.switched == nil {
+		return r.switched == other.switched
+	}
+	return r.switched.state.MapVersion == other.switched.state.MapVersion
+}
+
+// findRoute may return an outdated map. Its file is then deleted, so using it fails.
+func (s *Service) findRoute(ctx context.Context, source uint32) (route, error) {
+	if cached, found := s.volumes.Load(source); found {
+		volume := cached.(*switchedVolume)
+		if local := s.files.GetLocalState(volume.localPart); local != nil && local.MapVersion <= volume.state.MapVersion {
+			return route{switched: volume}, nil
+		}
+		s.volumes.CompareAndDelete(source, cached)
+	}
+	return s.lookUpRoute(ctx, source)
+}
+
+// lookUpRoute is linearizable.
+func (s *Service) lookUpRoute(ctx context.Context, source uint32) (route, error) {
+	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
+	defer cancel()
+	response, err := s.metadata.LookupImport(ctx, source)
+	if err != nil {
+		return route{}, err
+	}
+	if err := response.CheckServed(source); err != nil || response.IsForwarded() {
+		return route{forwarded: response}, err
+	}
+	if cached, found := s.volumes.Load(source); found && cached.(*switchedVolume).state.MapVersion >= response.State.MapVersion {
+		return route{switched: cached.(*switchedVolume)}, nil
+	}
+	volume, err := newSwitchedVolume(ctx, s.files, response)
+	if err == nil {
+		s.volumes.Store(source, volume)
+	}
+	return route{switched: volume}, err
+}
+
+// followRoute calls attempt until it reports a final outcome, or the volume has the same route after the call as before.
+func (s *Service) followRoute(ctx context.Context, source uint32, attempt func(route) (isFinal bool, err error)) error {
+	current, err := s.findRoute(ctx, source)
+	if err != nil {
+		return err
+	}
+	for range maxAttemptCount {
+		isFinal, attemptErr := attempt(current)
+		if isFinal {
+			return attemptErr
+		}
+		next, err := s.lookUpRoute(ctx, source)
+		if err != nil {
+			return err
+		} else if next.isSame(current) {
+			return attemptErr
+		}
+		current = next
+	}
+	return rpc.Errorf(rpc.Unavailable, "the map of volume %d keeps changing", source)
+}
+
+// Open is blobapi.Backend.OpenFile.
+func (s *Service) Open(ctx context.Context, needle fileid.Needle, expected blobapi.Range) (file blobapi.File, err error) {
+	err = s.followRoute(ctx, needle.Volume, func(r route) (isFinal bool, err error) {
+		if r.switched != nil {
+			file, err = r.switched.open(ctx, needle, expected)
+			// A later map may have replaced this one, or the file.
+			return rpc.CodeOf(err) != rpc.NotFound && !errors.Is(err, errMapDeleted) || errors.Is(err, errNotInMap), err
+		}
+		// The old cluster may have lost the volume after a switch.
+		file, err = s.openForwarded(ctx, r.forwarded, needle, expected)
+		return err == nil, err
+	})
+	return file, err
+}
+
+func (s *Service) openForwarded(ctx context.Context, volume *protocol.LookupImportResponse, needle fileid.Needle, expected blobapi.Range) (blobapi.File, error) {
+	if volume.State.HasDeleted(needle.Key, needle.Cookie) {
+		return nil, errDeleted
+	}
+	return openBuffered(s.buffers, 2*oldcluster.BufferSize, func() (source, error) {
+		return s.old.Open(ctx, volume.Settings.OldMasters, needle, expected)
+	})
+}
+
+// Delete is blobapi.Backend.DeleteFile.
+func (s *Service) Delete(ctx context.Context, needle fileid.Needle) (size int64, err error) {
+	err = s.followRoute(ctx, needle.Volume, func(r route) (isFinal bool, err error) {
+		if r.switched != nil {
+			size, err = r.switched.delete(ctx, needle)
+			return !errors.Is(err, errMapDeleted), err
+		}
+		// What the old cluster did counts only if it was before the switch.
+		size, err = s.deleteForwarded(ctx, r.forwarded, needle)
+		return false, err
+	})
+	return size, err
+}
+
+func (s *Service) deleteForwarded(ctx context.Context, volume *protocol.LookupImportResponse, needle fileid.Needle) (size int64, err error) {
+	if volume.State.HasDeleted(needle.Key, needle.Cookie) {
+		return 0, nil
+	}
+	if size, err = s.old.Delete(ctx, volume.Settings.OldMasters, needle); !errors.Is(err, oldcluster.ErrRefused) {
+		return size, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
+	defer cancel()
+	_, recordErr := s.metadata.ChangeImport(ctx, &protocol.ChangeImportRequest{
+		Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: needle.Volume, NeedleKey: needle.Key, Cookie: needle.Cookie,
+	})
+	if recordErr != nil {
+		return 0, rpc.Errorf(rpc.Unavailable, "%v; and it was not recorded for the import: %v", err, recordErr)
+	}
+	return 0, nil
+}

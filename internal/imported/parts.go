@@ -1,0 +1,121 @@
+package imported
+
+import (
+	"context"
+
+	"github.com/mosaic-lens/smalti/internal/blobapi"
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replica"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/session"
+)
+
+// Parts implements Files. It relays the calls for a part on other servers, which only a volume with several parts has.
+type Parts struct {
+	// Local serves the parts on this server.
+	Local   blobapi.Backend
+	Manager *replica.Manager
+	Session *session.Session
+	Peers   *rpc.Pool
+	Buffers *bufferpool.Budget
+
+	hedger rpc.Hedger
+}
+
+// GetLocalState implements Files.
+func (p *Parts) GetLocalState(part uint32) *protocol.ImportState {
+	if local := p.Manager.Get(part); local != nil {
+		return local.Volume().Import
+	}
+	return nil
+}
+
+// RequireLocal implements Files.
+func (p *Parts) RequireLocal(ctx context.Context, part uint32) error {
+	_, err := p.Manager.Resolve(ctx, part)
+	return err
+}
+
+// OpenFile implements Files.
+func (p *Parts) OpenFile(ctx context.Context, id fileid.ID, expected blobapi.Range) (blobapi.File, error) {
+	if p.Manager.Get(id.Volume) != nil {
+		return p.Local.OpenFile(ctx, id, expected)
+	}
+	return openBuffered(p.Buffers, protocol.MaxInlineSize, func() (source, error) {
+		replicas, err := p.locate(ctx, id.Volume)
+		if err != nil {
+			return nil, err
+		}
+		file := &remoteFile{hedger: &p.hedger, replicas: replicas, id: protocol.EncodeFileID(id)}
+		return file, file.fetch(ctx, expected.Offset, expected.Length)
+	})
+}
+
+// DeleteFile implements Files.
+func (p *Parts) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error) {
+	if p.Manager.Get(id.Volume) != nil {
+		return p.Local.DeleteFile(ctx, id)
+	}
+	// A delete needs no replica, so it works without the size.
+	if file, err := p.OpenFile(ctx, id, blobapi.Range{}); err == nil {
+		size = file.GetInfo().Size
+		file.Close()
+	}
+	return size, p.Session.Delete(ctx, protocol.PackFile(id.Volume, id.Key()))
+}
+
+func (p *Parts) locate(ctx context.Context, part uint32) (replicas []*rpc.Client, err error) {
+	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
+	defer cancel()
+	response, err := p.Session.LookupVolume(ctx, part)
+	if response.GetDropped() {
+		return nil, errDeleted
+	}
+	for _, location := range response.GetLocations() {
+		replicas = append(replicas, p.Peers.BulkClient(location.Address))
+	}
+	return replicas, err
+}
+
+// remoteFile is a source in a part on other servers.
+type remoteFile struct {
+	hedger   *rpc.Hedger
+	replicas []*rpc.Client
+	id       *protocol.FileID
+	// last is the response for the range at lastOffset.
+	last       *protocol.GetResponse
+	lastOffset int64
+}
+
+func (f *remoteFile) fetch(ctx context.Context, offset, length int64) error {
+	response, err := protocol.Get.CallHedged(ctx, f.hedger, f.replicas,
+		&protocol.GetRequest{Id: f.id, Offset: uint64(offset), Length: uint64(min(length, protocol.MaxInlineSize))})
+	if err == nil {
+		f.last, f.lastOffset = response, offset
+	} else if rpc.CodeOf(err) == rpc.Misdirected {
+		err = rpc.Errorf(rpc.Unavailable, "part %d has moved: %v", f.id.Volume, err)
+	}
+	return err
+}
+
+func (f *remoteFile) GetInfo() blobapi.FileInfo {
+	info := f.last.Info
+	return blobapi.FileInfo{
+		Attributes: blobapi.Attributes{Name: info.GetName(), ContentType: info.GetContentType(), ModifiedAt: info.GetModifiedAtUnix()},
+		Size:       int64(info.GetSize()), Checksum: info.GetChecksum(),
+	}
+}
+
+func (f *remoteFile) Next(ctx context.Context, offset, length int64) ([]byte, error) {
+	if offset < f.lastOffset || offset >= f.lastOffset+int64(len(f.last.Content)) {
+		if err := f.fetch(ctx, offset, length); err != nil {
+			return nil, err
+		}
+	}
+	content := f.last.Content[offset-f.lastOffset:]
+	return content[:min(int64(len(content)), length)], nil
+}
+
+func (*remoteFile) Close() {}

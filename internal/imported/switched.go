@@ -1,0 +1,125 @@
+package imported
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/mosaic-lens/smalti/internal/blobapi"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/needlemap"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+var (
+	errDeleted = rpc.Errorf(rpc.NotFound, "the file is deleted")
+	// errNotInMap is also the error for a wrong cookie, so that a read reveals nothing about the key.
+	errNotInMap = rpc.Errorf(rpc.NotFound, "the file is deleted, was never imported, or has another cookie")
+	// errMapDeleted says nothing about the file: an importer deletes a map when it has published the next.
+	errMapDeleted = rpc.Errorf(rpc.Unavailable, "the map of the imported volume is missing")
+)
+
+// switchedVolume is one version of the map of a volume.
+type switchedVolume struct {
+	files   Files
+	state   *protocol.ImportState
+	signers protocol.PartSigners
+	// localPart had a replica on this server.
+	localPart uint32
+	index     atomic.Pointer[needlemap.Index]
+}
+
+// newSwitchedVolume fails with Misdirected if this server has no part of the volume.
+func newSwitchedVolume(ctx context.Context, files Files, response *protocol.LookupImportResponse) (*switchedVolume, error) {
+	v := &switchedVolume{files: files, state: response.State, signers: protocol.NewPartSigners(response.Parts), localPart: response.MainPart}
+	for _, part := range response.Parts {
+		if files.GetLocalState(part.Volume) != nil {
+			v.localPart = part.Volume
+		}
+	}
+	err := files.RequireLocal(ctx, v.localPart)
+	if rpc.CodeOf(err) == rpc.NotFound {
+		err = rpc.Errorf(rpc.Unavailable, "part %d of volume %d: %v", v.localPart, v.state.Source, err)
+	}
+	return v, err
+}
+
+func (v *switchedVolume) openFile(ctx context.Context, file uint64, expected blobapi.Range) (blobapi.File, error) {
+	id, err := v.signers.Sign(file)
+	if err != nil {
+		return nil, err
+	}
+	return v.files.OpenFile(ctx, id, expected)
+}
+
+// find returns the entry of a key. That the map's file opens proves that no later map was completely published.
+func (v *switchedVolume) find(ctx context.Context, key uint64) (entry needlemap.Entry, err error) {
+	mapFile, err := v.openFile(ctx, v.state.MapFile, blobapi.Range{})
+	if err == nil {
+		defer mapFile.Close()
+		entry, err = v.readEntry(ctx, mapFile, key)
+	}
+	if rpc.CodeOf(err) == rpc.NotFound && !errors.Is(err, errNotInMap) {
+		err = errMapDeleted
+	}
+	return entry, err
+}
+
+func (v *switchedVolume) readEntry(ctx context.Context, mapFile blobapi.File, key uint64) (entry needlemap.Entry, err error) {
+	read := func(offset, length int64) ([]byte, error) {
+		return blobapi.ReadContiguous(ctx, mapFile, offset, length)
+	}
+	index := v.index.Load()
+	if index == nil {
+		if index, err = needlemap.ReadIndex(read, mapFile.GetInfo().Size); err != nil {
+			return entry, err
+		}
+		v.index.Store(index)
+	}
+	entry, found, err := index.Find(read, key)
+	if err == nil && !found {
+		err = errNotInMap
+	}
+	return entry, err
+}
+
+func (v *switchedVolume) open(ctx context.Context, needle fileid.Needle, expected blobapi.Range) (blobapi.File, error) {
+	entry, err := v.find(ctx, needle.Key)
+	if err != nil {
+		return nil, err
+	}
+	if entry.File == 0 || entry.Cookie != needle.Cookie || v.state.HasDeleted(needle.Key, needle.Cookie) {
+		return nil, errNotInMap
+	}
+	if entry.Guard != 0 {
+		guard, err := v.openFile(ctx, entry.Guard, blobapi.Range{})
+		if err != nil {
+			return nil, err
+		}
+		guard.Close()
+	}
+	return v.openFile(ctx, entry.File, expected)
+}
+
+// delete is safe with a map that is replaced meanwhile, because the first file of a live entry stays its guard.
+func (v *switchedVolume) delete(ctx context.Context, needle fileid.Needle) (size int64, err error) {
+	if v.state.HasDeleted(needle.Key, needle.Cookie) {
+		return 0, nil
+	}
+	entry, err := v.find(ctx, needle.Key)
+	if err != nil {
+		return 0, err
+	}
+	if entry.File != 0 && entry.Cookie != needle.Cookie {
+		return 0, rpc.Errorf(rpc.InvalidArgument, "file id %s was never assigned: its cookie is wrong", needle)
+	}
+	for _, file := range entry.ListFiles() {
+		if id, signErr := v.signers.Sign(file); signErr == nil { // A dropped part has only deleted files.
+			if size, err = v.files.DeleteFile(ctx, id); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return size, nil
+}

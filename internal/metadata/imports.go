@@ -1,0 +1,76 @@
+package metadata
+
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+// A reserved volume id never belongs to a Volume. The files of the SeaweedFS volume with that id
+// are in parts: volumes with ordinary ids, whose Import names the reserved one.
+
+// ImportSettingsConflictKey is the conflict key of ConfigureImports. No volume has its id.
+var ImportSettingsConflictKey = VolumeConflictKey(1<<32 - 1)
+
+// ImportSettings returns the settings, which must not be modified, or nil if no id is reserved.
+func (s *State) ImportSettings() *protocol.ImportSettings {
+	return s.current.Load().importSettings.Load()
+}
+
+// HasCreatedVolumes reports whether the cluster has ever had a volume.
+func (s *State) HasCreatedVolumes() bool {
+	settings := s.ImportSettings()
+	return s.NextVolumeID() > 1+settings.GetEndReserved()-settings.GetFirstReserved()
+}
+
+// GetImport returns the state of a reserved volume and its parts in id order, or nil if it has none.
+func (s *State) GetImport(source uint32) (*protocol.ImportState, []*Volume) {
+	return s.current.Load().getImport(source)
+}
+
+func (c *contents) getImport(source uint32) (state *protocol.ImportState, parts []*Volume) {
+	parts = c.resolveVolumes(c.listParts(source))
+	// The copies differ while a command is applied, and may after a recovery.
+	for _, part := range parts {
+		if part.Import.Revision > state.GetRevision() {
+			state = part.Import
+		}
+	}
+	return state, parts
+}
+
+// ListImportSources returns, in ascending order, up to limit reserved ids above afterSource that have a part.
+func (s *State) ListImportSources(afterSource uint32, limit int) (sources []uint32) {
+	for source := range s.current.Load().importParts.from(afterSource) {
+		if len(sources) == limit {
+			break
+		}
+		if source > afterSource {
+			sources = append(sources, source)
+		}
+	}
+	return sources
+}
+
+func (c *contents) listParts(source uint32) idSet {
+	if ids := c.importParts.get(source); ids != nil {
+		return *ids
+	}
+	return nil
+}
+
+// indexPart adds or removes a volume, if it is a part.
+func (c *contents) indexPart(volume *Volume, isMember bool) {
+	if source := volume.Import.GetSource(); source != 0 {
+		c.importParts.set(source, new(slices.Clone(c.listParts(source)).update(volume.ID, isMember)))
+	}
+}
+
+// TakesImportedFiles reports whether an importer may be granted keys of a part.
+func (v *Volume) TakesImportedFiles() bool {
+	return v.State == Draining && !v.KeepsUncommitted && v.NextReplica == ReplicaCount+1 && v.SizeLimitBytes > 0
+}
+
+// KeepsImportState reports whether v is a part whose drop could lose the state of its import.
+// Once there is a map, its file keeps one part from being dropped.
+func (v *Volume) KeepsImportState() bool { return v.Import != nil && v.Import.MapVersion == 0 }

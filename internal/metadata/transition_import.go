@@ -1,0 +1,161 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+const (
+	// MaxFirstVolumeID leaves half of the volume ids unreserved.
+	MaxFirstVolumeID = math.MaxInt32
+	// MaxRecordedDeleteCount bounds ImportState.DeletedKeys, which every change of a part sends to its servers.
+	MaxRecordedDeleteCount = 4096
+)
+
+// ErrTooManyRecordedDeletes reports that a volume has MaxRecordedDeleteCount recorded deletes.
+var ErrTooManyRecordedDeletes = errors.New("too many deletes were refused by the old cluster")
+
+// ImportResult is the result of ChangeImport.
+type ImportResult struct {
+	State    *protocol.ImportState
+	LastPart uint32
+	// Batch is the id of the keys that were granted.
+	Batch fileid.ID
+	Err   error
+}
+
+// reserveVolumeIDs makes end the id of the next volume, and reserves those that it skips.
+func (c *contents) reserveVolumeIDs(settings *protocol.ImportSettings, end uint32) {
+	settings.FirstReserved, settings.EndReserved = c.nextVolume.Load(), end
+	// A reader that saw only the counter would take the reserved ids for dropped ones.
+	c.importSettings.Store(settings)
+	c.nextVolume.Store(end)
+}
+
+func (t transition) configureImports(request *protocol.ConfigureImportsRequest) error {
+	previous := t.importSettings.Load()
+	settings := &protocol.ImportSettings{
+		Revision: previous.GetRevision() + 1, FirstReserved: previous.GetFirstReserved(), EndReserved: previous.GetEndReserved(),
+		OldMasters: previous.GetOldMasters(),
+	}
+	if request.SetsOldMasters {
+		settings.OldMasters = request.OldMasters
+	}
+	switch end := request.GetEndReserved(); {
+	case t.version.Get() < version.Cluster2:
+		return newInvalidError("imports need cluster version %d", version.Cluster2)
+	case request.EndReserved == nil && previous == nil:
+		return newInvalidError("no volume ids are reserved for imports")
+	case request.EndReserved == nil || previous != nil && end == previous.EndReserved:
+		t.importSettings.Store(settings)
+	case previous != nil:
+		return newInvalidError("the ids from %d to %d are already reserved, and a cluster has one such range", previous.FirstReserved, previous.EndReserved-1)
+	case end <= t.nextVolume.Load() || end > MaxFirstVolumeID:
+		return newInvalidError("the first volume id is %d, expected above the next volume's %d and up to %d", end, t.nextVolume.Load(), MaxFirstVolumeID)
+	default:
+		t.reserveVolumeIDs(settings, end)
+	}
+	// A new epoch carries the settings to the catalogs of nearly all disks, from which a recovery reads them.
+	for _, volume := range t.resolveVolumes(t.writable) {
+		t.publishVolume(volume, volume.cloneNextEpoch())
+	}
+	return nil
+}
+
+func (t transition) changeImport(command *ChangeImport) ImportResult {
+	request := command.GetRequest()
+	if !t.importSettings.Load().IsReserved(request.GetSource()) {
+		return ImportResult{Err: newInvalidError("volume id %d is not reserved for imports", request.GetSource())}
+	}
+	previous, parts := t.getImport(request.Source)
+	state, err := applyImportAction(previous, request)
+	if err != nil {
+		return ImportResult{Err: err}
+	}
+	result := ImportResult{State: state}
+	if len(parts) > 0 {
+		result.LastPart = parts[len(parts)-1].ID
+	}
+	if len(parts) == 0 || request.Action == protocol.ChangeImportRequest_ADD_PART && request.Part >= result.LastPart {
+		if result.Err = t.createVolume(command.NewPart, state); result.Err != nil {
+			return result
+		}
+		result.LastPart = t.nextVolume.Load() - 1
+	}
+	for _, part := range parts {
+		updated := part.cloneNextEpoch()
+		if updated.Import = state; state.Revision != part.Import.Revision {
+			t.publishVolume(part, updated)
+		} else {
+			// A renewal concerns no volume server, and must not fail the scheduler's compare-and-swap.
+			updated.Epoch = part.Epoch
+			t.storeVolume(part.ID, updated)
+		}
+	}
+	if request.Action == protocol.ChangeImportRequest_GRANT_KEYS {
+		result.Batch, result.Err = t.grantPartKeys(request.Source, request.Part)
+	}
+	return result
+}
+
+// applyImportAction returns the state after request. previous may be nil.
+func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeImportRequest) (*protocol.ImportState, error) {
+	state := &protocol.ImportState{
+		Source: request.Source, Revision: previous.GetRevision() + 1,
+		Session: previous.GetSession(), Owner: previous.GetOwner(), RenewalCount: previous.GetRenewalCount(),
+		MapFile: previous.GetMapFile(), MapVersion: previous.GetMapVersion(), IsSwitched: previous.GetIsSwitched(),
+		DeletedKeys: previous.GetDeletedKeys(), DeletedCookies: previous.GetDeletedCookies(),
+	}
+	switch action := request.Action; {
+	case action == protocol.ChangeImportRequest_RECORD_DELETE:
+		return state, recordDelete(state, request)
+	case action == protocol.ChangeImportRequest_OPEN && state.Session == request.PreviousSession:
+		state.Session, state.Owner = request.Session, request.Owner
+	case request.Session == 0 || state.Session != request.Session:
+		return nil, fmt.Errorf("%w: another importer has opened volume %d", ErrConflict, request.Source)
+	case action == protocol.ChangeImportRequest_CLOSE:
+		state.Session, state.Owner = 0, ""
+	case action == protocol.ChangeImportRequest_PUBLISH && request.MapVersion == state.MapVersion+1:
+		state.MapFile, state.MapVersion, state.IsSwitched = request.MapFile, request.MapVersion, state.IsSwitched || request.Switches
+	case action == protocol.ChangeImportRequest_PUBLISH && request.MapFile != state.MapFile:
+		return nil, fmt.Errorf("%w: volume %d has map version %d", ErrConflict, request.Source, state.MapVersion)
+	default:
+		state.Revision, state.RenewalCount = previous.Revision, state.RenewalCount+1
+	}
+	return state, nil
+}
+
+// recordDelete appends to slices that it shares with earlier states, which never read beyond their lengths.
+func recordDelete(state *protocol.ImportState, request *protocol.ChangeImportRequest) error {
+	switch {
+	case state.IsSwitched:
+		return fmt.Errorf("%w: volume %d is switched", ErrConflict, state.Source)
+	case state.HasDeleted(request.NeedleKey, request.Cookie):
+	case len(state.DeletedKeys) >= MaxRecordedDeleteCount:
+		return ErrTooManyRecordedDeletes
+	default:
+		state.DeletedKeys, state.DeletedCookies = append(state.DeletedKeys, request.NeedleKey), append(state.DeletedCookies, request.Cookie)
+	}
+	return nil
+}
+
+func (t transition) grantPartKeys(source, id uint32) (fileid.ID, error) {
+	previous, _, err := t.lookUpVolume(id)
+	if err != nil || previous.Import.GetSource() != source || !previous.TakesImportedFiles() || previous.NextKey > fileid.KeyLimit-fileid.MaxBatchCount {
+		return fileid.ID{}, ErrVolumeSealed
+	}
+	part := *previous
+	part.NextKey += fileid.MaxBatchCount
+	t.storeVolume(id, &part)
+	return fileid.NewSigner(id, part.Secret[:]).Sign(previous.NextKey, fileid.MaxBatchCount), nil
+}
+
+// changesImportLookups reports whether an action changes which cluster serves a file, or how.
+func changesImportLookups(action protocol.ChangeImportRequest_Action) bool {
+	return action != protocol.ChangeImportRequest_RENEW && action != protocol.ChangeImportRequest_GRANT_KEYS
+}

@@ -1,0 +1,171 @@
+package metaserver
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+const (
+	// importTokenLifetime covers a batch of videos.
+	importTokenLifetime = time.Hour
+	importsPerPage      = 4096
+	// persistTimeout is several times the delay with which an idle volume server learns of a change.
+	persistTimeout = 3 * time.Second
+)
+
+func (s *Server) registerImportProcedures(server *rpc.Server) {
+	protocol.ConfigureImports.Handle(server, s.serveConfigureImports)
+	protocol.LookupImport.Handle(server, s.serveLookupImport)
+	protocol.ChangeImport.Handle(server, s.serveChangeImport)
+	protocol.ListImports.Handle(server, s.serveListImports)
+	protocol.DeletePartFiles.Handle(server, s.serveDelete)
+}
+
+func (s *Server) serveConfigureImports(ctx context.Context, request *protocol.ConfigureImportsRequest) (*protocol.ImportSettings, error) {
+	if err := s.catchUpConfirmed(ctx); err != nil {
+		return nil, err
+	}
+	// A node of release 0.1.0 would stop at the command.
+	if s.state.ClusterVersion() < version.Cluster2 {
+		return nil, rpc.Errorf(rpc.InvalidArgument, `imports need cluster version %d: run "smalti admin finalize"`, version.Cluster2)
+	}
+	result, err := s.log.Propose(ctx, metadata.NewProposal(&metadata.ConfigureImports{Request: request}))
+	if err != nil {
+		return nil, err
+	}
+	if err, isRefused := result.Value.(error); isRefused {
+		return nil, convertImportError(err)
+	}
+	return s.state.ImportSettings(), nil
+}
+
+func (s *Server) catchUpConfirmed(ctx context.Context) error {
+	read, err := s.runReadRound(ctx)
+	if err != nil {
+		return err
+	}
+	return read.waitForAll(ctx)
+}
+
+func convertImportError(err error) error {
+	switch {
+	case errors.Is(err, metadata.ErrConflict):
+		return rpc.Errorf(rpc.Conflict, "%w", err)
+	case errors.Is(err, metadata.ErrVolumeSealed):
+		return rpc.Errorf(rpc.Sealed, "the part takes no more files")
+	case errors.Is(err, metadata.ErrInvalid):
+		return rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	}
+	return rpc.Errorf(rpc.Unavailable, "%w", err)
+}
+
+func (s *Server) serveChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error) {
+	command, err := s.buildImportCommand(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	proposed, err := s.log.Propose(ctx, metadata.NewProposal(command))
+	if err != nil {
+		return nil, err
+	}
+	result := proposed.Value.(metadata.ImportResult)
+	if command.NewPart != nil && errors.Is(result.Err, metadata.ErrInvalid) {
+		return nil, rpc.Errorf(rpc.Unavailable, "a disk changed while a part was placed: %w", result.Err)
+	} else if result.Err != nil {
+		return nil, convertImportError(result.Err)
+	}
+	response := &protocol.ChangeImportResponse{State: result.State, LastPart: result.LastPart}
+	switch batch := result.Batch; request.Action {
+	case protocol.ChangeImportRequest_GRANT_KEYS:
+		response.Batch = batch.String()
+		response.Token = s.environment.Auth.IssueUploadToken(batch.Volume, batch.BaseKey, time.Now().Add(importTokenLifetime))
+	case protocol.ChangeImportRequest_PUBLISH:
+		err = s.persistMap(ctx, request)
+	}
+	return response, err
+}
+
+func (s *Server) buildImportCommand(ctx context.Context, request *protocol.ChangeImportRequest) (*metadata.ChangeImport, error) {
+	read, err := s.runReadRound(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := read.waitForImport(ctx, request.Source); err != nil {
+		return nil, err
+	}
+	command := &metadata.ChangeImport{Request: request}
+	switch state, _ := s.state.GetImport(request.Source); {
+	case !s.state.ImportSettings().IsReserved(request.Source):
+		return nil, rpc.Errorf(rpc.InvalidArgument, "volume id %d is not reserved for imports", request.Source)
+	case state == nil || request.Action == protocol.ChangeImportRequest_ADD_PART:
+		if command.NewPart, err = s.controller.PlanPart(request.PartSizeBytes); err != nil {
+			return nil, rpc.Errorf(rpc.NoSpace, "place %d bytes of volume %d: %w", request.PartSizeBytes, request.Source, err)
+		}
+	case request.Action == protocol.ChangeImportRequest_GRANT_KEYS && s.countReachableReplicas(request.Part) < metadata.ReplicaCount-1:
+		return nil, convertImportError(metadata.ErrVolumeSealed)
+	}
+	return command, nil
+}
+
+func (s *Server) countReachableReplicas(id uint32) (replicaCount int) {
+	if volume := s.state.Volume(id); volume != nil {
+		for _, replica := range volume.Replicas {
+			if s.liveness.IsReachable(replica.Server) && s.state.Server(replica.Server).HasDisk(replica.Disk) {
+				replicaCount++
+			}
+		}
+	}
+	return replicaCount
+}
+
+// persistMap returns once two disks have a published map in their catalogs. Only then may the previous map be
+// deleted, and the old cluster's copy, because a recovery finds the map through the catalogs.
+func (s *Server) persistMap(ctx context.Context, request *protocol.ChangeImportRequest) error {
+	id, _ := protocol.UnpackFile(request.MapFile)
+	part := s.state.Volume(id)
+	if part == nil {
+		return rpc.Errorf(rpc.Conflict, "part %d of volume %d was dropped", id, request.Source)
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, persistTimeout)
+	defer cancel()
+	results := make(chan error, len(part.Replicas))
+	for _, replica := range part.Replicas {
+		calls.Go(func() {
+			server := s.environment.Peers.Client(s.state.Server(replica.Server).Location.Address)
+			_, err := protocol.PersistImport.Call(ctx, server, &protocol.PersistImportRequest{Part: id, MapVersion: request.MapVersion})
+			results <- err
+		})
+	}
+	var failures []error
+	for receivedCount := 1; receivedCount <= len(part.Replicas); receivedCount++ {
+		if err := <-results; err != nil {
+			failures = append(failures, err)
+		} else if receivedCount-len(failures) == metadata.ReplicaCount-1 {
+			return nil
+		}
+	}
+	return rpc.Errorf(rpc.Unavailable, "fewer than two replicas have stored the state of volume %d: %v", request.Source, errors.Join(failures...))
+}
+
+func (s *Server) serveListImports(ctx context.Context, request *protocol.ListImportsRequest) (*protocol.ListImportsResponse, error) {
+	if err := s.catchUpConfirmed(ctx); err != nil {
+		return nil, err
+	}
+	response := new(protocol.ListImportsResponse)
+	for _, source := range s.state.ListImportSources(request.AfterSource, importsPerPage) {
+		state, _ := s.state.GetImport(source)
+		response.Imports = append(response.Imports, &protocol.ImportState{
+			Source: source, Session: state.GetSession(), Owner: state.GetOwner(), MapVersion: state.GetMapVersion(), IsSwitched: state.GetIsSwitched(),
+		})
+	}
+	return response, nil
+}

@@ -1,0 +1,106 @@
+package metaserver
+
+import (
+	"context"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// waitForImport makes the local settings, and the local state of a reserved volume, linearizable.
+func (r linearizableRead) waitForImport(ctx context.Context, source uint32) error {
+	return r.waitForSlots(ctx, r.round.ListConflictSlots(metadata.ImportSettingsConflictKey, metadata.VolumeConflictKey(source)))
+}
+
+func (s *Server) serveLookupImport(ctx context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
+	read, err := s.runReadRound(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !request.IncludesBitmaps {
+		return read.getImport(ctx, request.Source)
+	}
+	if err := read.waitForAll(ctx); err != nil {
+		return nil, err
+	}
+	response, err := read.getImport(ctx, request.Source)
+	for _, part := range response.GetParts() {
+		states, _ := s.state.GetFileStates(part.Volume, 0) // A part that was just dropped has no files.
+		part.Committed, part.Deleted = states.GetCommitted(), states.GetDeleted()
+	}
+	return response, err
+}
+
+func (r linearizableRead) getImport(ctx context.Context, source uint32) (*protocol.LookupImportResponse, error) {
+	if err := r.waitForImport(ctx, source); err != nil {
+		return nil, err
+	}
+	state, parts := r.server.state.GetImport(source)
+	response := &protocol.LookupImportResponse{Settings: r.server.state.ImportSettings(), State: state}
+	var mainFileCount uint32
+	for _, part := range parts {
+		response.Parts = append(response.Parts, &protocol.ImportPart{Volume: part.ID, Secret: part.Secret[:], NextKey: part.NextKey})
+		if status, _ := r.server.state.GetVolumeStatus(part.ID); status.LiveCount >= mainFileCount {
+			response.MainPart, mainFileCount = part.ID, status.LiveCount
+		}
+	}
+	return response, nil
+}
+
+// finishImportLookup is finishLookup for a reserved volume id.
+func (r linearizableRead) finishImportLookup(ctx context.Context, l lookup) (*protocol.LookupResponse, error) {
+	imported, err := r.getImport(ctx, l.Volume)
+	if err != nil {
+		return nil, err
+	}
+	if err := imported.CheckServed(l.Volume); err != nil {
+		return nil, err
+	}
+	response, err := r.locateImport(ctx, l.Volume, imported)
+	if err != nil {
+		return nil, err
+	}
+	response.FirstReserved, response.EndReserved = imported.Settings.FirstReserved, imported.Settings.EndReserved
+	if !l.isFile {
+		return response, nil
+	}
+	// Only a volume server reads the map, or asks the old cluster.
+	servers := make([]*rpc.Client, len(response.Locations))
+	for index, location := range response.Locations {
+		servers[index] = r.server.environment.Peers.Client(location.Address)
+	}
+	ctx, cancel := context.WithDeadline(ctx, r.deadline)
+	defer cancel()
+	_, err = protocol.Get.CallHedged(ctx, &r.server.importHedger, servers, &protocol.GetRequest{Id: protocol.EncodeFileID(l.ID)})
+	if rpc.CodeOf(err).IsNodeSpecific() {
+		err = rpc.Errorf(rpc.Unavailable, "look up file %s at a volume server: %v", l.ID, err)
+	}
+	return response, err
+}
+
+func (r linearizableRead) locateImport(ctx context.Context, source uint32, imported *protocol.LookupImportResponse) (*protocol.LookupResponse, error) {
+	if imported.IsForwarded() {
+		return r.server.listForwarders(source)
+	}
+	part, err := r.getVolume(ctx, imported.MainPart)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "part %d of volume %d: %v", imported.MainPart, source, err)
+	}
+	return r.server.listLocations(part)
+}
+
+// listForwarders returns reachable servers for a volume that the old cluster serves. Any server can
+// forward a request, so the choice only spreads the volumes.
+func (s *Server) listForwarders(source uint32) (*protocol.LookupResponse, error) {
+	response, servers := new(protocol.LookupResponse), s.state.Servers()
+	for offset := 0; offset < len(servers) && len(response.Locations) < metadata.ReplicaCount; offset++ {
+		if server := servers[(int(source)+offset)%len(servers)]; s.liveness.IsReachable(server.ID) {
+			response.Locations = append(response.Locations, server.Location)
+		}
+	}
+	if len(response.Locations) == 0 {
+		return nil, rpc.Errorf(rpc.Unavailable, "no volume server is reachable to forward the requests for volume %d", source)
+	}
+	return response, nil
+}

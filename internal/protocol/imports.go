@@ -1,0 +1,70 @@
+package protocol
+
+import (
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// The procedures of imports, numbered 200 to 219. PersistImport is served by a volume server, the others by a metadata node.
+var (
+	ConfigureImports = rpc.Declare[ConfigureImportsRequest, ImportSettings](200, "ConfigureImports", rpc.RoleAdmin)
+	LookupImport     = rpc.Declare[LookupImportRequest, LookupImportResponse](201, "LookupImport", rpc.RoleAdmin)
+	ChangeImport     = rpc.Declare[ChangeImportRequest, ChangeImportResponse](202, "ChangeImport", rpc.RoleAdmin)
+	ListImports      = rpc.Declare[ListImportsRequest, ListImportsResponse](203, "ListImports", rpc.RoleAdmin)
+	// DeletePartFiles is Delete for an importer.
+	DeletePartFiles = rpc.Declare[DeleteRequest, Empty](204, "DeletePartFiles", rpc.RoleAdmin)
+	PersistImport   = rpc.Declare[PersistImportRequest, Empty](205, "PersistImport", rpc.RoleNode)
+)
+
+// IsReserved reports whether a volume id is reserved for imports. The receiver may be nil.
+func (x *ImportSettings) IsReserved(volume uint32) bool {
+	return x.GetFirstReserved() <= volume && volume < x.GetEndReserved()
+}
+
+// HasDeleted reports whether the delete of a file is recorded. The receiver may be nil.
+func (x *ImportState) HasDeleted(needleKey uint64, cookie uint32) bool {
+	for index, key := range x.GetDeletedKeys() {
+		if key == needleKey && x.DeletedCookies[index] == cookie {
+			return true
+		}
+	}
+	return false
+}
+
+// IsForwarded reports whether the old cluster serves the volume.
+func (x *LookupImportResponse) IsForwarded() bool {
+	return !x.GetState().GetIsSwitched() && len(x.GetSettings().GetOldMasters()) > 0
+}
+
+// CheckServed returns why neither the old cluster nor the map serves the volume with the id source, or nil.
+func (x *LookupImportResponse) CheckServed(source uint32) error {
+	switch {
+	case x.IsForwarded() || x.State.GetIsSwitched():
+		return nil
+	case x.State != nil:
+		return rpc.Errorf(rpc.Unavailable, "the import of volume %d has not finished, and requests are not forwarded to the old cluster", source)
+	}
+	return rpc.Errorf(rpc.NotFound, "volume id %d not found: it is reserved, and has not been imported", source)
+}
+
+// PartSigners sign the ids of the files in the parts of a volume.
+type PartSigners map[uint32]fileid.Signer
+
+// NewPartSigners returns the signers of parts.
+func NewPartSigners(parts []*ImportPart) PartSigners {
+	signers := make(PartSigners, len(parts))
+	for _, part := range parts {
+		signers[part.Volume] = fileid.NewSigner(part.Volume, part.Secret)
+	}
+	return signers
+}
+
+// Sign returns the id of a packed file, or NotFound if its part is dropped.
+func (s PartSigners) Sign(file uint64) (fileid.ID, error) {
+	part, key := UnpackFile(file)
+	signer, found := s[part]
+	if !found {
+		return fileid.ID{}, rpc.Errorf(rpc.NotFound, "the file is deleted")
+	}
+	return signer.Sign(key, 1), nil
+}

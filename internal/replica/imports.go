@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/session"
+)
+
+// ErrReserved is Resolve's error for a volume id that is reserved for imports. Only an upload ends with it.
+var ErrReserved = rpc.Errorf(rpc.InvalidArgument, "the id is one of SeaweedFS, which can be read and deleted but not uploaded to: assign a new one")
+
+func (m *Manager) persistImport(ctx context.Context, request *protocol.PersistImportRequest) (*protocol.Empty, error) {
+	deadline := time.Now().Add(session.RequestTimeout)
+	for {
+		part, err := m.Resolve(ctx, request.Part)
+		if err != nil {
+			return nil, err
+		}
+		// The catalog gets a volume before the replica does.
+		if part.Volume().Import.GetMapVersion() >= request.MapVersion {
+			return new(protocol.Empty), m.syncCatalog(part.disk)
+		}
+		if _, err := m.session.WaitForBarrier(ctx, deadline); err != nil {
+			return nil, err
+		}
+		if time.Now().After(deadline) || !async.Sleep(ctx, time.Millisecond) {
+			return nil, rpc.Errorf(rpc.Unavailable, "the server has not learned of map version %d in part %d", request.MapVersion, request.Part)
+		}
+	}
+}

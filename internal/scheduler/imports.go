@@ -1,0 +1,34 @@
+package scheduler
+
+import "github.com/mosaic-lens/smalti/internal/metadata"
+
+// PlanPart returns a part of an imported volume, without its secret, or ErrNoTarget.
+// Like a move, it may take the space that writable volumes have not used yet.
+func (p *Planner) PlanPart(sizeBytes uint64) (*metadata.NewVolume, error) {
+	part, disks := &metadata.NewVolume{SizeLimitBytes: sizeBytes}, []*disk(nil)
+	for range metadata.ReplicaCount {
+		chosen := p.chooseDisk(p.disks, disks, func(d *disk) bool { return d.canTakeMove(sizeBytes) }, (*disk).getUtilization)
+		if chosen == nil && len(disks) == metadata.ReplicaCount-1 {
+			// Two replicas can save files. The third catches up when it returns.
+			chosen = p.chooseDisk(p.disks, disks, func(d *disk) bool {
+				return d.getPlacementHealth() == Unreachable && d.getBytesAvailableForMove() > sizeBytes
+			}, (*disk).getUtilization)
+		}
+		if chosen == nil {
+			return nil, ErrNoTarget
+		}
+		disks, part.Replicas = append(disks, chosen), append(part.Replicas, chosen.reserve(sizeBytes, chosen.pendingUploadBytes))
+	}
+	return part, nil
+}
+
+// awaitsImportedFiles reports whether a part stays unsealed for a pass that runs or is still to come.
+// A seal does no harm, but the pass would have to add a part.
+func (v *volumePlanner) awaitsImportedFiles() bool {
+	return v.Import != nil && (v.Import.Session != 0 || !v.Import.IsSwitched) && v.TakesImportedFiles() && v.ages.State < maxWritableAge
+}
+
+// isBeingImported reports whether a part needs its reservation for the files of a running pass.
+func (v *volumePlanner) isBeingImported() bool {
+	return v.awaitsImportedFiles() && v.Import.Session != 0
+}

@@ -1,0 +1,17 @@
+package session
+
+import (
+	"context"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+// LookupImport returns the linearizable state of a reserved volume. It retries until ctx ends.
+func (s *Session) LookupImport(ctx context.Context, source uint32) (*protocol.LookupImportResponse, error) {
+	return s.metadata.lookupImport.call(ctx, &protocol.LookupImportRequest{Source: source})
+}
+
+// ChangeImport changes the state of a reserved volume. It tries each metadata node once.
+func (s *Session) ChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error) {
+	return s.metadata.changeImport.callOnce(ctx, request)
+}

@@ -1,0 +1,145 @@
+package imports
+
+import (
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+)
+
+var modifiedAt = time.Unix(1_600_000_000, 0)
+
+// oldCluster answers as a SeaweedFS master and its only volume server do.
+type oldCluster struct {
+	*httptest.Server
+
+	mutex   sync.Mutex
+	volumes map[uint32]*oldVolume
+}
+
+type oldVolume struct {
+	files      map[fileid.Needle]string
+	isReadOnly bool
+	// beforeRequest, unless nil, runs once, when the next request for a file arrives.
+	beforeRequest func()
+}
+
+func startOldCluster(t *testing.T) *oldCluster {
+	old := &oldCluster{volumes: map[uint32]*oldVolume{}}
+	old.Server = httptest.NewServer(old)
+	t.Cleanup(old.Close)
+	return old
+}
+
+func (o *oldCluster) changeVolume(id uint32, change func(*oldVolume)) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.volumes[id] == nil {
+		o.volumes[id] = &oldVolume{files: map[fileid.Needle]string{}}
+	}
+	change(o.volumes[id])
+}
+
+func (o *oldCluster) putFile(needle fileid.Needle, content string) {
+	o.changeVolume(needle.Volume, func(volume *oldVolume) { volume.files[needle] = content })
+}
+
+func (o *oldCluster) markReadOnly(id uint32) {
+	o.changeVolume(id, func(volume *oldVolume) { volume.isReadOnly = true })
+}
+
+func (o *oldCluster) removeVolume(id uint32) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	delete(o.volumes, id)
+}
+
+// holdNextRequest calls send, and returns once its request has arrived. finish releases the request and waits for send.
+func (o *oldCluster) holdNextRequest(id uint32, send func()) (finish func()) {
+	arrived, released := make(chan struct{}), make(chan struct{})
+	o.changeVolume(id, func(volume *oldVolume) {
+		volume.beforeRequest = func() {
+			close(arrived)
+			<-released
+		}
+	})
+	var sender sync.WaitGroup
+	sender.Go(send)
+	<-arrived
+	return func() {
+		close(released)
+		sender.Wait()
+	}
+}
+
+func (o *oldCluster) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/dir/lookup" {
+		o.serveLookup(w, r)
+	} else {
+		o.serveFile(w, r)
+	}
+}
+
+func (o *oldCluster) serveLookup(w http.ResponseWriter, r *http.Request) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	id, _ := strconv.Atoi(r.FormValue("volumeId"))
+	if o.volumes[uint32(id)] == nil {
+		w.WriteHeader(http.StatusNotFound)
+		fmt.Fprintf(w, `{"volumeOrFileId":"%d","error":"volume id not found"}`, id)
+		return
+	}
+	fmt.Fprintf(w, `{"volumeOrFileId":"%d","locations":[{"url":%q}]}`, id, o.Listener.Addr())
+}
+
+func (o *oldCluster) serveFile(w http.ResponseWriter, r *http.Request) {
+	needle, _ := fileid.ParseNeedle(r.URL.Path[1:])
+	o.mutex.Lock()
+	if volume := o.volumes[needle.Volume]; volume != nil && volume.beforeRequest != nil {
+		hook := volume.beforeRequest
+		volume.beforeRequest = nil
+		o.mutex.Unlock()
+		hook()
+		o.mutex.Lock()
+	}
+	status, content := o.volumes[needle.Volume].apply(r.Method, needle)
+	o.mutex.Unlock()
+	if status != http.StatusOK {
+		w.WriteHeader(status)
+		return
+	}
+	w.Header().Set("Etag", fmt.Sprintf(`"%08x"`, crc32.Checksum([]byte(content), crc32.MakeTable(crc32.Castagnoli))))
+	w.Header().Set("Content-Type", "image/x-cat")
+	w.Header().Set("Content-Disposition", "inline; filename=cat.jpg")
+	http.ServeContent(w, r, "", modifiedAt, strings.NewReader(content))
+}
+
+// apply returns the outcome of a request. The receiver may be nil.
+func (v *oldVolume) apply(method string, needle fileid.Needle) (status int, content string) {
+	if v == nil {
+		return http.StatusNotFound, ""
+	}
+	for stored, content := range v.files {
+		switch {
+		case stored.Key != needle.Key:
+		case method != http.MethodDelete && stored == needle:
+			return http.StatusOK, content
+		case method != http.MethodDelete:
+		case stored != needle:
+			return http.StatusBadRequest, ""
+		case v.isReadOnly:
+			return http.StatusInternalServerError, ""
+		default:
+			delete(v.files, stored)
+			return http.StatusAccepted, ""
+		}
+	}
+	return http.StatusNotFound, ""
+}
