@@ -33,6 +33,7 @@ type commands struct {
 
 	Status cli.StatusCommand `cmd:"" group:"Operate" help:"Show the health of the cluster."`
 	Admin  cli.AdminCommand  `cmd:"" group:"Operate" help:"Move, drain, rebalance and compact."`
+	Import cli.ImportCommand `cmd:"" group:"Operate" help:"Import SeaweedFS volumes under their ids."`
 	Bench  benchCommand      `cmd:"" group:"Operate" help:"Generate load and verify every answer."`
 
 	Init      setup.InitCommand      `cmd:"" group:"Set up" help:"Generate the keys, certificates and config files of a cluster."`

@@ -2,6 +2,8 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -12,10 +14,14 @@ const (
 	ExitNotFound    = 3
 	ExitDenied      = 4
 	ExitUnavailable = 5
+	ExitRefused     = 6
 )
 
 // GetExitCode returns the exit code that reports err.
 func GetExitCode(err error) int {
+	if errors.Is(err, errRefused) {
+		return ExitRefused
+	}
 	switch rpc.CodeOf(err) {
 	case rpc.InvalidArgument:
 		return ExitUsage

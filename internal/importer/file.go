@@ -1,0 +1,183 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/importclient"
+	"github.com/mosaic-lens/smalti/internal/seaweedfs"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// file is a version of a key that is being imported.
+type file struct {
+	*seaweedfs.Needle
+	// subject names the file in events.
+	subject Warning
+	version stamp
+	held    heldVersion
+}
+
+// clusterError is a failure that every other file would have too. It ends the import.
+type clusterError struct{ error }
+
+func (e clusterError) Unwrap() error { return e.error }
+
+// importEntry applies one entry of a replica's index to the map, or records its refusal.
+func (p *pass) importEntry(ctx context.Context, r replica, run *seaweedfs.Run, entry seaweedfs.Entry) error {
+	f := &file{
+		subject: Warning{Volume: p.job.volumeID, Path: r.BasePath, Key: formatKey(entry.Key)},
+		version: newStamp(r.Replica, entry), held: p.findHeldVersion(entry.Key),
+	}
+	var err error
+	if f.Needle, err = run.ReadNeedle(entry); f.Needle != nil {
+		f.version.Time, f.subject.ID = f.AppendedAt, fileid.Needle{Volume: p.job.volumeID, Key: f.Key, Cookie: f.Cookie}.String()
+	}
+	switch {
+	case entry.IsDeleted() || err == nil && f.isExpired():
+		p.deleteFile(entry.Key, f) // The index is proof enough of a delete.
+		return nil
+	case f.Needle != nil && p.session.IsDeleted(f.Key, f.Cookie):
+		return nil
+	case err == nil:
+		err = p.importFile(ctx, f)
+	}
+	if _, isFatal := errors.AsType[clusterError](err); err == nil || isFatal || ctx.Err() != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	f.subject.Cause = err.Error()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// Replicas come in the order of their revisions.
+	if earlier, found := p.refusals[entry.Key]; !found || f.version.Revision == earlier.version.Revision && f.version.mayFollow(earlier.version) {
+		p.refusals[entry.Key] = refusal{version: f.version, event: Refusal(f.subject), cause: err}
+	}
+	return nil
+}
+
+func (f *file) isLater() bool { return !f.held.isKnown || f.version.follows(f.held.stamp) }
+
+// getUploadTime returns the time at which SeaweedFS saved the file, or else the time that it was given.
+func (f *file) getUploadTime() time.Time { return time.Unix(0, cmp.Or(f.AppendedAt, f.ModifiedAt*1e9)) }
+
+func (f *file) isExpired() bool { return f.TTL > 0 && time.Since(f.getUploadTime()) > f.TTL }
+
+func (p *pass) deleteFile(key uint64, f *file) {
+	if !f.isLater() && !f.held.IsInferred {
+		return
+	}
+	p.session.Delete(key, f.version.encode())
+	if f.held.isLive {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.job.result.DeletedCount++
+	}
+}
+
+func (p *pass) importFile(ctx context.Context, f *file) error {
+	size, checksum, err := f.CopyContent(io.Discard)
+	if err != nil {
+		return err
+	}
+	f.version.Checksum, f.version.NameChecksum, f.version.IsManifest = checksum, crc32.Checksum([]byte(f.Name), castagnoli), f.IsManifest()
+	switch held := f.held; {
+	case held.isLive && held.cookie == f.Cookie && held.Checksum == checksum && held.NameChecksum == f.version.NameChecksum && !f.isOverwrite():
+		if f.version.Revision >= held.Revision {
+			p.session.SetStamp(f.Key, f.version.encode())
+		}
+		return nil
+	case !f.isLater() && held.IsInferred:
+		return p.judgeVacuumedFile(f)
+	case !f.isLater():
+		return nil
+	case f.TTL > 0 && !p.options.DropsTTL:
+		return fmt.Errorf("the file %w", newTTLError(f.TTL))
+	case len(f.Headers) > 0 && !p.options.DropsHeaders:
+		return fmt.Errorf("the file has the Seaweed- headers %.200s, which Smalti does not store; --drop headers imports it without them", f.Headers)
+	case f.IsManifest():
+		return p.saveManifest(ctx, f)
+	}
+	attributes := client.Attributes{Name: f.Name, ContentType: f.ContentType}
+	if stored := f.GetStoredContent(); stored != nil {
+		return p.save(ctx, f, stored, attributes, func() uint32 { return checksum })
+	}
+	return p.saveStream(ctx, f, attributes, size, func() (io.ReadCloser, error) {
+		content, err := f.OpenContent()
+		return io.NopCloser(content), err
+	})
+}
+
+// isOverwrite reports whether the index shows a write after the held one. Its type or time may be all that differs.
+func (f *file) isOverwrite() bool { return f.version.Revision == f.held.Revision }
+
+func newTTLError(ttl time.Duration) error {
+	return fmt.Errorf("has a TTL of %s, and files in Smalti do not expire; --drop ttl imports what has not expired yet", ttl)
+}
+
+// judgeVacuumedFile handles a file that a replica with a later vacuum lacks. Keys are assigned in ascending order,
+// so if that replica has a higher one, it was in service for the upload, and has since seen a delete.
+func (p *pass) judgeVacuumedFile(f *file) error {
+	if f.Key > p.history.Vacuum.HighestKey {
+		return errors.New("a replica with a later vacuum lacks the file, and has either seen its delete or missed its upload")
+	}
+	p.warn(f, "it is not imported, because a replica with a later vacuum has deleted it")
+	return nil
+}
+
+// save uploads content, and checks that the servers have computed the size and the checksum of the source.
+func (p *pass) save(ctx context.Context, f *file, content *io.SectionReader, attributes client.Attributes, getChecksum func() uint32) error {
+	if attributes.Timestamp = time.Unix(f.ModifiedAt, 0); f.ModifiedAt == 0 {
+		attributes.Timestamp = f.getUploadTime()
+	}
+	var mismatch error
+	info, err := p.session.Save(ctx, f.Key, f.Cookie, f.version.encode(), content, attributes, func(info client.FileInfo) error {
+		if expected := formatChecksum(getChecksum()); info.Size != content.Size() || info.ETag != expected {
+			mismatch = fmt.Errorf("the cluster saved %d bytes with checksum %s, expected %d with %s", info.Size, info.ETag, content.Size(), expected)
+		}
+		return mismatch
+	})
+	switch {
+	case errors.Is(err, importclient.ErrDeleted):
+		return nil
+	case mismatch != nil || errors.Is(err, client.ErrTooLarge):
+		return err
+	case err != nil:
+		return clusterError{fmt.Errorf("save %s: %w", f.subject.ID, err)}
+	}
+	p.warnOfChanges(f, attributes, info)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.job.result.SavedCount++
+	p.job.result.SavedBytes += content.Size()
+	return nil
+}
+
+// warnOfChanges reports the attributes that the cluster has repaired, because a header cannot hold them.
+func (p *pass) warnOfChanges(f *file, expected client.Attributes, saved client.FileInfo) {
+	if saved.Name != expected.Name {
+		p.warn(f, fmt.Sprintf("the name %q is stored as %q", expected.Name, saved.Name))
+	}
+	// The cluster detects the type of a file that has one of these, and SeaweedFS does for the first.
+	isUninformative := expected.ContentType == "application/octet-stream" || expected.ContentType == "application/x-www-form-urlencoded"
+	if saved.ContentType != strings.TrimSpace(expected.ContentType) && !isUninformative {
+		p.warn(f, fmt.Sprintf("the type %q is stored as %q", expected.ContentType, saved.ContentType))
+	}
+	if expected.Timestamp.Sub(saved.ModifiedAt) > time.Minute {
+		p.warn(f, fmt.Sprintf("the time %s is in the future, and is stored as the present", expected.Timestamp.UTC().Format(time.RFC3339)))
+	}
+}
+
+func (p *pass) warn(f *file, cause string) {
+	warning := f.subject
+	warning.Cause = cause
+	p.Report(warning)
+}

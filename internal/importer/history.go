@@ -1,0 +1,74 @@
+package importer
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/seaweedfs"
+)
+
+// maxUnreadKeyCount bounds the size of a history.
+const maxUnreadKeyCount = 1000
+
+// history is what passes over a volume tell later ones, on any host. It is stored with the map, as JSON.
+type history struct {
+	Collection string `json:"collection"`
+	// FinalReplicas names, as host:path, the replicas that were imported completely while they were read-only.
+	FinalReplicas []string `json:"finalReplicas"`
+	// Vacuum describes the imported replica with the highest revision.
+	Vacuum vacuum `json:"vacuum"`
+}
+
+// vacuum is the evidence of deletes that have left no tombstone: that replica lacked every key which is neither
+// in the map nor in UnreadKeys.
+type vacuum struct {
+	Revision uint16 `json:"revision"`
+	// ModifiedAt is in Unix nanoseconds.
+	ModifiedAt int64    `json:"modifiedAt"`
+	HighestKey uint64   `json:"highestKey"`
+	UnreadKeys []uint64 `json:"unreadKeys"`
+}
+
+func decodeHistory(encoded []byte, collection string) (history, error) {
+	h := history{Collection: collection}
+	if len(encoded) > 0 {
+		if err := json.Unmarshal(encoded, &h); err != nil {
+			return h, fmt.Errorf("decode the history of the import: %w", err)
+		}
+	}
+	return h, nil
+}
+
+func (h *history) encode() []byte {
+	encoded, _ := json.Marshal(h) // Every field has an encoding.
+	return encoded
+}
+
+// recordVacuum is called when all keys of a replica are in the map, except unreadKeys, which are sorted.
+func (h *history) recordVacuum(replica *seaweedfs.Replica, unreadKeys []uint64) {
+	modifiedAt, entries := replica.ModifiedAt.UnixNano(), replica.Entries()
+	isLater := replica.Revision > h.Vacuum.Revision || replica.Revision == h.Vacuum.Revision && modifiedAt >= h.Vacuum.ModifiedAt
+	if replica.Revision == 0 || !isLater || len(unreadKeys) > maxUnreadKeyCount {
+		return
+	}
+	h.Vacuum = vacuum{Revision: replica.Revision, ModifiedAt: modifiedAt, UnreadKeys: unreadKeys}
+	if len(entries) > 0 {
+		h.Vacuum.HighestKey = entries[len(entries)-1].Key
+	}
+}
+
+// infer returns the stamp of a key that is not in the map, if the vacuumed replica lacked it.
+func (v vacuum) infer(key uint64) (inferred stamp, isKnown bool) {
+	_, isUnread := slices.BinarySearch(v.UnreadKeys, key)
+	return stamp{Revision: v.Revision, Time: v.ModifiedAt, IsInferred: true}, v.Revision > 0 && !isUnread
+}
+
+func (h *history) setFinal(replicaName string, isFinal bool) {
+	switch index, found := slices.BinarySearch(h.FinalReplicas, replicaName); {
+	case isFinal && !found:
+		h.FinalReplicas = slices.Insert(h.FinalReplicas, index, replicaName)
+	case !isFinal && found:
+		h.FinalReplicas = slices.Delete(h.FinalReplicas, index, index+1)
+	}
+}

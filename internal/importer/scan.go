@@ -1,0 +1,101 @@
+package importer
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mosaic-lens/smalti/internal/importclient"
+	"github.com/mosaic-lens/smalti/internal/seaweedfs"
+)
+
+// heldVersion is what the cluster knows of a key.
+type heldVersion struct {
+	stamp
+	cookie          uint32
+	isKnown, isLive bool
+}
+
+func (p *pass) findHeldVersion(key uint64) heldVersion {
+	if held, found := p.session.Find(key); found {
+		return heldVersion{stamp: decodeStamp(held.Stamp), cookie: held.Cookie, isKnown: true, isLive: held.State == importclient.Live}
+	}
+	inferred, isKnown := p.history.Vacuum.infer(key)
+	return heldVersion{stamp: inferred, isKnown: isKnown}
+}
+
+// listChanges returns the entries of a replica that may be later than those of the map.
+func (p *pass) listChanges(r replica) (changes []seaweedfs.Entry, size int64) {
+	for _, entry := range r.Entries() {
+		if held := p.findHeldVersion(entry.Key); !held.isKnown || newStamp(r.Replica, entry).mayFollow(held.stamp) {
+			changes, size = append(changes, entry), size+r.GetRecordSize(entry)
+		}
+	}
+	return changes, size
+}
+
+// copyReplica reads the changes of a replica in the order of their offsets, and imports many at once.
+//
+// It keeps the disk to itself for as long as the cluster keeps up. A slow source is thus read without seeks, and
+// a fast one serves other volumes in the time that it has to spare.
+func (p *pass) copyReplica(ctx context.Context, r replica) error {
+	changes, size := p.listChanges(r)
+	if len(changes) == 0 {
+		return nil
+	}
+	p.session.SetExpectedBytes(uint64(size))
+	p.job.doneBytes.Store(max(p.job.doneBytes.Load(), p.job.size-size))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		volumeBytes := semaphore.NewWeighted(maxVolumeBytes)
+		r.disk.reader.Lock()
+		defer r.disk.reader.Unlock()
+		for run := range r.SplitIntoRuns(changes) {
+			weight := min(run.Size(), seaweedfs.MaxLoadSize)
+			if !volumeBytes.TryAcquire(weight) {
+				r.disk.reader.Unlock()
+				err := volumeBytes.Acquire(ctx, weight)
+				if r.disk.reader.Lock(); err != nil {
+					return err
+				}
+			}
+			if err := p.startRun(ctx, group, r, run, weight, func() { volumeBytes.Release(weight) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// startRun loads a run, and imports its entries in group. It calls done after the last.
+func (p *pass) startRun(ctx context.Context, group *errgroup.Group, r replica, run *seaweedfs.Run, weight int64, done func()) error {
+	if err := p.loadedBytes.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	run.Load()
+	var userCount atomic.Int64
+	leave := func() {
+		if userCount.Add(-1) == 0 {
+			p.loadedBytes.Release(weight)
+			p.job.doneBytes.Add(run.Size())
+			done()
+		}
+	}
+	userCount.Add(1)
+	defer leave()
+	for _, entry := range run.Entries {
+		if err := p.fileSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		userCount.Add(1)
+		group.Go(func() error {
+			defer p.fileSlots.Release(1)
+			defer leave()
+			return p.importEntry(ctx, r, run, entry)
+		})
+	}
+	return nil
+}
