@@ -40,8 +40,10 @@ func (r *Replica) runHedged(ctx context.Context, read hedgedRead) (isLocal bool,
 	}
 	// localCtx ends when readLocal returns.
 	localCtx, endLocal := context.WithCancel(context.Background())
-	readLocal := read.readLocal
+	readLocal, tasks := read.readLocal, r.store.Disk().Tasks()
+	tasks.Begin()
 	r.manager.readers.Go(func() {
+		defer tasks.End()
 		defer endLocal()
 		readLocal()
 	})
@@ -66,7 +68,11 @@ func (r *Replica) runHedged(ctx context.Context, read hedgedRead) (isLocal bool,
 			err = ctx.Err()
 		}
 	}
-	context.AfterFunc(localCtx, read.discardLocal)
+	discardLocal := read.discardLocal
+	tasks.Go(func() {
+		<-localCtx.Done()
+		discardLocal()
+	})
 	return false, err
 }
 

@@ -3,7 +3,6 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -145,7 +144,7 @@ func (c *localCopy) close() {
 		c.replicator.buffers.Unreserve(streamMemory)
 	}
 	if c.isStored {
-		time.AfterFunc(gracePeriod, closeWriter)
+		c.replicator.releaseLater(c.replicator.ctx, gracePeriod, closeWriter)
 	} else {
 		closeWriter()
 	}

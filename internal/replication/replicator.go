@@ -12,6 +12,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -52,7 +53,7 @@ type Replicator struct {
 	quotaBytes                 int64
 	diskQuotas                 sync.Map // Disk id to *semaphore.Weighted.
 	writers                    sync.Map // Upload id to *storage.Writer.
-	// incoming counts the uploads that streams are delivering, and tasks the goroutines.
+	// incoming counts the uploads that streams are delivering, and tasks the goroutines and timers.
 	incoming, tasks async.Tracker
 	// commitCount counts the commits that a majority of the metadata nodes answered.
 	commitCount atomic.Uint64
@@ -92,10 +93,18 @@ func (r *Replicator) Drain(ctx context.Context) { r.incoming.Wait(ctx) }
 // Close ends the streams to other servers, and waits for the background work.
 func (r *Replicator) Close() {
 	r.cancel()
-	r.tasks.Wait(context.Background())
+	r.tasks.Stop()
 	for _, p := range r.peers.Range {
 		p.(*peer).streams.close()
 	}
+}
+
+// releaseLater calls release after delay, or when ctx ends. Close ends ctx, and waits for release.
+func (r *Replicator) releaseLater(ctx context.Context, delay time.Duration, release func()) {
+	r.tasks.Go(func() {
+		async.Sleep(ctx, delay)
+		release()
+	})
 }
 
 // Target is the file that an upload writes.

@@ -225,9 +225,9 @@ func (t *transfer) endRequest(outcome error) {
 	case t.userCount.Add(-1) == 0 || outcome != nil:
 		t.close(errAborted)
 	case t.hasSpareMemory():
-		time.AfterFunc(gracePeriod, func() { t.close(errLagging) })
+		t.replicator.releaseLater(t.ctx, gracePeriod, func() { t.close(errLagging) })
 	default:
-		time.AfterFunc(shortGracePeriod, func() { t.close(errLagging) })
+		t.replicator.releaseLater(t.ctx, shortGracePeriod, func() { t.close(errLagging) })
 	}
 }
 

@@ -73,7 +73,7 @@ func (u *upload) startWatchdog() {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.beginWaitLocked()
-	u.watchdog = time.AfterFunc(timeouts.Ping, u.pingVoters)
+	u.watchdog = u.replicator.tasks.AfterFunc(timeouts.Ping, u.pingVoters)
 }
 
 func (u *upload) beginWaitLocked() { u.waitStartTime, u.getEarlyLookup = time.Now(), nil }
@@ -81,7 +81,7 @@ func (u *upload) beginWaitLocked() { u.waitStartTime, u.getEarlyLookup = time.No
 // scheduleLocked runs step at offset after the end of the content, unless the voting has ended by then.
 func (u *upload) scheduleLocked(offset time.Duration, step func()) {
 	if u.phase == phaseVoting {
-		u.watchdog = time.AfterFunc(offset-time.Since(u.waitStartTime), step)
+		u.watchdog = u.replicator.tasks.AfterFunc(offset-time.Since(u.waitStartTime), step)
 	}
 }
 
@@ -178,7 +178,7 @@ func (u *upload) failAllVoters() {
 // watchCommitLocked replaces the steps that follow pingVoters.
 func (u *upload) watchCommitLocked() {
 	u.stopWatchdogLocked()
-	u.watchdog = time.AfterFunc(u.getRemainingTime(), u.failSilentCommit)
+	u.watchdog = u.replicator.tasks.AfterFunc(u.getRemainingTime(), u.failSilentCommit)
 }
 
 func (u *upload) stopWatchdogLocked() {

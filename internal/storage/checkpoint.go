@@ -18,7 +18,7 @@ const (
 // scheduleCheckpointLocked is called when recentEntries has grown.
 func (r *ReplicaStore) scheduleCheckpointLocked() {
 	if r.checkpointTimer == nil {
-		r.checkpointTimer = time.AfterFunc(checkpointDelay, r.runScheduledCheckpoint)
+		r.checkpointTimer = r.disk.tasks.AfterFunc(checkpointDelay, r.runScheduledCheckpoint)
 	}
 	if !r.checkpointIsDue && (len(r.recentEntries) >= checkpointEntryCount || r.bytesSinceCheckpoint >= checkpointByteCount) {
 		r.checkpointIsDue = true
@@ -34,7 +34,7 @@ func (r *ReplicaStore) retryCheckpoint() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.checkpointTimer == nil && len(r.recentEntries) > 0 && !r.closed && r.disk.Err() == nil {
-		r.checkpointTimer, r.checkpointIsDue = time.AfterFunc(checkpointDelay, r.runScheduledCheckpoint), true
+		r.checkpointTimer, r.checkpointIsDue = r.disk.tasks.AfterFunc(checkpointDelay, r.runScheduledCheckpoint), true
 	}
 }
 

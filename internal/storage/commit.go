@@ -46,7 +46,7 @@ func (c *committer) submitTombstones(keys []uint32) {
 // retryTombstones submits keys again whose index entries an overloaded disk has refused to read.
 func (c *committer) retryTombstones(keys []uint32) {
 	c.retryCount.Add(1)
-	time.AfterFunc(tombstoneRetryDelay, func() { c.submitTombstones(keys) })
+	c.replica.disk.tasks.AfterFunc(tombstoneRetryDelay, func() { c.submitTombstones(keys) })
 }
 
 func (c *committer) enqueue(add func()) bool {

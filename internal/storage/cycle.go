@@ -13,7 +13,6 @@ type commitCycle struct {
 	mutex     sync.Mutex
 	ready     []*batch
 	isRunning bool
-	goroutine sync.WaitGroup
 	pacer     cyclePacer // belongs to run
 }
 
@@ -24,7 +23,7 @@ func (c *commitCycle) enqueue(b *batch) {
 	if !c.isRunning {
 		c.isRunning = true
 		disk := b.replica.disk
-		c.goroutine.Go(func() { c.run(disk) })
+		disk.tasks.Go(func() { c.run(disk) })
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/diskguard"
 	"github.com/mosaic-lens/smalti/internal/version"
@@ -79,6 +80,8 @@ type Disk struct {
 	journal  journal
 	cycle    commitCycle
 	disposer disposer
+	// tasks has the timers and the background goroutines of the replicas and the journal.
+	tasks async.Tracker
 
 	// chunkWriteMutex keeps streams from having more than one chunk ahead of a sync in the device's queue.
 	chunkWriteMutex sync.Mutex
@@ -307,6 +310,9 @@ func (d *Disk) CreateReplica(id ReplicaID) (*ReplicaStore, error) {
 	return replica, nil
 }
 
+// Tasks returns the owner of the goroutines that use the disk and may outlive their request. Close waits for them.
+func (d *Disk) Tasks() *async.Tracker { return &d.tasks }
+
 // Close checkpoints and closes the replicas, and unlocks the directory.
 func (d *Disk) Close() error {
 	d.mutex.Lock()
@@ -332,6 +338,6 @@ func (d *Disk) Close() error {
 		})
 	}
 	closeErr := group.Wait()
-	d.cycle.goroutine.Wait()
+	d.tasks.Stop()
 	return errors.Join(journalErr, closeErr, d.lock.Close())
 }

@@ -99,7 +99,7 @@ func (e *openExtent) releaseStaging() {
 func (w *Writer) appendExtentBlockLocked(block []byte) error {
 	e := &w.extent
 	if e.staging == nil {
-		e.staging, e.timer = w.replica.disk.getStagingBuffer(), time.AfterFunc(maxStagingDelay, w.Flush)
+		e.staging, e.timer = w.replica.disk.getStagingBuffer(), w.replica.disk.tasks.AfterFunc(maxStagingDelay, w.Flush)
 		copy(e.staging.Bytes[e.getUnwrittenOffset():], e.lastPage)
 		w.stageChecksumLocked()
 	}

@@ -97,7 +97,7 @@ func (j *journal) open() {
 		return
 	}
 	j.ring, j.batchCount = opened, 0
-	j.timer = time.AfterFunc(journalPeriod, j.endPeriod)
+	j.timer = j.disk.tasks.AfterFunc(journalPeriod, j.endPeriod)
 }
 
 // endPeriod removes the journal of a disk that is no longer busy, or nearly full.
@@ -210,12 +210,12 @@ func (b *batch) startWriteback() {
 	}
 	start := w.startedUntil
 	w.startedUntil, w.nextStart = end, end+writebackLength/2+rand.Int64N(writebackLength)
-	go func() { // the kernel throttles writeback, and the journal must not wait
+	b.replica.disk.tasks.Go(func() { // the kernel throttles writeback, and the journal must not wait
 		defer w.isRunning.Store(false)
 		if end > start {
 			_ = file.startWriteback(start, end-start) // a failure takes the disk out of service
 		}
-	}()
+	})
 }
 
 // syncLogs makes the journal entries of the replicas redundant.
