@@ -105,9 +105,9 @@ func readStoredFile(store *storage.ReplicaStore, key uint32) ([]byte, error) {
 		return nil, err
 	}
 	defer reader.Close()
-	var content bytes.Buffer
-	_, err = reader.WriteRange(&content, 0, reader.Info().Size)
-	return content.Bytes(), err
+	content := make([]byte, reader.Info().Size)
+	_, err = reader.ReadAt(content, 0)
+	return content, err
 }
 
 // checkRecovery requires the saved content for each of heldKeys. Any other key may also be absent.
@@ -141,7 +141,10 @@ func (f *moveFixture) checkPowerLosses(step string, disk *vfs.Memory) {
 	defer f.mutex.Unlock()
 	heldKeys := f.listHeldKeys() // Before the clones, which must contain all of them.
 	for _, mode := range powerLossModes {
-		if err := f.checkRecovery(cloneAfterCrash(disk, mode), heldKeys); err != nil && f.violation == nil {
+		if f.violation != nil {
+			return
+		}
+		if err := f.checkRecovery(cloneAfterCrash(disk, mode), heldKeys); err != nil {
 			f.violation = fmt.Errorf("power loss during step %q: %w", step, err)
 		}
 	}
@@ -191,6 +194,7 @@ func (f *moveFixture) copyFiles(skipped syncSelector) error {
 	}
 	runStep("restart", killed, func() {
 		destination.restartOn(killed)
+		f.waitUntil("the replica, whose syncs the checks delay", func() bool { return destination.manager.Get(testVolume) != nil })
 		require.True(f.t, destination.hasCopy(f.interruptedID, f.contents[f.interruptedID.Key()]))
 		copyFile(f.interruptedID)
 	})
