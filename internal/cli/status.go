@@ -107,6 +107,9 @@ func printOverview(overview *statuspage.Overview) error {
 	}
 	fmt.Printf("Files    %s in %s of replicas, of which %s is garbage\n",
 		humanize.Comma(int64(storage.LiveFileCount)), humanize.IBytes(storage.StoredBytes), humanize.IBytes(storage.GarbageBytes))
+	if storage.UncommittedBytes > 0 {
+		fmt.Printf("         %s is left from failed uploads; see \"smalti ls --uncommitted\"\n", humanize.IBytes(storage.UncommittedBytes))
+	}
 	fmt.Printf("Volumes  %d writable, %d draining, %d sealed; failure domain: %s\n",
 		storage.WritableVolumeCount, storage.DrainingVolumeCount, storage.SealedVolumeCount, storage.FailureDomain)
 	fmt.Printf("Running  %d moves, %d compactions; %d copies to repair\n\n", storage.MoveCount, storage.CompactionCount, storage.MissingCopyCount)

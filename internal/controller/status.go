@@ -42,6 +42,9 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 		described := c.describeServer(server)
 		described.Drain = c.describeDrain(server, departureCounts)
 		status.Servers = append(status.Servers, described)
+		for _, disk := range c.state.LastHeartbeat(server.ID).GetDisks() {
+			status.UncommittedBytes += disk.UncommittedBytes
+		}
 	}
 	return status
 }

@@ -52,7 +52,7 @@ type Target interface {
 	IsMissingCountKnown() bool
 	SetMissingCount(count uint32)
 	FinishCompaction(grant uint64)
-	RecordComparison(uncommitted storage.Bitmap, isComplete bool)
+	RecordComparison(uncommitted storage.Bitmap, isComplete bool) error
 }
 
 // Manager is what maintenance uses of a *replica.Manager.

@@ -84,8 +84,9 @@ func (f *fixture) TakeCorruptKeys() storage.Bitmap { return nil }
 func (f *fixture) SetMissingCount(count uint32)    { f.missingCount.Store(count) }
 func (f *fixture) FinishCompaction(grant uint64)   { f.finishedGrant.Store(grant) }
 
-func (f *fixture) RecordComparison(uncommitted storage.Bitmap, _ bool) {
+func (f *fixture) RecordComparison(uncommitted storage.Bitmap, _ bool) error {
 	f.uncommitted.Store(&uncommitted)
+	return nil
 }
 
 func (f *fixture) LoadStates(context.Context) (*protocol.GetFileStatesResponse, error) {

@@ -290,7 +290,7 @@ func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse) 
 		}
 	}
 	if d.isSealed {
-		t.replica.RecordComparison(stored.Subtract(committed).Subtract(deleted), d.unheld.Count() == 0)
+		err = t.replica.RecordComparison(stored.Subtract(committed).Subtract(deleted), d.unheld.Count() == 0)
 	}
-	return d, nil
+	return d, err
 }

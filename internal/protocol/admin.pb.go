@@ -60,8 +60,10 @@ type ClusterStatus struct {
 	FailureDomain string `protobuf:"bytes,17,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	// Why no volume could be created even if every server were reachable, or empty.
 	CreationError string `protobuf:"bytes,22,opt,name=creation_error,json=creationError,proto3" json:"creation_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sum of DiskStatus.uncommitted_bytes.
+	UncommittedBytes uint64 `protobuf:"varint,30,opt,name=uncommitted_bytes,json=uncommittedBytes,proto3" json:"uncommitted_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -232,6 +234,13 @@ func (x *ClusterStatus) GetCreationError() string {
 		return x.CreationError
 	}
 	return ""
+}
+
+func (x *ClusterStatus) GetUncommittedBytes() uint64 {
+	if x != nil {
+		return x.UncommittedBytes
+	}
+	return 0
 }
 
 // Redundancy divides the degraded volumes that have live files by their copies: the
@@ -1711,7 +1720,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\x0fsmalti.protocol\x1a internal/protocol/metadata.proto\"\xa3\a\n" +
+	"\x1dinternal/protocol/admin.proto\x12\x0fsmalti.protocol\x1a internal/protocol/metadata.proto\"\xd0\a\n" +
 	"\rClusterStatus\x127\n" +
 	"\aservers\x18\x01 \x03(\v2\x1d.smalti.protocol.ServerStatusR\aservers\x12&\n" +
 	"\x0flive_file_count\x18\x02 \x01(\x04R\rliveFileCount\x122\n" +
@@ -1736,7 +1745,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\rrepair_paused\x18\x0f \x01(\bR\frepairPaused\x12 \n" +
 	"\vrebalancing\x18\x10 \x01(\bR\vrebalancing\x12%\n" +
 	"\x0efailure_domain\x18\x11 \x01(\tR\rfailureDomain\x12%\n" +
-	"\x0ecreation_error\x18\x16 \x01(\tR\rcreationError\"\xdb\x01\n" +
+	"\x0ecreation_error\x18\x16 \x01(\tR\rcreationError\x12+\n" +
+	"\x11uncommitted_bytes\x18\x1e \x01(\x04R\x10uncommittedBytes\"\xdb\x01\n" +
 	"\n" +
 	"Redundancy\x12/\n" +
 	"\x14no_copy_volume_count\x18\x01 \x01(\x04R\x11noCopyVolumeCount\x121\n" +

@@ -815,6 +815,8 @@ type DiskStatus struct {
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The length of the prefix of path at which the disk's file system is mounted, or 0 if unknown.
 	MountPointLength uint32 `protobuf:"varint,7,opt,name=mount_point_length,json=mountPointLength,proto3" json:"mount_point_length,omitempty"`
+	// The content of sealed volumes that is neither committed nor deleted, and is kept.
+	UncommittedBytes uint64 `protobuf:"varint,13,opt,name=uncommitted_bytes,json=uncommittedBytes,proto3" json:"uncommitted_bytes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -894,6 +896,13 @@ func (x *DiskStatus) GetReason() string {
 func (x *DiskStatus) GetMountPointLength() uint32 {
 	if x != nil {
 		return x.MountPointLength
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetUncommittedBytes() uint64 {
+	if x != nil {
+		return x.UncommittedBytes
 	}
 	return 0
 }
@@ -2695,7 +2704,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\vretry_index\x18\x06 \x01(\x04R\n" +
 	"retryIndex\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xf5\x01\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xa2\x02\n" +
 	"\n" +
 	"DiskStatus\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12%\n" +
@@ -2705,7 +2714,8 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x123\n" +
 	"\x06health\x18\x05 \x01(\x0e2\x1b.smalti.protocol.DiskHealthR\x06health\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12,\n" +
-	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\"\xa1\x04\n" +
+	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\x12+\n" +
+	"\x11uncommitted_bytes\x18\r \x01(\x04R\x10uncommittedBytes\"\xa1\x04\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +

@@ -622,6 +622,11 @@ func (m *DiskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncommittedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncommittedBytes))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.MountPointLength != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MountPointLength))
 		i--
@@ -2727,6 +2732,9 @@ func (m *DiskStatus) SizeVT() (n int) {
 	}
 	if m.MountPointLength != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MountPointLength))
+	}
+	if m.UncommittedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncommittedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5071,6 +5079,25 @@ func (m *DiskStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MountPointLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedBytes", wireType)
+			}
+			m.UncommittedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11187,6 +11214,25 @@ func (m *DiskStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MountPointLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedBytes", wireType)
+			}
+			m.UncommittedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -103,6 +103,8 @@ type ReplicateRequest struct {
 	// The CRC-32C of content. In a volume of format 2, the replica checks only
 	// this; in one of format 1, only digest.
 	Checksum uint32 `protobuf:"fixed32,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The coordinator's replica is not original; see ListAcknowledgedKeysRequest.
+	HasLaterCoordinator bool `protobuf:"varint,15,opt,name=has_later_coordinator,json=hasLaterCoordinator,proto3" json:"has_later_coordinator,omitempty"`
 	// The rest is for a ReplicateStream, and release 0.1.0 ignores it.
 	// The content follows promptly, and is to be stored as one record.
 	IsWhole bool `protobuf:"varint,10,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
@@ -205,6 +207,13 @@ func (x *ReplicateRequest) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *ReplicateRequest) GetHasLaterCoordinator() bool {
+	if x != nil {
+		return x.HasLaterCoordinator
+	}
+	return false
 }
 
 func (x *ReplicateRequest) GetIsWhole() bool {
@@ -672,11 +681,110 @@ func (x *ReadCopyResponse) GetKeyedDigest() []byte {
 	return nil
 }
 
+// ListAcknowledgedKeysRequest asks a replica of a sealed volume for the keys that it has seen saved. It fails with Gone unless
+// the replica is original: open in one process since the creation of the volume, with no vote for a coordinator that is not.
+type ListAcknowledgedKeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Replica       uint32                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAcknowledgedKeysRequest) Reset() {
+	*x = ListAcknowledgedKeysRequest{}
+	mi := &file_internal_protocol_replication_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAcknowledgedKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAcknowledgedKeysRequest) ProtoMessage() {}
+
+func (x *ListAcknowledgedKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_replication_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAcknowledgedKeysRequest.ProtoReflect.Descriptor instead.
+func (*ListAcknowledgedKeysRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_replication_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListAcknowledgedKeysRequest) GetVolume() uint32 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *ListAcknowledgedKeysRequest) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+type AcknowledgedKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetFileStatesResponse.
+	Keys          []uint64 `protobuf:"fixed64,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgedKeys) Reset() {
+	*x = AcknowledgedKeys{}
+	mi := &file_internal_protocol_replication_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgedKeys) ProtoMessage() {}
+
+func (x *AcknowledgedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_replication_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgedKeys.ProtoReflect.Descriptor instead.
+func (*AcknowledgedKeys) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_replication_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AcknowledgedKeys) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 var File_internal_protocol_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_replication_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/replication.proto\x12\x0fsmalti.protocol\"\xda\x02\n" +
+	"#internal/protocol/replication.proto\x12\x0fsmalti.protocol\"\x8e\x03\n" +
 	"\x10ReplicateRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x10\n" +
@@ -686,7 +794,8 @@ const file_internal_protocol_replication_proto_rawDesc = "" +
 	"\x10modified_at_unix\x18\x06 \x01(\x03R\x0emodifiedAtUnix\x12\x16\n" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12\x18\n" +
 	"\acontent\x18\b \x01(\fR\acontent\x12\x1a\n" +
-	"\bchecksum\x18\t \x01(\aR\bchecksum\x12\x19\n" +
+	"\bchecksum\x18\t \x01(\aR\bchecksum\x122\n" +
+	"\x15has_later_coordinator\x18\x0f \x01(\bR\x13hasLaterCoordinator\x12\x19\n" +
 	"\bis_whole\x18\n" +
 	" \x01(\bR\aisWhole\x12\x1b\n" +
 	"\tupload_id\x18\v \x01(\x06R\buploadId\x12\x1b\n" +
@@ -728,7 +837,12 @@ const file_internal_protocol_replication_proto_rawDesc = "" +
 	"\x10modified_at_unix\x18\x05 \x01(\x03R\x0emodifiedAtUnix\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x18\n" +
 	"\acontent\x18\a \x01(\fR\acontent\x12!\n" +
-	"\fkeyed_digest\x18\r \x01(\fR\vkeyedDigest*r\n" +
+	"\fkeyed_digest\x18\r \x01(\fR\vkeyedDigest\"O\n" +
+	"\x1bListAcknowledgedKeysRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\rR\areplica\"&\n" +
+	"\x10AcknowledgedKeys\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\x06R\x04keys*r\n" +
 	"\x04Vote\x12\x10\n" +
 	"\fVOTE_UNKNOWN\x10\x00\x12\x0f\n" +
 	"\vVOTE_STORED\x10\x01\x12\x11\n" +
@@ -750,15 +864,17 @@ func file_internal_protocol_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_protocol_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_protocol_replication_proto_goTypes = []any{
-	(Vote)(0),                 // 0: smalti.protocol.Vote
-	(*ReplicateRequest)(nil),  // 1: smalti.protocol.ReplicateRequest
-	(*ReadUploadRequest)(nil), // 2: smalti.protocol.ReadUploadRequest
-	(*ReplicateResponse)(nil), // 3: smalti.protocol.ReplicateResponse
-	(*NotifyRequest)(nil),     // 4: smalti.protocol.NotifyRequest
-	(*ReadCopyRequest)(nil),   // 5: smalti.protocol.ReadCopyRequest
-	(*ReadCopyResponse)(nil),  // 6: smalti.protocol.ReadCopyResponse
+	(Vote)(0),                           // 0: smalti.protocol.Vote
+	(*ReplicateRequest)(nil),            // 1: smalti.protocol.ReplicateRequest
+	(*ReadUploadRequest)(nil),           // 2: smalti.protocol.ReadUploadRequest
+	(*ReplicateResponse)(nil),           // 3: smalti.protocol.ReplicateResponse
+	(*NotifyRequest)(nil),               // 4: smalti.protocol.NotifyRequest
+	(*ReadCopyRequest)(nil),             // 5: smalti.protocol.ReadCopyRequest
+	(*ReadCopyResponse)(nil),            // 6: smalti.protocol.ReadCopyResponse
+	(*ListAcknowledgedKeysRequest)(nil), // 7: smalti.protocol.ListAcknowledgedKeysRequest
+	(*AcknowledgedKeys)(nil),            // 8: smalti.protocol.AcknowledgedKeys
 }
 var file_internal_protocol_replication_proto_depIdxs = []int32{
 	0, // 0: smalti.protocol.ReplicateResponse.vote:type_name -> smalti.protocol.Vote
@@ -780,7 +896,7 @@ func file_internal_protocol_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_replication_proto_rawDesc), len(file_internal_protocol_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

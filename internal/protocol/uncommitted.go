@@ -11,6 +11,8 @@ var (
 	ListUncommittedFiles = rpc.Declare[ListFilesRequest, ListFilesResponse](170, "ListUncommittedFiles", rpc.RoleAdmin)
 	// ListUncommittedCopies is a volume server's part of it.
 	ListUncommittedCopies = rpc.Declare[ListFilesRequest, UncommittedCopies](171, "ListUncommittedCopies", rpc.RoleNode)
+	// ListAcknowledgedKeys is a procedure of a volume server, with which another proves that such a file was never saved.
+	ListAcknowledgedKeys = rpc.Declare[ListAcknowledgedKeysRequest, AcknowledgedKeys](172, "ListAcknowledgedKeys", rpc.RoleNode)
 )
 
 // UncommittedPageLength is the number of files in each page but the last.

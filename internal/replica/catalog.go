@@ -72,10 +72,15 @@ func (m *Manager) runCatalog(ctx context.Context, d *disk) {
 
 // RecordComparison takes the result of comparing the replica with its sealed volume: the stored keys
 // that are neither committed nor deleted, and whether it has the committed content of every live file.
-func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) {
+func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) error {
+	uncommitted, err := r.discardAbandoned(uncommitted)
+	if err != nil {
+		return err
+	}
 	r.manager.uncommitted.put(r.store, uncommitted)
 	r.isComparedAfterSeal.Store(true)
 	if isComplete && uncommitted.Count() == 0 {
 		r.disk.catalog.MarkVerified(r.volumeID, r.id)
 	}
+	return nil
 }

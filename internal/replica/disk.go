@@ -74,7 +74,13 @@ func (m *Manager) findUsableDiskLocked(id uint64) *disk {
 }
 
 // DescribeDisks implements session.Inventory.
-func (m *Manager) DescribeDisks() []*protocol.DiskStatus { return m.config.Disks.DescribeDisks() }
+func (m *Manager) DescribeDisks() []*protocol.DiskStatus {
+	statuses, byteCounts := m.config.Disks.DescribeDisks(), m.uncommitted.sumBytesByDisk()
+	for _, status := range statuses {
+		status.UncommittedBytes = byteCounts[status.Disk]
+	}
+	return statuses
+}
 
 // RefuseDisk implements session.Inventory.
 func (m *Manager) RefuseDisk(id uint64, reason error) { m.config.Disks.RefuseDisk(id, reason) }

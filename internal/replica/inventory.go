@@ -150,6 +150,8 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 	placed := m.unopened[volume.Id]
 	mayLackFiles = mayLackFiles || placed != nil && placed.mayLackFiles
 	hasStorage := d != nil && d.stores[id] != nil
+	// Any other placement has come from a listing, or has waited for its disk.
+	isOriginal := placed != nil && placed.id == id && placed.disk == d && !mayLackFiles && id.Replica <= originalCount
 	if placed != nil && (hasStorage || placed.id != id || placed.disk != d) {
 		delete(m.unopened, volume.Id)
 		placed.endAttempt()
@@ -158,6 +160,7 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 	switch {
 	case hasStorage:
 		replica := newReplica(m, volume, d, d.stores[id])
+		replica.isOriginal.Store(isOriginal)
 		if mayLackFiles {
 			// This precedes the replica's publication, or it could overwrite the result of a comparison.
 			replica.SetMissingCount(protocol.UnknownMissingCount)

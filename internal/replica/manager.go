@@ -98,6 +98,7 @@ func NewManager(config Config) *Manager {
 	protocol.PersistImport.Handle(config.RPC, m.persistImport)
 	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
 	protocol.ListUncommittedCopies.Handle(config.RPC, m.uncommitted.servePage)
+	protocol.ListAcknowledgedKeys.Handle(config.RPC, m.listAcknowledgedKeys)
 	return m
 }
 

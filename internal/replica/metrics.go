@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	remoteReads, hedgedReads, corruptReads       prometheus.Counter
-	repairedFiles, repairedBytes, displacedFiles prometheus.Counter
+	remoteReads, hedgedReads, corruptReads                       prometheus.Counter
+	repairedFiles, repairedBytes, displacedFiles, abandonedFiles prometheus.Counter
 }
 
 func newMetrics(m *Manager) *metrics {
@@ -24,5 +24,6 @@ func newMetrics(m *Manager) *metrics {
 		repairedFiles:  newCounter("fetched_files_total", "Files that were copied from other replicas."),
 		repairedBytes:  newCounter("fetched_bytes_total", "Bytes that were copied from other replicas."),
 		displacedFiles: newCounter("displaced_files_total", "Copies that were replaced because they differed from the committed content."),
+		abandonedFiles: newCounter("abandoned_files_total", "Copies that were discarded after the seal, because their upload provably got no 201."),
 	}
 }

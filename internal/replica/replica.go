@@ -27,6 +27,8 @@ type Replica struct {
 	// then on it gets no tombstones, so its states are stale.
 	isClosed            atomic.Bool
 	isComparedAfterSeal atomic.Bool
+	isOriginal          atomic.Bool
+	pendingCommitCount  atomic.Int32
 
 	uploadCount    atomic.Int32
 	sawUpload      atomic.Bool
@@ -43,6 +45,8 @@ type Replica struct {
 	// verified has the saved files whose local copy, if there is one, has the
 	// committed content, unless it contradicts pinned.
 	verified storage.Bitmap
+	// acknowledged has the keys that this replica has committed as a coordinator.
+	acknowledged storage.Bitmap
 	// pinned has the committed digests of files for which some replica had other content.
 	pinned map[uint32]contentID
 	// isLoaded is set while the sets include a GetFileStates response and every change since.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"maps"
 	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -12,24 +13,25 @@ import (
 //
 // Such a file is nearly always left from an upload that failed. But it may be a saved file whose commit
 // a restore took from the metadata, and no disk can tell the two apart: the last sync of an upload
-// precedes its commit. So it is kept until its id is deleted, which is for the application to decide.
+// precedes its commit. So unless discardAbandoned has proof, it is kept until its id is deleted.
 type uncommittedSet struct {
 	mutex sync.Mutex
-	keys  map[*storage.ReplicaStore]storage.Bitmap // None is empty.
+	sizes map[*storage.ReplicaStore]map[uint32]int64 // By key. None is empty.
 }
 
+// put replaces the files of store.
 func (s *uncommittedSet) put(store *storage.ReplicaStore, keys storage.Bitmap) {
+	sizes := map[uint32]int64{}
+	for key := range keys.Keys() {
+		sizes[key], _ = store.GetSize(key) // The size is informational.
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.putLocked(store, keys)
-}
-
-func (s *uncommittedSet) putLocked(store *storage.ReplicaStore, keys storage.Bitmap) {
-	if s.keys == nil {
-		s.keys = map[*storage.ReplicaStore]storage.Bitmap{}
+	if s.sizes == nil {
+		s.sizes = map[*storage.ReplicaStore]map[uint32]int64{}
 	}
-	if s.keys[store] = keys; keys.Count() == 0 {
-		delete(s.keys, store)
+	if s.sizes[store] = sizes; len(sizes) == 0 {
+		delete(s.sizes, store)
 	}
 }
 
@@ -37,18 +39,33 @@ func (s *uncommittedSet) putLocked(store *storage.ReplicaStore, keys storage.Bit
 func (s *uncommittedSet) subtract(store *storage.ReplicaStore, deleted storage.Bitmap) (hasFiles bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if keys := s.keys[store]; keys != nil {
-		s.putLocked(store, keys.Subtract(deleted))
+	sizes := s.sizes[store]
+	if maps.DeleteFunc(sizes, func(key uint32, _ int64) bool { return deleted.Contains(key) }); len(sizes) == 0 {
+		delete(s.sizes, store)
 	}
-	return s.keys[store] != nil
+	return len(sizes) > 0
+}
+
+// sumBytesByDisk also forgets the files of disks that have failed.
+func (s *uncommittedSet) sumBytesByDisk() map[uint64]uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.sizes, func(store *storage.ReplicaStore, _ map[uint32]int64) bool { return store.Disk().Err() != nil })
+	byteCounts := map[uint64]uint64{}
+	for store, sizes := range s.sizes {
+		for _, size := range sizes {
+			byteCounts[store.Disk().ID()] += uint64(size)
+		}
+	}
+	return byteCounts
 }
 
 func (s *uncommittedSet) servePage(_ context.Context, request *protocol.ListFilesRequest) (*protocol.UncommittedCopies, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var files []uint64
-	for store, keys := range s.keys {
-		for key := range keys.Keys() {
+	for store, sizes := range s.sizes {
+		for key := range sizes {
 			if file := protocol.PackFile(store.ID().Volume, key); file >= request.Start {
 				files = append(files, file)
 			}

@@ -82,7 +82,14 @@ func (r *Replica) hasFencedEarlierVotes() bool {
 // StartCommit commits a file whose content the holders have fsynced. It calls done
 // within a second, with SAVED, DELETED, SEALED or SUPERSEDED. done must not block.
 func (r *Replica) StartCommit(key uint32, holders [2]session.Holder, size int64, done func(protocol.FileState, error)) {
-	r.manager.session.StartCommit(session.Commit{File: r.packFile(key), Holders: holders, Size: size}, done)
+	r.pendingCommitCount.Add(1)
+	r.manager.session.StartCommit(session.Commit{File: r.packFile(key), Holders: holders, Size: size}, func(state protocol.FileState, err error) {
+		if state == protocol.FileState_FILE_STATE_SAVED {
+			r.markAcknowledged(key)
+		}
+		r.pendingCommitCount.Add(-1)
+		done(state, err)
+	})
 }
 
 // MarkSaved is Replica.MarkSaved for the replica that voted with incarnation. It has no effect if that may have been replaced since.

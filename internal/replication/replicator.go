@@ -118,12 +118,15 @@ type Target struct {
 
 func (t *Target) encode(member *protocol.VolumeMember) *protocol.ReplicateRequest {
 	return &protocol.ReplicateRequest{
-		Volume: t.Replica.Volume().Id, Replica: member.Id, Key: t.Key,
+		Volume: t.Replica.Volume().Id, Replica: member.Id, Key: t.Key, HasLaterCoordinator: !t.Replica.IsOriginal(),
 		Name: t.Name, ContentType: t.ContentType, ModifiedAtUnix: t.ModifiedAt,
 	}
 }
 
 func decodeTarget(local *replica.Replica, request *protocol.ReplicateRequest) Target {
+	if request.HasLaterCoordinator {
+		local.MarkNotOriginal()
+	}
 	return Target{Replica: local, Key: request.Key, Attributes: storage.Attributes{
 		Name: request.Name, ContentType: request.ContentType, ModifiedAt: request.ModifiedAtUnix,
 	}}

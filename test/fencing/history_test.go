@@ -79,8 +79,11 @@ func (c *cluster) sealAndCompact(id string) {
 	_, err = protocol.SealVolume.Call(c.t.Context(), c.admin, &protocol.SealVolumeRequest{Volume: parsed.Volume, Immediate: true})
 	require.NoError(c.t, err)
 	time.Sleep(repairTime)
-	_, _ = protocol.Compact.Call(c.t.Context(), c.admin, &protocol.CompactRequest{Volume: parsed.Volume})
-	time.Sleep(repairTime)
+	for range 3 { // A call grants one replica.
+		_, err = protocol.Compact.Call(c.t.Context(), c.admin, &protocol.CompactRequest{Volume: parsed.Volume})
+		require.NoError(c.t, err)
+		time.Sleep(3 * time.Second)
+	}
 }
 
 func TestRecoveryAfterAPowerLossUndoesNoDeleteOlderThanASecond(t *testing.T) {
@@ -139,6 +142,22 @@ func TestFileWhoseCommitWasLostIsNotErased(t *testing.T) {
 	})
 }
 
+func TestFailedUploadIsErasedIfNoReplicaHasRestarted(t *testing.T) {
+	const content = "content of a failed upload"
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		id := c.assign()
+		c.network.cut(servers[0].endpoint, c.metadataEndpoints...)
+		c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, content)
+		c.sealAndCompact(id)
+		require.Equal(c.t, 3, c.countCopies(content), "the coordinator may yet get an acknowledgment")
+		c.network.restoreLinks()
+		c.sealAndCompact(id)
+		require.Zero(c.t, c.countCopies(content))
+		require.Zero(c.t, c.getStatus().UncommittedBytes)
+	})
+}
+
 func TestUncommittedFileIsListedUntilItsDeleteErasesIt(t *testing.T) {
 	const content = "content of a failed upload"
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
@@ -157,6 +176,7 @@ func TestUncommittedFileIsListedUntilItsDeleteErasesIt(t *testing.T) {
 		time.Sleep(repairTime)
 		require.Empty(c.t, c.getStatus().Moves)
 		require.Equal(c.t, 1, c.countCopies(content))
+		require.EqualValues(c.t, len(content), c.getStatus().UncommittedBytes)
 
 		listed, err := protocol.ListUncommittedFiles.Call(c.t.Context(), c.admin, new(protocol.ListFilesRequest))
 		require.NoError(c.t, err)
