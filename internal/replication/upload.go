@@ -307,6 +307,9 @@ func (u *upload) describeVotes() error {
 	case count(protocol.Vote_VOTE_CLOSED)+count(protocol.Vote_VOTE_NO_SPACE) > 0:
 		// A retry would get the same vote from that replica.
 		return rpc.Errorf(rpc.Sealed, "the volume is sealed for this key: %s (%s)", rpc.SealedMarker, detail)
+	case count(protocol.Vote_VOTE_CONFLICT) > 0:
+		// Neither content can be saved until the third replica returns.
+		return rpc.Errorf(rpc.Sealed, "another upload to this id has the vote of a replica: %s (%s)", rpc.SealedMarker, detail)
 	default:
 		return rpc.Errorf(rpc.Unavailable, "fewer than two replicas stored the content (%s)", detail)
 	}

@@ -37,6 +37,8 @@ type fakeMetadata struct {
 	pendingDeletes map[uint32]bool
 	// laggingSyncCount is the number of Sync calls that a node answers which has not applied the volume's creation.
 	laggingSyncCount int
+	// deletesAfterLookup makes a delete follow each LookupFiles at once.
+	deletesAfterLookup bool
 	// showsCommitted enables the bitmap that starts background repair.
 	showsCommitted bool
 	isUnavailable  bool
@@ -283,6 +285,9 @@ func (m *fakeMetadata) lookupFiles(request *protocol.LookupFilesRequest) *protoc
 	for _, file := range request.Files {
 		key := uint32(file)
 		response.Records = append(response.Records, &protocol.FileRecord{State: m.getState(key), Holders: m.listHolders(key), PinnedDigest: m.pinned[key]})
+		if m.deletesAfterLookup {
+			m.deleteKey(key)
+		}
 	}
 	return response
 }
