@@ -89,9 +89,16 @@ func (d *demand) getTargetCount() int {
 	return min(maxHeldCount, max(minHeldCount, d.missedCount, int(expectedCount)))
 }
 
+func (d *demand) getFilesPerSecond() float64 { return max(d.keysPerSecond, d.commitsPerSecond) }
+
+// needsBatching reports whether uploads are so small and frequent that their messages cost more than their bytes.
+func (d *demand) needsBatching() bool {
+	return d.getFilesPerSecond() >= lightLoadFilesPerSecond && d.fileSize < largeFileSize
+}
+
 // getActiveCount returns the number of volumes to rotate over.
 func (d *demand) getActiveCount() int {
-	filesPerSecond := max(d.keysPerSecond, d.commitsPerSecond)
+	filesPerSecond := d.getFilesPerSecond()
 	bytesPerVolume := float64(bytesPerSecondPerVolume)
 	if d.fileSize >= largeFileSize {
 		bytesPerVolume = largeBytesPerSecondPerVolume

@@ -57,7 +57,7 @@ func (p *Pool) proposeGrant(requests []*metadata.KeyRequest) {
 func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
 	p.addKeys(granted)
 	candidates, commitCount := p.listCandidates()
-	activeCount, isSaturated := spreadCandidates(p.config.State, candidates, p.demand.getActiveCount())
+	activeCount := spreadCandidates(p.config.State, candidates, p.demand.getActiveCount())
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -65,7 +65,7 @@ func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
 	p.demand.recordTraffic(now, p.takenCount, p.largestBatch, commitCount)
 	p.demand.missedCount = p.missedCount
 	p.takenCount, p.missedCount, p.largestBatch = 0, 0, 0
-	p.activeCount, p.isSaturated = max(1, activeCount), isSaturated
+	p.activeCount, p.needsBatching = max(1, activeCount), p.demand.needsBatching()
 	for id, holding := range p.holdings {
 		if volume := p.config.State.Volume(id); volume == nil || volume.State != metadata.Writable || len(holding.ranges) == 0 {
 			delete(p.holdings, id)

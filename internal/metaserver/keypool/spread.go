@@ -31,20 +31,20 @@ const (
 // spreadCandidates activates desiredCount or more volumes on distinct disks and on
 // as many hosts as possible. If there are too few, the cluster is saturated, and it
 // activates the set that leaves the least load on the busiest disk.
-func spreadCandidates(state *metadata.State, candidates []candidate, desiredCount int) (activeCount int, isSaturated bool) {
+func spreadCandidates(state *metadata.State, candidates []candidate, desiredCount int) (activeCount int) {
 	s := spreader{state: state, diskLoads: make(map[uint64]int), hostLoads: make(map[string]int)}
 	original := slices.Clone(candidates)
 	for index := 0; index < len(original) && original[index].rank == original[0].rank; index++ {
 		s.remaining = append(s.remaining, &original[index])
 	}
-	activeCount, isSaturated = s.chooseActive(desiredCount)
+	activeCount = s.chooseActive(desiredCount)
 	for index, c := range append(s.chosen, s.remaining...) {
 		candidates[index] = *c
 	}
-	return activeCount, isSaturated
+	return activeCount
 }
 
-func (s *spreader) chooseActive(desiredCount int) (activeCount int, isSaturated bool) {
+func (s *spreader) chooseActive(desiredCount int) (activeCount int) {
 	for hostLimit := 1; hostLimit <= maxSpreadHostLoad; hostLimit++ {
 		s.choose(hostSpreadFactor*desiredCount, 1, hostLimit)
 	}
@@ -53,7 +53,7 @@ func (s *spreader) chooseActive(desiredCount int) (activeCount int, isSaturated 
 		s.choose(desiredCount+standbyCount, 1, hostLimit)
 	}
 	if len(s.chosen) >= desiredCount {
-		return desiredCount, false
+		return desiredCount
 	}
 	activeCount, diskLoad := len(s.chosen), 1
 	for diskLimit := 2; diskLimit <= maxDiskLoad; diskLimit++ {
@@ -63,7 +63,7 @@ func (s *spreader) chooseActive(desiredCount int) (activeCount int, isSaturated 
 			activeCount, diskLoad = len(s.chosen), diskLimit
 		}
 	}
-	return activeCount, true
+	return activeCount
 }
 
 // choose adds best-ranked candidates, up to count in all, within the limits of volumes per disk and host.

@@ -33,7 +33,7 @@ func TestSpreadCandidates(t *testing.T) {
 				status, _ := cluster.GetVolumeStatus(cluster.CreateVolume(1<<20, servers...))
 				candidates = append(candidates, candidate{VolumeStatus: status})
 			}
-			activeCount, _ := spreadCandidates(cluster.State, candidates, testCase.desiredCount)
+			activeCount := spreadCandidates(cluster.State, candidates, testCase.desiredCount)
 			var active []uint32
 			for _, c := range candidates[:activeCount] {
 				active = append(active, c.ID)
