@@ -206,6 +206,16 @@ func TestUploadReplacesAndDeletesARefusedID(t *testing.T) {
 	}
 }
 
+func TestUploadDoesNotDeleteAnIDThatHasOtherContent(t *testing.T) {
+	cluster, store := startMockCluster(t)
+	cluster.refusedBelow, cluster.refusal = 1, rpc.Conflict
+	_, err := store.Upload(t.Context(), strings.NewReader("photo"), Attributes{})
+	require.ErrorIs(t, err, ErrConflict)
+	require.NoError(t, store.Close())
+	_, isDeleted := cluster.deleted.Load(uint32(0))
+	require.False(t, isDeleted)
+}
+
 func TestUploadWithoutAUsableIDIsUnavailable(t *testing.T) {
 	cluster, store := startMockCluster(t)
 	cluster.refusedBelow, cluster.refusal = fileid.KeyLimit, rpc.Sealed

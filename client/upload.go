@@ -54,6 +54,10 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 			c.metadata.Rotate()
 			err = rpc.Errorf(rpc.Sealed, "a new upload token was refused: %w", err)
 		}
+		if rpc.CodeOf(err) == rpc.Conflict {
+			attemptsLeft = 0 // Restored metadata has issued the id twice, so a delete would erase another upload.
+			return err
+		}
 		attemptsLeft--
 		if attemptsLeft == 0 || needsNewID(err) {
 			attemptsLeft, assign = 0, c.assign
