@@ -4,6 +4,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"maps"
@@ -93,8 +94,9 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if previous := c.entries[volume.Id]; volume.Epoch > previous.GetVolume().GetEpoch() {
-		if len(volume.Replicas) == 0 {
-			previous = nil // A drop stands for all tombstones.
+		// A drop stands for all tombstones. With another secret, another history has reused the id.
+		if len(volume.Replicas) == 0 || !bytes.Equal(volume.Secret, previous.GetVolume().GetSecret()) {
+			previous = nil
 		}
 		c.entries[volume.Id] = &Entry{Volume: volume, VerifiedReplica: previous.GetVerifiedReplica(), Deleted: previous.GetDeleted()}
 		c.unsynced[volume.Id] = true
@@ -135,6 +137,13 @@ func (c *Catalog) addTombstoneLocked(volume, key uint32) (isNew bool) {
 	}
 	(*storage.Bitmap)(&entry.Deleted).Add(key)
 	return true
+}
+
+// ListTombstonesExcept returns the keys in Entry.Deleted that are not in known.
+func (c *Catalog) ListTombstonesExcept(volume uint32, known storage.Bitmap) storage.Bitmap {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return storage.Bitmap(c.entries[volume].GetDeleted()).Subtract(known)
 }
 
 // ListEntries returns the entries in no particular order. The caller must not modify their volumes.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/catalog"
+	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/version"
@@ -83,4 +84,25 @@ func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) 
 		r.disk.catalog.MarkVerified(r.volumeID, r.id)
 	}
 	return nil
+}
+
+// loadFileStates is session.GetFileStates, after it has repeated the deletes that a recovery missed because the disk was absent.
+func (m *Manager) loadFileStates(ctx context.Context, d *disk, id storage.ReplicaID) (*protocol.GetFileStatesResponse, error) {
+	states, err := m.session.GetFileStates(ctx, id.Volume, id.Replica)
+	// In any other volume, a history that lacks a delete may have issued its id again.
+	if members := states.GetVolume().GetReplicas(); len(members) == 0 || members[0].KeyFloor != fileid.KeyLimit {
+		return states, err
+	}
+	missed := d.catalog.ListTombstonesExcept(id.Volume, states.Deleted)
+	var files []uint64
+	for key := range missed.Keys() {
+		files = append(files, protocol.PackFile(id.Volume, key))
+	}
+	for page := range slices.Chunk(files, maxReportLength) {
+		if err := m.session.DeleteFiles(ctx, page); err != nil {
+			return nil, err
+		}
+	}
+	(*storage.Bitmap)(&states.Deleted).AddAll(missed)
+	return states, nil
 }

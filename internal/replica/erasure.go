@@ -52,7 +52,7 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 	if err := m.syncCatalog(d); err != nil && !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
-	states, err := m.waitForFileStates(store.ID())
+	states, err := m.waitForFileStates(d, store.ID())
 	if err != nil {
 		return err
 	}
@@ -79,9 +79,9 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 }
 
 // waitForFileStates returns once a metadata node with a confirmed history has answered.
-func (m *Manager) waitForFileStates(id storage.ReplicaID) (*protocol.GetFileStatesResponse, error) {
+func (m *Manager) waitForFileStates(d *disk, id storage.ReplicaID) (*protocol.GetFileStatesResponse, error) {
 	for {
-		states, err := m.session.GetFileStates(m.ctx, id.Volume, id.Replica)
+		states, err := m.loadFileStates(m.ctx, d, id)
 		if code := rpc.CodeOf(err); !code.IsNodeSpecific() && code != rpc.Overloaded || !async.Sleep(m.ctx, session.HeartbeatInterval) {
 			return states, err
 		}

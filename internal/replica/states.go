@@ -81,7 +81,7 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 	r.mutex.RLock()
 	resetCount := r.resetCount
 	r.mutex.RUnlock()
-	states, err := r.manager.session.GetFileStates(ctx, r.volumeID, r.id)
+	states, err := r.manager.loadFileStates(ctx, r.disk, r.store.ID())
 	if err != nil {
 		return nil, err
 	}

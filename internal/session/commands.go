@@ -49,6 +49,14 @@ func (s *Session) Delete(ctx context.Context, file uint64) error {
 	return err
 }
 
+// DeleteFiles is Delete for background work.
+func (s *Session) DeleteFiles(ctx context.Context, files []uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
+	defer cancel()
+	_, err := s.sendDeletes(ctx, files)
+	return err
+}
+
 func (s *Session) sendDeletes(ctx context.Context, files []uint64) ([]struct{}, error) {
 	_, err := s.metadata.delete.call(ctx, &protocol.DeleteRequest{Files: files})
 	return make([]struct{}, len(files)), err

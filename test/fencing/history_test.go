@@ -104,6 +104,22 @@ func TestRecoveryAfterAPowerLossUndoesNoDeleteOlderThanASecond(t *testing.T) {
 	})
 }
 
+func TestServerThatReturnsAfterARecoveryRepeatsTheDeletesThatOnlyItHas(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.saveFiles(1)[0]
+		c.network.cut(servers[1].endpoint, c.metadataEndpoints...)
+		c.network.cut(servers[2].endpoint, c.metadataEndpoints...)
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		time.Sleep(time.Second)
+		disks := c.powerOff(servers[0])
+		c.wipeMetadataNodes(0, 1, 2)
+		c.recoverMetadata(new(protocol.PlanRecoveryRequest))
+		c.startReady(servers[0].address, disks...)
+		time.Sleep(time.Second)
+		c.expectEverywhere(http.StatusNotFound, id, "deleted")
+	})
+}
+
 // loseCommit saves a file, and restores a node that then joins one which was cut off. No disk has a position that shows it.
 func (c *cluster) loseCommit(content string) (id string) {
 	id = c.assign()
