@@ -38,7 +38,7 @@ func (p *Planner) isFull(status metadata.VolumeStatus) bool {
 //
 // Nearly every disk gets one writable volume, disjoint from those of the other
 // disks if possible, so that uploads can use the whole cluster. Only volumes that
-// fill quickly make it more than that. Each of requiredRacks gets at least one.
+// fill quickly make it more than that, and tiny ones are grouped on fewer disks. Each of requiredRacks gets at least one.
 func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metadata.CreateVolumes {
 	targetCount := minWritableCount + spareCount
 	var healthyCount, usableCount int
@@ -50,8 +50,9 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 			usableCount++
 		}
 	}
-	command := &metadata.CreateVolumes{ExpectedNextVolume: p.nextVolume}
-	for len(command.Volumes) < min(maxCreationsPerRound, maxWritableCount-len(p.writable)) {
+	command := &metadata.CreateVolumes{ExpectedNextVolume: p.nextVolume, Volumes: p.planGroups(healthyCount, spareCount)}
+	healthyCount, usableCount = healthyCount+len(command.Volumes), usableCount+len(command.Volumes)
+	for len(command.Volumes) < p.getCreationLimit() {
 		disks := p.chooseDisjointCopyset()
 		for ; disks == nil && len(requiredRacks) > 0; requiredRacks = requiredRacks[1:] {
 			disks = p.chooseRackCopyset(requiredRacks[0])
@@ -89,6 +90,10 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 		return nil
 	}
 	return command
+}
+
+func (p *Planner) getCreationLimit() int {
+	return min(maxCreationsPerRound, maxWritableCount-len(p.writable))
 }
 
 // markIfDisjoint marks the disks of a writable volume if all are available and none
@@ -141,14 +146,18 @@ func (p *Planner) chooseRackCopyset(rack string) []*disk {
 func (p *Planner) hasTooManyIdleDisks(isIdle func(*disk) bool) bool {
 	var eligibleCount, idleCount int
 	for _, d := range p.disks {
-		if d.getPlacementHealth() == Reachable && d.isInService() && d.canTakeVolume() {
+		if d.isEligibleForVolume() {
 			eligibleCount++
 			if isIdle(d) {
 				idleCount++
 			}
 		}
 	}
-	return idleCount > eligibleCount/idleDiskDivisor
+	return p.grouping == grouping{} && idleCount > eligibleCount/idleDiskDivisor
+}
+
+func (d *disk) isEligibleForVolume() bool {
+	return d.getPlacementHealth() == Reachable && d.isInService() && d.canTakeVolume()
 }
 
 // hasMoveTarget reports whether an empty replica could move to a disk beside peers.

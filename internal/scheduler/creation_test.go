@@ -30,6 +30,39 @@ func TestLargeClusterGetsDisjointCopysets(t *testing.T) {
 	require.Empty(t, f.createVolumes(0))
 }
 
+func TestTinyVolumesOfALargeClusterShareCopysets(t *testing.T) {
+	f := newFixture(t, 600)
+	f.config.VolumeSizeBytes = 1 << 20
+	countServers := func(volumes []*metadata.Volume) int {
+		servers := make(map[uint32]bool)
+		for _, volume := range volumes {
+			for _, server := range f.ListServers(volume.ID) {
+				servers[server] = true
+			}
+		}
+		return len(servers)
+	}
+	volumes := f.createVolumes(0)
+	require.Len(t, volumes, 180)
+	require.Equal(t, 18*metadata.ReplicaCount, countServers(volumes))
+	require.Empty(t, f.createVolumes(0))
+
+	// Later groups are longer, and go to the emptiest disks.
+	spares := f.createVolumes(305)
+	require.Len(t, spares, 300)
+	require.Equal(t, 28*metadata.ReplicaCount, countServers(slices.Concat(volumes, spares)))
+}
+
+func TestGroupIsNoLargerThanAVolumeMayBe(t *testing.T) {
+	f := newFixture(t, 0)
+	f.AddServers(600, 48<<20)
+	f.config.VolumeSizeBytes = 1 << 20
+	f.createVolumes(0)
+	for _, server := range f.Servers() {
+		require.Contains(t, []int{0, 3}, f.countReplicas(server.ID))
+	}
+}
+
 func TestServersThatRegisterLaterGetVolumes(t *testing.T) {
 	f := newFixture(t, 2)
 	require.Empty(t, f.createVolumes(0))

@@ -57,6 +57,7 @@ type Planner struct {
 	moveCount int
 	// outdated has the writable volumes that this round drains because of their format.
 	outdated map[uint32]bool
+	grouping grouping
 	// unlimited lifts the job limits, to plan all of an operation at once.
 	unlimited bool
 }
@@ -88,6 +89,7 @@ func NewPlanner(
 			p.addWritableVolume(status)
 		}
 	}
+	p.grouping = p.chooseGrouping()
 	return p
 }
 

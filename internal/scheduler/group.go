@@ -1,0 +1,55 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+)
+
+// Tiny volumes are created in groups that share a replica set. Otherwise a heavy load would move to other
+// servers every few milliseconds, with new connections and no shared syncs (journal/small-files.md).
+const (
+	// maxGroupBytes is also bounded like the size of one volume, by minVolumesPerDisk.
+	maxGroupBytes = 64 << 20
+	// minGroupCount leaves assigns as many replica sets as they use at once.
+	minGroupCount = 16
+)
+
+// grouping is zero if the volumes are too large, or the disks too few, for groups.
+type grouping struct {
+	maxLength int
+	// volumeCount is the number of writable volumes that the cluster would have without groups.
+	volumeCount int
+}
+
+func (p *Planner) chooseGrouping() grouping {
+	diskCount, groupBytes := 0, uint64(maxGroupBytes)
+	for _, d := range p.disks {
+		if d.isEligibleForVolume() {
+			diskCount, groupBytes = diskCount+1, min(groupBytes, d.CapacityBytes/minVolumesPerDisk)
+		}
+	}
+	g := grouping{int(groupBytes / p.config.VolumeSizeBytes), (diskCount - diskCount/idleDiskDivisor) / metadata.ReplicaCount}
+	if min(g.maxLength, g.volumeCount/minGroupCount) < 2 {
+		return grouping{}
+	}
+	return g
+}
+
+// planGroups returns the groups that raise healthyCount to the usual number of writable volumes plus spareCount.
+func (p *Planner) planGroups(healthyCount, spareCount int) (volumes []*metadata.NewVolume) {
+	targetCount := p.grouping.volumeCount + spareCount
+	length := min(p.grouping.maxLength, targetCount/minGroupCount)
+	for length > 0 && healthyCount+len(volumes) < targetCount && len(volumes)+length <= p.getCreationLimit() {
+		disks := p.chooseCopyset(nil, Reachable)
+		if len(disks) < metadata.ReplicaCount {
+			break
+		}
+		for range length {
+			if !slices.ContainsFunc(disks, func(d *disk) bool { return !d.canTakeVolume() }) {
+				volumes = append(volumes, reserveVolume(disks))
+			}
+		}
+	}
+	return volumes
+}
