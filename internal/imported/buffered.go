@@ -8,7 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 )
 
-// source is a file on another server.
+// source is a file without a memory reservation.
 type source interface {
 	GetInfo() blobapi.FileInfo
 	Next(ctx context.Context, offset, length int64) ([]byte, error)
@@ -22,8 +22,8 @@ type bufferedFile struct {
 	reservedBytes int
 }
 
-func openBuffered(buffers *bufferpool.Budget, byteCount int, open func() (source, error)) (blobapi.File, error) {
-	if err := buffers.Reserve(byteCount, bufferpool.ShareStream); err != nil {
+func openBuffered(buffers *bufferpool.Budget, byteCount int, share bufferpool.Share, open func() (source, error)) (blobapi.File, error) {
+	if err := buffers.Reserve(byteCount, share); err != nil {
 		return nil, err
 	}
 	opened, err := open()

@@ -29,6 +29,8 @@ type Metadata interface {
 // Files reaches the files of parts by their ordinary ids.
 type Files interface {
 	OpenFile(ctx context.Context, id fileid.ID, expected blobapi.Range) (blobapi.File, error)
+	// OpenInternally opens a map or a guard. No client delays its closing, so it may take memory that downloads may not.
+	OpenInternally(ctx context.Context, id fileid.ID) (blobapi.File, error)
 	DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error)
 	// GetLocalState returns the state that this server's replica of part has, or nil without one.
 	GetLocalState(part uint32) *protocol.ImportState
@@ -142,7 +144,7 @@ func (s *Service) openForwarded(ctx context.Context, volume *protocol.LookupImpo
 	if volume.State.HasDeleted(needle.Key, needle.Cookie) {
 		return nil, errDeleted
 	}
-	return openBuffered(s.buffers, 2*oldcluster.BufferSize, func() (source, error) {
+	return openBuffered(s.buffers, 2*oldcluster.BufferSize, bufferpool.ShareStream, func() (source, error) {
 		return s.old.Open(ctx, volume.Settings.OldMasters, needle, expected)
 	})
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/session"
 )
 
+// pageMemory covers the blocks of storage that a page of a map lies in.
+const pageMemory = 32 << 10
+
 // Parts implements Files. It relays the calls for a part on other servers, which only a volume with several parts has.
 type Parts struct {
 	// Local serves the parts on this server.
@@ -43,14 +46,28 @@ func (p *Parts) OpenFile(ctx context.Context, id fileid.ID, expected blobapi.Ran
 	if p.Manager.Get(id.Volume) != nil {
 		return p.Local.OpenFile(ctx, id, expected)
 	}
-	return openBuffered(p.Buffers, protocol.MaxInlineSize, func() (source, error) {
-		replicas, err := p.locate(ctx, id.Volume)
-		if err != nil {
-			return nil, err
+	return openBuffered(p.Buffers, protocol.MaxInlineSize, bufferpool.ShareStream, func() (source, error) { return p.openRemote(ctx, id, expected) })
+}
+
+// OpenInternally implements Files.
+func (p *Parts) OpenInternally(ctx context.Context, id fileid.ID) (blobapi.File, error) {
+	return openBuffered(p.Buffers, pageMemory, bufferpool.ShareRequest, func() (source, error) {
+		local := p.Manager.Get(id.Volume)
+		if local == nil {
+			return p.openRemote(ctx, id, blobapi.Range{})
 		}
-		file := &remoteFile{hedger: &p.hedger, replicas: replicas, id: protocol.EncodeFileID(id)}
-		return file, file.fetch(ctx, expected.Offset, expected.Length)
+		file, err := local.Open(ctx, id.Key())
+		return localFile{file}, err
 	})
+}
+
+func (p *Parts) openRemote(ctx context.Context, id fileid.ID, expected blobapi.Range) (source, error) {
+	replicas, err := p.locate(ctx, id.Volume)
+	if err != nil {
+		return nil, err
+	}
+	file := &remoteFile{hedger: &p.hedger, replicas: replicas, id: protocol.EncodeFileID(id)}
+	return file, file.fetch(ctx, expected.Offset, expected.Length)
 }
 
 // DeleteFile implements Files.
@@ -59,7 +76,7 @@ func (p *Parts) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err e
 		return p.Local.DeleteFile(ctx, id)
 	}
 	// A delete needs no replica, so it works without the size.
-	if file, err := p.OpenFile(ctx, id, blobapi.Range{}); err == nil {
+	if file, err := p.OpenInternally(ctx, id); err == nil {
 		size = file.GetInfo().Size
 		file.Close()
 	}
@@ -78,6 +95,11 @@ func (p *Parts) locate(ctx context.Context, part uint32) (replicas []*rpc.Client
 	}
 	return replicas, err
 }
+
+// localFile is a source of which only the size is described.
+type localFile struct{ *replica.File }
+
+func (f localFile) GetInfo() blobapi.FileInfo { return blobapi.FileInfo{Size: f.Info.Size} }
 
 // remoteFile is a source in a part on other servers.
 type remoteFile struct {

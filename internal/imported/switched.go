@@ -45,17 +45,17 @@ func newSwitchedVolume(ctx context.Context, files Files, response *protocol.Look
 	return v, err
 }
 
-func (v *switchedVolume) openFile(ctx context.Context, file uint64, expected blobapi.Range) (blobapi.File, error) {
+func (v *switchedVolume) openInternally(ctx context.Context, file uint64) (blobapi.File, error) {
 	id, err := v.signers.Sign(file)
 	if err != nil {
 		return nil, err
 	}
-	return v.files.OpenFile(ctx, id, expected)
+	return v.files.OpenInternally(ctx, id)
 }
 
 // find returns the entry of a key. That the map's file opens proves that no later map was completely published.
 func (v *switchedVolume) find(ctx context.Context, key uint64) (entry needlemap.Entry, err error) {
-	mapFile, err := v.openFile(ctx, v.state.MapFile, blobapi.Range{})
+	mapFile, err := v.openInternally(ctx, v.state.MapFile)
 	if err == nil {
 		defer mapFile.Close()
 		entry, err = v.readEntry(ctx, mapFile, key)
@@ -93,13 +93,17 @@ func (v *switchedVolume) open(ctx context.Context, needle fileid.Needle, expecte
 		return nil, errNotInMap
 	}
 	if entry.Guard != 0 {
-		guard, err := v.openFile(ctx, entry.Guard, blobapi.Range{})
+		guard, err := v.openInternally(ctx, entry.Guard)
 		if err != nil {
 			return nil, err
 		}
 		guard.Close()
 	}
-	return v.openFile(ctx, entry.File, expected)
+	id, err := v.signers.Sign(entry.File)
+	if err != nil {
+		return nil, err
+	}
+	return v.files.OpenFile(ctx, id, expected)
 }
 
 // delete is safe with a map that is replaced meanwhile, because the first file of a live entry stays its guard.
