@@ -26,6 +26,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [cluster-version](cluster-version.md) | Rolling upgrades and `admin finalize` |
 | [history-check](history-check.md) | Detecting metadata that was restored from a copy |
 | [recovery](recovery.md) | Rebuilding the metadata from the volume servers |
+| [import](import.md) | Serving the ids of SeaweedFS: parts, maps, and deletes during the move |
 
 ## Uploads and reads
 

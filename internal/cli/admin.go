@@ -27,6 +27,7 @@ type AdminCommand struct {
 	Pause        pauseCommand        `cmd:"" help:"Pause compaction or repair."`
 	Resume       resumeCommand       `cmd:"" help:"Resume compaction or repair."`
 	Finalize     finalizeCommand     `cmd:"" help:"End a rolling upgrade, and enable the new formats."`
+	Imports      importsCommand      `cmd:"" help:"List the SeaweedFS volumes whose import has begun."`
 	Reserve      reserveCommand      `cmd:"" help:"Reserve volume ids for an import from SeaweedFS."`
 	Forward      forwardCommand      `cmd:"" help:"Forward the ids that are not imported yet to SeaweedFS."`
 	Recover      recoverCommand      `cmd:"" help:"Rebuild the metadata from the volume servers."`

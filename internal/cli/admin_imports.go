@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/oldcluster"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 type reserveCommand struct {
@@ -85,12 +87,51 @@ func (s *adminSession) configureImports(ctx context.Context, request *protocol.C
 	if err != nil {
 		return err
 	}
-	return s.printResult(settings, func() error {
-		forwarding := "Requests are not forwarded"
-		if len(settings.OldMasters) > 0 {
-			forwarding = "Requests for volumes that are not switched are forwarded to " + strings.Join(settings.OldMasters, ", ")
-		}
-		_, err := fmt.Printf("The volume ids from %d to %d are reserved for imports. %s.\n", settings.FirstReserved, settings.EndReserved-1, forwarding)
+	return s.printResult(settings, func() error { return printImportSettings(settings) })
+}
+
+type importsCommand struct{}
+
+func (importsCommand) Run(ctx context.Context, s *adminSession) error {
+	listing, err := listImports(ctx, s.session)
+	if err != nil {
 		return err
+	}
+	return s.printResult(listing, func() error {
+		if err := printImportSettings(listing.Settings); err != nil || len(listing.Imports) == 0 {
+			return err
+		}
+		t := newTable("VOLUME", "SWITCHED", "PARTS", "RECORDED DELETES", "IMPORTER")
+		for _, summary := range listing.Imports {
+			t.addRow(summary.Volume, summary.IsSwitched, strings.Trim(fmt.Sprint(summary.Parts), "[]"), summary.RecordedDeleteCount, cmp.Or(summary.Importer, "-"))
+		}
+		return t.Flush()
 	})
+}
+
+// listImports joins all pages. A cluster of release 0.1.0 has no imports.
+func listImports(ctx context.Context, s *session) (*protocol.ListImportsResponse, error) {
+	listing := new(protocol.ListImportsResponse)
+	for request := new(protocol.ListImportsRequest); ; request.AfterSource = listing.Imports[len(listing.Imports)-1].Volume {
+		page, err := callProcedure(ctx, s, protocol.ListImports, request)
+		if rpc.CodeOf(err) == rpc.Unimplemented {
+			return listing, nil
+		}
+		if listing.Settings = page.GetSettings(); len(page.GetImports()) == 0 {
+			return listing, err
+		}
+		listing.Imports = append(listing.Imports, page.Imports...)
+	}
+}
+
+func printImportSettings(settings *protocol.ImportSettings) error {
+	reserved, forwarding := "No volume ids", "Requests are not forwarded"
+	if settings != nil {
+		reserved = fmt.Sprintf("The volume ids from %d to %d", settings.FirstReserved, settings.EndReserved-1)
+	}
+	if len(settings.GetOldMasters()) > 0 {
+		forwarding = "Requests for volumes that are not switched are forwarded to " + strings.Join(settings.OldMasters, ", ")
+	}
+	_, err := fmt.Printf("%s are reserved for imports. %s.\n", reserved, forwarding)
+	return err
 }

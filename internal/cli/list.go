@@ -35,13 +35,13 @@ func (c *ListCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer s.pool.Close()
-	settings, err := getImportSettings(ctx, s)
+	listing, err := listImports(ctx, s)
 	if err != nil {
 		return err
 	}
-	omitted, err := c.readOmittedFiles(settings)
-	if err == nil && settings != nil && !c.Uncommitted {
-		err = listImportedFiles(ctx, &c.Connection, omitted)
+	omitted, err := c.readOmittedFiles(listing.Settings)
+	if err == nil && !c.Uncommitted {
+		err = listImportedFiles(ctx, &c.Connection, listing.Imports, omitted)
 	}
 	if err != nil {
 		return err

@@ -11,40 +11,29 @@ import (
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/importclient"
 	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 // concurrentMapCount is the number of maps that are read at once, each from a disk of its own.
 const concurrentMapCount = 16
 
-// getImportSettings returns nil if no ids are reserved, as in every cluster of release 0.1.0.
-func getImportSettings(ctx context.Context, s *session) (*protocol.ImportSettings, error) {
-	response, err := callProcedure(ctx, s, protocol.LookupImport, &protocol.LookupImportRequest{})
-	if rpc.CodeOf(err) == rpc.Unimplemented {
-		err = nil
-	}
-	return response.GetSettings(), err
-}
-
 // listImportedFiles prints the SeaweedFS ids of the live files of the switched volumes.
-func listImportedFiles(ctx context.Context, connection *config.Connection, omitted *fileSet) error {
+func listImportedFiles(ctx context.Context, connection *config.Connection, imports []*protocol.ImportSummary, omitted *fileSet) error {
+	imports = slices.DeleteFunc(imports, func(summary *protocol.ImportSummary) bool { return !summary.IsSwitched })
+	if len(imports) == 0 {
+		return nil
+	}
 	store, err := openClient(connection)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
 	cluster := importclient.New(store)
-	imports, err := cluster.ListImports(ctx)
-	if err != nil {
-		return err
-	}
-	imports = slices.DeleteFunc(imports, func(state *protocol.ImportState) bool { return !state.IsSwitched })
 	for batch := range slices.Chunk(imports, concurrentMapCount) {
 		texts := make([][]byte, len(batch))
 		group, ctx := errgroup.WithContext(ctx)
-		for index, state := range batch {
+		for index, summary := range batch {
 			group.Go(func() (err error) {
-				texts[index], err = formatImportedFiles(ctx, cluster, state.Source, omitted.needleKeys[state.Source])
+				texts[index], err = formatImportedFiles(ctx, cluster, summary.Volume, omitted.needleKeys[summary.Volume])
 				return err
 			})
 		}

@@ -84,17 +84,6 @@ func (c *Cluster) IsSwitched(ctx context.Context, volume uint32) (bool, error) {
 	return response.GetState().GetIsSwitched(), err
 }
 
-// ListImports returns, in id order, the states of the volumes whose import has begun.
-func (c *Cluster) ListImports(ctx context.Context) (imports []*protocol.ImportState, err error) {
-	for request := new(protocol.ListImportsRequest); ; request.AfterSource = imports[len(imports)-1].Source {
-		page, err := callMetadata(ctx, c, protocol.ListImports, request)
-		if len(page.GetImports()) == 0 {
-			return imports, err
-		}
-		imports = append(imports, page.Imports...)
-	}
-}
-
 func (c *Cluster) lookUp(ctx context.Context, volume uint32, includesBitmaps bool) (*protocol.LookupImportResponse, error) {
 	response, err := callMetadata(ctx, c, protocol.LookupImport, &protocol.LookupImportRequest{Source: volume, IncludesBitmaps: includesBitmaps})
 	switch settings := response.GetSettings(); {

@@ -160,12 +160,16 @@ func (s *Server) serveListImports(ctx context.Context, request *protocol.ListImp
 	if err := s.catchUpConfirmed(ctx); err != nil {
 		return nil, err
 	}
-	response := new(protocol.ListImportsResponse)
+	response := &protocol.ListImportsResponse{Settings: s.state.ImportSettings()}
 	for _, source := range s.state.ListImportSources(request.AfterSource, importsPerPage) {
-		state, _ := s.state.GetImport(source)
-		response.Imports = append(response.Imports, &protocol.ImportState{
-			Source: source, Session: state.GetSession(), Owner: state.GetOwner(), MapVersion: state.GetMapVersion(), IsSwitched: state.GetIsSwitched(),
-		})
+		state, parts := s.state.GetImport(source)
+		summary := &protocol.ImportSummary{
+			Volume: source, IsSwitched: state.GetIsSwitched(), RecordedDeleteCount: uint32(len(state.GetDeletedKeys())), Importer: state.GetOwner(),
+		}
+		for _, part := range parts {
+			summary.Parts = append(summary.Parts, part.ID)
+		}
+		response.Imports = append(response.Imports, summary)
 	}
 	return response, nil
 }

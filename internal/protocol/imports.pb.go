@@ -606,10 +606,11 @@ func (x *ListImportsRequest) GetAfterSource() uint32 {
 	return 0
 }
 
-// ListImportsResponse is empty after the last page. Its states have no recorded deletes.
+// ListImportsResponse has no imports after the last page.
 type ListImportsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Imports       []*ImportState         `protobuf:"bytes,1,rep,name=imports,proto3" json:"imports,omitempty"`
+	Settings      *ImportSettings        `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	Imports       []*ImportSummary       `protobuf:"bytes,2,rep,name=imports,proto3" json:"imports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,11 +645,95 @@ func (*ListImportsResponse) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_imports_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *ListImportsResponse) GetImports() []*ImportState {
+func (x *ListImportsResponse) GetSettings() *ImportSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *ListImportsResponse) GetImports() []*ImportSummary {
 	if x != nil {
 		return x.Imports
 	}
 	return nil
+}
+
+type ImportSummary struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Volume              uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	IsSwitched          bool                   `protobuf:"varint,2,opt,name=is_switched,json=isSwitched,proto3" json:"is_switched,omitempty"`
+	Parts               []uint32               `protobuf:"varint,3,rep,packed,name=parts,proto3" json:"parts,omitempty"`
+	RecordedDeleteCount uint32                 `protobuf:"varint,4,opt,name=recorded_delete_count,json=recordedDeleteCount,proto3" json:"recorded_delete_count,omitempty"`
+	// The importer that has the lease, or had it when it was killed.
+	Importer      string `protobuf:"bytes,5,opt,name=importer,proto3" json:"importer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportSummary) Reset() {
+	*x = ImportSummary{}
+	mi := &file_internal_protocol_imports_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportSummary) ProtoMessage() {}
+
+func (x *ImportSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_imports_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportSummary.ProtoReflect.Descriptor instead.
+func (*ImportSummary) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_imports_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ImportSummary) GetVolume() uint32 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *ImportSummary) GetIsSwitched() bool {
+	if x != nil {
+		return x.IsSwitched
+	}
+	return false
+}
+
+func (x *ImportSummary) GetParts() []uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *ImportSummary) GetRecordedDeleteCount() uint32 {
+	if x != nil {
+		return x.RecordedDeleteCount
+	}
+	return 0
+}
+
+func (x *ImportSummary) GetImporter() string {
+	if x != nil {
+		return x.Importer
+	}
+	return ""
 }
 
 // PersistImportRequest waits until a volume server's catalog durably has a version of the map.
@@ -662,7 +747,7 @@ type PersistImportRequest struct {
 
 func (x *PersistImportRequest) Reset() {
 	*x = PersistImportRequest{}
-	mi := &file_internal_protocol_imports_proto_msgTypes[8]
+	mi := &file_internal_protocol_imports_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +759,7 @@ func (x *PersistImportRequest) String() string {
 func (*PersistImportRequest) ProtoMessage() {}
 
 func (x *PersistImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_imports_proto_msgTypes[8]
+	mi := &file_internal_protocol_imports_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +772,7 @@ func (x *PersistImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistImportRequest.ProtoReflect.Descriptor instead.
 func (*PersistImportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_imports_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_imports_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PersistImportRequest) GetPart() uint32 {
@@ -762,9 +847,17 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"\x05batch\x18\x03 \x01(\tR\x05batch\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\"7\n" +
 	"\x12ListImportsRequest\x12!\n" +
-	"\fafter_source\x18\x01 \x01(\rR\vafterSource\"M\n" +
-	"\x13ListImportsResponse\x126\n" +
-	"\aimports\x18\x01 \x03(\v2\x1c.smalti.protocol.ImportStateR\aimports\"K\n" +
+	"\fafter_source\x18\x01 \x01(\rR\vafterSource\"\x8c\x01\n" +
+	"\x13ListImportsResponse\x12;\n" +
+	"\bsettings\x18\x01 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\bsettings\x128\n" +
+	"\aimports\x18\x02 \x03(\v2\x1e.smalti.protocol.ImportSummaryR\aimports\"\xae\x01\n" +
+	"\rImportSummary\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x1f\n" +
+	"\vis_switched\x18\x02 \x01(\bR\n" +
+	"isSwitched\x12\x14\n" +
+	"\x05parts\x18\x03 \x03(\rR\x05parts\x122\n" +
+	"\x15recorded_delete_count\x18\x04 \x01(\rR\x13recordedDeleteCount\x12\x1a\n" +
+	"\bimporter\x18\x05 \x01(\tR\bimporter\"K\n" +
 	"\x14PersistImportRequest\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -783,7 +876,7 @@ func file_internal_protocol_imports_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_imports_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_imports_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_protocol_imports_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_protocol_imports_proto_goTypes = []any{
 	(ChangeImportRequest_Action)(0), // 0: smalti.protocol.ChangeImportRequest.Action
 	(*ConfigureImportsRequest)(nil), // 1: smalti.protocol.ConfigureImportsRequest
@@ -794,22 +887,24 @@ var file_internal_protocol_imports_proto_goTypes = []any{
 	(*ChangeImportResponse)(nil),    // 6: smalti.protocol.ChangeImportResponse
 	(*ListImportsRequest)(nil),      // 7: smalti.protocol.ListImportsRequest
 	(*ListImportsResponse)(nil),     // 8: smalti.protocol.ListImportsResponse
-	(*PersistImportRequest)(nil),    // 9: smalti.protocol.PersistImportRequest
-	(*ImportSettings)(nil),          // 10: smalti.protocol.ImportSettings
-	(*ImportState)(nil),             // 11: smalti.protocol.ImportState
+	(*ImportSummary)(nil),           // 9: smalti.protocol.ImportSummary
+	(*PersistImportRequest)(nil),    // 10: smalti.protocol.PersistImportRequest
+	(*ImportSettings)(nil),          // 11: smalti.protocol.ImportSettings
+	(*ImportState)(nil),             // 12: smalti.protocol.ImportState
 }
 var file_internal_protocol_imports_proto_depIdxs = []int32{
-	10, // 0: smalti.protocol.LookupImportResponse.settings:type_name -> smalti.protocol.ImportSettings
-	11, // 1: smalti.protocol.LookupImportResponse.state:type_name -> smalti.protocol.ImportState
+	11, // 0: smalti.protocol.LookupImportResponse.settings:type_name -> smalti.protocol.ImportSettings
+	12, // 1: smalti.protocol.LookupImportResponse.state:type_name -> smalti.protocol.ImportState
 	4,  // 2: smalti.protocol.LookupImportResponse.parts:type_name -> smalti.protocol.ImportPart
 	0,  // 3: smalti.protocol.ChangeImportRequest.action:type_name -> smalti.protocol.ChangeImportRequest.Action
-	11, // 4: smalti.protocol.ChangeImportResponse.state:type_name -> smalti.protocol.ImportState
-	11, // 5: smalti.protocol.ListImportsResponse.imports:type_name -> smalti.protocol.ImportState
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 4: smalti.protocol.ChangeImportResponse.state:type_name -> smalti.protocol.ImportState
+	11, // 5: smalti.protocol.ListImportsResponse.settings:type_name -> smalti.protocol.ImportSettings
+	9,  // 6: smalti.protocol.ListImportsResponse.imports:type_name -> smalti.protocol.ImportSummary
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_imports_proto_init() }
@@ -825,7 +920,7 @@ func file_internal_protocol_imports_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_imports_proto_rawDesc), len(file_internal_protocol_imports_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

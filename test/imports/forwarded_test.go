@@ -19,6 +19,7 @@ func TestForwardedVolumes(t *testing.T) {
 	for name, test := range map[string]func(*site, *oldCluster){
 		"reads and deletes": testForwarding, "read-only volume": testReadOnlyVolume,
 		"delete during the switch": testDeleteDuringSwitch, "read during the switch": testReadDuringSwitch,
+		"move under load": testMoveUnderLoad,
 	} {
 		t.Run(name, func(t *testing.T) { test(shared.with(t), old) })
 	}
@@ -86,6 +87,7 @@ func testReadOnlyVolume(s *site, old *oldCluster) {
 	s.requireContent(kept, "content")
 	require.Equal(s.t, []string{kept.String()}, s.listIDs(2))
 	require.Equal(s.t, 2, s.countStoredFiles(2))
+	require.Regexp(s.t, `\n2 +true +[0-9 ]+ 3 +test\n`, string(s.RunCommand("admin", "imports")))
 }
 
 // testDeleteDuringSwitch holds a forwarded delete until the old cluster refuses it, or no longer has the volume.
