@@ -40,9 +40,9 @@ type Buffer struct {
 	// Bytes may be resliced from its start, up to its capacity.
 	Bytes []byte
 
-	class    int
-	isMapped bool
-	budget   *Budget // nil unless the buffer is counted.
+	class  int
+	slab   *slab   // nil for a buffer in the Go heap.
+	budget *Budget // nil unless the buffer is counted.
 }
 
 // Get returns a buffer of length bytes, at most MaxLength, of arbitrary content. No budget counts it,
@@ -66,7 +66,7 @@ func (b *Buffer) Release() {
 		b.budget.Unreserve(getCapacity(b.class))
 		b.budget = nil
 	}
-	if b.isMapped {
+	if b.slab != nil {
 		mappedClasses[b.class].put(b)
 	} else {
 		heapClasses[b.class].Put(b)

@@ -13,26 +13,31 @@ import (
 
 const (
 	hugePageSize = 2 << 20
-	// minMappingSize is shared by the buffers of a class that are smaller.
-	minMappingSize = 2 * hugePageSize
+	// minSlabSize is shared by the buffers of a class that are smaller.
+	minSlabSize = 2 * hugePageSize
 	// minIdleTime is how long a mapped buffer stays resident without being used.
 	minIdleTime = 4 * time.Second
 )
 
-// mappedClass has the buffers of one size class that are outside the Go heap. A buffer becomes
-// resident only if all resident ones are in use, so their number never exceeds that of the buffers
-// that were in use at once. In the heap, each would also let as much garbage accumulate.
-//
-// The mappings are permanent, page-aligned, and in transparent huge pages. A device request has a
-// limited number of physically contiguous pieces, so small pages would split direct I/O at 1 MiB.
+// slab is a permanent mapping in transparent huge pages, divided into page-aligned buffers. A device request has a
+// limited number of physically contiguous pieces, so small pages would split direct I/O at 1 MiB. For the
+// same reason, a slab's pages are freed all at once: freeing a part of a huge page would split it.
+type slab struct {
+	memory  []byte
+	buffers []*Buffer
+}
+
+// mappedClass has the buffers of one size class that are outside the Go heap. A slab becomes resident
+// only if all resident buffers are in use, so their number barely exceeds that of the buffers that
+// were in use at once. In the heap, each would also let as much garbage accumulate.
 type mappedClass struct {
 	mutex sync.Mutex
-	// idle are resident, most recently used last. The first staleCount have been idle since trimTime.
+	// idle are in resident slabs, most recently used last. The first staleCount have been idle since trimTime.
 	idle       []*Buffer
 	staleCount int
 	trimTime   time.Time
-	// nonresident have no pages.
-	nonresident []*Buffer
+	// freed have no pages.
+	freed []*slab
 }
 
 var mappedClasses [classCount]mappedClass
@@ -47,15 +52,15 @@ func getMapped(length int) *Buffer {
 func (c *mappedClass) take(class int) *Buffer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.idle) > 0 {
-		c.staleCount = min(c.staleCount, len(c.idle)-1)
-		return popBuffer(&c.idle)
+	if len(c.idle) == 0 {
+		if len(c.freed) == 0 {
+			startTrimming()
+			c.freed = append(c.freed, mapSlab(class))
+		}
+		c.idle = append(c.idle, popLast(&c.freed).buffers...)
 	}
-	if len(c.nonresident) == 0 {
-		startTrimming()
-		c.nonresident = mapBuffers(class)
-	}
-	return popBuffer(&c.nonresident)
+	c.staleCount = min(c.staleCount, len(c.idle)-1)
+	return popLast(&c.idle)
 }
 
 func (c *mappedClass) put(b *Buffer) {
@@ -64,30 +69,31 @@ func (c *mappedClass) put(b *Buffer) {
 	c.idle = append(c.idle, b)
 }
 
-func popBuffer(stack *[]*Buffer) *Buffer {
+func popLast[T any](stack *[]T) T {
 	last := len(*stack) - 1
-	b := (*stack)[last]
+	element := (*stack)[last]
 	*stack = (*stack)[:last]
-	return b
+	return element
 }
 
-// mapBuffers returns at least one new buffer. Like make, it panics if there is no memory.
-func mapBuffers(class int) (buffers []*Buffer) {
+// mapSlab panics if there is no memory, like make.
+func mapSlab(class int) *slab {
 	capacity := getCapacity(class)
-	size := max(capacity, minMappingSize)
+	size := max(capacity, minSlabSize)
 	mapping, err := unix.Mmap(-1, 0, size+hugePageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		panic(fmt.Sprintf("map %d bytes of memory: %v", size+hugePageSize, err))
 	}
 	memory := mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePageSize:][:size] //nolint:gosec // only the address is read
 	adviseHugePages(memory)
+	s := &slab{memory: memory}
 	for part := range slices.Chunk(memory[:size-size%capacity], capacity) {
-		buffers = append(buffers, &Buffer{Bytes: part, class: class, isMapped: true})
+		s.buffers = append(s.buffers, &Buffer{Bytes: part, class: class, slab: s})
 	}
-	return buffers
+	return s
 }
 
-// Trim returns to the system the pages of the buffers that have been idle for some seconds. It
+// Trim returns to the system the pages of the slabs that have been idle for some seconds. It
 // also runs after each garbage collection, but a quiet process collects only every two minutes.
 func Trim() {
 	for class := range mappedClasses {
@@ -97,22 +103,29 @@ func Trim() {
 
 func (c *mappedClass) trim(now time.Time) {
 	stale := c.takeStale(now)
-	for _, b := range stale {
-		_ = unix.Madvise(b.Bytes[:cap(b.Bytes)], unix.MADV_DONTNEED) // After a failure, the pages are reused.
+	for _, s := range stale {
+		_ = unix.Madvise(s.memory, unix.MADV_DONTNEED) // After a failure, the pages are reused.
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.nonresident = append(c.nonresident, stale...)
+	c.freed = append(c.freed, stale...)
 }
 
-func (c *mappedClass) takeStale(now time.Time) (stale []*Buffer) {
+// takeStale removes the slabs that have only stale buffers.
+func (c *mappedClass) takeStale(now time.Time) (stale []*slab) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now.Sub(c.trimTime) >= minIdleTime {
-		stale = slices.Clone(c.idle[:c.staleCount])
-		c.idle = slices.Delete(c.idle, 0, c.staleCount)
-		c.staleCount, c.trimTime = len(c.idle), now
+	if now.Sub(c.trimTime) < minIdleTime {
+		return nil
 	}
+	staleCounts := map[*slab]int{}
+	for _, b := range c.idle[:c.staleCount] {
+		if staleCounts[b.slab]++; staleCounts[b.slab] == len(b.slab.buffers) {
+			stale = append(stale, b.slab)
+		}
+	}
+	c.idle = slices.DeleteFunc(c.idle, func(b *Buffer) bool { return staleCounts[b.slab] == len(b.slab.buffers) })
+	c.staleCount, c.trimTime = len(c.idle), now
 	return stale
 }
 

@@ -46,3 +46,13 @@ func TestTrimFreesOnlyBuffersThatStayedIdle(t *testing.T) {
 	require.Same(t, reused, class.take(number))
 	require.Same(t, stale, class.take(number))
 }
+
+func TestTrimKeepsASlabWithABufferInUse(t *testing.T) {
+	var class mappedClass
+	used, start := class.take(findClass(SegmentSize)), time.Now()
+	used.Bytes[0] = 1
+	class.trim(start)
+	class.trim(start.Add(minIdleTime))
+	require.EqualValues(t, 1, used.Bytes[0])
+	require.Empty(t, class.freed)
+}
