@@ -163,7 +163,11 @@ func TestLosingContentIsNeverServed(t *testing.T) {
 		c.c.get(id).expectContent(x)
 		require.False(t, c.c.hasCopy(id, x))
 		releasePin()
-		c.waitForHolders(id, 3)
+		// On a slow machine, the pin has timed out by now. The model has no background repair, so a read starts it again.
+		c.waitUntil("3 holders", func() bool {
+			c.c.get(id).expectContent(x)
+			return c.metadata.countHolders(id.Key()) == 3
+		})
 		require.True(t, c.c.hasCopy(id, x))
 
 		// The metadata now lists c as a holder, but its disk has Y again.
