@@ -143,6 +143,7 @@ func (p *connectionPool) dial(ctx context.Context, replica *rpc.Client) (*connec
 		}
 		c.stream = secured
 	}
+	dial.LimitBursts(socket.(*net.TCPConn))
 	c.reader = bufio.NewReader(c.stream)
 	return c, nil
 }

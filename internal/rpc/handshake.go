@@ -87,6 +87,9 @@ func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, er
 		_ = socket.Close()
 		return nil, err
 	}
+	if tcp, isTCP := socket.(*net.TCPConn); isTCP && stream != "" {
+		dial.LimitBursts(tcp) // Only now, because the handshakes have measured the round trip.
+	}
 	return conn, nil
 }
 
