@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
@@ -80,7 +81,8 @@ func (l *locationCache) get(volume uint32) []*rpc.Client {
 }
 
 func (l *locationCache) set(volume uint32, replicas []*rpc.Client) []*rpc.Client {
-	repeated := slices.Repeat(replicas, 2)
+	sorted := slices.SortedFunc(slices.Values(replicas), func(a, b *rpc.Client) int { return strings.Compare(a.Address(), b.Address()) })
+	repeated := slices.Repeat(sorted, 2)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.volumes == nil || len(l.volumes) >= maxCachedVolumes {
@@ -104,8 +106,8 @@ func (c *Client) connect(locations []Location) []*rpc.Client {
 	return replicas
 }
 
-// orderReplicas rotates a list from the location cache. The key picks the first
-// replica, which spreads the load and keeps a file in one server's memory.
+// orderReplicas rotates a list from the location cache. The key picks the first replica, which spreads the load.
+// The list is sorted by address, so all clients pick the same one, and that has a new photo in its page cache.
 func orderReplicas(repeated []*rpc.Client, id fileid.ID) []*rpc.Client {
 	count := len(repeated) / 2
 	return repeated[int(id.Key())%max(count, 1):][:count]

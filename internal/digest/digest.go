@@ -9,6 +9,7 @@ package digest
 import (
 	"crypto/sha256"
 	"hash/crc32"
+	"io"
 
 	"github.com/minio/highwayhash"
 	"github.com/zeebo/xxh3"
@@ -54,17 +55,26 @@ func (s *Scheme) ComputeSum(content []byte) Sum {
 	return sum
 }
 
+// Checksummer computes the CRC-32C of what is written to it. Its Write never fails.
+type Checksummer interface {
+	io.Writer
+	Sum32() uint32
+}
+
 // Hasher computes the sum of what is written to it.
 type Hasher struct {
 	size     int64
-	checksum uint32
+	checksum Checksummer
 	keyed    *highwayhash.Digest
 	weak     *xxh3.Hasher // nil unless the scheme is weak.
 }
 
 // NewHasher returns a Hasher of empty content.
-func (s *Scheme) NewHasher() *Hasher {
-	h := new(Hasher)
+func (s *Scheme) NewHasher() *Hasher { return s.NewHasherWith(crc32.New(castagnoli)) }
+
+// NewHasherWith is NewHasher for a caller that needs more of the CRC than its final value.
+func (s *Scheme) NewHasherWith(checksum Checksummer) *Hasher {
+	h := &Hasher{checksum: checksum}
 	h.keyed, _ = highwayhash.NewDigest128(s.key[:]) // Fails only for a key of another length.
 	if s.isWeak {
 		h.weak = xxh3.New()
@@ -75,7 +85,7 @@ func (s *Scheme) NewHasher() *Hasher {
 // Write implements io.Writer. Like that of any hash, it never fails.
 func (h *Hasher) Write(content []byte) (int, error) {
 	h.size += int64(len(content))
-	h.checksum = crc32.Update(h.checksum, castagnoli, content)
+	_, _ = h.checksum.Write(content)
 	if h.weak != nil {
 		_, _ = h.weak.Write(content)
 	}
@@ -85,7 +95,7 @@ func (h *Hasher) Write(content []byte) (int, error) {
 // Sum returns the sum of the content so far.
 func (h *Hasher) Sum() Sum {
 	keyed := [16]byte(h.keyed.Sum(nil))
-	sum := Sum{Size: h.size, Checksum: h.checksum, Digest: keyed, Keyed: keyed}
+	sum := Sum{Size: h.size, Checksum: h.checksum.Sum32(), Digest: keyed, Keyed: keyed}
 	if h.weak != nil {
 		sum.Digest = h.weak.Sum128().Bytes()
 	}

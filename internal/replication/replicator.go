@@ -10,6 +10,8 @@ package replication
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -114,6 +116,7 @@ type Target struct {
 	storage.Attributes
 	// blockChecksums, unless it is nil, is written the content as that arrives.
 	blockChecksums *storage.BlockChecksums
+	isCold         bool // See storage.Upload.IsCold.
 }
 
 func (t *Target) encode(member *protocol.VolumeMember) *protocol.ReplicateRequest {
@@ -130,6 +133,15 @@ func decodeTarget(local *replica.Replica, request *protocol.ReplicateRequest) Ta
 	return Target{Replica: local, Key: request.Key, Attributes: storage.Attributes{
 		Name: request.Name, ContentType: request.ContentType, ModifiedAt: request.ModifiedAtUnix,
 	}}
+}
+
+// isFirstToBeRead reports whether Go clients and gateways read the file from this replica: they
+// sort the replicas by address, and the key picks one. HTTP clients read from the coordinator.
+func (t *Target) isFirstToBeRead() bool {
+	members := slices.SortedFunc(slices.Values(t.Replica.Volume().Replicas), func(a, b *protocol.VolumeMember) int {
+		return strings.Compare(a.Location.GetAddress(), b.Location.GetAddress())
+	})
+	return len(members) > 0 && members[int(t.Key)%len(members)].Id == t.Replica.ID()
 }
 
 func (t *Target) describeFile(sum digest.Sum) storage.FileInfo {

@@ -66,7 +66,7 @@ func (r *Replicator) receiveUpload(ctx context.Context, conn net.Conn, request *
 }
 
 func (r *receiver) receiveWhole(sizeHint uint64) vote {
-	r.target.blockChecksums = &storage.BlockChecksums{}
+	r.target.blockChecksums, r.target.isCold = &storage.BlockChecksums{}, !r.target.isFirstToBeRead()
 	content, release, err := r.reserveContent(int64(min(sizeHint, maxExtentSize)))
 	if err != nil {
 		return vote{err: err}

@@ -100,14 +100,13 @@ func (r *Replicator) Upload(ctx context.Context, target Target, source io.Reader
 func (r *Replicator) newTransfer(target Target, head *bufferpool.Content, remainder io.Reader, sizeHint int64) *transfer {
 	target.blockChecksums = &storage.BlockChecksums{}
 	t := &transfer{
-		upload: r.newUpload(target), id: rand.Uint64(), sizeHint: sizeHint, hasher: target.Replica.DigestScheme().NewHasher(),
+		upload: r.newUpload(target), id: rand.Uint64(), sizeHint: sizeHint, hasher: target.Replica.DigestScheme().NewHasherWith(target.blockChecksums),
 		startTime: time.Now(), progress: async.NewSignal(), outcome: make(chan error, 1),
 	}
-	hashers := io.MultiWriter(t.hasher, target.blockChecksums)
 	for _, segment := range head.Segments() {
-		_, _ = hashers.Write(segment)
+		_, _ = t.hasher.Write(segment)
 	}
-	t.source = io.TeeReader(remainder, hashers)
+	t.source = io.TeeReader(remainder, t.hasher)
 	t.done = func(err error) { t.outcome <- err }
 	t.ctx, t.cancel = context.WithCancelCause(r.ctx)
 	t.userCount.Store(1)

@@ -51,6 +51,7 @@ func (r *ReplicaStore) startStore(upload *Upload, fields *headerFields, payload 
 		header:      h,
 		payload:     payload,
 		queuedBytes: queuedBytes,
+		isCold:      upload.IsCold,
 		info:        FileInfo{upload.Attributes, h.getFileSize(), h.getFinalChecksum(), upload.Digest},
 		done:        done,
 	})

@@ -32,6 +32,7 @@ type request struct {
 	key         uint32   // of operationMove and operationDiscard
 	source      location // of operationMove
 	queuedBytes int64
+	isCold      bool // See Upload.IsCold.
 
 	info FileInfo
 	err  error
@@ -45,6 +46,12 @@ type change struct {
 	record   header
 }
 
+// stagedHeader is a header and its offset from the start of its batch.
+type stagedHeader struct {
+	header
+	offset location
+}
+
 // batch is one group commit of a replica. It is written, made durable and
 // finished, in that order, and a replica has one at a time.
 type batch struct {
@@ -53,14 +60,14 @@ type batch struct {
 	requests   []*request
 
 	changes map[uint32]change
-	headers []header
+	headers []stagedHeader
 	buffers [][]byte // the records
 	length  int64
-	// largeCount new records of over maxCachedRecordLength have largeBytes of length.
-	largeCount int
+	// largeBytes is the length of the new records of over maxCachedRecordLength.
 	largeBytes int64
 	fileCount  int
 	needsSync  bool
+	isDirect   bool
 
 	segment    *segment
 	start, end location
@@ -71,6 +78,7 @@ var batchPool = sync.Pool{New: func() any { return &batch{changes: map[uint32]ch
 
 // write decides each request, and appends the resulting records.
 func (b *batch) write() {
+	b.isDirect = b.needsDirectWrite()
 	b.stageTombstones(b.tombstones)
 	for _, q := range b.requests {
 		q.err = b.stage(q)
@@ -78,18 +86,15 @@ func (b *batch) write() {
 	if b.length == 0 {
 		return
 	}
-	isDirect := b.needsDirectWrite()
-	if b.segment, b.start, b.end, b.writeErr = b.replica.allocateRecords(b.length, isDirect); b.writeErr != nil {
+	if b.segment, b.start, b.end, b.writeErr = b.replica.allocateRecords(b.length, b.isDirect); b.writeErr != nil {
 		return
 	}
-	at := b.start
 	for _, h := range b.headers {
-		h.bind(b.replica.salt, at)
-		at += location(h.recordLength())
+		h.bind(b.replica.salt, b.start+h.offset)
 	}
 	b.segment.preallocate(b.start.offset(), b.end.offset())
-	if isDirect {
-		b.writeErr = b.segment.records.writeStaged(b.start.offset(), b.buffers)
+	if b.isDirect {
+		b.writeErr = b.segment.records.writeRecordsDirect(b.start.offset(), b.buffers)
 	} else {
 		b.writeErr = b.segment.records.writeAt(b.start.offset(), b.buffers...)
 	}
@@ -255,10 +260,10 @@ func (b *batch) stageMove(q *request) error {
 }
 
 func (b *batch) stageFile(q *request, staged change, class spaceClass) error {
-	next := b.replica.disk.makeStoredEntry(q.header, location(b.length))
 	if err := b.stageRecord(q.header, q.payload, class); err != nil {
 		return err
 	}
+	next := b.replica.disk.makeStoredEntry(q.header, b.headers[len(b.headers)-1].offset)
 	b.changes[q.header.key()] = change{previous: staged.previous, next: next, record: q.header}
 	b.fileCount++
 	if q.operation == operationMove {
@@ -266,18 +271,21 @@ func (b *batch) stageFile(q *request, staged change, class spaceClass) error {
 	}
 	b.needsSync = true
 	if next.recordLength > maxCachedRecordLength {
-		b.largeCount++
 		b.largeBytes += int64(next.recordLength)
 	}
 	return nil
 }
 
 func (b *batch) stageRecord(h header, payload [][]byte, class spaceClass) error {
-	length := int64(h.recordLength())
+	padding := b.measurePadding(h, payload)
+	length := padding + int64(h.recordLength())
 	if err := b.replica.disk.space.reserve(length, class); err != nil {
 		return err
 	}
-	b.headers = append(b.headers, h)
+	if padding > 0 {
+		b.buffers = append(b.buffers, zeroPage[:padding])
+	}
+	b.headers = append(b.headers, stagedHeader{h, location(b.length + padding)})
 	b.buffers = append(append(b.buffers, h), payload...)
 	b.length += length
 	return nil

@@ -14,15 +14,18 @@ type BlockChecksums struct {
 	encoded []byte
 }
 
-// Write implements io.Writer, and never fails. Content that is too long for a record is only counted.
+// Write implements io.Writer, and never fails. Content that is too long for a record gets no block checksums.
 func (c *BlockChecksums) Write(content []byte) (int, error) {
 	if c.length+int64(len(content)) > MaxAppendSize {
-		c.length += int64(len(content))
+		c.length, c.checksum = c.length+int64(len(content)), crc32.Update(c.checksum, castagnoli, content)
 	} else {
 		c.addContent(content)
 	}
 	return len(content), nil
 }
+
+// Sum32 returns the CRC-32C of all content so far.
+func (c *BlockChecksums) Sum32() uint32 { return c.checksum }
 
 func (c *BlockChecksums) addContent(content []byte) {
 	for len(content) > 0 {

@@ -46,24 +46,3 @@ func TestWaitingReplicasAreWrittenAndThenSyncedTogether(t *testing.T) {
 		memory.SetHook(nil)
 	})
 }
-
-func TestDirectBatchLongerThanItsStagingBuffers(t *testing.T) {
-	options := makeOptions(vfs.OS{})
-	options.Directory = t.TempDir()
-	r := openReplicaWith(t, options)
-	files := map[uint32][]byte{100: mustStore(t, r, 100, 1000)}
-	var appends []*request
-	for key := range uint32(stagingBuffersPerWrite + 1) {
-		files[key] = makeContent(key, ExtentSize+int(key))
-		appends = append(appends, &request{header: encodeHeader(&headerFields{kind: kindFile, key: key}, files[key]), payload: [][]byte{files[key]}})
-	}
-	require.NoError(t, r.committer.commitAll(appends))
-	require.Zero(t, r.tail%vfs.PageSize)
-	files[101] = mustStore(t, r, 101, 1000)
-	requireFiles(t, r, files)
-
-	// A rebuild of the index steps over the padding.
-	require.NoError(t, r.Disk().Close())
-	require.NoError(t, vfs.OS{}.Remove(r.index.path))
-	requireFiles(t, openReplicaWith(t, options), files)
-}

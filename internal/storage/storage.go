@@ -111,6 +111,8 @@ type Upload struct {
 	ExpectedChecksum *uint32
 	// BlockChecksums, unless it is nil, has been written the content. A Writer ignores it.
 	BlockChecksums *BlockChecksums
+	// IsCold says that this copy is unlikely to be read soon. A large one then bypasses the page cache.
+	IsCold bool
 }
 
 func (upload *Upload) validate(checksum uint32) error {

@@ -33,6 +33,11 @@ func AllocateAligned(length int) []byte {
 	return memory[start : start+length : start+length]
 }
 
+// IsAligned reports whether memory starts at a multiple of PageSize.
+func IsAligned(memory []byte) bool {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(memory)))%PageSize == 0 //nolint:gosec // only the address is read
+}
+
 // OS is the operating system's file system.
 type OS struct{}
 
