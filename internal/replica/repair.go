@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// repairConcurrency is the number of files that one Repair call copies at once, so that they share fsyncs.
-	repairConcurrency = 16
+	// One Repair call copies this many files at once, so that they share round trips and fsyncs.
+	minRepairConcurrency, maxRepairConcurrency = 16, 128
 	// maxReadRepairs bounds the repairs that reads start. Maintenance finds the others.
 	maxReadRepairs = 8
 )
@@ -46,7 +46,7 @@ func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 	r.applyRecords(ctx, keys, records)
 
 	var group errgroup.Group
-	group.SetLimit(repairConcurrency)
+	group.SetLimit(r.getRepairConcurrency())
 	var mutex sync.Mutex
 	var held []uint32
 	memory := semaphore.NewWeighted(storage.MaxAppendSize)
@@ -77,6 +77,13 @@ func (r *Replica) repair(ctx context.Context, keys []uint32, isCorrupt bool, thr
 		err = errors.Join(err, r.manager.session.ReportHeld(ctx, r.describeHeld(held)))
 	}
 	return err
+}
+
+// getRepairConcurrency expects files like those that the replica has. Latency limits the repair of small ones.
+func (r *Replica) getRepairConcurrency() int {
+	stats := r.store.GetStats()
+	fileCount := storage.MaxAppendSize * int64(stats.FileCount) / max(stats.SizeBytes-stats.GarbageBytes, 1)
+	return int(min(max(fileCount, minRepairConcurrency), maxRepairConcurrency))
 }
 
 // isDeletedNow asks the metadata tier, because a holder may learn of a delete before this server.

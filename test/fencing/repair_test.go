@@ -1,9 +1,8 @@
 package fencing
 
 import (
-	"context"
 	"net/http"
-	"sync"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -41,29 +40,19 @@ func TestSmallFilesAreRepairedFromDisksThatAreNeverIdle(t *testing.T) {
 			id := c.assign()
 			c.expect(http.StatusCreated, http.MethodPut, servers[1], id, id)
 		}
+		// The repair's own reads keep the sources busy.
 		for _, source := range servers[1:] {
-			source.mounts.listDisks()[0].SetHook(func(operation vfs.Operation, _ string) error {
-				if operation == vfs.OperationSync {
-					time.Sleep(25 * time.Millisecond)
+			source.mounts.listDisks()[0].SetHook(func(operation vfs.Operation, name string) error {
+				if operation == vfs.OperationRead && strings.HasSuffix(name, ".data") {
+					time.Sleep(50 * time.Millisecond)
 				}
 				return nil
 			})
 		}
-		ctx, cancel := context.WithCancel(c.t.Context())
-		var uploads sync.WaitGroup
-		defer uploads.Wait()
-		defer cancel()
-		for range 4 {
-			uploads.Go(func() {
-				for ctx.Err() == nil {
-					c.send(http.MethodPut, servers[1].address, c.tryAssign(c.metadataAddresses[0]), "load")
-					time.Sleep(7 * time.Millisecond)
-				}
-			})
-		}
 		restarted := c.startReady(servers[0].address, disks...)
-		c.waitUntil("the repair starts", func() bool { return restarted.countFetchedFiles() > 100 })
-		require.True(c.t, pollUntil(time.Second, func() bool { return restarted.countFetchedFiles() >= fileCount }), restarted.countFetchedFiles())
+		c.waitUntil("the repair starts", func() bool { return restarted.countFetchedFiles() > fileCount/3 })
+		time.Sleep(500 * time.Millisecond)
+		require.EqualValues(c.t, fileCount, restarted.countFetchedFiles())
 	})
 }
 
