@@ -10,6 +10,8 @@ const (
 	healthPollInterval = 100 * time.Millisecond
 	// operatorInterval is how often an operator acts on a cluster that is not healthy.
 	operatorInterval = 5 * time.Second
+	// slowCommandLogInterval is how often the output of a failing command is logged.
+	slowCommandLogInterval = 30 * time.Second
 )
 
 // waitUntilHealthy can take a minute without sealsVolumes, since the repair of a volume
@@ -75,11 +77,16 @@ func (s *schedule) repeatCommand(arguments ...string) {
 }
 
 func (s *schedule) repeatUntilSuccess(command any, run func() (output []byte, succeeded bool)) {
+	nextLogTime := time.Now().Add(slowCommandLogInterval)
 	for start := time.Now(); ; time.Sleep(healthPollInterval) {
 		output, succeeded := run()
 		if succeeded {
 			s.run.t.Logf("[%.3f] smalti %v succeeded after %v", s.run.Recorder.Now().Seconds(), command, time.Since(start).Round(time.Millisecond))
 			return
+		}
+		if time.Now().After(nextLogTime) {
+			s.run.t.Logf("[%.3f] smalti %v still fails:\n%s", s.run.Recorder.Now().Seconds(), command, output)
+			nextLogTime = time.Now().Add(slowCommandLogInterval)
 		}
 		if time.Since(start) > repairTimeout {
 			volumes, _ := s.run.Cluster.NewCommand("admin", "volumes").CombinedOutput()

@@ -65,11 +65,13 @@ func TestOverlappingFaults(t *testing.T) {
 	s.outageKinds = selectKinds(t, c, slices.Concat(outageKinds, siteOutageKinds))
 	require.NotEmpty(t, slices.Concat(s.storageKinds, s.outageKinds), "-kinds=%q selects no available fault", *kindsFlag)
 	s.run.EnableProbes()
+	finishMigration := s.startMigration(seed)
 	stopStatusChecks := s.startStatusChecks()
 	defer stopStatusChecks()
 	for deadline := time.Now().Add(*durationFlag); time.Now().Before(deadline); {
 		s.runEpisode()
 	}
+	finishMigration()
 	stopStatusChecks()
 
 	s.run.StopLoad()

@@ -48,7 +48,7 @@ func (c *Checker) checkAvailability(window []Operation) {
 			c.checkProbe(o)
 		case o.Kind == Move && o.Outcome != OK:
 			c.countFailure(o)
-		case o.Kind == Move || o.Outcome == Redirected:
+		case o.Kind == Move || o.Outcome == Redirected || o.Flags&AtOldCluster != 0:
 		case isImpaired(o.Node, o.End, faults):
 			if isCutOff(o, faults) {
 				c.checkRefusal(o)

@@ -160,7 +160,7 @@ func (c *Checker) checkLifetime(operations []*Operation, uploadStart time.Durati
 // exempt, since its answer needs no commit.
 func (c *Checker) checkWriteHadMajority(operations []*Operation, kind Kind) {
 	success := findFirstToEnd(operations, func(o *Operation) bool { return o.Kind == kind && o.Outcome == OK })
-	if success == nil {
+	if success == nil || success.Flags&AtOldCluster != 0 {
 		return
 	}
 	start := getFirstStart(operations, func(o *Operation) bool { return o.Kind == kind })

@@ -8,8 +8,8 @@ import (
 const (
 	// CopyCount is the number of servers that hold each file of a healthy cluster.
 	CopyCount = 3
-	// maxStatusAge is how long the status may be unaware of an upload or an outage.
-	maxStatusAge = 3 * time.Second
+	// MaxStatusAge is how long the status may be unaware of an upload or an outage.
+	MaxStatusAge = 3 * time.Second
 	// MaxDiskDetectionDelay is how long the status may be unaware of a failed disk.
 	MaxDiskDetectionDelay = 30 * time.Second
 )
@@ -32,7 +32,7 @@ func (c *Checker) checkProbe(o *Operation) {
 
 // hasNewOutage reports whether an outage began during o or too shortly before it.
 func (c *Checker) hasNewOutage(o *Operation) bool {
-	return slices.ContainsFunc(c.latest.Faults, func(f Fault) bool { return f.Outage && f.overlaps(o) && f.Start > o.Start-maxStatusAge })
+	return slices.ContainsFunc(c.latest.Faults, func(f Fault) bool { return f.Outage && f.overlaps(o) && f.Start > o.Start-MaxStatusAge })
 }
 
 func (c *Checker) hasImpairedStorage(o *Operation) bool {
@@ -47,7 +47,7 @@ func (c *Checker) checkCopies(operations []*Operation) {
 		return
 	}
 	for _, o := range operations {
-		if o.Kind == CountCopies && o.Content == upload.Content && upload.End+maxStatusAge < o.Start &&
+		if o.Kind == CountCopies && o.Content == upload.Content && upload.End+MaxStatusAge < o.Start &&
 			o.End < getFirstStart(operations, mayDelete) && !c.hasImpairedStorage(o) {
 			c.addViolation(MissingCopies, operations, upload, o)
 			return

@@ -105,6 +105,12 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 		{"upload is deleted before its answer", "", []Operation{op(0, 5, Upload, Gone), op(1, 2, Read, OK), op(3, 4, Delete, OK)}, nil},
 		{"read races a delete", "", []Operation{saved, op(2, 4, Delete, OK), op(3, 5, Read, OK)}, nil},
 
+		{"import undoes a delete", ReappearedFile, []Operation{saved.withFlags(AtOldCluster), op(2, 3, Delete, OK).withFlags(AtOldCluster), op(4, 5, Read, OK)}, nil},
+		{"old cluster needs no majority", "", []Operation{op(2000, 2001, Upload, OK).withFlags(AtOldCluster)}, []Fault{outage}},
+		{"old cluster hides no delay", SlowCommit, []Operation{
+			op(0, 1, Upload, Refused), op(2, 3, Upload, OK).withFlags(AtOldCluster), op(1000, 1001, Upload, OK),
+		}, nil},
+
 		{"corrupt read", WrongContent, []Operation{saved, op(2, 3, Read, OK).withContent(2)}, nil},
 		{"corrupt read of a failed upload", WrongContent, []Operation{op(0, 1, Upload, Failed), op(2, 3, Read, OK).withContent(2)}, nil},
 		{"two contents saved", WrongContent, []Operation{saved, op(0, 1, Upload, OK).withContent(2)}, nil},

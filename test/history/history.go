@@ -108,6 +108,9 @@ const (
 	// Excused marks an upload that was told to assign another id, a download that was cut
 	// short after the delete of its file had begun, and an orphan that nobody had to delete.
 	Excused
+	// AtOldCluster marks a write that went straight to the SeaweedFS cluster that is being imported.
+	// It says nothing about Smalti's availability.
+	AtOldCluster
 )
 
 // ReplicaSet lists the servers of a volume, padded with zeros. Each of the

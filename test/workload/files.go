@@ -20,6 +20,8 @@ type file struct {
 	id     string
 	volume uint32
 	key    uint64
+	// isOld marks a SeaweedFS id.
+	isOld bool
 	// uploadToken is empty in a cluster without credentials.
 	uploadToken string
 	content     content

@@ -139,6 +139,9 @@ func (d *httpDriver) lookUp(address string, f *file, kind history.Kind) (outcome
 				return err
 			}
 			replicas, operation.Replicas, err = d.describeReplicas(answer.Locations)
+			if f.isOld { // its servers change with no move
+				operation.Replicas = history.ReplicaSet{}
+			}
 			return err
 		},
 	})

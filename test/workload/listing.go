@@ -25,7 +25,7 @@ func (w *Workload) AuditListing() error {
 	lookup.End = w.Recorder.Now()
 	listed := map[fileKey]*file{}
 	for id := range strings.FieldsSeq(string(output)) {
-		f, err := parseFile(id)
+		f, err := w.parseListedFile(id)
 		if err != nil {
 			return err
 		}
@@ -48,6 +48,15 @@ func (w *Workload) AuditListing() error {
 		w.newScenario().identifyOrphan(f)
 	}
 	return nil
+}
+
+func (w *Workload) parseListedFile(id string) (*file, error) {
+	if f, err := parseOldFile(id); err == nil {
+		if _, isImported := w.importTimes.Load(f.volume); isImported {
+			return f, nil
+		}
+	}
+	return parseFile(id)
 }
 
 // identifyOrphan records whether an upload that had to delete f has left it behind.

@@ -3,6 +3,7 @@ package workload
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/test/history"
@@ -63,6 +64,7 @@ func (w *Workload) recordCopyCounts(statusStart time.Duration, directoriesByServ
 	for _, table := range w.listTables() {
 		files = append(files, table.listLiveFiles()...)
 	}
+	files = slices.DeleteFunc(files, func(f *file) bool { return !w.needsCopies(f, statusStart) })
 	var contents []content
 	for _, f := range files {
 		contents = append(contents, f.listContents()...)

@@ -85,14 +85,16 @@ type Workload struct {
 
 	config Config
 	// smallFiles also holds the files that the bulk load leaves to the scenarios.
-	smallFiles, mediaFiles, archivedFiles *fileTable
-	bulk                                  *bulkTable
-	directHTTP                            httpDriver
-	goClients                             []*goClientDriver
+	smallFiles, mediaFiles, archivedFiles, oldFiles *fileTable
+	bulk                                            *bulkTable
+	directHTTP                                      httpDriver
+	goClients                                       []*goClientDriver
 	// scenarioCount seeds each scenario's random source.
 	scenarioCount atomic.Uint64
 	savedCount    atomic.Int64
 	hasProbes     atomic.Bool
+	// importTimes maps an old volume's id to the end of its import.
+	importTimes sync.Map
 }
 
 // New returns an idle workload, which the caller must close.
@@ -111,7 +113,7 @@ func New(config Config) (*Workload, error) {
 	w := &Workload{
 		Recorder: recorder, config: config, bulk: newBulkTable(config.BulkRate), directHTTP: newHTTPDriver(config, recorder),
 		smallFiles: newFileTable(func(random *rand.Rand) content { return pickContent(random, config.MaxFileSize) }),
-		mediaFiles: newFileTable(pickMediaContent), archivedFiles: newFileTable(pickMediaContent),
+		mediaFiles: newFileTable(pickMediaContent), archivedFiles: newFileTable(pickMediaContent), oldFiles: newFileTable(pickOldContent),
 	}
 	for range 1 + config.BulkRate/maxBulkRatePerClient {
 		goClient, err := newGoClientDriver(config, recorder, &w.directHTTP.orphanedDigests)
@@ -181,7 +183,7 @@ func (w *Workload) newScenario() *scenario {
 }
 
 func (w *Workload) listTables() []*fileTable {
-	return []*fileTable{w.smallFiles, w.mediaFiles, w.archivedFiles}
+	return []*fileTable{w.smallFiles, w.mediaFiles, w.archivedFiles, w.oldFiles}
 }
 
 // newRequestContext returns the context of operation's request, and sets how long it may take.
