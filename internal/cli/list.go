@@ -39,6 +39,9 @@ func (c *ListCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(listing.Settings.GetOldMasters()) > 0 && !c.Uncommitted {
+		fmt.Fprintln(os.Stderr, "Requests are forwarded to SeaweedFS, so the list lacks the files of the volumes that are not switched yet.")
+	}
 	omitted, err := c.readOmittedFiles(listing.Settings)
 	if err == nil && !c.Uncommitted {
 		err = listImportedFiles(ctx, &c.Connection, listing.Imports, omitted)

@@ -106,7 +106,7 @@ func (s *Session) publish(ctx context.Context, mapFile, mapVersion uint64, switc
 	return response.GetState(), err
 }
 
-// listRecordedFiles returns the files of the deletes that the old cluster refused. Nothing serves them, but they take space.
+// listRecordedFiles returns the files of the deletes that state records. Nothing serves them, but they take space.
 func (s *Session) listRecordedFiles(state *protocol.ImportState) (files []uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -111,7 +111,9 @@ func (s *Session) listUnreferencedFiles(parts []*protocol.ImportPart) (files []u
 	}
 	add(s.mapFile)
 	for _, entry := range s.entries {
-		if s.tombstones.describe(entry).State == Live {
+		// The part of a guard may be missing because a recovery has not found it yet.
+		guardPart, _ := protocol.UnpackFile(entry.Guard)
+		if s.tombstones.describe(entry).State == Live || entry.Guard != 0 && referenced[guardPart] == nil {
 			add(entry.File)
 			add(entry.Guard)
 		}

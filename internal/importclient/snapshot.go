@@ -38,7 +38,7 @@ type Entry struct {
 
 // tombstones are the deletes through this cluster that were known at some time.
 type tombstones struct {
-	// recorded has the deletes that the old cluster refused.
+	// recorded has the deletes of ImportState.
 	recorded map[recordedDelete]bool
 	// parts has the deleted keys of each part that is not dropped.
 	parts map[uint32]storage.Bitmap

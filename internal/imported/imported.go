@@ -4,6 +4,7 @@
 package imported
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -153,8 +154,12 @@ func (s *Service) openForwarded(ctx context.Context, volume *protocol.LookupImpo
 func (s *Service) Delete(ctx context.Context, needle fileid.Needle) (size int64, err error) {
 	err = s.followRoute(ctx, needle.Volume, func(r route) (isFinal bool, err error) {
 		if r.switched != nil {
-			size, err = r.switched.delete(ctx, needle)
-			return !errors.Is(err, errMapDeleted), err
+			if size, err = r.switched.delete(ctx, needle); !errors.Is(err, errNotInMap) {
+				return !errors.Is(err, errMapDeleted), err
+			}
+			// The file may be at the old cluster, where the next pass would find it.
+			err = s.recordDelete(ctx, needle, r.switched.state)
+			return err == nil, cmp.Or(err, errNotInMap)
 		}
 		// What the old cluster did counts only if it was before the switch.
 		size, err = s.deleteForwarded(ctx, r.forwarded, needle)
@@ -170,13 +175,19 @@ func (s *Service) deleteForwarded(ctx context.Context, volume *protocol.LookupIm
 	if size, err = s.old.Delete(ctx, volume.Settings.OldMasters, needle); !errors.Is(err, oldcluster.ErrRefused) {
 		return size, err
 	}
+	return 0, s.recordDelete(ctx, needle, volume.State)
+}
+
+// recordDelete fails if the volume is switched, and no longer has the map of observed, which may be nil.
+func (s *Service) recordDelete(ctx context.Context, needle fileid.Needle, observed *protocol.ImportState) error {
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
-	_, recordErr := s.metadata.ChangeImport(ctx, &protocol.ChangeImportRequest{
+	_, err := s.metadata.ChangeImport(ctx, &protocol.ChangeImportRequest{
 		Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: needle.Volume, NeedleKey: needle.Key, Cookie: needle.Cookie,
+		Switches: observed.GetIsSwitched(), MapVersion: observed.GetMapVersion(),
 	})
-	if recordErr != nil {
-		return 0, rpc.Errorf(rpc.Unavailable, "%v; and it was not recorded for the import: %v", err, recordErr)
+	if err != nil {
+		return rpc.Errorf(rpc.Unavailable, "record the delete of %s, which the old cluster may still have: %v", needle, err)
 	}
-	return 0, nil
+	return nil
 }

@@ -41,6 +41,8 @@ func TestRepeatedImportRequestsChangeNothing(t *testing.T) {
 		c.Import(2, request)
 	}
 	require.ErrorIs(t, c.TryImport(requests[1]).Err, metadata.ErrConflict, "a delete after the switch needs the map")
+	requests[1].Switches, requests[1].MapVersion = true, 1
+	require.ErrorIs(t, c.TryImport(requests[1]).Err, metadata.ErrConflict, "the next map may have the key")
 	require.ErrorIs(t, c.TryImport(requests[2]).Err, metadata.ErrConflict)
 
 	require.NoError(t, c.TryImport(&importRequest{Action: protocol.ChangeImportRequest_OPEN, Source: 2, Session: 8, PreviousSession: metadatatest.Session}).Err)

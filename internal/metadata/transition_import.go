@@ -18,7 +18,7 @@ const (
 )
 
 // ErrTooManyRecordedDeletes reports that a volume has MaxRecordedDeleteCount recorded deletes.
-var ErrTooManyRecordedDeletes = errors.New("too many deletes were refused by the old cluster")
+var ErrTooManyRecordedDeletes = errors.New("the volume has too many deletes of files that are not imported")
 
 // ImportResult is the result of ChangeImport.
 type ImportResult struct {
@@ -133,9 +133,11 @@ func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeI
 // recordDelete appends to slices that it shares with earlier states, which never read beyond their lengths.
 func recordDelete(state *protocol.ImportState, request *protocol.ChangeImportRequest) error {
 	switch {
-	case state.IsSwitched:
-		return fmt.Errorf("%w: volume %d is switched", ErrConflict, state.Source)
+	// A volume server reads the records only when it learns of a map.
+	case state.IsSwitched && (!request.Switches || request.MapVersion != state.MapVersion):
+		return fmt.Errorf("%w: volume %d is switched, with map version %d", ErrConflict, state.Source, state.MapVersion)
 	case state.HasDeleted(request.NeedleKey, request.Cookie):
+		state.Revision--
 	case len(state.DeletedKeys) >= MaxRecordedDeleteCount:
 		return ErrTooManyRecordedDeletes
 	default:

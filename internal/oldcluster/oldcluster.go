@@ -30,7 +30,8 @@ const (
 // ErrRefused reports a delete that the old cluster did not complete, although the file exists and the cookie is right.
 var ErrRefused = errors.New("the old cluster refused the delete")
 
-var errUnknownVolume = rpc.Errorf(rpc.NotFound, "the old cluster does not have the volume")
+// errUnknownVolume proves no absence: a master forgets a volume while its servers are down, and after each election.
+var errUnknownVolume = errors.New("the master knows no server of it")
 
 // Client is safe for concurrent use. Its methods take the URLs of the masters, and return errors with an rpc.Code.
 type Client struct {
@@ -84,18 +85,28 @@ func (c *Client) call(ctx context.Context, method, url string) (status int, body
 // lookUp asks the masters for the servers of a volume, and caches the answer.
 func (c *Client) lookUp(ctx context.Context, masters []string, volume uint32) (servers []string, err error) {
 	for offset := range masters {
-		servers, err = c.askMaster(ctx, masters[(int(volume)+offset)%len(masters)], volume)
-		if err == nil {
+		master := masters[(int(volume)+offset)%len(masters)]
+		if servers, err = c.askMaster(ctx, master, volume); err == nil {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.locations[volume] = locations{servers, time.Now().Add(locationLifetime)}
 			return servers, nil
 		}
-		if errors.Is(err, errUnknownVolume) {
-			return nil, err
+		if errors.Is(err, errUnknownVolume) && c.isNeverCreated(ctx, master, volume) {
+			return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found: the old cluster has not created it", volume)
 		}
 	}
-	return nil, rpc.Errorf(rpc.Unavailable, "no master of the old cluster answers: %v", err)
+	return nil, rpc.Errorf(rpc.Unavailable, "look up volume %d at the old cluster: %v", volume, err)
+}
+
+// isNeverCreated reports whether a volume id is known to be above all that a master has issued.
+func (c *Client) isNeverCreated(ctx context.Context, master string, volume uint32) bool {
+	status, body, _ := c.call(ctx, http.MethodGet, master+"/cluster/status") // After an error, nothing is known.
+	var reply struct {
+		Leader      string
+		MaxVolumeID uint32
+	}
+	return status == http.StatusOK && json.Unmarshal(body, &reply) == nil && reply.Leader != "" && volume > reply.MaxVolumeID
 }
 
 func (c *Client) askMaster(ctx context.Context, master string, volume uint32) (servers []string, err error) {
@@ -135,8 +146,7 @@ func (c *Client) Delete(ctx context.Context, masters []string, needle fileid.Nee
 	// A server that no longer has the volume answers 404, so cached locations will not do.
 	servers, err := c.lookUp(ctx, masters, needle.Volume)
 	if err != nil {
-		// The masters also forget a volume while its servers are down.
-		return 0, rpc.Errorf(rpc.Unavailable, "delete %s: %v", needle, err)
+		return 0, err
 	}
 	var failure error
 	for _, server := range servers {

@@ -58,7 +58,7 @@ func (c *Client) Open(ctx context.Context, masters []string, needle fileid.Needl
 	case err != nil && cached.servers == nil:
 		return nil, err
 	case err != nil:
-		servers = cached.servers // The masters know nothing for a while after each election.
+		servers = cached.servers
 	}
 	if cachedErr != nil && slices.Equal(servers, cached.servers) {
 		return nil, cachedErr

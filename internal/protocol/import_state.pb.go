@@ -112,7 +112,8 @@ type ImportState struct {
 	MapVersion uint64 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The map, and no longer the old cluster, decides which files exist. It is never cleared.
 	IsSwitched bool `protobuf:"varint,8,opt,name=is_switched,json=isSwitched,proto3" json:"is_switched,omitempty"`
-	// The files whose delete the old cluster refused. They are deleted, whatever the map says. The arrays are parallel.
+	// The files whose delete the old cluster refused, or that were deleted before they were imported.
+	// They are deleted, whatever the map says. The arrays are parallel.
 	DeletedKeys    []uint64 `protobuf:"fixed64,9,rep,packed,name=deleted_keys,json=deletedKeys,proto3" json:"deleted_keys,omitempty"`
 	DeletedCookies []uint32 `protobuf:"fixed32,10,rep,packed,name=deleted_cookies,json=deletedCookies,proto3" json:"deleted_cookies,omitempty"`
 	unknownFields  protoimpl.UnknownFields

@@ -37,7 +37,8 @@ const (
 	ChangeImportRequest_GRANT_KEYS ChangeImportRequest_Action = 5
 	// Makes map_file the map, if map_version is the next.
 	ChangeImportRequest_PUBLISH ChangeImportRequest_Action = 6
-	// Records a delete that the old cluster refused. It fails with Conflict after the switch.
+	// Records a delete that the old cluster refused or, with switches, one of a key that is not in map_version.
+	// It fails with Conflict if the volume has been switched, or got another map, since then.
 	ChangeImportRequest_RECORD_DELETE ChangeImportRequest_Action = 7
 )
 

@@ -27,9 +27,11 @@ func TestForwardedVolumes(t *testing.T) {
 
 func testForwarding(s *site, old *oldCluster) {
 	small, large, empty := newNeedle(1, 1), newNeedle(1, 2), newNeedle(1, 3)
-	s.requireAbsent(small)
-	status, _ := sendRequest(http.MethodDelete, s.VolumeServers[0].URL("/"+small.String()), http.Header{})
-	require.Equal(s.t, http.StatusServiceUnavailable, status, "the servers of the volume may only be down")
+	s.requireAbsent(newNeedle(maxOldVolumeID+1, 1))
+	for _, method := range []string{http.MethodGet, http.MethodDelete} {
+		status, _ := sendRequest(method, s.VolumeServers[0].URL("/"+small.String()), http.Header{})
+		require.Equal(s.t, http.StatusServiceUnavailable, status, "the servers of the volume may only be down")
+	}
 	for needle, content := range map[fileid.Needle]string{small: "small", large: largeContent, empty: ""} {
 		old.putFile(needle, content)
 		s.requireContent(needle, content)
@@ -51,7 +53,7 @@ func testForwarding(s *site, old *oldCluster) {
 		require.NoError(s.t, s.store.Delete(s.t.Context(), small.String()))
 	}
 	s.requireAbsent(small)
-	status, _ = sendRequest(http.MethodGet, old.URL+"/"+small.String(), http.Header{})
+	status, _ := sendRequest(http.MethodGet, old.URL+"/"+small.String(), http.Header{})
 	require.Equal(s.t, http.StatusNotFound, status)
 }
 

@@ -14,6 +14,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/fileid"
 )
 
+const maxOldVolumeID = 500
+
 var modifiedAt = time.Unix(1_600_000_000, 0)
 
 // oldCluster answers as a SeaweedFS master and its only volume server do.
@@ -80,9 +82,12 @@ func (o *oldCluster) holdNextRequest(id uint32, send func()) (finish func()) {
 }
 
 func (o *oldCluster) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.URL.Path == "/dir/lookup" {
+	switch r.URL.Path {
+	case "/cluster/status":
+		fmt.Fprintf(w, `{"Leader":%q,"MaxVolumeId":%d}`, o.Listener.Addr(), maxOldVolumeID)
+	case "/dir/lookup":
 		o.serveLookup(w, r)
-	} else {
+	default:
 		o.serveFile(w, r)
 	}
 }

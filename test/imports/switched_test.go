@@ -140,6 +140,12 @@ func testDeletes(s *site) {
 	require.Empty(s.t, s.listIDs(2))
 
 	session := s.open(2)
+	require.ErrorIs(s.t, s.trySave(session, newNeedle(2, 3), "uploaded late"), importclient.ErrDeleted)
+	unpublished := newNeedle(2, 4)
+	s.save(session, unpublished, "uploaded late")
+	s.requireStatus(http.StatusNotFound, http.MethodDelete, "/"+unpublished.String())
+	s.commit(session, false)
+	s.requireAbsent(unpublished)
 	require.ErrorIs(s.t, s.trySave(session, first, "first"), importclient.ErrDeleted)
 	session.Delete(second.Key, importclient.Stamp{2})
 	require.ErrorIs(s.t, s.trySave(session, second, "second"), importclient.ErrDeleted)
