@@ -112,17 +112,7 @@ func (f *remoteFile) fillWindow(ctx context.Context, offset, length int64) (err 
 }
 
 func (f *remoteFile) WriteRange(ctx context.Context, writer io.Writer, offset, length int64) error {
-	for end := offset + length; offset < end; {
-		content, err := f.Next(ctx, offset, end-offset)
-		if err != nil {
-			return err
-		}
-		if _, err := writer.Write(content); err != nil {
-			return err
-		}
-		offset += int64(len(content))
-	}
-	return nil
+	return blobapi.CopyRange(ctx, writer, f.Next, offset, length)
 }
 
 func (f *remoteFile) Close() {
