@@ -25,6 +25,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [scheduling](scheduling.md) | Placement, repair and compaction without a coordinator |
 | [cluster-version](cluster-version.md) | Rolling upgrades and `admin finalize` |
 | [history-check](history-check.md) | Detecting metadata that was restored from a copy |
+| [erasure](erasure.md) | When an uncommitted or replaced copy may be erased |
 | [recovery](recovery.md) | Rebuilding the metadata from the volume servers |
 | [import](import.md) | Serving the ids of SeaweedFS: parts, maps, and deletes during the move |
 

@@ -40,8 +40,17 @@ So in these volumes, equal digests are only a reason to read the bytes:
 - An unverified copy is not served. Repair compares it with a holder's bytes.
 
 The first version still served the wrong content, in one run under the race detector. A read opened the losing copy, repair replaced it and marked
-the key verified, and the read then found the key verified. A pinned digest prevents that for contents with different digests, and is useless here. Repair now
-counts such replacements, and a read opens the file again if the count changed meanwhile.
+the key verified, and the read then found the key verified. A pinned digest prevents that for contents with different digests, and is useless here. A read now
+opens the file again unless the key was verified before it opened it.
 
-Two cases remain, and are in [Guarantees](../docs/guarantees.md#limits). Closing them needs a second digest in the log and in calls that 0.1.0 must understand.
-They need both contents to arrive before the file is saved, so no new one can arise once the old volumes are sealed after the upgrade.
+## The last cases
+
+We had thought that the remaining cases needed a second digest in calls that 0.1.0 must understand. They do not: 0.1.0 stores a pin of any length, and ignores one that has
+not 16 bytes. A counter of replacements, our first fix for the race above, had also missed the copy that a peer requests.
+
+| The losing content was served | Now |
+|---|---|
+| To a peer whose request had opened it before repair replaced it | The copy is verified before it is opened |
+| After a restore to before the repair, by its held bit | The pin has the keyed digest too, and a replica hashes its copy once to verify it |
+| Where no holder is verified, and the copies "agreed" | They are compared by their keyed digests |
+| After a recovery, which made every copy a holder | The same, for the copies that no running server has verified |

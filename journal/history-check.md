@@ -30,7 +30,7 @@ The proof must wait for the node's own highest chosen slot too, because a read r
 ## What no witness can see
 
 A copy that is taken just before every node stops looks exactly like that crash. A file on two replicas without a commit is then either abandoned or saved. To
-tell them apart, a 201 would have to wait for a third fsync. Instead the volumes that were open keep such files, and are drained so that no key is granted twice.
+tell them apart, a 201 would have to wait for a third fsync. Instead the volumes that were open keep such files, and are drained so that no key is granted twice. [A later entry](erasure.md) extends the keeping to all volumes.
 
 | Considered | Why not |
 |---|---|

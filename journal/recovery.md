@@ -40,3 +40,32 @@ servers. It was not profiled.
 
 A file whose commit was lost unnoticed stays on a replica that is moved away. At first it counted there only as a vote, so a file that only such replicas had stayed at 404. The
 replica now becomes the source of a move again.
+
+## A copy is not a vote
+
+"Two equal copies win" assumed that each disk had voted once. A disk that is restored twice can bring back a failed upload, which with the third replica's copy outvoted the saved content.
+
+| Option | Verdict |
+|---|---|
+| Every disagreement is undecided | The ordinary loser of a race would make a saved file unreadable |
+| Each catalog records its peers' generations | It lags by 0.5 s, so it is no proof |
+| Ask the running servers what they have verified, and count only registered, current disks | Chosen. It also saves the reads of their open volumes |
+
+After a restart of the servers nothing tells a restored disk from another, except the operator: hence `--trust-disks`. Writing the tests found three more holes:
+
+- An absent disk got its held bits from a surviving node, but no generation. An outdated copy of it was trusted on its return.
+- A repeated upload of the losing content got two votes and decided an undecided file. A sealed replica now votes only for a verified copy.
+- A disk that returned with a tombstone that the recovery had not seen kept it to itself.
+
+## The last deletes
+
+A replica synced its tombstones with its next append or checkpoint, which in a sealed volume is after 10 s. Deletes are spread over all of a disk's volumes, so syncing each
+replica would cost a sync for each delete. The catalog takes them all in one append, at most every 0.4 s. Device operations a second, with about 120 sealed volumes on a loop device (one run of 30 s each):
+
+| Deletes a second | ext4, before | After | XFS, before | After |
+|---|---|---|---|---|
+| 0 | 5.0 | 5.3 | 4.4 | 4.2 |
+| 1 | 4.7 | 7.4 | 4.6 | 6.7 |
+| 50 | 35.9 | 44.0 | 33.0 | 39.9 |
+
+The rest of the last row is the replicas' own checkpoints.

@@ -53,7 +53,9 @@ can change nodes.
 
 ## Listing
 
-`smalti ls` printed 1,177,042 ids in 0.69, 0.41 and 0.54 s on a busy machine. Its effect on upload p99 is not measured: another load overlapped those runs.
+`smalti ls` printed 1,177,042 ids in 0.69, 0.41 and 0.54 s on a busy machine. On an idle one it listed 2.5 to 3.0 million a second beside 40,000 uploads/s. Their p99 in ms, in six
+series of the order without, with, with, without: 8.0, 8.4, 9.1, 16.8; 8.4, 8.6, 8.8, 28.5; 8.6, 8.4, 8.8, 8.7; 7.5, 7.9, 15.2, 8.2; 8.3, 8.0, 8.1, 14.5; 8.5, 8.7, 9.4, 13.6. The fourth
+run is often slow, which we did not examine. Against the first runs alone, the median with a listing is 4% higher.
 The metadata does not record batches, so a file that was uploaded as `fid_2` is listed under its separately signed id. Comparing text would call it an orphan,
 hence `--except`.
 
