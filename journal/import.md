@@ -43,6 +43,7 @@ leaves a window in which the file is readable after a 202. Two publications with
 
 - That a 404 from the old master means an absent volume. It also answers so after an election, and while the volume's servers are down. Only an id above its `MaxVolumeId` is now a 404.
 - That a delete which gets 404 needs no record, since it is not acknowledged. Applications take it as done, and the next pass brought the file in.
+- That all such deletes can be recorded. A job that repeats old deletes would fill the list of every volume for good, so recording ends once the import is complete.
 - That an interrupted importer's garbage is its committed, unreferenced keys. Copies without a commit stay until their key is deleted, so the next session deletes all granted keys that no entry has.
 - That `/vol/status` is a good check of a master's address. It lists every replica of the cluster.
 - That a map could be opened like a download. It then shared the memory that slow readers can exhaust.

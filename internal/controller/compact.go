@@ -63,7 +63,7 @@ func (c *Controller) listCompactionTargets(request *protocol.CompactRequest) ([]
 		volumes = c.state.ListVolumes(0, math.MaxInt)
 	} else if status, err := c.findVolume(request.Volume); err == nil {
 		volumes = append(volumes, status.Volume)
-	} else if request.Volume >= c.state.NextVolumeID() { // A dropped volume has no garbage left.
+	} else if request.Volume >= c.state.NextVolumeID() || c.state.ImportSettings().IsReserved(request.Volume) { // A dropped volume has no garbage left.
 		return nil, err
 	}
 	targets := make([]*protocol.CompactionTarget, len(volumes))

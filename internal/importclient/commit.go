@@ -28,12 +28,15 @@ type CommitOptions struct {
 	// Switch makes this cluster serve the volume from now on. A delete at the old cluster then has no effect
 	// until a later session repeats it, so that cluster must refuse deletes first, or not be in use.
 	Switch bool
+	// Complete states that the source can no longer change, and has been read in full. Until then, the cluster
+	// records the deletes of files that the map lacks, since a later session might save them.
+	Complete bool
 }
 
 // publication is a commit that has begun.
 type publication struct {
-	encoded  []byte
-	switches bool
+	encoded             []byte
+	switches, completes bool
 	// file is 0 until encoded is saved.
 	file    uint64
 	garbage []uint64
@@ -62,11 +65,11 @@ func (s *Session) startPublication(options CommitOptions) *publication {
 	if options.Progress != nil && !bytes.Equal(options.Progress, s.progress) {
 		s.progress, s.isDirty = slices.Clone(options.Progress), true
 	}
-	if !s.isDirty && (s.isSwitched || !options.Switch) {
+	if !s.isDirty && (s.isSwitched || !options.Switch) && (s.isComplete || !options.Complete) {
 		return nil
 	}
-	s.isSwitched = s.isSwitched || options.Switch
-	started := &publication{encoded: needlemap.Encode(s.mergeChangesLocked(), s.progress), switches: s.isSwitched, garbage: s.garbage}
+	s.isSwitched, s.isComplete = s.isSwitched || options.Switch, s.isComplete || options.Complete
+	started := &publication{encoded: needlemap.Encode(s.mergeChangesLocked(), s.progress), switches: s.isSwitched, completes: s.isComplete, garbage: s.garbage}
 	s.isDirty, s.unpublishedBytes, s.garbage = false, 0, nil
 	return started
 }
@@ -83,7 +86,7 @@ func (s *Session) finishPublication(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	state, err := s.publish(ctx, p.file, s.mapVersion+1, p.switches)
+	state, err := s.publish(ctx, p, s.mapVersion+1)
 	if err != nil {
 		return err
 	}
@@ -99,9 +102,9 @@ func (s *Session) finishPublication(ctx context.Context) (err error) {
 	return nil
 }
 
-func (s *Session) publish(ctx context.Context, mapFile, mapVersion uint64, switches bool) (*protocol.ImportState, error) {
+func (s *Session) publish(ctx context.Context, p *publication, mapVersion uint64) (*protocol.ImportState, error) {
 	response, err := s.lease.change(ctx, &protocol.ChangeImportRequest{
-		Action: protocol.ChangeImportRequest_PUBLISH, MapFile: mapFile, MapVersion: mapVersion, Switches: switches,
+		Action: protocol.ChangeImportRequest_PUBLISH, MapFile: p.file, MapVersion: mapVersion, Switches: p.switches, Completes: p.completes,
 	})
 	return response.GetState(), err
 }

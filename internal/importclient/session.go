@@ -48,6 +48,7 @@ type Session struct {
 	progress   []byte
 	// isSwitched is set from the start of the commit that switches the volume.
 	isSwitched bool
+	isComplete bool
 	isDirty    bool
 	// unpublishedBytes is the size of the files that a kill would lose.
 	unpublishedBytes int64
@@ -89,10 +90,11 @@ func (s *Session) load(ctx context.Context) error {
 	}
 	s.entries, s.tombstones, s.progress, s.isSwitched = snapshot.entries, snapshot.tombstones, snapshot.Progress, snapshot.IsSwitched
 	s.mapFile, s.mapVersion, s.writer.part = response.State.MapFile, response.State.MapVersion, s.tombstones.lastPart
+	s.isComplete = response.State.IsComplete
 	garbage := s.listUnreferencedFiles(response.Parts)
 	if len(garbage) > 0 && s.mapVersion > 0 {
 		// The last session may have ended before its map reached the catalogs.
-		if _, err := s.publish(ctx, s.mapFile, s.mapVersion, false); err != nil {
+		if _, err := s.publish(ctx, &publication{file: s.mapFile}, s.mapVersion); err != nil {
 			return err
 		}
 	}

@@ -4,9 +4,9 @@
 package imported
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/blobapi"
@@ -20,6 +20,11 @@ import (
 
 // maxAttemptCount bounds how often a request follows a change of its volume.
 const maxAttemptCount = 5
+
+var (
+	errNotRecorded    = rpc.Errorf(rpc.Unavailable, "the old cluster may still have the file, and the delete could not be recorded")
+	errTooManyRecords = rpc.Errorf(rpc.Unavailable, "the old cluster refuses the delete, and no more can be recorded for its volume: finish the import of that volume")
+)
 
 // Metadata is the part of *session.Session that a Service uses.
 type Metadata interface {
@@ -154,18 +159,28 @@ func (s *Service) openForwarded(ctx context.Context, volume *protocol.LookupImpo
 func (s *Service) Delete(ctx context.Context, needle fileid.Needle) (size int64, err error) {
 	err = s.followRoute(ctx, needle.Volume, func(r route) (isFinal bool, err error) {
 		if r.switched != nil {
-			if size, err = r.switched.delete(ctx, needle); !errors.Is(err, errNotInMap) {
-				return !errors.Is(err, errMapDeleted), err
-			}
-			// The file may be at the old cluster, where the next pass would find it.
-			err = s.recordDelete(ctx, needle, r.switched.state)
-			return err == nil, cmp.Or(err, errNotInMap)
+			size, err = s.deleteSwitched(ctx, r.switched, needle)
+			return !errors.Is(err, errMapDeleted) && !errors.Is(err, errNotRecorded), err
 		}
 		// What the old cluster did counts only if it was before the switch.
 		size, err = s.deleteForwarded(ctx, r.forwarded, needle)
 		return false, err
 	})
 	return size, err
+}
+
+func (s *Service) deleteSwitched(ctx context.Context, volume *switchedVolume, needle fileid.Needle) (size int64, err error) {
+	size, hasFile, err := volume.delete(ctx, needle)
+	if hasFile || volume.state.IsComplete || err != nil && !errors.Is(err, errNotInMap) {
+		return size, err
+	}
+	// The old cluster may have the file, for the next pass to find.
+	if recordErr := s.recordDelete(ctx, needle, volume.state); errors.Is(recordErr, errTooManyRecords) {
+		return 0, errNotInMap
+	} else if recordErr != nil {
+		return 0, recordErr
+	}
+	return 0, err
 }
 
 func (s *Service) deleteForwarded(ctx context.Context, volume *protocol.LookupImportResponse, needle fileid.Needle) (size int64, err error) {
@@ -186,8 +201,10 @@ func (s *Service) recordDelete(ctx context.Context, needle fileid.Needle, observ
 		Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: needle.Volume, NeedleKey: needle.Key, Cookie: needle.Cookie,
 		Switches: observed.GetIsSwitched(), MapVersion: observed.GetMapVersion(),
 	})
-	if err != nil {
-		return rpc.Errorf(rpc.Unavailable, "record the delete of %s, which the old cluster may still have: %v", needle, err)
+	if rpc.CodeOf(err) == rpc.TooLarge {
+		return errTooManyRecords
+	} else if err != nil {
+		return fmt.Errorf("%w: %s", errNotRecorded, err.Error())
 	}
 	return nil
 }

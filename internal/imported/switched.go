@@ -106,24 +106,25 @@ func (v *switchedVolume) open(ctx context.Context, needle fileid.Needle, expecte
 	return v.files.OpenFile(ctx, id, expected)
 }
 
-// delete is safe with a map that is replaced meanwhile, because the first file of a live entry stays its guard.
-func (v *switchedVolume) delete(ctx context.Context, needle fileid.Needle) (size int64, err error) {
+// delete reports whether the map has a file for the key, or the delete is recorded already.
+// It is safe with a map that is replaced meanwhile, because the first file of a live entry stays its guard.
+func (v *switchedVolume) delete(ctx context.Context, needle fileid.Needle) (size int64, hasFile bool, err error) {
 	if v.state.HasDeleted(needle.Key, needle.Cookie) {
-		return 0, nil
+		return 0, true, nil
 	}
 	entry, err := v.find(ctx, needle.Key)
-	if err != nil {
-		return 0, err
+	if err != nil || entry.File == 0 {
+		return 0, false, err
 	}
-	if entry.File != 0 && entry.Cookie != needle.Cookie {
-		return 0, rpc.Errorf(rpc.InvalidArgument, "file id %s was never assigned: its cookie is wrong", needle)
+	if entry.Cookie != needle.Cookie {
+		return 0, true, rpc.Errorf(rpc.InvalidArgument, "file id %s was never assigned: its cookie is wrong", needle)
 	}
 	for _, file := range entry.ListFiles() {
 		if id, signErr := v.signers.Sign(file); signErr == nil { // A dropped part has only deleted files.
 			if size, err = v.files.DeleteFile(ctx, id); err != nil {
-				return 0, err
+				break
 			}
 		}
 	}
-	return size, nil
+	return size, true, err
 }

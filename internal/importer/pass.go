@@ -119,8 +119,8 @@ func (p *pass) run(ctx context.Context, replicas []replica, failures []error) (o
 	}
 	warnings := p.resolveRefusals()
 	result := p.chooseOutcome(replicas)
-	isFinal, switches := p.updateFinalReplicas(replicas)
-	if err := p.session.Commit(ctx, importclient.CommitOptions{Progress: p.history.encode(), Switch: switches}); err != nil || result != finished {
+	isFinal, options := p.updateFinalReplicas(replicas)
+	if err := p.session.Commit(ctx, options); err != nil || result != finished {
 		return result, err
 	}
 	if p.options.ReadsBack && p.session.IsSwitched() {
@@ -188,14 +188,15 @@ func (p *pass) chooseOutcome(replicas []replica) outcome {
 //
 // With forwarding, the old cluster serves the volume until no replica can have a file or a delete that the map
 // lacks. Without, the files cannot be read before the switch, so it comes at once.
-func (p *pass) updateFinalReplicas(replicas []replica) (areFinal, switches bool) {
+func (p *pass) updateFinalReplicas(replicas []replica) (areFinal bool, options importclient.CommitOptions) {
 	areFinal = true
 	for _, r := range replicas {
 		isFinal := r.IsReadOnly && len(p.refusals) == 0 && r.IsCurrent()
 		p.history.setFinal(p.host+":"+r.BasePath, isFinal)
 		areFinal = areFinal && isFinal
 	}
-	return areFinal, !p.isForwarding() || p.options.ForcesSwitch || areFinal && len(p.history.FinalReplicas) >= replicas[0].CopyCount
+	isComplete := areFinal && len(p.history.FinalReplicas) >= replicas[0].CopyCount
+	return areFinal, importclient.CommitOptions{Progress: p.history.encode(), Switch: isComplete || !p.isForwarding() || p.options.ForcesSwitch, Complete: isComplete}
 }
 
 func (p *pass) reportResult(replicas []replica, failures []error, warnings []Warning, isFinal bool) {

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -8,6 +9,8 @@ import (
 
 // A reserved volume id never belongs to a Volume. The files of the SeaweedFS volume with that id
 // are in parts: volumes with ordinary ids, whose Import names the reserved one.
+
+var errVolumeReserved = fmt.Errorf(`%w: its id is reserved, and "smalti admin imports" lists the parts that have its files`, ErrUnknownVolume)
 
 // ImportSettingsConflictKey is the conflict key of ConfigureImports. No volume has its id.
 var ImportSettingsConflictKey = VolumeConflictKey(1<<32 - 1)

@@ -261,7 +261,10 @@ func (c *contents) lookUpVolume(id uint32) (*Volume, *volumeEntry, error) {
 			return volume, entry, nil
 		}
 	}
-	if c.isUnknownToRecovery(id) || c.importSettings.Load().IsReserved(id) {
+	if c.importSettings.Load().IsReserved(id) {
+		return nil, nil, errVolumeReserved
+	}
+	if c.isUnknownToRecovery(id) {
 		return nil, nil, ErrUnknownVolume
 	}
 	return nil, nil, ErrVolumeDropped

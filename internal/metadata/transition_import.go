@@ -108,7 +108,7 @@ func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeI
 	state := &protocol.ImportState{
 		Source: request.Source, Revision: previous.GetRevision() + 1,
 		Session: previous.GetSession(), Owner: previous.GetOwner(), RenewalCount: previous.GetRenewalCount(),
-		MapFile: previous.GetMapFile(), MapVersion: previous.GetMapVersion(), IsSwitched: previous.GetIsSwitched(),
+		MapFile: previous.GetMapFile(), MapVersion: previous.GetMapVersion(), IsSwitched: previous.GetIsSwitched(), IsComplete: previous.GetIsComplete(),
 		DeletedKeys: previous.GetDeletedKeys(), DeletedCookies: previous.GetDeletedCookies(),
 	}
 	switch action := request.Action; {
@@ -121,7 +121,8 @@ func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeI
 	case action == protocol.ChangeImportRequest_CLOSE:
 		state.Session, state.Owner = 0, ""
 	case action == protocol.ChangeImportRequest_PUBLISH && request.MapVersion == state.MapVersion+1:
-		state.MapFile, state.MapVersion, state.IsSwitched = request.MapFile, request.MapVersion, state.IsSwitched || request.Switches
+		state.MapFile, state.MapVersion = request.MapFile, request.MapVersion
+		state.IsSwitched, state.IsComplete = state.IsSwitched || request.Switches, state.IsComplete || request.Completes
 	case action == protocol.ChangeImportRequest_PUBLISH && request.MapFile != state.MapFile:
 		return nil, fmt.Errorf("%w: volume %d has map version %d", ErrConflict, request.Source, state.MapVersion)
 	default:

@@ -60,6 +60,8 @@ func convertImportError(err error) error {
 		return rpc.Errorf(rpc.Conflict, "%w", err)
 	case errors.Is(err, metadata.ErrVolumeSealed):
 		return rpc.Errorf(rpc.Sealed, "the part takes no more files")
+	case errors.Is(err, metadata.ErrTooManyRecordedDeletes):
+		return rpc.Errorf(rpc.TooLarge, "%w", err)
 	case errors.Is(err, metadata.ErrInvalid):
 		return rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}

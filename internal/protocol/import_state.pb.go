@@ -116,8 +116,10 @@ type ImportState struct {
 	// They are deleted, whatever the map says. The arrays are parallel.
 	DeletedKeys    []uint64 `protobuf:"fixed64,9,rep,packed,name=deleted_keys,json=deletedKeys,proto3" json:"deleted_keys,omitempty"`
 	DeletedCookies []uint32 `protobuf:"fixed32,10,rep,packed,name=deleted_cookies,json=deletedCookies,proto3" json:"deleted_cookies,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// No later map will add a file, so the delete of a file that the map lacks needs no record.
+	IsComplete    bool `protobuf:"varint,11,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportState) Reset() {
@@ -220,6 +222,13 @@ func (x *ImportState) GetDeletedCookies() []uint32 {
 	return nil
 }
 
+func (x *ImportState) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 var File_internal_protocol_import_state_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_import_state_proto_rawDesc = "" +
@@ -230,7 +239,7 @@ const file_internal_protocol_import_state_proto_rawDesc = "" +
 	"\x0efirst_reserved\x18\x02 \x01(\rR\rfirstReserved\x12!\n" +
 	"\fend_reserved\x18\x03 \x01(\rR\vendReserved\x12\x1f\n" +
 	"\vold_masters\x18\x04 \x03(\tR\n" +
-	"oldMasters\"\xbf\x02\n" +
+	"oldMasters\"\xe0\x02\n" +
 	"\vImportState\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -244,7 +253,9 @@ const file_internal_protocol_import_state_proto_rawDesc = "" +
 	"isSwitched\x12!\n" +
 	"\fdeleted_keys\x18\t \x03(\x06R\vdeletedKeys\x12'\n" +
 	"\x0fdeleted_cookies\x18\n" +
-	" \x03(\aR\x0edeletedCookiesB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
+	" \x03(\aR\x0edeletedCookies\x12\x1f\n" +
+	"\vis_complete\x18\v \x01(\bR\n" +
+	"isCompleteB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_import_state_proto_rawDescOnce sync.Once

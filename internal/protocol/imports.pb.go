@@ -37,8 +37,8 @@ const (
 	ChangeImportRequest_GRANT_KEYS ChangeImportRequest_Action = 5
 	// Makes map_file the map, if map_version is the next.
 	ChangeImportRequest_PUBLISH ChangeImportRequest_Action = 6
-	// Records a delete that the old cluster refused or, with switches, one of a key that is not in map_version.
-	// It fails with Conflict if the volume has been switched, or got another map, since then.
+	// Records a delete that the old cluster refused or, with switches, one of a key that has no file in map_version.
+	// It fails with Conflict if the volume has been switched, or got another map, since then. Past the limit, it fails with TooLarge.
 	ChangeImportRequest_RECORD_DELETE ChangeImportRequest_Action = 7
 )
 
@@ -374,6 +374,8 @@ type ChangeImportRequest struct {
 	Switches      bool   `protobuf:"varint,10,opt,name=switches,proto3" json:"switches,omitempty"`
 	NeedleKey     uint64 `protobuf:"fixed64,11,opt,name=needle_key,json=needleKey,proto3" json:"needle_key,omitempty"`
 	Cookie        uint32 `protobuf:"fixed32,12,opt,name=cookie,proto3" json:"cookie,omitempty"`
+	// For PUBLISH: sets ImportState.is_complete.
+	Completes     bool `protobuf:"varint,13,opt,name=completes,proto3" json:"completes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,13 @@ func (x *ChangeImportRequest) GetCookie() uint32 {
 		return x.Cookie
 	}
 	return 0
+}
+
+func (x *ChangeImportRequest) GetCompletes() bool {
+	if x != nil {
+		return x.Completes
+	}
+	return false
 }
 
 type ChangeImportResponse struct {
@@ -815,7 +824,7 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x03(\x06R\tcommitted\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\x06R\adeleted\x12\x19\n" +
-	"\bnext_key\x18\x05 \x01(\rR\anextKey\"\x98\x04\n" +
+	"\bnext_key\x18\x05 \x01(\rR\anextKey\"\xb6\x04\n" +
 	"\x13ChangeImportRequest\x12C\n" +
 	"\x06action\x18\x01 \x01(\x0e2+.smalti.protocol.ChangeImportRequest.ActionR\x06action\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x18\n" +
@@ -831,7 +840,8 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	" \x01(\bR\bswitches\x12\x1d\n" +
 	"\n" +
 	"needle_key\x18\v \x01(\x06R\tneedleKey\x12\x16\n" +
-	"\x06cookie\x18\f \x01(\aR\x06cookie\"~\n" +
+	"\x06cookie\x18\f \x01(\aR\x06cookie\x12\x1c\n" +
+	"\tcompletes\x18\r \x01(\bR\tcompletes\"~\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\t\n" +
