@@ -1,8 +1,11 @@
 package fencing
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -31,28 +34,34 @@ func TestReplicaThatMissesAnUploadFetchesItWithinASecond(t *testing.T) {
 	}
 }
 
-func TestSmallFilesAreRepairedFromDisksThatAreNeverIdle(t *testing.T) {
-	const fileCount = 1000
+func TestSmallFilesAreRepairedTogetherFromDisksThatAreNeverIdle(t *testing.T) {
+	const fileCount, readDuration = 100, 50 * time.Millisecond
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-		c.saveFiles(1)
+		var batch struct{ FIDs []string }
+		_, reply := c.send(http.MethodGet, c.metadataAddresses[0], fmt.Sprint("dir/assign?count=", fileCount+1), "")
+		require.NoError(c.t, json.Unmarshal([]byte(reply), &batch))
+		c.expect(http.StatusCreated, http.MethodPut, servers[0], batch.FIDs[0], "a file of the usual size")
+		time.Sleep(time.Second)
 		disks := c.powerOff(servers[0])
-		for range fileCount {
-			id := c.assign()
+		for _, id := range batch.FIDs[1:] {
 			c.expect(http.StatusCreated, http.MethodPut, servers[1], id, id)
 		}
 		// The repair's own reads keep the sources busy.
+		var firstReadTime atomic.Pointer[time.Time]
 		for _, source := range servers[1:] {
 			source.mounts.listDisks()[0].SetHook(func(operation vfs.Operation, name string) error {
 				if operation == vfs.OperationRead && strings.HasSuffix(name, ".data") {
-					time.Sleep(50 * time.Millisecond)
+					firstReadTime.CompareAndSwap(nil, new(time.Now()))
+					time.Sleep(readDuration)
 				}
 				return nil
 			})
 		}
 		restarted := c.startReady(servers[0].address, disks...)
-		c.waitUntil("the repair starts", func() bool { return restarted.countFetchedFiles() > fileCount/3 })
-		time.Sleep(500 * time.Millisecond)
-		require.EqualValues(c.t, fileCount, restarted.countFetchedFiles())
+		for deadline := time.Now().Add(repairTime); restarted.countFetchedFiles() < fileCount; time.Sleep(readDuration / 5) {
+			require.True(c.t, time.Now().Before(deadline), "the repair has not ended")
+		}
+		require.Less(c.t, time.Since(*firstReadTime.Load()), 3*readDuration)
 	})
 }
 
