@@ -1,0 +1,90 @@
+package oldcluster
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/blobapi"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// startServer answers every request with status, or closes the connection if that is 0.
+func startServer(t *testing.T, status int) *httptest.Server {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if status == 0 {
+			panic(http.ErrAbortHandler)
+		}
+		w.WriteHeader(status)
+		_, _ = io.WriteString(w, "content")
+	}))
+	t.Cleanup(server.Close)
+	return server
+}
+
+// startMasters returns a broken master and one that lists the servers of the last call of place.
+func startMasters(t *testing.T) (masters []string, place func(statuses ...int)) {
+	var listed atomic.Pointer[[]map[string]string]
+	master := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(map[string]any{"volumeOrFileId": "2", "locations": listed.Load()})
+	}))
+	t.Cleanup(master.Close)
+	return []string{startServer(t, http.StatusNotFound).URL, master.URL}, func(statuses ...int) {
+		var locations []map[string]string
+		for _, status := range statuses {
+			locations = append(locations, map[string]string{"url": startServer(t, status).Listener.Addr().String()})
+		}
+		listed.Store(&locations)
+	}
+}
+
+func TestReadFollowsMovesAndOutlastsTheMasters(t *testing.T) {
+	masters, place := startMasters(t)
+	c := New()
+	defer c.Close()
+	read := func(masters []string) error {
+		file, err := c.Open(t.Context(), masters, fileid.Needle{Volume: 2}, blobapi.Range{Length: 7})
+		if err == nil {
+			defer file.Close()
+			content, _ := file.Next(t.Context(), 0, 7)
+			require.Equal(t, "content", string(content))
+		}
+		return err
+	}
+	require.Equal(t, rpc.Unavailable, rpc.CodeOf(read(masters[:1])))
+	place(http.StatusNotFound)
+	require.Equal(t, rpc.NotFound, rpc.CodeOf(read(masters)))
+	place(0, http.StatusInternalServerError, http.StatusOK)
+	require.NoError(t, read(masters))
+	require.NoError(t, read(masters[:1]))
+}
+
+func TestDeleteSucceedsOnlyIfNoReplicaKeepsTheFile(t *testing.T) {
+	masters, place := startMasters(t)
+	c := New()
+	defer c.Close()
+	for _, test := range []struct {
+		statuses []int
+		expected rpc.Code
+	}{
+		{[]int{0, http.StatusNotFound, http.StatusAccepted}, 0},
+		{[]int{http.StatusNotFound, http.StatusNotFound}, 0},
+		{[]int{0, http.StatusNotFound}, rpc.Unavailable},
+		{[]int{http.StatusUnauthorized}, rpc.Unavailable},
+		{[]int{http.StatusBadRequest}, rpc.InvalidArgument},
+	} {
+		place(test.statuses...)
+		_, err := c.Delete(t.Context(), masters, fileid.Needle{Volume: 2})
+		require.Equal(t, test.expected, rpc.CodeOf(err), test.statuses)
+		require.NotErrorIs(t, err, ErrRefused)
+	}
+	place(http.StatusNotFound, http.StatusInternalServerError)
+	_, err := c.Delete(t.Context(), masters, fileid.Needle{Volume: 2})
+	require.ErrorIs(t, err, ErrRefused)
+}
