@@ -28,6 +28,7 @@ A crash is exactly the case without proof, so its uploads in flight stay: a few 
 |---|---|
 | The volume is dropped, since it has no live file | Each of its first three replicas must have reported that it has no uncommitted copy. One that is removed before that blocks the drop for good, at the cost of an empty volume |
 | The id is issued again and saved, and repair replaces the copy | The content is first written to a plain file. A sweep removes it after the id's delete |
+| The same, but the replica with the earlier content was replaced while it was away | Unless it was verified, it compares its digests with the other replicas before it erases |
 | The id is issued again, and its second holder deletes it | Open. The Go client no longer does so after a 409, but a 503 looks like any failed upload |
 
 Closing the last needs a delete that names its content, or ids that never repeat. A node could drop its confirmation of the history whenever it loses its majority, but that would put a wait

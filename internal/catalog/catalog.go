@@ -119,6 +119,13 @@ func (c *Catalog) MarkVerified(volume, replica uint32) {
 	}
 }
 
+// IsVerified reports whether replica is Entry.VerifiedReplica.
+func (c *Catalog) IsVerified(volume, replica uint32) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.entries[volume].GetVerifiedReplica() == replica
+}
+
 // AddTombstones adds to Entry.Deleted of a volume that the catalog has.
 func (c *Catalog) AddTombstones(volume uint32, keys []uint32) {
 	c.mutex.Lock()

@@ -1,12 +1,16 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -14,7 +18,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
-// A copy that repair replaces nearly always lost a race between two uploads. But it is a saved file if
+// A copy that differs from the committed content nearly always lost a race between two uploads. But it is a saved file if
 // restored metadata has given its id other content, or if a recovery had to decide without it. The replica
 // cannot tell, so it keeps the content as a plain file until the id is deleted.
 const (
@@ -23,21 +27,60 @@ const (
 )
 
 // keepDisplacedCopy makes the content of key durable outside the store, as far as it is intact.
-func (r *Replica) keepDisplacedCopy(key uint32) error {
-	local, err := r.store.Open(key)
+func (m *Manager) keepDisplacedCopy(d *disk, store *storage.ReplicaStore, scheme *digest.Scheme, key uint32) error {
+	local, err := store.Open(key)
 	if errors.Is(err, storage.ErrCorrupt) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	defer local.Close()
-	path, err := r.disk.writeDisplacedCopy(r.volumeID, key, local, r.digestScheme.NewHasher())
+	path, err := d.writeDisplacedCopy(store.ID().Volume, key, local, scheme.NewHasher())
 	if err != nil {
 		return err
 	}
-	r.manager.metrics.displacedFiles.Inc()
-	r.manager.config.Logger.Warn("replacing a copy that differs from the committed content; it is kept until its id is deleted",
-		"volume", r.volumeID, "key", key, "path", path)
+	m.metrics.displacedFiles.Inc()
+	m.config.Logger.Warn("a copy differs from the committed content; it is kept until its id is deleted",
+		"volume", store.ID().Volume, "key", key, "path", path)
+	return nil
+}
+
+// keepUniqueCopies calls keepDisplacedCopy for those keys of a retired replica whose content no replica of volume has.
+func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, keys []uint32) error {
+	scheme, local := digest.NewScheme(volume.FormatVersion(), volume.Secret), map[uint32]contentID{}
+	for _, key := range keys {
+		if found, err := identifyCopy(scheme, store, key); err == nil {
+			local[key] = found
+		} else if !errors.Is(err, storage.ErrCorrupt) {
+			return err
+		}
+	}
+	var failure error
+	for _, member := range volume.Replicas {
+		if len(local) == 0 {
+			return nil
+		}
+		request := &protocol.ListStoredDigestsRequest{
+			Disk: member.Disk, Volume: volume.Id, Replica: member.Id, Keys: slices.Sorted(maps.Keys(local)), Format: volume.Format, Secret: volume.Secret,
+		}
+		ctx, cancel := context.WithTimeout(m.ctx, erasureRetryInterval)
+		response, err := protocol.ListStoredDigests.Call(ctx, m.config.Peers.BulkClient(member.Location.GetAddress()), request)
+		cancel()
+		for index, found := range response.GetDigests() {
+			if key := request.Keys[index]; bytes.Equal(found, local[key]) {
+				delete(local, key)
+			}
+		}
+		failure = cmp.Or(failure, err)
+	}
+	if len(local) > 0 && failure != nil {
+		return failure
+	}
+	for key := range local {
+		if err := m.keepDisplacedCopy(d, store, scheme, key); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -12,10 +12,17 @@ import (
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/session"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // erasureRetryInterval is how often the files that a disk keeps outside its open replicas are checked for deletes.
 const erasureRetryInterval = time.Minute
+
+// A comparison asks for the digests of this many files at a time, and waits up to maxComparisonDelay for an idle disk in between.
+const (
+	comparisonPageLength = 64
+	maxComparisonDelay   = time.Second
+)
 
 // runErasure erases the disk's retired replicas and displaced copies.
 func (m *Manager) runErasure(ctx context.Context, d *disk) {
@@ -36,10 +43,11 @@ func (m *Manager) runErasure(ctx context.Context, d *disk) {
 		retired, d.retired = append(retired, d.retired...), nil
 		m.mutex.Unlock()
 		for _, store := range retired {
-			if err := m.eraseRetired(d, store); err != nil && ctx.Err() == nil {
+			err := m.eraseRetired(d, store)
+			if err != nil && ctx.Err() == nil {
 				m.config.Logger.Error("erase retired replica", "volume", store.ID().Volume, "error", err)
 			}
-			if m.uncommitted.subtract(store, nil) {
+			if err != nil || m.uncommitted.subtract(store, nil) {
 				kept = append(kept, store)
 			}
 		}
@@ -63,6 +71,9 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 			return err
 		}
 		uncommitted = stored.Subtract(states.Committed).Subtract(states.Deleted)
+		if err := m.compareRetired(d, store, states.Volume, stored.Intersect(states.Committed).Subtract(states.Deleted)); err != nil {
+			return err
+		}
 	}
 	if m.uncommitted.put(store, uncommitted); uncommitted.Count() == 0 {
 		return store.Erase()
@@ -76,6 +87,22 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 		return nil
 	}
 	return store.Compact(m.ctx, nil)
+}
+
+// compareRetired keeps the copies of live files that have other content, if the replica took uploads and was never verified.
+func (m *Manager) compareRetired(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, live storage.Bitmap) error {
+	if id := store.ID(); id.Replica > originalCount || d.catalog.IsVerified(id.Volume, id.Replica) || m.config.Version.Get() < version.Cluster2 {
+		return nil
+	}
+	for keys := range slices.Chunk(slices.Collect(live.Keys()), comparisonPageLength) {
+		if err := d.Guard().WaitUntilIdle(m.ctx, maxComparisonDelay); err != nil {
+			return err
+		}
+		if err := m.keepUniqueCopies(d, store, volume, keys); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // waitForFileStates returns once a metadata node with a confirmed history has answered.

@@ -136,7 +136,7 @@ func (r *Replica) repairFile(
 		if err := r.pinDigest(ctx, source, throttle); err != nil {
 			return err
 		}
-		if err := r.keepDisplacedCopy(key); err != nil {
+		if err := r.manager.keepDisplacedCopy(r.disk, r.store, r.digestScheme, key); err != nil {
 			return fmt.Errorf("keep the copy that has other content: %w", err)
 		}
 	}

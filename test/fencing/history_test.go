@@ -86,6 +86,17 @@ func (c *cluster) sealAndCompact(id string) {
 	}
 }
 
+// moveReplica moves a replica of the volume of id, which must be sealed.
+func (c *cluster) moveReplica(id string, source, target *server) {
+	parsed, err := fileid.Parse(id)
+	require.NoError(c.t, err)
+	time.Sleep(time.Second) // The target sends a heartbeat.
+	_, err = protocol.MoveReplica.Call(c.t.Context(), c.admin, &protocol.MoveReplicaRequest{Volume: parsed.Volume, Source: source.address, Target: target.address})
+	require.NoError(c.t, err)
+	time.Sleep(repairTime)
+	require.Empty(c.t, c.getStatus().Moves)
+}
+
 func TestRecoveryAfterAPowerLossUndoesNoDeleteOlderThanASecond(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		ids := c.saveFiles(30)
@@ -183,14 +194,7 @@ func TestUncommittedFileIsListedUntilItsDeleteErasesIt(t *testing.T) {
 		c.restartAll(c.powerOffAll())
 		c.waitUntilReady(c.listServers()...)
 		c.sealAndCompact(id)
-		parsed, _ := fileid.Parse(id)
-		added := c.startReady(c.newAddress(), newDisk())
-		_, err := protocol.MoveReplica.Call(c.t.Context(), c.admin, &protocol.MoveReplicaRequest{
-			Volume: parsed.Volume, Source: servers[0].address, Target: added.address,
-		})
-		require.NoError(c.t, err)
-		time.Sleep(repairTime)
-		require.Empty(c.t, c.getStatus().Moves)
+		c.moveReplica(id, servers[0], c.startReady(c.newAddress(), newDisk()))
 		require.Equal(c.t, 1, c.countCopies(content))
 		require.EqualValues(c.t, len(content), c.getStatus().UncommittedBytes)
 
@@ -242,21 +246,28 @@ func TestRecoveryDoesNotChooseContentThatARestoreBroughtBack(t *testing.T) {
 }
 
 func TestSavedContentThatARecoveryDidNotSeeIsKeptUntilItsDelete(t *testing.T) {
-	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-		id, disks := c.outvoteSavedContent(servers)
-		holderDisks := c.powerOff(servers[1])
-		c.wipeMetadataNodes(0, 1, 2)
-		c.start(servers[0].address, disks[0]...)
-		c.start(servers[2].address, disks[2]...)
-		c.recoverMetadata(new(protocol.PlanRecoveryRequest))
-		holder := c.startReady(servers[1].address, holderDisks...)
-		isDisplaced := func(name string) bool { return path.Ext(name) == ".displaced" }
-		time.Sleep(repairTime)
-		require.True(c.t, slices.ContainsFunc(listFilesWith(holder.copyDisks()[0], "saved"), isDisplaced))
-		c.expect(http.StatusAccepted, http.MethodDelete, holder, id, "")
-		time.Sleep(erasureTime)
-		require.False(c.t, slices.ContainsFunc(listFilesWith(holder.mounts[0].Load(), "saved"), isDisplaced))
-	})
+	for name, isReplaced := range map[string]bool{"the holder is repaired": false, "the holder was replaced": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+				id, disks := c.outvoteSavedContent(servers)
+				holderDisks := c.powerOff(servers[1])
+				c.wipeMetadataNodes(0, 1, 2)
+				c.start(servers[0].address, disks[0]...)
+				c.start(servers[2].address, disks[2]...)
+				c.recoverMetadata(new(protocol.PlanRecoveryRequest))
+				if isReplaced {
+					c.moveReplica(id, servers[1], c.startReady(c.newAddress(), newDisk()))
+				}
+				holder := c.startReady(servers[1].address, holderDisks...)
+				isDisplaced := func(name string) bool { return path.Ext(name) == ".displaced" }
+				time.Sleep(repairTime)
+				require.True(c.t, slices.ContainsFunc(listFilesWith(holder.copyDisks()[0], "saved"), isDisplaced))
+				c.sendToAny(http.StatusAccepted, http.MethodDelete, id, "")
+				time.Sleep(erasureTime)
+				require.False(c.t, slices.ContainsFunc(listFilesWith(holder.mounts[0].Load(), "saved"), isDisplaced))
+			})
+		})
+	}
 }
 
 func TestAbsentDiskThatReturnsAsAnOutdatedCopyAfterARecoveryIsCompared(t *testing.T) {
