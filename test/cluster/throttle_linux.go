@@ -28,6 +28,15 @@ var blkioGroupPattern = regexp.MustCompile(`(?m)^\d+:blkio:(.*)$`)
 // Throttle limits the I/O of the disk's running node to the disk, until the returned function is
 // called. A node has one throttled disk at a time. It skips the test on a system without cgroup v1.
 func (d *Disk) Throttle(limits map[DiskLimit]int) (release func()) {
+	return d.throttle(limits, func() (pid int, isRunning bool) { return d.node.PID, d.node.IsRunning() })
+}
+
+// ThrottleCommands is Throttle for the test's process, and for those that it starts from now on.
+func (d *Disk) ThrottleCommands(limits map[DiskLimit]int) (release func()) {
+	return d.throttle(limits, func() (pid int, isRunning bool) { return os.Getpid(), true })
+}
+
+func (d *Disk) throttle(limits map[DiskLimit]int, findProcess func() (pid int, isRunning bool)) (release func()) {
 	t := d.node.cluster.t
 	groups, err := os.ReadFile("/proc/self/cgroup")
 	require.NoError(t, err)
@@ -44,12 +53,12 @@ func (d *Disk) Throttle(limits map[DiskLimit]int) (release func()) {
 		rule := fmt.Appendf(nil, "%d:%d %d", unix.Major(status.Dev), unix.Minor(status.Dev), value)
 		assert.NoError(t, os.WriteFile(filepath.Join(group, "blkio.throttle."+string(limit)+"_device"), rule, 0))
 	}
-	moveNode := func(target string) {
-		if d.node.IsRunning() {
-			assert.NoError(t, os.WriteFile(filepath.Join(target, "cgroup.procs"), fmt.Append(nil, d.node.PID), 0))
+	moveProcess := func(target string) {
+		if pid, isRunning := findProcess(); isRunning {
+			assert.NoError(t, os.WriteFile(filepath.Join(target, "cgroup.procs"), fmt.Append(nil, pid), 0))
 		}
 	}
-	moveNode(group)
+	moveProcess(group)
 	for limit, value := range limits {
 		setLimit(limit, value)
 	}
@@ -57,7 +66,7 @@ func (d *Disk) Throttle(limits map[DiskLimit]int) (release func()) {
 		for limit := range limits {
 			setLimit(limit, 0)
 		}
-		moveNode(parent)
+		moveProcess(parent)
 		assert.NoError(t, os.Remove(group))
 	})
 	t.Cleanup(release)
