@@ -18,8 +18,9 @@ const maxManifestSize = 16 << 20
 type Manifest struct {
 	Name        string  `json:"name"`
 	ContentType string  `json:"mime"`
-	Size        int64   `json:"size"`
 	Chunks      []Chunk `json:"chunks"`
+	// Size is that of the chunks. SeaweedFS ignores the one that is stated.
+	Size int64 `json:"-"`
 }
 
 // Chunk is a part of a manifest's file.
@@ -101,15 +102,11 @@ func (n *Needle) ReadManifest() (*Manifest, error) {
 		return nil, fmt.Errorf("parse the chunk manifest: %w", err)
 	}
 	slices.SortStableFunc(manifest.Chunks, func(a, b Chunk) int { return cmp.Compare(a.Offset, b.Offset) })
-	var end int64
 	for _, chunk := range manifest.Chunks {
-		if chunk.Offset != end || chunk.Size < 0 || end+chunk.Size < 0 {
+		if end := manifest.Size; chunk.Offset != end || chunk.Size < 0 || end+chunk.Size < 0 {
 			return nil, fmt.Errorf("chunk %.64q has offset %d and size %d, expected offset %d", chunk.ID, chunk.Offset, chunk.Size, end)
 		}
-		end += chunk.Size
-	}
-	if manifest.Size != end {
-		return nil, fmt.Errorf("the chunks have %d bytes, but their manifest states %d", end, manifest.Size)
+		manifest.Size += chunk.Size
 	}
 	return manifest, nil
 }

@@ -135,7 +135,7 @@ func TestManifestsHaveTheirChunksInOrder(t *testing.T) {
 	}
 	for text, cause := range map[string]string{
 		`{"size": 9, "chunks": [{"size": 4}, {"offset": 5, "size": 4}]}`: "expected offset 4",
-		`{"size": 9, "chunks": [{"size": 4}]}`:                           "states 9",
+		`{"chunks": [{"size": -4}]}`:                                     "size -4",
 		`[`:                                                              "parse the chunk manifest",
 	} {
 		directory := t.TempDir()

@@ -58,7 +58,7 @@ make_text 100 | upload 2,11bbbbbbb1 'filename=chunk2;type=text/plain'
 make_noise 500 chunk3 | upload 4,12bbbbbbb2 filename=chunk3
 chunks='[{"fid":"4,12bbbbbbb2","offset":5892,"size":500},{"fid":"3,10bbbbbbb0","size":2000},{"fid":"2,10bbbbbbb1_1","offset":2000,"size":3892}]'
 echo "{\"name\":\"video.mp4\",\"mime\":\"video/mp4\",\"size\":6392,\"chunks\":$chunks}" | upload 3,13bbbbbbb3?cm=true 'filename=video.mp4;type=application/json'
-echo "{\"size\":6392,\"chunks\":$chunks}" | gzip -n | upload 3,14bbbbbbb4?cm=true 'filename=compressed.mov;headers="Content-Encoding: gzip"'
+echo "{\"size\":1,\"chunks\":$chunks}" | gzip -n | upload 3,14bbbbbbb4?cm=true 'filename=compressed.mov;headers="Content-Encoding: gzip"'
 
 # Volume 4 is vacuumed, and has later uploads and deletes.
 for key in 25 24 23 22 21; do make_noise 300 $key | upload 4,${key}cccccccc "filename=$key.png;type=image/png"; done
