@@ -20,7 +20,13 @@ import (
 	"github.com/mosaic-lens/smalti/test/oldvolume"
 )
 
-const cookieDigitCount = 8
+const (
+	cookieDigitCount = 8
+	// One in oldDelayInterval requests and answers of the old cluster is held for up to
+	// maxOldDelay, so that some of them span the switch of their volume.
+	oldDelayInterval = 8
+	maxOldDelay      = 100 * time.Millisecond
+)
 
 // oldCluster stands in for SeaweedFS, as its master and its only volume server. Each volume
 // has a directory with real volume files. The last volume gets the uploads.
@@ -129,7 +135,10 @@ func (c *oldCluster) deleteFile(id string) (status int) {
 }
 
 func (c *oldCluster) serveDelete(w http.ResponseWriter, r *http.Request) {
-	switch status := c.deleteFile(r.PathValue("id")); status {
+	delayRandomly()
+	status := c.deleteFile(r.PathValue("id"))
+	delayRandomly()
+	switch status {
 	case http.StatusBadRequest:
 		writeJSON(w, status, `{"error":"File Random Cookie does not match."}`)
 	case http.StatusInternalServerError:
@@ -152,17 +161,25 @@ func (c *oldCluster) serveLookup(w http.ResponseWriter, r *http.Request) {
 
 func (c *oldCluster) serveRead(w http.ResponseWriter, r *http.Request) {
 	var content []byte
+	delayRandomly()
 	c.mutex.Lock()
 	if v := c.findVolume(r.PathValue("id")); v != nil {
 		content = v.liveFiles[r.PathValue("id")].Content
 	}
 	c.mutex.Unlock()
+	delayRandomly()
 	if content == nil {
 		w.WriteHeader(http.StatusNotFound)
 		return
 	}
 	w.Header().Set("ETag", fmt.Sprintf(`"%08x"`, crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli))))
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+}
+
+func delayRandomly() {
+	if rand.IntN(oldDelayInterval) == 0 {
+		time.Sleep(rand.N(maxOldDelay))
+	}
 }
 
 func writeJSON(w http.ResponseWriter, status int, body string) {
