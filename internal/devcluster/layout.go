@@ -177,17 +177,17 @@ func (l Layout) planGateways(metadata []Node) (gateways []Node) {
 }
 
 // countThreads divides the cores of the machine among the nodes (journal/upload-tail.md). Idle threads cost
-// CPU for their wake-ups, so the metadata nodes get half of the cores. A few volume servers take all uploads, and
+// CPU for their wake-ups, so the metadata nodes get two fifths of the cores. A few volume servers take all uploads, and
 // their syncs block threads, so each gets the share of one in busyServerCount, unless there are so many that
 // the threads' memory matters. Every node has at least two, so that a system call does not stall it.
 func (l Layout) countThreads(coreCount int) (metadataThreadCount, volumeThreadCount int) {
-	const busyServerCount, maxServersPerCore = 8, 4
+	const busyServerCount, maxServersPerCore = 12, 4
 	divideCores := func(shareCount int) int { return cmp.Or(l.Threads, max((coreCount+shareCount-1)/shareCount, 2)) }
 	volumeShareCount := l.VolumeServers
 	if l.VolumeServers <= maxServersPerCore*coreCount {
 		volumeShareCount = min(l.VolumeServers, busyServerCount)
 	}
-	return divideCores(2 * l.MetadataNodes), divideCores(volumeShareCount)
+	return divideCores(5 * l.MetadataNodes / 2), divideCores(volumeShareCount)
 }
 
 func (l Layout) formatAddress(distinctHost string, portOffset int) string {

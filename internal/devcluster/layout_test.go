@@ -9,9 +9,9 @@ func TestCountThreads(t *testing.T) {
 		coreCount                        int
 		expectedMetadata, expectedVolume int
 	}{
-		{"few servers", Layout{MetadataNodes: 5, VolumeServers: 3}, 32, 4, 11},
-		{"more servers than cores", Layout{MetadataNodes: 5, VolumeServers: 48}, 32, 4, 4},
-		{"hundreds of servers", Layout{MetadataNodes: 5, VolumeServers: 600}, 32, 4, 2},
+		{"few servers", Layout{MetadataNodes: 5, VolumeServers: 3}, 32, 3, 11},
+		{"more servers than cores", Layout{MetadataNodes: 5, VolumeServers: 48}, 32, 3, 3},
+		{"hundreds of servers", Layout{MetadataNodes: 5, VolumeServers: 600}, 32, 3, 2},
 		{"one core", Layout{MetadataNodes: 5, VolumeServers: 3}, 1, 2, 2},
 		{"explicit flag", Layout{MetadataNodes: 5, VolumeServers: 6, Threads: 1}, 32, 1, 1},
 	} {
