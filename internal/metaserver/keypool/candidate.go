@@ -149,9 +149,7 @@ func (p *Pool) updateTarget(previous *Target, c *candidate) *Target {
 	}
 	var coordinators, others, unavailable []*protocol.Location
 	var hosts []string
-	for offset := range c.Replicas {
-		// The rotation by volume id spreads the coordinators over the servers.
-		index := (int(c.ID) + offset) % len(c.Replicas)
+	for index := range c.Replicas {
 		server := p.config.State.Server(c.Replicas[index].Server)
 		switch location := server.Location; {
 		case c.available&(1<<index) == 0:

@@ -21,7 +21,7 @@ const (
 
 	// One more volume becomes active for each of these amounts of cluster traffic.
 	// With fewer active volumes, each fsync of a replica covers more uploads.
-	filesPerSecondPerVolume = 10_000
+	filesPerSecondPerVolume = 16_000
 	bytesPerSecondPerVolume = 64 << 20
 	minActiveCount          = 2
 	// From largeFileSize on, the transfer costs a hard disk as much as the fsync, and an upload waits
@@ -83,24 +83,19 @@ func (d *demand) recordFiles(sizeBytes, fileCount uint64) {
 func (d *demand) getTargetCount() int {
 	takeoverCount := min(max(idleHeldCount, d.commitsPerSecond*takeoverDuration.Seconds()), maxTakeoverShare*float64(d.freeBytes)/d.fileSize)
 	expectedCount := max(d.keysPerSecond*prefetchDuration.Seconds(), takeoverCount)
-	if d.fileSize < largeFileSize {
+	if !d.hasLargeFiles() {
 		expectedCount = max(expectedCount, idleHeldCount) // A burst of small files would exhaust fewer keys before the next grant.
 	}
 	return min(maxHeldCount, max(minHeldCount, d.missedCount, int(expectedCount)))
 }
 
-func (d *demand) getFilesPerSecond() float64 { return max(d.keysPerSecond, d.commitsPerSecond) }
-
-// needsBatching reports whether uploads are so small and frequent that their messages cost more than their bytes.
-func (d *demand) needsBatching() bool {
-	return d.getFilesPerSecond() >= lightLoadFilesPerSecond && d.fileSize < largeFileSize
-}
+func (d *demand) hasLargeFiles() bool { return d.fileSize >= largeFileSize }
 
 // getActiveCount returns the number of volumes to rotate over.
 func (d *demand) getActiveCount() int {
-	filesPerSecond := d.getFilesPerSecond()
+	filesPerSecond := max(d.keysPerSecond, d.commitsPerSecond)
 	bytesPerVolume := float64(bytesPerSecondPerVolume)
-	if d.fileSize >= largeFileSize {
+	if d.hasLargeFiles() {
 		bytesPerVolume = largeBytesPerSecondPerVolume
 	}
 	volumeCount := int(math.Ceil(max(filesPerSecond/filesPerSecondPerVolume, filesPerSecond*d.fileSize/bytesPerVolume)))

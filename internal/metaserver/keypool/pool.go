@@ -57,8 +57,8 @@ type Pool struct {
 	sources     []source
 	activeCount int
 	rotation    int
-	// needsBatching is demand.needsBatching at the last refresh.
-	needsBatching bool
+	// hasLargeFiles is that of demand at the last refresh.
+	hasLargeFiles bool
 	// These describe the calls since the last refresh.
 	takenCount, missedCount, largestBatch int
 	heldCount                             int
@@ -163,10 +163,10 @@ func (p *Pool) takeFromSource(position int, idCount, batchCount uint32) (run Run
 }
 
 // getRouteRange returns the range of h.target.routes that is in use. A coordinator does most of an upload's
-// work. A single one batches best, but leaves the cores of the other replicas' hosts idle.
+// work. A single one batches small files best, but leaves the cores of the other replicas' hosts idle.
 func (p *Pool) getRouteRange(h *holding) (first, end int) {
 	routeCount := min(len(h.target.routes), metadata.ReplicaCount)
-	if !p.needsBatching || h.target.spansHosts {
+	if p.hasLargeFiles || h.target.spansHosts {
 		return 0, routeCount
 	}
 	// The replicas take turns, because clients read a file from the server that they uploaded it to.
