@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -14,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -47,6 +49,7 @@ type command struct {
 	Files       int           `default:"300" help:"Files to save first, for the downloaders."`
 	Ramp        time.Duration `default:"15s" help:"The phones start at random times within this."`
 	Duration    time.Duration `default:"2m"`
+	Sources     netip.Prefix  `help:"Local IPv4 addresses for the phones, such as 127.8.0.0/16. Without it, they look like one client with one pool of connections."`
 
 	store *client.Client
 	http  *http.Client
@@ -69,8 +72,7 @@ func (c *command) Run() error {
 		return err
 	}
 	defer c.store.Close()
-	dialer := &net.Dialer{Control: limitReceiveBuffer}
-	c.http = &http.Client{Transport: &http.Transport{TLSClientConfig: clientConfig.TLS, DialContext: dialer.DialContext, DisableKeepAlives: true}}
+	c.http = &http.Client{Transport: &http.Transport{TLSClientConfig: clientConfig.TLS, DialContext: c.dialAsPhone, DisableKeepAlives: true}}
 	c.content = make([]byte, c.MaxSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(c.content)
 	files := make([]client.FileInfo, c.Files)
@@ -97,6 +99,15 @@ func (c *command) Run() error {
 		return errors.New("transfers failed")
 	}
 	return nil
+}
+
+func (c *command) dialAsPhone(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{Control: limitReceiveBuffer}
+	if c.Sources.IsValid() {
+		first := binary.BigEndian.Uint32(c.Sources.Masked().Addr().AsSlice())
+		dialer.LocalAddr = &net.TCPAddr{IP: binary.BigEndian.AppendUint32(nil, first+rand.Uint32()>>c.Sources.Bits())}
+	}
+	return dialer.DialContext(ctx, network, address)
 }
 
 func limitReceiveBuffer(_, _ string, socket syscall.RawConn) error {
