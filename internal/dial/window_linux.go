@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// sendBufferBytes is doubled by the kernel. Over maxRoundTripTime, that still carries a hard disk's bandwidth.
-	sendBufferBytes  = 256 << 10
-	maxRoundTripTime = 2 * time.Millisecond
+	// A send buffer has minSendBufferBytes, or bytesPerSecond for one round trip. The kernel doubles that.
+	minSendBufferBytes = 256 << 10
+	bytesPerSecond     = 100e6
+	// maxRoundTripTime leaves a longer path to the kernel's tuning, which net.core.wmem_max does not cap.
+	maxRoundTripTime = 5 * time.Millisecond
 )
 
 // LimitBursts bounds the bytes in flight on a new connection for photos, if its peer is in the same data center.
@@ -26,7 +28,10 @@ func LimitBursts(socket *net.TCPConn) {
 	controlErr := raw.Control(func(descriptor uintptr) {
 		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 	})
-	if controlErr == nil && err == nil && time.Duration(info.Min_rtt)*time.Microsecond <= maxRoundTripTime {
-		_ = socket.SetWriteBuffer(sendBufferBytes)
+	if controlErr != nil || err != nil {
+		return
+	}
+	if roundTripTime := time.Duration(info.Min_rtt) * time.Microsecond; roundTripTime <= maxRoundTripTime {
+		_ = socket.SetWriteBuffer(max(minSendBufferBytes, int(roundTripTime.Seconds()*bytesPerSecond)))
 	}
 }
