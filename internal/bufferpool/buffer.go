@@ -40,9 +40,10 @@ type Buffer struct {
 	// Bytes may be resliced from its start, up to its capacity.
 	Bytes []byte
 
-	class  int
-	slab   *slab   // nil for a buffer in the Go heap.
-	budget *Budget // nil unless the buffer is counted.
+	class      int
+	isReleased bool
+	slab       *slab   // nil for a buffer in the Go heap.
+	budget     *Budget // nil unless the buffer is counted.
 }
 
 // Get returns a buffer of length bytes, at most MaxLength, of arbitrary content. No budget counts it,
@@ -53,15 +54,24 @@ func Get(length int) *Buffer {
 	if !found {
 		b = &Buffer{Bytes: make([]byte, getCapacity(class)), class: class}
 	}
-	b.Bytes = b.Bytes[:length]
+	return b.acquire(length)
+}
+
+func (b *Buffer) acquire(length int) *Buffer {
+	b.Bytes, b.isReleased = b.Bytes[:length], false
 	return b
 }
 
-// Release recycles the buffer, which may be nil.
+// Release recycles the buffer, which may be nil. A second call panics: two users would get the same memory.
 func (b *Buffer) Release() {
 	if b == nil {
 		return
 	}
+	if b.isReleased {
+		panic("a buffer was released twice")
+	}
+	b.isReleased = true
+	poison(b.Bytes)
 	if b.budget != nil {
 		b.budget.Unreserve(getCapacity(b.class))
 		b.budget = nil

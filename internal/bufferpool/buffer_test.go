@@ -26,3 +26,9 @@ func TestBudgetCountsTheCapacityUntilRelease(t *testing.T) {
 		require.Zero(t, budget.GetUsedBytes())
 	}
 }
+
+func TestSecondReleasePanics(t *testing.T) {
+	b := Get(100)
+	b.Release()
+	require.Panics(t, b.Release)
+}

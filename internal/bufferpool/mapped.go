@@ -1,14 +1,11 @@
 package bufferpool
 
 import (
-	"fmt"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -44,9 +41,7 @@ var mappedClasses [classCount]mappedClass
 
 func getMapped(length int) *Buffer {
 	class := findClass(length)
-	b := mappedClasses[class].take(class)
-	b.Bytes = b.Bytes[:length]
-	return b
+	return mappedClasses[class].take(class).acquire(length)
 }
 
 func (c *mappedClass) take(class int) *Buffer {
@@ -55,7 +50,7 @@ func (c *mappedClass) take(class int) *Buffer {
 	if len(c.idle) == 0 {
 		if len(c.freed) == 0 {
 			startTrimming()
-			c.freed = append(c.freed, mapSlab(class))
+			c.freed = append(c.freed, newSlab(class))
 		}
 		c.idle = append(c.idle, popLast(&c.freed).buffers...)
 	}
@@ -76,14 +71,10 @@ func popLast[T any](stack *[]T) T {
 	return element
 }
 
-// mapSlab panics if there is no memory, like make.
-func mapSlab(class int) *slab {
+func newSlab(class int) *slab {
 	capacity := getCapacity(class)
 	size := max(capacity, minSlabSize)
-	mapping, err := unix.Mmap(-1, 0, size+hugePageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		panic(fmt.Sprintf("map %d bytes of memory: %v", size+hugePageSize, err))
-	}
+	mapping := mapMemory(size + hugePageSize)
 	memory := mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePageSize:][:size] //nolint:gosec // only the address is read
 	adviseHugePages(memory)
 	s := &slab{memory: memory}
@@ -102,13 +93,10 @@ func Trim() {
 }
 
 func (c *mappedClass) trim(now time.Time) {
-	stale := c.takeStale(now)
-	for _, s := range stale {
-		_ = unix.Madvise(s.memory, unix.MADV_DONTNEED) // After a failure, the pages are reused.
-	}
+	freed := slices.DeleteFunc(c.takeStale(now), func(s *slab) bool { return !freePages(s.memory) })
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.freed = append(c.freed, stale...)
+	c.freed = append(c.freed, freed...)
 }
 
 // takeStale removes the slabs that have only stale buffers.

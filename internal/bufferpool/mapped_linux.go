@@ -1,6 +1,25 @@
 package bufferpool
 
-import "golang.org/x/sys/unix"
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// mapMemory panics if there is no memory, like make.
+func mapMemory(size int) []byte {
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		panic(fmt.Sprintf("map %d bytes of memory: %v", size, err))
+	}
+	return memory
+}
 
 // adviseHugePages ignores a kernel without transparent huge pages.
 func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+
+// freePages reports whether memory can be used again. After a failure, its pages stay resident until then.
+func freePages(memory []byte) (isReusable bool) {
+	_ = unix.Madvise(memory, unix.MADV_DONTNEED)
+	return true
+}
