@@ -2,7 +2,9 @@ package scheduler
 
 import (
 	"fmt"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -272,6 +274,36 @@ func TestRebalanceEvensOutUtilization(t *testing.T) {
 	}
 	require.Equal(t, f.countReplicas(4)+f.countReplicas(5)+f.countReplicas(6), moveCount, "no replica moves twice")
 	require.InEpsilon(t, moveCount, len(predicted), 0.3)
+}
+
+func TestRebalanceCountsAMoveThatEndsWhileThePlannerReadsTheState(t *testing.T) {
+	f := newFixture(t, 3)
+	for range 8 {
+		f.addSealedVolume(10*gibibyte, 1, 2, 3)
+	}
+	f.AddServers(3, diskSize)
+	planner := f.newPlanner()
+	planner.IgnoreJobLimits()
+	moves, _ := planner.PlanRebalance()
+	f.applyChanges(moves)
+	// Another node ends the moves off server 1 after the planner has read the disks' usage.
+	endMoves := sync.OnceFunc(func() {
+		for _, move := range moves {
+			if volume := f.Volume(move.Volume); volume.FindReplica(move.Replica).Server == 1 {
+				f.copyFiles(volume.ID, volume.FindSuccessor(move.Replica).ID)
+				f.settle(volume.ID)
+			}
+		}
+	})
+	getHealth := func(uint32) Health {
+		endMoves()
+		return Reachable
+	}
+	planner = NewPlanner(f.config, f.State, getHealth, func(uint64) time.Duration { return 0 }, f.random)
+	planner.IgnoreJobLimits()
+	require.Equal(t, 4, f.countReplicas(1))
+	moves, _ = planner.PlanRebalance()
+	require.Empty(t, moves)
 }
 
 func TestPlanMoveDistinguishesNoServerFromNoSpace(t *testing.T) {

@@ -34,6 +34,9 @@ const (
 	smallJobBytesPerDisk    = 256 << 20
 	// A move reads from all replicas, so its source can sustain more moves than its target.
 	largeDeparturesPerDisk = 8
+
+	// maxReadAttemptCount keeps a stream of removals from stopping the planning.
+	maxReadAttemptCount = 4
 )
 
 // Planner makes one round of decisions. It charges each decision to its view of
@@ -65,6 +68,19 @@ type Planner struct {
 // NewPlanner returns a planner for the current state. config must be resolved.
 // getFaultAge returns for how long this node has seen a disk slow or failed.
 func NewPlanner(
+	config Config, state *metadata.State, getHealth func(server uint32) Health, getFaultAge func(disk uint64) time.Duration, random *rand.Rand,
+) *Planner {
+	// A replica that is removed between the reads of the disks and of the jobs would count as one that stays.
+	for attemptCount := 1; ; attemptCount++ {
+		retirementVersion := state.RetirementVersion()
+		p := readState(config, state, getHealth, getFaultAge, random)
+		if state.RetirementVersion() == retirementVersion || attemptCount == maxReadAttemptCount {
+			return p
+		}
+	}
+}
+
+func readState(
 	config Config, state *metadata.State, getHealth func(server uint32) Health, getFaultAge func(disk uint64) time.Duration, random *rand.Rand,
 ) *Planner {
 	p := &Planner{
