@@ -56,7 +56,7 @@ groups:
         annotations: {summary: "A token of scope {{ $labels.scope }} is in use and expires within 30 days", runbook: Renew certificates and tokens}
 
   - name: smalti-disks
-    interval: 5s
+    interval: 2s
     rules:
       - alert: SmaltiDiskFailed
         expr: smalti_disk_health == 2

@@ -59,9 +59,13 @@ func startGateway(t *testing.T, c *cluster.Cluster) (url string) {
 	gateway := c.NewCommand("gateway", "--listen", address)
 	require.NoError(t, gateway.Start())
 	t.Cleanup(func() { _ = gateway.Wait() }) // The end of the test's context kills it.
-	cluster.WaitUntil(t, waitTimeout, "the gateway listens", func() bool {
+	waitUntilListening(t, address)
+	return "http://" + address
+}
+
+func waitUntilListening(t *testing.T, address string) {
+	cluster.WaitUntil(t, waitTimeout, address+" listens", func() bool {
 		conn, err := net.Dial("tcp", address)
 		return err == nil && conn.Close() == nil
 	})
-	return "http://" + address
 }
