@@ -236,9 +236,14 @@ func TestFileSurvivesTheReplacementOfBothHolders(t *testing.T) {
 		c.metadata.update(func() { c.metadata.addReplica(added.address) })
 		added.get(id).expectContent(content)
 		c.waitForHolders(id, 3)
-		release := c.metadata.delayCalls("Heartbeat")
+		release, resolved := c.metadata.delayCalls("Heartbeat"), replaced.manager.Get(testVolume)
 		c.metadata.update(func() { c.metadata.removeReplica(replaced.address) })
-		replaced.get(id).expectContent(content) // It learns of its removal during this read.
+		file, err := resolved.Open(t.Context(), id.Key()) // The server learns of its removal during this read, or just before.
+		require.NoError(t, err)
+		var read bytes.Buffer
+		require.NoError(t, file.WriteRange(t.Context(), &read, 0, file.Info.Size))
+		file.Close()
+		require.Equal(t, content, read.Bytes())
 		replaced.get(id).expect(http.StatusTemporaryRedirect, "")
 		release()
 	}
