@@ -2,10 +2,13 @@ package lifecycle
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"net/http"
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -130,6 +133,29 @@ func TestServerStartsOnDamagedFiles(t *testing.T) {
 	run.Finish()
 }
 
+// hasOnlyUncommittedFiles reports whether node has nothing of a volume but the uploads that a crash has left without a commit.
+func (f *fixture) hasOnlyUncommittedFiles(node *cluster.Node, volume string) bool {
+	const maxOverheadBytes = 16 << 10 // Of each upload, for its header and the index.
+	var storedBytes uint64
+	files := listFiles(node, volume+"-*")
+	for _, size := range files {
+		storedBytes += uint64(size)
+	}
+	if len(files) == 0 {
+		return true
+	}
+	var status struct {
+		Storage struct {
+			UncommittedBytes uint64 `json:"uncommittedBytes,string"`
+		}
+	}
+	listed, listErr := f.NewCommand("ls", "--uncommitted").Output()
+	encoded, statusErr := f.NewCommand("status", "--json").Output()
+	uploadCount := uint64(strings.Count("\n"+string(listed), "\n"+volume+","))
+	return errors.Join(listErr, statusErr, json.Unmarshal(encoded, &status)) == nil &&
+		uploadCount > 0 && storedBytes <= status.Storage.UncommittedBytes+uploadCount*maxOverheadBytes
+}
+
 func TestMoveSurvivesTheCrashOfEachParticipant(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.Options{VolumeServerCount: 4, Environment: []string{"SMALTI_REPAIR_RATE=2MiB"}})
@@ -163,7 +189,7 @@ func TestMoveSurvivesTheCrashOfEachParticipant(t *testing.T) {
 		f.waitUntil("volume "+strconv.Quote(anchor.getVolume())+" has moved", func() bool {
 			return lookUpReplicas() && slices.Contains(replicas, destination.Address) && !slices.Contains(replicas, source.Address)
 		})
-		f.waitUntil("the source has erased its replica", func() bool { return len(listFiles(source, anchor.getVolume()+"-*")) == 0 })
+		f.waitUntil("the source has erased its replica", func() bool { return f.hasOnlyUncommittedFiles(source, anchor.getVolume()) })
 		f.requireFiles(destination, []file{anchor}, nil)
 	}
 	run.Finish()
