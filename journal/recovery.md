@@ -48,10 +48,13 @@ replica now becomes the source of a move again.
 | Option | Verdict |
 |---|---|
 | Every disagreement is undecided | The ordinary loser of a race would make a saved file unreadable |
-| Each catalog records its peers' generations | It lags by 0.5 s, so it is no proof |
+| Each catalog records its peers' tokens | Chosen for the disks of restarted servers, although it lags by up to 0.6 s |
 | Ask the running servers what they have verified, and count only registered, current disks | Chosen. It also saves the reads of their open volumes |
 
-After a restart of the servers nothing tells a restored disk from another, except the operator: hence `--trust-disks`. Writing the tests found three more holes:
+Our first version rejected the tokens as no proof, distrusted every disk that had not registered since its start, and had a flag with which the operator vouched for them. Within minutes the outside check
+found a race, a power loss and a recovery that left an id at 503 for good, and its volume at risk. That needs no restored disk at all, so it is far likelier than what the tokens miss.
+
+Writing the tests found three more holes:
 
 - An absent disk got its held bits from a surviving node, but no generation. An outdated copy of it was trusted on its return.
 - A repeated upload of the losing content got two votes and decided an undecided file. A sealed replica now votes only for a verified copy.

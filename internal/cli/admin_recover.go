@@ -17,7 +17,6 @@ const maxListedVolumeCount = 20
 type recoverCommand struct {
 	Yes        bool `env:"-" help:"Replace the metadata. Without it, the command prints what it found and changes nothing."`
 	AcceptLoss bool `env:"-" help:"Go on although saved files may be only on absent disks."`
-	TrustDisks bool `env:"-" help:"State that no disk of a volume server was restored or copied since it was last in use. Two equal copies then outvote a third."`
 }
 
 func (*recoverCommand) Help() string {
@@ -33,7 +32,7 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 	// The calls have no timeout, since their time grows with the cluster.
 	coordinator := s.pool.Client(s.addresses[s.current])
 	fmt.Fprintln(os.Stderr, "Reading the volumes of all servers...")
-	plan, err := protocol.PlanRecovery.Call(ctx, coordinator, &protocol.PlanRecoveryRequest{TrustsDisks: c.TrustDisks})
+	plan, err := protocol.PlanRecovery.Call(ctx, coordinator, &protocol.Empty{})
 	if err != nil {
 		return err
 	}
@@ -70,8 +69,7 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 			len(ids), ids[:min(len(ids), maxListedVolumeCount)]))
 	}
 	if plan.UndecidedFileCount > 0 {
-		missing = append(missing, fmt.Sprintf("Files whose saved content is not proven: %d. They would get 503, and keep every copy. "+
-			"Absent disks may decide them, and so may --trust-disks.", plan.UndecidedFileCount))
+		missing = append(missing, fmt.Sprintf("Files whose saved content is not proven: %d. They would get 503, and keep every copy.", plan.UndecidedFileCount))
 	}
 	if plan.UnknownVolumeCount > 0 {
 		missing = append(missing, fmt.Sprintf("Volume ids that no source knows: %d. They were dropped or skipped, or all their replicas are absent.", plan.UnknownVolumeCount))

@@ -140,6 +140,9 @@ func (s *State) EncodeVolume(volume *Volume) *protocol.Volume {
 	}
 	for index, replica := range volume.Replicas {
 		encoded.Replicas[index] = s.encodeReplica(replica)
+		if disk := s.Server(replica.Server).FindDisk(replica.Disk); disk != nil {
+			encoded.Replicas[index].Token, encoded.Replicas[index].DivergenceSlot = disk.Token, disk.DivergenceSlot
+		}
 	}
 	return encoded
 }

@@ -1068,6 +1068,9 @@ type VolumeMember struct {
 	KeyFloor uint32 `protobuf:"varint,5,opt,name=key_floor,json=keyFloor,proto3" json:"key_floor,omitempty"`
 	// Only in FileRecord.holders: the replica's disk is missing, or an operator drains it.
 	OutOfService bool `protobuf:"varint,6,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	// Only in Volume.replicas: as in the disk's last DiskGrant. From the catalogs, a recovery learns which copies of a disk are outdated.
+	Token          uint64 `protobuf:"varint,13,opt,name=token,proto3" json:"token,omitempty"`
+	DivergenceSlot uint64 `protobuf:"varint,14,opt,name=divergence_slot,json=divergenceSlot,proto3" json:"divergence_slot,omitempty"`
 	// The replica that this one is taking over from, or 0.
 	Replaces      uint32 `protobuf:"varint,15,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1144,6 +1147,20 @@ func (x *VolumeMember) GetOutOfService() bool {
 		return x.OutOfService
 	}
 	return false
+}
+
+func (x *VolumeMember) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *VolumeMember) GetDivergenceSlot() uint64 {
+	if x != nil {
+		return x.DivergenceSlot
+	}
+	return 0
 }
 
 func (x *VolumeMember) GetReplaces() uint32 {
@@ -2729,14 +2746,16 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x06import\x18\f \x01(\v2\x1c.smalti.protocol.ImportStateR\x06import\x12H\n" +
 	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12+\n" +
-	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\"\xe0\x01\n" +
+	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\"\x9f\x02\n" +
 	"\fVolumeMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x125\n" +
 	"\blocation\x18\x04 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x1b\n" +
 	"\tkey_floor\x18\x05 \x01(\rR\bkeyFloor\x12$\n" +
-	"\x0eout_of_service\x18\x06 \x01(\bR\foutOfService\x12\x1a\n" +
+	"\x0eout_of_service\x18\x06 \x01(\bR\foutOfService\x12\x14\n" +
+	"\x05token\x18\r \x01(\x04R\x05token\x12'\n" +
+	"\x0fdivergence_slot\x18\x0e \x01(\x04R\x0edivergenceSlot\x12\x1a\n" +
 	"\breplaces\x18\x0f \x01(\rR\breplaces\"\xbd\x01\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x16\n" +

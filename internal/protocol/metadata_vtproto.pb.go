@@ -827,6 +827,16 @@ func (m *VolumeMember) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.DivergenceSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DivergenceSlot))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.Token != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Token))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.OutOfService {
 		i--
 		if m.OutOfService {
@@ -2819,6 +2829,12 @@ func (m *VolumeMember) SizeVT() (n int) {
 	}
 	if m.OutOfService {
 		n += 2
+	}
+	if m.Token != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Token))
+	}
+	if m.DivergenceSlot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DivergenceSlot))
 	}
 	if m.Replaces != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replaces))
@@ -5639,6 +5655,44 @@ func (m *VolumeMember) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OutOfService = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			m.Token = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Token |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DivergenceSlot", wireType)
+			}
+			m.DivergenceSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DivergenceSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)
@@ -11771,6 +11825,44 @@ func (m *VolumeMember) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OutOfService = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			m.Token = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Token |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DivergenceSlot", wireType)
+			}
+			m.DivergenceSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DivergenceSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)

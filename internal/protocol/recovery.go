@@ -18,7 +18,7 @@ var (
 	ListStoredDigests = rpc.Declare[ListStoredDigestsRequest, ListStoredDigestsResponse](115, "ListStoredDigests", rpc.RoleNode)
 
 	// PlanRecovery changes nothing. ApplyRecovery goes to the same node.
-	PlanRecovery     = rpc.Declare[PlanRecoveryRequest, RecoveryPlan](116, "PlanRecovery", rpc.RoleAdmin)
+	PlanRecovery     = rpc.Declare[Empty, RecoveryPlan](116, "PlanRecovery", rpc.RoleAdmin)
 	ApplyRecovery    = rpc.Declare[ApplyRecoveryRequest, Empty](117, "ApplyRecovery", rpc.RoleAdmin)
 	InstallRecovery  = rpc.Declare[InstallRecoveryRequest, Empty](118, "InstallRecovery", rpc.RoleNode)
 	ReadRecoveryPage = rpc.Declare[ReadRecoveryPageRequest, RecoveryPage](119, "ReadRecoveryPage", rpc.RoleNode)
@@ -30,3 +30,13 @@ const (
 	// RecoveryPageBytes is the size at which a ListEvidenceResponse or a RecoveryPage ends.
 	RecoveryPageBytes = 1 << 20
 )
+
+// FindMember returns the replica with the given id, or nil. The receiver may be nil.
+func (x *Volume) FindMember(id uint32) *VolumeMember {
+	for _, member := range x.GetReplicas() {
+		if member.Id == id {
+			return member
+		}
+	}
+	return nil
+}

@@ -28,7 +28,7 @@ const (
 type Provenance int32
 
 const (
-	// The disk has not been registered since it was opened.
+	// The disk has not been registered since it was opened. It is current unless a source knows a later token than its catalog.
 	Provenance_PROVENANCE_UNKNOWN Provenance = 0
 	Provenance_PROVENANCE_CURRENT Provenance = 1
 	// The disk was found to be an outdated copy, and the replica has not been compared since.
@@ -753,51 +753,6 @@ func (x *ListStoredDigestsResponse) GetDigests() [][]byte {
 	return nil
 }
 
-type PlanRecoveryRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The operator states that no disk was restored or copied, so PROVENANCE_UNKNOWN counts as PROVENANCE_CURRENT.
-	TrustsDisks   bool `protobuf:"varint,1,opt,name=trusts_disks,json=trustsDisks,proto3" json:"trusts_disks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PlanRecoveryRequest) Reset() {
-	*x = PlanRecoveryRequest{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PlanRecoveryRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PlanRecoveryRequest) ProtoMessage() {}
-
-func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PlanRecoveryRequest.ProtoReflect.Descriptor instead.
-func (*PlanRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *PlanRecoveryRequest) GetTrustsDisks() bool {
-	if x != nil {
-		return x.TrustsDisks
-	}
-	return false
-}
-
 // RecoveryPlan describes rebuilt metadata, which the node that built it keeps until its next plan.
 type RecoveryPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -824,7 +779,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +791,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +804,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryPlan) GetId() uint64 {
@@ -945,7 +900,7 @@ type ApplyRecoveryRequest struct {
 
 func (x *ApplyRecoveryRequest) Reset() {
 	*x = ApplyRecoveryRequest{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +912,7 @@ func (x *ApplyRecoveryRequest) String() string {
 func (*ApplyRecoveryRequest) ProtoMessage() {}
 
 func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +925,7 @@ func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ApplyRecoveryRequest) GetPlan() uint64 {
@@ -996,7 +951,7 @@ type InstallRecoveryRequest struct {
 
 func (x *InstallRecoveryRequest) Reset() {
 	*x = InstallRecoveryRequest{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +963,7 @@ func (x *InstallRecoveryRequest) String() string {
 func (*InstallRecoveryRequest) ProtoMessage() {}
 
 func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +976,7 @@ func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*InstallRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InstallRecoveryRequest) GetPlan() uint64 {
@@ -1076,7 +1031,7 @@ type ReadRecoveryPageRequest struct {
 
 func (x *ReadRecoveryPageRequest) Reset() {
 	*x = ReadRecoveryPageRequest{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[13]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1043,7 @@ func (x *ReadRecoveryPageRequest) String() string {
 func (*ReadRecoveryPageRequest) ProtoMessage() {}
 
 func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[13]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1056,7 @@ func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecoveryPageRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecoveryPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadRecoveryPageRequest) GetPlan() uint64 {
@@ -1129,7 +1084,7 @@ type RecoveryPage struct {
 
 func (x *RecoveryPage) Reset() {
 	*x = RecoveryPage{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[14]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1096,7 @@ func (x *RecoveryPage) String() string {
 func (*RecoveryPage) ProtoMessage() {}
 
 func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[14]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1109,7 @@ func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPage.ProtoReflect.Descriptor instead.
 func (*RecoveryPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoveryPage) GetKeys() []uint64 {
@@ -1235,9 +1190,7 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x06format\x18\x05 \x01(\rR\x06format\x12\x16\n" +
 	"\x06secret\x18\x06 \x01(\fR\x06secret\"5\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
-	"\adigests\x18\x01 \x03(\fR\adigests\"8\n" +
-	"\x13PlanRecoveryRequest\x12!\n" +
-	"\ftrusts_disks\x18\x01 \x01(\bR\vtrustsDisks\"\xe8\x03\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\"\xe8\x03\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1287,7 +1240,7 @@ func file_internal_protocol_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_recovery_proto_goTypes = []any{
 	(Provenance)(0),                   // 0: smalti.protocol.Provenance
 	(*RecoverySource)(nil),            // 1: smalti.protocol.RecoverySource
@@ -1299,28 +1252,27 @@ var file_internal_protocol_recovery_proto_goTypes = []any{
 	(*HeldBitmap)(nil),                // 7: smalti.protocol.HeldBitmap
 	(*ListStoredDigestsRequest)(nil),  // 8: smalti.protocol.ListStoredDigestsRequest
 	(*ListStoredDigestsResponse)(nil), // 9: smalti.protocol.ListStoredDigestsResponse
-	(*PlanRecoveryRequest)(nil),       // 10: smalti.protocol.PlanRecoveryRequest
-	(*RecoveryPlan)(nil),              // 11: smalti.protocol.RecoveryPlan
-	(*ApplyRecoveryRequest)(nil),      // 12: smalti.protocol.ApplyRecoveryRequest
-	(*InstallRecoveryRequest)(nil),    // 13: smalti.protocol.InstallRecoveryRequest
-	(*ReadRecoveryPageRequest)(nil),   // 14: smalti.protocol.ReadRecoveryPageRequest
-	(*RecoveryPage)(nil),              // 15: smalti.protocol.RecoveryPage
-	(*history.Position)(nil),          // 16: smalti.history.Position
-	(*Location)(nil),                  // 17: smalti.protocol.Location
-	(*DiskStatus)(nil),                // 18: smalti.protocol.DiskStatus
-	(*Volume)(nil),                    // 19: smalti.protocol.Volume
-	(*PinnedDigest)(nil),              // 20: smalti.protocol.PinnedDigest
+	(*RecoveryPlan)(nil),              // 10: smalti.protocol.RecoveryPlan
+	(*ApplyRecoveryRequest)(nil),      // 11: smalti.protocol.ApplyRecoveryRequest
+	(*InstallRecoveryRequest)(nil),    // 12: smalti.protocol.InstallRecoveryRequest
+	(*ReadRecoveryPageRequest)(nil),   // 13: smalti.protocol.ReadRecoveryPageRequest
+	(*RecoveryPage)(nil),              // 14: smalti.protocol.RecoveryPage
+	(*history.Position)(nil),          // 15: smalti.history.Position
+	(*Location)(nil),                  // 16: smalti.protocol.Location
+	(*DiskStatus)(nil),                // 17: smalti.protocol.DiskStatus
+	(*Volume)(nil),                    // 18: smalti.protocol.Volume
+	(*PinnedDigest)(nil),              // 19: smalti.protocol.PinnedDigest
 }
 var file_internal_protocol_recovery_proto_depIdxs = []int32{
-	16, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
-	17, // 1: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
-	18, // 2: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
+	15, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
+	16, // 1: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
+	17, // 2: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
 	2,  // 3: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
 	5,  // 4: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
-	19, // 5: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
+	18, // 5: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
 	6,  // 6: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
 	7,  // 7: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
-	20, // 8: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	19, // 8: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
 	0,  // 9: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
@@ -1341,7 +1293,7 @@ func file_internal_protocol_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_recovery_proto_rawDesc), len(file_internal_protocol_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

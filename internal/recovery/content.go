@@ -69,7 +69,7 @@ func (v *mergedVolume) findHolders(key uint32, contents []*content) (holders []*
 	}
 	voters := slices.Concat(v.members, v.retired)
 	// With no other content in sight, only the pair of an outdated disk and a hidden vote is known to put one in doubt.
-	if len(readable) == 1 && (!hasHiddenVote || !slices.ContainsFunc(voters, func(voter *member) bool { return voter.isOutdated })) {
+	if len(readable) == 1 && (!hasHiddenVote || !slices.ContainsFunc(voters, (*member).isOutdated)) {
 		holders = readable[0].holders
 	}
 	isReported := func(holder *member) bool { return holder.reported.Contains(key) }
@@ -79,7 +79,7 @@ func (v *mergedVolume) findHolders(key uint32, contents []*content) (holders []*
 	case !hasHiddenVote && v.hasFinalFiles:
 		return nil, false
 	case !hasHiddenVote && len(readable) > 1:
-		return nil, slices.ContainsFunc(voters, func(voter *member) bool { return !voter.isCurrent })
+		return nil, slices.ContainsFunc(voters, func(voter *member) bool { return !voter.isCurrent() })
 	case slices.ContainsFunc(v.members, isReported) && !slices.ContainsFunc(holders, isReported):
 		return nil, true
 	}
@@ -95,14 +95,14 @@ func (v *mergedVolume) findProvenHolders(key uint32, readable []*content) (holde
 	}
 	holders, isProofKnown = selectOnly(readable, func(candidate *content) bool {
 		return slices.ContainsFunc(candidate.holders, func(holder *member) bool {
-			return holder.verified.Contains(key) || holder.isCurrent && holder.reported.Contains(key)
+			return holder.verified.Contains(key) || holder.isCurrent() && holder.reported.Contains(key)
 		})
 	})
 	if isProofKnown {
 		return holders, true
 	}
 	return selectOnly(readable, func(candidate *content) bool {
-		return len(slices.DeleteFunc(slices.Clone(candidate.holders), func(holder *member) bool { return !holder.isCurrent })) >= 2
+		return len(slices.DeleteFunc(slices.Clone(candidate.holders), func(holder *member) bool { return !holder.isCurrent() })) >= 2
 	})
 }
 

@@ -79,7 +79,7 @@ func (s *Service) coordinate(step func() error) error {
 	return nil
 }
 
-func (s *Service) planRecovery(ctx context.Context, request *protocol.PlanRecoveryRequest) (summary *protocol.RecoveryPlan, err error) {
+func (s *Service) planRecovery(ctx context.Context, _ *protocol.Empty) (summary *protocol.RecoveryPlan, err error) {
 	err = s.coordinate(func() error {
 		s.plan.Store(nil)
 		nodes, err := s.describeStoppedNodes(ctx)
@@ -93,7 +93,7 @@ func (s *Service) planRecovery(ctx context.Context, request *protocol.PlanRecove
 		if len(servers) == 0 {
 			return errors.New("no volume server is calling this node; start them. A cluster whose upgrade from 0.1.0 was not finalized cannot be recovered")
 		}
-		built, err := buildPlan(ctx, nodes, servers, request.TrustsDisks)
+		built, err := buildPlan(ctx, nodes, servers)
 		if err != nil {
 			return err
 		}

@@ -17,8 +17,7 @@ const digestsPerCall = 1024
 
 // fleet is the volume servers of a rebuilt state.
 type fleet struct {
-	present     map[uint64]presentDisk // Immutable.
-	trustsDisks bool
+	present map[uint64]presentDisk // Immutable.
 	// grants has the last one of each disk that a surviving node knows.
 	grants map[uint64]*protocol.GrantedDisk
 
@@ -103,10 +102,6 @@ func (f *fleet) summarize(summary *protocol.RecoveryPlan) {
 }
 
 func (f *fleet) isPresent(disk uint64) bool { return f.present[disk].server != nil }
-
-func (f *fleet) isCurrent(provenance protocol.Provenance) bool {
-	return provenance == protocol.Provenance_PROVENANCE_CURRENT || provenance == protocol.Provenance_PROVENANCE_UNKNOWN && f.trustsDisks
-}
 
 // listDigests returns the digests of at most digestsPerCall keys on a present disk.
 func (f *fleet) listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) ([][]byte, error) {

@@ -16,7 +16,6 @@ import (
 // diskSet is the part of a fleet that a merge uses. It is safe for concurrent use.
 type diskSet interface {
 	isPresent(disk uint64) bool
-	isCurrent(provenance protocol.Provenance) bool
 	listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) ([][]byte, error)
 }
 
@@ -39,13 +38,21 @@ type mergedVolume struct {
 // member is a replica.
 type member struct {
 	*protocol.VolumeMember
-	isPresent bool
-	// isCurrent is set if no other copy of the disk has voted, and isOutdated if one may have.
-	isCurrent, isOutdated bool
-	stored, verified      storage.Bitmap
+	isPresent  bool
+	provenance protocol.Provenance
+	// ownToken is the last one in the catalog of its disk, and lastToken the last that any source knows.
+	ownToken, lastToken uint64
+	stored, verified    storage.Bitmap
 	// reported is held according to a metadata node. held is the result of the merge.
 	reported, held storage.Bitmap
 }
+
+// isCurrent reports whether no other copy of the replica's disk is known to have registered since this one.
+func (m *member) isCurrent() bool {
+	return m.provenance == protocol.Provenance_PROVENANCE_CURRENT || m.provenance == protocol.Provenance_PROVENANCE_UNKNOWN && m.ownToken >= m.lastToken
+}
+
+func (m *member) isOutdated() bool { return m.provenance == protocol.Provenance_PROVENANCE_OUTDATED }
 
 // mergeVolume returns nil if no source has the volume's secret.
 func mergeVolume(ctx context.Context, disks diskSet, all []*protocol.Evidence) (*mergedVolume, error) {
@@ -63,7 +70,7 @@ func mergeVolume(ctx context.Context, disks diskSet, all []*protocol.Evidence) (
 	}
 	for _, evidence := range all {
 		if evidence.Volume == nil || bytes.Equal(evidence.Volume.Secret, v.Secret) {
-			v.addEvidence(evidence, disks)
+			v.addEvidence(evidence)
 		}
 	}
 	return v, v.decideFiles(ctx, disks)
@@ -108,12 +115,15 @@ func (v *mergedVolume) findMember(id uint32, disk uint64) *member {
 	return nil
 }
 
-func (v *mergedVolume) addEvidence(evidence *protocol.Evidence, disks diskSet) {
+func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 	v.deleted.AddAll(evidence.Deleted)
 	v.committed.AddAll(evidence.Committed)
 	v.pinnedDigests = append(v.pinnedDigests, evidence.PinnedDigests...)
 	for _, pinned := range evidence.PinnedDigests {
 		v.committed.Add(pinned.Key)
+	}
+	for _, holder := range v.members {
+		holder.lastToken = max(holder.lastToken, evidence.Volume.FindMember(holder.Id).GetToken())
 	}
 	for _, held := range evidence.Held {
 		v.hasFinalFiles = v.hasFinalFiles || evidence.Volume.State == metadata.Sealed && !evidence.Volume.KeepsUncommitted
@@ -130,7 +140,7 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence, disks diskSet) {
 			v.retired = append(v.retired, holder)
 		}
 		holder.stored, holder.verified = replica.Stored, replica.VerifiedKeys
-		holder.isCurrent, holder.isOutdated = disks.isCurrent(replica.Provenance), replica.Provenance == protocol.Provenance_PROVENANCE_OUTDATED
+		holder.provenance, holder.ownToken = replica.Provenance, evidence.Volume.FindMember(replica.Id).GetToken()
 		if isRetired {
 			continue
 		}

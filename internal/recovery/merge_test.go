@@ -27,10 +27,6 @@ type testDisks string
 
 func (d testDisks) isPresent(disk uint64) bool { return d[disk-1] != absentDisk }
 
-func (testDisks) isCurrent(provenance protocol.Provenance) bool {
-	return new(fleet).isCurrent(provenance)
-}
-
 func (d testDisks) listDigests(_ context.Context, request *protocol.ListStoredDigestsRequest) ([][]byte, error) {
 	if state := d[request.Disk-1]; state != unreadable {
 		return [][]byte{{state}}, nil
@@ -96,7 +92,7 @@ func TestFileIsCommittedIfItMayHaveHadTwoVotes(t *testing.T) {
 func TestCopyOnADiskThatMayBeRestoredIsNoVote(t *testing.T) {
 	for _, test := range []struct {
 		disks             testDisks
-		unknown, outdated string // The outcome with that provenance of the first disk.
+		unknown, outdated string // The outcome with that provenance of the first disk, which lacks its last token.
 	}{
 		{"XYX", "---", "---"}, {"XY-", "---", "---"}, {"YXX", "-XX", "-XX"},
 		{"XX-", "XX-", "XX-"}, {"X?X", "X-X", "---"}, {"-?X", "--X", "---"},
@@ -105,7 +101,7 @@ func TestCopyOnADiskThatMayBeRestoredIsNoVote(t *testing.T) {
 			protocol.Provenance_PROVENANCE_UNKNOWN: test.unknown, protocol.Provenance_PROVENANCE_OUTDATED: test.outdated,
 		} {
 			all := test.disks.listEvidence()
-			all[0].Replicas[0].Provenance = provenance
+			all[0].Replicas[0].Provenance, all[1].Volume.Replicas[0].Token = provenance, 9
 			require.Equal(t, expected, test.disks.describeOutcome(test.disks.merge(t, all...)), "%s %v", test.disks, provenance)
 		}
 	}
@@ -120,7 +116,7 @@ func TestProofOutweighsTheCopyOnARestoredDisk(t *testing.T) {
 		},
 	} {
 		all := disks.listEvidence()
-		all[0].Replicas[0].Provenance = protocol.Provenance_PROVENANCE_UNKNOWN
+		all[0].Replicas[0].Provenance, all[1].Volume.Replicas[0].Token = protocol.Provenance_PROVENANCE_UNKNOWN, 9
 		addProof(all)
 		require.Equal(t, "-Y-", disks.describeOutcome(disks.merge(t, all...)), name)
 	}

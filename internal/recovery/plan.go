@@ -59,12 +59,11 @@ type planner struct {
 	highestVolume  uint32
 }
 
-func buildPlan(ctx context.Context, nodes, servers []*source, trustsDisks bool) (*plan, error) {
+func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 	p, err := newPlanner(nodes, servers)
 	if err != nil {
 		return nil, err
 	}
-	p.fleet.trustsDisks = trustsDisks
 	for p.sources = slices.Concat(nodes, servers); len(p.sources) > 0; {
 		evidence, err := p.listNextRange(ctx)
 		if err != nil {

@@ -18,6 +18,9 @@ import (
 // erasureRetryInterval is how often the files that a disk keeps outside its open replicas are checked for deletes.
 const erasureRetryInterval = time.Minute
 
+// failedErasureDelay is the wait after an error, such as a replica that did not answer a comparison.
+const failedErasureDelay = 5 * time.Second
+
 // A comparison asks for the digests of this many files at a time, and waits up to maxComparisonDelay for an idle disk in between.
 const (
 	comparisonPageLength = 64
@@ -26,10 +29,15 @@ const (
 
 // runErasure erases the disk's retired replicas and displaced copies.
 func (m *Manager) runErasure(ctx context.Context, d *disk) {
-	var kept []*storage.ReplicaStore
+	var kept, failed []*storage.ReplicaStore
 	for retry := time.Tick(erasureRetryInterval); ; {
 		var retired []*storage.ReplicaStore
+		var earlyRetry <-chan time.Time
+		if len(failed) > 0 {
+			earlyRetry = time.After(failedErasureDelay)
+		}
 		select {
+		case <-earlyRetry:
 		case <-d.wakeErasure:
 		case <-retry:
 			retired, kept = kept, nil
@@ -40,14 +48,16 @@ func (m *Manager) runErasure(ctx context.Context, d *disk) {
 			return
 		}
 		m.mutex.Lock()
-		retired, d.retired = append(retired, d.retired...), nil
+		retired, failed, d.retired = slices.Concat(retired, failed, d.retired), nil, nil
 		m.mutex.Unlock()
 		for _, store := range retired {
 			err := m.eraseRetired(d, store)
 			if err != nil && ctx.Err() == nil {
 				m.config.Logger.Error("erase retired replica", "volume", store.ID().Volume, "error", err)
 			}
-			if err != nil || m.uncommitted.subtract(store, nil) {
+			if err != nil {
+				failed = append(failed, store)
+			} else if m.uncommitted.subtract(store, nil) {
 				kept = append(kept, store)
 			}
 		}

@@ -116,7 +116,7 @@ func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error)
 		deleted.AddAll(tombstones)
 		described := &protocol.StoredReplica{
 			Id: store.ID().Replica, Disk: store.Disk().ID(), Stored: stored, SizeBytes: uint64(store.GetStats().SizeBytes),
-			IsVerified: store.ID().Replica == volume.entry.GetVerifiedReplica(), Provenance: m.getProvenance(volume),
+			IsVerified: store.ID().Replica == volume.entry.GetVerifiedReplica(), Provenance: m.getProvenance(volume, store.ID().Replica),
 		}
 		if open := m.Get(volume.id); open != nil && open.store == store {
 			open.addProofs(evidence, described)
@@ -127,11 +127,11 @@ func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error)
 	return evidence, nil
 }
 
-func (m *Manager) getProvenance(volume diskVolume) protocol.Provenance {
+func (m *Manager) getProvenance(volume diskVolume, replicaID uint32) protocol.Provenance {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	switch {
-	case volume.disk.lineage.isDiverged(volume.id):
+	case volume.disk.lineage.isDiverged(volume.id), volume.disk.lineage.lacksDivergence(volume.entry.GetVolume().FindMember(replicaID).GetDivergenceSlot()):
 		return protocol.Provenance_PROVENANCE_OUTDATED
 	case volume.disk.grant != nil:
 		return protocol.Provenance_PROVENANCE_CURRENT

@@ -125,6 +125,13 @@ func (l *lineage) isDiverged(volume uint32) bool {
 	return containsVolume(l.record.DivergedVolumes, volume)
 }
 
+// lacksDivergence reports whether a power loss took the grant with divergenceSlot from the record.
+func (l *lineage) lacksDivergence(divergenceSlot uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return divergenceSlot > l.record.DivergenceSlot
+}
+
 func (l *lineage) clearDiverged(volume uint32) {
 	l.update(func(r *lineageRecord) {
 		r.DivergedVolumes = slices.DeleteFunc(r.DivergedVolumes, func(diverged uint32) bool { return diverged == volume })

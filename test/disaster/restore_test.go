@@ -122,6 +122,9 @@ func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
 	cluster.Restart(source)
 	s.waitUntilHealthy()
 	require.True(t, hasContent(source, lost[0]), "the retired replica has erased a file whose commit was lost")
+	cluster.WaitUntil(t, waitTimeout, "the file is listed as uncommitted", func() bool {
+		return strings.Contains(string(s.RunCommand("ls", "--uncommitted")), lost[0])
+	})
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
 	s.recoverMetadata()
 }

@@ -44,10 +44,10 @@ func (c *cluster) wipeMetadataNodes(indexes ...int) {
 }
 
 // recoverMetadata also restarts every node, as its process would.
-func (c *cluster) recoverMetadata(request *protocol.PlanRecoveryRequest) *protocol.RecoveryPlan {
+func (c *cluster) recoverMetadata() *protocol.RecoveryPlan {
 	c.t.Helper()
 	time.Sleep(2 * time.Second)
-	plan, err := protocol.PlanRecovery.Call(c.t.Context(), c.admin, request)
+	plan, err := protocol.PlanRecovery.Call(c.t.Context(), c.admin, new(protocol.Empty))
 	require.NoError(c.t, err)
 	_, err = protocol.ApplyRecovery.Call(c.t.Context(), c.admin, &protocol.ApplyRecoveryRequest{Plan: plan.Id})
 	require.NoError(c.t, err)
@@ -108,7 +108,7 @@ func TestRecoveryAfterAPowerLossUndoesNoDeleteOlderThanASecond(t *testing.T) {
 		servers, disks := c.powerOffAll()
 		c.wipeMetadataNodes(0, 1, 2)
 		c.restartAll(servers[1:], disks[1:]) // The server that took the deletes is absent.
-		c.recoverMetadata(new(protocol.PlanRecoveryRequest))
+		c.recoverMetadata()
 		for _, id := range ids {
 			c.expectEverywhere(http.StatusNotFound, id, "")
 		}
@@ -124,7 +124,7 @@ func TestServerThatReturnsAfterARecoveryRepeatsTheDeletesThatOnlyItHas(t *testin
 		time.Sleep(time.Second)
 		disks := c.powerOff(servers[0])
 		c.wipeMetadataNodes(0, 1, 2)
-		c.recoverMetadata(new(protocol.PlanRecoveryRequest))
+		c.recoverMetadata()
 		c.startReady(servers[0].address, disks...)
 		time.Sleep(time.Second)
 		c.expectEverywhere(http.StatusNotFound, id, "deleted")
@@ -164,7 +164,7 @@ func TestFileWhoseCommitWasLostIsNotErased(t *testing.T) {
 		c.sealAndCompact(id)
 		require.Equal(c.t, 3, c.countCopies(content))
 		c.wipeMetadataNodes(0, 1, 2)
-		c.recoverMetadata(new(protocol.PlanRecoveryRequest))
+		c.recoverMetadata()
 		c.expectEverywhere(http.StatusOK, id, content)
 	})
 }
@@ -223,26 +223,55 @@ func (c *cluster) outvoteSavedContent(servers []*server) (id string, disks [][]d
 }
 
 func TestRecoveryDoesNotChooseContentThatARestoreBroughtBack(t *testing.T) {
-	for name, holderRestarts := range map[string]bool{"the holder keeps running": false, "the holder restarts": true} {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id, disks := c.outvoteSavedContent(servers)
+		c.wipeMetadataNodes(0, 1, 2)
+		c.start(servers[0].address, disks[0]...)
+		c.start(servers[2].address, disks[2]...)
+		require.Zero(c.t, c.recoverMetadata().UndecidedFileCount)
+		c.expectEverywhere(http.StatusOK, id, "saved")
+	})
+}
+
+func TestRecoveryWithoutProofLeavesContentThatARestoreBroughtBackUndecided(t *testing.T) {
+	for name, restoredDiskRegisters := range map[string]bool{"only a peer knows": false, "only its catalog knows": true} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 				id, disks := c.outvoteSavedContent(servers)
-				c.wipeMetadataNodes(0, 1, 2)
-				c.start(servers[0].address, disks[0]...)
-				c.start(servers[2].address, disks[2]...)
-				if !holderRestarts {
-					require.Zero(c.t, c.recoverMetadata(new(protocol.PlanRecoveryRequest)).UndecidedFileCount)
-					c.expectEverywhere(http.StatusOK, id, "saved")
-					return
+				time.Sleep(600 * time.Millisecond) // The holder's catalog gets the last registration.
+				disks[1] = c.powerOff(servers[1])
+				if restoredDiskRegisters {
+					restored := c.startReady(servers[0].address, disks[0]...)
+					time.Sleep(600 * time.Millisecond)
+					disks[0] = c.powerOff(restored)
 				}
-				c.start(servers[1].address, c.powerOff(servers[1])...)
-				require.EqualValues(c.t, 1, c.recoverMetadata(new(protocol.PlanRecoveryRequest)).UndecidedFileCount)
+				c.wipeMetadataNodes(0, 1, 2)
+				c.restartAll(servers, disks)
+				require.EqualValues(c.t, 1, c.recoverMetadata().UndecidedFileCount)
 				c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "failed")
 				time.Sleep(repairTime)
 				c.expectEverywhere(http.StatusServiceUnavailable, id, "")
 			})
 		})
 	}
+}
+
+func TestRecoveryAfterAPowerLossChoosesTheWinnerOfARace(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		c.restartAll(c.powerOffAll())
+		servers := c.listServers()
+		c.waitUntilReady(servers...)
+		c.saveFiles(1)
+		id := c.assign()
+		c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+		c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "failed")
+		c.expect(http.StatusCreated, http.MethodPut, servers[1], id, "saved")
+		servers, disks := c.powerOffAll()
+		c.wipeMetadataNodes(0, 1, 2)
+		c.restartAll(servers, disks)
+		c.recoverMetadata()
+		c.expectEverywhere(http.StatusOK, id, "saved")
+	})
 }
 
 func TestSavedContentThatARecoveryDidNotSeeIsKeptUntilItsDelete(t *testing.T) {
@@ -254,7 +283,7 @@ func TestSavedContentThatARecoveryDidNotSeeIsKeptUntilItsDelete(t *testing.T) {
 				c.wipeMetadataNodes(0, 1, 2)
 				c.start(servers[0].address, disks[0]...)
 				c.start(servers[2].address, disks[2]...)
-				c.recoverMetadata(new(protocol.PlanRecoveryRequest))
+				c.recoverMetadata()
 				if isReplaced {
 					c.moveReplica(id, servers[1], c.startReady(c.newAddress(), newDisk()))
 				}
@@ -277,7 +306,7 @@ func TestAbsentDiskThatReturnsAsAnOutdatedCopyAfterARecoveryIsCompared(t *testin
 		time.Sleep(time.Second)
 		c.wipeMetadataNodes(1, 2)
 		c.start(servers[2].address, disks[2]...)
-		c.recoverMetadata(new(protocol.PlanRecoveryRequest))
+		c.recoverMetadata()
 		c.startReady(servers[0].address, disks[0]...)
 		c.expectEverywhere(http.StatusOK, id, "saved")
 	})
