@@ -32,9 +32,6 @@ const (
 	maxVolumesPerRound = 4096
 	// maxChangesPerCommand keeps a command under half of replog.MaxCommandSize.
 	maxChangesPerCommand = 4096
-	// demandRoundCount is the number of past rounds whose drains predict the
-	// demand for volumes: two seconds, which outlasts the loss of a node.
-	demandRoundCount = 8
 	// restartDrainRoundCount outlasts the release of the space that the volumes reserve which a
 	// restart of a majority has drained. Until then, a lack of space is not reported.
 	restartDrainRoundCount = 40
@@ -71,8 +68,7 @@ type Controller struct {
 	sweep      *sweep
 	lag        lagTracker
 	totals     totalsCache
-	// drainCount is the number of volumes that stopped being writable since the last round.
-	drainCount atomic.Int64
+	demand     demandTracker
 	outOfSpace atomic.Bool
 	// creationError, unless nil, is why uploads stop once the writable volumes are full.
 	creationError atomic.Pointer[error]
@@ -81,7 +77,6 @@ type Controller struct {
 
 	// Only Run's goroutine uses the remaining fields.
 	roundCount     int
-	drainCounts    [demandRoundCount]int
 	ages           ageTracker
 	settings       metadata.Settings
 	evacuatedDisks map[uint64]uint32
@@ -113,7 +108,9 @@ func (c *Controller) observeState() {
 				return
 			}
 			if previous.State == metadata.Writable && current.State != metadata.Writable {
-				c.drainCount.Add(1)
+				if status, found := c.state.GetVolumeStatus(current.ID); found && scheduler.IsFilled(status) {
+					c.demand.countFill()
+				}
 				if current.KeepsUncommitted {
 					c.restartDrainRounds.Store(restartDrainRoundCount)
 				}
@@ -182,7 +179,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	if c.config.ListRequestedRacks != nil {
 		racks = c.config.ListRequestedRacks()
 	}
-	creations := planner.PlanCreations(c.predictDemand(), racks...)
+	creations := planner.PlanCreations(c.demand.predictFills(now, c.lag.getCatchUpTime()), racks...)
 	c.enqueueEvacuations(planner)
 	changes, completeReplicas := c.planVolumes(planner, now)
 	balanced := false
@@ -215,15 +212,6 @@ func (c *Controller) assessCapacity(planner *scheduler.Planner) {
 	} else {
 		c.creationError.Store(nil)
 	}
-}
-
-// predictDemand returns the number of volumes that were drained recently.
-func (c *Controller) predictDemand() (volumeCount int) {
-	c.drainCounts[c.roundCount%demandRoundCount] = int(c.drainCount.Swap(0))
-	for _, drainCount := range c.drainCounts {
-		volumeCount += drainCount
-	}
-	return volumeCount
 }
 
 // enqueueEvacuations enqueues the volumes of the disks that have just begun to need it.

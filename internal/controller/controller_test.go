@@ -28,6 +28,36 @@ func TestPoolKeepsUpWithHundredsOfVolumesPerSecond(t *testing.T) {
 	}
 }
 
+func TestRestartsDoNotMultiplyTheWritableVolumes(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.runFor(time.Second)
+	expectedCount := len(s.WritableVolumes())
+	for range 3 {
+		command := new(metadata.RecordRestart)
+		for _, volume := range s.WritableVolumes() {
+			command.Volumes = append(command.Volumes, volume.ID)
+		}
+		s.Apply(command)
+		s.runFor(time.Second)
+		require.Len(t, s.WritableVolumes(), expectedCount)
+	}
+}
+
+func TestVolumesThatFilledWhileANodeWasAwayAreNoDemand(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.runFor(time.Second)
+	away := s.controllers[0]
+	s.controllers = s.controllers[1:]
+	for range 20 {
+		s.fillVolumes(2)
+		s.runFor(3 * time.Second)
+	}
+	nextVolume := s.NextVolumeID()
+	s.controllers = append(s.controllers, away)
+	s.runFor(time.Second)
+	require.Equal(t, nextVolume, s.NextVolumeID())
+}
+
 func TestFullVolumeEndsSealedWithoutHeldBitmaps(t *testing.T) {
 	s := newSimulation(t, 3)
 	volume := s.fillVolumes(1)[0]

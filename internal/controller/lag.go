@@ -83,6 +83,16 @@ func (t *lagTracker) getSample() *lagSample {
 	return new(lagSample)
 }
 
+// getCatchUpTime returns the start of the newest sample, or the zero time.
+func (t *lagTracker) getCatchUpTime() time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.samples) == 0 {
+		return time.Time{}
+	}
+	return t.samples[len(t.samples)-1].startTime
+}
+
 func (s *lagSample) isExpired() bool { return time.Since(s.startTime) > maxInFlightAge }
 
 // listMissedFiles returns the unheld files of a replica, except those that were committed after the sample.

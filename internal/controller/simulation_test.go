@@ -84,7 +84,10 @@ func (s *simulation) runFor(duration time.Duration) {
 		s.reportFreeBytes()
 		var rounds sync.WaitGroup
 		for _, controller := range s.controllers {
-			rounds.Go(func() { controller.runRound(s.t.Context(), s.now) })
+			rounds.Go(func() {
+				controller.lag.takeSample(s.now) // In real time it has expired, so the status counts every unheld file.
+				controller.runRound(s.t.Context(), s.now)
+			})
 		}
 		rounds.Wait()
 		s.Finalize()

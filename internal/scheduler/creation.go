@@ -21,6 +21,11 @@ const (
 	drainKeyCount = fileid.KeyLimit / 16 * 15
 )
 
+// IsFilled reports whether uploads have used up the bytes or the keys of a volume.
+func IsFilled(status metadata.VolumeStatus) bool {
+	return status.SizeBytes() >= status.SizeLimitBytes || status.NextKey >= drainKeyCount
+}
+
 // isFull reports whether a writable volume has run out of bytes, keys or disk space, or is outdated.
 func (p *Planner) isFull(status metadata.VolumeStatus) bool {
 	for _, replica := range status.Replicas {
@@ -28,7 +33,7 @@ func (p *Planner) isFull(status metadata.VolumeStatus) bool {
 			return true
 		}
 	}
-	return status.SizeBytes() >= status.SizeLimitBytes || status.NextKey >= drainKeyCount || p.outdated[status.ID]
+	return IsFilled(status) || p.outdated[status.ID]
 }
 
 // PlanCreations returns the volumes to create, without their secrets, or nil.
