@@ -1,7 +1,6 @@
 package seaweedfs
 
 import (
-	"bufio"
 	"cmp"
 	"compress/gzip"
 	"encoding/json"
@@ -50,9 +49,6 @@ func (n *Needle) GetStoredContent() *io.SectionReader {
 // OpenContent returns the content as it was uploaded. Damage is an error that comes before the end.
 func (n *Needle) OpenContent() (io.Reader, error) {
 	data := n.openData()
-	if n.data.Size() > MaxLoadSize {
-		data = bufio.NewReaderSize(data, MaxLoadSize/2) // A hard disk serves other reads in between.
-	}
 	if !n.isCompressed() {
 		return data, nil
 	}

@@ -50,10 +50,14 @@ func (r *Replica) SplitIntoRuns(entries []Entry) iter.Seq[*Run] {
 // Size returns the length of the run in the .dat file.
 func (r *Run) Size() int64 { return r.end - r.start }
 
-// Load reads the run into memory with one system call, unless it exceeds MaxLoadSize. If that fails, each needle
+// Load reads the run into memory, or only into the page cache if it exceeds MaxLoadSize. If that fails, each needle
 // is read by itself, so a bad sector costs one file.
 func (r *Run) Load() {
 	if r.Size() > MaxLoadSize {
+		buffer := make([]byte, runSize)
+		for offset := r.start; offset < r.end && readExactly(r.replica.data, buffer[:min(runSize, r.end-offset)], offset) == nil; {
+			offset += runSize
+		}
 		return
 	}
 	if buffer := make([]byte, r.Size()); readExactly(r.replica.data, buffer, r.start) == nil {
