@@ -1,6 +1,7 @@
 package importclient
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -118,6 +119,7 @@ func (s *Session) listUnreferencedFiles(parts []*protocol.ImportPart) (files []u
 		if s.tombstones.describe(entry).State == Live || entry.Guard != 0 && referenced[guardPart] == nil {
 			add(entry.File)
 			add(entry.Guard)
+			add(entry.ChunkList)
 		}
 	}
 	for _, part := range parts {
@@ -201,8 +203,10 @@ func (s *Session) mergeChangesLocked() []needlemap.Entry {
 
 // Save adds or overwrites a file, and returns once its content is saved. It fails with ErrDeleted
 // if the id is known to be deleted through this cluster. If verify, which may be nil, refuses the saved content, the entry stays as it was.
+// chunks are the files from which content was joined, which a delete of the id deletes too.
 func (s *Session) Save(
-	ctx context.Context, key uint64, cookie uint32, stamp Stamp, content *io.SectionReader, attributes client.Attributes, verify func(client.FileInfo) error,
+	ctx context.Context, key uint64, cookie uint32, stamp Stamp, content *io.SectionReader, attributes client.Attributes,
+	verify func(client.FileInfo) error, chunks ...fileid.Needle,
 ) (client.FileInfo, error) {
 	if s.IsDeleted(key, cookie) {
 		return client.FileInfo{}, ErrDeleted
@@ -212,15 +216,19 @@ func (s *Session) Save(
 		return info, err
 	}
 	info.ID = fileid.Needle{Volume: s.lease.volume, Key: key, Cookie: cookie}.String()
+	entry := needlemap.Entry{Key: key, Cookie: cookie, File: file, Stamp: stamp}
 	if verify != nil {
-		if err := verify(info); err != nil {
-			s.addGarbage(file)
-			return info, err
-		}
+		err = verify(info)
+	}
+	if list := needlemap.EncodeChunkList(chunks); err == nil && len(list) > 0 {
+		entry.ChunkList, _, err = s.writer.upload(ctx, io.NewSectionReader(bytes.NewReader(list), 0, int64(len(list))), client.Attributes{}, s.addGarbage)
+	}
+	if err != nil {
+		s.addGarbage(file)
+		return info, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entry := needlemap.Entry{Key: key, Cookie: cookie, File: file, Stamp: stamp}
 	if previous, _ := s.findLocked(key); s.isSwitched && previous.Cookie == cookie {
 		entry.Guard = cmp.Or(previous.Guard, previous.File)
 	}
@@ -253,7 +261,7 @@ func (s *Session) Delete(key uint64, stamp Stamp) {
 	defer s.mutex.Unlock()
 	entry, _ := s.findLocked(key)
 	if entry.Stamp = stamp; s.tombstones.describe(entry).State != Deleted {
-		entry.File, entry.Guard = 0, 0
+		entry.File, entry.Guard, entry.ChunkList = 0, 0, 0
 	}
 	s.putLocked(entry)
 }
@@ -265,7 +273,7 @@ func (s *Session) putLocked(entry needlemap.Entry) {
 		return
 	}
 	for _, file := range previous.ListFiles() {
-		if file != entry.File && file != entry.Guard {
+		if !slices.Contains(entry.ListFiles(), file) {
 			s.garbage = append(s.garbage, file)
 		}
 	}

@@ -88,30 +88,46 @@ func (s *Service) findRoute(ctx context.Context, source uint32) (route, error) {
 	return s.lookUpRoute(ctx, source)
 }
 
-// lookUpRoute is linearizable.
-func (s *Service) lookUpRoute(ctx context.Context, source uint32) (route, error) {
+// lookUpVolume is linearizable. It fails for a volume that is neither forwarded nor switched.
+func (s *Service) lookUpVolume(ctx context.Context, source uint32) (*protocol.LookupImportResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
 	response, err := s.metadata.LookupImport(ctx, source)
 	if err != nil {
-		return route{}, err
+		return nil, err
 	}
-	if err := response.CheckServed(source); err != nil || response.IsForwarded() {
+	return response, response.CheckServed(source)
+}
+
+// lookUpRoute is linearizable.
+func (s *Service) lookUpRoute(ctx context.Context, source uint32) (route, error) {
+	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
+	defer cancel()
+	response, err := s.lookUpVolume(ctx, source)
+	if err != nil || response.IsForwarded() {
 		return route{forwarded: response}, err
 	}
 	if cached, found := s.volumes.Load(source); found && cached.(*switchedVolume).state.MapVersion >= response.State.MapVersion {
 		return route{switched: cached.(*switchedVolume)}, nil
 	}
-	volume, err := newSwitchedVolume(ctx, s.files, response)
+	volume, err := newLocalVolume(ctx, s.files, response)
 	if err == nil {
 		s.volumes.Store(source, volume)
 	}
 	return route{switched: volume}, err
 }
 
+// router finds the route of a volume at first, and again after an attempt.
+type router struct {
+	find, lookUp func(ctx context.Context, source uint32) (route, error)
+}
+
+// getLocalRouter refuses a switched volume of which this server has no part.
+func (s *Service) getLocalRouter() router { return router{s.findRoute, s.lookUpRoute} }
+
 // followRoute calls attempt until it reports a final outcome, or the volume has the same route after the call as before.
-func (s *Service) followRoute(ctx context.Context, source uint32, attempt func(route) (isFinal bool, err error)) error {
-	current, err := s.findRoute(ctx, source)
+func (r router) followRoute(ctx context.Context, source uint32, attempt func(route) (isFinal bool, err error)) error {
+	current, err := r.find(ctx, source)
 	if err != nil {
 		return err
 	}
@@ -120,7 +136,7 @@ func (s *Service) followRoute(ctx context.Context, source uint32, attempt func(r
 		if isFinal {
 			return attemptErr
 		}
-		next, err := s.lookUpRoute(ctx, source)
+		next, err := r.lookUp(ctx, source)
 		if err != nil {
 			return err
 		} else if next.isSame(current) {
@@ -133,7 +149,7 @@ func (s *Service) followRoute(ctx context.Context, source uint32, attempt func(r
 
 // Open is blobapi.Backend.OpenFile.
 func (s *Service) Open(ctx context.Context, needle fileid.Needle, expected blobapi.Range) (file blobapi.File, err error) {
-	err = s.followRoute(ctx, needle.Volume, func(r route) (isFinal bool, err error) {
+	err = s.getLocalRouter().followRoute(ctx, needle.Volume, func(r route) (isFinal bool, err error) {
 		if r.switched != nil {
 			file, err = r.switched.open(ctx, needle, expected)
 			// A later map may have replaced this one, or the file.
@@ -157,30 +173,39 @@ func (s *Service) openForwarded(ctx context.Context, volume *protocol.LookupImpo
 
 // Delete is blobapi.Backend.DeleteFile.
 func (s *Service) Delete(ctx context.Context, needle fileid.Needle) (size int64, err error) {
-	err = s.followRoute(ctx, needle.Volume, func(r route) (isFinal bool, err error) {
+	size, chunks, err := s.deleteNeedle(ctx, s.getLocalRouter(), needle)
+	if err != nil || chunks.file == 0 {
+		return size, err
+	}
+	return size, s.deleteChunks(ctx, chunks)
+}
+
+func (s *Service) deleteNeedle(ctx context.Context, routes router, needle fileid.Needle) (size int64, chunks chunkList, err error) {
+	err = routes.followRoute(ctx, needle.Volume, func(r route) (isFinal bool, err error) {
 		if r.switched != nil {
-			size, err = s.deleteSwitched(ctx, r.switched, needle)
+			chunks.volume = r.switched
+			size, chunks.file, err = s.deleteSwitched(ctx, r.switched, needle)
 			return !errors.Is(err, errMapDeleted) && !errors.Is(err, errNotRecorded), err
 		}
 		// What the old cluster did counts only if it was before the switch.
 		size, err = s.deleteForwarded(ctx, r.forwarded, needle)
 		return false, err
 	})
-	return size, err
+	return size, chunks, err
 }
 
-func (s *Service) deleteSwitched(ctx context.Context, volume *switchedVolume, needle fileid.Needle) (size int64, err error) {
-	size, hasFile, err := volume.delete(ctx, needle)
+func (s *Service) deleteSwitched(ctx context.Context, volume *switchedVolume, needle fileid.Needle) (size int64, chunkList uint64, err error) {
+	size, hasFile, chunkList, err := volume.delete(ctx, needle)
 	if hasFile || volume.state.IsComplete || err != nil && !errors.Is(err, errNotInMap) {
-		return size, err
+		return size, chunkList, err
 	}
 	// The old cluster may have the file, for the next pass to find.
 	if recordErr := s.recordDelete(ctx, needle, volume.state); errors.Is(recordErr, errTooManyRecords) {
-		return 0, errNotInMap
+		return 0, 0, errNotInMap
 	} else if recordErr != nil {
-		return 0, recordErr
+		return 0, 0, recordErr
 	}
-	return 0, err
+	return 0, 0, err
 }
 
 func (s *Service) deleteForwarded(ctx context.Context, volume *protocol.LookupImportResponse, needle fileid.Needle) (size int64, err error) {

@@ -30,9 +30,13 @@ type switchedVolume struct {
 	index     atomic.Pointer[needlemap.Index]
 }
 
-// newSwitchedVolume fails with Misdirected if this server has no part of the volume.
-func newSwitchedVolume(ctx context.Context, files Files, response *protocol.LookupImportResponse) (*switchedVolume, error) {
-	v := &switchedVolume{files: files, state: response.State, signers: protocol.NewPartSigners(response.Parts), localPart: response.MainPart}
+func newSwitchedVolume(files Files, response *protocol.LookupImportResponse) *switchedVolume {
+	return &switchedVolume{files: files, state: response.State, signers: protocol.NewPartSigners(response.Parts), localPart: response.MainPart}
+}
+
+// newLocalVolume fails with Misdirected if this server has no part of the volume.
+func newLocalVolume(ctx context.Context, files Files, response *protocol.LookupImportResponse) (*switchedVolume, error) {
+	v := newSwitchedVolume(files, response)
 	for _, part := range response.Parts {
 		if files.GetLocalState(part.Volume) != nil {
 			v.localPart = part.Volume
@@ -106,25 +110,29 @@ func (v *switchedVolume) open(ctx context.Context, needle fileid.Needle, expecte
 	return v.files.OpenFile(ctx, id, expected)
 }
 
-// delete reports whether the map has a file for the key, or the delete is recorded already.
+// delete reports whether the map has a file for the key, or the delete is recorded already. It returns the key's chunk list, or 0.
 // It is safe with a map that is replaced meanwhile, because the first file of a live entry stays its guard.
-func (v *switchedVolume) delete(ctx context.Context, needle fileid.Needle) (size int64, hasFile bool, err error) {
+func (v *switchedVolume) delete(ctx context.Context, needle fileid.Needle) (size int64, hasFile bool, chunkList uint64, err error) {
 	if v.state.HasDeleted(needle.Key, needle.Cookie) {
-		return 0, true, nil
+		return 0, true, 0, nil
 	}
 	entry, err := v.find(ctx, needle.Key)
 	if err != nil || entry.File == 0 {
-		return 0, false, err
+		return 0, false, 0, err
 	}
 	if entry.Cookie != needle.Cookie {
-		return 0, true, rpc.Errorf(rpc.InvalidArgument, "file id %s was never assigned: its cookie is wrong", needle)
+		return 0, true, 0, rpc.Errorf(rpc.InvalidArgument, "file id %s was never assigned: its cookie is wrong", needle)
 	}
-	for _, file := range entry.ListFiles() {
-		if id, signErr := v.signers.Sign(file); signErr == nil { // A dropped part has only deleted files.
-			if size, err = v.files.DeleteFile(ctx, id); err != nil {
-				break
-			}
-		}
+	if _, err = v.deleteFile(ctx, entry.Guard); err == nil {
+		size, err = v.deleteFile(ctx, entry.File)
 	}
-	return size, true, err
+	return size, true, entry.ChunkList, err
+}
+
+func (v *switchedVolume) deleteFile(ctx context.Context, file uint64) (size int64, err error) {
+	id, err := v.signers.Sign(file)
+	if file == 0 || err != nil {
+		return 0, nil // A dropped part has only deleted files.
+	}
+	return v.files.DeleteFile(ctx, id)
 }

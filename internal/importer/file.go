@@ -25,6 +25,8 @@ type file struct {
 	subject Warning
 	version stamp
 	held    heldVersion
+	// chunks are those of a manifest.
+	chunks []fileid.Needle
 }
 
 // clusterError is a failure that every other file would have too. It ends the import.
@@ -144,7 +146,7 @@ func (p *pass) save(ctx context.Context, f *file, content *io.SectionReader, att
 			mismatch = fmt.Errorf("the cluster saved %d bytes with checksum %s, expected %d with %s", info.Size, info.ETag, content.Size(), expected)
 		}
 		return mismatch
-	})
+	}, f.chunks...)
 	switch {
 	case errors.Is(err, importclient.ErrDeleted):
 		return nil

@@ -60,11 +60,12 @@ type Options struct {
 type Importer struct {
 	options Options
 	// store and cluster are nil in a dry run.
-	store    *client.Client
-	cluster  *importclient.Cluster
-	settings importclient.Settings
-	host     string
-	jobs     []*job
+	store       *client.Client
+	cluster     *importclient.Cluster
+	settings    importclient.Settings
+	openSession func(context.Context, *job) (session, error)
+	host        string
+	jobs        []*job
 
 	loadedBytes, expandedBytes, indexBytes, fileSlots *semaphore.Weighted
 
@@ -87,8 +88,8 @@ func New(store *client.Client, locations []seaweedfs.Location, options Options) 
 		loadedBytes: semaphore.NewWeighted(maxLoadedBytes), expandedBytes: semaphore.NewWeighted(maxExpandedBytes),
 		indexBytes: semaphore.NewWeighted(maxIndexBytes), fileSlots: semaphore.NewWeighted(maxFileCount),
 	}
-	if store != nil {
-		im.cluster = importclient.New(store)
+	if im.openSession = openDrySession; store != nil {
+		im.cluster, im.openSession = importclient.New(store), im.openClusterSession
 	}
 	return im, nil
 }

@@ -39,6 +39,9 @@ func (p *pass) saveManifest(ctx context.Context, f *file) error {
 	if err != nil {
 		return err
 	}
+	for _, c := range chunks {
+		f.chunks = append(f.chunks, c.id)
+	}
 	attributes := client.Attributes{Name: cmp.Or(manifest.Name, f.Name), ContentType: manifest.ContentType}
 	if p.isDryRun() {
 		err = p.save(ctx, f, io.NewSectionReader(nil, 0, manifest.Size), attributes, nil)

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/importclient"
 )
 
@@ -21,17 +22,14 @@ type session interface {
 	Entries() iter.Seq[importclient.Entry]
 	SetExpectedBytes(byteCount uint64)
 	Save(ctx context.Context, key uint64, cookie uint32, stamp importclient.Stamp, content *io.SectionReader,
-		attributes client.Attributes, verify func(client.FileInfo) error) (client.FileInfo, error)
+		attributes client.Attributes, verify func(client.FileInfo) error, chunks ...fileid.Needle) (client.FileInfo, error)
 	SetStamp(key uint64, stamp importclient.Stamp)
 	Delete(key uint64, stamp importclient.Stamp)
 	Commit(ctx context.Context, options importclient.CommitOptions) error
 	Close() error
 }
 
-func (im *Importer) openSession(ctx context.Context, j *job) (session, error) {
-	if im.isDryRun() {
-		return &drySession{entries: map[uint64]importclient.Entry{}}, nil
-	}
+func (im *Importer) openClusterSession(ctx context.Context, j *job) (session, error) {
 	// The name must not depend on the plan, so that a restarted importer takes its lease over at once.
 	directory := j.sources[0].BasePath
 	for _, source := range j.sources {
@@ -40,18 +38,27 @@ func (im *Importer) openSession(ctx context.Context, j *job) (session, error) {
 	return im.cluster.Open(ctx, j.volumeID, importclient.Options{Owner: im.host + ":" + filepath.Dir(directory) + j.ownerSuffix, ExpectedBytes: uint64(j.size)})
 }
 
-// drySession is the map of a volume that was never imported. It saves no content.
+// drySession keeps a map in memory, and saves no content.
 type drySession struct {
-	mutex   sync.Mutex
-	entries map[uint64]importclient.Entry
+	mutex    sync.Mutex
+	entries  map[uint64]importclient.Entry
+	progress []byte
 }
 
-func (*drySession) IsSwitched() bool                                         { return false }
-func (*drySession) Progress() []byte                                         { return nil }
-func (*drySession) IsDeleted(uint64, uint32) bool                            { return false }
-func (*drySession) SetExpectedBytes(uint64)                                  {}
-func (*drySession) Commit(context.Context, importclient.CommitOptions) error { return nil }
-func (*drySession) Close() error                                             { return nil }
+func openDrySession(context.Context, *job) (session, error) {
+	return &drySession{entries: map[uint64]importclient.Entry{}}, nil
+}
+
+func (*drySession) IsSwitched() bool              { return false }
+func (s *drySession) Progress() []byte            { return s.progress }
+func (*drySession) IsDeleted(uint64, uint32) bool { return false }
+func (*drySession) SetExpectedBytes(uint64)       {}
+func (*drySession) Close() error                  { return nil }
+
+func (s *drySession) Commit(_ context.Context, options importclient.CommitOptions) error {
+	s.progress = options.Progress
+	return nil
+}
 
 func (s *drySession) Find(key uint64) (importclient.Entry, bool) {
 	s.mutex.Lock()
@@ -67,7 +74,7 @@ func (s *drySession) Entries() iter.Seq[importclient.Entry] {
 }
 
 func (s *drySession) Save(_ context.Context, key uint64, cookie uint32, stamp importclient.Stamp, _ *io.SectionReader,
-	attributes client.Attributes, _ func(client.FileInfo) error,
+	attributes client.Attributes, _ func(client.FileInfo) error, _ ...fileid.Needle,
 ) (client.FileInfo, error) {
 	s.put(importclient.Entry{Key: key, Cookie: cookie, Stamp: stamp})
 	return client.FileInfo{Attributes: attributes, ModifiedAt: attributes.Timestamp}, nil

@@ -3,7 +3,7 @@
 //
 //	header    magic (8), entry count (4), progress length (4)
 //	index     for each page of 128 entries, its first key (8)
-//	entries   in key order: key (8), cookie (4), file (8), guard (8)
+//	entries   in key order: key (8), cookie (4), file (8), guard (8), chunk list (8)
 //	stamps    for each entry (24)
 //	progress
 //
@@ -20,7 +20,7 @@ const (
 	magic          = "SMALTIM1"
 	headerSize     = 16
 	keySize        = 8
-	entrySize      = 28
+	entrySize      = 36
 	entriesPerPage = 128
 	stampSize      = 24
 )
@@ -37,12 +37,14 @@ type Entry struct {
 	// Guard, unless 0, had the content before an overwrite. A delete that used an earlier map may
 	// reach only that file, so the key is deleted if either file is.
 	Guard uint64
-	Stamp Stamp
+	// ChunkList, unless 0, has the ids of the chunks from which File was joined. They are deleted with it.
+	ChunkList uint64
+	Stamp     Stamp
 }
 
-// ListFiles returns the files of the entry, the guard first.
+// ListFiles returns the files of the entry.
 func (e *Entry) ListFiles() []uint64 {
-	return slices.DeleteFunc([]uint64{e.Guard, e.File}, func(file uint64) bool { return file == 0 })
+	return slices.DeleteFunc([]uint64{e.Guard, e.File, e.ChunkList}, func(file uint64) bool { return file == 0 })
 }
 
 // layout has the offsets of the sections of a map.
@@ -83,7 +85,7 @@ func Encode(entries []Entry, progress []byte) []byte {
 	}
 	for _, entry := range entries {
 		encoded = order.AppendUint32(order.AppendUint64(encoded, entry.Key), entry.Cookie)
-		encoded = order.AppendUint64(order.AppendUint64(encoded, entry.File), entry.Guard)
+		encoded = order.AppendUint64(order.AppendUint64(order.AppendUint64(encoded, entry.File), entry.Guard), entry.ChunkList)
 	}
 	for _, entry := range entries {
 		encoded = append(encoded, entry.Stamp[:]...)
@@ -107,5 +109,8 @@ func Decode(encoded []byte) (entries []Entry, progress []byte, err error) {
 
 func decodeEntry(encoded []byte) Entry {
 	order := binary.LittleEndian
-	return Entry{Key: order.Uint64(encoded), Cookie: order.Uint32(encoded[8:]), File: order.Uint64(encoded[12:]), Guard: order.Uint64(encoded[20:])}
+	return Entry{
+		Key: order.Uint64(encoded), Cookie: order.Uint32(encoded[8:]),
+		File: order.Uint64(encoded[12:]), Guard: order.Uint64(encoded[20:]), ChunkList: order.Uint64(encoded[28:]),
+	}
 }

@@ -118,8 +118,8 @@ func (c *clients) pick(random *rand.Rand) *file {
 
 type assignment struct{ FID, URL string }
 
-func assignAtSeaweedFS(query string) (assigned assignment, err error) {
-	status, reply, err := send("GET", "http://"+oldMaster+"/dir/assign?"+query, nil)
+func assignAtSeaweedFS(collection string, count int) (assigned assignment, err error) {
+	status, reply, err := send("GET", fmt.Sprintf("http://%s/dir/assign?collection=%s&count=%d", oldMaster, collection, count), nil)
 	if err != nil || status != http.StatusOK {
 		return assigned, fmt.Errorf("assign: %d %s %v", status, reply, err)
 	}
@@ -138,9 +138,9 @@ func uploadForm(url, name string, content []byte) error {
 	return nil
 }
 
-// uploadToSeaweedFS saves a batch of files. It overwrites and deletes a few of them.
-func (c *clients) uploadToSeaweedFS(random *rand.Rand, count int) error {
-	assigned, err := assignAtSeaweedFS(fmt.Sprintf("count=%d&collection=%s", count, []string{"", "", "thumbnails"}[random.IntN(3)]))
+// uploadToSeaweedFS saves a batch of files. It overwrites a few of them.
+func (c *clients) uploadToSeaweedFS(random *rand.Rand, collection string, count int) error {
+	assigned, err := assignAtSeaweedFS(collection, count)
 	for index := 0; index < count && err == nil; index++ {
 		f := &file{id: fmt.Sprintf("%s_%d", assigned.FID, index), seed: random.Uint64(), size: drawSize(random), isOld: true}
 		url, name := "http://"+assigned.URL+"/"+f.id, map[bool]string{true: "a.txt", false: "a.jpg"}[f.isText()]
@@ -158,12 +158,12 @@ func (c *clients) uploadToSeaweedFS(random *rand.Rand, count int) error {
 }
 
 // uploadChunkedFile saves a video as "weed upload" does.
-func (c *clients) uploadChunkedFile(random *rand.Rand) error {
+func (c *clients) uploadChunkedFile(random *rand.Rand, collection string) error {
 	f := &file{seed: random.Uint64() | 1, size: chunkSize + random.IntN(2*chunkSize), isOld: true}
 	var chunks []map[string]any
 	for offset, content := 0, f.getContent(); offset < f.size; offset += chunkSize {
 		chunk := content[offset:min(offset+chunkSize, f.size)]
-		assigned, err := assignAtSeaweedFS("")
+		assigned, err := assignAtSeaweedFS(collection, 1)
 		if err == nil {
 			err = uploadForm("http://"+assigned.URL+"/"+assigned.FID, "chunk", chunk)
 		}
@@ -173,7 +173,7 @@ func (c *clients) uploadChunkedFile(random *rand.Rand) error {
 		chunks = append(chunks, map[string]any{"fid": assigned.FID, "offset": offset, "size": len(chunk)})
 	}
 	manifest, _ := json.Marshal(map[string]any{"name": "a.mp4", "mime": "video/mp4", "size": f.size, "chunks": chunks})
-	assigned, err := assignAtSeaweedFS("")
+	assigned, err := assignAtSeaweedFS(collection, 1)
 	if err == nil {
 		f.id, err = assigned.FID, uploadForm("http://"+assigned.URL+"/"+assigned.FID+"?cm=true", "a.mp4", manifest)
 		c.add(f)

@@ -113,14 +113,14 @@ func populate(t *testing.T, c *clients, random *rand.Rand, fileCount int) {
 	var group errgroup.Group
 	group.SetLimit(48)
 	for index := range fileCount / batchCount {
-		batchRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+		batchRandom, collection := rand.New(rand.NewPCG(random.Uint64(), 0)), collections[index%len(collections)]
 		group.Go(func() error {
-			if index%(fileCount/batchCount/10) == 0 {
-				if err := c.uploadChunkedFile(batchRandom); err != nil {
+			if index < len(collections) {
+				if err := c.uploadChunkedFile(batchRandom, collection); err != nil {
 					return err
 				}
 			}
-			return c.uploadToSeaweedFS(batchRandom, batchCount)
+			return c.uploadToSeaweedFS(batchRandom, collection, batchCount)
 		})
 	}
 	require.NoError(t, group.Wait())
@@ -146,7 +146,7 @@ func TestGuide(t *testing.T) {
 	}
 	t.Logf("seed %d", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
-	old, c, start := startSeaweedFS(t, 1024), &clients{t: t}, time.Now()
+	old, c, start := startSeaweedFS(t), &clients{t: t}, time.Now()
 	populate(t, c, random, fileCount)
 	oldSize := measureSpace(old.directory, ".dat", ".idx")
 	t.Logf("SeaweedFS has %d files, which take %d MiB with their copies, after %v", len(c.files), oldSize>>20, time.Since(start).Round(time.Second))
@@ -169,7 +169,7 @@ func TestGuide(t *testing.T) {
 	startWorkers(ctx, &workers, random, 4, 30*time.Millisecond, func(random *rand.Rand) { c.delete(c.pick(random), random.IntN(2) == 0) })
 	startWorkers(ctx, &workers, random, 2, 20*time.Millisecond, func(random *rand.Rand) {
 		// They stop once a batch has moved. An upload to a read-only volume fails.
-		if moved, _ := os.ReadFile(w.directory + "/moved.txt"); len(moved) == 0 && c.uploadToSeaweedFS(random, 1) == nil {
+		if moved, _ := os.ReadFile(w.directory + "/moved.txt"); len(moved) == 0 && c.uploadToSeaweedFS(random, collections[random.IntN(len(collections))], 1) == nil {
 			c.oldUploadCount.Add(1)
 		}
 	})
@@ -188,6 +188,7 @@ func TestGuide(t *testing.T) {
 		c.readCount.Load(), c.uploadCount.Load(), c.deleteCount.Load(), c.oldUploadCount.Load(), c.oldDeleteCount.Load())
 	t.Logf("%d importers killed; their peak memory: %d MiB; peak space of both clusters: %d MiB", killCount, peakMemory>>20, peakSize>>20)
 	require.Positive(t, killCount)
+	require.Less(t, peakSize, 2*oldSize)
 	require.Zero(t, measureSpace(old.directory, ".dat"))
 
 	start = time.Now()

@@ -26,18 +26,19 @@ func TestImport(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	for name, test := range map[string]func(*testing.T, *site){
-		"answers as SeaweedFS did":      testFixtures,
-		"refuses by name":               testRefusals,
-		"picks up later changes":        testLaterChanges,
-		"merges replicas":               testDifferingReplicas,
-		"orders unequal revisions":      testUnequalRevisions,
-		"repairs damage":                testDamage,
-		"streams large files":           testLargeFiles,
-		"resumes, and runs many times":  testKillAndConcurrency,
-		"keeps deletes through Smalti":  testDeletesAreFinal,
-		"reports changed attributes":    testChangedAttributes,
-		"names the cause of bad input":  testBadInput,
-		"waits for the chunks' volumes": testMissingChunks,
+		"answers as SeaweedFS did":       testFixtures,
+		"refuses by name":                testRefusals,
+		"picks up later changes":         testLaterChanges,
+		"merges replicas":                testDifferingReplicas,
+		"orders unequal revisions":       testUnequalRevisions,
+		"repairs damage":                 testDamage,
+		"deletes chunks with their file": testDeleteOfChunks,
+		"streams large files":            testLargeFiles,
+		"resumes, and runs many times":   testKillAndConcurrency,
+		"keeps deletes through Smalti":   testDeletesAreFinal,
+		"reports changed attributes":     testChangedAttributes,
+		"names the cause of bad input":   testBadInput,
+		"waits for the chunks' volumes":  testMissingChunks,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -246,6 +247,31 @@ func testMissingChunks(t *testing.T, s *site) {
 	require.Equal(t, []string{broken, wrongSize}, []string{r.refusals[0].ID, r.refusals[1].ID})
 	require.Contains(t, r.refusals[0].Cause, deletedChunk)
 	s.requireFiles(t, map[string]string{complete: "abcabc", broken: notFound, wrongSize: notFound})
+}
+
+func testDeleteOfChunks(t *testing.T, s *site) {
+	// With four servers, some of these volumes have no replica at the one that takes the delete.
+	var chunks, directories []string
+	expected := map[string]string{}
+	for range 6 {
+		replica := s.createReplicas(t, 1)[0]
+		directories = append(directories, replica.directory)
+		expected[put(100, "other", replica)] = "other"
+		for key := range uint64(50) {
+			chunks = append(chunks, put(key+1, "abc", replica))
+			expected[chunks[len(chunks)-1]] = notFound
+		}
+	}
+	a := s.createReplicas(t, 1)[0]
+	id, sharing := putManifest(a, 1, 3, chunks...), putManifest(a, 2, 3, chunks[0])
+	expected[id], expected[sharing] = notFound, "abc"
+	directories = append(directories, a.directory)
+	s.runImport(t, 0, directories...)
+	s.runImport(t, 0, directories...) // It deletes what no entry refers to.
+	s.RunCommand("rm", chunks[1])
+	s.RunCommand("rm", id)
+	s.RunCommand("rm", id)
+	s.requireFiles(t, expected)
 }
 
 func testKillAndConcurrency(t *testing.T, s *site) {

@@ -24,6 +24,9 @@ const (
 	waitTimeout  = 5 * time.Minute
 )
 
+// collections each have five consecutive volumes, like those that take uploads at one time. A file's chunks are spread over them.
+var collections = strings.Split(",2019,2020,2021,2022,2023,2024,2025,2026,my_thumbnails", ",")
+
 func TestMain(m *testing.M) { os.Exit(cluster.RunInNamespaces(m)) }
 
 // sshScript runs a command on a host: with that host's name, home directory and /mnt.
@@ -38,7 +41,7 @@ exec unshare --mount --uts sh -c "hostname $host && mount --bind mnt /mnt && exe
 // oldCluster is SeaweedFS on the hosts s1 to s4, with two disks each and three copies of a volume.
 type oldCluster struct{ directory string }
 
-func startSeaweedFS(t *testing.T, volumeSizeMiB int) *oldCluster {
+func startSeaweedFS(t *testing.T) *oldCluster {
 	cluster.RequireNamespaces(t)
 	o := &oldCluster{directory: t.TempDir()}
 	hosts := "127.0.0.1 localhost\n"
@@ -49,7 +52,7 @@ func startSeaweedFS(t *testing.T, volumeSizeMiB int) *oldCluster {
 	require.NoError(t, syscall.Mount(o.directory+"/hosts", "/etc/hosts", "", syscall.MS_BIND, ""))
 	t.Cleanup(func() { _ = syscall.Unmount("/etc/hosts", 0) })
 
-	o.startProcess(t, "s1", "master", "-mdir="+t.TempDir(), "-peers=none", "-telemetry=false", "-defaultReplication=002", fmt.Sprint("-volumeSizeLimitMB=", volumeSizeMiB))
+	o.startProcess(t, "s1", "master", "-mdir="+t.TempDir(), "-peers=none", "-telemetry=false", "-defaultReplication=002", "-volumeSizeLimitMB=1024")
 	for index := range oldHostCount {
 		host := fmt.Sprint("s", index+1)
 		disks := []string{filepath.Join(o.directory, host, "mnt/disk1/seaweedfs"), filepath.Join(o.directory, host, "mnt/disk2/seaweedfs")}
@@ -62,7 +65,11 @@ func startSeaweedFS(t *testing.T, volumeSizeMiB int) *oldCluster {
 		_, topology, _ := send("GET", "http://"+oldMaster+"/dir/status", nil)
 		return strings.Count(string(topology), "PublicUrl") == oldHostCount
 	})
-	for _, path := range []string{"/vol/grow?count=12", "/vol/grow?count=6&collection=thumbnails", "/dir/assign"} {
+	var paths []string
+	for _, collection := range collections {
+		paths = append(paths, "/vol/grow?count=5&collection="+collection)
+	}
+	for _, path := range append(paths, "/dir/assign") {
 		cluster.WaitUntil(t, waitTimeout, "SeaweedFS answers "+path, func() bool {
 			status, _, _ := send("GET", "http://"+oldMaster+path, nil)
 			return status == 200

@@ -30,7 +30,7 @@ type site struct {
 
 func startSite(t *testing.T) *site {
 	s := &site{Cluster: cluster.Start(t, cluster.Options{
-		MetadataNodeCount: 1, VolumeServerCount: 3, ExtraArguments: []string{"--first-volume-id", fmt.Sprint(firstVolumeID)},
+		MetadataNodeCount: 1, VolumeServerCount: 4, ExtraArguments: []string{"--first-volume-id", fmt.Sprint(firstVolumeID)},
 	})}
 	s.lastVolumeID.Store(10) // The fixtures have lower ids.
 	return s

@@ -1,0 +1,70 @@
+package imported
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/blobapi"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/needlemap"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// parallelDeleteCount is how many chunks of a file are deleted at once.
+const parallelDeleteCount = 64
+
+// chunkList is the file that lists the chunks of a joined file.
+type chunkList struct {
+	volume *switchedVolume
+	file   uint64
+}
+
+// deleteChunks deletes the chunks of a deleted file, as SeaweedFS does. The list goes last, so a repeated
+// delete of the file continues after a failure.
+func (s *Service) deleteChunks(ctx context.Context, list chunkList) error {
+	chunks, err := list.read(ctx)
+	if rpc.CodeOf(err) == rpc.NotFound {
+		return nil // Another request has deleted them.
+	} else if err != nil {
+		return err
+	}
+	routes := router{s.lookUpAnyRoute, s.lookUpAnyRoute}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelDeleteCount)
+	for _, chunk := range chunks {
+		group.Go(func() error {
+			_, _, err := s.deleteNeedle(groupCtx, routes, chunk)
+			// The key may have been deleted and used again, and a full record of deletes must not fail this one for good.
+			if code := rpc.CodeOf(err); err == nil || code == rpc.NotFound || code == rpc.InvalidArgument || errors.Is(err, errTooManyRecords) {
+				return nil
+			}
+			return rpc.Errorf(rpc.Unavailable, "the file is deleted, but not its chunk %s: %v", chunk, err)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	_, err = list.volume.deleteFile(ctx, list.file)
+	return err
+}
+
+func (l chunkList) read(ctx context.Context) ([]fileid.Needle, error) {
+	file, err := l.volume.openInternally(ctx, l.file)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	encoded, err := blobapi.ReadContiguous(ctx, file, 0, file.GetInfo().Size)
+	return needlemap.DecodeChunkList(encoded), err
+}
+
+// lookUpAnyRoute is lookUpRoute, except that it relays the calls for a volume of which this server has no part.
+func (s *Service) lookUpAnyRoute(ctx context.Context, source uint32) (route, error) {
+	response, err := s.lookUpVolume(ctx, source)
+	if err != nil || response.IsForwarded() {
+		return route{forwarded: response}, err
+	}
+	return route{switched: newSwitchedVolume(s.files, response)}, nil
+}
