@@ -29,7 +29,7 @@ const (
 func trimMemory(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/cycles/automatic:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}}
 	var previousCycleCount, previousBytes, trimmedUntil uint64
-	for async.Sleep(ctx, memoryTrimPeriod) {
+	for async.SleepUntilTick(ctx, memoryTrimPeriod) {
 		bufferpool.Trim()
 		metrics.Read(samples)
 		cycleCount, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()

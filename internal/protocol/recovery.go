@@ -1,8 +1,7 @@
 package protocol
 
 import (
-	"time"
-
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -26,7 +25,7 @@ var (
 
 const (
 	// AnnouncementInterval is the period of AnnounceServer.
-	AnnouncementInterval = 500 * time.Millisecond
+	AnnouncementInterval = 3 * async.TickInterval
 	// RecoveryPageBytes is the size at which a ListEvidenceResponse or a RecoveryPage ends.
 	RecoveryPageBytes = 1 << 20
 )

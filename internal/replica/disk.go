@@ -175,7 +175,7 @@ func (m *Manager) loadDisk(d *disk) {
 // runLineage writes the changes of the disk's lineage. Losing one only repeats comparisons.
 func (m *Manager) runLineage(ctx context.Context, d *disk) {
 	for isRunning := true; isRunning; {
-		isRunning = async.Sleep(ctx, lineageInterval)
+		isRunning = async.SleepUntilTick(ctx, lineageInterval)
 		if err := d.lineage.store(d.Disk); err != nil && d.Err() == nil {
 			m.config.Logger.Warn("write the disk's lineage", "disk", d.Directory(), "error", err)
 		}

@@ -28,7 +28,7 @@ func (m *Manager) RegisterRecovery() {
 func (m *Manager) AwaitRecovery(ctx context.Context) error {
 	m.refreshDisks() // Run may not have started.
 	var previous []*history.Position
-	for async.Sleep(ctx, protocol.AnnouncementInterval) {
+	for async.SleepUntilTick(ctx, protocol.AnnouncementInterval) {
 		if m.witness.IsReplaced() {
 			return node.ErrRestart
 		}

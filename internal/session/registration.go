@@ -75,7 +75,7 @@ func (s *Session) runRegistration(ctx context.Context) {
 		}
 		select {
 		case <-s.registration.wake:
-		case <-time.After(HeartbeatInterval):
+		case <-time.After(time.Until(async.GetNextTick(2 * async.TickInterval))):
 		case <-ctx.Done():
 		}
 	}
