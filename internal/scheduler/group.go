@@ -11,8 +11,9 @@ import (
 const (
 	// maxGroupBytes is also bounded like the size of one volume, by minVolumesPerDisk.
 	maxGroupBytes = 64 << 20
-	// minGroupCount leaves assigns as many replica sets as they use at once.
-	minGroupCount = 16
+	// Groups have minGroupLength volumes, or more if there would otherwise be over maxGroupCount.
+	minGroupLength = 16
+	maxGroupCount  = 16
 )
 
 // grouping is zero if the volumes are too large, or the disks too few, for groups.
@@ -30,7 +31,7 @@ func (p *Planner) chooseGrouping() grouping {
 		}
 	}
 	g := grouping{int(groupBytes / p.config.VolumeSizeBytes), (diskCount - diskCount/idleDiskDivisor) / metadata.ReplicaCount}
-	if min(g.maxLength, g.volumeCount/minGroupCount) < 2 {
+	if g.maxLength < 2 || g.volumeCount < 2*minGroupLength {
 		return grouping{}
 	}
 	return g
@@ -39,7 +40,7 @@ func (p *Planner) chooseGrouping() grouping {
 // planGroups returns the groups that raise healthyCount to the usual number of writable volumes plus spareCount.
 func (p *Planner) planGroups(healthyCount, spareCount int) (volumes []*metadata.NewVolume) {
 	targetCount := p.grouping.volumeCount + spareCount
-	length := min(p.grouping.maxLength, targetCount/minGroupCount)
+	length := min(p.grouping.maxLength, max(minGroupLength, targetCount/maxGroupCount))
 	for length > 0 && healthyCount+len(volumes) < targetCount && len(volumes)+length <= p.getCreationLimit() {
 		disks := p.chooseCopyset(nil, Reachable)
 		if len(disks) < metadata.ReplicaCount {
