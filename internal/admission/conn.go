@@ -146,9 +146,6 @@ func (c *Conn) admitFirstData(data []byte) bool {
 		return true
 	}
 	c.finishHandshake = c.controller.handshakes.admit(c, data, dataAge)
-	if c.finishHandshake == nil {
-		c.controller.refusedHandshakeCount.Add(1)
-	}
 	return c.finishHandshake != nil
 }
 

@@ -22,13 +22,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 const (
 	// reserveConnectionCount connections beyond the limit are accepted, for critical requests only.
 	reserveConnectionCount = 1024
-	// busyRequestCount requests in progress make a node busy.
-	busyRequestCount = 32
 	// minIdleTimeout applies at the limit of connections.
 	minIdleTimeout = 2 * time.Second
 )
@@ -54,8 +53,6 @@ type Controller struct {
 	uploads    atomic.Pointer[UploadLimiter] // Only a volume server has one.
 	// acceptDelay is the time.Duration for which the first data of the latest connection waited in the kernel.
 	acceptDelay atomic.Int64
-	// refusedHandshakeCount is reset by the UploadLimiter.
-	refusedHandshakeCount atomic.Int32
 }
 
 // NewController returns a controller, and registers its metrics.
@@ -97,20 +94,11 @@ func (c *Controller) LimitIdleTimeout(timeout time.Duration) time.Duration {
 	return min(timeout, max(minIdleTimeout, 2*timeout/time.Duration(c.maxConnectionCount)*time.Duration(freeCount)))
 }
 
-// EnableEarlyRefusals makes the node, while it is busy, refuse a few of a client's handshakes as soon as they
-// queue. It is for nodes that can replace each other: the client then moves a part of its load, whereas a
-// later refusal of all its handshakes moves the whole. It must be called before Accept.
-func (c *Controller) EnableEarlyRefusals() {
-	c.handshakes.refusesEarly = func() bool {
-		return c.handshakes.queue.length.Load() > 0 || c.requests.runningCount.Load() >= busyRequestCount
-	}
-}
-
 // takeArrivalDelay returns how long a request now waits before its handler starts. Handshakes
-// delay no request on an open connection, so they count only by the share of attempts that they end.
+// delay no request on an open connection, so they count only by the share of attempts that they make late.
 func (c *Controller) takeArrivalDelay(requestCount int32) time.Duration {
-	refusedCount := c.refusedHandshakeCount.Swap(0)
-	handshakeDelay := poolHandshakeTimeout * time.Duration(refusedCount) / time.Duration(refusedCount+max(requestCount, minQueuedUploadCount))
+	lateCount := c.handshakes.lateCount.Swap(0)
+	handshakeDelay := timeouts.Promised * time.Duration(lateCount) / time.Duration(lateCount+max(requestCount, minQueuedUploadCount))
 	return handshakeDelay + c.requests.queue.getDelay() + time.Duration(c.acceptDelay.Swap(0))
 }
 

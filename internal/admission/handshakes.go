@@ -12,46 +12,45 @@ import (
 )
 
 const (
-	// New connections may use these shares of the threads' time, while other work waits for a thread and while none does.
-	busyHandshakeShare = 0.3
-	idleHandshakeShare = 0.9
 	// A connection costs about connectionCostRatio times the computation that is measured.
 	connectionCostRatio    = 2
 	initialComputationTime = 300 * time.Microsecond
-	// maxComputationTime keeps a pause of the process from counting as the cost of a handshake.
-	maxComputationTime     = 10 * time.Millisecond
-	handshakeBurstDuration = 20 * time.Millisecond
 
 	maxHandshakeTimeout = 5 * time.Second
 	// maxReplyDelay bounds how long a distant or stalled client keeps a handshake counted.
 	maxReplyDelay = 100 * time.Millisecond
-
-	// Up to maxOverdueCount handshakes that a pause of the node has delayed by overdueAge are served. If more
-	// arrive within overdueCountDelay, they are refused, and their clients try a node that need not catch up.
-	overdueAge        = timeouts.Request
-	maxOverdueCount   = 32
-	overdueCountDelay = 15 * time.Millisecond
 )
+
+// handshakeBudget is the share of the threads' time for new connections, while other work waits for a thread and while none does.
+type handshakeBudget struct {
+	busyShare, idleShare float64
+	burstDuration        time.Duration
+}
+
+var defaultBudget = handshakeBudget{busyShare: 0.3, idleShare: 0.9, burstDuration: 20 * time.Millisecond}
 
 // handshakeLimiter paces TLS handshakes by their measured cost. That is elapsed time, so the rate
 // also falls with a costlier key exchange, and when other processes take the cores.
 type handshakeLimiter struct {
+	budget     handshakeBudget
 	saturation saturationMeter
-	// refusesEarly is nil unless Controller.EnableEarlyRefusals was called.
-	refusesEarly func() bool
+	// failover is nil unless Controller.ExpectFailover was called.
+	failover *failoverPolicy
 	// computationTime is a moving average. Racing updates may lose a sample, which is harmless.
-	computationTime            atomic.Int64
-	waitingCount, overdueCount atomic.Int32
-	oldestOverdueAge           atomic.Int64
-	queue                      queue
-	bucket                     tokenBucket
+	computationTime atomic.Int64
+	waitingCount    atomic.Int32
+	// lateCount is the handshakes that have waited for timeouts.Promised. The UploadLimiter resets it.
+	lateCount atomic.Int32
+	overdue   overdueFilter
+	queue     queue
+	bucket    tokenBucket
 
 	mutex   sync.Mutex
 	sources map[sourceKey]*source
 }
 
 func newHandshakeLimiter(config Config) *handshakeLimiter {
-	l := &handshakeLimiter{sources: make(map[sourceKey]*source)}
+	l := &handshakeLimiter{budget: defaultBudget, sources: make(map[sourceKey]*source)}
 	l.saturation.threadCount, l.saturation.countRunnable = config.ThreadCount, countRunnableGoroutines
 	l.computationTime.Store(int64(initialComputationTime))
 	l.queue.initialize(l, config.Metrics, "handshake", &l.waitingCount)
@@ -72,11 +71,17 @@ func (l *handshakeLimiter) admit(conn *Conn, hello []byte, helloAge time.Duratio
 		}
 		return func(bool) {}
 	}
+	if !l.overdue.admit(helloAge) {
+		l.queue.refusals.Inc()
+		return nil
+	}
+	lateTimer := time.AfterFunc(timeouts.Promised-time.Millisecond, func() { l.lateCount.Add(1) })
+	defer lateTimer.Stop()
 	address, _ := conn.RemoteAddr().(*net.TCPAddr)
 	key := sourceKey{ip: address.AddrPort().Addr()}
 	copy(key.recordHeader[:], hello)
 	s, p := l.retainSource(key)
-	if p == PriorityDefault && helloAge > overdueAge && !l.admitOverdue(helloAge) || !s.queue.wait(conn, PriorityDefault) {
+	if !s.queue.wait(conn, PriorityDefault) {
 		l.releaseSource(key)
 		return nil
 	}
@@ -96,22 +101,6 @@ func (l *handshakeLimiter) admit(conn *Conn, hello []byte, helloAge time.Duratio
 		timer.Stop()
 		release()
 	}
-}
-
-// admitOverdue reports whether a handshake that has timed out in the kernel's queue is one of few.
-// Refusals follow the arrivals at twice their rate: all retries at once would need as many new connections.
-func (l *handshakeLimiter) admitOverdue(helloAge time.Duration) bool {
-	defer l.overdueCount.Add(-1)
-	if l.overdueCount.Add(1) == 1 {
-		l.oldestOverdueAge.Store(int64(helloAge))
-	}
-	time.Sleep(overdueCountDelay)
-	if l.overdueCount.Load() <= maxOverdueCount {
-		return true
-	}
-	time.Sleep(min((time.Duration(l.oldestOverdueAge.Load())-helloAge)/2, overdueAge))
-	l.queue.refusals.Inc()
-	return false
 }
 
 func (l *handshakeLimiter) retainSource(key sourceKey) (*source, Priority) {
@@ -135,14 +124,16 @@ func (l *handshakeLimiter) releaseSource(key sourceKey) {
 	}
 }
 
+// recordComputation bounds the sample, which may include a collection or a pause of the process.
 func (l *handshakeLimiter) recordComputation(duration time.Duration) {
-	l.computationTime.Add((int64(min(duration, maxComputationTime)) - l.computationTime.Load()) / 32)
+	mean := l.computationTime.Load()
+	l.computationTime.Add((min(int64(duration), 2*mean) - mean) / 32)
 }
 
 func (l *handshakeLimiter) acquire(now time.Time) time.Duration {
-	share := idleHandshakeShare - (idleHandshakeShare-busyHandshakeShare)*l.saturation.measure(now)
+	share := l.budget.idleShare - (l.budget.idleShare-l.budget.busyShare)*l.saturation.measure(now)
 	cost := connectionCostRatio * time.Duration(l.computationTime.Load())
-	return l.bucket.take(now, share*float64(l.saturation.threadCount)/cost.Seconds(), handshakeBurstDuration)
+	return l.bucket.take(now, share*float64(l.saturation.threadCount)/cost.Seconds(), l.budget.burstDuration)
 }
 
 func (l *handshakeLimiter) getTimeout(bool) time.Duration { return maxHandshakeTimeout }

@@ -11,19 +11,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 // testClient starts handshakes. Its hello identifies it.
 type testClient struct {
 	hello                string
 	helloAge, replyDelay time.Duration
+	// cancels makes it close each connection in place of its reply.
+	cancels bool
 }
 
 func (c *Controller) newHandshake(client testClient) func() bool {
 	return func() bool {
 		finish := c.handshakes.admit(c.Accept(new(net.TCPConn), true), []byte(client.hello), client.helloAge)
 		if finish != nil {
-			time.AfterFunc(client.replyDelay, func() { finish(true) })
+			time.AfterFunc(client.replyDelay, func() { finish(!client.cancels) })
 		}
 		return finish != nil
 	}
@@ -42,14 +45,30 @@ func TestHandshakesStayWithinTheirShareOfTheThreads(t *testing.T) {
 			for range 500 {
 				c.handshakes.recordComputation(computationTime)
 			}
-			o := runOpenLoop(5000, 2*time.Second, c.newHandshake(testClient{hello: "pool"}))
+			o := runOpenLoop(5000, 2*time.Second, c.newHandshake(testClient{hello: "pool", cancels: true}))
 			usedTime := time.Duration(len(o.admitted)) * connectionCostRatio * computationTime
-			require.InEpsilon(t, busyHandshakeShare, usedTime.Seconds()/time.Since(startTime).Seconds()/testThreadCount, 0.05)
+			require.InEpsilon(t, defaultBudget.busyShare, usedTime.Seconds()/time.Since(startTime).Seconds()/testThreadCount, 0.05)
 			require.LessOrEqual(t, slices.Max(o.refused), poolHandshakeTimeout)
 			synctest.Wait()
 			require.Empty(t, c.handshakes.sources)
 		})
 	}
+}
+
+func TestPauseDuringAHandshakeBarelyChangesItsCost(t *testing.T) {
+	l := newTestController().handshakes
+	l.recordComputation(2 * time.Second)
+	require.InEpsilon(t, initialComputationTime, l.computationTime.Load(), 0.05)
+}
+
+func TestBusyNodeRefusesNoBurstOfAClientThatWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyController()
+		o := runOpenLoop(6_000_000, time.Millisecond, c.newHandshake(testClient{hello: "pool"}))
+		require.Empty(t, o.refused)
+		lateCount := len(slices.DeleteFunc(o.admitted, func(wait time.Duration) bool { return wait < timeouts.Promised }))
+		require.InEpsilon(t, lateCount, c.handshakes.lateCount.Load(), 0.01)
+	})
 }
 
 func TestPeersAndProbesOvertakeGrowingPools(t *testing.T) {
@@ -103,17 +122,41 @@ func TestResumedNodeServesFewHandshakesAndRefusesManyGradually(t *testing.T) {
 		}
 		require.Empty(t, resume(maxOverdueCount).refused)
 		o := resume(500)
-		require.Len(t, o.admitted, 1)
-		require.InDelta(t, 250*time.Millisecond, slices.Max(o.refused)-slices.Min(o.refused), float64(5*time.Millisecond))
+		require.Empty(t, o.admitted)
+		slices.Sort(o.refused)
+		for index, wait := range o.refused {
+			require.Equal(t, max(0, time.Duration(index)*time.Millisecond-overdueLead), wait)
+		}
 	})
 }
 
-func TestEarlyRefusalsAreFew(t *testing.T) {
+func TestOnlyABusyNodeRefusesEarlyAndOnlyAFew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newBusyController()
-		c.EnableEarlyRefusals()
-		o := runOpenLoop(1_100_000, time.Millisecond, c.newHandshake(testClient{hello: "pool"}))
-		require.Len(t, o.refused, 5, "the burst takes 530 ms")
-		require.InDelta(t, earlyRefusalInterval, slices.Min(o.refused), float64(time.Millisecond))
+		c.ExpectFailover()
+		connect := func(count int) *outcomes {
+			return runOpenLoop(1000*count, time.Millisecond, c.newHandshake(testClient{hello: "pool"}))
+		}
+		require.Empty(t, connect(1000).refused, "no request is in progress")
+		c.beginRequests(t, busyRequestCount)
+		require.Empty(t, connect(busyHandshakeCount-1).refused)
+		o := connect(busyHandshakeCount + 300)
+		require.Len(t, o.refused, 4, "the node is busy for 220 ms")
+		require.InDelta(t, earlyRefusalDelay, slices.Min(o.refused), float64(time.Millisecond))
+	})
+}
+
+func TestHandshakesAreHeldAfterAStartAndAfterAnExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyController()
+		c.ExpectFailover()
+		countRefusals := func() int { // Of a burst that takes 2.3 s.
+			return len(runOpenLoop(3_000_000, time.Millisecond, c.newHandshake(testClient{hello: "pool", cancels: true})).refused)
+		}
+		for range 2 {
+			require.Zero(t, countRefusals())
+			time.Sleep(holdDuration)
+			require.Greater(t, countRefusals(), 1000)
+		}
 	})
 }

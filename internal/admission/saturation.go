@@ -2,7 +2,6 @@ package admission
 
 import (
 	"runtime/metrics"
-	"sync/atomic"
 	"time"
 )
 
@@ -13,13 +12,12 @@ const (
 )
 
 // saturationMeter estimates the fraction of time in which goroutines wait for a thread. Unlike CPU
-// time, that also rises when other processes take the cores. Only isSaturated is safe for concurrent use.
+// time, that also rises when other processes take the cores.
 type saturationMeter struct {
 	threadCount   int
 	countRunnable func() int
 	sampleTime    time.Time
 	fraction      float64
-	isSaturated   atomic.Bool
 }
 
 func countRunnableGoroutines() int {
@@ -36,7 +34,6 @@ func (m *saturationMeter) measure(now time.Time) float64 {
 		if m.countRunnable() > m.threadCount {
 			m.fraction += 1.0 / saturationSampleCount
 		}
-		m.isSaturated.Store(m.fraction > 0.5)
 	}
 	return m.fraction
 }

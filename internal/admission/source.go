@@ -11,11 +11,9 @@ const (
 	maxHandshakesPerSource = 16
 	// sourceLIFODelay is the wait from which a client's newest handshake goes first.
 	sourceLIFODelay = 80 * time.Millisecond
-	// poolHandshakeTimeout applies once the node is saturated or the client cancels handshakes. The
-	// retry finds an open connection. A shorter timeout makes the client spend its CPU on dials.
+	// poolHandshakeTimeout applies once the client cancels handshakes. The retry finds an open
+	// connection. A shorter timeout makes the client spend its CPU on dials.
 	poolHandshakeTimeout = timeouts.Promised
-	// earlyRefusalInterval is both the wait that causes an early refusal, and the least time between two.
-	earlyRefusalInterval = 100 * time.Millisecond
 )
 
 // sourceKey stands for a client program. Programs on one host differ in the length of their ClientHello.
@@ -42,16 +40,19 @@ func newSource(limiter *handshakeLimiter) *source {
 }
 
 func (s *source) getTimeout(isCongested bool) time.Duration {
-	switch l := s.limiter; {
-	case l.refusesEarly != nil && l.refusesEarly() && time.Since(s.refusalTime) >= earlyRefusalInterval:
-		return earlyRefusalInterval
-	case isCongested || l.saturation.isSaturated.Load():
+	switch failover := s.limiter.failover; {
+	case failover != nil && time.Since(s.refusalTime) >= earlyRefusalInterval && failover.isBusy():
+		return earlyRefusalDelay
+	case isCongested && (failover == nil || !failover.isHolding()):
 		return poolHandshakeTimeout
 	}
 	return maxHandshakeTimeout
 }
 
 func (s *source) acquireOverdue(time.Duration) bool {
+	if failover := s.limiter.failover; failover != nil && time.Since(s.refusalTime) < earlyRefusalInterval {
+		failover.recordExpiry() // This is not an early refusal.
+	}
 	s.refusalTime = time.Now()
 	return false
 }

@@ -81,7 +81,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		State: s.state, Log: s.log, IsReachable: s.liveness.IsReachable,
 		EncodeLocations: encodeLocations, NodeCount: len(config.Addresses),
 	})
-	environment.Admission.EnableEarlyRefusals()
+	environment.Admission.ExpectFailover()
 	s.assignLimiter = admission.NewAssignLimiter(admission.AssignConfig{
 		ListCoordinators: s.keys.Unconstrained.ListCoordinators, GetUploadRate: s.keys.Unconstrained.GetCommitRatePerNode, Metrics: environment.Metrics,
 	})
