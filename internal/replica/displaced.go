@@ -22,7 +22,7 @@ import (
 // restored metadata has given its id other content, or if a recovery had to decide without it. The replica
 // cannot tell, so it keeps the content as a plain file until the id is deleted.
 const (
-	displacedNameFormat    = "%d-%d-%x.displaced" // The volume, the key and the keyed digest.
+	displacedNameFormat    = "displaced-%d-%d-%x" // The volume, the key and the keyed digest.
 	displacedTemporaryName = "displaced" + vfs.TemporarySuffix
 )
 

@@ -2,8 +2,8 @@ package fencing
 
 import (
 	"net/http"
-	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -288,7 +288,7 @@ func TestSavedContentThatARecoveryDidNotSeeIsKeptUntilItsDelete(t *testing.T) {
 					c.moveReplica(id, servers[1], c.startReady(c.newAddress(), newDisk()))
 				}
 				holder := c.startReady(servers[1].address, holderDisks...)
-				isDisplaced := func(name string) bool { return path.Ext(name) == ".displaced" }
+				isDisplaced := func(name string) bool { return strings.HasPrefix(name, "displaced-") }
 				time.Sleep(repairTime)
 				require.True(c.t, slices.ContainsFunc(listFilesWith(holder.copyDisks()[0], "saved"), isDisplaced))
 				c.sendToAny(http.StatusAccepted, http.MethodDelete, id, "")
