@@ -30,7 +30,8 @@ const (
 // ErrRefused reports a delete that the old cluster did not complete, although the file exists and the cookie is right.
 var ErrRefused = errors.New("the old cluster refused the delete")
 
-// errUnknownVolume proves no absence: a master forgets a volume while its servers are down, and after each election.
+// errUnknownVolume proves no absence: a master forgets a volume while its servers are down and after
+// each election, and after a restart even the highest id that it has issued.
 var errUnknownVolume = errors.New("the master knows no server of it")
 
 // Client is safe for concurrent use. Its methods take the URLs of the masters, and return errors with an rpc.Code.
@@ -69,72 +70,73 @@ func (c *Client) send(ctx context.Context, method, url string, header http.Heade
 	return c.http.Do(request)
 }
 
+// reply is a response that has been read.
+type reply struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
 // call sends a request whose reply is short.
-func (c *Client) call(ctx context.Context, method, url string) (status int, body []byte, err error) {
+func (c *Client) call(ctx context.Context, method, url string, header http.Header) (reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
-	response, err := c.send(ctx, method, url, nil)
+	response, err := c.send(ctx, method, url, header)
 	if err != nil {
-		return 0, nil, err
+		return reply{}, err
 	}
 	defer response.Body.Close()
-	body, err = io.ReadAll(io.LimitReader(response.Body, maxReplySize))
-	return response.StatusCode, body, err
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplySize))
+	return reply{response.StatusCode, response.Header, body}, err
 }
 
-// lookUp asks the masters for the servers of a volume, and caches the answer.
-func (c *Client) lookUp(ctx context.Context, masters []string, volume uint32) (servers []string, err error) {
+// placement is a master's answer for one file.
+type placement struct {
+	servers []string
+	// writeHeader has the token for a delete of the file, if the cluster requires one.
+	writeHeader http.Header
+}
+
+// lookUp asks the masters for the servers of a file, and caches them.
+func (c *Client) lookUp(ctx context.Context, masters []string, needle fileid.Needle) (found placement, err error) {
 	for offset := range masters {
-		master := masters[(int(volume)+offset)%len(masters)]
-		if servers, err = c.askMaster(ctx, master, volume); err == nil {
+		if found, err = c.askMaster(ctx, masters[(int(needle.Volume)+offset)%len(masters)], needle); err == nil {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.locations[volume] = locations{servers, time.Now().Add(locationLifetime)}
-			return servers, nil
-		}
-		if errors.Is(err, errUnknownVolume) && c.isNeverCreated(ctx, master, volume) {
-			return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found: the old cluster has not created it", volume)
+			c.locations[needle.Volume] = locations{found.servers, time.Now().Add(locationLifetime)}
+			return found, nil
 		}
 	}
-	return nil, rpc.Errorf(rpc.Unavailable, "look up volume %d at the old cluster: %v", volume, err)
+	return found, rpc.Errorf(rpc.Unavailable, "look up volume %d at the old cluster: %v", needle.Volume, err)
 }
 
-// isNeverCreated reports whether a volume id is known to be above all that a master has issued.
-func (c *Client) isNeverCreated(ctx context.Context, master string, volume uint32) bool {
-	status, body, _ := c.call(ctx, http.MethodGet, master+"/cluster/status") // After an error, nothing is known.
-	var reply struct {
-		Leader      string
-		MaxVolumeID uint32
-	}
-	return status == http.StatusOK && json.Unmarshal(body, &reply) == nil && reply.Leader != "" && volume > reply.MaxVolumeID
-}
-
-func (c *Client) askMaster(ctx context.Context, master string, volume uint32) (servers []string, err error) {
-	status, body, err := c.call(ctx, http.MethodGet, fmt.Sprintf("%s/dir/lookup?volumeId=%d", master, volume))
+func (c *Client) askMaster(ctx context.Context, master string, needle fileid.Needle) (found placement, err error) {
+	answer, err := c.call(ctx, http.MethodGet, fmt.Sprintf("%s/dir/lookup?volumeId=%d&fileId=%s", master, needle.Volume, needle), nil)
 	if err != nil {
-		return nil, err
+		return found, err
 	}
-	var reply struct {
+	var decoded struct {
 		VolumeOrFileID, Code string
 		Locations            []struct{ URL string }
 	}
-	// Another kind of server answers 404 too, which must not pass for the absence of a file. Only this system sends a code.
-	isLookupReply := json.Unmarshal(body, &reply) == nil && reply.VolumeOrFileID != "" && reply.Code == ""
-	if isLookupReply && status == http.StatusNotFound {
-		return nil, errUnknownVolume
-	} else if status != http.StatusOK || len(reply.Locations) == 0 {
-		return nil, fmt.Errorf("%s answered a lookup with %d %.200q", master, status, body)
+	// Another kind of server answers 404 too, and must not pass for a master. Only this system sends a code.
+	isLookupReply := json.Unmarshal(answer.body, &decoded) == nil && decoded.VolumeOrFileID != "" && decoded.Code == ""
+	if isLookupReply && answer.status == http.StatusNotFound {
+		return found, errUnknownVolume
+	} else if answer.status != http.StatusOK || len(decoded.Locations) == 0 {
+		return found, fmt.Errorf("%s answered a lookup with %d %.200q", master, answer.status, answer.body)
 	}
 	scheme, _, _ := strings.Cut(master, "://")
-	for _, location := range reply.Locations {
-		servers = append(servers, scheme+"://"+location.URL)
+	for _, location := range decoded.Locations {
+		found.servers = append(found.servers, scheme+"://"+location.URL)
 	}
-	return servers, nil
+	found.writeHeader = http.Header{"Authorization": answer.header["Authorization"]}
+	return found, nil
 }
 
 // CheckMaster returns nil if a SeaweedFS master answers at a URL.
 func (c *Client) CheckMaster(ctx context.Context, master string) error {
-	if _, err := c.askMaster(ctx, master, 0); !errors.Is(err, errUnknownVolume) {
+	if _, err := c.askMaster(ctx, master, fileid.Needle{}); !errors.Is(err, errUnknownVolume) {
 		return err
 	}
 	return nil
@@ -144,26 +146,26 @@ func (c *Client) CheckMaster(ctx context.Context, master string) error {
 // InvalidArgument for a wrong cookie, and with ErrRefused if the volume is read-only or lacks a replica.
 func (c *Client) Delete(ctx context.Context, masters []string, needle fileid.Needle) (size int64, err error) {
 	// A server that no longer has the volume answers 404, so cached locations will not do.
-	servers, err := c.lookUp(ctx, masters, needle.Volume)
+	found, err := c.lookUp(ctx, masters, needle)
 	if err != nil {
 		return 0, err
 	}
 	var failure error
-	for _, server := range servers {
-		status, body, err := c.call(ctx, http.MethodDelete, server+"/"+needle.String())
+	for _, server := range found.servers {
+		answer, err := c.call(ctx, http.MethodDelete, server+"/"+needle.String(), found.writeHeader)
 		switch {
 		case err != nil:
 			failure = rpc.Errorf(rpc.Unavailable, "delete %s at the old cluster: %v", needle, err)
-		case status == http.StatusAccepted:
-			var reply struct{ Size int64 }
-			_ = json.Unmarshal(body, &reply) // The file is deleted, whatever its size.
-			return reply.Size, nil
-		case status == http.StatusBadRequest:
+		case answer.status == http.StatusAccepted:
+			var decoded struct{ Size int64 }
+			_ = json.Unmarshal(answer.body, &decoded) // The file is deleted, whatever its size.
+			return decoded.Size, nil
+		case answer.status == http.StatusBadRequest:
 			return 0, rpc.Errorf(rpc.InvalidArgument, "file id %s was never assigned: its cookie is wrong", needle)
-		case status == http.StatusInternalServerError:
-			return 0, rpc.Errorf(rpc.Unavailable, "%w: %.200s", ErrRefused, body)
-		case status != http.StatusNotFound:
-			failure = rpc.Errorf(rpc.Unavailable, "delete %s at the old cluster: %s answered %d %.200q", needle, server, status, body)
+		case answer.status == http.StatusInternalServerError:
+			return 0, rpc.Errorf(rpc.Unavailable, "%w: %.200s", ErrRefused, answer.body)
+		case answer.status != http.StatusNotFound:
+			failure = rpc.Errorf(rpc.Unavailable, "delete %s at the old cluster: %s answered %d %.200q", needle, server, answer.status, answer.body)
 		}
 	}
 	return 0, failure

@@ -15,11 +15,16 @@ import (
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
-// startServer answers every request with status, or closes the connection if that is 0.
+const writeToken = "BEARER token"
+
+// startServer answers with status, or closes the connection if that is 0. A delete needs writeToken.
 func startServer(t *testing.T, status int) *httptest.Server {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if status == 0 {
 			panic(http.ErrAbortHandler)
+		} else if r.Method == http.MethodDelete && r.Header.Get("Authorization") != writeToken {
+			w.WriteHeader(http.StatusUnauthorized)
+			return
 		}
 		w.WriteHeader(status)
 		_, _ = io.WriteString(w, "content")
@@ -31,7 +36,10 @@ func startServer(t *testing.T, status int) *httptest.Server {
 // startMasters returns a broken master and one that lists the servers of the last call of place.
 func startMasters(t *testing.T) (masters []string, place func(statuses ...int)) {
 	var listed atomic.Pointer[[]map[string]string]
-	master := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	master := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("fileId") == (fileid.Needle{Volume: 2}).String() {
+			w.Header().Set("Authorization", writeToken)
+		}
 		_ = json.NewEncoder(w).Encode(map[string]any{"volumeOrFileId": "2", "locations": listed.Load()})
 	}))
 	t.Cleanup(master.Close)
@@ -60,6 +68,7 @@ func TestReadFollowsMovesAndOutlastsTheMasters(t *testing.T) {
 	require.Equal(t, rpc.Unavailable, rpc.CodeOf(read(masters[:1])))
 	place(http.StatusNotFound)
 	require.Equal(t, rpc.NotFound, rpc.CodeOf(read(masters)))
+	require.Equal(t, rpc.Unavailable, rpc.CodeOf(read(masters[:1])), "the cached server may have lost the volume")
 	place(0, http.StatusInternalServerError, http.StatusOK)
 	require.NoError(t, read(masters))
 	require.NoError(t, read(masters[:1]))

@@ -53,17 +53,19 @@ func (c *Client) Open(ctx context.Context, masters []string, needle fileid.Needl
 		}
 		cachedErr = err
 	}
-	servers, err := c.lookUp(ctx, masters, needle.Volume)
+	found, lookupErr := c.lookUp(ctx, masters, needle)
 	switch {
-	case err != nil && cached.servers == nil:
-		return nil, err
-	case err != nil:
-		servers = cached.servers
-	}
-	if cachedErr != nil && slices.Equal(servers, cached.servers) {
+	case lookupErr == nil && cachedErr != nil && slices.Equal(found.servers, cached.servers):
 		return nil, cachedErr
+	case lookupErr == nil:
+		return c.openAtAny(ctx, found.servers, needle, expected)
+	case cachedErr == nil && cached.servers != nil:
+		if file, err := c.openAtAny(ctx, cached.servers, needle, expected); err == nil {
+			return file, nil
+		}
 	}
-	return c.openAtAny(ctx, servers, needle, expected)
+	// A server that no longer has the volume answers 404 too, so only a master can confirm that answer.
+	return nil, lookupErr
 }
 
 func (c *Client) openAtAny(ctx context.Context, servers []string, needle fileid.Needle, expected blobapi.Range) (file *File, err error) {

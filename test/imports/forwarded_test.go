@@ -27,7 +27,6 @@ func TestForwardedVolumes(t *testing.T) {
 
 func testForwarding(s *site, old *oldCluster) {
 	small, large, empty := newNeedle(1, 1), newNeedle(1, 2), newNeedle(1, 3)
-	s.requireAbsent(newNeedle(maxOldVolumeID+1, 1))
 	for _, method := range []string{http.MethodGet, http.MethodDelete} {
 		status, _ := sendRequest(method, s.VolumeServers[0].URL("/"+small.String()), http.Header{})
 		require.Equal(s.t, http.StatusServiceUnavailable, status, "the servers of the volume may only be down")

@@ -14,8 +14,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/fileid"
 )
 
-const maxOldVolumeID = 500
-
 var modifiedAt = time.Unix(1_600_000_000, 0)
 
 // oldCluster answers as a SeaweedFS master and its only volume server do.
@@ -84,7 +82,7 @@ func (o *oldCluster) holdNextRequest(id uint32, send func()) (finish func()) {
 func (o *oldCluster) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
 	case "/cluster/status":
-		fmt.Fprintf(w, `{"Leader":%q,"MaxVolumeId":%d}`, o.Listener.Addr(), maxOldVolumeID)
+		fmt.Fprintf(w, `{"IsLeader":true,"Leader":%q}`, o.Listener.Addr()) // After a restart, it has no MaxVolumeId.
 	case "/dir/lookup":
 		o.serveLookup(w, r)
 	default:
