@@ -46,7 +46,9 @@ func (c *Client) LookupVolume(ctx context.Context, volume uint32) ([]Location, e
 func (c *Client) findLocations(ctx context.Context, subject string, request *protocol.LookupRequest) ([]Location, error) {
 	var response *protocol.LookupResponse
 	err := c.retry(ctx, isTransient, func() (err error) {
-		response, err = c.lookUp(ctx, request)
+		if response, err = c.lookUp(ctx, request); response.GetAwaitsImport() {
+			return protocol.NewNotImportedError(request.Volume)
+		}
 		return err
 	})
 	if err != nil {

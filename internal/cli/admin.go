@@ -30,6 +30,7 @@ type AdminCommand struct {
 	Imports      importsCommand      `cmd:"" help:"List the SeaweedFS volumes whose import has begun."`
 	Reserve      reserveCommand      `cmd:"" help:"Reserve volume ids for an import from SeaweedFS."`
 	Forward      forwardCommand      `cmd:"" help:"Forward the ids that are not imported yet to SeaweedFS."`
+	FinishImport finishImportCommand `cmd:"" help:"Declare that nothing more will be imported from SeaweedFS."`
 	Recover      recoverCommand      `cmd:"" help:"Rebuild the metadata from the volume servers."`
 
 	JSON bool `help:"Print JSON."`

@@ -56,6 +56,19 @@ func (c *forwardCommand) Run(ctx context.Context, s *adminSession) error {
 	return s.configureImports(ctx, request)
 }
 
+type finishImportCommand struct {
+	Undo bool `env:"-" help:"Permit imports again. They may bring back files whose delete got 404 meanwhile."`
+}
+
+func (*finishImportCommand) Help() string {
+	return `Until then, a delete of an old id whose file is not imported must outlast later imports, so it is recorded or gets 503.
+Afterwards it gets 404, and "smalti import" is refused.`
+}
+
+func (c *finishImportCommand) Run(ctx context.Context, s *adminSession) error {
+	return s.configureImports(ctx, &protocol.ConfigureImportsRequest{IsFinished: new(!c.Undo)})
+}
+
 // parseMasterURL also accepts SeaweedFS's form host:port.grpcPort.
 func parseMasterURL(text string) (string, error) {
 	address, isSecure := strings.CutPrefix(strings.ToLower(text), "https://")
@@ -131,6 +144,8 @@ func printImportSettings(settings *protocol.ImportSettings) error {
 	}
 	if len(settings.GetOldMasters()) > 0 {
 		forwarding = "Requests for volumes that are not switched are forwarded to " + strings.Join(settings.OldMasters, ", ")
+	} else if settings.GetIsFinished() {
+		forwarding = "The import is finished"
 	}
 	_, err := fmt.Printf("%s are reserved for imports. %s.\n", reserved, forwarding)
 	return err

@@ -40,6 +40,8 @@ type publication struct {
 	// file is 0 until encoded is saved.
 	file    uint64
 	garbage []uint64
+	// guardedKeys are those of the entries that have a guard and no file.
+	guardedKeys []uint64
 }
 
 // Commit publishes the changes that were made before the call. Every later read reflects them, if the
@@ -48,8 +50,10 @@ func (s *Session) Commit(ctx context.Context, options CommitOptions) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	err := s.finishPublication(ctx)
-	if err == nil {
+	// The guards that one publication releases take another.
+	for isLast := false; err == nil && !isLast; {
 		s.pending = s.startPublication(options)
+		isLast = s.pending == nil || len(s.pending.guardedKeys) == 0
 		err = s.finishPublication(ctx)
 	}
 	if err != nil {
@@ -69,7 +73,11 @@ func (s *Session) startPublication(options CommitOptions) *publication {
 		return nil
 	}
 	s.isSwitched, s.isComplete = s.isSwitched || options.Switch, s.isComplete || options.Complete
-	started := &publication{encoded: needlemap.Encode(s.mergeChangesLocked(), s.progress), switches: s.isSwitched, completes: s.isComplete, garbage: s.garbage}
+	entries := s.mergeChangesLocked()
+	started := &publication{
+		encoded: needlemap.Encode(entries, s.progress), switches: s.isSwitched, completes: s.isComplete,
+		garbage: s.garbage, guardedKeys: s.tombstones.listGuardedRemovals(entries),
+	}
 	s.isDirty, s.unpublishedBytes, s.garbage = false, 0, nil
 	return started
 }
@@ -98,7 +106,32 @@ func (s *Session) finishPublication(ctx context.Context) (err error) {
 	if err := s.deleteFiles(ctx, garbage); err != nil {
 		return err
 	}
+	if err := s.releaseGuards(ctx, p.guardedKeys); err != nil {
+		return err
+	}
 	s.mapFile, s.mapVersion, s.pending = p.file, s.mapVersion+1, nil
+	return nil
+}
+
+// releaseGuards drops the guards of keys that have no file in the published map, unless they have a tombstone.
+// A delete whose tombstone comes later finds that map before it is acknowledged, and is recorded.
+func (s *Session) releaseGuards(ctx context.Context, keys []uint64) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	response, err := s.lease.cluster.lookUp(ctx, s.lease.volume, true)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tombstones = newTombstones(response)
+	for _, key := range keys {
+		if entry, _ := s.findLocked(key); s.tombstones.describe(entry).State == Removed {
+			entry.Guard = 0
+			s.putLocked(entry)
+		}
+	}
 	return nil
 }
 

@@ -24,6 +24,9 @@ type Options struct {
 	Owner string
 	// ExpectedBytes is the size of the files to save, for which space is reserved.
 	ExpectedBytes uint64
+	// SwitchesEarly states that the session may switch the volume while its old replicas take deletes.
+	// The cluster then records the deletes that it forwards, which the session would miss.
+	SwitchesEarly bool
 }
 
 // Session changes the map of one volume. Its changes take effect at a commit. It is safe for
@@ -91,7 +94,7 @@ func (s *Session) load(ctx context.Context) error {
 	}
 	s.entries, s.tombstones, s.progress, s.isSwitched = snapshot.entries, snapshot.tombstones, snapshot.Progress, snapshot.IsSwitched
 	s.mapFile, s.mapVersion, s.writer.part = response.State.MapFile, response.State.MapVersion, s.tombstones.lastPart
-	s.isComplete = response.State.IsComplete
+	s.isComplete, s.isDirty = response.State.IsComplete, len(s.tombstones.listGuardedRemovals(s.entries)) > 0
 	garbage := s.listUnreferencedFiles(response.Parts)
 	if len(garbage) > 0 && s.mapVersion > 0 {
 		// The last session may have ended before its map reached the catalogs.
@@ -116,7 +119,7 @@ func (s *Session) listUnreferencedFiles(parts []*protocol.ImportPart) (files []u
 	for _, entry := range s.entries {
 		// The part of a guard may be missing because a recovery has not found it yet.
 		guardPart, _ := protocol.UnpackFile(entry.Guard)
-		if s.tombstones.describe(entry).State == Live || entry.Guard != 0 && referenced[guardPart] == nil {
+		if s.tombstones.describe(entry).State != Deleted || entry.Guard != 0 && referenced[guardPart] == nil {
 			add(entry.File)
 			add(entry.Guard)
 			add(entry.ChunkList)
@@ -261,7 +264,10 @@ func (s *Session) Delete(key uint64, stamp Stamp) {
 	defer s.mutex.Unlock()
 	entry, _ := s.findLocked(key)
 	if entry.Stamp = stamp; s.tombstones.describe(entry).State != Deleted {
-		entry.File, entry.Guard, entry.ChunkList = 0, 0, 0
+		if s.isSwitched { // Until releaseGuards, a delete through the cluster may reach only that file.
+			entry.Guard = cmp.Or(entry.Guard, entry.File)
+		}
+		entry.File, entry.ChunkList = 0, 0
 	}
 	s.putLocked(entry)
 }

@@ -74,12 +74,22 @@ func (t *tombstones) hasFile(file uint64) bool {
 
 func (t *tombstones) describe(entry needlemap.Entry) Entry {
 	described := Entry{Key: entry.Key, Cookie: entry.Cookie, Stamp: entry.Stamp}
-	if entry.File == 0 {
-		described.State = Removed
-	} else if t.hasFile(entry.File) || t.hasFile(entry.Guard) || t.recorded[recordedDelete{entry.Key, entry.Cookie}] {
+	if t.hasFile(entry.File) || t.hasFile(entry.Guard) || entry.File != 0 && t.recorded[recordedDelete{entry.Key, entry.Cookie}] {
 		described.State = Deleted
+	} else if entry.File == 0 {
+		described.State = Removed
 	}
 	return described
+}
+
+// listGuardedRemovals returns the keys of the Removed entries that still have a guard.
+func (t *tombstones) listGuardedRemovals(entries []needlemap.Entry) (keys []uint64) {
+	for _, entry := range entries {
+		if entry.Guard != 0 && t.describe(entry).State == Removed {
+			keys = append(keys, entry.Key)
+		}
+	}
+	return keys
 }
 
 // Snapshot is the published map of a volume, with the deletes that preceded Load.

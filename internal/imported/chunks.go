@@ -2,7 +2,6 @@ package imported
 
 import (
 	"context"
-	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,8 +35,8 @@ func (s *Service) deleteChunks(ctx context.Context, list chunkList) error {
 	for _, chunk := range chunks {
 		group.Go(func() error {
 			_, _, err := s.deleteNeedle(groupCtx, routes, chunk)
-			// The key may have been deleted and used again, and a full record of deletes must not fail this one for good.
-			if code := rpc.CodeOf(err); err == nil || code == rpc.NotFound || code == rpc.InvalidArgument || errors.Is(err, errTooManyRecords) {
+			// The key may have been deleted and used again.
+			if code := rpc.CodeOf(err); err == nil || code == rpc.NotFound || code == rpc.InvalidArgument {
 				return nil
 			}
 			return rpc.Errorf(rpc.Unavailable, "the file is deleted, but not its chunk %s: %v", chunk, err)

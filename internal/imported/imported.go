@@ -6,7 +6,6 @@ package imported
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/blobapi"
@@ -21,10 +20,8 @@ import (
 // maxAttemptCount bounds how often a request follows a change of its volume.
 const maxAttemptCount = 5
 
-var (
-	errNotRecorded    = rpc.Errorf(rpc.Unavailable, "the old cluster may still have the file, and the delete could not be recorded")
-	errTooManyRecords = rpc.Errorf(rpc.Unavailable, "the old cluster refuses the delete, and no more can be recorded for its volume: finish the import of that volume")
-)
+// errAwaitsImport marks the NotFound of a volume that an import may still bring.
+var errAwaitsImport = errors.New("its import has not begun")
 
 // Metadata is the part of *session.Session that a Service uses.
 type Metadata interface {
@@ -71,7 +68,7 @@ type route struct {
 // isSame reports whether r and other give the same answers.
 func (r route) isSame(other route) bool {
 	if r.switched == nil || other.switched == nil {
-		return r.switched == other.switched
+		return r.switched == other.switched && r.forwarded.State.GetSwitchesEarly() == other.forwarded.State.GetSwitchesEarly()
 	}
 	return r.switched.state.MapVersion == other.switched.state.MapVersion
 }
@@ -95,6 +92,9 @@ func (s *Service) lookUpVolume(ctx context.Context, source uint32) (*protocol.Lo
 	response, err := s.metadata.LookupImport(ctx, source)
 	if err != nil {
 		return nil, err
+	}
+	if response.AwaitsImport() {
+		return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found: it is reserved, and %w", source, errAwaitsImport)
 	}
 	return response, response.CheckServed(source)
 }
@@ -169,67 +169,4 @@ func (s *Service) openForwarded(ctx context.Context, volume *protocol.LookupImpo
 	return openBuffered(s.buffers, 2*oldcluster.BufferSize, bufferpool.ShareStream, func() (source, error) {
 		return s.old.Open(ctx, volume.Settings.OldMasters, needle, expected)
 	})
-}
-
-// Delete is blobapi.Backend.DeleteFile.
-func (s *Service) Delete(ctx context.Context, needle fileid.Needle) (size int64, err error) {
-	size, chunks, err := s.deleteNeedle(ctx, s.getLocalRouter(), needle)
-	if err != nil || chunks.file == 0 {
-		return size, err
-	}
-	return size, s.deleteChunks(ctx, chunks)
-}
-
-func (s *Service) deleteNeedle(ctx context.Context, routes router, needle fileid.Needle) (size int64, chunks chunkList, err error) {
-	err = routes.followRoute(ctx, needle.Volume, func(r route) (isFinal bool, err error) {
-		if r.switched != nil {
-			chunks.volume = r.switched
-			size, chunks.file, err = s.deleteSwitched(ctx, r.switched, needle)
-			return !errors.Is(err, errMapDeleted) && !errors.Is(err, errNotRecorded), err
-		}
-		// What the old cluster did counts only if it was before the switch.
-		size, err = s.deleteForwarded(ctx, r.forwarded, needle)
-		return false, err
-	})
-	return size, chunks, err
-}
-
-func (s *Service) deleteSwitched(ctx context.Context, volume *switchedVolume, needle fileid.Needle) (size int64, chunkList uint64, err error) {
-	size, hasFile, chunkList, err := volume.delete(ctx, needle)
-	if hasFile || volume.state.IsComplete || err != nil && !errors.Is(err, errNotInMap) {
-		return size, chunkList, err
-	}
-	// The old cluster may have the file, for the next pass to find.
-	if recordErr := s.recordDelete(ctx, needle, volume.state); errors.Is(recordErr, errTooManyRecords) {
-		return 0, 0, errNotInMap
-	} else if recordErr != nil {
-		return 0, 0, recordErr
-	}
-	return 0, 0, err
-}
-
-func (s *Service) deleteForwarded(ctx context.Context, volume *protocol.LookupImportResponse, needle fileid.Needle) (size int64, err error) {
-	if volume.State.HasDeleted(needle.Key, needle.Cookie) {
-		return 0, nil
-	}
-	if size, err = s.old.Delete(ctx, volume.Settings.OldMasters, needle); !errors.Is(err, oldcluster.ErrRefused) {
-		return size, err
-	}
-	return 0, s.recordDelete(ctx, needle, volume.State)
-}
-
-// recordDelete fails if the volume is switched, and no longer has the map of observed, which may be nil.
-func (s *Service) recordDelete(ctx context.Context, needle fileid.Needle, observed *protocol.ImportState) error {
-	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
-	defer cancel()
-	_, err := s.metadata.ChangeImport(ctx, &protocol.ChangeImportRequest{
-		Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: needle.Volume, NeedleKey: needle.Key, Cookie: needle.Cookie,
-		Switches: observed.GetIsSwitched(), MapVersion: observed.GetMapVersion(),
-	})
-	if rpc.CodeOf(err) == rpc.TooLarge {
-		return errTooManyRecords
-	} else if err != nil {
-		return fmt.Errorf("%w: %s", errNotRecorded, err.Error())
-	}
-	return nil
 }

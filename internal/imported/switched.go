@@ -111,13 +111,13 @@ func (v *switchedVolume) open(ctx context.Context, needle fileid.Needle, expecte
 }
 
 // delete reports whether the map has a file for the key, or the delete is recorded already. It returns the key's chunk list, or 0.
-// It is safe with a map that is replaced meanwhile, because the first file of a live entry stays its guard.
+// It deletes the guard too, since a server with an earlier map may serve that.
 func (v *switchedVolume) delete(ctx context.Context, needle fileid.Needle) (size int64, hasFile bool, chunkList uint64, err error) {
 	if v.state.HasDeleted(needle.Key, needle.Cookie) {
 		return 0, true, 0, nil
 	}
 	entry, err := v.find(ctx, needle.Key)
-	if err != nil || entry.File == 0 {
+	if err != nil || entry.File == 0 && entry.Cookie != needle.Cookie {
 		return 0, false, 0, err
 	}
 	if entry.Cookie != needle.Cookie {
@@ -126,7 +126,7 @@ func (v *switchedVolume) delete(ctx context.Context, needle fileid.Needle) (size
 	if _, err = v.deleteFile(ctx, entry.Guard); err == nil {
 		size, err = v.deleteFile(ctx, entry.File)
 	}
-	return size, true, entry.ChunkList, err
+	return size, entry.File != 0, entry.ChunkList, err
 }
 
 func (v *switchedVolume) deleteFile(ctx context.Context, file uint64) (size int64, err error) {

@@ -35,7 +35,10 @@ func (im *Importer) openClusterSession(ctx context.Context, j *job) (session, er
 	for _, source := range j.sources {
 		directory = min(directory, source.BasePath)
 	}
-	return im.cluster.Open(ctx, j.volumeID, importclient.Options{Owner: im.host + ":" + filepath.Dir(directory) + j.ownerSuffix, ExpectedBytes: uint64(j.size)})
+	return im.cluster.Open(ctx, j.volumeID, importclient.Options{
+		Owner: im.host + ":" + filepath.Dir(directory) + j.ownerSuffix, ExpectedBytes: uint64(j.size),
+		SwitchesEarly: !im.isForwarding() || im.options.ForcesSwitch,
+	})
 }
 
 // drySession keeps a map in memory, and saves no content.

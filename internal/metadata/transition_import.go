@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -17,8 +18,12 @@ const (
 	MaxRecordedDeleteCount = 4096
 )
 
-// ErrTooManyRecordedDeletes reports that a volume has MaxRecordedDeleteCount recorded deletes.
-var ErrTooManyRecordedDeletes = errors.New("the volume has too many deletes of files that are not imported")
+var (
+	// ErrTooManyRecordedDeletes reports that a volume has MaxRecordedDeleteCount recorded deletes.
+	ErrTooManyRecordedDeletes = errors.New("the volume has too many deletes of files that are not imported")
+	// ErrImportsFinished refuses an importer while ImportSettings.IsFinished is set.
+	ErrImportsFinished = errors.New(`the import was declared finished; "smalti admin finish-import --undo" permits further passes`)
+)
 
 // ImportResult is the result of ChangeImport.
 type ImportResult struct {
@@ -41,7 +46,7 @@ func (t transition) configureImports(request *protocol.ConfigureImportsRequest) 
 	previous := t.importSettings.Load()
 	settings := &protocol.ImportSettings{
 		Revision: previous.GetRevision() + 1, FirstReserved: previous.GetFirstReserved(), EndReserved: previous.GetEndReserved(),
-		OldMasters: previous.GetOldMasters(),
+		OldMasters: previous.GetOldMasters(), IsFinished: *cmp.Or(request.IsFinished, new(previous.GetIsFinished())),
 	}
 	if request.SetsOldMasters {
 		settings.OldMasters = request.OldMasters
@@ -51,6 +56,8 @@ func (t transition) configureImports(request *protocol.ConfigureImportsRequest) 
 		return newInvalidError("imports need cluster version %d", version.Cluster2)
 	case request.EndReserved == nil && previous == nil:
 		return newInvalidError("no volume ids are reserved for imports")
+	case settings.IsFinished && len(settings.OldMasters) > 0:
+		return newInvalidError("an import cannot be finished while requests are forwarded to the old cluster")
 	case request.EndReserved == nil || previous != nil && end == previous.EndReserved:
 		t.importSettings.Store(settings)
 	case previous != nil:
@@ -71,6 +78,12 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 	request := command.GetRequest()
 	if !t.importSettings.Load().IsReserved(request.GetSource()) {
 		return ImportResult{Err: newInvalidError("volume id %d is not reserved for imports", request.GetSource())}
+	}
+	if t.importSettings.Load().IsFinished && request.Action != protocol.ChangeImportRequest_CLOSE {
+		if request.Action == protocol.ChangeImportRequest_RECORD_DELETE {
+			return ImportResult{} // No pass can bring the file.
+		}
+		return ImportResult{Err: ErrImportsFinished}
 	}
 	previous, parts := t.getImport(request.Source)
 	state, err := applyImportAction(previous, request)
@@ -107,7 +120,7 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeImportRequest) (*protocol.ImportState, error) {
 	state := &protocol.ImportState{
 		Source: request.Source, Revision: previous.GetRevision() + 1,
-		Session: previous.GetSession(), Owner: previous.GetOwner(), RenewalCount: previous.GetRenewalCount(),
+		Session: previous.GetSession(), Owner: previous.GetOwner(), RenewalCount: previous.GetRenewalCount(), SwitchesEarly: previous.GetSwitchesEarly(),
 		MapFile: previous.GetMapFile(), MapVersion: previous.GetMapVersion(), IsSwitched: previous.GetIsSwitched(), IsComplete: previous.GetIsComplete(),
 		DeletedKeys: previous.GetDeletedKeys(), DeletedCookies: previous.GetDeletedCookies(),
 	}
@@ -115,11 +128,11 @@ func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeI
 	case action == protocol.ChangeImportRequest_RECORD_DELETE:
 		return state, recordDelete(state, request)
 	case action == protocol.ChangeImportRequest_OPEN && state.Session == request.PreviousSession:
-		state.Session, state.Owner = request.Session, request.Owner
+		state.Session, state.Owner, state.SwitchesEarly = request.Session, request.Owner, request.Switches
 	case request.Session == 0 || state.Session != request.Session:
 		return nil, fmt.Errorf("%w: another importer has opened volume %d", ErrConflict, request.Source)
 	case action == protocol.ChangeImportRequest_CLOSE:
-		state.Session, state.Owner = 0, ""
+		state.Session, state.Owner, state.SwitchesEarly = 0, "", false
 	case action == protocol.ChangeImportRequest_PUBLISH && request.MapVersion == state.MapVersion+1:
 		state.MapFile, state.MapVersion = request.MapFile, request.MapVersion
 		state.IsSwitched, state.IsComplete = state.IsSwitched || request.Switches, state.IsComplete || request.Completes

@@ -62,7 +62,7 @@ func convertImportError(err error) error {
 		return rpc.Errorf(rpc.Sealed, "the part takes no more files")
 	case errors.Is(err, metadata.ErrTooManyRecordedDeletes):
 		return rpc.Errorf(rpc.TooLarge, "%w", err)
-	case errors.Is(err, metadata.ErrInvalid):
+	case errors.Is(err, metadata.ErrInvalid) || errors.Is(err, metadata.ErrImportsFinished):
 		return rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
 	return rpc.Errorf(rpc.Unavailable, "%w", err)

@@ -54,7 +54,8 @@ func (r linearizableRead) finishImportLookup(ctx context.Context, l lookup) (*pr
 	if err != nil {
 		return nil, err
 	}
-	if err := imported.CheckServed(l.Volume); err != nil {
+	// A delete starts with the lookup of its volume, and must not end with NotFound while an import can bring its file.
+	if err := imported.CheckServed(l.Volume); err != nil && (l.isFile || !imported.AwaitsImport()) {
 		return nil, err
 	}
 	response, err := r.locateImport(ctx, l.Volume, imported)
@@ -62,6 +63,7 @@ func (r linearizableRead) finishImportLookup(ctx context.Context, l lookup) (*pr
 		return nil, err
 	}
 	response.FirstReserved, response.EndReserved = imported.Settings.FirstReserved, imported.Settings.EndReserved
+	response.AwaitsImport = imported.AwaitsImport()
 	if !l.isFile {
 		return response, nil
 	}
@@ -80,7 +82,7 @@ func (r linearizableRead) finishImportLookup(ctx context.Context, l lookup) (*pr
 }
 
 func (r linearizableRead) locateImport(ctx context.Context, source uint32, imported *protocol.LookupImportResponse) (*protocol.LookupResponse, error) {
-	if imported.IsForwarded() {
+	if !imported.State.GetIsSwitched() {
 		return r.server.listForwarders(source)
 	}
 	part, err := r.getVolume(ctx, imported.MainPart)
@@ -90,7 +92,7 @@ func (r linearizableRead) locateImport(ctx context.Context, source uint32, impor
 	return r.server.listLocations(part)
 }
 
-// listForwarders returns reachable servers for a volume that the old cluster serves. Any server can
+// listForwarders returns reachable servers for a volume that is not switched. Any server can
 // forward a request, so the choice only spreads the volumes.
 func (s *Server) listForwarders(source uint32) (*protocol.LookupResponse, error) {
 	response, servers := new(protocol.LookupResponse), s.state.Servers()

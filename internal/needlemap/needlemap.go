@@ -34,8 +34,8 @@ type Entry struct {
 	Cookie uint32
 	// File has the content, or is 0 if the key was deleted at the source.
 	File uint64
-	// Guard, unless 0, had the content before an overwrite. A delete that used an earlier map may
-	// reach only that file, so the key is deleted if either file is.
+	// Guard, unless 0, had the content before an overwrite or a delete at the source. A delete that
+	// used an earlier map may reach only that file, so the key is deleted if either file is.
 	Guard uint64
 	// ChunkList, unless 0, has the ids of the chunks from which File was joined. They are deleted with it.
 	ChunkList uint64

@@ -32,7 +32,9 @@ type ImportSettings struct {
 	FirstReserved uint32 `protobuf:"varint,2,opt,name=first_reserved,json=firstReserved,proto3" json:"first_reserved,omitempty"`
 	EndReserved   uint32 `protobuf:"varint,3,opt,name=end_reserved,json=endReserved,proto3" json:"end_reserved,omitempty"`
 	// The URLs of the SeaweedFS masters. Unless it is empty, volumes that are not switched are served by that cluster.
-	OldMasters    []string `protobuf:"bytes,4,rep,name=old_masters,json=oldMasters,proto3" json:"old_masters,omitempty"`
+	OldMasters []string `protobuf:"bytes,4,rep,name=old_masters,json=oldMasters,proto3" json:"old_masters,omitempty"`
+	// No importer may change a volume, so a delete of a file that is not imported needs no record.
+	IsFinished    bool `protobuf:"varint,5,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +97,13 @@ func (x *ImportSettings) GetOldMasters() []string {
 	return nil
 }
 
+func (x *ImportSettings) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
+
 // ImportState describes one SeaweedFS volume. Its files are stored in parts: volumes that get no
 // assigns, and that each have a copy of this state.
 type ImportState struct {
@@ -117,7 +126,9 @@ type ImportState struct {
 	DeletedKeys    []uint64 `protobuf:"fixed64,9,rep,packed,name=deleted_keys,json=deletedKeys,proto3" json:"deleted_keys,omitempty"`
 	DeletedCookies []uint32 `protobuf:"fixed32,10,rep,packed,name=deleted_cookies,json=deletedCookies,proto3" json:"deleted_cookies,omitempty"`
 	// No later map will add a file, so the delete of a file that the map lacks needs no record.
-	IsComplete    bool `protobuf:"varint,11,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,11,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The importer that has the lease may switch the volume although its old replicas take deletes, so those are recorded too.
+	SwitchesEarly bool `protobuf:"varint,12,opt,name=switches_early,json=switchesEarly,proto3" json:"switches_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,17 +240,26 @@ func (x *ImportState) GetIsComplete() bool {
 	return false
 }
 
+func (x *ImportState) GetSwitchesEarly() bool {
+	if x != nil {
+		return x.SwitchesEarly
+	}
+	return false
+}
+
 var File_internal_protocol_import_state_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_import_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/import_state.proto\x12\x0fsmalti.protocol\"\x97\x01\n" +
+	"$internal/protocol/import_state.proto\x12\x0fsmalti.protocol\"\xb8\x01\n" +
 	"\x0eImportSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0efirst_reserved\x18\x02 \x01(\rR\rfirstReserved\x12!\n" +
 	"\fend_reserved\x18\x03 \x01(\rR\vendReserved\x12\x1f\n" +
 	"\vold_masters\x18\x04 \x03(\tR\n" +
-	"oldMasters\"\xe0\x02\n" +
+	"oldMasters\x12\x1f\n" +
+	"\vis_finished\x18\x05 \x01(\bR\n" +
+	"isFinished\"\x87\x03\n" +
 	"\vImportState\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -255,7 +275,8 @@ const file_internal_protocol_import_state_proto_rawDesc = "" +
 	"\x0fdeleted_cookies\x18\n" +
 	" \x03(\aR\x0edeletedCookies\x12\x1f\n" +
 	"\vis_complete\x18\v \x01(\bR\n" +
-	"isCompleteB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
+	"isComplete\x12%\n" +
+	"\x0eswitches_early\x18\f \x01(\bR\rswitchesEarlyB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_import_state_proto_rawDescOnce sync.Once

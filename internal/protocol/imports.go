@@ -36,6 +36,11 @@ func (x *LookupImportResponse) IsForwarded() bool {
 	return !x.GetState().GetIsSwitched() && len(x.GetSettings().GetOldMasters()) > 0
 }
 
+// AwaitsImport reports whether the volume has no files, but an import may still bring some.
+func (x *LookupImportResponse) AwaitsImport() bool {
+	return x.State == nil && !x.IsForwarded() && !x.Settings.GetIsFinished()
+}
+
 // CheckServed returns why neither the old cluster nor the map serves the volume with the id source, or nil.
 func (x *LookupImportResponse) CheckServed(source uint32) error {
 	switch {
@@ -44,6 +49,11 @@ func (x *LookupImportResponse) CheckServed(source uint32) error {
 	case x.State != nil:
 		return rpc.Errorf(rpc.Unavailable, "the import of volume %d has not finished, and requests are not forwarded to the old cluster", source)
 	}
+	return NewNotImportedError(source)
+}
+
+// NewNotImportedError returns the error of a read or a lookup in a reserved volume whose import has not begun.
+func NewNotImportedError(source uint32) error {
 	return rpc.Errorf(rpc.NotFound, "volume id %d not found: it is reserved, and has not been imported", source)
 }
 

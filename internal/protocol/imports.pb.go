@@ -27,7 +27,7 @@ type ChangeImportRequest_Action int32
 
 const (
 	ChangeImportRequest_ACTION_UNSPECIFIED ChangeImportRequest_Action = 0
-	// Passes the lease from previous_session to session, or fails with Conflict.
+	// Passes the lease from previous_session to session, or fails with Conflict. switches sets ImportState.switches_early.
 	ChangeImportRequest_OPEN  ChangeImportRequest_Action = 1
 	ChangeImportRequest_RENEW ChangeImportRequest_Action = 2
 	ChangeImportRequest_CLOSE ChangeImportRequest_Action = 3
@@ -100,6 +100,7 @@ type ConfigureImportsRequest struct {
 	EndReserved    *uint32  `protobuf:"varint,1,opt,name=end_reserved,json=endReserved,proto3,oneof" json:"end_reserved,omitempty"`
 	SetsOldMasters bool     `protobuf:"varint,2,opt,name=sets_old_masters,json=setsOldMasters,proto3" json:"sets_old_masters,omitempty"`
 	OldMasters     []string `protobuf:"bytes,3,rep,name=old_masters,json=oldMasters,proto3" json:"old_masters,omitempty"`
+	IsFinished     *bool    `protobuf:"varint,4,opt,name=is_finished,json=isFinished,proto3,oneof" json:"is_finished,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -153,6 +154,13 @@ func (x *ConfigureImportsRequest) GetOldMasters() []string {
 		return x.OldMasters
 	}
 	return nil
+}
+
+func (x *ConfigureImportsRequest) GetIsFinished() bool {
+	if x != nil && x.IsFinished != nil {
+		return *x.IsFinished
+	}
+	return false
 }
 
 // LookupImportRequest is linearizable.
@@ -803,13 +811,16 @@ var File_internal_protocol_imports_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_imports_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/protocol/imports.proto\x12\x0fsmalti.protocol\x1a$internal/protocol/import_state.proto\"\x9d\x01\n" +
+	"\x1finternal/protocol/imports.proto\x12\x0fsmalti.protocol\x1a$internal/protocol/import_state.proto\"\xd3\x01\n" +
 	"\x17ConfigureImportsRequest\x12&\n" +
 	"\fend_reserved\x18\x01 \x01(\rH\x00R\vendReserved\x88\x01\x01\x12(\n" +
 	"\x10sets_old_masters\x18\x02 \x01(\bR\x0esetsOldMasters\x12\x1f\n" +
 	"\vold_masters\x18\x03 \x03(\tR\n" +
-	"oldMastersB\x0f\n" +
-	"\r_end_reserved\"X\n" +
+	"oldMasters\x12$\n" +
+	"\vis_finished\x18\x04 \x01(\bH\x01R\n" +
+	"isFinished\x88\x01\x01B\x0f\n" +
+	"\r_end_reservedB\x0e\n" +
+	"\f_is_finished\"X\n" +
 	"\x13LookupImportRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12)\n" +
 	"\x10includes_bitmaps\x18\x02 \x01(\bR\x0fincludesBitmaps\"\xd7\x01\n" +

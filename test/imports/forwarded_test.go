@@ -19,7 +19,7 @@ func TestForwardedVolumes(t *testing.T) {
 	for name, test := range map[string]func(*site, *oldCluster){
 		"reads and deletes": testForwarding, "read-only volume": testReadOnlyVolume,
 		"delete during the switch": testDeleteDuringSwitch, "read during the switch": testReadDuringSwitch,
-		"move under load": testMoveUnderLoad,
+		"move under load": testMoveUnderLoad, "early switch": testEarlySwitch,
 	} {
 		t.Run(name, func(t *testing.T) { test(shared.with(t), old) })
 	}
@@ -106,6 +106,28 @@ func testDeleteDuringSwitch(s *site, old *oldCluster) {
 		require.Equal(s.t, http.StatusAccepted, status)
 		s.requireAbsent(needle)
 	}
+}
+
+// testEarlySwitch deletes files at a writable old volume after a pass has read them. One delete began before the pass.
+func testEarlySwitch(s *site, old *oldCluster) {
+	held, later := newNeedle(7, 1), newNeedle(7, 2)
+	old.putFile(held, "content")
+	old.putFile(later, "content")
+	var status int
+	finish := old.holdNextRequest(7, func() {
+		status, _ = sendRequest(http.MethodDelete, s.VolumeServers[0].URL("/"+held.String()), http.Header{})
+	})
+	session, err := s.importer.Open(s.t.Context(), 7, importclient.Options{SwitchesEarly: true})
+	require.NoError(s.t, err)
+	defer session.Close()
+	s.save(session, held, "content")
+	s.save(session, later, "content")
+	finish()
+	require.Equal(s.t, http.StatusAccepted, status)
+	require.NoError(s.t, s.store.Delete(s.t.Context(), later.String()))
+	s.commit(session, true)
+	s.requireAbsent(held)
+	s.requireAbsent(later)
 }
 
 func testReadDuringSwitch(s *site, old *oldCluster) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/importclient"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
@@ -77,6 +78,29 @@ func TestRecoveryKeepsImports(t *testing.T) {
 		s.requireContent(needle, "new")
 	}
 	s.requireAbsent(refused)
+}
+
+func TestFinishedImportAnswersDeletesOfMissingFiles(t *testing.T) {
+	s, old := startSite(t), startOldCluster(t)
+	kept, unimported := newNeedle(1, 1), newNeedle(2, 1)
+	s.importFiles(1, map[fileid.Needle]string{kept: "kept"})
+	session := s.open(1)
+	s.RunCommand("admin", "forward", old.URL)
+	require.Error(t, s.NewCommand("admin", "finish-import").Run())
+	s.RunCommand("admin", "forward", "--stop")
+	s.RunCommand("admin", "finish-import")
+
+	for _, needle := range []fileid.Needle{newNeedle(1, 2), unimported} {
+		s.requireStatus(http.StatusNotFound, http.MethodDelete, "/"+needle.String())
+	}
+	require.Empty(t, s.lookUpImport(1).State.DeletedKeys)
+	require.ErrorContains(t, session.Commit(t.Context(), importclient.CommitOptions{Complete: true}), "declared finished")
+	_, err := s.importer.Open(t.Context(), 2, importclient.Options{})
+	require.ErrorContains(t, err, "declared finished")
+	s.requireContent(kept, "kept")
+
+	s.RunCommand("admin", "finish-import", "--undo")
+	s.importFiles(2, map[fileid.Needle]string{newNeedle(2, 2): "late"})
 }
 
 func TestNodesWithDifferentReservationsHalt(t *testing.T) {

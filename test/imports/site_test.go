@@ -154,6 +154,22 @@ func (s *site) requireAbsent(id fmt.Stringer) {
 	require.ErrorIs(s.t, err, client.ErrNotFound)
 }
 
+// requireDeleteIsRefused expects a retryable error with cause from every node and the Go client.
+func (s *site) requireDeleteIsRefused(id fmt.Stringer, cause string) {
+	s.t.Helper()
+	for _, node := range s.listRunningNodes() {
+		cluster.WaitUntil(s.t, waitTimeout, node.Name()+" names the cause", func() bool {
+			status, body := sendRequest(http.MethodDelete, node.URL("/"+id.String()), http.Header{})
+			require.Equal(s.t, http.StatusServiceUnavailable, status, body)
+			return strings.Contains(body, cause)
+		})
+	}
+	store, err := client.New(client.Config{Addresses: cluster.ListAddresses(s.MetadataNodes), RetryTimeout: time.Second})
+	require.NoError(s.t, err)
+	defer store.Close()
+	require.ErrorIs(s.t, store.Delete(s.t.Context(), id.String()), client.ErrUnavailable)
+}
+
 // listIDs returns the output of ls for one volume.
 func (s *site) listIDs(volume uint32, arguments ...string) []string {
 	ids := strings.Fields(string(s.RunCommand(append([]string{"ls"}, arguments...)...)))

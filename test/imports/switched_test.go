@@ -74,6 +74,7 @@ func TestSwitchedVolumes(t *testing.T) {
 	for name, test := range map[string]func(*site){
 		"spellings": testSpellings, "deletes": testDeletes, "unimported ids": testUnimportedIDs, "later passes": testLaterPasses,
 		"delete during an overwrite": testDeleteDuringOverwrite, "second importer": testSecondImporter, "second part": testSecondPart,
+		"delete during a removal": testDeleteDuringRemoval,
 	} {
 		t.Run(name, func(t *testing.T) { test(shared.with(t)) })
 	}
@@ -164,8 +165,10 @@ func testDeletes(s *site) {
 func testUnimportedIDs(s *site) {
 	needle := newNeedle(3, 1)
 	s.requireAbsent(needle)
-	s.requireStatus(http.StatusNotFound, http.MethodDelete, "/"+needle.String())
-	require.Error(s.t, s.store.Delete(s.t.Context(), needle.String()))
+	s.requireStatus(http.StatusNotFound, http.MethodGet, "/dir/lookup?volumeId=3")
+	_, err := s.store.LookupVolume(s.t.Context(), 3)
+	require.ErrorIs(s.t, err, client.ErrNotFound)
+	s.requireDeleteIsRefused(needle, "would undo the delete")
 
 	session := s.open(3)
 	s.save(session, needle, "content")
@@ -174,7 +177,7 @@ func testUnimportedIDs(s *site) {
 	require.Equal(s.t, http.StatusServiceUnavailable, status)
 	require.Empty(s.t, s.listIDs(3))
 
-	_, err := s.importer.Open(s.t.Context(), firstVolumeID, importclient.Options{})
+	_, err = s.importer.Open(s.t.Context(), firstVolumeID, importclient.Options{})
 	require.ErrorIs(s.t, err, importclient.ErrNotReserved)
 	native, err := s.store.Upload(s.t.Context(), strings.NewReader("native"), client.Attributes{})
 	require.NoError(s.t, err)
@@ -228,6 +231,25 @@ func testDeleteDuringOverwrite(s *site) {
 
 	s.open(5)
 	require.Equal(s.t, 1, s.countStoredFiles(5))
+}
+
+// testDeleteDuringRemoval deletes a file while one pass finds it deleted at the source, and the next finds it at another replica.
+func testDeleteDuringRemoval(s *site) {
+	deleted, removed := newNeedle(8, 1), newNeedle(8, 2)
+	s.importFiles(8, map[fileid.Needle]string{deleted: "first", removed: "first"})
+	session := s.open(8)
+	session.Delete(deleted.Key, importclient.Stamp{2})
+	session.Delete(removed.Key, importclient.Stamp{2})
+	require.NoError(s.t, s.store.Delete(s.t.Context(), deleted.String()))
+	s.commit(session, false)
+	require.Equal(s.t, 1, s.countStoredFiles(8), "only the map")
+
+	session = s.open(8)
+	require.ErrorIs(s.t, s.trySave(session, deleted, "second"), importclient.ErrDeleted)
+	s.save(session, removed, "second")
+	s.commit(session, false)
+	s.requireAbsent(deleted)
+	s.requireContent(removed, "second")
 }
 
 func testSecondImporter(s *site) {

@@ -1,0 +1,85 @@
+package imported
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/oldcluster"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/session"
+)
+
+var (
+	errNotRecorded    = rpc.Errorf(rpc.Unavailable, "the old cluster may still have the file, and the delete could not be recorded")
+	errTooManyRecords = rpc.Errorf(rpc.Unavailable, `an import may still bring the file, and no more deletes can be recorded for its volume: `+
+		`import that volume while it is read-only, or run "smalti admin finish-import"`)
+)
+
+// Delete is blobapi.Backend.DeleteFile. Applications take NotFound for success, so no import may undo that either.
+func (s *Service) Delete(ctx context.Context, needle fileid.Needle) (size int64, err error) {
+	size, chunks, err := s.deleteNeedle(ctx, s.getLocalRouter(), needle)
+	if err != nil || chunks.file == 0 {
+		return size, err
+	}
+	return size, s.deleteChunks(ctx, chunks)
+}
+
+// deleteNeedle counts an attempt only if the volume has the same route afterwards. Otherwise an importer may
+// have read the old replicas, or the tombstones, before the attempt changed them.
+func (s *Service) deleteNeedle(ctx context.Context, routes router, needle fileid.Needle) (size int64, chunks chunkList, err error) {
+	err = routes.followRoute(ctx, needle.Volume, func(r route) (isFinal bool, err error) {
+		var deletedSize int64
+		if chunks.volume = r.switched; r.switched != nil {
+			deletedSize, chunks.file, err = s.deleteSwitched(ctx, r.switched, needle)
+			isFinal = err != nil && !errors.Is(err, errMapDeleted) && !errors.Is(err, errNotRecorded)
+		} else {
+			deletedSize, err = s.deleteForwarded(ctx, r.forwarded, needle)
+		}
+		size = max(size, deletedSize)
+		return isFinal, err
+	})
+	if errors.Is(err, errAwaitsImport) {
+		err = rpc.Errorf(rpc.Unavailable, `an import of volume %d would undo the delete: import it, or run "smalti admin forward" or "smalti admin finish-import"`, needle.Volume)
+	}
+	return size, chunks, err
+}
+
+func (s *Service) deleteSwitched(ctx context.Context, volume *switchedVolume, needle fileid.Needle) (size int64, chunkList uint64, err error) {
+	size, hasFile, chunkList, err := volume.delete(ctx, needle)
+	if hasFile || volume.state.IsComplete || err != nil && !errors.Is(err, errNotInMap) {
+		return size, chunkList, err
+	}
+	// The old cluster may have the file, for the next pass to find.
+	return 0, 0, cmp.Or(s.recordDelete(ctx, needle, volume.state), err)
+}
+
+func (s *Service) deleteForwarded(ctx context.Context, volume *protocol.LookupImportResponse, needle fileid.Needle) (size int64, err error) {
+	if volume.State.HasDeleted(needle.Key, needle.Cookie) {
+		return 0, nil
+	}
+	size, err = s.old.Delete(ctx, volume.Settings.OldMasters, needle)
+	if errors.Is(err, oldcluster.ErrRefused) || err == nil && volume.State.GetSwitchesEarly() {
+		err = s.recordDelete(ctx, needle, volume.State)
+	}
+	return size, err
+}
+
+// recordDelete fails if the volume is switched, and no longer has the map of observed, which may be nil.
+func (s *Service) recordDelete(ctx context.Context, needle fileid.Needle, observed *protocol.ImportState) error {
+	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
+	defer cancel()
+	_, err := s.metadata.ChangeImport(ctx, &protocol.ChangeImportRequest{
+		Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: needle.Volume, NeedleKey: needle.Key, Cookie: needle.Cookie,
+		Switches: observed.GetIsSwitched(), MapVersion: observed.GetMapVersion(),
+	})
+	if rpc.CodeOf(err) == rpc.TooLarge {
+		return errTooManyRecords
+	} else if err != nil {
+		return fmt.Errorf("%w: %s", errNotRecorded, err.Error())
+	}
+	return nil
+}
