@@ -50,7 +50,11 @@ func (s *Service) deleteChunks(ctx context.Context, list chunkList) error {
 }
 
 func (l chunkList) read(ctx context.Context) ([]fileid.Needle, error) {
-	file, err := l.volume.openInternally(ctx, l.file)
+	barrier, err := l.volume.files.WaitForBarrier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	file, err := l.volume.openInternally(ctx, barrier, l.file)
 	if err != nil {
 		return nil, err
 	}

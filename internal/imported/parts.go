@@ -2,6 +2,7 @@ package imported
 
 import (
 	"context"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
@@ -17,8 +18,9 @@ const pageMemory = 32 << 10
 
 // Parts implements Files. It relays the calls for a part on other servers, which only a volume with several parts has.
 type Parts struct {
-	// Local serves the parts on this server.
-	Local   blobapi.Backend
+	// OpenDownload calls open, and returns its file with the memory for sending it to a client.
+	OpenDownload func(open func() (*replica.File, error)) (blobapi.File, error)
+
 	Manager *replica.Manager
 	Session *session.Session
 	Peers   *rpc.Pool
@@ -41,22 +43,27 @@ func (p *Parts) RequireLocal(ctx context.Context, part uint32) error {
 	return err
 }
 
+// WaitForBarrier implements Files.
+func (p *Parts) WaitForBarrier(ctx context.Context) (*session.Barrier, error) {
+	return p.Session.WaitForBarrier(ctx, time.Now().Add(session.RequestTimeout))
+}
+
 // OpenFile implements Files.
-func (p *Parts) OpenFile(ctx context.Context, id fileid.ID, expected blobapi.Range) (blobapi.File, error) {
-	if p.Manager.Get(id.Volume) != nil {
-		return p.Local.OpenFile(ctx, id, expected)
+func (p *Parts) OpenFile(ctx context.Context, barrier *session.Barrier, id fileid.ID, expected blobapi.Range) (blobapi.File, error) {
+	if local := p.Manager.Get(id.Volume); local != nil {
+		return p.OpenDownload(func() (*replica.File, error) { return local.OpenAfter(ctx, id.Key(), barrier) })
 	}
 	return openBuffered(p.Buffers, protocol.MaxInlineSize, bufferpool.ShareStream, func() (source, error) { return p.openRemote(ctx, id, expected) })
 }
 
 // OpenInternally implements Files.
-func (p *Parts) OpenInternally(ctx context.Context, id fileid.ID) (blobapi.File, error) {
+func (p *Parts) OpenInternally(ctx context.Context, barrier *session.Barrier, id fileid.ID) (blobapi.File, error) {
 	return openBuffered(p.Buffers, pageMemory, bufferpool.ShareRequest, func() (source, error) {
 		local := p.Manager.Get(id.Volume)
 		if local == nil {
 			return p.openRemote(ctx, id, blobapi.Range{})
 		}
-		file, err := local.Open(ctx, id.Key())
+		file, err := local.OpenAfter(ctx, id.Key(), barrier)
 		return localFile{file}, err
 	})
 }
@@ -72,11 +79,11 @@ func (p *Parts) openRemote(ctx context.Context, id fileid.ID, expected blobapi.R
 
 // DeleteFile implements Files.
 func (p *Parts) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error) {
-	if p.Manager.Get(id.Volume) != nil {
-		return p.Local.DeleteFile(ctx, id)
+	if local := p.Manager.Get(id.Volume); local != nil {
+		return local.Delete(ctx, id.Key())
 	}
 	// A delete needs no replica, so it works without the size.
-	if file, err := p.OpenInternally(ctx, id); err == nil {
+	if file, err := p.openRemote(ctx, id, blobapi.Range{}); err == nil {
 		size = file.GetInfo().Size
 		file.Close()
 	}

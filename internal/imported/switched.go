@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/needlemap"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/session"
 )
 
 var (
@@ -49,17 +50,17 @@ func newLocalVolume(ctx context.Context, files Files, response *protocol.LookupI
 	return v, err
 }
 
-func (v *switchedVolume) openInternally(ctx context.Context, file uint64) (blobapi.File, error) {
+func (v *switchedVolume) openInternally(ctx context.Context, barrier *session.Barrier, file uint64) (blobapi.File, error) {
 	id, err := v.signers.Sign(file)
 	if err != nil {
 		return nil, err
 	}
-	return v.files.OpenInternally(ctx, id)
+	return v.files.OpenInternally(ctx, barrier, id)
 }
 
-// find returns the entry of a key. That the map's file opens proves that no later map was completely published.
-func (v *switchedVolume) find(ctx context.Context, key uint64) (entry needlemap.Entry, err error) {
-	mapFile, err := v.openInternally(ctx, v.state.MapFile)
+// find returns the entry of a key. That the map's file opens proves that no later map was completely published before barrier.
+func (v *switchedVolume) find(ctx context.Context, barrier *session.Barrier, key uint64) (entry needlemap.Entry, err error) {
+	mapFile, err := v.openInternally(ctx, barrier, v.state.MapFile)
 	if err == nil {
 		defer mapFile.Close()
 		entry, err = v.readEntry(ctx, mapFile, key)
@@ -89,7 +90,11 @@ func (v *switchedVolume) readEntry(ctx context.Context, mapFile blobapi.File, ke
 }
 
 func (v *switchedVolume) open(ctx context.Context, needle fileid.Needle, expected blobapi.Range) (blobapi.File, error) {
-	entry, err := v.find(ctx, needle.Key)
+	barrier, err := v.files.WaitForBarrier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := v.find(ctx, barrier, needle.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +102,7 @@ func (v *switchedVolume) open(ctx context.Context, needle fileid.Needle, expecte
 		return nil, errNotInMap
 	}
 	if entry.Guard != 0 {
-		guard, err := v.openInternally(ctx, entry.Guard)
+		guard, err := v.openInternally(ctx, barrier, entry.Guard)
 		if err != nil {
 			return nil, err
 		}
@@ -107,7 +112,7 @@ func (v *switchedVolume) open(ctx context.Context, needle fileid.Needle, expecte
 	if err != nil {
 		return nil, err
 	}
-	return v.files.OpenFile(ctx, id, expected)
+	return v.files.OpenFile(ctx, barrier, id, expected)
 }
 
 // delete reports whether the map has a file for the key, or the delete is recorded already. It returns the key's chunk list, or 0.
@@ -116,7 +121,11 @@ func (v *switchedVolume) delete(ctx context.Context, needle fileid.Needle) (size
 	if v.state.HasDeleted(needle.Key, needle.Cookie) {
 		return 0, true, 0, nil
 	}
-	entry, err := v.find(ctx, needle.Key)
+	barrier, err := v.files.WaitForBarrier(ctx)
+	if err != nil {
+		return 0, false, 0, err
+	}
+	entry, err := v.find(ctx, barrier, needle.Key)
 	if err != nil || entry.File == 0 && entry.Cookie != needle.Cookie {
 		return 0, false, 0, err
 	}

@@ -38,25 +38,31 @@ type File struct {
 // Open opens a file if it is saved and not deleted at some instant during the
 // call. Otherwise it fails with NotFound, or with Unavailable if it cannot know.
 func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
+	return r.OpenAfter(ctx, key, nil)
+}
+
+// OpenAfter is Open for a call that began before barrier, so that several files can share one. With nil, it waits for its own.
+func (r *Replica) OpenAfter(ctx context.Context, key uint32, barrier *session.Barrier) (*File, error) {
 	mayCollide := r.mayHaveCollidingCopy(key)
-	file, err := r.openOnce(ctx, key)
+	file, err := r.openOnce(ctx, key, barrier)
 	if err != nil || !mayCollide || !file.isLocal() {
 		return file, err
 	}
 	// Repair may have replaced the copy between its opening and its verification.
 	file.Close()
-	return r.openOnce(ctx, key)
+	return r.openOnce(ctx, key, barrier)
 }
 
-func (r *Replica) openOnce(ctx context.Context, key uint32) (*File, error) {
+func (r *Replica) openOnce(ctx context.Context, key uint32, barrier *session.Barrier) (_ *File, err error) {
 	if r.IsDeleted(key) {
 		return nil, newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
 	}
 	deadline := time.Now().Add(session.RequestTimeout)
 	loading := r.startLoading()
-	barrier, err := r.manager.session.WaitForBarrier(ctx, deadline)
-	if err != nil {
-		return nil, err
+	if barrier == nil {
+		if barrier, err = r.manager.session.WaitForBarrier(ctx, deadline); err != nil {
+			return nil, err
+		}
 	}
 	if loading != nil {
 		loadCtx, cancel := context.WithDeadline(ctx, deadline)

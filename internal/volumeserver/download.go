@@ -30,15 +30,21 @@ type download struct {
 
 // OpenFile implements blobapi.Backend.
 func (s *Server) OpenFile(ctx context.Context, id fileid.ID, expected blobapi.Range) (blobapi.File, error) {
+	file, err := s.openDownload(func() (*replica.File, error) { return s.openFile(ctx, id) })
+	if errors.Is(err, replica.ErrReserved) {
+		return s.imported.Open(ctx, id.Needle(), expected)
+	}
+	return file, err
+}
+
+// openDownload reserves memory, and then calls open.
+func (s *Server) openDownload(open func() (*replica.File, error)) (blobapi.File, error) {
 	if err := s.readBuffers.Reserve(readMemory, bufferpool.ShareRequest); err != nil {
 		return nil, err
 	}
-	file, err := s.openFile(ctx, id)
+	file, err := open()
 	if err != nil {
 		s.readBuffers.Unreserve(readMemory)
-		if errors.Is(err, replica.ErrReserved) {
-			return s.imported.Open(ctx, id.Needle(), expected)
-		}
 		return nil, err
 	}
 	d := &download{File: file, buffers: s.readBuffers, reservedBytes: readMemory}

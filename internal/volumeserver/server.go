@@ -84,7 +84,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	})
 	s.maintenance = maintenance.New(s.manager, config.Maintenance, environment.Logger, environment.Metrics)
 	s.imported = imported.New(s.session, &imported.Parts{
-		Local: s, Manager: s.manager, Session: s.session, Peers: environment.Peers, Buffers: s.readBuffers,
+		OpenDownload: s.openDownload, Manager: s.manager, Session: s.session, Peers: environment.Peers, Buffers: s.readBuffers,
 	}, s.readBuffers)
 	s.registerProcedures(environment.RPC)
 	protocol.ProbeUpload.Handle(environment.RPC, uploadProber{s.manager, environment.Peers}.probeUpload)
