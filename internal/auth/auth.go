@@ -5,11 +5,14 @@
 package auth
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -126,17 +129,25 @@ func (a *Authority) VerifyUploadToken(token string, volumeID, baseKey uint32) er
 }
 
 // VerifyDeleteToken returns nil if token includes ScopeAPI, or is a result of NarrowDeleteToken for the file.
-func (a *Authority) VerifyDeleteToken(token string, volumeID, key uint32) error {
+func (a *Authority) VerifyDeleteToken(token string, id fileid.ID) error {
+	volumeID, key := hashFileID(id)
 	_, err := a.verifyForFile(token, ScopeAPI, volumeID, key)
 	return err
 }
 
 // NarrowDeleteToken verifies token, and returns one that permits only the delete of the file, for MaxClockSkew.
-func (a *Authority) NarrowDeleteToken(token string, volumeID, key uint32) (string, error) {
+func (a *Authority) NarrowDeleteToken(token string, id fileid.ID) (string, error) {
+	volumeID, key := hashFileID(id)
 	if scope, err := a.verifyForFile(token, ScopeAPI, volumeID, key); err != nil || scope == scopeDelete {
 		return token, err
 	}
 	return a.sign(claims{scope: scopeDelete, expiresAt: time.Now().Unix(), volumeID: volumeID, firstKey: key}), nil
+}
+
+// hashFileID returns what a delete token has for its volume and key. A key of SeaweedFS would not fit in that field.
+func hashFileID(id fileid.ID) (volumeID, key uint32) {
+	hash := sha256.Sum256(id.Append(nil))
+	return binary.BigEndian.Uint32(hash[:]), binary.BigEndian.Uint32(hash[4:]) % fileid.KeyLimit
 }
 
 // verifyForFile returns the token's scope. required is scopeUpload or, for a delete, ScopeAPI.

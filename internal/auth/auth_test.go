@@ -12,6 +12,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -27,6 +28,25 @@ func TestAuthorityWithoutKeysAllowsEverything(t *testing.T) {
 	require.NoError(t, authority.Authorize(request, ScopeAdmin))
 	require.NoError(t, authority.VerifyUploadToken(GetToken(request), 1, 2))
 	require.Empty(t, authority.IssueUploadToken(1, 2, time.Now()))
+}
+
+func TestDeleteTokenCoversOneFile(t *testing.T) {
+	authority := newAuthority(GenerateKey())
+	parse := func(text string) fileid.ID {
+		id, err := fileid.ParseAny(text)
+		require.NoError(t, err)
+		return id
+	}
+	for own, other := range map[string]string{
+		"7,000009020123456789abcdef": "7,000009020123456789abcdef_1",
+		// Keys of SeaweedFS with equal low bits, and snowflake keys with equal high bits.
+		"3,01637037d6": "3,01000001637037d6", "3,1234560389abcdef01020304": "3,1234560389abcdf005060708",
+	} {
+		token, err := authority.NarrowDeleteToken(authority.IssueToken(ScopeAPI, time.Now().Add(time.Hour)), parse(own))
+		require.NoError(t, err)
+		require.NoError(t, authority.VerifyDeleteToken(token, parse(own)))
+		require.Equal(t, rpc.PermissionDenied, rpc.CodeOf(authority.VerifyDeleteToken(token, parse(other))), other)
+	}
 }
 
 func TestScopesIncludeLowerScopesButNotUploads(t *testing.T) {

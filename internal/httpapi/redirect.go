@@ -53,5 +53,5 @@ func (d Redirector) narrowToken(r *http.Request) (string, error) {
 	case d.Version.Get() < version.Cluster2:
 		return r.URL.Query().Get(auth.TokenParameter), nil // The replica may not know delete tokens.
 	}
-	return d.Auth.NarrowDeleteToken(token, id.Volume, id.Key())
+	return d.Auth.NarrowDeleteToken(token, id)
 }

@@ -19,7 +19,7 @@ func convertInfo(info *storage.FileInfo) blobapi.FileInfo {
 
 // AuthorizeDelete implements blobapi.Backend.
 func (s *Server) AuthorizeDelete(r *http.Request, id fileid.ID) error {
-	return s.auth.VerifyDeleteToken(auth.GetToken(r), id.Volume, id.Key())
+	return s.auth.VerifyDeleteToken(auth.GetToken(r), id)
 }
 
 // SaveFile implements blobapi.Backend.
