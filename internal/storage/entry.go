@@ -23,7 +23,10 @@ type entry struct {
 	chunkPageCount uint32
 	// headerLength is 0 unless the record has the whole content and the disk has the current format.
 	headerLength uint16
-	state        entryState
+	// tailLength is the payload of the record, if hasTailLength. Only a file with extents has it.
+	tailLength    uint16
+	hasTailLength bool
+	state         entryState
 }
 
 func (d *Disk) makeStoredEntry(h header, at location) entry {
@@ -31,8 +34,20 @@ func (d *Disk) makeStoredEntry(h header, at location) entry {
 	e := entry{location: at, recordLength: uint32(h.recordLength()), chunkPageCount: uint32(chunkBytes / vfs.PageSize), state: stateStored}
 	if chunkBytes == 0 && d.format.isCurrent.Load() {
 		e.headerLength = uint16(len(h))
+	} else if chunkBytes > 0 && h.kind() == kindExtentFile {
+		e.tailLength, e.hasTailLength = uint16(h.payloadLength()), true
 	}
 	return e
+}
+
+// getFileSize returns false if only the record has the size, as for a file of format version 2.
+func (e entry) getFileSize() (size int64, isKnown bool) {
+	if !e.hasTailLength {
+		return int64(e.recordLength) - int64(e.headerLength), e.headerLength > 0
+	}
+	chunkBytes, extentSpace := int64(e.chunkPageCount)*vfs.PageSize, computeChunkSpace(ExtentSize)
+	extentCount := (chunkBytes + extentSpace - 1) / extentSpace
+	return chunkBytes - extentCount*vfs.PageSize + int64(e.tailLength), true
 }
 
 // toTombstone keeps the location, from which Stat describes a deleted file.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/version"
@@ -87,4 +88,27 @@ func TestUnknownRecordKindIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, ErrNewerFormat)
 	require.ErrorContains(t, err, "unknown kind 99")
 	require.Equal(t, getUsedBytes(memory), getUsedBytes(crashed), "the record was cut off")
+}
+
+func TestDeleteReadsNoRecord(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	r := openReplica(t, memory)
+	sizes := []int{0, 100, maxUnchunkedLength + 1, ExtentSize - 1, ExtentSize, ExtentSize + 1, ExtentSize + extentBlockSize + 5}
+	for key, size := range sizes {
+		mustStore(t, r, uint32(key), size)
+	}
+	require.NoError(t, r.checkpoint())
+	memory.SetHook(func(operation vfs.Operation, name string) error {
+		assert.False(t, operation == vfs.OperationRead && name != testIndexPath, "%s was read", name)
+		return nil
+	})
+	defer memory.SetHook(nil)
+	for key, size := range sizes {
+		for _, expectedErr := range []error{nil, ErrDeleted} {
+			actual, err := r.GetSize(uint32(key))
+			require.ErrorIs(t, err, expectedErr)
+			require.EqualValues(t, size, actual)
+			require.NoError(t, r.Delete([]uint32{uint32(key)}))
+		}
+	}
 }

@@ -25,9 +25,15 @@ func TestIndexMatchesAMap(t *testing.T) {
 			for range random.IntN(1 << random.IntN(12)) {
 				e := entry{state: entryState(random.IntN(4))}
 				if e.state == stateStored || e.state == stateDeleted && random.IntN(2) == 0 {
-					e = entry{makeLocation(1+random.Uint32N(1<<24-1), random.Int64N(maxSegmentSize)), random.Uint32N(1 << 24), random.Uint32N(headerLengthPrefix), 0, e.state}
-					if random.IntN(2) == 0 {
-						e.chunkPageCount, e.headerLength = 0, uint16(random.Uint32())
+					e.location = makeLocation(1+random.Uint32N(1<<24-1), random.Int64N(maxSegmentSize))
+					e.recordLength, e.chunkPageCount = random.Uint32N(tailFlag), 1+random.Uint32N(headerLengthPrefix-1)
+					switch random.IntN(4) {
+					case 0:
+						e.recordLength, e.chunkPageCount = random.Uint32N(1<<24), 0
+					case 1:
+						e.recordLength, e.chunkPageCount, e.headerLength = random.Uint32N(1<<24), 0, uint16(random.Uint32())
+					case 2:
+						e.tailLength, e.hasTailLength = uint16(random.Uint32()), true
 					}
 				}
 				key := random.Uint32N(keyCount)

@@ -16,17 +16,21 @@ import (
 //	   zeros         at least one
 //	   values        from the end backward, one per entry that has a record:
 //	                 location (8), record length (3), and pages of chunks (3)
-//	                 or header length (2) and 0xff
+//	                 or header length (2) and 0xff. With extents, the record length has
+//	                 tailFlag, and the length of its payload (2) precedes the location.
 //
 // The first distance is from the key before the block's first key, so none is zero.
 const (
-	sectorSize = 512
-	valueSize  = 14
+	sectorSize     = 512
+	valueSize      = 14
+	tailLengthSize = 2
 
 	// tagTombstone is stateDeleted without a record. The other tags are the entry's state.
 	tagTombstone = 0
 	// headerLengthPrefix is above the page count of the longest file.
 	headerLengthPrefix = 0xff << 16
+	// tailFlag is above the length of any record that lists chunks.
+	tailFlag = 1 << 23
 )
 
 // keyedEntry is an entry and its key.
@@ -61,7 +65,9 @@ func (b indexBlock) encode(s salt, at blockAddress, entries []keyedEntry) (count
 	tagsEnd, valuesStart, previousKey := checksumSize, sectorSize, at.firstKey-1
 	for _, e := range entries {
 		tag, valueLength := uint64(e.state), 0
-		if e.location != 0 {
+		if e.hasTailLength {
+			valueLength = tailLengthSize + valueSize
+		} else if e.location != 0 {
 			valueLength = valueSize
 		} else if e.state == stateDeleted {
 			tag = tagTombstone
@@ -74,19 +80,31 @@ func (b indexBlock) encode(s salt, at blockAddress, entries []keyedEntry) (count
 		tagsEnd += copy(b[tagsEnd:], encoded[:tagLength])
 		valuesStart -= valueLength
 		if valueLength > 0 {
-			value, lastField := b[valuesStart:], e.chunkPageCount
-			if e.headerLength > 0 {
-				lastField = headerLengthPrefix | uint32(e.headerLength)
-			}
-			binary.LittleEndian.PutUint64(value, uint64(e.location))
-			binary.LittleEndian.PutUint32(value[8:], e.recordLength|lastField<<24)
-			binary.LittleEndian.PutUint16(value[12:], uint16(lastField>>8))
+			e.encodeValue(b[valuesStart:])
 		}
 		previousKey = e.key
 		count++
 	}
 	binary.LittleEndian.PutUint32(b, b.computeChecksum(s, at))
 	return count
+}
+
+func (e entry) encodeValue(value []byte) {
+	lengthField, lastField := e.recordLength, e.chunkPageCount
+	if e.hasTailLength {
+		binary.LittleEndian.PutUint16(value, e.tailLength)
+		value, lengthField = value[tailLengthSize:], lengthField|tailFlag
+	} else if e.headerLength > 0 {
+		lastField = headerLengthPrefix | uint32(e.headerLength)
+	}
+	binary.LittleEndian.PutUint64(value, uint64(e.location))
+	binary.LittleEndian.PutUint32(value[8:], lengthField|lastField<<24)
+	binary.LittleEndian.PutUint16(value[12:], uint16(lastField>>8))
+}
+
+// decodeLengths returns the last two fields of a value that starts with its location.
+func decodeLengths(value []byte) (lengthField, lastField uint32) {
+	return binary.LittleEndian.Uint32(value[8:]) & (1<<24 - 1), binary.LittleEndian.Uint32(value[10:]) >> 8
 }
 
 func (b indexBlock) computeChecksum(s salt, at blockAddress) uint32 {
@@ -103,6 +121,7 @@ type blockCursor struct {
 	key                  uint32
 	tag                  entryState
 	tagsEnd, valuesStart int
+	hasTailLength        bool
 }
 
 func (b indexBlock) newCursor(at blockAddress) blockCursor {
@@ -115,6 +134,10 @@ func (c *blockCursor) advance() bool {
 	c.key, c.tag, c.tagsEnd = c.key+uint32(code>>2), entryState(code&3), c.tagsEnd+length
 	if c.tag == stateStored || c.tag == stateDeleted {
 		c.valuesStart -= valueSize
+		lengthField, lastField := decodeLengths(c.block[c.valuesStart:])
+		if c.hasTailLength = lengthField >= tailFlag && lastField > 0 && lastField < headerLengthPrefix; c.hasTailLength {
+			c.valuesStart -= tailLengthSize
+		}
 	}
 	return code != 0 && c.tagsEnd < c.valuesStart
 }
@@ -126,12 +149,13 @@ func (c *blockCursor) getEntry() entry {
 	case stateLost:
 		return entry{state: stateLost}
 	default:
-		value := c.block[c.valuesStart:]
-		e := entry{
-			location:       location(binary.LittleEndian.Uint64(value)),
-			recordLength:   binary.LittleEndian.Uint32(value[8:]) & (1<<24 - 1),
-			chunkPageCount: binary.LittleEndian.Uint32(value[10:]) >> 8,
-			state:          c.tag,
+		value, e := c.block[c.valuesStart:], entry{state: c.tag, hasTailLength: c.hasTailLength}
+		if e.hasTailLength {
+			value, e.tailLength = value[tailLengthSize:], binary.LittleEndian.Uint16(value)
+		}
+		e.location = location(binary.LittleEndian.Uint64(value))
+		if e.recordLength, e.chunkPageCount = decodeLengths(value); e.hasTailLength {
+			e.recordLength -= tailFlag
 		}
 		if e.chunkPageCount >= headerLengthPrefix {
 			e.chunkPageCount, e.headerLength = 0, uint16(e.chunkPageCount)

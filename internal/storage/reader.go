@@ -121,10 +121,11 @@ func (r *ReplicaStore) Stat(key uint32) (FileInfo, error) {
 	return file.header.getFileInfo(), nil
 }
 
-// GetSize is like Stat for the size alone, which the index has for most files.
+// GetSize is like Stat for the size alone, which the index has for the files of the current format.
 func (r *ReplicaStore) GetSize(key uint32) (int64, error) {
-	if e, err := r.findEntry(key); err == nil && e.headerLength > 0 {
-		return int64(e.recordLength) - int64(e.headerLength), e.checkStored()
+	e, err := r.findEntry(key)
+	if size, isKnown := e.getFileSize(); err == nil && isKnown {
+		return size, e.checkStored()
 	}
 	info, err := r.Stat(key)
 	return info.Size, err
