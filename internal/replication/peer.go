@@ -53,7 +53,7 @@ func (p *peer) queueSaved(file, incarnation uint64, isNamed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.notice == nil {
-		time.AfterFunc(noticeDelay, p.sendNotice)
+		p.replicator.tasks.AfterFunc(noticeDelay, p.sendNotice)
 	}
 	if p.notice == nil || p.notice.Incarnation != incarnation {
 		p.notice = &protocol.NotifyRequest{Incarnation: incarnation}
@@ -87,7 +87,7 @@ func (p *peer) queueMissed(file uint64) {
 func (p *peer) scheduleMissedLocked(volumes []uint32, attempt int) {
 	if p.missed == nil {
 		p.missed = map[uint32]struct{}{}
-		time.AfterFunc(missedInterval, func() { p.sendMissed(attempt) })
+		p.replicator.tasks.AfterFunc(missedInterval, func() { p.sendMissed(attempt) })
 	}
 	for _, volume := range volumes {
 		p.missed[volume] = struct{}{}

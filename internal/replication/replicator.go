@@ -95,10 +95,10 @@ func (r *Replicator) Drain(ctx context.Context) { r.incoming.Wait(ctx) }
 // Close ends the streams to other servers, and waits for the background work.
 func (r *Replicator) Close() {
 	r.cancel()
-	r.tasks.Stop()
 	for _, p := range r.peers.Range {
 		p.(*peer).streams.close()
 	}
+	r.tasks.Stop()
 }
 
 // releaseLater calls release after delay, or when ctx ends. Close ends ctx, and waits for release.

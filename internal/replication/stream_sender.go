@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/tlsbatch"
@@ -46,7 +47,7 @@ func (p *streamPool) take() net.Conn {
 	return nil
 }
 
-func (p *streamPool) put(conn net.Conn) {
+func (p *streamPool) put(conn net.Conn, owner *async.Tracker) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isClosed {
@@ -57,7 +58,7 @@ func (p *streamPool) put(conn net.Conn) {
 		p.idle[0].expiry.Reset(0)
 		p.idle = slices.Delete(p.idle, 0, 1)
 	}
-	p.idle = append(p.idle, idleStream{conn, time.AfterFunc(idleStreamTimeout, func() { _ = conn.Close() })})
+	p.idle = append(p.idle, idleStream{conn, owner.AfterFunc(idleStreamTimeout, func() { _ = conn.Close() })})
 }
 
 func (p *streamPool) close() {
@@ -140,7 +141,7 @@ func (c *remoteCopy) commit(sum digest.Sum) vote {
 
 func (c *remoteCopy) close() {
 	if c.stopClosing() && c.isReusable {
-		c.peer.streams.put(c.conn)
+		c.peer.streams.put(c.conn, &c.peer.replicator.tasks)
 	} else {
 		_ = c.conn.Close()
 	}

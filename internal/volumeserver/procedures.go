@@ -72,7 +72,7 @@ func (s *Server) handlePut(request *protocol.PutRequest, responder rpc.Responder
 	if s.manager.Get(request.Id.GetVolume()) != nil {
 		start()
 	} else {
-		go start()
+		s.tasks.Go(start)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
@@ -42,6 +43,7 @@ type Server struct {
 	redirector                 httpapi.Redirector
 	files                      *blobapi.Handler
 	metrics                    *blobapi.Metrics
+	tasks                      async.Tracker // The uploads that wait to learn of their volume.
 }
 
 // New opens the disks, and registers the server's procedures.
@@ -119,6 +121,7 @@ func (s *Server) Run(ctx context.Context) error {
 	group.Go(func() error { return s.manager.AwaitRecovery(ctx) })
 	group.Go(func() error { return s.maintenance.Run(ctx) })
 	err := group.Wait()
+	s.tasks.Stop()
 	s.replicator.Close()
 	s.imported.Close()
 	s.readCache.Clear()
