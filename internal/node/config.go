@@ -121,4 +121,5 @@ func (c *Config) TuneRuntime() {
 	}
 	gcBallast = ballast.Allocate(int(c.GCHeadroom))
 	runtime.KeepAlive(gcBallast)
+	growDescriptorTable()
 }
