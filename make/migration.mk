@@ -6,7 +6,7 @@ test-migration: ## Run the migration guide under load (Linux, root, weed, curl, 
 
 .PHONY: measure-import
 measure-import: ## Measure the import on capped disks, and its memory for each file (Linux, root, mkfs.xfs, cgroup v1, 8 GB in TMPDIR)
-	$(MIGRATION_TEST) -run 'TestBandwidth|TestMemory'
+	$(MIGRATION_TEST) -run 'TestBandwidth|TestKillLoses|TestMemory'
 
 .PHONY: fuzz-import
 fuzz-import: ## Fuzz the reader of SeaweedFS's volume files, for FUZZ_TIME

@@ -103,7 +103,10 @@ func (im *Importer) isForwarding() bool { return len(im.settings.OldMasters) > 0
 // chunks, or if it changed during a pass that depended on that.
 func (im *Importer) Run(ctx context.Context) (_ Summary, err error) {
 	if !im.isDryRun() {
-		if im.settings, err = im.cluster.GetSettings(ctx); err != nil {
+		// A wrong address should fail sooner than a running import in an outage.
+		startCtx, cancel := context.WithTimeout(ctx, client.DefaultRetryTimeout)
+		defer cancel()
+		if im.settings, err = im.cluster.GetSettings(startCtx); err != nil {
 			return Summary{}, err
 		}
 	}

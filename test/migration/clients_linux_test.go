@@ -41,6 +41,15 @@ func send(method, url string, body []byte, headers ...string) (status int, conte
 	return response.StatusCode, content, err
 }
 
+// fetch returns the body of a reply that has the expected status.
+func fetch(expectedStatus int, method, url string, body []byte, headers ...string) ([]byte, error) {
+	status, content, err := send(method, url, body, headers...)
+	if err == nil && status != expectedStatus {
+		err = fmt.Errorf("%s %s: %d %.200s", method, url, status, content)
+	}
+	return content, err
+}
+
 // The states of a file, in order.
 const (
 	live = iota
@@ -91,6 +100,8 @@ type clients struct {
 	files []*file
 
 	readCount, uploadCount, oldUploadCount, deleteCount, oldDeleteCount, failureCount atomic.Int64
+	// unknownCount is that of the requests to SeaweedFS that failed, and may have left a file.
+	unknownCount atomic.Int64
 }
 
 func (c *clients) fail(format string, arguments ...any) {
@@ -119,9 +130,9 @@ func (c *clients) pick(random *rand.Rand) *file {
 type assignment struct{ FID, URL string }
 
 func assignAtSeaweedFS(collection string, count int) (assigned assignment, err error) {
-	status, reply, err := send("GET", fmt.Sprintf("http://%s/dir/assign?collection=%s&count=%d", oldMaster, collection, count), nil)
-	if err != nil || status != http.StatusOK {
-		return assigned, fmt.Errorf("assign: %d %s %v", status, reply, err)
+	reply, err := fetch(http.StatusOK, "GET", fmt.Sprintf("http://%s/dir/assign?collection=%s&count=%d", oldMaster, collection, count), nil)
+	if err != nil {
+		return assigned, err
 	}
 	return assigned, json.Unmarshal(reply, &assigned)
 }
@@ -132,10 +143,8 @@ func uploadForm(url, name string, content []byte) error {
 	part, _ := writer.CreateFormFile("file", name) // A bytes.Buffer does not fail.
 	_, _ = part.Write(content)
 	_ = writer.Close()
-	if status, reply, err := send("POST", url, form.Bytes(), "Content-Type", writer.FormDataContentType()); err != nil || status != http.StatusCreated {
-		return fmt.Errorf("upload to %s: %d %s %v", url, status, reply, err)
-	}
-	return nil
+	_, err := fetch(http.StatusCreated, "POST", url, form.Bytes(), "Content-Type", writer.FormDataContentType())
+	return err
 }
 
 // uploadToSeaweedFS saves a batch of files. It overwrites a few of them.
@@ -152,6 +161,8 @@ func (c *clients) uploadToSeaweedFS(random *rand.Rand, collection string, count 
 		}
 		if err == nil {
 			c.add(f)
+		} else {
+			c.unknownCount.Add(1)
 		}
 	}
 	return err
@@ -198,7 +209,8 @@ func (c *clients) read(f *file) {
 	before := f.state.Load()
 	status, content, err := send("GET", c.gateway+"/"+f.id, nil)
 	isFound := err == nil && status == http.StatusOK && bytes.Equal(content, f.getContent())
-	if after := f.state.Load(); !(isFound && before != deleted || status == http.StatusNotFound && after != live) {
+	after := f.state.Load()
+	if isRight := isFound && before != deleted || status == http.StatusNotFound && after != live; !isRight {
 		c.fail("read %s of %d bytes in states %d and %d: %d, %d bytes, %.200q %v", f.id, f.size, before, after, status, len(content), content, err)
 	}
 	c.readCount.Add(1)
@@ -227,6 +239,7 @@ func (c *clients) delete(f *file, triesSeaweedFS bool) {
 		if status != http.StatusNotFound || !triesSeaweedFS {
 			c.fail("delete %s: %d %s %v", f.id, status, reply, err)
 		}
+		c.unknownCount.Add(1)
 		return
 	}
 	f.state.Store(deleted)

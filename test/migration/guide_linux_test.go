@@ -115,7 +115,7 @@ func populate(t *testing.T, c *clients, random *rand.Rand, fileCount int) {
 	for index := range fileCount / batchCount {
 		batchRandom, collection := rand.New(rand.NewPCG(random.Uint64(), 0)), collections[index%len(collections)]
 		group.Go(func() error {
-			if index < len(collections) {
+			if index < len(collections) && index <= fileCount/20_000 {
 				if err := c.uploadChunkedFile(batchRandom, collection); err != nil {
 					return err
 				}
@@ -204,5 +204,6 @@ func TestGuide(t *testing.T) {
 	require.NoError(t, audit.Wait())
 	listedCount := strings.Count(string(site.RunCommand("ls")), "\n")
 	t.Logf("read all %d ids in %v: %d are live, %d are listed; %d failures in all", len(c.files), time.Since(start).Round(time.Second), liveCount, listedCount, c.failureCount.Load())
-	require.GreaterOrEqual(t, listedCount, liveCount) // An upload that failed may have been saved.
+	require.GreaterOrEqual(t, listedCount, liveCount)
+	require.LessOrEqual(t, listedCount, liveCount+int(c.unknownCount.Load()))
 }

@@ -24,7 +24,7 @@ const fixtures = "../../internal/seaweedfs/testdata/"
 
 func TestImport(t *testing.T) {
 	t.Parallel()
-	s := startSite(t)
+	s := startSite(t, 4)
 	for name, test := range map[string]func(*testing.T, *site){
 		"answers as SeaweedFS did":       testFixtures,
 		"refuses by name":                testRefusals,
@@ -339,7 +339,7 @@ func testBadInput(t *testing.T, s *site) {
 
 func TestForwardedVolumeSwitchesAfterItsLastReadOnlyReplica(t *testing.T) {
 	t.Parallel()
-	s := startSite(t)
+	s := startSite(t, 3)
 	// This old cluster has no volume, so only a switched one has files.
 	master := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, `{"volumeOrFileId": "0", "error": "not found"}`, http.StatusNotFound)

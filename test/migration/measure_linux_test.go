@@ -95,6 +95,23 @@ func TestBandwidth(t *testing.T) {
 	}
 }
 
+func TestKillLosesSecondsOfWork(t *testing.T) {
+	const rate, killDelay = 20 << 20, 13 * time.Second
+	s := startSite(t, 3)
+	source := cluster.CreateDisk(s.MetadataNodes[0], "source", cluster.XFS, 1<<30)
+	size := writeVolumes(t, source.Directory, 400<<20, 10_000, 200_000)
+	release := source.ThrottleCommands(map[cluster.DiskLimit]int{cluster.ReadBytes: rate})
+	killed := s.NewCommand("import", source.Directory)
+	require.NoError(t, killed.Start())
+	time.Sleep(killDelay)
+	require.NoError(t, killed.Process.Kill())
+	require.Error(t, killed.Wait())
+	release()
+	lost := killDelay - time.Duration(int64(size)-s.runImport(t, 0, source.Directory, "--read-back").summary.SavedBytes)*time.Second/rate
+	t.Logf("the kill lost %v of work", lost.Round(100*time.Millisecond))
+	require.Less(t, lost, 6*time.Second)
+}
+
 func measureHeap(t *testing.T, node *cluster.Node) float64 {
 	for range 2 { // The second collection empties the buffer pools.
 		_, _, err := send("GET", node.URL("/debug/pprof/heap?gc=1"), nil)
@@ -106,7 +123,7 @@ func measureHeap(t *testing.T, node *cluster.Node) float64 {
 // TestMemoryPerFile measures restarted nodes, after each volume server has served every map, at two file counts.
 func TestMemoryPerFile(t *testing.T) {
 	const filesPerVolume = 250_000
-	s, volumeCount := startSite(t), uint32(0)
+	s, volumeCount := startSite(t, 3), uint32(0) // Each server has every file.
 	var metadataBytes, volumeBytes []float64
 	for _, addedCount := range []int{2, 8} {
 		directory := t.TempDir()
@@ -129,10 +146,8 @@ func TestMemoryPerFile(t *testing.T) {
 		for index := range int(volumeCount) * 2000 {
 			reads.Go(func() error {
 				id := fmt.Sprintf("/%d,%02x00000001", 1+index/2000, 1+index%2000*(filesPerVolume/2000)*1000)
-				if status, _, err := send("GET", s.VolumeServers[0].URL(id), nil); status != http.StatusOK {
-					return fmt.Errorf("%s: %d %v", id, status, err)
-				}
-				return nil
+				_, err := fetch(http.StatusOK, "GET", s.VolumeServers[0].URL(id), nil)
+				return err
 			})
 		}
 		require.NoError(t, reads.Wait())

@@ -28,9 +28,9 @@ type site struct {
 	lastVolumeID atomic.Uint32
 }
 
-func startSite(t *testing.T) *site {
+func startSite(t *testing.T, volumeServerCount int) *site {
 	s := &site{Cluster: cluster.Start(t, cluster.Options{
-		MetadataNodeCount: 1, VolumeServerCount: 4, ExtraArguments: []string{"--first-volume-id", fmt.Sprint(firstVolumeID)},
+		MetadataNodeCount: 1, VolumeServerCount: volumeServerCount, ExtraArguments: []string{"--first-volume-id", fmt.Sprint(firstVolumeID)},
 	})}
 	s.lastVolumeID.Store(10) // The fixtures have lower ids.
 	return s
