@@ -24,6 +24,8 @@ import (
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
+const fullFileCount = 1_000_000
+
 var shellBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")
 
 // workstation runs the commands of docs/migration.md as they are written.
@@ -142,7 +144,7 @@ func populate(t *testing.T, c *clients, random *rand.Rand, fileCount int) {
 func TestGuide(t *testing.T) {
 	fileCount, seed := 20_000, rand.Uint64()
 	if os.Getenv("SMALTI_TEST_FULL_SIZE") != "" {
-		fileCount = 1_000_000
+		fileCount = fullFileCount
 	}
 	t.Logf("seed %d", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -188,7 +190,9 @@ func TestGuide(t *testing.T) {
 		c.readCount.Load(), c.uploadCount.Load(), c.deleteCount.Load(), c.oldUploadCount.Load(), c.oldDeleteCount.Load())
 	t.Logf("%d importers killed; their peak memory: %d MiB; peak space of both clusters: %d MiB", killCount, peakMemory>>20, peakSize>>20)
 	require.Positive(t, killCount)
-	require.Less(t, peakSize, 2*oldSize)
+	if fileCount == fullFileCount { // Otherwise new uploads make up much of the space.
+		require.Less(t, peakSize, oldSize*7/4)
+	}
 	require.Zero(t, measureSpace(old.directory, ".dat"))
 
 	start = time.Now()
