@@ -34,6 +34,8 @@ var defaultBudget = handshakeBudget{busyShare: 0.3, idleShare: 0.9, burstDuratio
 type handshakeLimiter struct {
 	budget     handshakeBudget
 	saturation saturationMeter
+	// Beyond maxHeldCount waiting handshakes, poolHandshakeTimeout applies to all clients. Each uses one of the node's connections.
+	maxHeldCount int32
 	// failover is nil unless Controller.ExpectFailover was called.
 	failover *failoverPolicy
 	// computationTime is a moving average. Racing updates may lose a sample, which is harmless.
@@ -50,7 +52,7 @@ type handshakeLimiter struct {
 }
 
 func newHandshakeLimiter(config Config) *handshakeLimiter {
-	l := &handshakeLimiter{budget: defaultBudget, sources: make(map[sourceKey]*source)}
+	l := &handshakeLimiter{budget: defaultBudget, maxHeldCount: int32(config.MaxConnections / 2), sources: make(map[sourceKey]*source)}
 	l.saturation.threadCount, l.saturation.countRunnable = config.ThreadCount, countRunnableGoroutines
 	l.computationTime.Store(int64(initialComputationTime))
 	l.queue.initialize(l, config.Metrics, "handshake", &l.waitingCount)
@@ -89,7 +91,7 @@ func (l *handshakeLimiter) admit(conn *Conn, hello []byte, helloAge time.Duratio
 		s.release()
 		l.releaseSource(key)
 	})
-	if !l.queue.wait(conn, p) {
+	if !s.waitForBudget(conn, p) {
 		release()
 		return nil
 	}

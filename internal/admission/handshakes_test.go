@@ -3,7 +3,9 @@ package admission
 import (
 	"net"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,6 +90,21 @@ func TestPeersAndProbesOvertakeGrowingPools(t *testing.T) {
 		require.Empty(t, o.refused)
 		require.Less(t, slices.Max(o.admitted), 20*time.Millisecond)
 		pools.Wait()
+	})
+}
+
+func TestManyPoolsDoNotDelayTheNewestHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newBusyController()
+		c.handshakes.computationTime.Store(int64(2 * time.Millisecond)) // 300 handshakes a second.
+		c.handshakes.maxHeldCount = 1000
+		poolIndex := atomic.Int32{}
+		o := runOpenLoop(2000, 3*time.Second, func() bool {
+			return c.newHandshake(testClient{hello: strconv.Itoa(int(poolIndex.Add(1) % 16))})()
+		})
+		slices.Sort(o.admitted)
+		require.Less(t, o.admitted[700], 150*time.Millisecond)
+		require.LessOrEqual(t, slices.Max(o.refused), 2*poolHandshakeTimeout)
 	})
 }
 
