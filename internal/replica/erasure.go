@@ -16,7 +16,7 @@ import (
 )
 
 // erasureRetryInterval is how often the files that a disk keeps outside its open replicas are checked for deletes.
-const erasureRetryInterval = time.Minute
+const erasureRetryInterval = 30 * time.Second
 
 // failedErasureDelay is the wait after an error, such as a replica that did not answer a comparison.
 const failedErasureDelay = 5 * time.Second

@@ -14,7 +14,7 @@ import (
 )
 
 // erasureTime is enough for a server to erase what it keeps outside its open replicas.
-const erasureTime = 70 * time.Second
+const erasureTime = 40 * time.Second
 
 func (c *cluster) powerOffAll() (servers []*server, disks [][]disk) {
 	servers = c.listServers()
