@@ -29,8 +29,21 @@ func formatETag(checksum uint32) string {
 	return string(append(hex.AppendEncode(append(make([]byte, 0, 10), '"'), raw[:]), '"'))
 }
 
+// maxHTTPTime is the last second of the year 9999.
+const maxHTTPTime = 253402300799
+
+// formatTime fills in http.TimeFormat. Interpreting that layout was a fiftieth of the CPU of a cached read.
 func formatTime(unixSeconds int64) string {
-	return time.Unix(unixSeconds, 0).UTC().Format(http.TimeFormat)
+	t := time.Unix(min(max(unixSeconds, 0), maxHTTPTime), 0).UTC()
+	year, month, day := t.Date()
+	hour, minute, second := t.Clock()
+	text := []byte(http.TimeFormat)
+	copy(text[0:3], t.Weekday().String())
+	copy(text[8:11], month.String())
+	for _, field := range [...]struct{ offset, value int }{{5, day}, {12, year / 100}, {14, year % 100}, {17, hour}, {20, minute}, {23, second}} {
+		text[field.offset], text[field.offset+1] = byte('0'+field.value/10), byte('0'+field.value%10)
+	}
+	return string(text)
 }
 
 func (h *Handler) serveRead(w http.ResponseWriter, r fileRequest) (int64, error) {

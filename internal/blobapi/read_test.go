@@ -77,6 +77,13 @@ func readDeletedFile(t *testing.T, readableSize int64, ranges string) *http.Resp
 	return response
 }
 
+func TestFormatTimeAgreesWithTheStandardLibrary(t *testing.T) {
+	for seconds := int64(0); seconds <= maxHTTPTime; seconds += 1 + seconds/1000 {
+		require.Equal(t, time.Unix(seconds, 0).UTC().Format(http.TimeFormat), formatTime(seconds))
+	}
+	require.Equal(t, "Fri, 31 Dec 9999 23:59:59 GMT", formatTime(1<<40))
+}
+
 func TestReadThatRacesADeleteGetsAStatus(t *testing.T) {
 	for _, ranges := range []string{"", "bytes=100-99999", "bytes=0-9,5000-5009", "bytes=5000-5009,6000-6009"} {
 		response := readDeletedFile(t, sniffLength, ranges)
