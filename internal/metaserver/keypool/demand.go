@@ -91,9 +91,17 @@ func (d *demand) getTargetCount() int {
 
 func (d *demand) hasLargeFiles() bool { return d.fileSize >= largeFileSize }
 
+func (d *demand) getFilesPerSecond() float64 { return max(d.keysPerSecond, d.commitsPerSecond) }
+
+// needsAllCoordinators reports whether uploads should use all replicas of a volume even on one host: large files
+// share no messages, and a light load on few volumes would leave a small cluster's reads to a few servers.
+func (d *demand) needsAllCoordinators(activeCount int) bool {
+	return d.hasLargeFiles() || d.getFilesPerSecond() < lightLoadFilesPerSecond && activeCount <= lightLoadActiveCount/2
+}
+
 // getActiveCount returns the number of volumes to rotate over.
 func (d *demand) getActiveCount() int {
-	filesPerSecond := max(d.keysPerSecond, d.commitsPerSecond)
+	filesPerSecond := d.getFilesPerSecond()
 	bytesPerVolume := float64(bytesPerSecondPerVolume)
 	if d.hasLargeFiles() {
 		bytesPerVolume = largeBytesPerSecondPerVolume

@@ -62,6 +62,14 @@ func TestReplicasOnOneHostTakeTurnsAsTheCoordinator(t *testing.T) {
 	})
 }
 
+func TestLightLoadReachesEveryServerOfASmallCluster(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.createVolumes(8, 30<<30)
+		c.update(func() {})
+		require.Len(t, c.pools[0].ListCoordinators(), testServerCount)
+	})
+}
+
 func TestSlowCoordinatorGetsWhatItCanServe(t *testing.T) {
 	for capacity, limit := range map[int]int{0: 400, 1: 1200} {
 		runWithHosts(t, testServerCount, func(c *testCluster) {

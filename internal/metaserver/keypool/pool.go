@@ -57,8 +57,8 @@ type Pool struct {
 	sources     []source
 	activeCount int
 	rotation    int
-	// hasLargeFiles is that of demand at the last refresh.
-	hasLargeFiles bool
+	// needsAllCoordinators is that of demand at the last refresh.
+	needsAllCoordinators bool
 	// These describe the calls since the last refresh.
 	takenCount, missedCount, largestBatch int
 	heldCount                             int
@@ -166,7 +166,7 @@ func (p *Pool) takeFromSource(position int, idCount, batchCount uint32) (run Run
 // work. A single one batches small files best, but leaves the cores of the other replicas' hosts idle.
 func (p *Pool) getRouteRange(h *holding) (first, end int) {
 	routeCount := min(len(h.target.routes), metadata.ReplicaCount)
-	if p.hasLargeFiles || h.target.spansHosts {
+	if p.needsAllCoordinators || h.target.spansHosts {
 		return 0, routeCount
 	}
 	// The replicas take turns, because clients read a file from the server that they uploaded it to.

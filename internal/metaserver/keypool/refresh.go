@@ -65,7 +65,7 @@ func (p *Pool) refresh(granted []metadata.KeyRange) []*metadata.KeyRequest {
 	p.demand.recordTraffic(now, p.takenCount, p.largestBatch, commitCount)
 	p.demand.missedCount = p.missedCount
 	p.takenCount, p.missedCount, p.largestBatch = 0, 0, 0
-	p.activeCount, p.hasLargeFiles = max(1, activeCount), p.demand.hasLargeFiles()
+	p.activeCount, p.needsAllCoordinators = max(1, activeCount), p.demand.needsAllCoordinators(activeCount)
 	for id, holding := range p.holdings {
 		if volume := p.config.State.Volume(id); volume == nil || volume.State != metadata.Writable || len(holding.ranges) == 0 {
 			delete(p.holdings, id)
