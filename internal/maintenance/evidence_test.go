@@ -62,6 +62,19 @@ func TestNewReplicaReportsNoUploadInFlightAsMissing(t *testing.T) {
 	})
 }
 
+func TestFileThatIsDeletedDuringAComparisonIsNotLost(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.saveFiles(0, 1)
+		states, err := f.LoadStates(t.Context())
+		require.NoError(t, err)
+		f.addKeys(&f.deleted, 0, 1)
+		require.NoError(t, f.store.Delete([]uint32{0}))
+		d, err := f.service.compareStore(&task{replica: f}, states)
+		require.NoError(t, err)
+		require.Zero(t, d.unheld.Count())
+	})
+}
+
 func TestFilesThatAreDeletedDuringARepairTakeNoneOfItsRate(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		const fileCount = 100 * repairPageLength

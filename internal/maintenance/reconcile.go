@@ -275,6 +275,14 @@ func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse) 
 	}
 	committed, deleted := storage.Bitmap(states.Committed), storage.Bitmap(states.Deleted)
 	d := difference{isSealed: isSealed(states.Volume), live: committed.Subtract(deleted), committedCount: committed.Count()}
+	// A delete may have reached the disk after the states were read. Its file is not lost.
+	var deletedSince storage.Bitmap
+	for key := range d.live.Intersect(tombstones).Keys() {
+		if t.replica.IsDeleted(key) {
+			deletedSince.Add(key)
+		}
+	}
+	d.live = d.live.Subtract(deletedSince)
 	d.absent, d.unheld = d.live.Subtract(stored), d.live.Subtract(stored.Intersect(states.Held))
 	d.lost = d.absent.Intersect(states.Held)
 

@@ -5,13 +5,13 @@ import "sync"
 // maxMissedKeyCount bounds the keys that wait for maintenance. A comparison finds the others.
 const maxMissedKeyCount = 1024
 
-// missedKeys are saved files that a replica did not store, as their coordinators have reported.
+// missedKeys are saved files that a replica did not confirm, as their coordinators have reported.
 type missedKeys struct {
 	mutex sync.Mutex
 	keys  []uint32
 }
 
-// AddMissedKey notes that the upload of key was saved without this replica, so that no copy is in flight.
+// AddMissedKey notes that the upload of key was saved without a valid vote of this replica, so that no copy is in flight.
 func (r *Replica) AddMissedKey(key uint32) {
 	r.missed.mutex.Lock()
 	if len(r.missed.keys) < maxMissedKeyCount {

@@ -92,10 +92,15 @@ func (r *Replica) StartCommit(key uint32, holders [2]session.Holder, size int64,
 	})
 }
 
-// MarkSaved is Replica.MarkSaved for the replica that voted with incarnation. It has no effect if that may have been replaced since.
+// MarkSaved is Replica.MarkSaved for the replica that voted with incarnation. If that
+// may have been replaced since, a copy that the commit did not name is verified by a repair.
 func (m *Manager) MarkSaved(incarnation, file uint64, isNamed bool) {
 	volume, key := protocol.UnpackFile(file)
-	if replica := m.Get(volume); replica != nil && m.incarnation.Load() == incarnation {
+	switch replica := m.Get(volume); {
+	case replica == nil:
+	case m.incarnation.Load() == incarnation:
 		replica.MarkSaved(key, isNamed)
+	case !isNamed:
+		replica.AddMissedKey(key)
 	}
 }

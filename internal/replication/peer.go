@@ -52,10 +52,12 @@ func (r *Replicator) getPeer(address string) *peer {
 func (p *peer) queueSaved(file, incarnation uint64, isNamed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.notice == nil {
+	switch {
+	case p.notice == nil:
 		p.replicator.tasks.AfterFunc(noticeDelay, p.sendNotice)
-	}
-	if p.notice == nil || p.notice.Incarnation != incarnation {
+		p.notice = &protocol.NotifyRequest{Incarnation: incarnation}
+	case p.notice.Incarnation != incarnation:
+		protocol.Notify.Send(p.client, p.notice)
 		p.notice = &protocol.NotifyRequest{Incarnation: incarnation}
 	}
 	if isNamed {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -34,16 +36,43 @@ func TestReplicaThatMissesAnUploadFetchesItWithinASecond(t *testing.T) {
 	}
 }
 
+// The drop of any replica changes its server's incarnation, which voids the notices of the uploads in flight.
+func TestThirdCopiesAreReportedWhileOtherVolumesAreDropped(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		ids := c.assignBatch(200)
+		uploaded, err := fileid.Parse(ids[0])
+		require.NoError(c.t, err)
+		time.Sleep(repairTime)
+		for volume := range uint32(8) {
+			if volume+1 != uploaded.Volume {
+				_, err := protocol.SealVolume.Call(c.t.Context(), c.admin, &protocol.SealVolumeRequest{Volume: volume + 1, Immediate: true})
+				require.NoError(c.t, err)
+			}
+		}
+		require.NotZero(c.t, c.getStatus().SealedVolumeCount)
+		for _, id := range ids {
+			c.expect(http.StatusCreated, http.MethodPut, servers[0], id, id)
+		}
+		require.Zero(c.t, c.getStatus().SealedVolumeCount, "the drops must precede the last upload")
+		require.False(c.t, pollUntil(10*time.Second, func() bool { return c.getStatus().DegradedVolumeCount > 0 }))
+	})
+}
+
+func (c *cluster) assignBatch(count int) []string {
+	var batch struct{ FIDs []string }
+	_, reply := c.send(http.MethodGet, c.metadataAddresses[0], fmt.Sprint("dir/assign?count=", count), "")
+	require.NoError(c.t, json.Unmarshal([]byte(reply), &batch))
+	return batch.FIDs
+}
+
 func TestSmallFilesAreRepairedTogetherFromDisksThatAreNeverIdle(t *testing.T) {
 	const fileCount, readDuration = 100, 50 * time.Millisecond
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-		var batch struct{ FIDs []string }
-		_, reply := c.send(http.MethodGet, c.metadataAddresses[0], fmt.Sprint("dir/assign?count=", fileCount+1), "")
-		require.NoError(c.t, json.Unmarshal([]byte(reply), &batch))
-		c.expect(http.StatusCreated, http.MethodPut, servers[0], batch.FIDs[0], "a file of the usual size")
+		ids := c.assignBatch(fileCount + 1)
+		c.expect(http.StatusCreated, http.MethodPut, servers[0], ids[0], "a file of the usual size")
 		time.Sleep(time.Second)
 		disks := c.powerOff(servers[0])
-		for _, id := range batch.FIDs[1:] {
+		for _, id := range ids[1:] {
 			c.expect(http.StatusCreated, http.MethodPut, servers[1], id, id)
 		}
 		// The repair's own reads keep the sources busy.
