@@ -35,6 +35,7 @@ type ImportCommand struct {
 	Drop        []string      `env:"-" enum:"ttl,headers" placeholder:"ttl|headers" help:"Import files without their TTL or Seaweed- headers instead of refusing them."`
 	Switch      bool          `env:"-" help:"Stop forwarding a volume although a replica is writable or not imported, or a file was refused."`
 	ReadBack    bool          `env:"-" help:"Also read every file of a switched volume by its id, and compare its checksum."`
+	DiskRate    config.Size   `env:"-" placeholder:"SIZE" help:"Read at most this much a second from each disk, such as 50MiB, to leave time for clients."`
 	JSON        bool          `help:"Print one JSON object for each event."`
 	config.Connection
 }
@@ -84,7 +85,7 @@ func (c *ImportCommand) Run(ctx context.Context) error {
 	output := &importOutput{isJSON: c.JSON}
 	im, err := importer.New(store, locations, importer.Options{
 		ForcesSwitch: c.Switch, DropsTTL: slices.Contains(c.Drop, "ttl"), DropsHeaders: slices.Contains(c.Drop, "headers"),
-		ReadsBack: c.ReadBack, Report: output.print,
+		ReadsBack: c.ReadBack, DiskRate: int64(c.DiskRate), Report: output.print,
 	})
 	if err != nil {
 		return err

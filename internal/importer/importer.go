@@ -33,7 +33,8 @@ const (
 	maxExpandedBytes = 128 << 20
 	// maxIndexBytes bounds the .idx files of the open volumes. A volume with more is open alone.
 	maxIndexBytes = 32 << 20
-	maxFileCount  = 1024
+	// maxFileCount lets files of a few KB share each sync of a hard disk with enough others (journal/importer.md).
+	maxFileCount = 8192
 )
 
 const (
@@ -52,6 +53,8 @@ type Options struct {
 	DropsTTL, DropsHeaders bool
 	// ReadsBack reads every file of a switched volume by its id, and compares its checksum.
 	ReadsBack bool
+	// DiskRate, unless 0, limits the bytes a second that are read from each disk.
+	DiskRate int64
 	// Report is called for each event, one at a time.
 	Report func(Event)
 }
@@ -84,7 +87,7 @@ func New(store *client.Client, locations []seaweedfs.Location, options Options) 
 		return nil, fmt.Errorf("get the host name: %w", err)
 	}
 	im := &Importer{
-		options: options, store: store, host: host, jobs: planJobs(locations), passedVolumes: map[uint32]bool{}, awaitsChunks: true,
+		options: options, store: store, host: host, jobs: planJobs(locations, options.DiskRate), passedVolumes: map[uint32]bool{}, awaitsChunks: true,
 		loadedBytes: semaphore.NewWeighted(maxLoadedBytes), expandedBytes: semaphore.NewWeighted(maxExpandedBytes),
 		indexBytes: semaphore.NewWeighted(maxIndexBytes), fileSlots: semaphore.NewWeighted(maxFileCount),
 	}

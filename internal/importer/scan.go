@@ -53,6 +53,9 @@ func (p *pass) copyReplica(ctx context.Context, r replica) error {
 		r.disk.reader.Lock()
 		defer r.disk.reader.Unlock()
 		for run := range r.SplitIntoRuns(changes) {
+			if err := r.disk.waitForRate(ctx, run.Size()); err != nil {
+				return err
+			}
 			weight := min(run.Size(), seaweedfs.MaxLoadSize)
 			if !volumeBytes.TryAcquire(weight) {
 				r.disk.reader.Unlock()

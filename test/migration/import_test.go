@@ -234,7 +234,9 @@ func testLargeFiles(t *testing.T, s *site) {
 		a.Put(oldvolume.File{Key: 3, Content: text, IsCompressed: true}): string(text),
 		putManifest(a, 4, 3<<20, chunk, chunk, chunk):                    strings.Repeat(string(noise[:3<<20]), 3),
 	}
-	s.runImport(t, 0, a.directory, "--read-back")
+	start := time.Now()
+	s.runImport(t, 0, a.directory, "--read-back", "--disk-rate", "19MiB")
+	require.GreaterOrEqual(t, time.Since(start), time.Second)
 	s.requireFiles(t, expected)
 }
 

@@ -67,7 +67,7 @@ func TestBandwidth(t *testing.T) {
 	for _, mix := range []struct {
 		name             string
 		minSize, maxSize int
-	}{{"photos", 200_000, 8_000_000}, {"thumbnails", 10_000, 200_000}, {"videos", 20_000_000, 100_000_000}} {
+	}{{"photos", 200_000, 8_000_000}, {"thumbnails", 10_000, 200_000}, {"videos", 20_000_000, 100_000_000}, {"icons", 1000, 10_000}} {
 		for _, slowSide := range []string{"source", "cluster", "both"} {
 			t.Run(mix.name+"/"+slowSide, func(t *testing.T) {
 				cluster.RequireNamespaces(t)
@@ -98,16 +98,14 @@ func TestBandwidth(t *testing.T) {
 func TestKillLosesSecondsOfWork(t *testing.T) {
 	const rate, killDelay = 20 << 20, 13 * time.Second
 	s := startSite(t, 3)
-	source := cluster.CreateDisk(s.MetadataNodes[0], "source", cluster.XFS, 1<<30)
-	size := writeVolumes(t, source.Directory, 400<<20, 10_000, 200_000)
-	release := source.ThrottleCommands(map[cluster.DiskLimit]int{cluster.ReadBytes: rate})
-	killed := s.NewCommand("import", source.Directory)
+	directory := t.TempDir()
+	size := writeVolumes(t, directory, 400<<20, 10_000, 200_000)
+	killed := s.NewCommand("import", directory, "--disk-rate", fmt.Sprint(rate))
 	require.NoError(t, killed.Start())
 	time.Sleep(killDelay)
 	require.NoError(t, killed.Process.Kill())
 	require.Error(t, killed.Wait())
-	release()
-	lost := killDelay - time.Duration(int64(size)-s.runImport(t, 0, source.Directory, "--read-back").summary.SavedBytes)*time.Second/rate
+	lost := killDelay - time.Duration(int64(size)-s.runImport(t, 0, directory, "--read-back").summary.SavedBytes)*time.Second/rate
 	t.Logf("the kill lost %v of work", lost.Round(100*time.Millisecond))
 	require.Less(t, lost, 6*time.Second)
 }
@@ -120,11 +118,11 @@ func measureHeap(t *testing.T, node *cluster.Node) float64 {
 	return node.ReadMetric("go_memstats_heap_alloc_bytes")
 }
 
-// TestMemoryPerFile measures restarted nodes, after each volume server has served every map, at two file counts.
+// TestMemoryPerFile measures a restarted volume server, after it has served every map, at two file counts.
 func TestMemoryPerFile(t *testing.T) {
 	const filesPerVolume = 250_000
 	s, volumeCount := startSite(t, 3), uint32(0) // Each server has every file.
-	var metadataBytes, volumeBytes []float64
+	var heapBytes []float64
 	for _, addedCount := range []int{2, 8} {
 		directory := t.TempDir()
 		for range addedCount {
@@ -152,9 +150,9 @@ func TestMemoryPerFile(t *testing.T) {
 		}
 		require.NoError(t, reads.Wait())
 		httpClient.CloseIdleConnections()
-		metadataBytes, volumeBytes = append(metadataBytes, measureHeap(t, s.MetadataNodes[0])), append(volumeBytes, measureHeap(t, s.VolumeServers[0]))
+		heapBytes = append(heapBytes, measureHeap(t, s.VolumeServers[0]))
 	}
-	metadataPerFile, volumePerFile := (metadataBytes[1]-metadataBytes[0])/(8*filesPerVolume), (volumeBytes[1]-volumeBytes[0])/(8*filesPerVolume)
-	t.Logf("per file, the live heap of a metadata node grows by %.2f bytes, and that of a volume server by %.2f", metadataPerFile, volumePerFile)
-	require.Less(t, volumePerFile, 4.0)
+	perFile := (heapBytes[1] - heapBytes[0]) / (8 * filesPerVolume)
+	t.Logf("per file, the live heap of a volume server grows by %.2f bytes", perFile)
+	require.Less(t, perFile, 4.0)
 }
