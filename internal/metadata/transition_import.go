@@ -57,7 +57,7 @@ func (t transition) configureImports(request *protocol.ConfigureImportsRequest) 
 	case request.EndReserved == nil && previous == nil:
 		return newInvalidError("no volume ids are reserved for imports")
 	case settings.IsFinished && len(settings.OldMasters) > 0:
-		return newInvalidError("an import cannot be finished while requests are forwarded to the old cluster")
+		return newInvalidError(`forwarding and a finished import exclude each other: first run "admin forward --stop" or "admin finish-import --undo"`)
 	case request.EndReserved == nil || previous != nil && end == previous.EndReserved:
 		t.importSettings.Store(settings)
 	case previous != nil:

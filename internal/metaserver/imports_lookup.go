@@ -76,9 +76,11 @@ func (r linearizableRead) finishImportLookup(ctx context.Context, l lookup) (*pr
 	defer cancel()
 	_, err = protocol.Get.CallHedged(ctx, &r.server.importHedger, servers, &protocol.GetRequest{Id: protocol.EncodeFileID(l.ID)})
 	if rpc.CodeOf(err).IsNodeSpecific() {
-		err = rpc.Errorf(rpc.Unavailable, "look up file %s at a volume server: %v", l.ID, err)
+		return nil, rpc.Errorf(rpc.Unavailable, "look up file %s at a volume server: %v", l.ID, err)
+	} else if err != nil {
+		return nil, err
 	}
-	return response, err
+	return response, nil
 }
 
 func (r linearizableRead) locateImport(ctx context.Context, source uint32, imported *protocol.LookupImportResponse) (*protocol.LookupResponse, error) {

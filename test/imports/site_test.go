@@ -148,6 +148,8 @@ func (s *site) requireAbsent(id fmt.Stringer) {
 		status, content := s.waitForAnswer(http.MethodGet, node.URL("/"+id.String()))
 		require.Equal(s.t, http.StatusNotFound, status, "%s at %s: %.200s", id, node.Name(), content)
 	}
+	_, body := s.waitForAnswer(http.MethodGet, s.MetadataNodes[0].URL("/dir/lookup?fileId="+id.String()))
+	require.NotContains(s.t, body, "publicUrl")
 	_, err := s.store.Stat(s.t.Context(), id.String())
 	require.ErrorIs(s.t, err, client.ErrNotFound)
 	_, err = s.store.Lookup(s.t.Context(), id.String())
