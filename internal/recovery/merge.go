@@ -234,7 +234,7 @@ func (v *mergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 	}
 	if v.Import != nil {
 		// The state may be older than its importer knows, so that one must open the volume again.
-		v.Import.Session, v.Import.Owner = 0, ""
+		v.Import.Session, v.Import.Owner, v.Import.SwitchesEarly = 0, "", false
 	}
 	for _, holder := range v.members {
 		sealed.Held = append(sealed.Held, holder.held)
