@@ -54,6 +54,8 @@ replica now becomes the source of a move again.
 Our first version rejected the tokens as no proof, distrusted every disk that had not registered since its start, and had a flag with which the operator vouched for them. Within minutes the outside check
 found a race, a power loss and a recovery that left an id at 503 for good, and its volume at risk. That needs no restored disk at all, so it is far likelier than what the tokens miss.
 
+The check then found a second one: a race that both uploads lost, in a volume that was sealed and then lost its third replica. Its copies used to be erased at the seal. The catalog now notes such keys, and they stay unsaved.
+
 Writing the tests found three more holes:
 
 - An absent disk got its held bits from a surviving node, but no generation. An outdated copy of it was trusted on its return.

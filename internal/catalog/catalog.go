@@ -98,7 +98,9 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 		if len(volume.Replicas) == 0 || !bytes.Equal(volume.Secret, previous.GetVolume().GetSecret()) {
 			previous = nil
 		}
-		c.entries[volume.Id] = &Entry{Volume: volume, VerifiedReplica: previous.GetVerifiedReplica(), Deleted: previous.GetDeleted()}
+		c.entries[volume.Id] = &Entry{
+			Volume: volume, VerifiedReplica: previous.GetVerifiedReplica(), Deleted: previous.GetDeleted(), UncommittedKeys: previous.GetUncommittedKeys(),
+		}
 		c.unsynced[volume.Id] = true
 	}
 }
@@ -116,6 +118,16 @@ func (c *Catalog) MarkVerified(volume, replica uint32) {
 	defer c.mutex.Unlock()
 	if entry := c.entries[volume]; entry != nil && entry.VerifiedReplica != replica {
 		entry.VerifiedReplica, c.unsynced[volume] = replica, true
+	}
+}
+
+// SetUncommitted sets Entry.UncommittedKeys of a volume that the catalog has.
+func (c *Catalog) SetUncommitted(volume uint32, uncommitted storage.Bitmap) {
+	keys := slices.Collect(uncommitted.Keys())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry := c.entries[volume]; entry != nil && !slices.Equal(entry.UncommittedKeys, keys) {
+		entry.UncommittedKeys, c.unsynced[volume] = keys, true
 	}
 }
 
@@ -164,7 +176,7 @@ func (c *Catalog) ListEntries() (entries []*Entry) {
 }
 
 func (e *Entry) clone() *Entry {
-	return &Entry{Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted)}
+	return &Entry{Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted), UncommittedKeys: e.UncommittedKeys}
 }
 
 // Sync makes all earlier changes of entries durable, with the position that getPosition returns after them.

@@ -70,6 +70,9 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 	}
 	if plan.UndecidedFileCount > 0 {
 		missing = append(missing, fmt.Sprintf("Files whose saved content is not proven: %d. They would get 503, and keep every copy.", plan.UndecidedFileCount))
+		for _, id := range plan.UndecidedIds {
+			missing = append(missing, "  "+id)
+		}
 	}
 	if plan.UnknownVolumeCount > 0 {
 		missing = append(missing, fmt.Sprintf("Volume ids that no source knows: %d. They were dropped or skipped, or all their replicas are absent.", plan.UnknownVolumeCount))

@@ -381,6 +381,8 @@ type Evidence struct {
 	Deleted []uint64 `protobuf:"fixed64,3,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
 	// Of a disk.
 	Replicas []*StoredReplica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Keys that had no commit when the seal was final.
+	UncommittedKeys []uint32 `protobuf:"varint,8,rep,packed,name=uncommitted_keys,json=uncommittedKeys,proto3" json:"uncommitted_keys,omitempty"`
 	// Of a metadata node.
 	Committed []uint64      `protobuf:"fixed64,5,rep,packed,name=committed,proto3" json:"committed,omitempty"`
 	Held      []*HeldBitmap `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty"`
@@ -444,6 +446,13 @@ func (x *Evidence) GetDeleted() []uint64 {
 func (x *Evidence) GetReplicas() []*StoredReplica {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *Evidence) GetUncommittedKeys() []uint32 {
+	if x != nil {
+		return x.UncommittedKeys
 	}
 	return nil
 }
@@ -771,6 +780,8 @@ type RecoveryPlan struct {
 	IncompleteVolumes []uint32 `protobuf:"varint,10,rep,packed,name=incomplete_volumes,json=incompleteVolumes,proto3" json:"incomplete_volumes,omitempty"`
 	// Files for which nothing proves which content was saved.
 	UndecidedFileCount uint64 `protobuf:"varint,11,opt,name=undecided_file_count,json=undecidedFileCount,proto3" json:"undecided_file_count,omitempty"`
+	// The ids of the first 10,000 of them, except in imported volumes.
+	UndecidedIds []string `protobuf:"bytes,13,rep,name=undecided_ids,json=undecidedIds,proto3" json:"undecided_ids,omitempty"`
 	// Ids below the highest known one that no source can describe.
 	UnknownVolumeCount uint64 `protobuf:"varint,12,opt,name=unknown_volume_count,json=unknownVolumeCount,proto3" json:"unknown_volume_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -882,6 +893,13 @@ func (x *RecoveryPlan) GetUndecidedFileCount() uint64 {
 		return x.UndecidedFileCount
 	}
 	return 0
+}
+
+func (x *RecoveryPlan) GetUndecidedIds() []string {
+	if x != nil {
+		return x.UndecidedIds
+	}
+	return nil
 }
 
 func (x *RecoveryPlan) GetUnknownVolumeCount() uint64 {
@@ -1156,12 +1174,13 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x14ListEvidenceResponse\x125\n" +
 	"\bevidence\x18\x01 \x03(\v2\x19.smalti.protocol.EvidenceR\bevidence\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
-	"nextVolume\"\xc3\x02\n" +
+	"nextVolume\"\xee\x02\n" +
 	"\bEvidence\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12/\n" +
 	"\x06volume\x18\x02 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12\x18\n" +
 	"\adeleted\x18\x03 \x03(\x06R\adeleted\x12:\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1e.smalti.protocol.StoredReplicaR\breplicas\x12\x1c\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1e.smalti.protocol.StoredReplicaR\breplicas\x12)\n" +
+	"\x10uncommitted_keys\x18\b \x03(\rR\x0funcommittedKeys\x12\x1c\n" +
 	"\tcommitted\x18\x05 \x03(\x06R\tcommitted\x12/\n" +
 	"\x04held\x18\x06 \x03(\v2\x1b.smalti.protocol.HeldBitmapR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"\xed\x01\n" +
@@ -1190,7 +1209,7 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x06format\x18\x05 \x01(\rR\x06format\x12\x16\n" +
 	"\x06secret\x18\x06 \x01(\fR\x06secret\"5\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
-	"\adigests\x18\x01 \x03(\fR\adigests\"\xe8\x03\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\"\x8d\x04\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1204,7 +1223,8 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x12deleted_file_count\x18\t \x01(\x04R\x10deletedFileCount\x12-\n" +
 	"\x12incomplete_volumes\x18\n" +
 	" \x03(\rR\x11incompleteVolumes\x120\n" +
-	"\x14undecided_file_count\x18\v \x01(\x04R\x12undecidedFileCount\x120\n" +
+	"\x14undecided_file_count\x18\v \x01(\x04R\x12undecidedFileCount\x12#\n" +
+	"\rundecided_ids\x18\r \x03(\tR\fundecidedIds\x120\n" +
 	"\x14unknown_volume_count\x18\f \x01(\x04R\x12unknownVolumeCount\"*\n" +
 	"\x14ApplyRecoveryRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x06R\x04plan\"\xcf\x01\n" +

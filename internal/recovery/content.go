@@ -50,13 +50,17 @@ func (v *mergedVolume) decideFile(key uint32, contents []*content) {
 	if !mayBeSaved || len(holders) > 0 && !slices.ContainsFunc(holders, isMember) {
 		return
 	}
+	// If no content can be restored, a file that had 404 for good keeps that answer, and its copies.
+	if len(holders) == 0 && !v.committed.Contains(key) && (v.hasSeal || v.unsaved.Contains(key)) {
+		return
+	}
 	v.committed.Add(key)
 	for _, holder := range holders {
 		holder.held.Add(key)
 	}
 	// Without a holder, a read gets 503 until all replicas answer with one content.
 	if !slices.ContainsFunc(v.members, func(holder *member) bool { return holder.held.Contains(key) }) {
-		v.undecidedCount++
+		v.undecidedKeys = append(v.undecidedKeys, key)
 	}
 }
 

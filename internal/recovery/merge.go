@@ -30,7 +30,10 @@ type mergedVolume struct {
 	// stored includes the keys of retired replicas.
 	stored, committed, deleted storage.Bitmap
 	pinnedDigests              []*protocol.PinnedDigest
-	undecidedCount             uint64
+	undecidedKeys              []uint32
+	// unsaved has keys that a disk saw without a commit after the seal. hasSeal is set if a source saw all such keys.
+	unsaved storage.Bitmap
+	hasSeal bool
 	// hasFinalFiles is set if a source knew all files of the sealed volume.
 	hasFinalFiles bool
 }
@@ -125,7 +128,11 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 	for _, holder := range v.members {
 		holder.lastToken = max(holder.lastToken, evidence.Volume.FindMember(holder.Id).GetToken())
 	}
+	for _, key := range evidence.UncommittedKeys {
+		v.unsaved.Add(key)
+	}
 	for _, held := range evidence.Held {
+		v.hasSeal = v.hasSeal || evidence.Volume.State == metadata.Sealed
 		v.hasFinalFiles = v.hasFinalFiles || evidence.Volume.State == metadata.Sealed && !evidence.Volume.KeepsUncommitted
 		if holder := v.findMember(held.Replica, held.Disk); holder != nil {
 			holder.reported.AddAll(held.Keys)
@@ -145,7 +152,7 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 			continue
 		}
 		v.sizeBytes = max(v.sizeBytes, replica.SizeBytes)
-		v.hasFinalFiles = v.hasFinalFiles || replica.IsVerified
+		v.hasFinalFiles, v.hasSeal = v.hasFinalFiles || replica.IsVerified, v.hasSeal || replica.IsVerified
 		// A replica that was added later takes no uploads, so it has only verified copies.
 		if replica.IsVerified || replica.Id > metadata.ReplicaCount {
 			holder.held = replica.Stored

@@ -82,7 +82,7 @@ func TestFileIsCommittedIfItMayHaveHadTwoVotes(t *testing.T) {
 	} {
 		volume := disks.merge(t, disks.listEvidence()...)
 		require.Equal(t, expected, disks.describeOutcome(volume), disks)
-		require.Equal(t, expected == "---", volume.undecidedCount == 1, disks)
+		require.Equal(t, expected == "---", len(volume.undecidedKeys) == 1, disks)
 		if expected == "uncommitted" {
 			require.True(t, volume.seal(1, func(*protocol.VolumeMember) uint32 { return 1 }).KeepsUncommitted, disks)
 		}
@@ -119,6 +119,16 @@ func TestProofOutweighsTheCopyOnARestoredDisk(t *testing.T) {
 		all[0].Replicas[0].Provenance, all[1].Volume.Replicas[0].Token = protocol.Provenance_PROVENANCE_UNKNOWN, 9
 		addProof(all)
 		require.Equal(t, "-Y-", disks.describeOutcome(disks.merge(t, all...)), name)
+	}
+}
+
+func TestCopiesThatDifferStayUnsavedIfASourceSawTheSealWithoutTheirCommit(t *testing.T) {
+	sealed := newTestVolume(1)
+	sealed.State, sealed.KeepsUncommitted = metadata.Sealed, true
+	for _, evidence := range []*protocol.Evidence{{UncommittedKeys: []uint32{0}}, {Volume: sealed, Held: []*protocol.HeldBitmap{{Replica: 1, Disk: 1}}}} {
+		for disks, expected := range map[testDisks]string{"XY?": "uncommitted", "XX?": "XX-"} {
+			require.Equal(t, expected, disks.describeOutcome(disks.merge(t, append(disks.listEvidence(), evidence)...)))
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -22,7 +23,8 @@ const (
 	// skippedVolumeCount exceeds the ids that a loss of the newest volumes can hide.
 	skippedVolumeCount = 1 << 16
 	// epochsPerRecovery puts a rebuilt volume above every earlier copy of it, also at an absent server.
-	epochsPerRecovery = 1 << 32
+	epochsPerRecovery   = 1 << 32
+	maxUndecidedIDCount = 10_000
 )
 
 // plan is rebuilt metadata, as snapshot records.
@@ -191,7 +193,12 @@ func (p *planner) addVolume(volume *mergedVolume) error {
 	p.summary.VolumeCount++
 	p.summary.LiveFileCount += uint64(volume.committed.Subtract(volume.deleted).Count())
 	p.summary.DeletedFileCount += uint64(volume.deleted.Count())
-	p.summary.UndecidedFileCount += volume.undecidedCount
+	p.summary.UndecidedFileCount += uint64(len(volume.undecidedKeys))
+	for _, key := range volume.undecidedKeys {
+		if volume.Import == nil && len(p.summary.UndecidedIds) < maxUndecidedIDCount {
+			p.summary.UndecidedIds = append(p.summary.UndecidedIds, fileid.NewSigner(volume.Id, volume.Secret).Sign(key, 1).String())
+		}
+	}
 	if volume.mayLackFiles() {
 		p.summary.IncompleteVolumes = append(p.summary.IncompleteVolumes, volume.Id)
 	}

@@ -15,13 +15,17 @@ import (
 // minReadRate is the bytes per second at which a busy disk reads a copy for its keyed digest.
 const minReadRate = 8 << 20
 
+func computeReadTime(size int64) time.Duration {
+	return time.Duration(float64(size) / minReadRate * float64(time.Second))
+}
+
 // findAgreedContent identifies a saved file of which no holder has a verified copy, as when
 // all their disks were restored, or nil. Every holder in service must answer, at least two must have a copy, and
 // all copies must be equal. So the result is right if any holder in service still has the saved content.
 func (r *Replica) findAgreedContent(ctx context.Context, key uint32, holders []*protocol.VolumeMember) (agreed contentID) {
 	timeout, isWeak := session.RequestTimeout, r.digestScheme.IsWeak()
 	if isWeak {
-		timeout += time.Duration(r.findSize(ctx, key)/minReadRate) * time.Second
+		timeout += computeReadTime(r.findSize(ctx, key))
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

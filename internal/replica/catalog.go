@@ -79,6 +79,7 @@ func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) 
 		return err
 	}
 	r.manager.uncommitted.put(r.store, uncommitted)
+	r.disk.catalog.SetUncommitted(r.volumeID, uncommitted)
 	r.isComparedAfterSeal.Store(true)
 	if isComplete && uncommitted.Count() == 0 {
 		r.disk.catalog.MarkVerified(r.volumeID, r.id)

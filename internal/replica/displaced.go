@@ -48,9 +48,14 @@ func (m *Manager) keepDisplacedCopy(d *disk, store *storage.ReplicaStore, scheme
 // keepUniqueCopies calls keepDisplacedCopy for those keys of a retired replica whose content no replica of volume has.
 func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, keys []uint32) error {
 	scheme, local := digest.NewScheme(volume.FormatVersion(), volume.Secret), map[uint32]contentID{}
+	timeout := comparisonTimeout
 	for _, key := range keys {
 		if found, err := identifyCopy(scheme, store, key); err == nil {
 			local[key] = found
+			if scheme.IsWeak() {
+				size, _ := store.GetSize(key) // After an error, the next attempt gets it.
+				timeout += computeReadTime(size)
+			}
 		} else if !errors.Is(err, storage.ErrCorrupt) {
 			return err
 		}
@@ -63,7 +68,7 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 		request := &protocol.ListStoredDigestsRequest{
 			Disk: member.Disk, Volume: volume.Id, Replica: member.Id, Keys: slices.Sorted(maps.Keys(local)), Format: volume.Format, Secret: volume.Secret,
 		}
-		ctx, cancel := context.WithTimeout(m.ctx, erasureRetryInterval)
+		ctx, cancel := context.WithTimeout(m.ctx, timeout)
 		response, err := protocol.ListStoredDigests.Call(ctx, m.config.Peers.BulkClient(member.Location.GetAddress()), request)
 		cancel()
 		for index, found := range response.GetDigests() {

@@ -25,6 +25,7 @@ const failedErasureDelay = 5 * time.Second
 const (
 	comparisonPageLength = 64
 	maxComparisonDelay   = time.Second
+	comparisonTimeout    = 30 * time.Second // Besides the time to read content.
 )
 
 // runErasure erases the disk's retired replicas and displaced copies.
@@ -87,6 +88,9 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 	}
 	if m.uncommitted.put(store, uncommitted); uncommitted.Count() == 0 {
 		return store.Erase()
+	}
+	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED {
+		d.catalog.SetUncommitted(store.ID().Volume, uncommitted)
 	}
 	if keys := slices.Collect(stored.Subtract(uncommitted).Keys()); len(keys) > 0 {
 		if err := store.Discard(keys); err != nil {

@@ -105,7 +105,7 @@ func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidence
 }
 
 func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error) {
-	evidence := &protocol.Evidence{VolumeId: volume.id, Volume: volume.entry.GetVolume()}
+	evidence := &protocol.Evidence{VolumeId: volume.id, Volume: volume.entry.GetVolume(), UncommittedKeys: volume.entry.GetUncommittedKeys()}
 	var deleted storage.Bitmap
 	deleted.AddAll(volume.entry.GetDeleted())
 	for _, store := range volume.stores {
@@ -151,7 +151,7 @@ func (r *Replica) addProofs(evidence *protocol.Evidence, described *protocol.Sto
 	}
 }
 
-func (m *Manager) listStoredDigests(_ context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
+func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
 	var stores []*storage.ReplicaStore
 	if d := m.findLoadedDisk(request.Disk); d != nil {
 		stores = d.ListReplicas()
@@ -164,6 +164,9 @@ func (m *Manager) listStoredDigests(_ context.Context, request *protocol.ListSto
 	response := &protocol.ListStoredDigestsResponse{Digests: make([][]byte, len(request.Keys))}
 	scheme := digest.NewScheme(version.DecodeCluster(request.Format), request.Secret)
 	for position, key := range request.Keys {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		if found, err := identifyCopy(scheme, stores[index], key); err == nil {
 			response.Digests[position] = found
 		}

@@ -247,13 +247,30 @@ func TestRecoveryWithoutProofLeavesContentThatARestoreBroughtBackUndecided(t *te
 				}
 				c.wipeMetadataNodes(0, 1, 2)
 				c.restartAll(servers, disks)
-				require.EqualValues(c.t, 1, c.recoverMetadata().UndecidedFileCount)
+				require.Equal(c.t, []string{id}, c.recoverMetadata().UndecidedIds)
 				c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "failed")
 				time.Sleep(repairTime)
 				c.expectEverywhere(http.StatusServiceUnavailable, id, "")
 			})
 		})
 	}
+}
+
+func TestRecoveryLeavesARaceThatEndedBeforeTheSealUnsaved(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.assign()
+		c.powerOff(servers[2])
+		c.network.cut(servers[0].endpoint, servers[1].endpoint)
+		for _, s := range servers[:2] {
+			c.expect(http.StatusServiceUnavailable, http.MethodPut, s, id, s.address)
+		}
+		c.sealAndCompact(id)
+		servers, disks := c.powerOffAll()
+		c.wipeMetadataNodes(0, 1, 2)
+		c.restartAll(servers, disks)
+		require.Empty(c.t, c.recoverMetadata().UndecidedIds)
+		c.expectEverywhere(http.StatusNotFound, id, "never saved")
+	})
 }
 
 func TestRecoveryAfterAPowerLossChoosesTheWinnerOfARace(t *testing.T) {
