@@ -89,3 +89,14 @@ The totals of the status came from a sweep that takes 5 minutes at 300,000 volum
 It was reported once a second. Adding the reports to commit calls would cost no call, but commits are refused in a sealing volume and
 carry no pinned digest. An interval of 40 ms costs at most 25 calls a second for each server, and was chosen for its simplicity.
 Its cost at 600 servers was not measured.
+
+## Alerts in a running Prometheus
+
+promtool had shown the rules to be right, but not their delay. `make test-disk-alerts` gives 20 idle disks a fault, at different phases of the probes and scrapes. Seconds until the alert fires, one run each:
+
+| Scrape, evaluation | Shut down or unmounted | Hung | Slow |
+|---|---|---|---|
+| 10 s, 5 s | 2.2 to 9.4 | 15.0 to 25.6 | 17.8 to 29.4 |
+| 5 s, 2 s (chosen) | 1.3 to 5.1 | 13.5 to 18.9 | 19.5 to 22.9 |
+
+The first passed, but its worst case is 33 s: 8 to detect, both intervals, and the rule's 10 s. Those 10 s stay, since a stall of a few seconds is no fault.

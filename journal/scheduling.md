@@ -75,3 +75,17 @@ volumes. Servers that register one by one each get a volume with two earlier ser
 volumes, which then covered 9 of 12 hosts. The scheduler now counts a disk as idle unless it is in that set. The slack
 stays: without it copysets never change, and a dead server's replicas would have only two sources.
 [separate-machines.md](separate-machines.md) has the gain.
+
+## Later findings
+
+**A rebalance took too much off one server** in 2 of 1,000 runs of its test: 16 volumes were left where 20 were due. The planner reads the disks' usage and then the
+running moves. A move that another node ended in between was in the first and not in the second, so its source looked as full as before. The compare-and-swap
+covers only moves that start. Counting ended moves in it would change the state machine, which 0.1.0 shares, so the planner reads again instead.
+
+**900 writable volumes instead of 20,** after a few restarts of all metadata nodes. Every drain counted as demand for spare volumes: those of the restart itself, and
+those that a node replayed from its log. A spare stays writable until it is full, so each restart drained more and created more. Demand is now only the volumes
+that uploads have filled, while the node was known to be current.
+
+**A rack that returned on empty disks** was once not repaired in 3 minutes. Its servers had new ids, and the last heartbeats of the old ones listed only
+missing disks. That is the rule for a shared fault, which waits for the grace period. The exception for a server whose address is taken was added half an hour after
+the new ids, and the failure probably fell in between. Without that exception, the new test fails in the same way.

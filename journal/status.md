@@ -29,6 +29,7 @@ a drain is now refused. A drain that merely has no target yet is still accepted,
 - Following one unheld key for each replica fails, because five nodes' key ranges interleave and the lowest is often new.
 - Chosen: every 1.5 s the controller keeps each unsealed replica's unheld set. A file counts as missed if it is in the set before
   the last one and is still unheld. A missed copy is therefore reported after 1.5 to 3 s, and stops counting when it is repaired.
+  [The samples changed later](#false-alarms-under-load).
 - The counts come from a whole pass over the volumes for each request, shared for 50 ms per 10,000 volumes. Incremental counters
   would have to follow reachability, which is not in the log.
 
@@ -49,7 +50,7 @@ can change nodes.
   `status --check`, which would never have passed. The command now starts no drain that has no target.
 - The pass over 300,000 volumes was estimated at 40 ms. It took 240 ms on a busy machine, so a page that stays open costs about a sixth of a core.
 - At 40,000 uploads/s on separate machines, five of six calls in the first 12 s of a cold start said "degraded" with no fault. Third copies probably
-  lagged by more than 1.5 s; that was not examined.
+  lagged by more than 1.5 s; that guess was wrong too.
 
 ## Listing
 
@@ -64,4 +65,29 @@ hence `--except`.
 The dashboard's queries parse with promtool, and its metrics exist on running nodes. It was not loaded into a Grafana server.
 
 The end-to-end test of a restored disk failed in most runs: a replica counted only absent files as missing, not the present ones that it had yet to verify. It now
-counts both, and the test passed 12 of 12. In the outside check at 40,000 uploads/s, `status --check` passed only 8 of 183 times, most of them during faults. That is not explained.
+counts both, and the test passed 12 of 12. In the outside check at 40,000 uploads/s, `status --check` passed only 8 of 183 times, most of them during faults. The next section explains it.
+
+## False alarms under load
+
+With no fault, `status --check` passed 1 of 6 calls at 40,000 uploads/s, and once said AT RISK. We suspected the 1.5 s for a third copy. Polling
+the status under the load of `make test-faults`, and then logging each key that counted as missing, showed five causes. Slow third copies were not among them.
+
+| Cause | What it did | Change |
+|---|---|---|
+| The first comparison of a replica counted every unheld file, also in a volume that had just been created | Each new volume was degraded for 1.5 to 5 s | A replica reports such files only if it may have been offline. The others are left to the held bitmaps, where their age is known |
+| A metadata node without an old enough sample counted every upload in flight | "No complete copy" for 3 s after its start | The oldest sample of the last 3 s counts, however young. Samples are taken every 0.5 s |
+| Closing any replica changes its server's incarnation, which voided the notices of all uploads in flight | After each move or drop, a few third copies were stored but unreported for 5 to 10 s | Such a copy is verified at once |
+| A replica that missed an upload, as after a race of two contents, needed two comparisons to tell it from one in flight | Two copies for 2 to 4 s | The coordinator names the key |
+| Three replicas that each lacked another file counted as no copy | "AT RISK" and "Reads failing" while every file had two copies | Copies are counted for each file |
+
+The third was found last. After the other fixes the check passed 18 of 73, 44 of 60 and 42 of 50 calls, no better than before: one volume server's change of a
+counter is invisible in any metric. It also reproduced at 2,000 uploads/s, so load had never been the cause, only the number of uploads in flight.
+
+The old samples could also hide a fault. Their age was counted in rounds, which stretch when proposals are slow, and a node that had been cut off took
+a minute's commits for uploads in flight. A sample now follows a read round, and expires by the clock.
+
+Shorter gaps between comparisons were the alternative to naming the key. They would fetch photos whose third copy is merely slow, from a disk that is already behind.
+
+PEAKRESULTS
+
+Left as it is: a sealed replica reports every unheld file, so the uploads in flight at an `admin seal --immediate` can count as missing for one heartbeat.
