@@ -95,12 +95,17 @@ func (t *lagTracker) getCatchUpTime() time.Time {
 
 func (s *lagSample) isExpired() bool { return time.Since(s.startTime) > maxInFlightAge }
 
+// precedesVolume reports whether volume was created after the sample, so that all its uploads are in flight.
+func (s *lagSample) precedesVolume(volume uint32) bool {
+	return s.unheld != nil && volume >= s.nextVolume
+}
+
 // listMissedFiles returns the unheld files of a replica, except those that were committed after the sample.
 func (s *lagSample) listMissedFiles(state *metadata.State, volume, replica uint32) metadata.UnheldFiles {
 	switch earlier, isSampled := s.unheld[replicaName{volume, replica}]; {
 	case len(earlier) > 0:
 		return earlier.Intersect(state.ListUnheldFiles(volume, replica))
-	case isSampled || s.unheld != nil && volume >= s.nextVolume:
+	case isSampled || s.precedesVolume(volume):
 		return nil
 	}
 	return state.ListUnheldFiles(volume, replica)

@@ -67,7 +67,6 @@ func TestUploadsInFlightNeverDegradeTheStatus(t *testing.T) {
 		advanceTime(maxInFlightAge)
 		// The volume is newer than the samples, and is then drained and sealed under load.
 		volume := f.CreateVolume(diskSize/16, 1, 2, 3)
-		f.ReportSize(volume, 0, 0)
 		const fileCount = 150
 		f.Grant(volume, fileCount)
 		for step := range 200 {
@@ -78,6 +77,8 @@ func TestUploadsInFlightNeverDegradeTheStatus(t *testing.T) {
 				f.Hold(volume, 1+(key+2)%3, key)
 			}
 			switch step {
+			case 10:
+				f.ReportSize(volume, 0, 0) // The first heartbeats.
 			case 100:
 				f.Change(volume, metadata.VolumeChange_DRAIN, 0)
 			case fileCount - 1:

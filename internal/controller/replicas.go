@@ -21,7 +21,7 @@ type diskView struct {
 // replicaCondition is what the metadata knows about the files of a replica.
 type replicaCondition struct {
 	isAvailable bool
-	// isVerified is set if reportedCount is current.
+	// isVerified is set if reportedCount is current, or the volume has no file that it could miss.
 	isVerified bool
 	// reportedCount is the number of live files that the replica says it lacks. It does not name them.
 	reportedCount uint32
@@ -54,7 +54,7 @@ func (a *replicaAssessor) assessReplica(status metadata.VolumeStatus, replicaInd
 	replica, report := status.Replicas[replicaIndex], &status.Statuses[replicaIndex]
 	disk := a.disks[replica.Disk]
 	condition.isAvailable = a.isAvailable(status.Volume, replica)
-	condition.isVerified = status.LiveCount == 0 || disk.isHealthy && report.IsMissingCountKnown(disk.server)
+	condition.isVerified = status.LiveCount == 0 || a.lag.precedesVolume(status.ID) || disk.isHealthy && report.IsMissingCountKnown(disk.server)
 	if report.MissingCount != protocol.UnknownMissingCount {
 		condition.reportedCount = min(report.MissingCount, status.LiveCount)
 	}
