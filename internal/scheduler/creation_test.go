@@ -43,14 +43,14 @@ func TestTinyVolumesOfALargeClusterShareCopysets(t *testing.T) {
 		return len(servers)
 	}
 	volumes := f.createVolumes(0)
-	require.Len(t, volumes, 176)
-	require.Equal(t, 11*metadata.ReplicaCount, countServers(volumes))
+	require.Len(t, volumes, minGroupCount*maxGroupLength)
+	require.Equal(t, minGroupCount*metadata.ReplicaCount, countServers(volumes))
 	require.Empty(t, f.createVolumes(0))
 
-	// Later groups are longer, and go to the emptiest disks.
+	// Later groups go to the emptiest disks.
 	spares := f.createVolumes(305)
-	require.Len(t, spares, 330)
-	require.Equal(t, 22*metadata.ReplicaCount, countServers(slices.Concat(volumes, spares)))
+	require.Len(t, spares, 3*maxGroupLength)
+	require.Equal(t, (minGroupCount+3)*metadata.ReplicaCount, countServers(slices.Concat(volumes, spares)))
 }
 
 func TestGroupIsNoLargerThanAVolumeMayBe(t *testing.T) {

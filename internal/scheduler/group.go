@@ -10,15 +10,17 @@ import (
 // servers every few milliseconds, with new connections and no shared syncs (journal/small-files.md).
 const (
 	// maxGroupBytes is also bounded like the size of one volume, by minVolumesPerDisk.
-	maxGroupBytes = 64 << 20
-	// Groups have minGroupLength volumes, or more if there would otherwise be over maxGroupCount.
-	minGroupLength = 16
-	maxGroupCount  = 16
+	maxGroupBytes  = 64 << 20
+	maxGroupLength = 64
+	// minGroupCount leaves a choice of replica sets when servers fail.
+	minGroupCount = 5
+	// A cluster with fewer disks has so few replica sets in use that its clients stay connected to all.
+	minGroupingDiskCount = 56
 )
 
 // grouping is zero if the volumes are too large, or the disks too few, for groups.
 type grouping struct {
-	maxLength int
+	length int
 	// volumeCount is the number of writable volumes that the cluster would have without groups.
 	volumeCount int
 }
@@ -30,17 +32,17 @@ func (p *Planner) chooseGrouping() grouping {
 			diskCount, groupBytes = diskCount+1, min(groupBytes, d.CapacityBytes/minVolumesPerDisk)
 		}
 	}
-	g := grouping{int(groupBytes / p.config.VolumeSizeBytes), (diskCount - diskCount/idleDiskDivisor) / metadata.ReplicaCount}
-	if g.maxLength < 2 || g.volumeCount < 2*minGroupLength {
+	length := int(min(groupBytes/p.config.VolumeSizeBytes, maxGroupLength))
+	if length < 2 || diskCount < minGroupingDiskCount {
 		return grouping{}
 	}
-	return g
+	return grouping{length, (diskCount - diskCount/idleDiskDivisor) / metadata.ReplicaCount}
 }
 
 // planGroups returns the groups that raise healthyCount to the usual number of writable volumes plus spareCount.
 func (p *Planner) planGroups(healthyCount, spareCount int) (volumes []*metadata.NewVolume) {
-	targetCount := p.grouping.volumeCount + spareCount
-	length := min(p.grouping.maxLength, max(minGroupLength, targetCount/maxGroupCount))
+	length := p.grouping.length
+	targetCount := max(p.grouping.volumeCount+spareCount, minGroupCount*length)
 	for length > 0 && healthyCount+len(volumes) < targetCount && len(volumes)+length <= p.getCreationLimit() {
 		disks := p.chooseCopyset(nil, Reachable)
 		if len(disks) < metadata.ReplicaCount {
