@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,8 +10,6 @@ import (
 	"strconv"
 	"syscall"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 const (
@@ -78,34 +75,6 @@ func (c *cluster) stop() error {
 	time.Sleep(200 * time.Millisecond) // Lets the children of "smalti dev" exit.
 	defer syscall.Sync()
 	return os.RemoveAll(c.directory)
-}
-
-// getCPUTime sums the user and system time of the servers. It fails if one has ended, whose time would be missing.
-func (c *cluster) getCPUTime() (time.Duration, error) {
-	seconds := 0.0
-	for _, id := range c.serverIDs {
-		process, err := procfs.NewProc(id)
-		if err != nil {
-			return 0, fmt.Errorf("find server process %d: %w", id, err)
-		}
-		stat, err := process.Stat()
-		if err != nil {
-			return 0, fmt.Errorf("read the CPU time of server process %d: %w", id, err)
-		}
-		if stat.State == "Z" {
-			return 0, fmt.Errorf("server process %d has exited", id)
-		}
-		seconds += stat.CPUTime()
-	}
-	return time.Duration(seconds * float64(time.Second)), nil
-}
-
-// measureCPUTime returns the servers' CPU time from now until end.
-func (c *cluster) measureCPUTime(end <-chan time.Time) (time.Duration, error) {
-	before, beforeErr := c.getCPUTime()
-	<-end
-	after, afterErr := c.getCPUTime()
-	return after - before, cmp.Or(beforeErr, afterErr)
 }
 
 func waitUntil(ctx context.Context, check func() error) error {

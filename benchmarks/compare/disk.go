@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -43,26 +42,6 @@ type diskUsage struct {
 func (u diskUsage) getWriteRates(start, length time.Duration) []float64 {
 	end := min(int((start+length+time.Second-1)/time.Second), len(u.writeRates))
 	return u.writeRates[min(int(start/time.Second), end):end]
-}
-
-// observeDisk returns a function that waits for the end of duration, and returns the usage until then.
-func (c *cluster) observeDisk(duration time.Duration) func() diskUsage {
-	initialReadBytes, getWriteRates := c.getDiskReadBytes(), sampleWriteRates(c.directory, duration)
-	return func() diskUsage {
-		return diskUsage{float64(c.getDiskReadBytes()-initialReadBytes) / duration.Seconds(), getWriteRates()}
-	}
-}
-
-// getDiskReadBytes sums what the servers that are running have read from the device.
-func (c *cluster) getDiskReadBytes() (byteCount uint64) {
-	for _, id := range c.serverIDs {
-		if process, err := procfs.NewProc(id); err == nil {
-			if counters, err := process.IO(); err == nil {
-				byteCount += counters.ReadBytes
-			}
-		}
-	}
-	return byteCount
 }
 
 // sampleWriteRates returns a function that waits for the rates, which are nil if directory is not on a block device.

@@ -119,20 +119,20 @@ func (c *command) measure(ctx context.Context, s scenario, protocol, name string
 		go target.evictContinuously(evictionCtx)
 	}
 
-	var cpuTime time.Duration
+	var usage serverUsage
 	var disk diskUsage
 	observed := make(chan error, 1)
 	report, err := load.Measure(ctx, client.Config{Addresses: target.addresses}, func() {
 		end := time.After(load.Duration)
-		getDiskUsage := target.observeDisk(load.Duration)
+		getWriteRates := sampleWriteRates(target.directory, load.Duration)
 		var err error
 		if len(s.faults) > 0 {
 			err = injectFaults(target, s.faults)
 			<-end
 		} else {
-			cpuTime, err = target.measureCPUTime(end)
+			usage, err = target.measureUsage(end)
 		}
-		disk = getDiskUsage()
+		disk = diskUsage{float64(usage.readBytes) / load.Duration.Seconds(), getWriteRates()}
 		observed <- err
 	})
 	if err = errors.Join(err, ctx.Err()); err != nil {
@@ -141,12 +141,12 @@ func (c *command) measure(ctx context.Context, s scenario, protocol, name string
 	if err := <-observed; err != nil {
 		return err
 	}
-	printReport(name, s, report, load.Interval, cpuTime, disk)
+	printReport(name, s, report, load.Interval, usage.cpuSeconds, disk)
 	return writeReport(filepath.Join(c.Output, name), report)
 }
 
 // printReport prints the first operation of the mix; the others only if they failed.
-func printReport(name string, s scenario, report *bench.Report, faultWindow, cpuTime time.Duration, disk diskUsage) {
+func printReport(name string, s scenario, report *bench.Report, faultWindow time.Duration, cpuSeconds float64, disk diskUsage) {
 	if err := report.Check(); err != nil {
 		fmt.Printf("%s: %.200v\n", name, err)
 	}
@@ -156,7 +156,7 @@ func printReport(name string, s scenario, report *bench.Report, faultWindow, cpu
 	r := report.Results[0]
 	fmt.Printf("%s %.0f/s %.0fMB/s p50=%.1f p99=%.1f p99.9=%.1f gap=%.0f", name, r.PerSecond, r.MegabytesPerSecond, r.P50, r.P99, r.P999, r.LongestGap)
 	if len(s.faults) == 0 {
-		fmt.Printf(" cpu=%.1fus", float64(cpuTime.Microseconds())/float64(r.Succeeded))
+		fmt.Printf(" cpu=%.1fus", cpuSeconds*1e6/float64(r.Succeeded))
 	}
 	if s.isCold() {
 		fmt.Printf(" disk=%.0fMB/s", disk.readRate/1e6)

@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCPUTimeOfAnEndedServerIsAnError(t *testing.T) {
+func TestUsageOfAnEndedServerIsAnError(t *testing.T) {
 	target := cluster{serverIDs: []int{os.Getpid()}}
-	_, err := target.getCPUTime()
+	_, err := target.getUsage()
 	require.NoError(t, err)
 
 	ended := exec.Command("true")
 	require.NoError(t, ended.Run())
 	target.serverIDs = append(target.serverIDs, ended.Process.Pid)
-	_, err = target.getCPUTime()
+	_, err = target.getUsage()
 	require.ErrorContains(t, err, "server process")
 }
