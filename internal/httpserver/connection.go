@@ -116,7 +116,7 @@ func (c *connection) completeHandshake() bool {
 			c.server.config.Logger.Warn("TLS handshake failed", "client", c.socket.RemoteAddr(), "error", err)
 		})
 	}
-	return err == nil
+	return err == nil && socket.SetDeadline(time.Time{}) == nil // A deadline.Coarse assumes that it starts unset.
 }
 
 func (c *connection) waitForRequest() bool {
