@@ -78,6 +78,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [admission](admission.md) | Limits on handshakes, requests and assigns |
 | [restart-backlog](restart-backlog.md) | The backlog after a restart of all nodes |
 | [upload-tail](upload-tail.md) | The slowest 1% of uploads at the mixed peak |
+| [small-files](small-files.md) | Small files over HTTP: the floor of their CPU, idle servers and tiny volumes |
 | [wake-up-cost](wake-up-cost.md) | The CPU time of waking threads |
 | [timer-slack](timer-slack.md) | Fewer wake-ups through the kernel's timer slack |
 
