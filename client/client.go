@@ -152,7 +152,7 @@ func New(config Config) (*Client, error) {
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
 	c.assigns.initialize(c)
 	c.putLimiter.competitor, c.getLimiter.competitor = &c.getLimiter, &c.putLimiter
-	c.putHedger.MinDelay = minPutHedgeDelay
+	c.putHedger.MinDelay, c.putHedger.BudgetLatency = minPutHedgeDelay, 2*minPutHedgeDelay
 	for _, hedger := range []*rpc.Hedger{&c.putHedger, &c.getHedger, &c.removeHedger} {
 		hedger.OverloadDelay = overloadHedgeDelay
 	}

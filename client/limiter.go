@@ -37,6 +37,9 @@ var errOverloaded = errors.New("overloaded: the cluster is too slow for the call
 // The limit is the number of calls that succeed in one period of targetLatency.
 // By Little's law, it binds only while calls take longer than that, and unlike a
 // limit that backs off from latency it never falls below what the cluster delivers.
+//
+// While calls time out in the queue and the servers are saturated, the limit is halved. Callers then
+// retry until their own timeouts, and the longer a call takes, the more often its caller has left.
 // The zero value is ready to use.
 type limiter struct {
 	// competitor, if set, limits another kind of call to the same servers.
@@ -49,6 +52,10 @@ type limiter struct {
 	// congestedUntil follows the last waiter that timed out. Until then the newest goes first, because
 	// the callers of the oldest may have timed out, although their contexts have no deadline.
 	congestedUntil time.Time
+	// wasSlow is set if the last period ended at targetLatency, or nearly.
+	wasSlow bool
+	// saturatedCount is the successes of the period that showed the servers to be saturated, or 0.
+	saturatedCount int
 
 	meanLatency time.Duration
 	// Only a call that ends starts a new period, so an outage or idle time counts as one.
@@ -122,6 +129,8 @@ func (l *limiter) acquire(ctx context.Context, timeout time.Duration) bool {
 
 // The other methods need the mutex.
 
+func (l *limiter) isCongested() bool { return time.Until(l.congestedUntil) > 0 }
+
 func (l *limiter) hasRoom() bool { return int(l.runningCount.Load()) < l.getLimit() }
 
 // admit always starts a few calls, so that the latency estimate can recover.
@@ -138,7 +147,7 @@ func (l *limiter) admit(deadline time.Time) bool {
 func (l *limiter) release() {
 	for l.runningCount.Add(-1); l.waiters.Len() > 0 && l.hasRoom(); {
 		element := l.waiters.Front()
-		if time.Now().Before(l.congestedUntil) {
+		if l.isCongested() {
 			element = l.waiters.Back()
 		}
 		next := l.waiters.Remove(element).(*waiter)
@@ -147,8 +156,10 @@ func (l *limiter) release() {
 }
 
 func (l *limiter) getLimit() int {
-	count := l.meanCount
-	if l.meanLatency < targetLatency {
+	count, extraCount := l.meanCount, minConcurrency
+	if l.saturatedCount > 0 && l.isCongested() {
+		count, extraCount = count/2, minConcurrency/4
+	} else if l.meanLatency < targetLatency {
 		count = max(count, l.successCount) // Follows a rising load within the period.
 	}
 	if l.competitor != nil {
@@ -156,7 +167,7 @@ func (l *limiter) getLimit() int {
 		// fewer. The share is below 1, so that two congested limits both fall.
 		count = max(count, int(l.competitor.runningCount.Load())*7/10)
 	}
-	return min(minConcurrency+count, maxConcurrency)
+	return min(extraCount+count, maxConcurrency)
 }
 
 func (l *limiter) observe(startTime time.Time, hasSucceeded bool) {
@@ -166,8 +177,23 @@ func (l *limiter) observe(startTime time.Time, hasSucceeded bool) {
 		count := int(time.Duration(l.successCount) * targetLatency / elapsed)
 		l.meanCount += (count - l.meanCount) / 3
 		l.periodStart, l.successCount = now, 0
+		l.updateSaturation(count)
 	}
 	if hasSucceeded {
 		l.successCount++
 	}
+}
+
+// updateSaturation follows a period with count successes. Saturated servers hold the full limit at targetLatency. Distant
+// ones answer sooner, apart from one period after a stall, and a halved limit would starve them. The result stands
+// while calls queue, because the latency falls as soon as other clients halve their limits.
+func (l *limiter) updateSaturation(count int) {
+	isSlow := l.meanLatency >= targetLatency*9/10
+	if l.wasSlow && isSlow {
+		l.saturatedCount = max(l.saturatedCount, count)
+	}
+	if l.meanCount < l.saturatedCount/4 || !isSlow && !l.isCongested() && l.waiters.Len() == 0 {
+		l.saturatedCount = 0
+	}
+	l.wasSlow = isSlow
 }

@@ -223,3 +223,57 @@ func TestLimiterServesTheNewestCallsOnceOthersTimeOut(t *testing.T) {
 		require.Greater(t, timelyCount.Load(), int64(duration/serviceTime*8/10))
 	})
 }
+
+// measureCongestedLimiter offers 4,000 calls a second. It returns the mean latency of those that start in the last of 15 s, and their refusals.
+func measureCongestedLimiter(t *testing.T, call func() error) (latency time.Duration, refusedCount int64) {
+	const duration, interval = 15 * time.Second, serviceTime / 2
+	var (
+		l                                      limiter
+		calls                                  sync.WaitGroup
+		totalLatency, servedCount, failedCount atomic.Int64
+	)
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(interval) {
+		isMeasured := time.Until(end) < time.Second
+		calls.Go(func() {
+			err := l.run(t.Context(), 700*time.Millisecond, func() error {
+				startTime := time.Now()
+				err := call()
+				if isMeasured {
+					totalLatency.Add(int64(time.Since(startTime)))
+					servedCount.Add(1)
+				}
+				return err
+			})
+			if isMeasured && err != nil {
+				failedCount.Add(1)
+			}
+		})
+	}
+	calls.Wait()
+	return time.Duration(totalLatency.Load() / servedCount.Load()), failedCount.Load()
+}
+
+func TestCongestedLimiterHalvesTheLatencyOfASaturatedServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := queueingServer{serviceTime: serviceTime}
+		latency, refusedCount := measureCongestedLimiter(t, func() error { return server.call(t.Context()) })
+		require.InEpsilon(t, targetLatency/2, latency, 0.1)
+		require.LessOrEqual(t, refusedCount, int64(time.Second/serviceTime))
+	})
+}
+
+func TestCongestionEndsAfterAStallOfADistantServer(t *testing.T) {
+	for _, latency := range []time.Duration{270 * time.Millisecond, 400 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			stallStart := time.Now().Add(3 * time.Second)
+			_, refusedCount := measureCongestedLimiter(t, func() error {
+				if time.Now().After(stallStart) {
+					time.Sleep(time.Until(stallStart.Add(2 * time.Second)))
+				}
+				time.Sleep(latency)
+				return nil
+			})
+			require.Zero(t, refusedCount, latency)
+		})
+	}
+}

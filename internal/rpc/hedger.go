@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ type Hedger struct {
 	// OverloadDelay raises the upper bound of the delay while the mean latency is over half
 	// of that bound. Otherwise an overload would have most calls sent twice.
 	OverloadDelay time.Duration
+	// BudgetLatency lowers the mean latency from which hedges have a budget, for calls whose hedges cannot avoid a slow disk.
+	BudgetLatency time.Duration
 
 	// Racing updates may lose a sample, which is harmless.
 	mean, deviation atomic.Int64
@@ -68,7 +71,7 @@ func (h *Hedger) observe(latency time.Duration) {
 func (h *Hedger) getPostponement(current *Client, untried []*Client, waitedTime time.Duration) time.Duration {
 	delay := h.Delay()
 	// Only an overload makes most calls slow. A node with one slow disk also answers other calls, but hedges help.
-	if time.Duration(h.mean.Load()) >= maxHedgeDelay && h.debt.Load() >= maxHedgeDebt && !current.isSilentFor(min(waitedTime, delay)) {
+	if time.Duration(h.mean.Load()) >= cmp.Or(h.BudgetLatency, maxHedgeDelay) && h.debt.Load() >= maxHedgeDebt && !current.isSilentFor(min(waitedTime, delay)) {
 		return min(waitedTime, maxHedgeDelay)
 	}
 	hasAnsweredSince := func(other *Client) bool {
