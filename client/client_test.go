@@ -206,6 +206,17 @@ func TestUploadReplacesAndDeletesARefusedID(t *testing.T) {
 	}
 }
 
+func TestUploadThatTheLimiterRefusesDeletesNothing(t *testing.T) {
+	cluster, store := startMockCluster(t)
+	store.putLimiter.callerCount.Store(maxCallerCount)
+	_, err := store.Upload(t.Context(), strings.NewReader("photo"), Attributes{})
+	require.ErrorIs(t, err, ErrOverloaded)
+	require.NoError(t, store.Close())
+	require.EqualValues(t, 1, cluster.nextKey.Load(), "the assign precedes the limiter")
+	_, isDeleted := cluster.deleted.Load(uint32(0))
+	require.False(t, isDeleted)
+}
+
 func TestUploadDoesNotDeleteAnIDThatHasOtherContent(t *testing.T) {
 	cluster, store := startMockCluster(t)
 	cluster.refusedBelow, cluster.refusal = 1, rpc.Conflict

@@ -33,6 +33,8 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 		info         FileInfo
 		current      target
 		attemptsLeft int
+		// isSent is set once current has been sent.
+		isSent bool
 	)
 	assign := c.assign
 	if body.isInline() {
@@ -44,10 +46,16 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 			if current, err = assign(ctx); err != nil {
 				return err
 			}
-			attemptsLeft = attemptsPerID
+			attemptsLeft, isSent = attemptsPerID, false
 		}
-		if info, err = c.put(ctx, current, body, attributes); err == nil {
-			return nil
+		// The assign is outside the limit, which would take its latency for a queue at the replicas.
+		err = c.limitUpload(ctx, body, func() (err error) {
+			isSent = true
+			info, err = c.put(ctx, current, body, attributes)
+			return err
+		})
+		if err == nil || errors.Is(err, errOverloaded) {
+			return err
 		}
 		if rpc.CodeOf(err) == rpc.Unauthenticated {
 			// The token is new, so the clock of its issuer or of the replica is wrong.
@@ -66,8 +74,8 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 		}
 		return err
 	}
-	err = c.retry(ctx, isRetryable, func() error { return c.limitUpload(ctx, body, attempt) })
-	if err != nil && attemptsLeft > 0 {
+	err = c.retry(ctx, isRetryable, attempt)
+	if err != nil && attemptsLeft > 0 && isSent {
 		c.abandon(current.id)
 	}
 	if code := rpc.CodeOf(err); code == rpc.Sealed || code == rpc.Gone {
