@@ -176,18 +176,20 @@ func (c *Client) assign(ctx context.Context) (target, error) {
 	}
 }
 
+// serveWaiters delivers the ids of each call at once. A node that is short of keys returns fewer than requested.
 func (c *Client) serveWaiters(waiters []chan assignResult) {
-	targets := make([]target, 0, len(waiters))
-	var err error
-	for len(targets) < len(waiters) && err == nil {
-		targets, err = c.appendTargets(targets, len(waiters)-len(targets))
-	}
-	for index, results := range waiters {
-		if index < len(targets) {
-			results <- assignResult{target: targets[index]}
-		} else {
-			results <- assignResult{err: err}
+	for len(waiters) > 0 {
+		targets, err := c.appendTargets(make([]target, 0, len(waiters)), len(waiters))
+		if err != nil {
+			for _, results := range waiters {
+				results <- assignResult{err: err}
+			}
+			return
 		}
+		for index, assigned := range targets {
+			waiters[index] <- assignResult{target: assigned}
+		}
+		waiters = waiters[len(targets):]
 	}
 }
 
