@@ -33,8 +33,9 @@ const (
 	maxExpandedBytes = 128 << 20
 	// maxIndexBytes bounds the .idx files of the open volumes. A volume with more is open alone.
 	maxIndexBytes = 32 << 20
-	// maxFileCount lets files of a few KB share each sync of a hard disk with enough others (journal/importer.md).
-	maxFileCount = 8192
+	// slotCount lets files of a few KB share each sync of a hard disk with enough others (journal/importer.md).
+	// A file in flight takes one slot, and one more for each slotSize that the client copies into a frame.
+	slotCount, slotSize = 8192, 8 << 10
 )
 
 const (
@@ -89,7 +90,7 @@ func New(store *client.Client, locations []seaweedfs.Location, options Options) 
 	im := &Importer{
 		options: options, store: store, host: host, jobs: planJobs(locations, options.DiskRate), passedVolumes: map[uint32]bool{}, awaitsChunks: true,
 		loadedBytes: semaphore.NewWeighted(maxLoadedBytes), expandedBytes: semaphore.NewWeighted(maxExpandedBytes),
-		indexBytes: semaphore.NewWeighted(maxIndexBytes), fileSlots: semaphore.NewWeighted(maxFileCount),
+		indexBytes: semaphore.NewWeighted(maxIndexBytes), fileSlots: semaphore.NewWeighted(slotCount),
 	}
 	if im.openSession = openDrySession; store != nil {
 		im.cluster, im.openSession = importclient.New(store), im.openClusterSession

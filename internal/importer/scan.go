@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/internal/importclient"
+	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/seaweedfs"
 )
 
@@ -90,15 +91,18 @@ func (p *pass) startRun(ctx context.Context, group *errgroup.Group, r replica, r
 	userCount.Add(1)
 	defer leave()
 	for _, entry := range run.Entries {
-		if err := p.fileSlots.Acquire(ctx, 1); err != nil {
+		release, err := acquire(ctx, p.fileSlots, countSlots(r.GetRecordSize(entry)))
+		if err != nil {
 			return err
 		}
 		userCount.Add(1)
 		group.Go(func() error {
-			defer p.fileSlots.Release(1)
+			defer release()
 			defer leave()
 			return p.importEntry(ctx, r, run, entry)
 		})
 	}
 	return nil
 }
+
+func countSlots(fileSize int64) int64 { return 1 + min(fileSize, protocol.MaxInlineSize)/slotSize }
