@@ -67,7 +67,26 @@ Two faults of 0.1.0 were also reproduced until their fixes were complete: the lo
 One failure is unexplained. After both servers of a rack returned with new disks, 5 volumes still had two copies 3 minutes later, with no move running. It came minutes
 after the change that gives such a server a new id, and did not recur in two repeats with that seed or in any later run.
 
-## The last runs
+## Imported files
+
+An import is a long sequence of handovers, and a delete can fall into any of them. So the test imports without pause: about every 9 s a new old volume takes the uploads,
+while the previous one gets two passes that are killed at random, at times a vacuum, the read-only mark, a last pass, and its removal from the old cluster.
+
+| Option for the old cluster | Result |
+|---|---|
+| SeaweedFS itself | Not tried here; the guide's test uses it. Every run would need it installed, and its answers cannot be delayed across a switch. |
+| A stand-in that writes real volume files (chosen) | 200 lines. One request and one answer in eight are held for up to 100 ms. |
+
+A write at the old cluster is an ordinary operation in the history, so no new rule was needed. Volume files that lack a live file, keep a deleted one or hold other bytes
+each give their violation, and no other. The stand-in has one replica of each volume, so replicas that differ are left to the importer's own tests.
+
+| False alarm | Cause |
+|---|---|
+| `admin forward` refused the stand-in | Its 404 lacked `volumeOrFileId`. |
+| A delete with a wrong cookie got 202 | It answered 404, as for a deleted file. SeaweedFS answers 400. |
+| Writes without a majority | They had gone to the old cluster. Such a write now counts for neither a refusal nor the end of a run of failures. |
+
+## The first long runs
 
 None gave a wrong answer. None was repeated, and no cause below is established.
 
@@ -103,3 +122,27 @@ a file written without fsync was lost in each power loss. The reclaim of space w
 - Most of the failed long transfers were uploads whose connection closed within 0.4 s, several just after an outage.
 - At this rate the status was rarely healthy: in 1 of 6 calls before the first fault, and 8 of 183 in the whole second run. So every fault that would have destroyed a
   volume server's copies was reduced to a kill.
+
+## Short runs that found the causes
+
+Each node of the separate machines now injects its own part of one seeded schedule, and records when it did. Power losses, delays and disk caps come from outside.
+A fixed schedule cannot wait for readiness, so it leaves 3 s after each fault; a period with too many impaired nodes would count as an outage.
+The layout is as above, with the servers in three racks of two and a gateway beside each of 6 recorders. Each recorder runs
+`--rate 500 --bulk-rate 6600 --bulk-http-percent 55 --media-rate 3 --probes`, and volumes have 64 MiB.
+
+| Commit | Faults | Median uploads/s | Wrong | Late | Of those, in the load's first 2 s | Failed long transfers | Repair of a server's disk |
+|---|---|---|---|---|---|---|---|
+| `22f1d6b` | 60 in 321 s | 39,400 | 0 | 13,400 | About 95% | 3 | 155 s, of an old disk |
+| `1ec43be` | 56 in 285 s | 39,000 | 0 | 14,500 | About 97% | 0 | 37 s, of an empty one |
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| Repair of small files took minutes, and up to 26 volumes had one copy meanwhile. | 35 to 140 files/s under load, and 350 on the idle cluster | The source waited for idle time before each file. It now waits by bytes, and up to 128 files are fetched at once. |
+| A gateway's `PUT` took up to 7.9 s with a rack down. | Two contents raced, and each had one of the two running replicas. The gateway retried until the third returned. | A split vote asks for a new id at once. |
+| Slow transfers were reset after 1.2 to 1.7 s. | Only new connections, at the start or after an outage | The limits on handshakes changed; see [admission](admission.md). |
+| The Go client completed 1,150 of 3,000 uploads/s for 1.25 s. | Its reads took 0.3 s, and a gateway's uploads 0.25 s. | Our first guess, the limiter's initial value, was wrong: that is 4,096. The client now assigns before an upload enters the limiter. |
+| After `admin recover`, an id that no client had saved got 503 until its delete, and the status showed its volume at risk. Seen twice on one machine. | Two contents had raced for it. | A restart no longer makes a disk count as outdated, and a race that ended before the seal stays unsaved. |
+| 860 to 900 writable volumes at 350 uploads/s, and 104 to 145 s until the status passed. Three runs of three on one machine. | Each restart of all metadata nodes drained more: 584, 977 and 1,763 in 7 s. | Those drains had counted as demand for spare volumes. |
+
+The first run also reported 20 or more assigns without a majority. Those that it printed began within 5 ms after a cut, by the clock of another machine, and the clocks agree only within tens of
+milliseconds. A cut on separate machines now counts from 50 ms after it is in force until 50 ms before its end. On one machine there is one clock, and no margin.

@@ -53,7 +53,6 @@ func (v *oldVolume) getDirectory() string { return filepath.Dir(v.BasePath) }
 func startOldCluster(t testing.TB) *oldCluster {
 	c := &oldCluster{t: t, volumes: map[uint32]*oldVolume{}}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /cluster/status", c.serveStatus)
 	mux.HandleFunc("GET /dir/lookup", c.serveLookup)
 	mux.HandleFunc("GET /{id}", c.serveRead)
 	mux.HandleFunc("DELETE /{id}", c.serveDelete)
@@ -147,16 +146,6 @@ func (c *oldCluster) serveDelete(w http.ResponseWriter, r *http.Request) {
 	default:
 		writeJSON(w, status, `{"size":0}`)
 	}
-}
-
-func (c *oldCluster) serveStatus(w http.ResponseWriter, _ *http.Request) {
-	var maxVolumeID uint32
-	c.mutex.Lock()
-	if c.lastVolume != nil {
-		maxVolumeID = c.lastVolume.ID
-	}
-	c.mutex.Unlock()
-	writeJSON(w, http.StatusOK, fmt.Sprintf(`{"IsLeader":true,"Leader":%q,"MaxVolumeId":%d}`, c.address, maxVolumeID))
 }
 
 func (c *oldCluster) serveLookup(w http.ResponseWriter, r *http.Request) {
