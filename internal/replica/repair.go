@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -133,25 +134,36 @@ func (r *Replica) repairFile(
 		}
 	}
 	if !isWinner {
-		if err := r.pinDigest(ctx, source, throttle); err != nil {
+		if err := r.prepareReplacement(ctx, source, throttle); err != nil {
 			return err
-		}
-		if err := r.manager.keepDisplacedCopy(r.disk, r.store, r.digestScheme, key); err != nil {
-			return fmt.Errorf("keep the copy that has other content: %w", err)
 		}
 	}
 	return r.copyFile(ctx, source, storage.Replace, throttle)
 }
 
-// pinDigest commits the digest of a file before its local copy is replaced. If
-// the disk is later rolled back to that copy, the pin shows that it lost.
-func (r *Replica) pinDigest(ctx context.Context, source *File, throttle storage.Throttle) error {
-	key := source.key
+// prepareReplacement pins the digest of source and keeps the local copy outside the store, unless
+// that has the same content: an upload or another repair may have stored it since the first comparison.
+func (r *Replica) prepareReplacement(ctx context.Context, source *File, throttle storage.Throttle) error {
 	saved, err := source.identify(ctx, throttle)
 	if err != nil {
 		return err
 	}
-	err = r.manager.session.ReportHeld(ctx, &protocol.HeldKeys{
+	if local, err := identifyCopy(r.digestScheme, r.store, source.key); err == nil && bytes.Equal(local, saved) {
+		return nil
+	}
+	if err := r.pinDigest(ctx, source.key, saved); err != nil {
+		return err
+	}
+	if err := r.manager.keepDisplacedCopy(r.disk, r.store, r.digestScheme, source.key); err != nil {
+		return fmt.Errorf("keep the copy that has other content: %w", err)
+	}
+	return nil
+}
+
+// pinDigest commits the digest of a file before its local copy is replaced. If
+// the disk is later rolled back to that copy, the pin shows that it lost.
+func (r *Replica) pinDigest(ctx context.Context, key uint32, saved contentID) error {
+	err := r.manager.session.ReportHeld(ctx, &protocol.HeldKeys{
 		Volume: r.volumeID, Replica: r.id, Token: r.token, PinnedDigests: []*protocol.PinnedDigest{{Key: key, Digest: saved}},
 	})
 	if err == nil {

@@ -2,10 +2,12 @@ package volumeserver
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -181,5 +183,33 @@ func TestCollidingCopiesDoNotAgree(t *testing.T) {
 			digests[string(response.Digests[0])] = true
 		}
 		require.Len(c.t, digests, 2, "a recovery must tell the contents apart")
+	})
+}
+
+func TestCopyThatArrivesDuringItsRepairIsNotDisplaced(t *testing.T) {
+	forEachCollision(t, []int{smallSize}, func(c *testCluster, saved, colliding []byte) {
+		local := c.c.manager.Get(testVolume)
+		_, err := local.LoadStates(c.t.Context())
+		require.NoError(c.t, err)
+		defer c.metadata.delayCalls("GetFileStates")() // Maintenance must not fetch the files first.
+		for expectedCount, arriving := range [][]byte{saved, colliding} {
+			id, hasArrived := c.assign(), false
+			c.a.plant(id, saved)
+			c.b.plant(id, saved)
+			c.metadata.update(func() { c.metadata.committed[id.Key()] = true })
+			// The throttle is first called between the fetch and its write.
+			require.NoError(c.t, local.Repair(c.t.Context(), []uint32{id.Key()}, func(context.Context, int) error {
+				if !hasArrived {
+					hasArrived = true
+					c.c.plant(id, arriving)
+				}
+				return nil
+			}))
+			require.True(c.t, hasArrived)
+			require.True(c.t, c.c.hasCopy(id, saved))
+			names, err := c.c.disk.ReadDir(c.c.getStore().Disk().Directory())
+			require.NoError(c.t, err)
+			require.Len(c.t, slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "displaced-") }), expectedCount)
+		}
 	})
 }
