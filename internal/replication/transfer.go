@@ -19,8 +19,11 @@ const (
 	// maxExtentSize bounds the first extent, which has to show whether the content fits one record.
 	// The others end at multiples of storage.ExtentSize.
 	maxExtentSize = storage.MaxAppendSize + bufferpool.SegmentSize
-	// minExtentSize is the length at which an extent ends while memory is short.
-	minExtentSize = 1 << 20
+	// An extent ends early while memory is short: at minExtentSize if maxGatheringFraction of it is used, and at
+	// a length that rises to maxExtentSize as that falls to minGatheringFraction. With one threshold for all
+	// lengths, the uploads of thousands of slow clients would send gigabytes to the disks at the same moment.
+	minExtentSize                              = 1 << 20
+	minGatheringFraction, maxGatheringFraction = 0.55, 0.7
 
 	// gracePeriod is how long the last replica may continue after the file is saved; repair
 	// copies what it then lacks. shortGracePeriod applies while memory is short.
@@ -166,7 +169,7 @@ func (t *transfer) streamExtents() error {
 
 // fillExtent reads until content has size bytes, the source ends, or memory is short.
 func (t *transfer) fillExtent(content *bufferpool.Content, size int, afterSegment func()) error {
-	for content.Size() < size && (content.Size() < minExtentSize || t.hasSpareMemory()) {
+	for content.Size() < size && content.Size() < computeExtentLimit(t.replicator.buffers.GetUsedFraction()) {
 		segmentEnd := (content.Size()/bufferpool.SegmentSize + 1) * bufferpool.SegmentSize
 		if err := content.Fill(t.source, segmentEnd); errors.Is(err, io.EOF) {
 			t.isAtEnd = true
@@ -177,6 +180,12 @@ func (t *transfer) fillExtent(content *bufferpool.Content, size int, afterSegmen
 		afterSegment()
 	}
 	return nil
+}
+
+// computeExtentLimit returns the length at which an extent ends while usedFraction of the memory is in use.
+func computeExtentLimit(usedFraction float64) int {
+	spareFraction := max(0, maxGatheringFraction-usedFraction) / (maxGatheringFraction - minGatheringFraction)
+	return minExtentSize + int(spareFraction*(maxExtentSize-minExtentSize))
 }
 
 func (t *transfer) hasSpareMemory() bool {

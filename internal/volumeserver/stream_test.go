@@ -25,11 +25,16 @@ type streamedUpload struct {
 
 const shortExtentSize = 1 << 20
 
-func (c *testCluster) beginStream(extentCount int) *streamedUpload {
-	for c.a.uploadBuffers.GetUsedFraction() < 0.7 {
+// reserveMemory takes a fraction of the memory for uploads at server a.
+func (c *testCluster) reserveMemory(fraction float64) {
+	for c.a.uploadBuffers.GetUsedFraction() < fraction {
 		require.NoError(c.t, c.a.uploadBuffers.Reserve(1<<20, bufferpool.ShareRequest))
 		c.t.Cleanup(func() { c.a.uploadBuffers.Unreserve(1 << 20) })
 	}
+}
+
+func (c *testCluster) beginStream(extentCount int) *streamedUpload {
+	c.reserveMemory(0.7)
 	id, content := c.assign(), makeContent(1, extentCount*shortExtentSize+17)
 	return &streamedUpload{c.a.beginPut(id, len(content), nil), id, content, content}
 }
@@ -128,4 +133,21 @@ func TestHungDiskHoldsABoundedPartOfTheMemory(t *testing.T) {
 func TestContentLengthAboveTheFreeSpaceIsRefusedAtOnce(t *testing.T) {
 	c := startCluster(t, func(config *Config) { config.DiskCapacity = 1 << 30 })
 	c.a.beginPut(c.assign(), 2<<30, nil).readResponse().expect(http.StatusInsufficientStorage, "no space")
+}
+
+func TestLongestPhotoIsStreamedFirstWhenMemoryGetsShort(t *testing.T) {
+	c := startCluster(t)
+	c.reserveMemory(0.62)
+	content := makeContent(1, storage.MaxAppendSize)
+	const shortSize, longSize = 2 << 20, 7 << 20
+	initialBytes := c.a.uploadBuffers.GetUsedBytes()
+	short := c.a.beginPut(c.assign(), len(content), content[:shortSize])
+	c.waitUntil("the short photo", func() bool { return c.a.uploadBuffers.GetUsedBytes() >= initialBytes+shortSize })
+	require.Zero(t, c.a.replicator.GetStreamedBytes())
+	long := c.a.beginPut(c.assign(), len(content), content[:longSize])
+	c.waitUntil("the stream", func() bool { return c.a.replicator.GetStreamedBytes() > shortSize })
+	short.write(content[shortSize:])
+	long.write(content[longSize:])
+	short.readResponse().expect(http.StatusCreated, "")
+	long.readResponse().expect(http.StatusCreated, "")
 }
