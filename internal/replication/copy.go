@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"fmt"
 
 	"golang.org/x/sync/semaphore"
@@ -34,23 +33,6 @@ func checkDigest(claimed, computed digest.Sum) error {
 		return fmt.Errorf("the content has the digest %x, expected %x", computed.Digest, claimed.Digest)
 	}
 	return nil
-}
-
-func (t *Target) describeUpload(sum digest.Sum) storage.Upload {
-	mode := t.Replica.GetUploadMode(t.Key)
-	if mode == storage.Claim {
-		mode = t.Replica.GetClaimMode()
-	}
-	return storage.Upload{
-		Key: t.Key, Attributes: t.Attributes, Mode: mode,
-		Digest: sum.Digest, ExpectedChecksum: &sum.Checksum, BlockChecksums: t.blockChecksums, IsCold: t.isCold,
-	}
-}
-
-// needsComparison reports whether storing in mode found a copy that only its bytes can tell from the upload.
-func (t *Target) needsComparison(mode storage.Mode, storeErr error) bool {
-	return mode == storage.Create && errors.Is(storeErr, storage.ErrConflict) ||
-		mode == storage.Confirm && storeErr == nil && t.Replica.DigestScheme().IsWeak()
 }
 
 // startVote stores content as one record. content must not change until done is called.

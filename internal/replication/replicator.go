@@ -10,8 +10,6 @@ package replication
 import (
 	"context"
 	"errors"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,45 +105,6 @@ func (r *Replicator) releaseLater(ctx context.Context, delay time.Duration, rele
 		async.Sleep(ctx, delay)
 		release()
 	})
-}
-
-// Target is the file that an upload writes.
-type Target struct {
-	Replica *replica.Replica
-	Key     uint32
-	storage.Attributes
-	// blockChecksums, unless it is nil, is written the content as that arrives.
-	blockChecksums *storage.BlockChecksums
-	isCold         bool // See storage.Upload.IsCold.
-}
-
-func (t *Target) encode(member *protocol.VolumeMember) *protocol.ReplicateRequest {
-	return &protocol.ReplicateRequest{
-		Volume: t.Replica.Volume().Id, Replica: member.Id, Key: t.Key, HasLaterCoordinator: !t.Replica.IsOriginal(),
-		Name: t.Name, ContentType: t.ContentType, ModifiedAtUnix: t.ModifiedAt,
-	}
-}
-
-func decodeTarget(local *replica.Replica, request *protocol.ReplicateRequest) Target {
-	if request.HasLaterCoordinator {
-		local.MarkNotOriginal()
-	}
-	return Target{Replica: local, Key: request.Key, Attributes: storage.Attributes{
-		Name: request.Name, ContentType: request.ContentType, ModifiedAt: request.ModifiedAtUnix,
-	}}
-}
-
-// isFirstToBeRead reports whether Go clients and gateways read the file from this replica: they
-// sort the replicas by address, and the key picks one. HTTP clients read from the coordinator.
-func (t *Target) isFirstToBeRead() bool {
-	members := slices.SortedFunc(slices.Values(t.Replica.Volume().Replicas), func(a, b *protocol.VolumeMember) int {
-		return strings.Compare(a.Location.GetAddress(), b.Location.GetAddress())
-	})
-	return len(members) > 0 && members[int(t.Key)%len(members)].Id == t.Replica.ID()
-}
-
-func (t *Target) describeFile(sum digest.Sum) storage.FileInfo {
-	return storage.FileInfo{Attributes: t.Attributes, Size: sum.Size, Checksum: sum.Checksum, Digest: sum.Digest}
 }
 
 var errWrongReplica = errors.New("the server does not have the replica that the upload names")
