@@ -87,8 +87,8 @@ func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, er
 		_ = socket.Close()
 		return nil, err
 	}
-	if tcp, isTCP := socket.(*net.TCPConn); isTCP && stream != "" {
-		dial.LimitBursts(tcp) // Only now, because the handshakes have measured the round trip.
+	if stream != "" {
+		dial.LimitBursts(socket) // Only now, because the handshakes have measured the round trip.
 	}
 	return conn, nil
 }

@@ -19,7 +19,11 @@ const (
 // Such a connection is mostly idle, so congestion control does not know the path, and sends megabytes
 // at once. Where that overflows a queue, the recovery decides the tail latency (journal/photo-latency.md).
 // A failure leaves the connection as it was.
-func LimitBursts(socket *net.TCPConn) {
+func LimitBursts(conn net.Conn) {
+	socket, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return
+	}
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return

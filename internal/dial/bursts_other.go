@@ -5,4 +5,4 @@ package dial
 import "net"
 
 // LimitBursts has an effect only on Linux.
-func LimitBursts(*net.TCPConn) {}
+func LimitBursts(net.Conn) {}
