@@ -49,7 +49,7 @@ func (u *Upload) OpenContent() (*Content, error) {
 	limits := auth.GetLimits(u.Token)
 	*c = Content{
 		Size: r.ContentLength, SizeHint: r.ContentLength,
-		maxSize: GetMaxSize(h.MaxFileSize, limits), memory: reservation{pool: h.Buffers}, source: &c.body,
+		maxSize: GetMaxSize(h.MaxFileSize, limits), memory: reservation{budget: h.Buffers}, source: &c.body,
 	}
 	if c.SizeHint < 0 {
 		if expected, err := strconv.ParseUint(r.Header.Get("X-Expected-Entity-Length"), 10, 63); err == nil {

@@ -14,12 +14,12 @@ const (
 
 // reservation is the memory that the parsers of one request hold.
 type reservation struct {
-	pool      *bufferpool.Budget
+	budget    *bufferpool.Budget
 	byteCount int
 }
 
 func (r *reservation) grow(byteCount int) error {
-	err := r.pool.Reserve(byteCount, bufferpool.ShareStream)
+	err := r.budget.Reserve(byteCount, bufferpool.ShareStream)
 	if err == nil {
 		r.byteCount += byteCount
 	}
@@ -28,7 +28,7 @@ func (r *reservation) grow(byteCount int) error {
 
 func (r *reservation) release() {
 	if r.byteCount > 0 {
-		r.pool.Unreserve(r.byteCount)
+		r.budget.Unreserve(r.byteCount)
 		r.byteCount = 0
 	}
 }

@@ -28,16 +28,16 @@ const Unlimited = 1 << 50
 
 // Budget counts memory against a limit. It is safe for concurrent use.
 type Budget struct {
-	limitBytes int64
-	usedBytes  atomic.Int64
-	overloaded error
+	limitBytes   int64
+	usedBytes    atomic.Int64
+	errExhausted error
 }
 
 // NewBudget returns a budget that refuses reservations past limitBytes.
 func NewBudget(limitBytes int64) *Budget {
 	return &Budget{
-		limitBytes: limitBytes,
-		overloaded: fmt.Errorf("%w of %d bytes", ErrExhausted, limitBytes),
+		limitBytes:   limitBytes,
+		errExhausted: fmt.Errorf("%w of %d bytes", ErrExhausted, limitBytes),
 	}
 }
 
@@ -55,7 +55,7 @@ func (b *Budget) HasRoom(share Share) bool { return b.usedBytes.Load()*100 < b.l
 // Reserve counts byteCount bytes until Unreserve. It fails with ErrExhausted once share is used up.
 func (b *Budget) Reserve(byteCount int, share Share) error {
 	if !b.HasRoom(share) {
-		return b.overloaded
+		return b.errExhausted
 	}
 	b.usedBytes.Add(int64(byteCount))
 	return nil

@@ -133,7 +133,7 @@ func (c *Content) Release() {
 func (b *Budget) waitForRoom(share Share) error {
 	for waitedTime := time.Duration(0); !b.HasRoom(share); waitedTime += roomPollInterval {
 		if waitedTime >= timeouts.Request {
-			return b.overloaded
+			return b.errExhausted
 		}
 		time.Sleep(roomPollInterval)
 	}

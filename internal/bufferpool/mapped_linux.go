@@ -18,7 +18,7 @@ func mapMemory(size int) []byte {
 // adviseHugePages ignores a kernel without transparent huge pages.
 func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 
-// freePages reports whether memory can be used again. After a failure, its pages stay resident until then.
+// freePages returns the pages of memory to the system, and keeps the mapping. A failure only leaves them resident.
 func freePages(memory []byte) (isReusable bool) {
 	_ = unix.Madvise(memory, unix.MADV_DONTNEED)
 	return true

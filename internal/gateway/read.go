@@ -117,8 +117,6 @@ func (f *remoteFile) WriteRange(ctx context.Context, writer io.Writer, offset, l
 
 func (f *remoteFile) Close() {
 	_ = f.source.Close() // Closing a range does not fail.
-	if f.buffer != nil {
-		f.buffer.Release()
-	}
+	f.buffer.Release()
 	f.server.readBuffers.Unreserve(f.reservedBytes)
 }

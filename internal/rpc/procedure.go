@@ -128,7 +128,7 @@ func (r Responder[Response]) Reply(response *Response, err error) {
 // Context ends when the caller's connection closes.
 func (r Responder[Response]) Context() context.Context { return r.call.session.ctx }
 
-// Go runs the part of an inline handler that may block on another goroutine.
+// Go runs task on another goroutine. An inline handler uses it for work that may block.
 func (r Responder[Response]) Go(task func()) { r.call.session.workers.Go(task) }
 
 // Role returns the privilege of the caller.
