@@ -149,6 +149,9 @@ func (p *Planner) chooseRackCopyset(rack string) []*disk {
 }
 
 func (p *Planner) hasTooManyIdleDisks(isIdle func(*disk) bool) bool {
+	if p.grouping.length > 0 {
+		return false // Groups leave most disks idle by design.
+	}
 	var eligibleCount, idleCount int
 	for _, d := range p.disks {
 		if d.isEligibleForVolume() {
@@ -158,7 +161,7 @@ func (p *Planner) hasTooManyIdleDisks(isIdle func(*disk) bool) bool {
 			}
 		}
 	}
-	return p.grouping == grouping{} && idleCount > eligibleCount/idleDiskDivisor
+	return idleCount > eligibleCount/idleDiskDivisor
 }
 
 func (d *disk) isEligibleForVolume() bool {

@@ -115,8 +115,8 @@ func (p *Pool) Take(runs []Run, idCount, batchCount uint32) []Run {
 const (
 	// maxRunLength keeps the ids of a large request from all going to one volume.
 	maxRunLength = 64
-	// filesPerTurn is long enough that two coordinators of a volume rarely have uploads in progress together.
-	filesPerTurn = 1024
+	// A volume's coordinator changes after filesPerCoordinator commits, so two rarely have uploads in progress together.
+	filesPerCoordinator = 1024
 )
 
 // takeRun tries an active source, then all sources in order.
@@ -169,9 +169,9 @@ func (p *Pool) getRouteRange(h *holding) (first, end int) {
 	if p.needsAllCoordinators || h.target.spansHosts {
 		return 0, routeCount
 	}
-	// The replicas take turns, because clients read a file from the server that they uploaded it to.
+	// The coordinator rotates, because clients read a file from the server that they uploaded it to.
 	// All nodes have about the same committedCount, and so agree on the coordinator.
-	first = int(h.committedCount/filesPerTurn) % routeCount
+	first = int(h.committedCount/filesPerCoordinator) % routeCount
 	return first, first + 1
 }
 
