@@ -111,6 +111,8 @@ None was timed by itself.
 | One batch of the log and two commit calls in flight | Nothing |
 | Pacing of rounds, batches and `Sync` calls at the peak | Nothing: a saturated machine batches by itself |
 | Two threads for a metadata node | A quarter less of its CPU with 512 in flight, but a p99 of 169 ms with 2,048. One thread halved the rate |
+| No journal, since each disk has one active volume | A quarter fewer bytes at the device. The peak's p99 was 28 and 24 ms against 30 and 24, and the rate with 512 in flight the same |
+| A timer slack of 100 µs, not 1 ms | 21 to 24% more CPU with 512 in flight, and a p99 of 40 and 36 ms at the peak |
 | A grown descriptor table for the generator | The cold start was as slow |
 | Two generators with half the rate each | Worse, with 20,000 connections, in one run while the host was busy |
 
