@@ -143,7 +143,6 @@ func (p *connectionPool) dial(ctx context.Context, replica *rpc.Client) (*connec
 		}
 		c.stream = secured
 	}
-	dial.LimitBursts(socket)
 	c.reader = bufio.NewReader(c.stream)
 	return c, nil
 }

@@ -87,9 +87,6 @@ func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, er
 		_ = socket.Close()
 		return nil, err
 	}
-	if stream != "" {
-		dial.LimitBursts(socket) // Only now, because the handshakes have measured the round trip.
-	}
 	return conn, nil
 }
 
