@@ -243,11 +243,16 @@ func TestSourceOfAMoveIsErasedAfterPowerLossAtEverySyncPoint(t *testing.T) {
 	}
 	initialFileCount := countReplicaFiles(source.disk)
 
+	var mutex sync.Mutex // The disk's workers sync concurrently.
 	var crashedDisks []*vfs.Memory
-	recordCrashes := func() {
+	disk := source.disk
+	recordCrashes := func() []*vfs.Memory {
+		mutex.Lock()
+		defer mutex.Unlock()
 		for _, mode := range append([]vfs.CrashMode{vfs.KeepUnsynced}, powerLossModes...) {
-			crashedDisks = append(crashedDisks, cloneAfterCrash(source.disk, mode))
+			crashedDisks = append(crashedDisks, cloneAfterCrash(disk, mode))
 		}
+		return crashedDisks
 	}
 	source.disk.SetHook(func(operation vfs.Operation, _ string) error {
 		if isSync(operation) || operation == vfs.OperationRemove {
@@ -261,10 +266,9 @@ func TestSourceOfAMoveIsErasedAfterPowerLossAtEverySyncPoint(t *testing.T) {
 	})
 	waitUntilErased()
 	source.disk.SetHook(nil)
-	recordCrashes()
 
 	fileCounts := map[int]bool{}
-	for _, crashed := range crashedDisks {
+	for _, crashed := range recordCrashes() {
 		fileCounts[countReplicaFiles(crashed)] = true
 		source.restartOn(crashed)
 		require.Nil(t, source.manager.Get(testVolume))
