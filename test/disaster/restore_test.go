@@ -28,7 +28,7 @@ func TestRestoreOfAllMetadataHaltsUntilItIsRecovered(t *testing.T) {
 	cluster.Kill(s.VolumeServers...)
 	s.changeDisks((*cluster.Node).RollBackDisk, s.MetadataNodes...)
 	cluster.WaitUntilReady(s.MetadataNodes...)
-	status, body := sendRequest(http.MethodGet, s.MetadataNodes[0].URL("/dir/assign"), "")
+	status, body := cluster.SendRequest(http.MethodGet, s.MetadataNodes[0].URL("/dir/assign"), nil, "")
 	require.Equal(t, http.StatusServiceUnavailable, status, body)
 	s.launchNodes(s.VolumeServers...)
 	s.requireHalt("has halted", s.MetadataNodes...)
@@ -45,7 +45,7 @@ func TestRestoredNodesAcknowledgeNoDelete(t *testing.T) {
 	cluster.Kill(s.MetadataNodes...)
 	statuses := make(chan int, 1)
 	go func() {
-		status, _ := sendRequest(http.MethodDelete, s.VolumeServers[0].URL("/"+id), "")
+		status, _ := cluster.SendRequest(http.MethodDelete, s.VolumeServers[0].URL("/"+id), nil, "")
 		statuses <- status
 	}()
 	s.changeDisks((*cluster.Node).RollBackDisk, s.MetadataNodes...)

@@ -3,7 +3,6 @@ package disaster
 
 import (
 	"encoding/json"
-	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -36,25 +35,10 @@ func startSite(t *testing.T, options cluster.Options) *site {
 	return &site{Cluster: cluster.Start(t, options), t: t, statuses: map[string]int{}, assigned: map[uint64]bool{}}
 }
 
-// sendRequest returns the status 0 after a transport error.
-func sendRequest(method, url, body string) (status int, content string) {
-	request, _ := http.NewRequest(method, url, strings.NewReader(body))
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, err.Error()
-	}
-	defer response.Body.Close()
-	received, err := io.ReadAll(response.Body)
-	if err != nil {
-		return 0, err.Error()
-	}
-	return response.StatusCode, string(received)
-}
-
 func (s *site) waitForAnswer(method, url string) (status int, content string) {
 	s.t.Helper()
 	cluster.WaitUntil(s.t, waitTimeout, method+" "+url+" is answered", func() bool {
-		status, content = sendRequest(method, url, "")
+		status, content = cluster.SendRequest(method, url, nil, "")
 		return status != 0 && status != http.StatusServiceUnavailable
 	})
 	return status, content
@@ -69,7 +53,7 @@ func (s *site) setStatus(id string, status int) {
 // trySave returns "" if the assign or the upload fails. It is safe for concurrent use.
 func (s *site) trySave(node *cluster.Node) (id string) {
 	var assigned struct{ FID, URL string }
-	if status, body := sendRequest(http.MethodGet, node.URL("/dir/assign"), ""); status != http.StatusOK || json.Unmarshal([]byte(body), &assigned) != nil {
+	if status, body := cluster.SendRequest(http.MethodGet, node.URL("/dir/assign"), nil, ""); status != http.StatusOK || json.Unmarshal([]byte(body), &assigned) != nil {
 		return ""
 	}
 	parsed, err := fileid.Parse(assigned.FID)
@@ -79,7 +63,7 @@ func (s *site) trySave(node *cluster.Node) (id string) {
 	assert.False(s.t, s.assigned[key], "the key of %s was issued twice", assigned.FID)
 	s.assigned[key] = true
 	s.mutex.Unlock()
-	if status, _ := sendRequest(http.MethodPut, "http://"+assigned.URL+"/"+assigned.FID, assigned.FID); status != http.StatusCreated {
+	if status, _ := cluster.SendRequest(http.MethodPut, "http://"+assigned.URL+"/"+assigned.FID, nil, assigned.FID); status != http.StatusCreated {
 		return ""
 	}
 	s.setStatus(assigned.FID, http.StatusOK)
@@ -165,13 +149,13 @@ func (s *site) requireHalt(reason string, nodes ...*cluster.Node) {
 	for _, node := range nodes {
 		cluster.WaitUntil(s.t, waitTimeout, node.Name()+" says "+reason, func() bool {
 			for id, expected := range s.statuses {
-				status, body := sendRequest(http.MethodGet, node.URL("/dir/lookup?fileId="+id), "")
+				status, body := cluster.SendRequest(http.MethodGet, node.URL("/dir/lookup?fileId="+id), nil, "")
 				if status == 0 || status == http.StatusServiceUnavailable {
 					break
 				}
 				require.Equal(s.t, expected, status, "lookup of %s at %s: %s", id, node.Name(), body)
 			}
-			_, body := sendRequest(http.MethodGet, node.URL("/readyz"), "")
+			_, body := cluster.SendRequest(http.MethodGet, node.URL("/readyz"), nil, "")
 			return strings.Contains(body, reason)
 		})
 	}

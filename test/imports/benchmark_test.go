@@ -119,7 +119,7 @@ func measureRate(b *testing.B, callCount, concurrency int, call func(index int) 
 // measureHeap collects twice, which also empties the pools.
 func measureHeap(node *cluster.Node) float64 {
 	for range 2 {
-		sendRequest(http.MethodGet, node.URL("/debug/pprof/heap?gc=1"), http.Header{})
+		cluster.SendRequest(http.MethodGet, node.URL("/debug/pprof/heap?gc=1"), nil, "")
 	}
 	return node.ReadMetric("go_memstats_heap_alloc_bytes")
 }

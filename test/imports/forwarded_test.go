@@ -8,6 +8,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/importclient"
+	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
 func TestForwardedVolumes(t *testing.T) {
@@ -28,7 +29,7 @@ func TestForwardedVolumes(t *testing.T) {
 func testForwarding(s *site, old *oldCluster) {
 	small, large, empty := newNeedle(1, 1), newNeedle(1, 2), newNeedle(1, 3)
 	for _, method := range []string{http.MethodGet, http.MethodDelete} {
-		status, _ := sendRequest(method, s.VolumeServers[0].URL("/"+small.String()), http.Header{})
+		status, _ := cluster.SendRequest(method, s.VolumeServers[0].URL("/"+small.String()), nil, "")
 		require.Equal(s.t, http.StatusServiceUnavailable, status, "the servers of the volume may only be down")
 	}
 	for needle, content := range map[fileid.Needle]string{small: "small", large: largeContent, empty: ""} {
@@ -52,7 +53,7 @@ func testForwarding(s *site, old *oldCluster) {
 		require.NoError(s.t, s.store.Delete(s.t.Context(), small.String()))
 	}
 	s.requireAbsent(small)
-	status, _ := sendRequest(http.MethodGet, old.URL+"/"+small.String(), http.Header{})
+	status, _ := cluster.SendRequest(http.MethodGet, old.URL+"/"+small.String(), nil, "")
 	require.Equal(s.t, http.StatusNotFound, status)
 }
 
@@ -98,7 +99,7 @@ func testDeleteDuringSwitch(s *site, old *oldCluster) {
 		old.putFile(needle, "content")
 		var status int
 		finish := old.holdNextRequest(volume, func() {
-			status, _ = sendRequest(http.MethodDelete, s.VolumeServers[0].URL("/"+needle.String()), http.Header{})
+			status, _ = cluster.SendRequest(http.MethodDelete, s.VolumeServers[0].URL("/"+needle.String()), nil, "")
 		})
 		s.importFiles(volume, map[fileid.Needle]string{needle: "content"})
 		finishMove(volume)
@@ -115,7 +116,7 @@ func testEarlySwitch(s *site, old *oldCluster) {
 	old.putFile(later, "content")
 	var status int
 	finish := old.holdNextRequest(7, func() {
-		status, _ = sendRequest(http.MethodDelete, s.VolumeServers[0].URL("/"+held.String()), http.Header{})
+		status, _ = cluster.SendRequest(http.MethodDelete, s.VolumeServers[0].URL("/"+held.String()), nil, "")
 	})
 	session, err := s.importer.Open(s.t.Context(), 7, importclient.Options{SwitchesEarly: true})
 	require.NoError(s.t, err)
@@ -135,7 +136,7 @@ func testReadDuringSwitch(s *site, old *oldCluster) {
 	old.putFile(needle, "content")
 	var content string
 	finish := old.holdNextRequest(5, func() {
-		_, content = sendRequest(http.MethodGet, s.VolumeServers[0].URL("/"+needle.String()), http.Header{})
+		_, content = cluster.SendRequest(http.MethodGet, s.VolumeServers[0].URL("/"+needle.String()), nil, "")
 	})
 	s.importFiles(5, map[fileid.Needle]string{needle: "content"})
 	old.removeVolume(5)

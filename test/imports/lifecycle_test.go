@@ -113,7 +113,7 @@ func TestNodesWithDifferentReservationsHalt(t *testing.T) {
 	s.VolumeServers[0].WipeDisk()
 	cluster.Launch(append(s.MetadataNodes, s.VolumeServers[0])...)
 	cluster.WaitUntil(t, waitTimeout, "the node halts", func() bool {
-		_, body := sendRequest(http.MethodGet, s.MetadataNodes[2].URL("/readyz"), http.Header{})
+		_, body := cluster.SendRequest(http.MethodGet, s.MetadataNodes[2].URL("/readyz"), nil, "")
 		return strings.Contains(body, "another bootstrap")
 	})
 }

@@ -89,26 +89,10 @@ func (s *site) importFiles(volume uint32, contents map[fileid.Needle]string) {
 	require.NoError(s.t, session.Close())
 }
 
-// sendRequest returns the status 0 after a transport error.
-func sendRequest(method, url string, header http.Header) (status int, content string) {
-	request, _ := http.NewRequest(method, url, nil)
-	request.Header = header
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0, err.Error()
-	}
-	defer response.Body.Close()
-	received, err := io.ReadAll(response.Body)
-	if err != nil {
-		return 0, err.Error()
-	}
-	return response.StatusCode, string(received)
-}
-
 func (s *site) waitForAnswer(method, url string) (status int, content string) {
 	s.t.Helper()
 	cluster.WaitUntil(s.t, waitTimeout, method+" "+url+" is answered", func() bool {
-		status, content = sendRequest(method, url, http.Header{})
+		status, content = cluster.SendRequest(method, url, nil, "")
 		return status != 0 && status != http.StatusServiceUnavailable
 	})
 	return status, content
@@ -161,7 +145,7 @@ func (s *site) requireDeleteIsRefused(id fmt.Stringer, cause string) {
 	s.t.Helper()
 	for _, node := range s.listRunningNodes() {
 		cluster.WaitUntil(s.t, waitTimeout, node.Name()+" names the cause", func() bool {
-			status, body := sendRequest(http.MethodDelete, node.URL("/"+id.String()), http.Header{})
+			status, body := cluster.SendRequest(http.MethodDelete, node.URL("/"+id.String()), nil, "")
 			require.Equal(s.t, http.StatusServiceUnavailable, status, body)
 			return strings.Contains(body, cause)
 		})

@@ -65,7 +65,7 @@ func (s *site) requireAttributes(needle fileid.Needle) {
 		require.Equal(s.t, largeContent[100_000:][:length], string(content))
 		require.Equal(s.t, []any{"cat.jpg", "image/x-cat", modifiedAt.Unix(), int64(len(largeContent))}, []any{file.Name, file.ContentType, file.ModifiedAt.Unix(), file.Size})
 	}
-	status, content := sendRequest(http.MethodGet, s.VolumeServers[0].URL("/"+needle.String()), http.Header{"Range": {"bytes=-7"}})
+	status, content := cluster.SendRequest(http.MethodGet, s.VolumeServers[0].URL("/"+needle.String()), http.Header{"Range": {"bytes=-7"}}, "")
 	require.Equal(s.t, []any{http.StatusPartialContent, largeContent[len(largeContent)-7:]}, []any{status, content})
 }
 
@@ -173,7 +173,7 @@ func testUnimportedIDs(s *site) {
 	session := s.open(3)
 	s.save(session, needle, "content")
 	s.commit(session, false)
-	status, _ := sendRequest(http.MethodGet, s.MetadataNodes[0].URL("/"+needle.String()), http.Header{})
+	status, _ := cluster.SendRequest(http.MethodGet, s.MetadataNodes[0].URL("/"+needle.String()), nil, "")
 	require.Equal(s.t, http.StatusServiceUnavailable, status)
 	require.Empty(s.t, s.listIDs(3))
 
