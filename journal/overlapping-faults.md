@@ -144,5 +144,5 @@ The layout is as above, with the servers in three racks of two and a gateway bes
 | After `admin recover`, an id that no client had saved got 503 until its delete, and the status showed its volume at risk. Seen twice on one machine. | Two contents had raced for it. | A restart no longer makes a disk count as outdated, and a race that ended before the seal stays unsaved. |
 | 860 to 900 writable volumes at 350 uploads/s, and 104 to 145 s until the status passed. Three runs of three on one machine. | Each restart of all metadata nodes drained more: 584, 977 and 1,763 in 7 s. | Those drains had counted as demand for spare volumes. |
 
-The first run also reported 20 or more assigns without a majority. Those that it printed began within 5 ms after a cut, by the clock of another machine, and the clocks agree only within tens of
+The first run also reported 20 assigns without a majority. Those that it printed began within 5 ms after a cut, by the clock of another machine, and the clocks agree only within tens of
 milliseconds. A cut on separate machines now counts from 50 ms after it is in force until 50 ms before its end. On one machine there is one clock, and no margin.
