@@ -66,6 +66,7 @@ func (s *schedule) startMigration(seed uint64) (finish func()) {
 		running.Wait()
 		m.switchVolume(volume)
 		s.repeatCommand("admin", "forward", "--stop")
+		s.repeatCommand("admin", "finish-import")
 		s.run.t.Logf("imported %d volumes", volume.ID-firstOldVolumeID+1)
 	}
 }
