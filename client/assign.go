@@ -179,7 +179,7 @@ func (c *Client) assign(ctx context.Context) (target, error) {
 // serveWaiters delivers the ids of each call at once. A node that is short of keys returns fewer than requested.
 func (c *Client) serveWaiters(waiters []chan assignResult) {
 	for len(waiters) > 0 {
-		targets, err := c.appendTargets(make([]target, 0, len(waiters)), len(waiters))
+		targets, err := c.assignMany(len(waiters))
 		if err != nil {
 			for _, results := range waiters {
 				results <- assignResult{err: err}
@@ -193,13 +193,14 @@ func (c *Client) serveWaiters(waiters []chan assignResult) {
 	}
 }
 
-// appendTargets assigns between 1 and count ids.
-func (c *Client) appendTargets(targets []target, count int) ([]target, error) {
+// assignMany assigns between 1 and count ids.
+func (c *Client) assignMany(count int) ([]target, error) {
 	request := &protocol.AssignRequest{IdCount: uint32(min(count, maxIDsPerCall)), BatchCount: 1}
 	response, err := protocol.Assign.CallAny(c.ctx, c.metadata, request)
 	if err != nil {
-		return targets, err
+		return nil, err
 	}
+	targets := make([]target, 0, request.IdCount)
 	for _, run := range response.Runs {
 		shared := &destination{locations: newLocations(run.Locations), expiresAt: time.Unix(response.ExpiresAtUnix, 0), assignedAt: time.Now()}
 		shared.replicas = c.connect(shared.locations)

@@ -37,7 +37,7 @@ func (c *Client) assignAhead(ctx context.Context) (target, error) {
 	if fetchCount > 0 {
 		go func() {
 			// After a failure the ids run out, and the uploads' own assigns report it.
-			targets, _ := c.appendTargets(make([]target, 0, fetchCount), fetchCount)
+			targets, _ := c.assignMany(fetchCount)
 			c.prefetcher.add(targets)
 		}()
 	}
