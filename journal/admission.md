@@ -1,5 +1,7 @@
 # Admission
 
+[connection-storms.md](connection-storms.md) continues this entry, and replaces some of its limits on handshakes.
+
 ## Problem
 
 At 40,000 uploads/s over HTTPS, 0.1.0 failed 54 to 94% of them and never recovered. A delay makes an HTTP/1.1 client open one connection for each
