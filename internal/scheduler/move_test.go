@@ -2,7 +2,7 @@ package scheduler
 
 import (
 	"fmt"
-	"sync"
+	"slices"
 	"testing"
 	"time"
 
@@ -276,9 +276,14 @@ func TestRebalanceEvensOutUtilization(t *testing.T) {
 	require.InEpsilon(t, moveCount, len(predicted), 0.3)
 }
 
-func TestRebalanceCountsAMoveThatEndsWhileThePlannerReadsTheState(t *testing.T) {
+func TestRebalanceCountsTheMovesThatEndWhileThePlannerReadsTheState(t *testing.T) {
+	testRebalanceWhileMovesEnd(t, 5)
+	testRebalanceWhileMovesEnd(t, 1, 1, 1, 4) // No attempt reads a consistent state.
+}
+
+func testRebalanceWhileMovesEnd(t *testing.T, endedCounts ...int) {
 	f := newFixture(t, 3)
-	for range 8 {
+	for range 16 {
 		f.addSealedVolume(10*gibibyte, 1, 2, 3)
 	}
 	f.AddServers(3, diskSize)
@@ -286,24 +291,26 @@ func TestRebalanceCountsAMoveThatEndsWhileThePlannerReadsTheState(t *testing.T) 
 	planner.IgnoreJobLimits()
 	moves, _ := planner.PlanRebalance()
 	f.applyChanges(moves)
-	// Another node ends the moves off server 1 after the planner has read the disks' usage.
-	endMoves := sync.OnceFunc(func() {
-		for _, move := range moves {
-			if volume := f.Volume(move.Volume); volume.FindReplica(move.Replica).Server == 1 {
-				f.copyFiles(volume.ID, volume.FindSuccessor(move.Replica).ID)
-				f.settle(volume.ID)
-			}
-		}
+	// Another node ends moves off server 1 each time that the planner has read the disks' usage.
+	moves = slices.DeleteFunc(moves, func(move *metadata.VolumeChange) bool {
+		return f.Volume(move.Volume).FindReplica(move.Replica).Server != 1
 	})
-	getHealth := func(uint32) Health {
-		endMoves()
+	getHealth := func(server uint32) Health {
+		if server == 1 && len(endedCounts) > 0 {
+			for _, move := range moves[:endedCounts[0]] {
+				f.copyFiles(move.Volume, f.Volume(move.Volume).FindSuccessor(move.Replica).ID)
+				f.settle(move.Volume)
+			}
+			moves, endedCounts = moves[endedCounts[0]:], endedCounts[1:]
+		}
 		return Reachable
 	}
 	planner = NewPlanner(f.config, f.State, getHealth, func(uint64) time.Duration { return 0 }, f.random)
 	planner.IgnoreJobLimits()
-	require.Equal(t, 4, f.countReplicas(1))
-	moves, _ = planner.PlanRebalance()
+	require.Empty(t, endedCounts)
+	moves, balanced := planner.PlanRebalance()
 	require.Empty(t, moves)
+	require.False(t, balanced)
 }
 
 func TestPlanMoveDistinguishesNoServerFromNoSpace(t *testing.T) {

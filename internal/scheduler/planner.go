@@ -63,6 +63,8 @@ type Planner struct {
 	grouping grouping
 	// unlimited lifts the job limits, to plan all of an operation at once.
 	unlimited bool
+	// isUsageInconsistent is set if the disks' usage may include replicas whose moves have ended.
+	isUsageInconsistent bool
 }
 
 // NewPlanner returns a planner for the current state. config must be resolved.
@@ -74,7 +76,8 @@ func NewPlanner(
 	for attemptCount := 1; ; attemptCount++ {
 		retirementVersion := state.RetirementVersion()
 		p := readState(config, state, getHealth, getFaultAge, random)
-		if state.RetirementVersion() == retirementVersion || attemptCount == maxReadAttemptCount {
+		p.isUsageInconsistent = state.RetirementVersion() != retirementVersion
+		if !p.isUsageInconsistent || attemptCount == maxReadAttemptCount {
 			return p
 		}
 	}

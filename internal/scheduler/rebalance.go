@@ -26,6 +26,9 @@ func (d *disk) getSettledUtilization() float64 {
 // below it. A move never makes its target fuller than its source, so repeated
 // rounds end. balanced is true if no move is running or possible.
 func (p *Planner) PlanRebalance() (changes []*metadata.VolumeChange, balanced bool) {
+	if p.isUsageInconsistent {
+		return nil, false
+	}
 	disks := slices.DeleteFunc(slices.Clone(p.disks), func(d *disk) bool { return d.health != Reachable || !d.isInService() })
 	var settledBytes, capacityBytes float64
 	for _, d := range disks {
