@@ -33,4 +33,53 @@ The wait shows no gain of its own here. The gain over 0.1.0 comes from the other
 
 The test is weak in three ways. The cap limits reads and writes separately and has no seeks, so a scrub read never delays a sync,
 which is the case that the wait is for. The phases have only about 810 and 220 uploads, so a ratio below 1 is noise. And the idle
-phase has five deletes a second, which make the garbage. The wait stays until a disk with one queue has been measured.
+phase has five deletes a second, which make the garbage.
+
+## The wait made the repair of small files 30 times slower
+
+The source of a repair waited up to 150 ms for each file, however small, and a disk under a load of small uploads is never idle. With 16 files at once, that is
+107 files a second. We had blamed the target's quarter of the rate, which would still have allowed 1,000. The measurement above had only photos, and could not show it.
+
+One of six servers returned on an old disk, under 20,000 uploads/s of files that live for 5 s. One run each:
+
+| Build | Files fetched a second | Still missing after 16 s |
+|---|---|---|
+| 0.1.0 | 3,400 | None |
+| `22f1d6b` | 110 | 61,575 |
+| `82a9a9f` | 3,800; the limit is 4,096 | None, from 10 s on |
+
+Four changes went in together. The source's wait is in proportion to the bytes. Either wait ends after 64 calls, since requests that arrive so fast leave no idle time to wait for.
+A repair copies up to 128 small files at once. And it no longer charges its rate for files that were deleted since the comparison, which had kept a replica
+incomplete long after its last missing file was gone. With only the last, the repair of that disk at 40,000 uploads/s still took 50 s.
+
+## Twelve capped disks
+
+Twelve hosts of 2 cores had one disk each, capped at 200 operations and 180 MiB a second, with TLS. A thirteenth server held a replica of most volumes and was killed. Each phase had
+2,310 uploads of 220 KB to 8 MB, at 66 a second, and none failed. The busy phase added 66 reads a second with no popular files, after the page caches were dropped. On each disk it also had about 7 MB/s of scrub,
+10 of compaction and 10 to 15 of repair.
+
+| Commit | Idle p99, ms | Busy p99, ms | Ratio | Remark |
+|---|---|---|---|---|
+| `e290b0c`, before a rebase | 323 | 530 | 1.6 | |
+| The same without the wait | 328 | 471 | 1.4 | |
+| `82a9a9f` | 942, 2,611, 667 | 4,292, 982, 667 | 4.6, 0.4, 1.0 | One host lost 25 to 43% of its CPU time, and was then replaced |
+| `cddc1c8` | 345 | 551 | 1.6 | |
+| `cddc1c8` | 302 | 451 | 1.5 | The caps were lifted by mistake for about 10 s |
+| `cddc1c8` | 316, 321 | 366, 401 | 1.2, 1.2 | The reader had failed to start, so there were no reads |
+
+The ratio stays under 2 where the hosts were sound. But their CPUs were 50 to 80% busy, mostly with the network, which raises both phases.
+
+## One queue
+
+The same procedure ran on [a model of one head](../experiments/single-queue) instead of the caps. There the uploads alone need 45% of a disk, the reads 12%, and background work at its limits more than the rest.
+
+| Build | Idle p99, ms | Busy p99, ms | Ratio | Scrub, compaction, repair, MB/s for each disk | Remark |
+|---|---|---|---|---|---|
+| With the wait | 344 | 1,102 | 3.2 | 2, 5, 7 | Two hosts lost a quarter of their CPU time |
+| Without | 397 | 928 | 2.3 | 6, 8, 5 | |
+| With the wait | 628 | 1,059 | 1.7 | 3, 6, 8 | One such host; no reads |
+| Without | 731 | 1,546 | 2.1 | 5, 8, 7 | One such host |
+
+**On this model the goal is missed, and the wait again shows no clear gain.** It slows the scrub and compaction, and repair takes what they leave: its 16 files wait side by side, so their
+delays do not add up. An idle gap also says nothing about the next upload, which arrives during the step. One budget of disk time for all background work, which shrinks
+as the foreground's share grows, is the next thing to try. The wait stays for now, because these runs are too noisy to remove it on.

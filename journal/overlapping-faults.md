@@ -65,7 +65,7 @@ All were in code that had not been released. The machine was shared, so of the d
 Two faults of 0.1.0 were also reproduced until their fixes were complete: the losing content after two restores, and replicas on the file system under an unmounted disk.
 
 One failure is unexplained. After both servers of a rack returned with new disks, 5 volumes still had two copies 3 minutes later, with no move running. It came minutes
-after the change that gives such a server a new id, and did not recur in two repeats with that seed or in any later run.
+after the change that gives such a server a new id, and did not recur in two repeats with that seed or in any later run. [The probable cause](scheduling.md#later-findings) was the grace period.
 
 ## Imported files
 
@@ -103,6 +103,11 @@ The gateway's read began 19 ms before the delete of its file, and the connection
 **The rounds are a regression: 0.1.0 passed an hour with that seed and load,** though not on this machine. A server returned on an old disk 2 s after a pause of several nodes. The late answers that were
 printed began within 7 s of that, apart from one earlier refusal. Three minutes later, the metrics still showed a degraded volume or a missing disk. Three earlier repairs in the run had ended in time.
 Two guesses, both untested: repair now keeps only a quarter of its rate on a disk that is never idle, and the stricter count of degraded volumes is rarely 0 at this rate.
+
+The degraded cluster had two causes: [a repair of 110 files a second](idle-time.md#the-wait-made-the-repair-of-small-files-30-times-slower), and [false alarms](status.md#false-alarms-under-load).
+With both fixed, those two rounds of the seed were replayed four times at 40,000 uploads/s, and the cluster was whole 13 to 28 s after the old disk.
+**The late answers were not reproduced.** The old code had none in three such runs, at 20,000, 30,000 and 40,000 uploads/s. Three of the four replays had some, of up to 1.6 s, on a machine that other
+work overloaded; the printed ones came before the first fault or after the repair. Reads of the missing files cost extra CPU time for as long as the repair lasts, so a saturated machine remains the likeliest cause.
 
 ### Separate machines
 

@@ -81,6 +81,7 @@ stays: without it copysets never change, and a dead server's replicas would have
 **A rebalance took too much off one server** in 2 of 1,000 runs of its test: 16 volumes were left where 20 were due. The planner reads the disks' usage and then the
 running moves. A move that another node ended in between was in the first and not in the second, so its source looked as full as before. The compare-and-swap
 covers only moves that start. Counting ended moves in it would change the state machine, which 0.1.0 shares, so the planner reads again instead.
+That still failed once in 2,665 runs, because a burst of removals can outlast four attempts. Such a round now plans no rebalance.
 
 **900 writable volumes instead of 20,** after a few restarts of all metadata nodes. Every drain counted as demand for spare volumes: those of the restart itself, and
 those that a node replayed from its log. A spare stays writable until it is full, so each restart drained more and created more. Demand is now only the volumes

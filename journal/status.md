@@ -88,6 +88,13 @@ a minute's commits for uploads in flight. A sample now follows a read round, and
 
 Shorter gaps between comparisons were the alternative to naming the key. They would fetch photos whose third copy is merely slow, from a disk that is already behind.
 
-PEAKRESULTS
+| Commit | Calls that passed, in three runs of 25 s |
+|---|---|
+| `22f1d6b` | 34 of 58, 51 of 68, 23 of 47 |
+| `cddc1c8`, with those five changes | 54 of 55, 58 of 60, 41 of 41 |
+| `2b3aa00`, which also accepts a new volume before its first heartbeat | 68 of 68, 60 of 60, 64 of 64 |
+
+The load was that of `make test-faults`, with its moves and seals and no fault, on a machine that other work overloaded. The median rate of the last row was
+39,300 to 40,200 uploads/s; two of the earlier runs reached only 28,000 and 15,000.
 
 Left as it is: a sealed replica reports every unheld file, so the uploads in flight at an `admin seal --immediate` can count as missing for one heartbeat.
