@@ -28,6 +28,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [erasure](erasure.md) | When an uncommitted or replaced copy may be erased |
 | [recovery](recovery.md) | Rebuilding the metadata from the volume servers |
 | [import](import.md) | Serving the ids of SeaweedFS: parts, maps, and deletes during the move |
+| [importer](importer.md) | `smalti import`: merging replicas, chunked files, its bandwidth, and the move of a million files |
 
 ## Uploads and reads
 
