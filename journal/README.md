@@ -36,6 +36,8 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 |---|---|
 | [upload-replication](upload-replication.md) | Votes instead of a lock, on two of three replicas |
 | [photo-replication](photo-replication.md) | Photos and videos from slow clients: forwarding, memory and lagging replicas |
+| [photo-latency](photo-latency.md) | The tail and the CPU time of photos, and fast clients beside slow ones |
+| [buffer-pool](buffer-pool.md) | One buffer pool, the memory of a stream, and a test of each sync |
 | [content-digest](content-digest.md) | A keyed digest, for which an uploader cannot construct a collision |
 | [fencing](fencing.md) | Moved, cloned and restored disks |
 | [read-barrier](read-barrier.md) | The check for deletes on every read, against leases |
