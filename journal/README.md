@@ -79,6 +79,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 |---|---|
 | [overload](overload.md) | The Go client's limiter, and the first limits at the servers |
 | [admission](admission.md) | Limits on handshakes, requests and assigns |
+| [connection-storms](connection-storms.md) | Why direct HTTPS fails in faults, and gateways past capacity |
 | [restart-backlog](restart-backlog.md) | The backlog after a restart of all nodes |
 | [upload-tail](upload-tail.md) | The slowest 1% of uploads at the mixed peak |
 | [small-files](small-files.md) | Small files over HTTP: the floor of their CPU, idle servers and tiny volumes |
