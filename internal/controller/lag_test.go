@@ -136,3 +136,19 @@ func TestStatusCountsTheCopiesOfEachFile(t *testing.T) {
 		require.Equal(t, [4]uint64{0: 1}, f.listCopyCounts())
 	})
 }
+
+func TestMissedFilesAreCountedWithoutTheUploadsInFlight(t *testing.T) {
+	runLagFixture(t, func(t *testing.T, f *lagFixture) {
+		missed := []uint32{f.commit(1, 1, 2), f.commit(1, 1, 2)}
+		for range 2 * maxInFlightAge / uploadPeriod {
+			key := f.commit(1, 1, 2)
+			advanceTime(uploadPeriod)
+			f.Hold(1, 3, key)
+		}
+		f.commit(1, 1, 2)
+		require.Equal(t, [4]uint64{2: 1}, f.listCopyCounts())
+		require.EqualValues(t, len(missed), f.getStatus().MissingCopyCount)
+		f.Hold(1, 3, missed...)
+		require.Zero(t, f.getStatus().DegradedVolumeCount)
+	})
+}
