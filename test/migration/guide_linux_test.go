@@ -190,7 +190,7 @@ func TestGuide(t *testing.T) {
 		c.readCount.Load(), c.uploadCount.Load(), c.deleteCount.Load(), c.oldUploadCount.Load(), c.oldDeleteCount.Load())
 	t.Logf("%d importers killed; their peak memory: %d MiB; peak space of both clusters: %d MiB", killCount, peakMemory>>20, peakSize>>20)
 	require.Positive(t, killCount)
-	if fileCount == fullFileCount { // Otherwise new uploads make up much of the space.
+	if fileCount == fullFileCount { // With few volumes, the first batch is a large part of the space.
 		require.Less(t, peakSize, oldSize*7/4)
 	}
 	require.Zero(t, measureSpace(old.directory, ".dat"))
