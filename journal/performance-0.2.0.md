@@ -1,6 +1,6 @@
 # The runs on one machine for release 0.2.0
 
-[Performance](../docs/performance.md#one-machine) has the medians. The machine had 32 AMD EPYC vCPUs, one virtual disk and a limit of 20,000 open files, and ran nothing else.
+There were two series. [Performance](../docs/performance.md#one-machine) has the medians of [the second](#the-series-at-c454f82). The machine had 32 AMD EPYC vCPUs, one virtual disk and a limit of 20,000 open files, and ran nothing else.
 
 ## Method
 
@@ -111,3 +111,81 @@ The regression repeats. Seven alternating runs of `read-4k` with one load genera
 
 At `d139402` no other server used over 3.9 s, and the third busiest of 0.1.0 used 3.8 to 4.9. So the load is less even, probably because of where the assigns put the
 preloaded files. We did not confirm that, nor find the causes of the other regressions.
+
+[small-files.md](small-files.md) has since found the causes.
+
+## The series at c454f82
+
+Each of three rounds ran these six groups, after one discarded run. Every HTTP scenario used `benchmarks/compare` built against 0.1.0, and a Go client scenario the client of its release.
+
+| Group | Scenarios | vCPUs' wait for the host, % of their CPU time |
+|---|---|---|
+| 0.1.0, small files | `read-4k`, `upload-4k`, `4k-512`, `cold-4k`, `servers-600`, `peak-faults` | 19 / 5 / 10 |
+| `c454f82`, the same | | 20 / 4 / 50 |
+| 0.1.0, large files | `read-1m`, `read-range`, `cold-1m`, `upload-1m`, `cold-range`, `upload-photo` | 4 / 0 / 52 |
+| `c454f82`, the same | and `assign`, `lookup`, `upload-64k` | 5 / 0 / 31 |
+| SeaweedFS | The closed loops on one cluster, then `failover` | 2 / 2 / 25 |
+| `c454f82`, open loops over HTTP | `failover`; `peak-http`, `peak-http-600` and `tiny-volumes` with `--extra='--duration 10s --interval 5s'`; `peak-http` with `--threads 8` | 6 / 17 / 5 |
+
+The commands were otherwise [those of the first series](#method). Only SeaweedFS's `failover` had failures: 43,725 / 43,415 / 43,447. No answer was wrong.
+
+| Scenario | System | Per second | p50 | p99 | p99.9 | Gap | Server CPU, µs |
+|---|---|---|---|---|---|---|---|
+| read-4k, Go client | 0.1.0 | 184439 / 362659 / 370688 | 9.3 / 5.0 / 4.9 | 49.2 / 16.1 / 15.2 | 82.8 / 22.0 / 21.9 | 6 / 3 / 1 | 46.8 / 36.2 / 35.3 |
+| read-4k, Go client | c454f82 | 193600 / 338794 / 146893 | 7.6 / 5.3 / 10.2 | 50.0 / 19.0 / 50.7 | 104.0 / 28.5 / 65.9 | 17 / 2 / 5 | 47.0 / 34.7 / 56.9 |
+| read-4k | 0.1.0 | 252920 / 256219 / 266791 | 7.4 / 7.2 / 7.1 | 21.8 / 22.9 / 19.4 | 38.3 / 35.0 / 29.3 | 4 / 5 / 3 | 52.7 / 53.5 / 52.1 |
+| read-4k | c454f82 | 249990 / 274914 / 160604 | 7.4 / 6.5 / 11.8 | 23.0 / 23.9 / 31.9 | 33.1 / 40.3 / 41.8 | 4 / 3 / 4 | 55.3 / 51.1 / 68.6 |
+| read-4k | SeaweedFS | 143502 / 144295 / 71494 | 3.2 / 3.3 / 3.8 | 111.0 / 107.4 / 162.7 | 161.3 / 144.9 / 251.9 | 4 / 3 / 11 | 132.1 / 132.9 / 185.9 |
+| upload-4k | 0.1.0 | 67515 / 44182 / 78528 | 29.1 / 44.1 / 25.6 | 56.2 / 85.9 / 42.0 | 74.8 / 106.6 / 48.9 | 5 / 9 / 7 | 226.9 / 260.1 / 208.3 |
+| upload-4k | c454f82 | 58270 / 77805 / 47389 | 32.6 / 25.2 / 41.4 | 69.1 / 50.8 / 93.0 | 80.8 / 61.8 / 114.8 | 6 / 4 / 8 | 216.9 / 193.9 / 244.4 |
+| upload-4k | SeaweedFS | 16522 / 17168 / 13527 | 14.6 / 13.1 / 18.0 | 33.5 / 43.6 / 39.9 | 43.7 / 67.4 / 52.8 | 7 / 7 / 9 | 1259.9 / 1251.0 / 1393.5 |
+| upload-4k-512 | 0.1.0 | 34762 / 35905 / 42283 | 13.8 / 14.1 / 12.0 | 30.0 / 21.1 / 18.7 | 39.0 / 24.0 / 21.9 | 5 / 3 / 2 | 407.1 / 413.8 / 384.8 |
+| upload-4k-512 | c454f82 | 42357 / 41020 / 19274 | 11.8 / 12.1 / 23.2 | 19.2 / 20.8 / 62.2 | 25.0 / 24.7 / 69.1 | 3 / 5 / 11 | 303.5 / 317.7 / 433.4 |
+| upload-4k-512 | SeaweedFS | 21902 / 18784 / 16206 | 20.4 / 18.3 / 28.4 | 68.3 / 85.9 / 82.6 | 139.0 / 107.6 / 112.8 | 11 / 5 / 9 | 1042.7 / 1166.8 / 1225.9 |
+| upload-4k, Go client | 0.1.0 | 156075 / 159403 / 146889 | 45.6 / 49.0 / 54.8 | 148.1 / 95.5 / 88.8 | 199.7 / 147.2 / 105.0 | 72 / 22 / 21 | 80.9 / 64.0 / 62.2 |
+| upload-4k, Go client | c454f82 | 168273 / 155631 / 86377 | 44.8 / 51.7 / 83.8 | 106.4 / 89.9 / 204.2 | 149.2 / 115.3 / 286.5 | 9 / 16 / 16 | 65.4 / 61.0 / 97.7 |
+| cold-4k | 0.1.0 | 79477 / 97138 / 98374 | 6.0 / 4.9 / 4.9 | 14.2 / 12.0 / 10.6 | 17.9 / 16.5 / 13.8 | 2 / 3 / 1 | 125.2 / 126.8 / 119.6 |
+| cold-4k | c454f82 | 69109 / 85959 / 53297 | 6.5 / 5.6 / 8.9 | 20.6 / 12.6 / 22.7 | 27.2 / 16.9 / 30.7 | 9 / 2 / 7 | 144.3 / 125.8 / 164.0 |
+| cold-4k | SeaweedFS | 51344 / 43582 / 42744 | 2.4 / 1.3 / 3.4 | 68.4 / 81.6 / 86.7 | 88.1 / 104.2 / 116.2 | 2 / 6 / 4 | 315.7 / 316.9 / 335.5 |
+| servers-600, Go client | 0.1.0 | 40000 / 40000 / 40000 | 8.4 / 6.7 / 7.1 | 43.5 / 13.1 / 20.2 | 67.3 / 17.7 / 26.9 | 14 / 5 / 9 | 215.0 / 200.9 / 207.2 |
+| servers-600, Go client | c454f82 | 40000 / 40000 / 40000 | 8.3 / 8.4 / 454.4 | 49.9 / 15.9 / 1034.8 | 55.7 / 19.4 / 1187.8 | 14 / 5 / 91 | 238.4 / 220.6 / 261.6 |
+| peak-faults, Go client | 0.1.0 | 39983 / 39932 / 40017 | 23.4 / 9.1 / 9.4 | 649.2 / 27.7 / 802.8 | 938.0 / 35.4 / 933.4 | 258 / 17 / 160 | |
+| peak-faults, Go client | c454f82 | 39980 / 39954 / 40013 | 11.5 / 10.6 / 15.5 | 1364.0 / 310.5 / 280.8 | 1532.9 / 440.6 / 426.8 | 83 / 111 / 86 | |
+| read-1m | 0.1.0 | 19139 / 20415 / 10013 | 6.1 / 5.8 / 11.5 | 15.7 / 14.5 / 33.3 | 39.7 / 31.1 / 49.4 | 4 / 3 / 10 | 804.5 / 790.9 / 1017.7 |
+| read-1m | c454f82 | 17270 / 19438 / 12463 | 5.4 / 6.0 / 9.5 | 28.8 / 16.3 / 24.6 | 49.8 / 39.2 / 47.8 | 3 / 4 / 6 | 876.6 / 847.7 / 1027.8 |
+| read-1m | SeaweedFS | 13654 / 13440 / 13234 | 6.9 / 3.2 / 5.3 | 37.5 / 51.0 / 48.1 | 50.8 / 64.6 / 61.1 | 4 / 2 / 4 | 1374.7 / 1293.9 / 1280.8 |
+| read-range | 0.1.0 | 47012 / 53563 / 9642 | 7.3 / 6.9 / 13.5 | 75.6 / 66.5 / 267.8 | 183.3 / 97.0 / 395.3 | 5 / 4 / 9 | 360.0 / 309.1 / 1103.5 |
+| read-range | c454f82 | 53013 / 60557 / 39662 | 8.8 / 7.4 / 12.0 | 24.8 / 23.8 / 31.3 | 32.0 / 32.1 / 41.4 | 5 / 4 / 6 | 272.4 / 265.6 / 302.0 |
+| read-range | SeaweedFS | 32193 / 40712 / 47206 | 1.6 / 2.2 / 4.3 | 67.5 / 64.4 / 57.5 | 92.5 / 81.8 / 243.5 | 12 / 7 / 4 | 400.6 / 386.5 / 370.9 |
+| cold-1m | 0.1.0 | 2841 / 2795 / 2762 | 21.6 / 21.9 / 22.0 | 55.7 / 57.5 / 60.4 | 88.3 / 122.8 / 141.3 | 2 / 3 / 5 | 2117.8 / 2141.7 / 2098.7 |
+| cold-1m | c454f82 | 2669 / 2634 / 2288 | 23.5 / 23.9 / 26.8 | 62.1 / 69.2 / 83.6 | 188.2 / 162.7 / 167.7 | 3 / 3 / 6 | 2225.8 / 2197.2 / 2634.0 |
+| upload-1m | 0.1.0 | 905 / 780 / 447 | 52.6 / 57.6 / 106.2 | 90.7 / 115.1 / 175.4 | 100.4 / 132.9 / 200.4 | 44 / 46 / 50 | 7698.8 / 7883.7 / 11722.6 |
+| upload-1m | c454f82 | 933 / 867 / 546 | 50.0 / 53.1 / 88.0 | 81.7 / 89.9 / 122.2 | 106.9 / 113.2 / 140.9 | 52 / 48 / 44 | 6142.9 / 5471.0 / 7950.0 |
+| upload-1m | SeaweedFS | 1459 / 1607 / 972 | 30.2 / 28.0 / 47.0 | 80.1 / 79.0 / 95.9 | 101.0 / 158.6 / 111.4 | 17 / 38 / 23 | 14609.2 / 12225.2 / 14377.4 |
+| cold-range | 0.1.0 | 6150 / 7171 / 4381 | 18.8 / 17.0 / 24.5 | 60.5 / 38.3 / 96.4 | 92.3 / 78.1 / 122.2 | 9 / 10 / 10 | 1130.0 / 946.8 / 1836.0 |
+| cold-range | c454f82 | 5588 / 9355 / 5680 | 21.5 / 12.7 / 21.5 | 52.8 / 32.9 / 48.4 | 65.4 / 41.0 / 60.9 | 6 / 3 / 6 | 1225.8 / 703.0 / 1052.3 |
+| cold-range | SeaweedFS | 2237 / 1013 / 5051 | 1.4 / 81.2 / 18.2 | 468.2 / 525.3 / 128.9 | 777.2 / 665.1 / 247.4 | 132 / 222 / 142 | 797.1 / 1319.9 / 1179.9 |
+| upload-photo | 0.1.0 | 468 / 399 / 389 | 97.3 / 110.7 / 117.7 | 198.0 / 251.8 / 245.4 | 224.9 / 327.7 / 277.8 | 55 / 109 / 83 | 14967.9 / 14456.5 / 13030.8 |
+| upload-photo | c454f82 | 525 / 464 / 299 | 89.2 / 95.7 / 159.4 | 175.2 / 198.5 / 249.6 | 197.4 / 225.2 / 319.7 | 51 / 68 / 76 | 10342.6 / 9842.1 / 13110.4 |
+| upload-photo | SeaweedFS | 422 / 605 / 440 | 88.1 / 66.9 / 74.4 | 404.0 / 248.4 / 423.9 | 570.4 / 373.2 / 461.8 | 25 / 25 / 186 | 58901.2 / 36534.4 / 27146.1 |
+| assign | c454f82 | 248123 / 272696 / 150375 | 3.8 / 3.6 / 5.9 | 10.2 / 8.6 / 19.6 | 16.5 / 13.1 / 27.0 | 2 / 1 / 3 | 38.9 / 36.1 / 49.7 |
+| lookup | c454f82 | 236687 / 255840 / 121325 | 4.0 / 3.7 / 7.7 | 10.9 / 9.9 / 22.3 | 15.2 / 14.0 / 63.4 | 2 / 2 / 8 | 45.0 / 42.2 / 64.5 |
+| upload-64k | c454f82 | 12226 / 11262 / 8245 | 42.3 / 45.1 / 63.2 | 59.0 / 64.5 / 84.9 | 69.8 / 71.9 / 117.4 | 28 / 42 / 45 | 699.3 / 654.7 / 780.7 |
+| failover | c454f82 | 4000 / 4000 / 4000 | 5.4 / 5.3 / 6.5 | 8.5 / 8.3 / 10.6 | 11.1 / 10.3 / 16.2 | 2 / 3 / 9 | |
+| peak-http | c454f82 | 40012 / 40004 / 40009 | 29.5 / 23.3 / 31.1 | 382.0 / 207.9 / 561.2 | 478.2 / 247.3 / 624.6 | 22 / 12 / 36 | 383.1 / 401.3 / 382.7 |
+| peak-http-600 | c454f82 | 39902 / 40079 / 40112 | 30.4 / 6922.2 / 40.2 | 436.0 / 8790.0 / 615.9 | 519.7 / 8912.9 / 725.5 | 37 / 57 / 66 | 430.4 / 323.4 / 425.4 |
+| tiny-volumes | c454f82 | 20066 / 19965 / 20037 | 23.1 / 29.6 / 21.2 | 68.5 / 135.3 / 62.5 | 88.6 / 176.1 / 85.3 | 18 / 19 / 28 | 859.4 / 829.4 / 857.6 |
+| peak-http, 8 threads | c454f82 | 40029 / 39998 / 40042 | 1679.4 / 1947.6 / 763.4 | 2842.6 / 2869.2 / 1685.5 | 2920.4 / 2938.9 / 1781.8 | 6 / 5 / 8 | 377.3 / 373.7 / 377.9 |
+
+The p99 of `peak-http` was 207 / 45 / 50 ms in its first 5 s, and 434 / 220 / 594 in the next. The device had a second of 590 / 690 / 494 MB/s in those runs, so the disk's slow phase may have begun. In the second run
+of `peak-http-600` it wrote 370 MB/s, below the load's 550. The windows of `peak-faults`:
+
+| | `c454f82` | 0.1.0 |
+|---|---|---|
+| p99.9 in 3 s with no fault | 25.0 / 27.1 / 56.3 | 64.8 / 37.4 / 25.6 |
+| ... from a pause of 2 s | 712.7 / 21.0 / 189.4 | 50.2 / 35.3 / 20.2 |
+| ... from a kill | 766.0 / 34.6 / 52.0 | 708.6 / 25.7 / 33.8 |
+| ... from the restart | 34.0 / 28.7 / 34.8 | 42.5 / 32.6 / 39.7 |
+| ... from a partition | 27.6 / 29.6 / 19.8 | 978.9 / 37.1 / 30.2 |
+| ... from the heal | 41.5 / 503.8 / 448.5 | 663.6 / 33.5 / 950.3 |
+| The device's slowest second, MB/s | 358 / 552 / 566 | 420 / 694 / 420 |

@@ -67,6 +67,8 @@ The registration check and the announcements have since joined the tick. The tic
 | Three active volumes, not four | 17 | 34 |
 | The popular files on a third as many servers | 15 | 29 |
 
+Two later runs of 3 s, after a warm-up of 6 s, had a p99 of 30 and 24 ms. The [final series](performance-0.2.0.md#the-series-at-c454f82), of longer runs on a busy host, had 208 to 561.
+
 The load has two states. From a cold start the generator dials about 8,000 connections a second, and so falls about 0.8 s behind. With 16,384 requests and 11,000 connections it is slower, and sends only
 a little more than the 82,000 a second, so the backlog takes from 2 s to longer than the run. In that state an upload spends 28 to 48 ms in its volume server and 5 ms in its assign; **the other 200 to 1,000 ms are a queue in the generator.**
 With the 8 threads that `peak-http` gave it, the generator sent 85% of the rate while an upload took the servers 14 ms. It now has 16.
