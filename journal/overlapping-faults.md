@@ -145,9 +145,47 @@ The layout is as above, with the servers in three racks of two and a gateway bes
 | Repair of small files took minutes, and up to 26 volumes had one copy meanwhile. | 35 to 140 files/s under load, and 350 on the idle cluster | The source waited for idle time before each file. It now waits by bytes, and up to 128 files are fetched at once. |
 | A gateway's `PUT` took up to 7.9 s with a rack down. | Two contents raced, and each had one of the two running replicas. The gateway retried until the third returned. | A split vote asks for a new id at once. |
 | Slow transfers were reset after 1.2 to 1.7 s. | Only new connections, at the start or after an outage | The limits on handshakes changed; see [admission](admission.md). |
-| The Go client completed 1,150 of 3,000 uploads/s for 1.25 s. | Its reads took 0.3 s, and a gateway's uploads 0.25 s. | Our first guess, the limiter's initial value, was wrong: that is 4,096. The client now assigns before an upload enters the limiter. |
+| The Go client completed 1,150 of 3,000 uploads/s for 1.25 s. | Its reads took 0.3 s, and a gateway's uploads 0.25 s. | Our first guess, the limiter's initial value, was wrong: that is 4,096. The client now assigns before an upload enters the limiter, which did not cure it; see below. |
 | After `admin recover`, an id that no client had saved got 503 until its delete, and the status showed its volume at risk. Seen twice on one machine. | Two contents had raced for it. | A restart no longer makes a disk count as outdated, and a race that ended before the seal stays unsaved. |
 | 860 to 900 writable volumes at 350 uploads/s, and 104 to 145 s until the status passed. Three runs of three on one machine. | Each restart of all metadata nodes drained more: 584, 977 and 1,763 in 7 s. | Those drains had counted as demand for spare volumes. |
 
 The first run also reported 20 assigns without a majority. Those that it printed began within 5 ms after a cut, by the clock of another machine, and the clocks agree only within tens of
 milliseconds. A cut on separate machines now counts from 50 ms after it is in force until 50 ms before its end. On one machine there is one clock, and no margin.
+
+## The final runs
+
+All ran once, at `c454f82`. None was repeated, and no cause below is established.
+
+### One machine
+
+| Test, seed | Length with the audit | Operations | Longest commit, read, refusal | Violations |
+|---|---|---|---|---|
+| Rounds; 17445860380617335358 | 16.9 minutes | 169,959,762 | 704, 322, 810 ms | None |
+| Overlapping, with the upgrade; 20270108 | 15.1 minutes | 35,318,831 | 701, 288, 878 ms | None |
+
+The rounds had failed with that seed at `1796a19`. The second run imported 87 volumes and compared 66 healthy statuses with the disks; its schedule drew no rebuild of the metadata.
+Before the final commit, 14 runs of 2 to 5 minutes at about 400 uploads/s gave no wrong answer. A trial of 2 minutes at the
+peak rate, beside other work that left it 28,000 uploads/s, had 2,566 late answers of up to 1.3 s.
+
+### Separate machines
+
+Two clusters ran at once, each on its own hosts, with seed 20270108. Every audit passed, no id was issued to two recorders, and a write without fsync was lost in all 214 power losses
+of a node. The reclaim of space was not checked.
+
+| Schedule | Faults | Power losses of all | Operations | Longest commit, read, refusal | Late, and implied assigns among them | Failed long transfers | Stale locations |
+|---|---|---|---|---|---|---|---|
+| Overlapping, as above | 249 in 1,206 s | 7 | 213,357,647 | 2,553, 2,811, 3,363 ms | 14,621; 6,361 | 6 | 1 |
+| In sequence, with the 4 recorders of [the earlier runs](outside-check.md) | 58 in 1,039 s | 5 | 191,993,303 | 1,970, 2,150, 876 ms | 309; 144 | 0 | 2 |
+
+- **The sequence is not the earlier one,** whose scripts were lost. It has the same mix without the replaced machine, in another order and with other durations. An old disk without a backup became an empty one.
+- **The start of the load is not fixed.** Of 8,059 short requests that took a second, 6,084 began in the first 3 s, 5,393 of them calls of the Go client. Three of the six recorders had most of them.
+  Another 1,790 began within 3 s after a power loss of all nodes, as the next fault began.
+- In the sequence, all late answers were at the recorder with the scenarios, within 3 s after a power loss of all nodes, as on `3296730`. The three bulk recorders had no commit over 620 ms.
+- 233 refusals took a second or more. The longest that were printed were uploads to a server that was cut off one way, just after a power loss of all nodes.
+- The three failed long transfers that were printed were uploads that ended within 0.4 s with `use of closed network connection`.
+- **The stale locations look like bug 16 again.** After each move, lookups were right for 8 to 100 s. Then the replicas changed, each time across a restart of one of their servers with a full disk, and in one
+  case a lookup showed a move in progress. One of the volumes had been moved onto that server 2 minutes earlier. Whether those replicas were incomplete, and so had to leave, is unknown. The check is unchanged.
+- A server's lost, old or corrupt disk was repaired in 5 to 63 s. `status --check` passed in 204 of 646 calls during the overlapping faults.
+- **The injection drifted.** Each power loss or delay postponed the later ones, by up to 15 s in 400 s, while the nodes' own faults kept their times. So some faults were cut short or repeated, and more nodes
+  were impaired than the promises allow for 11 s and 13 s, which count as outages. All outages together took 143 s and 82 s. The times of the delays and caps are bounded by the power losses around them.
+- The overlapping load offered 40,500 uploads/s, and its median was 38,900. Its hosts were 29 to 43% idle, and the servers 40 to 60%.
