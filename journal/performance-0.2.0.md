@@ -189,3 +189,20 @@ of `peak-http-600` it wrote 370 MB/s, below the load's 550. The windows of `peak
 | ... from a partition | 27.6 / 29.6 / 19.8 | 978.9 / 37.1 / 30.2 |
 | ... from the heal | 41.5 / 503.8 / 448.5 | 663.6 / 33.5 / 950.3 |
 | The device's slowest second, MB/s | 358 / 552 / 566 | 420 / 694 / 420 |
+
+## The spikes of `peak-faults`
+
+All three runs of that series had spikes, one of 713 ms at the pause, and the client's limiter had just been changed. To separate the faults from the disk, we repeated the scenario with
+`--extra='--sizes 512B-4KiB'`, which leaves the device at 500 MB/s. The product was that of `c454f82`, alternating with 0.1.0, and the vCPUs waited for under 1% of their CPU time. No request failed.
+
+| p99.9, ms | `c454f82` | 0.1.0 |
+|---|---|---|
+| The run | 21.7 / 20.0 / 24.7 / 20.7 | 54.4 / 20.7 / 19.0 / 20.8 |
+| No fault | 15.8 / 15.5 / 17.0 / 16.1 | 67.6 / 13.3 / 13.2 / 11.9 |
+| Pause | 21.1 / 24.7 / 21.2 / 19.5 | 15.6 / 19.5 / 20.2 / 19.1 |
+| Kill | 17.9 / 16.4 / 21.0 / 16.9 | 19.8 / 16.3 / 14.0 / 15.6 |
+| Restart | 24.2 / 19.3 / 24.2 / 20.4 | 20.2 / 23.6 / 17.8 / 20.9 |
+| Partition | 22.5 / 20.6 / 22.1 / 24.1 | 40.7 / 18.2 / 23.0 / 15.0 |
+| Heal | 22.3 / 21.0 / 33.3 / 20.0 | 21.5 / 22.1 / 16.9 / 22.9 |
+
+So the faults alone cause no spike. The sizes and the host both changed, so this does not say which of those two did. Without a fault the tail is about 3 ms longer than in 0.1.0, with 7% less CPU.
