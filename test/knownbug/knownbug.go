@@ -1,0 +1,43 @@
+// Package knownbug marks the assertions that an open bug breaks as expected to fail.
+package knownbug
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// ExpectFailure runs check, which asserts the right behavior on its argument. The test passes, and logs
+// the failure, if one of those assertions fails. It fails if they all hold, since the bug is then gone.
+//
+// title is that of the bug's entry in the known issues of README.md. Assert the test's setup on t,
+// before this call, so that a broken setup does not count as the bug.
+func ExpectFailure(t testing.TB, title string, check func(t require.TestingT)) {
+	t.Helper()
+	var recorder failureRecorder
+	var group sync.WaitGroup
+	group.Go(func() { check(&recorder) })
+	group.Wait()
+	if len(recorder.messages) == 0 {
+		t.Errorf("the known issue %q did not show: remove ExpectFailure from this test, and the entry from README.md", title)
+		return
+	}
+	t.Logf("expected failure, known issue %q:%s", title, strings.Join(recorder.messages, "\n"))
+}
+
+type failureRecorder struct {
+	mutex    sync.Mutex
+	messages []string
+}
+
+func (r *failureRecorder) Errorf(format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.messages = append(r.messages, fmt.Sprintf(format, arguments...))
+}
+
+func (r *failureRecorder) FailNow() { runtime.Goexit() }
