@@ -10,8 +10,10 @@ const (
 	Cluster1 Cluster = 1
 	// Cluster2 has the formats of release 0.2.0.
 	Cluster2 Cluster = 2
+	// Cluster3 has the formats of release 0.3.0.
+	Cluster3 Cluster = 3
 	// MaxCluster is the highest version that this binary supports, and that of a new cluster.
-	MaxCluster = Cluster2
+	MaxCluster = Cluster3
 )
 
 // DecodeCluster returns the version in a protobuf field. Release 0.1.0 leaves such fields at 0.

@@ -132,7 +132,7 @@ func TestRollingUpgrade(t *testing.T) {
 	u.requireFinalizeRefused(lastServer.Address + " does not answer")
 	cluster.Restart(lastServer)
 	lastOldVolume := slices.Max(u.listWritableVolumes())
-	require.Contains(t, string(c.RunCommand("admin", "finalize")), "from 1 to 2")
+	require.Contains(t, string(c.RunCommand("admin", "finalize")), "from 1 to 3")
 	cluster.WaitUntil(t, waitTimeout, "only new volumes are writable", func() bool { return slices.Min(u.listWritableVolumes()) > lastOldVolume })
 	u.checkLoad("audit", "finalize")
 	u.compactVolumes()

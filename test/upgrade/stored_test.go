@@ -62,7 +62,7 @@ func TestOpensTheDataOfEachRelease(t *testing.T) {
 			require.NoError(t, err, "%s", output)
 			c := cluster.Start(t, cluster.Options{Directory: directory, MetadataNodeCount: 3, VolumeServerCount: 3})
 			requireStoredFiles(t, c)
-			require.Contains(t, string(c.RunCommand("admin", "finalize")), "from 1 to 2")
+			require.Contains(t, string(c.RunCommand("admin", "finalize")), " to 3.")
 			cluster.Restart(c.Nodes()...)
 			requireStoredFiles(t, c)
 			c.RunCommand("put", archive)
