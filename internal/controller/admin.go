@@ -125,6 +125,9 @@ func (c *Controller) removeServer(ctx context.Context, request *protocol.RemoveS
 	if err != nil {
 		return nil, err
 	}
+	if !c.config.IsReachabilityKnown(server.ID) {
+		return nil, rpc.Errorf(rpc.Unavailable, "this node does not know yet whether server %s is running", server.Location.Address)
+	}
 	if c.health.isReachable(server.ID) {
 		return nil, rpc.Errorf(rpc.Conflict, "server %s is still running; drain it and stop it first", server.Location.Address)
 	}

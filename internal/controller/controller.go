@@ -46,6 +46,8 @@ type Config struct {
 	Policy               scheduler.Config
 	// ListRequestedRacks, unless nil, returns the racks that this node's assigns have named recently.
 	ListRequestedRacks func() []string
+	// IsReachabilityKnown, unless nil, is false of a server whose reachability is only an estimate.
+	IsReachabilityKnown func(server uint32) bool
 }
 
 // Log is the part of *replog.Log that a controller uses.
@@ -89,6 +91,9 @@ func New(config Config, state *metadata.State, log Log, isReachable func(server 
 	var err error
 	if config.Policy, err = config.Policy.Resolve(); err != nil {
 		return nil, err
+	}
+	if config.IsReachabilityKnown == nil {
+		config.IsReachabilityKnown = func(uint32) bool { return true }
 	}
 	c := &Controller{
 		config: config, state: state, log: log, logger: environment.Logger,

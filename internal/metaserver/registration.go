@@ -13,6 +13,9 @@ import (
 )
 
 func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRequest) (*protocol.RegisterResponse, error) {
+	if !s.liveness.WaitUntil(ctx, func() bool { return s.areOwnersKnown(request) }) {
+		return nil, rpc.Errorf(rpc.Unavailable, "this node does not know yet whether the last server of a disk is still running")
+	}
 	disksInUse := s.removeDisksInUse(request)
 	response := new(protocol.RegisterResponse)
 	if len(request.Disks) > 0 || len(disksInUse) == 0 || request.Server != 0 {
@@ -26,16 +29,29 @@ func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRe
 	return response, nil
 }
 
+// wouldTakeDisk reports whether request would take a disk from server, which has another address.
+func wouldTakeDisk(request *protocol.RegisterRequest, server *metadata.Server, disk uint64) bool {
+	return server.Location.Address != request.Location.GetAddress() && server.HasDisk(disk) && !request.FindOffer(disk).GetWasGranted()
+}
+
+// areOwnersKnown reports whether the reachability of each server from which request would take a disk is known.
+func (s *Server) areOwnersKnown(request *protocol.RegisterRequest) bool {
+	return !slices.ContainsFunc(s.state.Servers(), func(server *metadata.Server) bool {
+		return !s.liveness.IsKnown(server.ID) &&
+			slices.ContainsFunc(request.Disks, func(status *protocol.DiskStatus) bool { return wouldTakeDisk(request, server, status.Disk) })
+	})
+}
+
 // removeDisksInUse removes from request, and returns, the disks that it would take from a server that
 // sends heartbeats from another address. Safety does not depend on this: it only keeps an outdated
 // copy of a disk from displacing the original.
 func (s *Server) removeDisksInUse(request *protocol.RegisterRequest) (disksInUse []*protocol.DiskInUse) {
 	for _, server := range s.state.Servers() {
-		if server.Location.Address == request.Location.GetAddress() || !s.liveness.IsReachable(server.ID) {
+		if !s.liveness.IsReachable(server.ID) {
 			continue
 		}
 		request.Disks = slices.DeleteFunc(request.Disks, func(status *protocol.DiskStatus) bool {
-			isInUse := server.HasDisk(status.Disk) && !request.FindOffer(status.Disk).GetWasGranted()
+			isInUse := wouldTakeDisk(request, server, status.Disk)
 			if isInUse {
 				disksInUse = append(disksInUse, &protocol.DiskInUse{Disk: status.Disk, Address: server.Location.Address})
 			}

@@ -45,6 +45,7 @@ type Server struct {
 
 	recentSeals   sealList
 	heartbeats    *heartbeatQueue
+	witnesses     witnessSet
 	reports       reportSchedule
 	refusals      refusalTable
 	assignLimiter *admission.AssignLimiter
@@ -85,7 +86,10 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	s.assignLimiter = admission.NewAssignLimiter(admission.AssignConfig{
 		ListCoordinators: s.keys.Unconstrained.ListCoordinators, GetUploadRate: s.keys.Unconstrained.GetCommitRatePerNode, Metrics: environment.Metrics,
 	})
-	controllerConfig := controller.Config{NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy, ListRequestedRacks: s.keys.ListRacks}
+	controllerConfig := controller.Config{
+		NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy, ListRequestedRacks: s.keys.ListRacks,
+		IsReachabilityKnown: s.liveness.IsKnown,
+	}
 	if s.controller, err = controller.New(controllerConfig, s.state, s.log, s.liveness.IsReachable, environment); err != nil {
 		return nil, err
 	}
@@ -124,6 +128,7 @@ func (s *Server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.recovery.RunLog(ctx) })
 	group.Go(func() error { return s.runHeartbeats(ctx) })
+	group.Go(func() error { return s.liveness.Run(ctx, s.catchUp) })
 	if s.confirmHistory(ctx) {
 		group.Go(func() error { return s.keys.Run(ctx) })
 		group.Go(func() error { return s.controller.Run(ctx) })

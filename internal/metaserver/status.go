@@ -1,6 +1,7 @@
 package metaserver
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"slices"
@@ -127,3 +128,11 @@ func (s *Server) GetLogStatus() replog.Status { return s.log.Status() }
 
 // GetClusterStatus returns this node's view of the volume servers.
 func (s *Server) GetClusterStatus() *protocol.ClusterStatus { return s.controller.GetClusterStatus() }
+
+// IsReachabilityKnown reports whether this node has current evidence about every volume server.
+func (s *Server) IsReachabilityKnown() bool { return s.liveness.AreAllKnown() }
+
+// WaitForReachability returns IsReachabilityKnown, after up to a second if the node has just caught up.
+func (s *Server) WaitForReachability(ctx context.Context) bool {
+	return s.liveness.WaitUntil(ctx, s.liveness.AreAllKnown)
+}

@@ -35,11 +35,15 @@ func newVerdict(level Level, format string, arguments ...any) Verdict {
 
 // assess sets the verdicts and the problems from the other fields, and from the results of ProbeUploads.
 func (o *Overview) assess(probeResults []error) {
-	o.IsCurrent = slices.ContainsFunc(o.Metadata, func(node MetadataNode) bool { return node.Address == o.Address && node.isReady() })
+	isReady := slices.ContainsFunc(o.Metadata, func(node MetadataNode) bool { return node.Address == o.Address && node.isReady() })
+	o.IsCurrent = isReady && !o.isEvidenceStale
 	switch {
 	case o.IsCurrent:
 		storage := o.Storage.ClusterStatus
 		o.Uploads, o.Reads, o.Data = assessUploads(storage, probeResults), assessReads(storage), assessData(storage)
+	case isReady:
+		unknown := newVerdict(LevelUnknown, "unknown: %s has just caught up, and waits for the volume servers' heartbeats", o.Address)
+		o.Uploads, o.Reads, o.Data = unknown, unknown, unknown
 	case !o.hasMajority():
 		o.Uploads = newVerdict(LevelFailing, "refused with 503")
 		o.Reads, o.Data = o.Uploads, newVerdict(LevelUnknown, "unknown: volume servers cannot report without a majority")

@@ -82,3 +82,16 @@ func TestExpiredCertificatesAreProblems(t *testing.T) {
 		"Volume servers whose certificate has expired or expires within a day: v1",
 	}, overview.Problems)
 }
+
+func TestNodeWithStaleEvidenceSaysUnknown(t *testing.T) {
+	for _, probeResult := range []error{nil, errors.New("no answer")} {
+		overview := newHealthyOverview()
+		overview.isEvidenceStale = true
+		overview.assess([]error{probeResult})
+		require.False(t, overview.IsCurrent)
+		require.NotEmpty(t, overview.Problems)
+		for _, question := range overview.ListQuestions() {
+			require.Equal(t, LevelUnknown, question.Level)
+		}
+	}
+}

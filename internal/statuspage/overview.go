@@ -15,7 +15,7 @@ type Overview struct {
 	ClusterID string `json:"clusterId"`
 	// Address is the node that answered.
 	Address string `json:"address"`
-	// IsCurrent is set if that node is ready. Otherwise Storage is what it last knew, and no server looks reachable.
+	// IsCurrent is set if that node is ready, and knows which volume servers are reachable. Otherwise Storage is what it last knew.
 	IsCurrent bool `json:"isCurrent"`
 	// Uploads and Reads say whether requests work, and Data whether files are at risk.
 	Uploads Verdict `json:"uploads"`
@@ -29,6 +29,9 @@ type Overview struct {
 	RefusedServers map[string]string `json:"refusedServers"`
 	// ServerStates has an entry for each server id in Storage.
 	ServerStates map[uint32]Verdict `json:"serverStates"`
+
+	// isEvidenceStale is set if the node was behind the log while it collected Storage and the probes, or just before.
+	isEvidenceStale bool
 }
 
 // Question is a Verdict with its subject.

@@ -28,6 +28,8 @@ const (
 	readinessTimeout = 400 * time.Millisecond
 	// probeTimeout lets a volume server name the replica or the metadata nodes that did not answer it.
 	probeTimeout = timeouts.Promised
+	// maxProbeAge is exceeded if this node was paused, which also fails its probes.
+	maxProbeAge = probeTimeout + reportTimeout
 )
 
 //go:embed assets
@@ -39,6 +41,8 @@ type MetadataService interface {
 	GetLogStatus() replog.Status
 	GetClusterStatus() *protocol.ClusterStatus
 	ListRefusedServers() map[string]string
+	IsReachabilityKnown() bool
+	WaitForReachability(ctx context.Context) (isKnown bool)
 	// ProbeUploads returns the results of dry runs of uploads to some writable volumes.
 	ProbeUploads(ctx context.Context) []error
 }
@@ -100,12 +104,15 @@ func (s *service) buildOverview(r *http.Request) Overview {
 			}
 		})
 	}
+	wasReachabilityKnown := s.WaitForReachability(r.Context())
 	probeCtx, cancelProbe := context.WithTimeout(r.Context(), probeTimeout)
 	defer cancelProbe()
+	probeStartTime := time.Now()
 	probeResults := s.ProbeUploads(probeCtx)
 	group.Wait()
 	overview.Storage = Storage{s.GetClusterStatus()}
 	overview.RefusedServers = s.ListRefusedServers()
+	overview.isEvidenceStale = !wasReachabilityKnown || !s.IsReachabilityKnown() || time.Since(probeStartTime) > maxProbeAge
 	overview.assess(probeResults)
 	return overview
 }

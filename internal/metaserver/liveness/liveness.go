@@ -1,62 +1,170 @@
 // Package liveness tells which volume servers are reachable.
 //
 // Liveness is soft state. Heartbeats go through the log, and each metadata node
-// notes the local time at which it applied one, so no clock is replicated.
+// notes the local time at which it applied one, so no clock is replicated. That time
+// means something only while the node keeps up with the log: after a start, a pause
+// or a partition it applies old heartbeats, and has not yet applied the recent ones.
 package liveness
 
 import (
+	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
-// Timeout is the silence after which a server is unreachable. It tolerates one
-// lost heartbeat, and leaves time to redirect assigns within a second.
-const Timeout = 850 * time.Millisecond
+const (
+	// Timeout is the silence after which a server is unreachable. It tolerates one
+	// lost heartbeat, and leaves time to redirect assigns within a second.
+	Timeout = 850 * time.Millisecond
+	// maxLag is how far a node may be behind the log. With a heartbeat interval, it stays below Timeout.
+	maxLag          = 500 * time.Millisecond
+	catchUpInterval = 100 * time.Millisecond
+	pollInterval    = 10 * time.Millisecond
+	// missedHeartbeatCount is the number of heartbeats that a server sends in Timeout.
+	missedHeartbeatCount = 3
+)
 
 // Tracker records when each server was last heard from. It is safe for concurrent use.
 type Tracker struct {
+	state *metadata.State
+
 	mutex    sync.RWMutex
 	contacts map[uint32]contact
+	// The state has every command that was acknowledged before catchUpTime, and has been within
+	// maxLag of the log since currentSince.
+	catchUpTime, currentSince time.Time
+	// getHorizon caches computeHorizon.
+	getHorizon func() uint64
 }
 
 type contact struct {
+	version metadata.Version
+	// time is zero if the heartbeat was applied while the node was behind.
 	time    time.Time
 	leaving bool
+	// slots are those of the last heartbeats, newest first.
+	slots [missedHeartbeatCount + 1]uint64
 }
 
 // NewTracker returns a tracker that observes state. Call it before the log starts.
 func NewTracker(state *metadata.State) *Tracker {
-	tracker := &Tracker{contacts: make(map[uint32]contact)}
+	tracker := &Tracker{state: state, contacts: make(map[uint32]contact)}
 	state.AddObserver(metadata.Observer{
 		ServerChanged: func(slot uint64, server *metadata.Server) {
 			if server.Registration == slot {
-				tracker.recordContact(server.ID, false)
+				tracker.recordContact(server.ID, slot, metadata.Version{Registration: slot}, false)
 			}
 		},
-		HeartbeatApplied: func(_ uint64, heartbeat *protocol.HeartbeatRequest) {
+		HeartbeatApplied: func(slot uint64, heartbeat *protocol.HeartbeatRequest) {
 			// A delayed heartbeat must not undo a newer one that announced a shutdown.
-			if metadata.GetVersion(state.LastHeartbeat(heartbeat.Server)) == metadata.GetVersion(heartbeat) {
-				tracker.recordContact(heartbeat.Server, heartbeat.Leaving)
+			if version := metadata.GetVersion(heartbeat); version == metadata.GetVersion(state.LastHeartbeat(heartbeat.Server)) {
+				tracker.recordContact(heartbeat.Server, slot, version, heartbeat.Leaving)
 			}
 		},
 	})
 	return tracker
 }
 
-func (t *Tracker) recordContact(server uint32, leaving bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.contacts[server] = contact{time.Now(), leaving}
+// Run checks that the node keeps up with the log, until ctx ends. catchUp returns nil once the
+// state has every command that was acknowledged before the call.
+func (t *Tracker) Run(ctx context.Context, catchUp func(context.Context) error) error {
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		if catchUp(ctx) == nil {
+			t.recordCatchUp(startTime)
+		}
+		async.Sleep(ctx, catchUpInterval-time.Since(startTime))
+	}
+	return nil
 }
 
-// IsReachable reports whether a heartbeat of the server was applied within
-// Timeout, and did not announce a shutdown.
-func (t *Tracker) IsReachable(server uint32) bool {
+func (t *Tracker) recordCatchUp(startTime time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now := time.Now(); !t.isCurrent(now) {
+		t.currentSince = now
+	}
+	t.catchUpTime = startTime
+}
+
+func (t *Tracker) isCurrent(now time.Time) bool { return now.Sub(t.catchUpTime) < maxLag }
+
+func (t *Tracker) recordContact(server uint32, slot uint64, version metadata.Version, leaving bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous := t.contacts[server]
+	if version == previous.version {
+		return // A node that resumes commits the hedged duplicates of old heartbeats.
+	}
+	next := contact{version: version, leaving: leaving}
+	next.slots[0] = slot
+	copy(next.slots[1:], previous.slots[:])
+	if now := time.Now(); t.isCurrent(now) {
+		next.time = now
+	}
+	t.contacts[server], t.getHorizon = next, sync.OnceValue(t.computeHorizon)
+}
+
+// computeHorizon returns the slot after which a quarter of the servers have sent missedHeartbeatCount
+// heartbeats. It is not the maximum, because a server sends heartbeats early when its replicas change.
+func (t *Tracker) computeHorizon() uint64 {
+	slots := make([]uint64, 0, len(t.contacts))
+	for _, contact := range t.contacts {
+		slots = append(slots, contact.slots[missedHeartbeatCount])
+	}
+	slices.Sort(slots)
+	return slots[len(slots)*3/4]
+}
+
+func (t *Tracker) assessServer(server uint32) (isReachable, isKnown bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	contact := t.contacts[server]
-	return !contact.leaving && time.Since(contact.time) < Timeout
+	contact, found := t.contacts[server]
+	switch now := time.Now(); {
+	case now.Sub(contact.time) < Timeout:
+		return !contact.leaving, true
+	case t.isCurrent(now) && now.Sub(t.currentSince) >= Timeout:
+		return false, true
+	}
+	return found && !contact.leaving && contact.slots[0] > t.getHorizon(), false
+}
+
+// IsReachable reports whether the server has sent a heartbeat within Timeout that did not announce a
+// shutdown. Unless IsKnown, it is an estimate from the order of the log, which may only route requests.
+func (t *Tracker) IsReachable(server uint32) bool {
+	isReachable, _ := t.assessServer(server)
+	return isReachable
+}
+
+// IsKnown reports whether this node has observed a recent heartbeat of the server, or a silence of Timeout.
+func (t *Tracker) IsKnown(server uint32) bool {
+	_, isKnown := t.assessServer(server)
+	return isKnown
+}
+
+// AreAllKnown reports whether IsKnown is true of every registered server.
+func (t *Tracker) AreAllKnown() bool {
+	return !slices.ContainsFunc(t.state.Servers(), func(server *metadata.Server) bool { return !t.IsKnown(server.ID) })
+}
+
+// WaitUntil polls isKnown, a condition on IsKnown, for as long as a node that has just caught up
+// needs to meet it. It returns false after catchUpInterval if the node is still behind the log.
+func (t *Tracker) WaitUntil(ctx context.Context, isKnown func() bool) bool {
+	for startTime := time.Now(); !isKnown(); {
+		timeout := catchUpInterval
+		t.mutex.RLock()
+		if t.isCurrent(time.Now()) {
+			timeout += Timeout + pollInterval
+		}
+		t.mutex.RUnlock()
+		if time.Since(startTime) > timeout || !async.Sleep(ctx, pollInterval) {
+			return false
+		}
+	}
+	return true
 }
