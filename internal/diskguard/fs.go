@@ -120,8 +120,7 @@ func runStat[Result any](f *file, action func() (Result, error)) (result Result,
 	return result, err
 }
 
-// ReadAt repeats a read that fails. A path failover or a reset fails the requests in
-// flight, and recovery and compaction would otherwise take their records for lost.
+// ReadAt repeats a read that fails. A path failover or a reset fails the requests in flight.
 func (f *file) ReadAt(output []byte, offset int64) (count int, err error) {
 	var isFault bool
 	err = f.run(f.reads, call{operation: "read", referenceTime: seekTime + computeTransferTime(len(output))}, func() (err error) {
@@ -143,7 +142,7 @@ func (f *file) Prefetch(offset, length int64) error {
 }
 
 func (f *file) WriteAt(content []byte, offset int64) (count int, err error) {
-	err = f.runWrite(len(content), func() (err error) {
+	err = f.runWrite(offset, len(content), func() (err error) {
 		count, err = f.file.WriteAt(content, offset)
 		return err
 	})
@@ -155,11 +154,24 @@ func (f *file) WriteVectorAt(buffers [][]byte, offset int64) error {
 	for _, buffer := range buffers {
 		byteCount += len(buffer)
 	}
-	return f.runWrite(byteCount, func() error { return f.file.WriteVectorAt(buffers, offset) })
+	return f.runWrite(offset, byteCount, func() error { return f.file.WriteVectorAt(buffers, offset) })
 }
 
-func (f *file) runWrite(byteCount int, action func() error) error {
-	return f.run(f.writes, call{operation: "write", referenceTime: seekTime, writtenBytes: byteCount}, action)
+// runWrite fails the disk after a fault, unless that was the kernel's read of a bad sector.
+func (f *file) runWrite(offset int64, byteCount int, action func() error) error {
+	var readFault error
+	err := f.run(f.writes, call{operation: "write", referenceTime: seekTime, writtenBytes: byteCount}, func() error {
+		err := action()
+		if vfs.ClassifyError(err) == vfs.ClassFault && f.hasUnreadableEdge(offset, offset+int64(byteCount)) {
+			readFault = err
+			return nil
+		}
+		return err
+	})
+	if readFault != nil {
+		return f.guard.recordReadFault(f.path, offset, readFault)
+	}
+	return err
 }
 
 // Sync fails for a file that has vanished, whose content would not survive the process.

@@ -57,6 +57,8 @@ type Guard struct {
 	// slowReason is nil unless the disk is slow.
 	slowReason     atomic.Pointer[string]
 	probeRequested async.Signal
+	// probeMutex serializes the probes, which share a file.
+	probeMutex sync.Mutex
 
 	// mutex is never held across a call.
 	mutex                 sync.Mutex
@@ -125,6 +127,9 @@ func (g *Guard) Failed() <-chan struct{} { return g.failed }
 
 // Fail takes the disk out of service, releases the calls that wait for a thread, and returns Err.
 func (g *Guard) Fail(cause error) error {
+	if errors.Is(cause, ErrBadSector) {
+		cause = errors.New(cause.Error()) // ErrBadSector means that the disk is in service.
+	}
 	if g.failure.CompareAndSwap(nil, &failure{fmt.Errorf("%w: %w", ErrFailed, cause), cause}) {
 		close(g.failed)
 		g.mutex.Lock()
@@ -258,5 +263,8 @@ func (g *Guard) recordReadFault(path string, offset int64, err error) error {
 	if regionCount >= badRegionLimit {
 		return g.Fail(fmt.Errorf("reads have failed in %d regions; the last: %w", regionCount, err))
 	}
-	return err
+	if failure := g.Err(); failure != nil {
+		return failure
+	}
+	return fmt.Errorf("%w: %w", ErrBadSector, err)
 }

@@ -47,6 +47,8 @@ func (g *Guard) RunProbes(ctx context.Context) {
 // has every file that was opened. A lack of space or of descriptors proves nothing, and is ignored.
 // The caller must hold the lock of the directory.
 func (g *Guard) Probe() {
+	g.probeMutex.Lock()
+	defer g.probeMutex.Unlock()
 	err := g.checkNames()
 	if err == nil {
 		err = g.checkDevice()

@@ -153,6 +153,9 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 			break
 		}
 	}
+	if err == nil && reportedCount == 0 {
+		err = t.replica.Store().ReleaseUnscannedRanges()
+	}
 	return plan.interval, err
 }
 

@@ -26,16 +26,18 @@ const (
 	displacedTemporaryName = "displaced" + vfs.TemporarySuffix
 )
 
-// keepDisplacedCopy makes the content of key durable outside the store, as far as it is intact.
+// keepDisplacedCopy makes the content of key durable outside the store, as far as it is intact. It fails while a read fault may still end.
 func (m *Manager) keepDisplacedCopy(d *disk, store *storage.ReplicaStore, scheme *digest.Scheme, key uint32) error {
 	local, err := store.Open(key)
-	if errors.Is(err, storage.ErrCorrupt) {
+	if m.isCopyCorrupt(store, key, err) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	defer local.Close()
-	path, err := d.writeDisplacedCopy(store.ID().Volume, key, local, scheme.NewHasher())
+	path, err := d.writeDisplacedCopy(store.ID().Volume, key, scheme.NewHasher(), func(output io.Writer) error {
+		return writeIntactBlocks(output, local, func(err error) bool { return m.isCopyCorrupt(store, key, err) })
+	})
 	if err != nil {
 		return err
 	}
@@ -49,6 +51,7 @@ func (m *Manager) keepDisplacedCopy(d *disk, store *storage.ReplicaStore, scheme
 func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, keys []uint32) error {
 	scheme, local := digest.NewScheme(volume.FormatVersion(), volume.Secret), map[uint32]contentID{}
 	timeout := comparisonTimeout
+	var failure error
 	for _, key := range keys {
 		if found, err := identifyCopy(scheme, store, key); err == nil {
 			local[key] = found
@@ -56,11 +59,13 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 				size, _ := store.GetSize(key) // After an error, the next attempt gets it.
 				timeout += computeReadTime(size)
 			}
-		} else if !errors.Is(err, storage.ErrCorrupt) {
-			return err
+		} else if !m.isCopyCorrupt(store, key, err) {
+			failure = err // The other keys are read too, so that their grace periods overlap.
 		}
 	}
-	var failure error
+	if failure != nil {
+		return failure
+	}
 	for _, member := range volume.Replicas {
 		if len(local) == 0 {
 			return nil
@@ -89,8 +94,28 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 	return nil
 }
 
+// writeIntactBlocks writes the content of local to output, with zeros for each block whose error satisfies isCorrupt.
+func writeIntactBlocks(output io.Writer, local *storage.Reader, isCorrupt func(error) bool) error {
+	for offset, size := int64(0), local.Info().Size; offset < size; {
+		content, err := local.Next(offset, size-offset)
+		if errors.Is(err, storage.ErrCorrupt) {
+			content, err = local.NextBlock(offset, size-offset)
+		}
+		if isCorrupt(err) {
+			content = make([]byte, min(storage.MinBlockSize, size-offset))
+		} else if err != nil {
+			return err
+		}
+		if _, err := output.Write(content); err != nil {
+			return err
+		}
+		offset += int64(len(content))
+	}
+	return nil
+}
+
 // writeDisplacedCopy opens no file under its final name, so the disk's guard lets an operator remove it.
-func (d *disk) writeDisplacedCopy(volume, key uint32, local *storage.Reader, hasher *digest.Hasher) (path string, err error) {
+func (d *disk) writeDisplacedCopy(volume, key uint32, hasher *digest.Hasher, writeContent func(io.Writer) error) (path string, err error) {
 	d.displacementMutex.Lock()
 	defer d.displacementMutex.Unlock()
 	system, temporaryPath := d.Guard(), filepath.Join(d.Directory(), displacedTemporaryName)
@@ -98,9 +123,7 @@ func (d *disk) writeDisplacedCopy(volume, key uint32, local *storage.Reader, has
 	if err != nil {
 		return "", err
 	}
-	if _, err = local.WriteRange(io.MultiWriter(io.NewOffsetWriter(file, 0), hasher), 0, local.Info().Size); errors.Is(err, storage.ErrCorrupt) {
-		err = nil
-	}
+	err = writeContent(io.MultiWriter(io.NewOffsetWriter(file, 0), hasher))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return "", errors.Join(err, system.Remove(temporaryPath))
 	}

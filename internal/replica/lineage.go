@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
@@ -62,7 +63,7 @@ func (l *lineage) load(disk *storage.Disk) error {
 }
 
 func readLineage(disk *storage.Disk) (record lineageRecord, err error) {
-	encoded, err := vfs.ReadFile(disk.Guard(), filepath.Join(disk.Directory(), lineageFileName))
+	encoded, err := disk.Guard().ReadFile(filepath.Join(disk.Directory(), lineageFileName))
 	if err != nil {
 		return record, err
 	}
@@ -84,11 +85,39 @@ func (l *lineage) store(disk *storage.Disk) error {
 	l.isDirty = false
 	l.mutex.Unlock()
 	encoded, _ := json.Marshal(lineageFile{record, crc32.ChecksumIEEE(record)})
-	err := vfs.WriteFileAtomic(disk.Guard(), filepath.Join(disk.Directory(), lineageFileName), append(encoded, '\n'))
+	path := filepath.Join(disk.Directory(), lineageFileName)
+	err := vfs.WriteFileAtomic(disk.Guard(), path, append(encoded, '\n'))
+	if vfs.ClassifyError(err) == vfs.ClassNoSpace {
+		err = overwriteJSON(disk.Guard(), path, encoded)
+	}
 	if err != nil {
 		l.update(func(*lineageRecord) {})
 	}
 	return err
+}
+
+// overwriteJSON durably replaces the JSON text in an existing file, within its allocated blocks. A text of
+// over one sector may be torn by a power loss, which the checksum of a lineage detects.
+func overwriteJSON(system vfs.FS, path string, encoded []byte) error {
+	file, err := system.OpenFile(path, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	padded := bytes.Repeat([]byte{' '}, max(int(size), len(encoded)))
+	// If the file cannot grow, it keeps its previous text.
+	if _, err := file.WriteAt(padded[size:], size); err != nil {
+		return err
+	}
+	copy(padded, encoded)
+	if _, err := file.WriteAt(padded, 0); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 func (l *lineage) update(change func(*lineageRecord)) {

@@ -70,6 +70,7 @@ type Manager struct {
 
 	reports     reportQueue
 	repairs     repairSet
+	readFaults  readFaultSet
 	uncommitted uncommittedSet
 	copyHedger  rpc.Hedger
 	diskHedges  *semaphore.Weighted

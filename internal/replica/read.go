@@ -171,6 +171,9 @@ func (f *File) readUncached(ctx context.Context, offset, length int64) ([]byte, 
 	}
 	if offset < f.fetchedOffset || offset >= f.fetchedOffset+int64(len(f.fetched)) {
 		if err := f.fetch(ctx, offset, f.limitLength(length)); err != nil {
+			if content := f.readLocalBlock(ctx, offset, length); len(content) > 0 {
+				return content, nil
+			}
 			return nil, f.explainMissingCopies(ctx, err)
 		}
 	}

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/readcache"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -71,6 +73,31 @@ func (f *File) readLocal(ctx context.Context, offset, length int64) (content []b
 		return f.Next(ctx, offset, length)
 	default:
 		return local.content, nil
+	}
+}
+
+// readLocalBlock returns a prefix of a range that no other replica has returned, or nil. A local copy
+// that is corrupt elsewhere may have the only intact copy of this block.
+func (f *File) readLocalBlock(ctx context.Context, offset, length int64) []byte {
+	r, key, digest := f.replica, f.key, f.Info.Digest
+	if ctx.Err() != nil || r.mayHaveCollidingCopy(key) {
+		return nil
+	}
+	result := make(chan []byte, 1)
+	r.disk.Tasks().Go(func() {
+		defer close(result)
+		if reader, err := r.store.Open(key); err == nil {
+			defer reader.Close()
+			if content, err := reader.NextBlock(offset, length); err == nil && reader.Info().Digest == digest {
+				result <- bytes.Clone(content)
+			}
+		}
+	})
+	select {
+	case content := <-result:
+		return content
+	case <-time.After(diskHedgeDelay):
+		return nil
 	}
 }
 

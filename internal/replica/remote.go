@@ -230,7 +230,7 @@ func (m *Manager) handleReadCopy(request *protocol.ReadCopyRequest, responder rp
 		if err == nil {
 			err = replica.serveCopy(responder.Context(), request, func(response *protocol.ReadCopyResponse) { responder.Reply(response, nil) })
 		}
-		if request.AcceptsUnverified && (errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrCorrupt)) {
+		if request.AcceptsUnverified && replica != nil && (errors.Is(err, storage.ErrNotFound) || m.isCopyCorrupt(replica.store, request.Key, err)) {
 			responder.Reply(nil, rpc.Errorf(rpc.NotFound, "%s: %v", m.session.Address(), err))
 		} else if err != nil {
 			// Misdirected sends the caller to the next replica, without counting this server as unresponsive.
@@ -285,7 +285,10 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 		local.Prefetch(offset, length)
 		if response.Content, err = local.Next(offset, min(length, protocol.MaxInlineSize)); err != nil {
 			r.startRepair(request.Key, err)
-			return err
+			// The caller may have the block that is corrupt here, and lack the ones before it.
+			if response.Content, err = local.NextBlock(offset, length); err != nil {
+				return err
+			}
 		}
 	}
 	reply(response)

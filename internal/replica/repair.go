@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -20,6 +22,9 @@ const (
 	minRepairConcurrency, maxRepairConcurrency = 16, 128
 	// maxReadRepairs bounds the repairs that reads start. Maintenance finds the others.
 	maxReadRepairs = 8
+	// failedReadRepairDelay is how long reads start no repair of a corrupt copy after one has failed. The
+	// fetches of a repair are reads too, so the repairs of two corrupt copies would restart each other.
+	failedReadRepairDelay = time.Minute
 )
 
 // Repair makes this replica a holder of those keys that are saved: it compares an
@@ -148,16 +153,27 @@ func (r *Replica) prepareReplacement(ctx context.Context, source *File, throttle
 	if err != nil {
 		return err
 	}
-	if local, err := identifyCopy(r.digestScheme, r.store, source.key); err == nil && bytes.Equal(local, saved) {
+	local, localErr := identifyCopy(r.digestScheme, r.store, source.key)
+	if localErr == nil && bytes.Equal(local, saved) {
 		return nil
 	}
 	if err := r.pinDigest(ctx, source.key, saved); err != nil {
 		return err
 	}
+	// An unscanned range outlasts the replacement, and a verified copy has the content that replaces it.
+	if errors.Is(localErr, storage.ErrUnscanned) || errors.Is(localErr, storage.ErrUnreadable) && r.wasVerified(source.key) {
+		return nil
+	}
 	if err := r.manager.keepDisplacedCopy(r.disk, r.store, r.digestScheme, source.key); err != nil {
 		return fmt.Errorf("keep the copy that has other content: %w", err)
 	}
 	return nil
+}
+
+func (r *Replica) wasVerified(key uint32) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.verified.Contains(key)
 }
 
 // pinDigest commits the digest of a file before its local copy is replaced. If
@@ -183,6 +199,7 @@ func (r *Replica) copyFile(ctx context.Context, source *File, mode storage.Mode,
 		output = throttledWriter{ctx, writer, throttle}
 	}
 	if err := source.WriteRange(ctx, output, 0, source.Info.Size); err != nil {
+		writer.Abort()
 		return err
 	}
 	if isBuffered && throttle != nil {
@@ -220,6 +237,8 @@ func (w throttledWriter) Write(content []byte) (int, error) {
 type repairSet struct {
 	mutex sync.Mutex
 	files map[uint64]struct{}
+	// retryTimes has the corrupt copies that are in their failedReadRepairDelay.
+	retryTimes map[uint64]time.Time
 	// corrupt has the copies whose repair failed or did not start, by volume.
 	corrupt map[uint32]storage.Bitmap
 }
@@ -233,6 +252,15 @@ func (s *repairSet) deferRepairLocked(r *Replica, key uint32) {
 	keys.Add(key)
 	s.corrupt[r.volumeID] = keys
 	r.SetRepairHint()
+}
+
+func (s *repairSet) delayRetryLocked(file uint64) {
+	if s.retryTimes == nil {
+		s.retryTimes = map[uint64]time.Time{}
+	}
+	now := time.Now()
+	maps.DeleteFunc(s.retryTimes, func(_ uint64, retryTime time.Time) bool { return retryTime.Before(now) })
+	s.retryTimes[file] = now.Add(failedReadRepairDelay)
 }
 
 // TakeCorruptKeys returns and forgets the corrupt copies that reads have found and not repaired.
@@ -260,7 +288,7 @@ func (r *Replica) startRepair(key uint32, localErr error) {
 	if _, isRunning := repairs.files[file]; isRunning || r.isClosed.Load() {
 		return
 	}
-	if len(repairs.files) >= maxReadRepairs {
+	if len(repairs.files) >= maxReadRepairs || time.Now().Before(repairs.retryTimes[file]) {
 		if isCorrupt {
 			repairs.deferRepairLocked(r, key)
 		}
@@ -279,6 +307,7 @@ func (r *Replica) startRepair(key uint32, localErr error) {
 		defer repairs.mutex.Unlock()
 		delete(repairs.files, file)
 		if err != nil && isCorrupt {
+			repairs.delayRetryLocked(file)
 			repairs.deferRepairLocked(r, key)
 		}
 	})

@@ -94,13 +94,3 @@ func (r *ReplicaStore) Delete(keys []uint32) error {
 	}
 	return err
 }
-
-// Discard turns the files of keys into garbage, and frees the keys. It is for
-// uploads that can no longer be committed. After a crash, the files may reappear.
-func (r *ReplicaStore) Discard(keys []uint32) error {
-	requests := make([]*request, len(keys))
-	for i, key := range keys {
-		requests[i] = &request{operation: operationDiscard, key: key}
-	}
-	return r.committer.commitAll(requests)
-}

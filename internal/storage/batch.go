@@ -17,8 +17,10 @@ const (
 	operationMove
 	// operationCopy appends a record that changes no entry.
 	operationCopy
-	// operationDiscard frees a key without a record of it.
+	// operationDiscard frees a key without a record of it, if source is 0 or the key still refers to it.
 	operationDiscard
+	// operationSalvage appends a file record if its key has no entry.
+	operationSalvage
 	// operationBarrier completes when all earlier requests are durable.
 	operationBarrier
 )
@@ -72,6 +74,8 @@ type batch struct {
 	segment    *segment
 	start, end location
 	writeErr   error
+	// holdsFile is set while the batch keeps the record file open, so that revokeRecords needs no descriptor.
+	holdsFile bool
 }
 
 var batchPool = sync.Pool{New: func() any { return &batch{changes: map[uint32]change{}} }}
@@ -89,6 +93,10 @@ func (b *batch) write() {
 	if b.segment, b.start, b.end, b.writeErr = b.replica.allocateRecords(b.length, b.isDirect); b.writeErr != nil {
 		return
 	}
+	if _, b.writeErr = b.segment.records.acquire(0); b.writeErr != nil {
+		return
+	}
+	b.holdsFile = true
 	for _, h := range b.headers {
 		h.bind(b.replica.salt, b.start+h.offset)
 	}
@@ -103,7 +111,17 @@ func (b *batch) write() {
 // finish publishes the changes, completes the requests and recycles the batch.
 // syncErr is the result of making it durable.
 func (b *batch) finish(syncErr error) {
-	b.publish(b.writeErr == nil && syncErr == nil)
+	isDurable := b.writeErr == nil && syncErr == nil
+	if b.holdsFile {
+		if !isDurable && b.fileCount > 0 {
+			b.revokeRecords()
+		}
+		b.segment.records.release()
+	}
+	if errors.Is(b.writeErr, ErrUnreadable) {
+		b.replica.abandonLastSegment()
+	}
+	b.publish(isDurable)
 	var queuedBytes int64
 	for _, q := range b.requests {
 		queuedBytes += q.queuedBytes
@@ -125,6 +143,18 @@ func (b *batch) finish(syncErr error) {
 	clear(b.buffers)
 	*b = batch{changes: b.changes, requests: b.requests[:0], headers: b.headers[:0], buffers: b.buffers[:0]}
 	batchPool.Put(b)
+}
+
+// revokeRecords durably removes what a failed batch has written. Its keys stay free and may get other content, in whose
+// place a replay must never find these records. If that fails, so does the disk, and its recovery gives the keys to them.
+func (b *batch) revokeRecords() {
+	size, err := b.segment.records.getSize()
+	if err == nil && size > b.start.offset() {
+		err = b.segment.records.truncate(b.start.offset())
+	}
+	if err != nil {
+		_ = b.replica.disk.fail(err) // The requests have an error already.
+	}
 }
 
 // publish makes the changes visible. If they are not durable, only deletes take effect.
@@ -190,9 +220,11 @@ func (b *batch) stage(q *request) error {
 		return b.stageStore(q)
 	case operationMove:
 		return b.stageMove(q)
+	case operationSalvage:
+		return b.stageSalvage(q)
 	case operationDiscard:
 		staged, err := b.findChange(q.key)
-		if err == nil && staged.next.state == stateStored {
+		if err == nil && staged.next.state == stateStored && (q.source == 0 || q.source == staged.next.location) {
 			b.changes[q.key] = change{previous: staged.previous}
 			b.ensureRecord()
 		}

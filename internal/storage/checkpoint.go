@@ -82,6 +82,9 @@ func (r *ReplicaStore) runCheckpoint(write func(map[uint32]entry, checkpoint) er
 func (r *ReplicaStore) tryCheckpoint(write func(map[uint32]entry, checkpoint) error) error {
 	r.mutex.Lock()
 	next := checkpoint{logLocation: r.logEnd, totals: r.totals}
+	for _, unscanned := range r.unscannedRanges {
+		next.logLocation = min(next.logLocation, unscanned.start)
+	}
 	r.checkpointEntries, r.recentEntries, r.bytesSinceCheckpoint = r.recentEntries, nil, 0
 	r.mutex.Unlock()
 

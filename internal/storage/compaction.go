@@ -76,7 +76,7 @@ func (c *compaction) run(ctx context.Context) error {
 	}
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
-	if err := r.checkOpen(); err != nil {
+	if err := cmp.Or(r.checkOpen(), r.checkFullyScanned()); err != nil {
 		return err
 	}
 	if err := r.removeSegmentsBefore(c.firstSegment); err != nil {
@@ -102,24 +102,7 @@ func (c *compaction) startSegment() error {
 		return err
 	}
 	c.firstSegment = tail.segment() + 1
-	next := r.newSegment(c.firstSegment)
-	if err := next.records.create(); err != nil {
-		return err
-	}
-	err := r.disk.syncDirectory(r.disk.createdCount.Add(1))
-	if err == nil {
-		err = r.committer.runBarrier(func() {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			r.segments = append(r.segments, next)
-			r.tail = makeLocation(next.number, 0)
-			r.logEnd = r.tail
-		})
-	}
-	if err != nil {
-		return errors.Join(err, next.records.remove())
-	}
-	return nil
+	return r.appendSegment()
 }
 
 // moveOpenWriters moves the chunks of unfinished uploads, so that compaction
@@ -166,7 +149,7 @@ func (c *compaction) isOld(at location) bool { return at != 0 && at.segment() < 
 // listOldFiles returns the files that may depend on an old segment, in log order, and the tombstones to keep.
 func (c *compaction) listOldFiles() (files []keyedEntry, tombstones []uint32, err error) {
 	keepsTombstones := !c.replica.releasesTombstones.Load()
-	err = c.replica.scanEntries(func(key uint32, e entry) {
+	err = c.replica.scanAllEntries(func(key uint32, e entry) {
 		if e.state == stateDeleted {
 			if keepsTombstones {
 				tombstones = append(tombstones, key)
@@ -248,7 +231,7 @@ func (c *compaction) moveFile(ctx context.Context, file keyedEntry) error {
 // isUnrecoverable reports whether a record is damaged, as opposed to an I/O
 // error, after which its bytes may still be there.
 func isUnrecoverable(err error) bool {
-	return errors.Is(err, ErrCorrupt) && !isReadFault(err)
+	return errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrUnreadable)
 }
 
 // moveChunks moves the old chunks of a file, and updates its header.

@@ -80,6 +80,8 @@ type Disk struct {
 	journal  journal
 	cycle    commitCycle
 	disposer disposer
+	// retainedJournals are the names that load has found or made; see retainedjournal.go.
+	retainedJournals []string
 	// tasks has the timers and the background goroutines of the replicas and the journal.
 	tasks async.Tracker
 
@@ -136,6 +138,9 @@ func OpenDisk(options Options) (*Disk, error) {
 	for _, replica := range d.replicas {
 		replica.retryCheckpoint()
 	}
+	for _, name := range d.retainedJournals {
+		d.salvageJournal(name, minSalvageDelay)
+	}
 	return d, nil
 }
 
@@ -166,6 +171,8 @@ func (d *Disk) load() (err error) {
 	for _, name := range names {
 		if id, segment, ok := parseFileName(name); ok {
 			segments[id] = append(segments[id], segment)
+		} else if strings.HasPrefix(name, retainedJournalPrefix) {
+			d.retainedJournals = append(d.retainedJournals, name)
 		} else if isTemporaryFile(name) {
 			if err := system.Remove(filepath.Join(directory, name)); err != nil {
 				return err
@@ -173,7 +180,10 @@ func (d *Disk) load() (err error) {
 		}
 	}
 	journaled, err := d.journal.readEntries()
-	if err != nil {
+	var isJournalNeeded atomic.Bool
+	if errors.Is(err, ErrUnreadable) {
+		isJournalNeeded.Store(true)
+	} else if err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -187,13 +197,18 @@ func (d *Disk) load() (err error) {
 			continue
 		}
 		d.replicas[id] = replica
-		group.Go(func() error { return replica.recover(journaled[id]) })
+		group.Go(func() error { return replica.recover(journaled[id], func() { isJournalNeeded.Store(true) }) })
 	}
 	if err := group.Wait(); err != nil || journaled == nil {
 		return err
 	}
 	// Recovery may have truncated a log, so the journal must be gone before the next append.
-	if err := system.Remove(filepath.Join(directory, journalFileName)); err != nil {
+	if isJournalNeeded.Load() {
+		err = d.retainJournal()
+	} else {
+		err = system.Remove(filepath.Join(directory, journalFileName))
+	}
+	if err != nil {
 		return err
 	}
 	return system.SyncDir(directory)
@@ -247,6 +262,8 @@ func (d *Disk) checkWrite(err error) error {
 	switch {
 	case err == nil, errors.Is(err, ErrDiskFailed):
 		return err
+	case errors.Is(err, ErrUnreadable):
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	case isOutOfSpace(err):
 		d.space.adjust(0) // the next reservation measures the free space
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)

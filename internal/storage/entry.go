@@ -12,8 +12,12 @@ const (
 	stateFree entryState = iota
 	stateStored
 	stateDeleted
-	// stateLost is a key whose index block or record header is unreadable.
+	// stateLost is a key whose index block or record header is corrupt.
 	stateLost
+	// stateUnreadable is a key whose index block has a read fault. Only a lookup has it.
+	stateUnreadable
+	// stateUnscanned is a key that is free unless an unscanned range has its record. Only a lookup has it.
+	stateUnscanned
 )
 
 // entry is what a key holds.
@@ -56,10 +60,13 @@ func (e entry) toTombstone() entry {
 	return e
 }
 
-// applyRecord returns the entry after a later record of the log. A tombstone is final.
+// applyRecord returns the entry after a record of the log. A tombstone is final, and otherwise the later record wins.
 func (e entry) applyRecord(next entry) entry {
 	if e.state == stateDeleted || next.state == stateDeleted {
 		return e.toTombstone()
+	}
+	if e.location > next.location {
+		return e
 	}
 	return next
 }
@@ -78,6 +85,10 @@ func (e entry) checkStored() error {
 		return ErrNotFound
 	case stateDeleted:
 		return ErrDeleted
+	case stateUnreadable:
+		return fmt.Errorf("%w: index block: %w", ErrCorrupt, ErrUnreadable)
+	case stateUnscanned:
+		return fmt.Errorf("%w: %w", ErrCorrupt, ErrUnscanned)
 	default:
 		return fmt.Errorf("%w: the index entry or record header is unreadable", ErrCorrupt)
 	}

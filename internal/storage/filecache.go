@@ -18,7 +18,7 @@ import (
 )
 
 // fileCache bounds the open files of a disk. It closes the least recently used
-// ones, and exceeds its limit only by files that are in a system call.
+// ones, and exceeds its limit only by files that are in a system call or pinned.
 type fileCache struct {
 	mutex     sync.Mutex
 	limit     int
@@ -36,6 +36,8 @@ type cachedFile struct {
 	// syncMutex serializes syncs: Linux reports a writeback error to only one caller.
 	syncMutex sync.Mutex
 	isDirty   atomic.Bool // a write has returned since the last sync began
+	// isPinned keeps the file open from a buffered write until its sync: Linux may forget a writeback error of a closed file.
+	isPinned atomic.Bool
 
 	// Guarded by the cache's mutex.
 	file      vfs.File
@@ -129,7 +131,7 @@ func (f *cachedFile) release() {
 // detachIfUnused returns the file that the caller must close, or nil.
 func (f *cachedFile) detachIfUnused() vfs.File {
 	file := f.file
-	if file == nil || f.userCount > 0 {
+	if file == nil || f.userCount > 0 || f.isPinned.Load() && !f.closed {
 		return nil
 	}
 	f.disk.files.openFiles.Remove(f.element)
@@ -211,8 +213,12 @@ func (f *cachedFile) prefetch(offset, length int64) {
 }
 
 func (f *cachedFile) writeAt(offset int64, buffers ...[]byte) error {
-	defer f.isDirty.Store(true)
-	return f.use(func(file vfs.File) error { return f.disk.checkWrite(file.WriteVectorAt(buffers, offset)) })
+	return f.use(func(file vfs.File) error {
+		err := file.WriteVectorAt(buffers, offset)
+		f.isPinned.Store(f.flags&vfs.Direct == 0)
+		f.isDirty.Store(true)
+		return f.disk.checkWrite(err)
+	})
 }
 
 func (f *cachedFile) startWriteback(offset, length int64) error {
@@ -237,6 +243,7 @@ func (f *cachedFile) sync() error {
 	}
 	return f.use(func(file vfs.File) error {
 		f.isDirty.Store(false)
+		f.isPinned.Store(false)
 		start := time.Now()
 		if err := file.Sync(); err != nil {
 			return f.disk.fail(err)

@@ -12,6 +12,7 @@ func (r *ReplicaStore) rebuildBlocks(damaged []int) (map[uint32]entry, error) {
 	logEnd := r.logEnd // what is published later is in recentEntries
 	r.mutex.RUnlock()
 	rebuilt := map[uint32]entry{}
+	var unscanned []byteRange
 	for _, s := range r.segments {
 		size, err := s.records.getSize()
 		if err != nil {
@@ -22,13 +23,16 @@ func (r *ReplicaStore) rebuildBlocks(damaged []int) (map[uint32]entry, error) {
 				rebuilt[key] = rebuilt[key].applyRecord(next)
 			}
 			return r.checkOpen()
-		})
+		}, func(skipped byteRange) { unscanned = append(unscanned, skipped) })
 		if err != nil {
 			return nil, err
 		}
 	}
 	// No batch may span the change, because it would publish against a lost entry.
 	err := r.committer.runBarrier(func() {
+		for _, skipped := range unscanned {
+			r.addUnscannedRange(skipped)
+		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		for key, e := range rebuilt {

@@ -89,7 +89,10 @@ func (r *ReplicaStore) writeIndex(changes map[uint32]entry, c checkpoint) error 
 			return err
 		}
 	}
-	return r.updateIndex(sortEntries(changes), c)
+	if err := r.updateIndex(sortEntries(changes), c); !errors.Is(err, ErrUnreadable) {
+		return err
+	}
+	return r.rewriteIndex(changes, c) // The bad sector may hold no block.
 }
 
 // updateIndex writes only the blocks that change. It does not sync the header or
@@ -139,6 +142,7 @@ func (r *ReplicaStore) updateIndex(changes []keyedEntry, c checkpoint) error {
 		return err
 	}
 	r.setIndex(next)
+	defer next.isPinned.Store(false) // A lost write of the header is harmless.
 	return next.writeHeader(c)
 }
 

@@ -14,6 +14,8 @@ type byteRange struct {
 	length int64
 }
 
+func (b byteRange) getEnd() location { return b.start + location(b.length) }
+
 // punchGarbage frees every range of the old segments that is not part of files.
 func (c *compaction) punchGarbage(files []keyedEntry) error {
 	r := c.replica
@@ -27,6 +29,9 @@ func (c *compaction) punchGarbage(files []keyedEntry) error {
 	}
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
+	if err := r.checkFullyScanned(); err != nil {
+		return err
+	}
 	for _, s := range r.segments {
 		if s.number >= c.firstSegment {
 			break

@@ -19,6 +19,8 @@ const (
 	headerPrefetchLength = 1024
 	// MaxReadLength bounds one read of a large file, and so a Reader's memory.
 	MaxReadLength = 256 << 10
+	// MinBlockSize divides the length of the blocks that checksums cover.
+	MinBlockSize = extentBlockSize
 )
 
 // record is a verified header, and maybe the payload, which is not verified.
@@ -216,6 +218,11 @@ func (f *Reader) Next(offset, length int64) ([]byte, error) {
 			return nil, f.replica.describeReadError(f.key, err)
 		}
 	}
+}
+
+// NextBlock is Next for a prefix within one block, so that a corrupt block later in the range does not fail it.
+func (f *Reader) NextBlock(offset, length int64) ([]byte, error) {
+	return f.Next(offset, min(length, MinBlockSize-offset%MinBlockSize))
 }
 
 // followMove switches to the current record of the file, or returns readErr if it has not moved.

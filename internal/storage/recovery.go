@@ -1,30 +1,22 @@
 package storage
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 
-	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
-const (
-	replayPrefetchLength = 8 << 10
-	markerSearchLength   = 64 << 10
-)
-
 // recover brings the index up to date with the log, and cuts off a torn tail.
-// It runs before the replica is shared.
-func (r *ReplicaStore) recover(journaled []journalEntry) error {
+// It runs before the replica is shared, and calls retainJournal if it cannot repeat a write of journaled.
+func (r *ReplicaStore) recover(journaled []journalEntry, retainJournal func()) error {
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
 	c, err := r.loadIndex()
 	if err == nil {
-		err = r.redoWrites(journaled, c.logLocation)
+		err = r.redoWrites(journaled, c.logLocation, retainJournal)
 	}
 	if err == nil {
 		err = r.recoverIndex(c)
@@ -35,14 +27,23 @@ func (r *ReplicaStore) recover(journaled []journalEntry) error {
 	return nil
 }
 
-// loadIndex returns the checkpoint of the index, or removes an unusable index and returns the zero checkpoint.
+// loadIndex returns the checkpoint of the index, or the zero checkpoint if the index is unusable.
 func (r *ReplicaStore) loadIndex() (checkpoint, error) {
-	loaded, c, err := r.index.load()
+	var loaded *index
+	var c checkpoint
+	err := r.disk.Guard().RetryRead(func() (err error) {
+		loaded, c, err = r.index.load()
+		return err
+	})
 	if err == nil {
 		r.setIndex(loaded)
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		return checkpoint{}, nil
+	case errors.Is(err, ErrUnreadable):
+		r.reportIndexRebuild(err)
+		r.setIndex(r.index.dropBlocks(nil)) // The file stays until a checkpoint replaces it.
 		return checkpoint{}, nil
 	case errors.Is(err, ErrCorrupt):
 		return checkpoint{}, r.removeIndex(err)
@@ -51,10 +52,14 @@ func (r *ReplicaStore) loadIndex() (checkpoint, error) {
 	}
 }
 
-// removeIndex durably removes the file, whose sectors may be unreadable.
-func (r *ReplicaStore) removeIndex(cause error) error {
+func (r *ReplicaStore) reportIndexRebuild(cause error) {
 	r.disk.options.Logger.Warn("rebuilding an index from the log", "replica", r.id, "error", cause)
 	r.disk.options.Metrics.rebuiltIndexes.Inc()
+}
+
+// removeIndex durably removes a file that was read and is invalid.
+func (r *ReplicaStore) removeIndex(cause error) error {
+	r.reportIndexRebuild(cause)
 	if err := r.index.remove(); err != nil {
 		return err
 	}
@@ -64,10 +69,12 @@ func (r *ReplicaStore) removeIndex(cause error) error {
 
 // redoWrites repeats the journaled writes from start on. The replay of the log then syncs them.
 // A missing file is left to recoverIndex: written here, it would seem to have all that the index refers to.
-func (r *ReplicaStore) redoWrites(entries []journalEntry, start location) error {
+func (r *ReplicaStore) redoWrites(entries []journalEntry, start location, retainJournal func()) error {
 	for _, e := range entries {
 		if s, err := r.findSegment(e.location); err == nil && e.location >= start {
-			if err := s.records.writeAt(e.location.offset(), e.records); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := s.records.writeAt(e.location.offset(), e.records); errors.Is(err, ErrUnreadable) {
+				retainJournal()
+			} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}
@@ -143,10 +150,11 @@ func (r *ReplicaStore) replayRecords(s *segmentFile, from, end location) (locati
 	if err := s.sync(); err != nil {
 		return 0, err
 	}
-	if err := s.use(func(file vfs.File) error { return file.EvictCache(alignDown(from.offset()), 0) }); err != nil {
+	// The kernel would keep a large folio that straddles the start of a shorter range.
+	if err := s.use(func(file vfs.File) error { return file.EvictCache(0, 0) }); err != nil {
 		return 0, err
 	}
-	return r.scanLog(s, from, end, r.replayEntry)
+	return r.scanLog(s, from, end, r.replayEntry, r.addUnscannedRange)
 }
 
 func (r *ReplicaStore) replayEntry(at location, key uint32, next entry) error {
@@ -163,82 +171,16 @@ func (r *ReplicaStore) replayEntry(at location, key uint32, next entry) error {
 	return r.checkpointReplay()
 }
 
-// logVisitor is told that the record at a location stores or deletes key.
-type logVisitor func(at location, key uint32, next entry) error
-
-// scanLog visits the intact records between two locations, and returns the end of the last one.
-func (r *ReplicaStore) scanLog(s *segmentFile, from, end location, visit logVisitor) (location, error) {
-	validEnd := from
-	for at := from; at < end; {
-		rec, err := r.readRecordFrom(s.cachedFile, at, replayPrefetchLength)
-		if errors.Is(err, ErrCorrupt) {
-			if at, err = r.findMarker(s, at+1, end); err == nil {
-				continue
-			}
-		}
-		if err != nil {
-			return 0, err
-		}
-		at += location(rec.header.recordLength())
-		isIntact, err := r.visitRecord(&rec, visit)
-		rec.release()
-		if err != nil {
-			return 0, err
-		}
-		if isIntact {
-			validEnd = at
-		}
-	}
-	return validEnd, nil
-}
-
-// findMarker returns the first location from which a record could start, or end.
-func (r *ReplicaStore) findMarker(s *segmentFile, from, end location) (location, error) {
-	marker := binary.LittleEndian.AppendUint32(nil, r.salt.marker())
-	window := bufferpool.Get(markerSearchLength)
-	defer window.Release()
-	for ; from < end; from += location(markerSearchLength - len(marker)) {
-		count, err := s.readAvailable(from.offset(), window.Bytes)
-		if err != nil && !errors.Is(err, ErrCorrupt) {
-			return 0, err
-		}
-		if index := bytes.Index(window.Bytes[:count], marker); index >= 0 {
-			return from + location(index), nil
-		}
-	}
-	return end, nil
-}
-
-// visitRecord visits the keys of a record unless its payload is torn.
-func (r *ReplicaStore) visitRecord(rec *record, visit logVisitor) (isIntact bool, err error) {
-	h := rec.header
-	if !h.kind().isFile() && h.kind() != kindTombstones {
-		return false, fmt.Errorf("%w: the record at %v has the unknown kind %d", ErrNewerFormat, rec.location, h.kind())
-	}
-	payload := rec.prefetched[:min(len(rec.prefetched), h.payloadLength())]
-	if len(payload) < h.payloadLength() {
-		data := bufferpool.Get(h.payloadLength())
-		defer data.Release()
-		payload = data.Bytes
-		err = r.readPayload(rec, 0, payload)
-	}
-	if errors.Is(err, ErrCorrupt) || err == nil && !h.verifyBlocks(0, payload) {
-		return false, nil
-	}
-	if err != nil {
-		return false, err
-	}
-	if h.kind().isFile() {
-		return true, visit(rec.location, h.key(), r.disk.makeStoredEntry(h, rec.location))
-	}
-	for ; len(payload) >= keySize && err == nil; payload = payload[keySize:] {
-		err = visit(rec.location, binary.LittleEndian.Uint32(payload)&MaxKey, entry{state: stateDeleted})
-	}
-	return true, err
-}
-
-// truncateLog durably removes the torn records that follow validEnd.
+// truncateLog durably removes the torn records that follow validEnd. If some of those bytes are unreadable, it keeps them all.
 func (r *ReplicaStore) truncateLog(validEnd location) error {
+	if slices.ContainsFunc(r.unscannedRanges, func(unscanned byteRange) bool { return unscanned.start >= validEnd }) {
+		// An append could fall inside the length of a torn record, where no scan would find it.
+		r.logEnd, r.needsNewSegment = r.tail, true
+		if err := r.appendSegment(); !errors.Is(err, ErrNoSpace) {
+			return err
+		}
+		return nil
+	}
 	last := &r.segments[len(r.segments)-1].records
 	if validEnd != r.tail {
 		if err := last.truncate(validEnd.offset()); err != nil {

@@ -27,6 +27,7 @@ type ReplicaStore struct {
 	overwriteMutex sync.Mutex
 
 	hasLostFiles       atomic.Bool
+	isAppendingSegment atomic.Bool
 	releasesTombstones atomic.Bool
 	freeKeys           atomic.Pointer[freeKeys]
 
@@ -35,6 +36,10 @@ type ReplicaStore struct {
 	// segments are in increasing order. Records are appended to the last one.
 	segments []*segment
 	tail     location
+	// needsNewSegment is set while the end of the last segment is unreadable, and takes no records.
+	needsNewSegment bool
+	// unscannedRanges are changed under filesMutex too; see unscanned.go.
+	unscannedRanges []byteRange
 	// logEnd follows the last record whose effect on the entries is published.
 	logEnd  location
 	writers map[*Writer]struct{} // those that have written a chunk
@@ -126,6 +131,24 @@ func (r *ReplicaStore) ListKeys() (stored, deleted Bitmap, err error) {
 func (r *ReplicaStore) scanEntries(visit func(key uint32, e entry)) error {
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
+	return r.scanEntriesLocked(visit)
+}
+
+// scanAllEntries is scanEntries for a caller that erases what no entry refers to. It fails if the entries may be incomplete.
+func (r *ReplicaStore) scanAllEntries(visit func(key uint32, e entry)) error {
+	r.filesMutex.Lock()
+	defer r.filesMutex.Unlock()
+	if err := r.scanEntriesLocked(visit); err != nil {
+		return err
+	}
+	return r.checkFullyScanned()
+}
+
+// scanEntriesLocked requires filesMutex.
+func (r *ReplicaStore) scanEntriesLocked(visit func(key uint32, e entry)) error {
+	if err := r.rescanRanges(); err != nil {
+		return err
+	}
 	snapshot, err := r.takeSnapshot()
 	if err != nil {
 		return err
@@ -178,6 +201,9 @@ func (r *ReplicaStore) findEntry(key uint32) (entry, error) {
 		defer r.overwriteMutex.Unlock()
 		e, err = r.findEntryOnce(key)
 	}
+	if errors.Is(err, ErrUnreadable) {
+		return entry{state: stateUnreadable}, nil
+	}
 	if errors.Is(err, ErrCorrupt) {
 		return entry{state: stateLost}, nil
 	}
@@ -190,7 +216,7 @@ func (r *ReplicaStore) findEntryOnce(key uint32) (entry, error) {
 	if !found {
 		e, found = r.checkpointEntries[key]
 	}
-	x, closed := r.index, r.closed
+	x, closed, isFullyScanned := r.index, r.closed, len(r.unscannedRanges) == 0
 	r.mutex.RUnlock()
 	if closed {
 		return entry{}, ErrClosed
@@ -198,7 +224,11 @@ func (r *ReplicaStore) findEntryOnce(key uint32) (entry, error) {
 	if found {
 		return e, r.disk.Err()
 	}
-	return r.readIndexEntry(x, key)
+	e, err := r.readIndexEntry(x, key)
+	if e.state == stateFree && !isFullyScanned {
+		e.state = stateUnscanned
+	}
+	return e, err
 }
 
 // setEntryLocked changes what key holds.

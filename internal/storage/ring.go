@@ -143,7 +143,9 @@ func (r *ring) commitFrame() error {
 	clear(padded[len(r.frame):])
 	err := r.file.writeAt(r.offset, padded)
 	if err == nil {
-		err = r.file.sync()
+		if err = r.file.sync(); err != nil {
+			err = r.disk.fail(err) // Recovery would repeat the frame, so its keys must not be used until then.
+		}
 	}
 	r.disk.options.Metrics.journaledBytes.Add(float64(len(padded)))
 	r.frame, r.offset = r.frame[:frameHeaderSize], r.offset+int64(len(padded))
@@ -151,16 +153,21 @@ func (r *ring) commitFrame() error {
 }
 
 // readEntries returns the entries of the journal file by replica, or nil if there is no such file.
+// With an ErrUnreadable, it returns the entries of the readable frames.
 func (j *journal) readEntries() (map[ReplicaID][]journalEntry, error) {
-	content, err := vfs.ReadFile(j.disk.options.FS, filepath.Join(j.disk.options.Directory, journalFileName))
+	content, err := j.disk.Guard().ReadFile(filepath.Join(j.disk.options.Directory, journalFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
+	return j.disk.parseJournal(content), err
+}
+
+func (d *Disk) parseJournal(content []byte) map[ReplicaID][]journalEntry {
 	entries := map[ReplicaID][]journalEntry{}
 	for offset := 0; offset+frameHeaderSize <= len(content); offset += vfs.PageSize {
 		frame := content[offset:]
 		length := int(binary.LittleEndian.Uint32(frame[8:]))
-		if binary.LittleEndian.Uint32(frame) != j.disk.getFrameMarker(int64(offset)) || length < frameHeaderSize || length > len(frame) ||
+		if binary.LittleEndian.Uint32(frame) != d.getFrameMarker(int64(offset)) || length < frameHeaderSize || length > len(frame) ||
 			binary.LittleEndian.Uint32(frame[4:]) != crc32.Checksum(frame[8:length], castagnoli) {
 			continue
 		}
@@ -171,5 +178,5 @@ func (j *journal) readEntries() (map[ReplicaID][]journalEntry, error) {
 			rest = rest[end:]
 		}
 	}
-	return entries, err
+	return entries
 }

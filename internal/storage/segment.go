@@ -85,11 +85,56 @@ func (r *ReplicaStore) findSegment(at location) (*segment, error) {
 	return nil, fmt.Errorf("%w: segment %d does not exist", ErrCorrupt, at.segment())
 }
 
+// appendSegment directs appends to a new segment. It requires filesMutex.
+func (r *ReplicaStore) appendSegment() error {
+	next := r.newSegment(r.segments[len(r.segments)-1].number + 1)
+	if err := next.records.create(); err != nil {
+		return err
+	}
+	err := r.disk.syncDirectory(r.disk.createdCount.Add(1))
+	if err == nil {
+		err = r.committer.runBarrier(func() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.segments = append(r.segments, next)
+			r.tail = makeLocation(next.number, 0)
+			r.logEnd, r.needsNewSegment = r.tail, false
+		})
+	}
+	if err != nil {
+		return errors.Join(err, next.records.remove())
+	}
+	return nil
+}
+
+// abandonLastSegment follows a write that has failed because the last page of the log is unreadable. Overwriting
+// that page would destroy its records, so the log continues in a new segment. The batch in progress calls it.
+func (r *ReplicaStore) abandonLastSegment() {
+	r.mutex.Lock()
+	r.needsNewSegment = true
+	r.mutex.Unlock()
+	if !r.isAppendingSegment.CompareAndSwap(false, true) {
+		return
+	}
+	r.disk.tasks.Go(func() {
+		defer r.isAppendingSegment.Store(false)
+		r.filesMutex.Lock()
+		defer r.filesMutex.Unlock()
+		if r.checkOpen() == nil {
+			_ = r.appendSegment() // After a failure, the next batch fails and calls abandonLastSegment again.
+		}
+	})
+}
+
 // allocateRecords returns a range at the end of the log, for whose length the caller has
 // reserved space. With isPageAligned, padding makes it start and end at a page boundary.
 func (r *ReplicaStore) allocateRecords(length int64, isPageAligned bool) (last *segment, start, end location, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.needsNewSegment {
+		r.disk.space.adjust(-length)
+		return nil, 0, 0, fmt.Errorf("%w: end of the log: %w", ErrCorrupt, ErrUnreadable)
+	}
 	if last, err = r.getSegmentWithRoomLocked(length); err != nil {
 		return nil, 0, 0, err
 	}

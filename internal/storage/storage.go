@@ -9,7 +9,7 @@
 // disk become durable together (cycle.go, journal.go). docs/formats/volume.md
 // describes the bytes.
 //
-// The design has three invariants:
+// The design has four invariants:
 //
 //   - One batch at a time decides what the keys of a replica hold (commit.go).
 //     A file becomes visible only when all of its bytes are durable.
@@ -18,6 +18,7 @@
 //     so a torn write, a hole or an abandoned upload needs no repair.
 //   - Compaction moves files through the same commit path as an upload, and
 //     removes a segment only when no key refers to it.
+//   - A read fault never counts as the absence of a record (unscanned.go).
 package storage
 
 import (
@@ -53,6 +54,10 @@ var (
 	ErrOverloaded       = errors.New("disk is overloaded")
 	ErrClosed           = errors.New("replica is closed")
 	ErrDiskFailed       = diskguard.ErrFailed
+	// ErrUnreadable accompanies ErrCorrupt if the device has failed a read. The bytes may be intact, so it justifies no erasure.
+	ErrUnreadable = diskguard.ErrBadSector
+	// ErrUnscanned is the ErrUnreadable of a key that has no entry, while the index may lack records of the log.
+	ErrUnscanned = fmt.Errorf("part of the log is not indexed, because %w", ErrUnreadable)
 )
 
 // Digest identifies content. The caller computes it; this package stores and compares it.

@@ -197,6 +197,16 @@ func (w *Writer) Close() error {
 	return nil
 }
 
+// Abort is Close for a writer that was never committed. It also frees the space of the chunks.
+func (w *Writer) Abort() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for index := range w.chunks {
+		_ = w.replica.freeChunkPages(w.getAllocatedChunkLocked(index).getPages()) // After an error, the pages remain as garbage.
+	}
+	w.finishLocked()
+}
+
 func (w *Writer) finishLocked() {
 	if r := w.replica; w.allocatedBytes > 0 {
 		r.mutex.Lock()

@@ -1,0 +1,94 @@
+package storage
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+// A journal is retained if a read fault, in it or in a log, has kept recovery from repeating all its writes. The logs
+// may then reuse its locations. So its files are appended anew, once all of it is readable, and only then is it removed.
+const (
+	retainedJournalPrefix = journalFileName + "-retained-"
+	minSalvageDelay       = time.Second
+	maxSalvageDelay       = time.Hour
+)
+
+// retainJournal renames the journal. The caller syncs the directory.
+func (d *Disk) retainJournal() error {
+	name := retainedJournalPrefix + rand.Text()
+	d.retainedJournals = append(d.retainedJournals, name)
+	return d.options.FS.Rename(filepath.Join(d.options.Directory, journalFileName), filepath.Join(d.options.Directory, name))
+}
+
+// salvageJournal calls appendRetainedFiles now, and with a growing delay until that succeeds.
+func (d *Disk) salvageJournal(name string, retryDelay time.Duration) {
+	err := d.appendRetainedFiles(filepath.Join(d.options.Directory, name))
+	if err == nil || errors.Is(err, fs.ErrNotExist) || d.Err() != nil {
+		return
+	}
+	d.options.Logger.Warn("keeping a journal that cannot be replayed", "name", name, "retry_delay", retryDelay, "error", err)
+	d.tasks.AfterFunc(retryDelay, func() { d.salvageJournal(name, min(2*retryDelay, maxSalvageDelay)) })
+}
+
+// appendRetainedFiles stores the files of the journal at path whose keys have no entry, and removes it.
+func (d *Disk) appendRetainedFiles(path string) error {
+	content, err := vfs.ReadFile(d.options.FS, path)
+	if err != nil {
+		return err
+	}
+	journaled := d.parseJournal(content)
+	for id, entries := range journaled {
+		d.mutex.Lock()
+		r, isClosed := d.replicas[id], d.replicas == nil
+		d.mutex.Unlock()
+		if isClosed {
+			return ErrClosed
+		}
+		if r == nil {
+			continue
+		}
+		if err := r.committer.commitAll(r.listSalvageRequests(entries)); err != nil {
+			return err
+		}
+		r.hasLostFiles.Store(true) // The files must be compared with the metadata.
+	}
+	return d.options.FS.Remove(path)
+}
+
+// listSalvageRequests returns a request for each file record of entries, the latest first.
+func (r *ReplicaStore) listSalvageRequests(entries []journalEntry) (requests []*request) {
+	slices.SortFunc(entries, func(a, b journalEntry) int { return cmp.Compare(a.location, b.location) })
+	for _, e := range entries {
+		for rest := header(e.records); ; {
+			length, ok := rest.parseLength(r.salt)
+			if !ok || length+rest.payloadLength() > len(rest) {
+				break
+			}
+			h := rest[:length]
+			if h.kind().isFile() {
+				requests = append(requests, &request{operation: operationSalvage, header: h, payload: [][]byte{rest[length:h.recordLength()]}})
+			}
+			rest = rest[h.recordLength():]
+		}
+	}
+	slices.Reverse(requests)
+	return requests
+}
+
+func (b *batch) stageSalvage(q *request) error {
+	staged, err := b.findChange(q.header.key())
+	if err != nil || staged.next.state != stateFree && staged.next.state != stateUnscanned {
+		if staged.next.state == stateUnreadable {
+			return staged.next.checkStored()
+		}
+		return err
+	}
+	return b.stageFile(q, staged, forMaintenance)
+}
