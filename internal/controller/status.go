@@ -56,13 +56,24 @@ func (c *Controller) describeServer(server *metadata.Server) *protocol.ServerSta
 		CertificateExpiryUnix: c.state.LastHeartbeat(server.ID).GetCertificateExpiryUnix(),
 	}
 	for _, disk := range c.state.ListDiskConditions(server) {
+		reported := findDiskStatus(c.state.LastHeartbeat(server.ID), disk.ID)
 		described.Disks = append(described.Disks, &protocol.DiskDetail{
 			Id: disk.ID, CapacityBytes: disk.CapacityBytes, FreeBytes: scheduler.GetFreeBytes(c.state, server.ID, disk.Disk),
 			ReservedBytes: disk.ReservedBytes, ReplicaCount: uint32(disk.ReplicaCount), Missing: disk.Missing, Draining: disk.Draining,
-			Path: disk.Path, Health: disk.Health, Reason: disk.Reason,
+			Path: disk.Path, Health: disk.Health, Reason: disk.Reason, UnknownBytes: reported.GetUnknownBytes(),
 		})
 	}
 	return described
+}
+
+// findDiskStatus returns nil if heartbeat does not have the disk.
+func findDiskStatus(heartbeat *protocol.HeartbeatRequest, disk uint64) *protocol.DiskStatus {
+	for _, status := range heartbeat.GetDisks() {
+		if status.Disk == disk {
+			return status
+		}
+	}
+	return nil
 }
 
 func (c *Controller) addJobs(status *protocol.ClusterStatus, volume metadata.VolumeStatus, departureCounts map[uint64]uint32) {

@@ -62,6 +62,10 @@ type ClusterStatus struct {
 	CreationError string `protobuf:"bytes,22,opt,name=creation_error,json=creationError,proto3" json:"creation_error,omitempty"`
 	// The sum of DiskStatus.uncommitted_bytes.
 	UncommittedBytes uint64 `protobuf:"varint,30,opt,name=uncommitted_bytes,json=uncommittedBytes,proto3" json:"uncommitted_bytes,omitempty"`
+	// The copies that live files lack because a volume has under three available replicas.
+	UnavailableCopyCount uint64 `protobuf:"varint,23,opt,name=unavailable_copy_count,json=unavailableCopyCount,proto3" json:"unavailable_copy_count,omitempty"`
+	// The part of move_count that makes no progress.
+	StalledMoveCount uint32 `protobuf:"varint,24,opt,name=stalled_move_count,json=stalledMoveCount,proto3" json:"stalled_move_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -243,6 +247,20 @@ func (x *ClusterStatus) GetUncommittedBytes() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetUnavailableCopyCount() uint64 {
+	if x != nil {
+		return x.UnavailableCopyCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetStalledMoveCount() uint32 {
+	if x != nil {
+		return x.StalledMoveCount
+	}
+	return 0
+}
+
 // Redundancy divides the degraded volumes that have live files by their copies: the
 // available replicas that are not known to lack a file.
 type Redundancy struct {
@@ -327,8 +345,10 @@ type ServerStatus struct {
 	Drain *DrainStatus `protobuf:"bytes,8,opt,name=drain,proto3" json:"drain,omitempty"`
 	// 0 in a cluster without credentials.
 	CertificateExpiryUnix int64 `protobuf:"varint,9,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The reachable server that has taken the address of this unreachable one, or 0.
+	ReplacedBy    uint32 `protobuf:"varint,10,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerStatus) Reset() {
@@ -424,6 +444,13 @@ func (x *ServerStatus) GetCertificateExpiryUnix() int64 {
 	return 0
 }
 
+func (x *ServerStatus) GetReplacedBy() uint32 {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return 0
+}
+
 type DrainStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replicas that have not left yet. The drain is complete at 0.
@@ -498,9 +525,11 @@ type DiskDetail struct {
 	Missing  bool `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"`
 	Draining bool `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The next three are from the server's last heartbeat. path is empty if the disk is in none of its directories.
-	Path          string     `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`
-	Health        DiskHealth `protobuf:"varint,9,opt,name=health,proto3,enum=smalti.protocol.DiskHealth" json:"health,omitempty"`
-	Reason        string     `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
+	Path   string     `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`
+	Health DiskHealth `protobuf:"varint,9,opt,name=health,proto3,enum=smalti.protocol.DiskHealth" json:"health,omitempty"`
+	Reason string     `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
+	// As in DiskStatus.
+	UnknownBytes  uint64 `protobuf:"varint,11,opt,name=unknown_bytes,json=unknownBytes,proto3" json:"unknown_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +632,13 @@ func (x *DiskDetail) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *DiskDetail) GetUnknownBytes() uint64 {
+	if x != nil {
+		return x.UnknownBytes
+	}
+	return 0
 }
 
 // Move is a replica that is being copied, or would be.
@@ -963,6 +999,8 @@ type ReplicaDetail struct {
 	GarbageBytes uint64 `protobuf:"varint,7,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	// Live files that the replica is known to lack, apart from uploads in flight.
 	MissingFileCount uint32 `protobuf:"varint,8,opt,name=missing_file_count,json=missingFileCount,proto3" json:"missing_file_count,omitempty"`
+	// The move to this replica, or its repair, makes no progress.
+	Stalled bool `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The replica that this one is taking over from, or 0.
 	Replaces   uint32 `protobuf:"varint,9,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	Compacting bool   `protobuf:"varint,10,opt,name=compacting,proto3" json:"compacting,omitempty"`
@@ -1056,6 +1094,13 @@ func (x *ReplicaDetail) GetMissingFileCount() uint32 {
 		return x.MissingFileCount
 	}
 	return 0
+}
+
+func (x *ReplicaDetail) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 func (x *ReplicaDetail) GetReplaces() uint32 {
@@ -1720,7 +1765,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\x0fsmalti.protocol\x1a internal/protocol/metadata.proto\"\xd0\a\n" +
+	"\x1dinternal/protocol/admin.proto\x12\x0fsmalti.protocol\x1a internal/protocol/metadata.proto\"\xb4\b\n" +
 	"\rClusterStatus\x127\n" +
 	"\aservers\x18\x01 \x03(\v2\x1d.smalti.protocol.ServerStatusR\aservers\x12&\n" +
 	"\x0flive_file_count\x18\x02 \x01(\x04R\rliveFileCount\x122\n" +
@@ -1746,13 +1791,15 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\vrebalancing\x18\x10 \x01(\bR\vrebalancing\x12%\n" +
 	"\x0efailure_domain\x18\x11 \x01(\tR\rfailureDomain\x12%\n" +
 	"\x0ecreation_error\x18\x16 \x01(\tR\rcreationError\x12+\n" +
-	"\x11uncommitted_bytes\x18\x1e \x01(\x04R\x10uncommittedBytes\"\xdb\x01\n" +
+	"\x11uncommitted_bytes\x18\x1e \x01(\x04R\x10uncommittedBytes\x124\n" +
+	"\x16unavailable_copy_count\x18\x17 \x01(\x04R\x14unavailableCopyCount\x12,\n" +
+	"\x12stalled_move_count\x18\x18 \x01(\rR\x10stalledMoveCount\"\xdb\x01\n" +
 	"\n" +
 	"Redundancy\x12/\n" +
 	"\x14no_copy_volume_count\x18\x01 \x01(\x04R\x11noCopyVolumeCount\x121\n" +
 	"\x15one_copy_volume_count\x18\x02 \x01(\x04R\x12oneCopyVolumeCount\x121\n" +
 	"\x15two_copy_volume_count\x18\x03 \x01(\x04R\x12twoCopyVolumeCount\x126\n" +
-	"\x17unverified_volume_count\x18\x04 \x01(\x04R\x15unverifiedVolumeCount\"\xd6\x02\n" +
+	"\x17unverified_volume_count\x18\x04 \x01(\x04R\x15unverifiedVolumeCount\"\xf7\x02\n" +
 	"\fServerStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
@@ -1762,11 +1809,14 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x121\n" +
 	"\x05disks\x18\a \x03(\v2\x1b.smalti.protocol.DiskDetailR\x05disks\x122\n" +
 	"\x05drain\x18\b \x01(\v2\x1c.smalti.protocol.DrainStatusR\x05drain\x126\n" +
-	"\x17certificate_expiry_unix\x18\t \x01(\x03R\x15certificateExpiryUnix\"|\n" +
+	"\x17certificate_expiry_unix\x18\t \x01(\x03R\x15certificateExpiryUnix\x12\x1f\n" +
+	"\vreplaced_by\x18\n" +
+	" \x01(\rR\n" +
+	"replacedBy\"|\n" +
 	"\vDrainStatus\x12'\n" +
 	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\x12!\n" +
 	"\fmoving_count\x18\x02 \x01(\rR\vmovingCount\x12!\n" +
-	"\fstuck_reason\x18\x03 \x01(\tR\vstuckReason\"\xc5\x02\n" +
+	"\fstuck_reason\x18\x03 \x01(\tR\vstuckReason\"\xea\x02\n" +
 	"\n" +
 	"DiskDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
@@ -1780,7 +1830,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x04path\x18\b \x01(\tR\x04path\x123\n" +
 	"\x06health\x18\t \x01(\x0e2\x1b.smalti.protocol.DiskHealthR\x06health\x12\x16\n" +
 	"\x06reason\x18\n" +
-	" \x01(\tR\x06reason\"\x90\x01\n" +
+	" \x01(\tR\x06reason\x12#\n" +
+	"\runknown_bytes\x18\v \x01(\x04R\funknownBytes\"\x90\x01\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
@@ -1808,7 +1859,7 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x10size_limit_bytes\x18\x03 \x01(\x04R\x0esizeLimitBytes\x12&\n" +
 	"\x0flive_file_count\x18\x04 \x01(\rR\rliveFileCount\x12,\n" +
 	"\x12deleted_file_count\x18\x05 \x01(\rR\x10deletedFileCount\x12:\n" +
-	"\breplicas\x18\x06 \x03(\v2\x1e.smalti.protocol.ReplicaDetailR\breplicas\"\xd1\x02\n" +
+	"\breplicas\x18\x06 \x03(\v2\x1e.smalti.protocol.ReplicaDetailR\breplicas\"\xeb\x02\n" +
 	"\rReplicaDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
@@ -1818,7 +1869,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12#\n" +
 	"\rgarbage_bytes\x18\a \x01(\x04R\fgarbageBytes\x12,\n" +
-	"\x12missing_file_count\x18\b \x01(\rR\x10missingFileCount\x12\x1a\n" +
+	"\x12missing_file_count\x18\b \x01(\rR\x10missingFileCount\x12\x18\n" +
+	"\astalled\x18\x0f \x01(\bR\astalled\x12\x1a\n" +
 	"\breplaces\x18\t \x01(\rR\breplaces\x12\x1e\n" +
 	"\n" +
 	"compacting\x18\n" +

@@ -58,6 +58,20 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.StalledMoveCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledMoveCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.UnavailableCopyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnavailableCopyCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.CreationError) > 0 {
 		i -= len(m.CreationError)
 		copy(dAtA[i:], m.CreationError)
@@ -299,6 +313,11 @@ func (m *ServerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacedBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedBy))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.CertificateExpiryUnix != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateExpiryUnix))
 		i--
@@ -457,6 +476,11 @@ func (m *DiskDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnknownBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnknownBytes))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.Reason) > 0 {
 		i -= len(m.Reason)
@@ -847,6 +871,16 @@ func (m *ReplicaDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stalled {
+		i--
+		if m.Stalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Unverified {
 		i--
@@ -1575,6 +1609,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UnavailableCopyCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnavailableCopyCount))
+	}
+	if m.StalledMoveCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledMoveCount))
+	}
 	if m.UncommittedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncommittedBytes))
 	}
@@ -1644,6 +1684,9 @@ func (m *ServerStatus) SizeVT() (n int) {
 	if m.CertificateExpiryUnix != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiryUnix))
 	}
+	if m.ReplacedBy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedBy))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1705,6 +1748,9 @@ func (m *DiskDetail) SizeVT() (n int) {
 	l = len(m.Reason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnknownBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnknownBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1868,6 +1914,9 @@ func (m *ReplicaDetail) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Unverified {
+		n += 2
+	}
+	if m.Stalled {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2583,6 +2632,44 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CreationError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableCopyCount", wireType)
+			}
+			m.UnavailableCopyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnavailableCopyCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledMoveCount", wireType)
+			}
+			m.StalledMoveCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledMoveCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedBytes", wireType)
@@ -3028,6 +3115,25 @@ func (m *ServerStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedBy", wireType)
+			}
+			m.ReplacedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedBy |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3409,6 +3515,25 @@ func (m *DiskDetail) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownBytes", wireType)
+			}
+			m.UnknownBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnknownBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4394,6 +4519,26 @@ func (m *ReplicaDetail) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unverified = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6130,6 +6275,44 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CreationError = stringValue
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableCopyCount", wireType)
+			}
+			m.UnavailableCopyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnavailableCopyCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledMoveCount", wireType)
+			}
+			m.StalledMoveCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledMoveCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedBytes", wireType)
@@ -6583,6 +6766,25 @@ func (m *ServerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedBy", wireType)
+			}
+			m.ReplacedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedBy |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6976,6 +7178,25 @@ func (m *DiskDetail) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Reason = stringValue
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownBytes", wireType)
+			}
+			m.UnknownBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnknownBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7981,6 +8202,26 @@ func (m *ReplicaDetail) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unverified = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -826,8 +826,10 @@ type DiskStatus struct {
 	MountPointLength uint32 `protobuf:"varint,7,opt,name=mount_point_length,json=mountPointLength,proto3" json:"mount_point_length,omitempty"`
 	// The content of sealed volumes that is neither committed nor deleted, and is kept.
 	UncommittedBytes uint64 `protobuf:"varint,13,opt,name=uncommitted_bytes,json=uncommittedBytes,proto3" json:"uncommitted_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The content that may be saved files and that the metadata lacks, as after a recovery without this disk.
+	UnknownBytes  uint64 `protobuf:"varint,14,opt,name=unknown_bytes,json=unknownBytes,proto3" json:"unknown_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskStatus) Reset() {
@@ -916,6 +918,13 @@ func (x *DiskStatus) GetUncommittedBytes() uint64 {
 	return 0
 }
 
+func (x *DiskStatus) GetUnknownBytes() uint64 {
+	if x != nil {
+		return x.UnknownBytes
+	}
+	return 0
+}
+
 // Volume is the ordered state of one volume, as its volume servers need it.
 type Volume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -941,8 +950,12 @@ type Volume struct {
 	// A retired replica may have files that are not committed, or the volume took commits when a
 	// majority of the metadata nodes restarted. Such a file may be saved, with a commit that was lost.
 	KeepsUncommitted bool `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A recovery saw fewer than two of its replicas, so a key without a commit may be a saved file. From cluster version 3 on.
+	MayLackFiles bool `protobuf:"varint,10,opt,name=may_lack_files,json=mayLackFiles,proto3" json:"may_lack_files,omitempty"`
+	// Saved files whose ids a diverged history deleted. Their tombstones from before the recovery are void. From cluster version 3 on.
+	DisputedKeys  []uint32 `protobuf:"varint,11,rep,packed,name=disputed_keys,json=disputedKeys,proto3" json:"disputed_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -1064,6 +1077,20 @@ func (x *Volume) GetKeepsUncommitted() bool {
 		return x.KeepsUncommitted
 	}
 	return false
+}
+
+func (x *Volume) GetMayLackFiles() bool {
+	if x != nil {
+		return x.MayLackFiles
+	}
+	return false
+}
+
+func (x *Volume) GetDisputedKeys() []uint32 {
+	if x != nil {
+		return x.DisputedKeys
+	}
+	return nil
 }
 
 type VolumeMember struct {
@@ -1534,6 +1561,9 @@ type HeartbeatRequest struct {
 	Leaving bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// When the server's certificate expires, or 0 without TLS.
 	CertificateExpiryUnix int64 `protobuf:"varint,9,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
+	// The volumes in which the server coordinates an upload although its own replica has closed.
+	// Delays a routine seal. From cluster version 3 on.
+	DetachedUploadVolumes []uint32 `protobuf:"varint,10,rep,packed,name=detached_upload_volumes,json=detachedUploadVolumes,proto3" json:"detached_upload_volumes,omitempty"`
 	// See WitnessRequest.
 	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1631,6 +1661,13 @@ func (x *HeartbeatRequest) GetCertificateExpiryUnix() int64 {
 		return x.CertificateExpiryUnix
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetDetachedUploadVolumes() []uint32 {
+	if x != nil {
+		return x.DetachedUploadVolumes
+	}
+	return nil
 }
 
 func (x *HeartbeatRequest) GetSeenHistory() []*history.Position {
@@ -2731,7 +2768,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\vretry_index\x18\x06 \x01(\x04R\n" +
 	"retryIndex\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xa2\x02\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xc7\x02\n" +
 	"\n" +
 	"DiskStatus\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12%\n" +
@@ -2742,7 +2779,8 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x06health\x18\x05 \x01(\x0e2\x1b.smalti.protocol.DiskHealthR\x06health\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12,\n" +
 	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\x12+\n" +
-	"\x11uncommitted_bytes\x18\r \x01(\x04R\x10uncommittedBytes\"\xa1\x04\n" +
+	"\x11uncommitted_bytes\x18\r \x01(\x04R\x10uncommittedBytes\x12#\n" +
+	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\"\xec\x04\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -2756,7 +2794,10 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x06import\x18\f \x01(\v2\x1c.smalti.protocol.ImportStateR\x06import\x12H\n" +
 	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12+\n" +
-	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\"\x9f\x02\n" +
+	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\x12$\n" +
+	"\x0emay_lack_files\x18\n" +
+	" \x01(\bR\fmayLackFiles\x12#\n" +
+	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\"\x9f\x02\n" +
 	"\fVolumeMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
@@ -2794,7 +2835,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\avolumes\x18\x01 \x03(\v2\x17.smalti.protocol.VolumeR\avolumes\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xa7\x03\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xdf\x03\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -2804,7 +2845,9 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x0ereplica_digest\x18\x06 \x01(\x06R\rreplicaDigest\x12\x16\n" +
 	"\x06cursor\x18\a \x01(\x04R\x06cursor\x12\x18\n" +
 	"\aleaving\x18\b \x01(\bR\aleaving\x126\n" +
-	"\x17certificate_expiry_unix\x18\t \x01(\x03R\x15certificateExpiryUnix\x12;\n" +
+	"\x17certificate_expiry_unix\x18\t \x01(\x03R\x15certificateExpiryUnix\x126\n" +
+	"\x17detached_upload_volumes\x18\n" +
+	" \x03(\rR\x15detachedUploadVolumes\x12;\n" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xd5\x02\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
@@ -78,7 +80,7 @@ func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus) {
 	var disks []namedDisk
 	for _, server := range storage.Servers {
 		for _, disk := range server.Disks {
-			if server.Reachable && (isFailed(disk) || isSlow(disk) || isLowOnSpace(disk)) {
+			if server.Reachable && (isFailed(disk) || isSlow(disk) || isLowOnSpace(disk) || disk.UnknownBytes > 0) {
 				name := server.Location.GetAddress() + " " + cmp.Or(disk.Path, fmt.Sprintf("disk 0x%016x", disk.Id))
 				if disk.Reason != "" {
 					name += " (" + disk.Reason + ")"
@@ -93,6 +95,9 @@ func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus) {
 	addEach(p, "Volume servers with a failed or missing disk", disks, func(disk namedDisk) (string, bool) { return disk.name, isFailed(disk.DiskDetail) })
 	addEach(p, "Volume servers with a slow disk", disks, func(disk namedDisk) (string, bool) { return disk.name, isSlow(disk.DiskDetail) })
 	addEach(p, "Volume servers with a nearly full disk", disks, func(disk namedDisk) (string, bool) { return disk.name, isLowOnSpace(disk.DiskDetail) })
+	addEach(p, "Disks with files that the metadata lacks (see docs/recovery.md#after-a-recovery)", disks, func(disk namedDisk) (string, bool) {
+		return disk.name + " (" + humanize.IBytes(disk.UnknownBytes) + ")", disk.UnknownBytes > 0
+	})
 	addEach(p, "Volume servers whose certificate has expired or expires within a day", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
 		return server.Location.GetAddress(), isExpiring(server.CertificateExpiryUnix)
 	})
