@@ -243,3 +243,19 @@ func TestMemoryAndStartupReadsAreUnderOneBytePerFile(t *testing.T) {
 	require.Equal(t, fileCount, r.GetStats().FileCount)
 	require.NoError(t, checkFile(r, fileCount-1, makeContent(0, 16)))
 }
+
+// Whether a disk has its journal depends on the timing of its batches, so the journal must keep no memory between two frames.
+func TestJournalKeepsNoMemoryBetweenFrames(t *testing.T) {
+	options := makeOptions(vfs.OS{})
+	options.Directory = t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		r := openReplicaWith(t, options)
+		before := measureHeap()
+		openJournal(t, r.disk)
+		fillReplica(t, r, 0, 20_000, 16)
+		mustStore(t, r, 20_000, 16)
+		require.NoError(t, r.checkpoint())
+		synctest.Wait()
+		require.Less(t, measureHeap()-before, int64(200_000))
+	})
+}

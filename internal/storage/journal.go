@@ -187,6 +187,7 @@ func (j *journal) run(current *ring) {
 			}
 			batches = append(batches, b)
 		}
+		clear(ready) // j.ready reuses the array, which must not keep the batches.
 		err := current.commitFrame()
 		for _, b := range batches {
 			b.replica.committer.finishBatch(b, err)

@@ -44,7 +44,7 @@ type journalEntry struct {
 type ring struct {
 	disk *Disk
 	file *cachedFile
-	// frame is being filled, and will be written at offset.
+	// frame is being filled, and will be written at offset. It is nil while it has no entry, so an idle journal keeps no memory.
 	frame  []byte
 	offset int64
 	half   int64
@@ -57,11 +57,13 @@ type ring struct {
 	reclaiming       sync.WaitGroup
 }
 
+var framePool = sync.Pool{New: func() any { return (*[maxFrameLength]byte)(vfs.AllocateAligned(maxFrameLength)) }}
+
 func createRing(d *Disk) (*ring, error) {
 	if d.GetSpace().FreeBytes < minJournalFreeBytes {
 		return nil, ErrNoSpace
 	}
-	r := &ring{disk: d, file: d.newCachedFile(journalFileName), frame: vfs.AllocateAligned(maxFrameLength)[:frameHeaderSize], replicas: map[*ReplicaStore]struct{}{}}
+	r := &ring{disk: d, file: d.newCachedFile(journalFileName), replicas: map[*ReplicaStore]struct{}{}}
 	r.file.flags = vfs.Direct
 	// Disks that share a device and have equal load then reclaim at different times.
 	r.offset = alignDown(rand.Int64N(journalHalfSize))
@@ -97,7 +99,7 @@ func (r *ring) remove() error {
 
 // makeRoom reports whether the frame can take an entry of the given length.
 func (r *ring) makeRoom(length int) bool {
-	frameLength := int64(len(r.frame) + length)
+	frameLength := int64(max(len(r.frame), frameHeaderSize) + length)
 	if frameLength > maxFrameLength {
 		return false
 	}
@@ -117,6 +119,9 @@ func (r *ring) makeRoom(length int) bool {
 
 // addEntry copies the records of a written batch to the frame.
 func (r *ring) addEntry(b *batch) {
+	if r.frame == nil {
+		r.frame = framePool.Get().(*[maxFrameLength]byte)[:frameHeaderSize]
+	}
 	r.frame = binary.LittleEndian.AppendUint32(r.frame, b.replica.id.Volume)
 	r.frame = binary.LittleEndian.AppendUint32(r.frame, b.replica.id.Replica)
 	r.frame = binary.LittleEndian.AppendUint64(r.frame, uint64(b.start))
@@ -133,7 +138,7 @@ func (d *Disk) getFrameMarker(offset int64) uint32 {
 
 // commitFrame makes the frame durable, and starts the next one.
 func (r *ring) commitFrame() error {
-	if len(r.frame) == frameHeaderSize {
+	if r.frame == nil {
 		return nil
 	}
 	binary.LittleEndian.PutUint32(r.frame, r.disk.getFrameMarker(r.offset))
@@ -148,7 +153,8 @@ func (r *ring) commitFrame() error {
 		}
 	}
 	r.disk.options.Metrics.journaledBytes.Add(float64(len(padded)))
-	r.frame, r.offset = r.frame[:frameHeaderSize], r.offset+int64(len(padded))
+	framePool.Put((*[maxFrameLength]byte)(r.frame[:maxFrameLength]))
+	r.frame, r.offset = nil, r.offset+int64(len(padded))
 	return err
 }
 
