@@ -167,7 +167,7 @@ func TestEverySizeAndKindOfReaderRoundTrips(t *testing.T) {
 	_, store := startMockCluster(t)
 	for _, size := range []int{0, 1, protocol.MaxInlineSize, protocol.MaxInlineSize + 1, maxHedgedSize, maxHedgedSize + 1} {
 		content := newContent(size)
-		for _, reader := range []io.Reader{bytes.NewReader(content), bytes.NewBuffer(content)} {
+		for _, reader := range []io.Reader{bytes.NewReader(content), io.MultiReader(bytes.NewReader(content))} {
 			info, err := store.Upload(t.Context(), reader, Attributes{})
 			require.NoError(t, err)
 			require.EqualValues(t, size, info.Size)
@@ -241,7 +241,7 @@ func TestBrokenTransfersContinueAtAnotherReplica(t *testing.T) {
 	content := newContent(3 << 20)
 	cluster.abortOffset = 500_000
 	cluster.abortCount.Store(4)
-	info, err := store.Upload(t.Context(), bytes.NewBuffer(content), Attributes{})
+	info, err := store.Upload(t.Context(), io.MultiReader(bytes.NewReader(content)), Attributes{})
 	require.NoError(t, err)
 	cluster.abortCount.Store(4)
 	requireRange(t, store, info.ID, 1, -1, content[1:])
@@ -255,7 +255,7 @@ func TestLongStreamIsSentAgainFromItsSpool(t *testing.T) {
 	content := newContent(3 * maxHedgedSize)
 	cluster.abortOffset = 2 * maxHedgedSize
 	cluster.abortCount.Store(4)
-	info, err := store.Upload(t.Context(), bytes.NewBuffer(content), Attributes{})
+	info, err := store.Upload(t.Context(), io.MultiReader(bytes.NewReader(content)), Attributes{})
 	require.NoError(t, err)
 	require.Negative(t, cluster.abortCount.Load())
 	requireRange(t, store, info.ID, 0, -1, content)
@@ -269,13 +269,13 @@ func TestLongStreamWithoutASpoolIsSentOnce(t *testing.T) {
 	cluster, store := startMockCluster(t)
 	cluster.abortOffset = maxHedgedSize + 1
 	cluster.abortCount.Store(1)
-	_, err := store.Upload(t.Context(), bytes.NewBuffer(newContent(2*maxHedgedSize)), Attributes{})
+	_, err := store.Upload(t.Context(), io.MultiReader(bytes.NewReader(newContent(2*maxHedgedSize))), Attributes{})
 	require.ErrorIs(t, err, ErrUnavailable)
 	for key := range cluster.files.Range {
 		t.Errorf("key %d was saved", key)
 	}
 	content := newContent(2 * maxHedgedSize)
-	info, err := store.Upload(t.Context(), bytes.NewBuffer(content), Attributes{})
+	info, err := store.Upload(t.Context(), io.MultiReader(bytes.NewReader(content)), Attributes{})
 	require.NoError(t, err)
 	requireRange(t, store, info.ID, 0, -1, content)
 }

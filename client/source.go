@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 
@@ -27,6 +28,8 @@ type source struct {
 	buffered *bufferpool.Content
 	// tail is the rest of a long stream.
 	tail *spool
+	// rewind restores the offset of a stream that can seek, or is nil.
+	rewind func()
 }
 
 type randomAccessReader interface {
@@ -39,16 +42,19 @@ type sizedStream interface{ ContentLength() int64 }
 
 // newSource returns a source that the caller closes.
 func (c *Client) newSource(content io.Reader) (*source, error) {
-	if file, ok := content.(randomAccessReader); ok {
-		// An *os.File that is a pipe has the methods, and fails to seek.
-		if start, err := file.Seek(0, io.SeekCurrent); err == nil {
-			if end, err := file.Seek(0, io.SeekEnd); err == nil && end > start {
-				return &source{size: end - start, head: io.NewSectionReader(file, start, end-start)}, nil
-			}
-		}
+	if section, err := getUnreadSection(content); err != nil {
+		return nil, &sourceError{err}
+	} else if section != nil {
+		return &source{size: section.Size(), head: section}, nil
 	}
 	s, bufferedSize := &source{size: -1}, maxHedgedSize+1
-	if stream, ok := content.(sizedStream); ok {
+	if seeker, ok := content.(io.Seeker); ok {
+		if start, err := seeker.Seek(0, io.SeekCurrent); err == nil {
+			s.rewind = func() { _, _ = seeker.Seek(start, io.SeekStart) } // The upload's outcome does not depend on it.
+		}
+	}
+	// As in an outgoing http.Request, a length of 0 may mean that it is unknown.
+	if stream, ok := content.(sizedStream); ok && stream.ContentLength() != 0 {
 		if s.size = stream.ContentLength(); s.size < 0 || s.size > maxHedgedSize {
 			bufferedSize = 0
 		}
@@ -68,6 +74,35 @@ func (c *Client) newSource(content io.Reader) (*source, error) {
 	}
 	s.head = io.NewSectionReader(s.buffered, 0, int64(s.buffered.Size()))
 	return s, nil
+}
+
+// getUnreadSection returns the rest of content if that can be read in place, and otherwise nil.
+// It consumes nothing, so a repeated call saves the same bytes.
+func getUnreadSection(content io.Reader) (*io.SectionReader, error) {
+	if buffer, ok := content.(*bytes.Buffer); ok {
+		content = bytes.NewReader(buffer.Bytes())
+	}
+	file, ok := content.(randomAccessReader)
+	if !ok {
+		return nil, nil
+	}
+	// An *os.File that is a pipe has the methods, and fails to seek.
+	if start, err := file.Seek(0, io.SeekCurrent); err == nil {
+		if end, err := file.Seek(0, io.SeekEnd); err == nil {
+			if _, err := file.Seek(start, io.SeekStart); err != nil || end <= start {
+				return nil, err
+			}
+			return io.NewSectionReader(file, start, end-start), nil
+		}
+	}
+	return nil, nil
+}
+
+// consumeBuffer empties a *bytes.Buffer once its content is saved, as reading it would have.
+func consumeBuffer(content io.Reader, uploadErr error) {
+	if buffer, ok := content.(*bytes.Buffer); ok && uploadErr == nil {
+		buffer.Reset()
+	}
 }
 
 // isInline reports whether the content fits in one frame.
@@ -91,6 +126,9 @@ func (s *source) close() {
 	}
 	if s.tail != nil {
 		s.tail.close()
+	}
+	if s.rewind != nil {
+		s.rewind()
 	}
 }
 

@@ -23,6 +23,9 @@ const attemptsPerID = 2
 // file. If that file cannot be written, a failure of the receiving server is an error.
 // A reader with the method ContentLength() int64 keeps nothing in memory if that
 // returns more than 8 MiB, or -1 for a long stream of unknown length.
+//
+// The offset of an io.Seeker is the same after the call, and a *bytes.Buffer is emptied only on
+// success, so a failed call can be repeated with them. Any other reader is consumed, also by a failed call.
 func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attributes) (FileInfo, error) {
 	body, err := c.newSource(content)
 	if err != nil {
@@ -81,6 +84,7 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 	if code := rpc.CodeOf(err); code == rpc.Sealed || code == rpc.Gone {
 		err = rpc.Errorf(rpc.Unavailable, "no assigned id was usable: %w", err)
 	}
+	consumeBuffer(content, err)
 	return info, exportError("upload", err)
 }
 
@@ -122,6 +126,7 @@ func (c *Client) Put(ctx context.Context, assignment Assignment, content io.Read
 	if errors.Is(err, errVolumeDropped) {
 		err = rpc.Errorf(rpc.Gone, "%s", err.Error())
 	}
+	consumeBuffer(content, err)
 	return info, exportError("put "+assignment.ID, err)
 }
 
