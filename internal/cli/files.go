@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -123,27 +122,38 @@ func (c *RemoveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
-	input := newLineReader(os.Stdin)
-	listIDs := func(yield func(string) bool) {
+	var inputErr error
+	listRows := func(yield func(listRow) bool) {
 		for _, argument := range c.IDs {
-			lines := slices.Values([]string{argument})
-			if argument == "-" {
-				lines = input.listLines
+			var list io.Reader = os.Stdin
+			if strings.ContainsAny(strings.TrimSpace(argument), "\r\n") {
+				list = strings.NewReader(argument)
+			} else if argument != "-" {
+				if !yield(listRow{text: argument}) {
+					return
+				}
+				continue
 			}
-			for line := range lines {
-				if !yield(extractID(line)) {
+			input := newLineReader(list)
+			for row := range input.listRows {
+				if !yield(row) {
 					return
 				}
 			}
+			inputErr = errors.Join(inputErr, input.Err())
 		}
 	}
-	err = runBatch(ctx, listIDs, parallelDeleteCount, func(ctx context.Context, id string) error {
-		if err := store.Delete(ctx, id); err != nil || !c.JSON {
-			return err
+	err = runBatch(ctx, listRows, parallelDeleteCount, func(ctx context.Context, row listRow) error {
+		id, err := parseRowID(row.text)
+		if err == nil {
+			err = store.Delete(ctx, id.String())
 		}
-		return printJSON(map[string]any{"fid": id, "deleted": true})
+		if err != nil || !c.JSON {
+			return row.annotateError(err)
+		}
+		return printJSON(map[string]any{"fid": id.String(), "deleted": true})
 	})
-	return errors.Join(err, input.Err())
+	return errors.Join(err, inputErr)
 }
 
 // StatCommand is "smalti stat".

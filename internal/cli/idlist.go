@@ -2,81 +2,92 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
 	"io"
-	"net/url"
-	"path/filepath"
-	"strconv"
+	"regexp"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 // lineReader reads a list of file ids, such as the output of put. Each line has an id, an
-// optional path and any further columns, separated by tabs.
-type lineReader struct{ *bufio.Scanner }
-
-func newLineReader(input io.Reader) lineReader {
-	return lineReader{bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))}
+// optional path and any further columns.
+type lineReader struct {
+	scanner *bufio.Scanner
+	// lineNumber is that of the last line read.
+	lineNumber int
+	quoteErr   error
 }
 
-// listLines skips blank lines.
-func (r lineReader) listLines(yield func(string) bool) {
-	for r.Scan() {
-		// With bare CR line ends, the other ids would be read as columns of the first.
-		for line := range strings.SplitSeq(r.Text(), "\r") {
-			if strings.TrimSpace(line) != "" && !yield(line) {
-				return
-			}
+func newLineReader(input io.Reader) *lineReader {
+	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	scanner.Split(scanLine)
+	return &lineReader{scanner: scanner}
+}
+
+// scanLine is bufio.ScanLines, except that a bare CR ends a line too.
+func scanLine(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if index := bytes.IndexAny(data, "\r\n"); index >= 0 && data[index] == '\r' && index+1 < len(data) && data[index+1] != '\n' {
+		return index + 1, data[:index], nil
+	}
+	return bufio.ScanLines(data, atEOF)
+}
+
+// listLines skips blank lines. It ends at a quoted column that spans lines, whose text would be read as rows.
+func (r *lineReader) listLines(yield func(string) bool) {
+	// After a read error, Scan still returns the incomplete last line, which can be another file's id.
+	for r.scanner.Scan() && r.scanner.Err() == nil {
+		r.lineNumber++
+		line := strings.TrimPrefix(r.scanner.Text(), "\uFEFF")
+		if hasUnclosedQuote(line) {
+			r.quoteErr = rpc.Errorf(rpc.InvalidArgument, "line %d: a quoted column does not end on its line, so the rest of the list was not read", r.lineNumber)
+			return
+		}
+		if strings.TrimSpace(line) != "" && !yield(line) {
+			return
 		}
 	}
 }
 
-// extractColumn returns a column of line without the spaces and the quotes around it, or "" if there is none.
-func extractColumn(line string, index int) string {
-	columns := strings.Split(strings.TrimSpace(strings.TrimPrefix(line, "\uFEFF")), "\t")
-	if index >= len(columns) {
-		return ""
-	}
-	text := strings.TrimSpace(columns[index])
-	if unquoted, err := strconv.Unquote(text); err == nil && strings.HasPrefix(text, `"`) {
-		return unquoted
-	}
-	return text
+var (
+	openingQuotePattern = regexp.MustCompile(`(^|[\t,;|]) *"`)
+	escapeRemover       = strings.NewReplacer(`\\`, "", `\"`, "")
+)
+
+func hasUnclosedQuote(line string) bool {
+	return strings.Count(escapeRemover.Replace(line), `"`)%2 == 1 && openingQuotePattern.MatchString(line)
 }
 
-// extractID returns the file id in an argument or in a line of put's output. Every form of a
-// file's URL is accepted too. It returns other text unchanged, for the client to refuse.
-func extractID(text string) string {
-	text = extractColumn(text, 0)
-	path, _, _ := strings.Cut(strings.TrimSpace(text), "?")
-	if _, rest, hasScheme := strings.Cut(path, "://"); hasScheme {
-		path = rest
-	}
-	path, _ = url.PathUnescape(path) // After an error it is empty, and no id.
-	// The fileUrl of /submit has a host and no scheme.
-	_, withoutHost, _ := strings.Cut(path, "/")
-	for _, candidate := range []string{path, withoutHost} {
-		if id, _, err := httpapi.ParseFilePath(candidate); err == nil {
-			return id.String()
-		}
-	}
-	return text
+// listRow is a line of a list that is not blank.
+type listRow struct {
+	lineNumber int
+	text       string
 }
 
-// extractRelativePath returns the path in a line of put's output, or else id. As tar
-// does, it removes a leading slash and refuses a path that leaves the directory.
-func extractRelativePath(line, id string) (string, error) {
-	path := extractColumn(line, 1)
-	if path == "" || path == "-" {
-		return id, nil
+func (r *lineReader) listRows(yield func(listRow) bool) {
+	r.listLines(func(line string) bool { return yield(listRow{r.lineNumber, line}) })
+}
+
+// annotateError adds the line number, if it is not 0, to err, which may be nil.
+func (r listRow) annotateError(err error) error {
+	if err == nil || r.lineNumber == 0 {
+		return err
 	}
-	relative := strings.TrimLeft(path, "/")
-	if !filepath.IsLocal(relative) || filepath.Clean(relative) == "." {
-		return "", rpc.Errorf(rpc.InvalidArgument, "%s: path %q is not inside the output directory", id, path)
+	return fmt.Errorf("line %d: %w", r.lineNumber, err)
+}
+
+// Err returns why the list was not read to its end, or nil.
+func (r *lineReader) Err() error {
+	switch err := r.scanner.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		return rpc.Errorf(rpc.InvalidArgument, "line %d exceeds %d bytes, so the rest of the list was not read; expected one file id on each line", r.lineNumber+1, bufio.MaxScanTokenSize)
+	case err != nil:
+		return fmt.Errorf("read line %d: %w", r.lineNumber+1, err)
 	}
-	return relative, nil
+	return r.quoteErr
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -12,7 +13,7 @@ import (
 
 // ListCommand is "smalti ls".
 type ListCommand struct {
-	Except      *os.File `env:"-" placeholder:"FILE" help:"Omit the files whose ids, in any spelling, are in this list; - is standard input."`
+	Except      []string `env:"-" sep:"none" placeholder:"FILE" help:"Omit the files whose ids, in any spelling or column, are in this list; - is standard input. It may be repeated."`
 	Uncommitted bool     `env:"-" help:"List instead what failed uploads have left in sealed volumes. It gets 404, and keeps its space until it is deleted."`
 	config.Connection
 }
@@ -76,27 +77,54 @@ func (c *ListCommand) Run(ctx context.Context) error {
 	}
 }
 
-// readOmittedFiles refuses a line without an id, since its file would be listed as an orphan.
 func (c *ListCommand) readOmittedFiles(settings *protocol.ImportSettings) (*fileSet, error) {
 	files := &fileSet{words: map[uint64]uint64{}, needleKeys: map[uint32][]uint64{}}
-	if c.Except == nil {
-		return files, nil
-	}
-	defer c.Except.Close()
-	input := newLineReader(c.Except)
-	for line := range input.listLines {
-		switch id, err := fileid.ParseAny(extractID(line)); {
-		case err != nil:
-			return nil, MarkUsageError(fmt.Errorf("%s: %w", c.Except.Name(), err))
-		case settings.IsReserved(id.Volume):
-			files.needleKeys[id.Volume] = append(files.needleKeys[id.Volume], id.Needle().Key)
-		case id.IsNeedle:
-			return nil, MarkUsageError(fmt.Errorf("%s: %w", c.Except.Name(), id.NewNeedleError()))
-		default:
-			files.add(id)
+	for _, path := range c.Except {
+		if err := files.addList(path, settings); err != nil {
+			return nil, MarkUsageError(fmt.Errorf("--except %s: %w", path, err))
 		}
 	}
-	return files, input.Err()
+	return files, nil
+}
+
+// addList adds the ids of every column. It refuses a line that does not start with an id, since its file would be listed as an orphan.
+func (s *fileSet) addList(path string, settings *protocol.ImportSettings) (err error) {
+	file := os.Stdin
+	if path != "-" {
+		if file, err = os.Open(path); err != nil {
+			return err
+		}
+		defer file.Close()
+	}
+	addID := func(id fileid.ID) {
+		if settings.IsReserved(id.Volume) {
+			s.needleKeys[id.Volume] = append(s.needleKeys[id.Volume], id.Needle().Key)
+		} else if !id.IsNeedle {
+			s.add(id)
+		}
+	}
+	input, isEmpty := newLineReader(file), true
+	for row := range input.listRows {
+		id, err := parseRowID(row.text)
+		if err == nil && id.IsNeedle && !settings.IsReserved(id.Volume) {
+			err = id.NewNeedleError()
+		}
+		if err != nil {
+			return row.annotateError(err)
+		}
+		addID(id)
+		for other := range findIDs(row.text) {
+			if other != id {
+				addID(other)
+			}
+		}
+		isEmpty = false
+	}
+	if isEmpty && input.Err() == nil {
+		// A failed export leaves an empty list, and all of its files would be listed as orphans.
+		return errors.New("the list has no file id; omit the flag if that is intended")
+	}
+	return input.Err()
 }
 
 type fileSet struct {

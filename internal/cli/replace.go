@@ -5,18 +5,30 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // replaceFile leaves no partial file at path, or at the target of a link, even after a power loss.
 // A device or a pipe is written through instead.
 func replaceFile(path string, content io.Reader) error {
+	return replaceFileWith(path, content, os.Rename)
+}
+
+// replaceFileWith is replaceFile with another function for its last step.
+func replaceFileWith(path string, content io.Reader, rename func(temporaryPath, path string) error) error {
 	status, err := os.Stat(path)
 	permissions := os.FileMode(0o666)
 	switch {
+	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
-	case !status.Mode().IsRegular() || isOpenAsOutput(status):
+		return err
+	case isOpenAsOutput(status):
+		_, err = io.Copy(os.Stdout, content) // Opening it again would truncate a file that the shell appends to.
+		return err
+	case !status.Mode().IsRegular():
 		return writeFile(path, content, permissions, false)
 	default:
 		permissions = status.Mode().Perm()
@@ -29,7 +41,13 @@ func replaceFile(path string, content io.Reader) error {
 	if err := writeFile(temporaryPath, content, permissions, true); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	return os.Rename(temporaryPath, path)
+	if status != nil {
+		// Only root may give a file away, and some file systems have neither owners nor modes.
+		system := status.Sys().(*syscall.Stat_t)
+		_ = os.Chown(temporaryPath, int(system.Uid), int(system.Gid))
+		_ = os.Chmod(temporaryPath, permissions)
+	}
+	return rename(temporaryPath, path)
 }
 
 // isOpenAsOutput recognizes /dev/stdout when the shell has redirected it to a file.
