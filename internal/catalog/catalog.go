@@ -4,7 +4,6 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"maps"
@@ -13,9 +12,13 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
@@ -32,6 +35,9 @@ const (
 
 // Catalog is safe for concurrent use. Only Open, StorePosition and Sync wait for the disk.
 type Catalog struct {
+	// Version selects the fields that Sync writes.
+	Version version.Active
+
 	mutex    sync.Mutex
 	entries  map[uint32]*Entry // By volume.
 	unsynced map[uint32]bool
@@ -67,22 +73,40 @@ func Open(system vfs.FS, directory string) (*Catalog, []*history.Position, error
 
 func (c *Catalog) loadVolumes() (position *history.Position, err error) {
 	content, err := c.volumesFile.read()
-	for {
+	for c.fileSize < int64(len(content)) {
 		var update Update
 		frameSize := decodeFrame(content[c.fileSize:], &update)
 		if frameSize == 0 {
-			c.hasDamagedTail = c.fileSize < int64(len(content))
-			return position, err
+			c.hasDamagedTail = true
+			c.fileSize += int64(findNextUpdate(content[c.fileSize:]))
+			continue
 		}
 		for _, entry := range update.Entries {
 			c.entries[entry.Volume.GetId()] = entry
 		}
 		for _, file := range update.DeletedFiles {
-			c.addTombstoneLocked(protocol.UnpackFile(file))
+			volume, key := protocol.UnpackFile(file)
+			if c.entries[volume] == nil {
+				c.entries[volume] = &Entry{Volume: &protocol.Volume{Id: volume}}
+			}
+			c.addTombstoneLocked(volume, key)
 		}
 		position = cmp.Or(update.Position, position)
 		c.fileSize, c.fileEntryCount = c.fileSize+int64(frameSize), c.fileEntryCount+update.countEntries()
 	}
+	return position, err
+}
+
+// findNextUpdate returns the next offset above 0 at which the frame of an Update may start, or len(data).
+// It tests the first tag, since a checksum at every offset would take quadratic time.
+func findNextUpdate(data []byte) int {
+	fields := new(Update).ProtoReflect().Descriptor().Fields()
+	for offset := 1; offset+frameHeaderSize < len(data); offset++ {
+		if number, wireType, _ := protowire.ConsumeTag(data[offset+frameHeaderSize:]); wireType == protowire.BytesType && fields.ByNumber(number) != nil {
+			return offset
+		}
+	}
+	return len(data)
 }
 
 func (u *Update) countEntries() int {
@@ -90,19 +114,24 @@ func (u *Update) countEntries() int {
 }
 
 // PutVolume records volume, which must not be modified afterwards, unless the catalog has its epoch or a later one.
+// A drop must be known to be that of the entry's volume. A volume with another secret replaces the entry.
 func (c *Catalog) PutVolume(volume *protocol.Volume) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if previous := c.entries[volume.Id]; volume.Epoch > previous.GetVolume().GetEpoch() {
-		// A drop stands for all tombstones. With another secret, another history has reused the id.
-		if len(volume.Replicas) == 0 || !bytes.Equal(volume.Secret, previous.GetVolume().GetSecret()) {
-			previous = nil
-		}
-		c.entries[volume.Id] = &Entry{
-			Volume: volume, VerifiedReplica: previous.GetVerifiedReplica(), Deleted: previous.GetDeleted(), UncommittedKeys: previous.GetUncommittedKeys(),
-		}
-		c.unsynced[volume.Id] = true
+	previous := c.entries[volume.Id]
+	switch {
+	case previous.isOfOtherVolume(volume):
+		previous = nil
+	case volume.Epoch <= previous.GetVolume().GetEpoch():
+		return
+	case volume.IsDropped():
+		// A drop stands for all tombstones.
+		volume = proto.CloneOf(volume)
+		volume.Secret, previous = previous.GetVolume().GetSecret(), nil
 	}
+	entry := cmp.Or(previous, new(Entry))
+	entry.Volume = volume
+	c.entries[volume.Id], c.unsynced[volume.Id] = entry, true
 }
 
 // HasVolume reports whether PutVolume has recorded a volume.
@@ -176,7 +205,9 @@ func (c *Catalog) ListEntries() (entries []*Entry) {
 }
 
 func (e *Entry) clone() *Entry {
-	return &Entry{Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted), UncommittedKeys: e.UncommittedKeys}
+	return &Entry{
+		Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted), UncommittedKeys: e.UncommittedKeys, RecoveryCount: e.RecoveryCount,
+	}
 }
 
 // Sync makes all earlier changes of entries durable, with the position that getPosition returns after them.
@@ -189,11 +220,16 @@ func (c *Catalog) Sync(getPosition func() *history.Position) (err error) {
 		return nil
 	}
 	update.Position = getPosition()
-	frame := encodeFrame(update)
+	var frame []byte
 	if isRewrite {
+		// With one frame for each entry, damage takes only the entries that it touches.
+		for _, entry := range update.Entries {
+			frame = append(frame, encodeFrame(&Update{Position: update.Position, Entries: []*Entry{entry}})...)
+		}
 		c.fileSize, c.fileEntryCount = 0, 0
 		err = vfs.WriteFileAtomic(c.volumesFile.system, c.volumesFile.path, frame)
 	} else {
+		frame = encodeFrame(update)
 		err = c.volumesFile.writeAt(frame, c.fileSize, true)
 	}
 	c.fileSize, c.fileEntryCount, c.hasDamagedTail = c.fileSize+int64(len(frame)), c.fileEntryCount+update.countEntries(), err != nil
@@ -214,7 +250,11 @@ func (c *Catalog) takeUnsynced() (update *Update, isRewrite bool) {
 		update.DeletedFiles = c.unsyncedTombstones
 	}
 	for volume := range volumes {
-		update.Entries = append(update.Entries, c.entries[volume].clone())
+		entry := c.entries[volume].clone()
+		if c.Version.Get() < version.Cluster3 {
+			entry.RecoveryCount = 0
+		}
+		update.Entries = append(update.Entries, entry)
 	}
 	clear(c.unsynced)
 	c.unsyncedTombstones, c.syncTime = nil, time.Now()

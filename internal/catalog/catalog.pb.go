@@ -25,16 +25,20 @@ const (
 
 // Entry is what a disk keeps about a volume of which it has or had a replica.
 type Entry struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Volume *protocol.Volume       `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its secret identifies the volume. A drop keeps it, unless release 0.2.0 recorded the drop.
+	// It has only an id if damage took the entry and left later tombstones.
+	Volume *protocol.Volume `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	// A replica on this disk that has the committed content of every live file, and no other file; or 0.
 	VerifiedReplica uint32 `protobuf:"varint,2,opt,name=verified_replica,json=verifiedReplica,proto3" json:"verified_replica,omitempty"`
 	// A bitmap of deleted keys. The replica's own tombstones are synced later, and do not outlast a compaction.
 	Deleted []uint64 `protobuf:"fixed64,3,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
 	// Keys that the disk had without a commit when the seal was final.
 	UncommittedKeys []uint32 `protobuf:"varint,4,rep,packed,name=uncommitted_keys,json=uncommittedKeys,proto3" json:"uncommitted_keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Position.recovery_count of the last log that was seen to have this volume under its id. It is stored from cluster version 3 on.
+	RecoveryCount uint32 `protobuf:"varint,5,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -93,6 +97,13 @@ func (x *Entry) GetUncommittedKeys() []uint32 {
 		return x.UncommittedKeys
 	}
 	return nil
+}
+
+func (x *Entry) GetRecoveryCount() uint32 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
 }
 
 // Update is one record of the file "volumes". Its entries replace earlier ones of the same volumes.
@@ -162,12 +173,13 @@ var File_internal_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\x1einternal/history/history.proto\x1a internal/protocol/metadata.proto\"\xa8\x01\n" +
+	"\x1einternal/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\x1einternal/history/history.proto\x1a internal/protocol/metadata.proto\"\xcf\x01\n" +
 	"\x05Entry\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12)\n" +
 	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\x12\x18\n" +
 	"\adeleted\x18\x03 \x03(\x06R\adeleted\x12)\n" +
-	"\x10uncommitted_keys\x18\x04 \x03(\rR\x0funcommittedKeys\"\x94\x01\n" +
+	"\x10uncommitted_keys\x18\x04 \x03(\rR\x0funcommittedKeys\x12%\n" +
+	"\x0erecovery_count\x18\x05 \x01(\rR\rrecoveryCount\"\x94\x01\n" +
 	"\x06Update\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12/\n" +
 	"\aentries\x18\x02 \x03(\v2\x15.smalti.catalog.EntryR\aentries\x12#\n" +

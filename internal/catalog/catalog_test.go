@@ -77,7 +77,7 @@ func TestDamagedFileIsRewritten(t *testing.T) {
 	c, _ := openCatalog(t, disk)
 	require.NoError(t, c.volumesFile.writeAt([]byte("damage"), 2, true))
 	c, _ = openCatalog(t, disk)
-	require.Empty(t, c.ListEntries())
+	require.Len(t, c.ListEntries(), 2)
 	putVolumes()
 	c, _ = openCatalog(t, disk)
 	require.Len(t, c.ListEntries(), 3)

@@ -77,6 +77,10 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 	if plan.UnknownVolumeCount > 0 {
 		missing = append(missing, fmt.Sprintf("Volume ids that no source knows: %d. They were dropped or skipped, or all their replicas are absent.", plan.UnknownVolumeCount))
 	}
+	if ids := plan.AmbiguousVolumes; len(ids) > 0 {
+		missing = append(missing, fmt.Sprintf("Volumes that have files, and a drop that may be that of another volume with their id: %d, such as %v. "+
+			"Their files would get 503, and stay on the disks.", len(ids), ids[:min(len(ids), maxListedVolumeCount)]))
+	}
 	if len(missing) == 0 {
 		missing = []string{"Nothing."}
 	}

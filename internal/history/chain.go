@@ -31,6 +31,8 @@ type Chain struct {
 	// recent is a ring of the digests of the prefixes from the length recentStart on.
 	recent      []uint64
 	recentStart uint64
+	// GetNextVolume, unless nil, supplies Position.NextVolume. It must be set before any concurrent use.
+	GetNextVolume func() uint32
 }
 
 // Append adds the batch at slot, which process proposed in lane. A process uses a slot once, so the two
@@ -67,7 +69,11 @@ func (c *Chain) GetPosition() *Position {
 	if r.Incarnation == 0 {
 		return nil
 	}
-	return &Position{Incarnation: r.Incarnation, RecoveryCount: r.RecoveryCount, Length: r.Length, Digest: r.Digest, Era: c.getCurrentEra()}
+	position := &Position{Incarnation: r.Incarnation, RecoveryCount: r.RecoveryCount, Length: r.Length, Digest: r.Digest, Era: c.getCurrentEra()}
+	if c.GetNextVolume != nil {
+		position.NextVolume = c.GetNextVolume()
+	}
+	return position
 }
 
 func (c *Chain) getCurrentEra() uint64 {
@@ -112,10 +118,10 @@ func (c *Chain) comparePosition(position *Position) Relation {
 		return Contained
 	case position.RecoveryCount < r.RecoveryCount && slices.Contains(r.Predecessors, position.Incarnation):
 		return Replaced
-	case position.RecoveryCount > r.RecoveryCount:
-		return Ahead
 	case r.Incarnation != 0 && position.Incarnation != r.Incarnation:
 		return Foreign
+	case position.RecoveryCount > r.RecoveryCount:
+		return Ahead
 	case position.Length <= r.Length && c.hasPrefix(position):
 		return Contained
 	case position.Length <= r.Length:

@@ -88,6 +88,7 @@ func TestRebuiltChain(t *testing.T) {
 	require.Equal(t, Replaced, rebuilt.Compare(position))
 	require.Equal(t, Foreign, rebuilt.Compare(appendBatches(other, 2, 1)))
 	require.Equal(t, Ahead, original.Compare(rebuilt.GetPosition()))
+	require.Equal(t, Foreign, other.Compare(rebuilt.GetPosition()))
 }
 
 func BenchmarkAppend(b *testing.B) {

@@ -34,6 +34,8 @@ type Position struct {
 	Era uint64 `protobuf:"fixed64,4,opt,name=era,proto3" json:"era,omitempty"`
 	// How often the metadata was rebuilt. Each time starts a new log.
 	RecoveryCount uint32 `protobuf:"varint,5,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	// From cluster version 3 on: the lowest unused volume id. A recovery starts above it, whichever disks are absent.
+	NextVolume    uint32 `protobuf:"varint,6,opt,name=next_volume,json=nextVolume,proto3" json:"next_volume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *Position) GetEra() uint64 {
 func (x *Position) GetRecoveryCount() uint32 {
 	if x != nil {
 		return x.RecoveryCount
+	}
+	return 0
+}
+
+func (x *Position) GetNextVolume() uint32 {
+	if x != nil {
+		return x.NextVolume
 	}
 	return 0
 }
@@ -257,13 +266,15 @@ var File_internal_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_history_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/history/history.proto\x12\x0esmalti.history\"\x95\x01\n" +
+	"\x1einternal/history/history.proto\x12\x0esmalti.history\"\xb6\x01\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x06R\x03era\x12%\n" +
-	"\x0erecovery_count\x18\x05 \x01(\rR\rrecoveryCount\"+\n" +
+	"\x0erecovery_count\x18\x05 \x01(\rR\rrecoveryCount\x12\x1f\n" +
+	"\vnext_volume\x18\x06 \x01(\rR\n" +
+	"nextVolume\"+\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\"\xec\x01\n" +

@@ -49,6 +49,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextVolume != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextVolume))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RecoveryCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryCount))
 		i--
@@ -230,6 +235,9 @@ func (m *Position) SizeVT() (n int) {
 	if m.RecoveryCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryCount))
 	}
+	if m.NextVolume != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextVolume))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -377,6 +385,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextVolume", wireType)
+			}
+			m.NextVolume = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextVolume |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -823,6 +850,25 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextVolume", wireType)
+			}
+			m.NextVolume = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextVolume |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

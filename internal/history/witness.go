@@ -15,6 +15,7 @@ type Witness struct {
 	newest     *Position
 	unchecked  []*Position
 	isReplaced atomic.Bool
+	isIgnored  atomic.Bool
 }
 
 // AddStored adds a position that was read from a disk. Disks may come from different servers, so
@@ -54,6 +55,19 @@ func (w *Witness) GetNewest() *Position {
 	}
 	return w.newest
 }
+
+// GetRecoveryCount returns that of the log which the metadata nodes have answered from.
+func (w *Witness) GetRecoveryCount() uint32 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.newest.GetRecoveryCount()
+}
+
+// SetIgnored records whether the last answer came from a metadata node that does not check positions.
+func (w *Witness) SetIgnored(isIgnored bool) { w.isIgnored.Store(isIgnored) }
+
+// IsIgnored returns the last value of SetIgnored.
+func (w *Witness) IsIgnored() bool { return w.isIgnored.Load() }
 
 // MarkReplaced records that the metadata was rebuilt since the server registered.
 func (w *Witness) MarkReplaced() { w.isReplaced.Store(true) }

@@ -49,6 +49,8 @@ func newBitmap(words []uint64) (result bitmap) {
 
 // RecoveredCluster is all of a rebuilt state but its volumes.
 type RecoveredCluster struct {
+	// Version is the highest that a source knows to have been in force. A rebuilt state has at least version.Cluster2.
+	Version version.Cluster
 	// Servers has the ids from 1 on.
 	Servers        []*Server
 	NextVolume     uint32
@@ -60,7 +62,7 @@ type RecoveredCluster struct {
 // WriteTo writes the snapshot records of the cluster and its servers.
 func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	c := newContents()
-	c.version.Raise(version.Cluster2)
+	c.version.Raise(max(r.Version, version.Cluster2))
 	c.nextVolume.Store(r.NextVolume)
 	c.settings.Store(&r.Settings)
 	c.importSettings.Store(r.ImportSettings)

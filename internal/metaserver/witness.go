@@ -81,7 +81,7 @@ func (s *Server) checkHistory(ctx context.Context, request protocol.WitnessReque
 		return err
 	}
 	// One server of another incarnation must not halt a cluster that has volumes of its own.
-	if !s.state.HasCreatedVolumes() {
+	if !s.state.HasCreatedVolumes() && s.catchUp(ctx) == nil && !s.state.HasCreatedVolumes() {
 		if err := s.log.Halt(check.Witness + " belongs to an earlier bootstrap of the cluster, whose metadata this node lacks"); err != nil {
 			return err
 		}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"math"
+
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -28,7 +30,15 @@ const (
 	AnnouncementInterval = 3 * async.TickInterval
 	// RecoveryPageBytes is the size at which a ListEvidenceResponse or a RecoveryPage ends.
 	RecoveryPageBytes = 1 << 20
+	// EpochsPerRecovery puts a rebuilt volume above every earlier copy of it, also at an absent server.
+	EpochsPerRecovery = 1 << 32
 )
+
+// IsDropped reports whether the volume, which may be nil, describes a drop.
+func (x *Volume) IsDropped() bool { return x.GetEpoch() == math.MaxUint64 }
+
+// IsRebuilt reports whether the volume, which may be nil, exists and was described by a recovery.
+func (x *Volume) IsRebuilt() bool { return x.GetEpoch() >= EpochsPerRecovery && !x.IsDropped() }
 
 // FindMember returns the replica with the given id, or nil. The receiver may be nil.
 func (x *Volume) FindMember(id uint32) *VolumeMember {

@@ -80,6 +80,8 @@ func (Provenance) EnumDescriptor() ([]byte, []int) {
 type RecoverySource struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Positions []*history.Position    `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	// The highest cluster version that it knows to be in force. Release 0.2.0 sends 0.
+	ClusterVersion uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Of a volume server.
 	Location *Location     `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
 	Rack     string        `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
@@ -91,8 +93,10 @@ type RecoverySource struct {
 	// The deletes that it has accepted, and does not know as chosen; each volume<<32 | key.
 	PendingDeletes []uint64       `protobuf:"fixed64,8,rep,packed,name=pending_deletes,json=pendingDeletes,proto3" json:"pending_deletes,omitempty"`
 	GrantedDisks   []*GrantedDisk `protobuf:"bytes,9,rep,name=granted_disks,json=grantedDisks,proto3" json:"granted_disks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The addresses of the volume servers that are announcing themselves to it.
+	AnnouncedServers []string `protobuf:"bytes,11,rep,name=announced_servers,json=announcedServers,proto3" json:"announced_servers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoverySource) Reset() {
@@ -130,6 +134,13 @@ func (x *RecoverySource) GetPositions() []*history.Position {
 		return x.Positions
 	}
 	return nil
+}
+
+func (x *RecoverySource) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 func (x *RecoverySource) GetLocation() *Location {
@@ -184,6 +195,13 @@ func (x *RecoverySource) GetPendingDeletes() []uint64 {
 func (x *RecoverySource) GetGrantedDisks() []*GrantedDisk {
 	if x != nil {
 		return x.GrantedDisks
+	}
+	return nil
+}
+
+func (x *RecoverySource) GetAnnouncedServers() []string {
+	if x != nil {
+		return x.AnnouncedServers
 	}
 	return nil
 }
@@ -784,8 +802,10 @@ type RecoveryPlan struct {
 	UndecidedIds []string `protobuf:"bytes,13,rep,name=undecided_ids,json=undecidedIds,proto3" json:"undecided_ids,omitempty"`
 	// Ids below the highest known one that no source can describe.
 	UnknownVolumeCount uint64 `protobuf:"varint,12,opt,name=unknown_volume_count,json=unknownVolumeCount,proto3" json:"unknown_volume_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Those of them that have both files and a drop, which may be that of another volume with the id.
+	AmbiguousVolumes []uint32 `protobuf:"varint,14,rep,packed,name=ambiguous_volumes,json=ambiguousVolumes,proto3" json:"ambiguous_volumes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
@@ -907,6 +927,13 @@ func (x *RecoveryPlan) GetUnknownVolumeCount() uint64 {
 		return x.UnknownVolumeCount
 	}
 	return 0
+}
+
+func (x *RecoveryPlan) GetAmbiguousVolumes() []uint32 {
+	if x != nil {
+		return x.AmbiguousVolumes
+	}
+	return nil
 }
 
 type ApplyRecoveryRequest struct {
@@ -1148,9 +1175,11 @@ var File_internal_protocol_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\x1a internal/protocol/metadata.proto\"\xfd\x02\n" +
+	" internal/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\x1a internal/protocol/metadata.proto\"\xd3\x03\n" +
 	"\x0eRecoverySource\x126\n" +
-	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x125\n" +
+	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12'\n" +
+	"\x0fcluster_version\x18\n" +
+	" \x01(\rR\x0eclusterVersion\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x121\n" +
@@ -1158,7 +1187,8 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\tis_intact\x18\x06 \x01(\bR\bisIntact\x12\x18\n" +
 	"\aprocess\x18\a \x01(\x06R\aprocess\x12'\n" +
 	"\x0fpending_deletes\x18\b \x03(\x06R\x0ependingDeletes\x12A\n" +
-	"\rgranted_disks\x18\t \x03(\v2\x1c.smalti.protocol.GrantedDiskR\fgrantedDisks\"\x80\x01\n" +
+	"\rgranted_disks\x18\t \x03(\v2\x1c.smalti.protocol.GrantedDiskR\fgrantedDisks\x12+\n" +
+	"\x11announced_servers\x18\v \x03(\tR\x10announcedServers\"\x80\x01\n" +
 	"\vGrantedDisk\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x1e\n" +
@@ -1209,7 +1239,7 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x06format\x18\x05 \x01(\rR\x06format\x12\x16\n" +
 	"\x06secret\x18\x06 \x01(\fR\x06secret\"5\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
-	"\adigests\x18\x01 \x03(\fR\adigests\"\x8d\x04\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\"\xba\x04\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1225,7 +1255,8 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	" \x03(\rR\x11incompleteVolumes\x120\n" +
 	"\x14undecided_file_count\x18\v \x01(\x04R\x12undecidedFileCount\x12#\n" +
 	"\rundecided_ids\x18\r \x03(\tR\fundecidedIds\x120\n" +
-	"\x14unknown_volume_count\x18\f \x01(\x04R\x12unknownVolumeCount\"*\n" +
+	"\x14unknown_volume_count\x18\f \x01(\x04R\x12unknownVolumeCount\x12+\n" +
+	"\x11ambiguous_volumes\x18\x0e \x03(\rR\x10ambiguousVolumes\"*\n" +
 	"\x14ApplyRecoveryRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x06R\x04plan\"\xcf\x01\n" +
 	"\x16InstallRecoveryRequest\x12\x12\n" +

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
 // source is a volume server or a metadata node.
@@ -18,6 +21,8 @@ type source struct {
 	client *rpc.Client
 	// nextVolume is the lowest id that the source may know and has not listed, or 0.
 	nextVolume uint32
+	// pendingDeletes has RecoverySource.PendingDeletes by volume, until the source has listed that volume.
+	pendingDeletes map[uint32]storage.Bitmap
 }
 
 // callSources calls all sources at once. An error names its source.
@@ -82,16 +87,26 @@ func (s *Service) coordinate(step func() error) error {
 func (s *Service) planRecovery(ctx context.Context, _ *protocol.Empty) (summary *protocol.RecoveryPlan, err error) {
 	err = s.coordinate(func() error {
 		s.plan.Store(nil)
+		if _, err := s.describeStoppedNodes(ctx); err != nil {
+			return err
+		}
+		async.Sleep(ctx, discoveryTime)
 		nodes, err := s.describeStoppedNodes(ctx)
 		if err != nil {
 			return err
 		}
-		servers, err := describeSources(ctx, s.peers, s.discoverServers(ctx))
+		// A server whose list of metadata nodes is outdated reaches only some.
+		var addresses []string
+		for _, member := range nodes {
+			addresses = append(addresses, member.AnnouncedServers...)
+		}
+		slices.Sort(addresses)
+		servers, err := describeSources(ctx, s.peers, slices.Compact(addresses))
 		if err != nil {
 			return err
 		}
 		if len(servers) == 0 {
-			return errors.New("no volume server is calling this node; start them. A cluster whose upgrade from 0.1.0 was not finalized cannot be recovered")
+			return errors.New("no volume server is calling a metadata node; start them. A cluster whose upgrade from 0.1.0 was not finalized cannot be recovered")
 		}
 		built, err := buildPlan(ctx, nodes, servers)
 		if err != nil {

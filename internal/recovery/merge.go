@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
@@ -57,13 +56,15 @@ func (m *member) isCurrent() bool {
 
 func (m *member) isOutdated() bool { return m.provenance == protocol.Provenance_PROVENANCE_OUTDATED }
 
-// mergeVolume returns nil if no source has the volume's secret.
-func mergeVolume(ctx context.Context, disks diskSet, all []*protocol.Evidence) (*mergedVolume, error) {
-	newest, err := selectNewest(all)
-	if newest == nil || err != nil {
-		return nil, err
+// newMergedVolume unites the evidence of the volume with secret. Evidence without a secret counts if isOnlySecret is set, or if it is a member's.
+func newMergedVolume(disks diskSet, all []*protocol.Evidence, secret []byte, isOnlySecret bool) *mergedVolume {
+	v := new(mergedVolume)
+	for _, evidence := range all {
+		if volume := evidence.Volume; bytes.Equal(volume.GetSecret(), secret) &&
+			(v.Volume == nil || cmp.Or(cmp.Compare(volume.NextReplica, v.NextReplica), cmp.Compare(volume.Epoch, v.Epoch)) > 0) {
+			v.Volume = volume
+		}
 	}
-	v := &mergedVolume{Volume: newest}
 	for _, replica := range v.Replicas {
 		isPresent := disks.isPresent(replica.Disk)
 		v.members = append(v.members, &member{VolumeMember: replica, isPresent: isPresent})
@@ -71,37 +72,13 @@ func mergeVolume(ctx context.Context, disks diskSet, all []*protocol.Evidence) (
 			v.absentCount++
 		}
 	}
+	isMember := func(replica *protocol.StoredReplica) bool { return v.findMember(replica.Id, replica.Disk) != nil }
 	for _, evidence := range all {
-		if evidence.Volume == nil || bytes.Equal(evidence.Volume.Secret, v.Secret) {
+		if bytes.Equal(evidence.Volume.GetSecret(), secret) || evidence.Volume == nil && (isOnlySecret || slices.ContainsFunc(evidence.Replicas, isMember)) {
 			v.addEvidence(evidence)
 		}
 	}
-	return v, v.decideFiles(ctx, disks)
-}
-
-// selectNewest returns the newest description of a volume. Two histories may have given its id to
-// different volumes, in which case only one with files counts.
-func selectNewest(all []*protocol.Evidence) (newest *protocol.Volume, err error) {
-	var secret []byte
-	for _, evidence := range all {
-		hasFiles := slices.ContainsFunc(evidence.Replicas, func(replica *protocol.StoredReplica) bool { return storage.Bitmap(replica.Stored).Count() > 0 })
-		if !hasFiles || len(evidence.Volume.GetSecret()) == 0 {
-			continue
-		}
-		if secret != nil && !bytes.Equal(secret, evidence.Volume.Secret) {
-			return nil, fmt.Errorf("two volumes with files have the id %d, one of them on disk %016x; stop the servers of the one to discard",
-				evidence.VolumeId, evidence.Replicas[0].Disk)
-		}
-		secret = evidence.Volume.Secret
-	}
-	for _, evidence := range all {
-		volume := evidence.Volume
-		isCandidate := secret == nil || len(volume.GetSecret()) == 0 || bytes.Equal(secret, volume.Secret)
-		if isCandidate && cmp.Or(cmp.Compare(volume.GetNextReplica(), newest.GetNextReplica()), cmp.Compare(volume.GetEpoch(), newest.GetEpoch())) > 0 {
-			newest = volume
-		}
-	}
-	return newest, nil
+	return v
 }
 
 func (v *mergedVolume) isDropped() bool { return len(v.Replicas) == 0 }

@@ -181,6 +181,7 @@ func TestOneSourceIsEnoughForADeleteOrADrop(t *testing.T) {
 	all[1].Deleted = keyZero
 	require.True(t, disks.merge(t, all...).deleted.Contains(0))
 	all[1] = &protocol.Evidence{Volume: metadata.EncodeDroppedVolume(7)}
+	all[1].Volume.Secret = all[0].Volume.Secret
 	require.True(t, disks.merge(t, all...).isDropped())
 }
 
@@ -189,7 +190,7 @@ func TestTwoVolumesWithOneID(t *testing.T) {
 	other := &protocol.Evidence{VolumeId: 7, Volume: newTestVolume(2), Deleted: keyZero, Replicas: []*protocol.StoredReplica{{Id: 1, Disk: 9}}}
 	other.Volume.Epoch = 5
 	require.Equal(t, "XXX", disks.describeOutcome(disks.merge(t, append(disks.listEvidence(), other)...)))
-	other.Replicas[0].Stored = keyZero
+	other.Replicas[0].Stored, other.Deleted = keyZero, nil
 	_, err := mergeVolume(t.Context(), disks, append(disks.listEvidence(), other))
 	require.ErrorContains(t, err, "two volumes with files have the id 7")
 }

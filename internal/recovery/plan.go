@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -11,9 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 const (
@@ -21,9 +25,7 @@ const (
 	// digests are therefore read in parallel.
 	volumesPerRange = 4096
 	// skippedVolumeCount exceeds the ids that a loss of the newest volumes can hide.
-	skippedVolumeCount = 1 << 16
-	// epochsPerRecovery puts a rebuilt volume above every earlier copy of it, also at an absent server.
-	epochsPerRecovery   = 1 << 32
+	skippedVolumeCount  = 1 << 16
 	maxUndecidedIDCount = 10_000
 )
 
@@ -32,7 +34,7 @@ type plan struct {
 	summary       *protocol.RecoveryPlan
 	nodes         []*source
 	recoveryCount uint32
-	predecessors  []uint64 // The first is that of a volume server, and continues.
+	predecessors  []uint64 // The first is that of the volumes, and continues.
 	pages         []*protocol.RecoveryPage
 	lastPageBytes int
 }
@@ -54,14 +56,21 @@ func (*plan) Delete(uint64) error { return nil }
 // planner builds a plan from ranges of volumes, in ascending order.
 type planner struct {
 	*plan
-	sources        []*source
-	fleet          *fleet
-	pendingDeletes map[uint32]storage.Bitmap
-	cluster        metadata.RecoveredCluster // NextVolume follows the last described volume.
-	highestVolume  uint32
+	sources       []*source
+	fleet         *fleet
+	cluster       metadata.RecoveredCluster // NextVolume follows the last described volume.
+	highestVolume uint32
 }
 
 func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
+	err := callSources(ctx, slices.Concat(nodes, servers), func(ctx context.Context, target *source) error {
+		page, err := protocol.ListEvidence.Call(ctx, target.client, &protocol.ListEvidenceRequest{FirstVolume: 1, EndVolume: 1})
+		target.nextVolume = page.GetNextVolume()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
 	p, err := newPlanner(nodes, servers)
 	if err != nil {
 		return nil, err
@@ -76,22 +85,42 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 		}
 	}
 	reserved := p.cluster.ImportSettings
-	p.skipVolumesBelow(max(p.highestVolume+1, reserved.GetEndReserved()) + skippedVolumeCount)
-	p.summary.UnknownVolumeCount -= skippedVolumeCount + uint64(reserved.GetEndReserved()-reserved.GetFirstReserved())
+	end, skippedCount := uint64(max(p.highestVolume+1, reserved.GetEndReserved())), drawSkippedVolumeCount(p.recoveryCount)
+	if end+skippedCount >= math.MaxUint32 {
+		return nil, fmt.Errorf("no volume ids are left above %d", end)
+	}
+	p.skipVolumesBelow(uint32(end + skippedCount))
+	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.GetEndReserved()-reserved.GetFirstReserved())
 	p.cluster.Servers = p.fleet.servers
 	p.fleet.summarize(p.summary)
 	return p.plan, p.cluster.WriteTo(p.plan)
 }
 
+// drawSkippedVolumeCount returns the gap above the highest known id. An earlier recovery may have started from the same
+// id, so the gap grows with recoveryCount. Its random part is for a recovery of which no source knows.
+func drawSkippedVolumeCount(recoveryCount uint32) uint64 {
+	return (2*uint64(max(recoveryCount, 1))-1)*skippedVolumeCount + rand.Uint64N(skippedVolumeCount)
+}
+
 func newPlanner(nodes, servers []*source) (p *planner, err error) {
+	incarnation, err := selectIncarnation(slices.Concat(nodes, servers))
+	if err != nil {
+		return nil, err
+	}
 	p = &planner{
-		plan:           &plan{summary: &protocol.RecoveryPlan{Id: rand.Uint64()}, nodes: nodes},
-		pendingDeletes: map[uint32]storage.Bitmap{},
+		plan: &plan{summary: &protocol.RecoveryPlan{Id: rand.Uint64()}, nodes: nodes},
 		// The operator resumes compaction, and with it the drop of volumes, after checking the result.
 		cluster: metadata.RecoveredCluster{NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
 	}
+	if incarnation != 0 {
+		p.predecessors = []uint64{incarnation}
+	}
 	for _, described := range slices.Concat(servers, nodes) {
+		p.cluster.Version = max(p.cluster.Version, version.DecodeCluster(described.ClusterVersion))
 		for _, position := range described.Positions {
+			if position.NextVolume != 0 {
+				p.cluster.Version, p.highestVolume = max(p.cluster.Version, version.Cluster3), max(p.highestVolume, position.NextVolume-1)
+			}
 			p.recoveryCount = max(p.recoveryCount, position.RecoveryCount+1)
 			if !slices.Contains(p.predecessors, position.Incarnation) {
 				p.predecessors = append(p.predecessors, position.Incarnation)
@@ -102,11 +131,15 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		if len(member.Positions) > 0 {
 			p.summary.SurvivingNodes = append(p.summary.SurvivingNodes, member.client.Address())
 		}
+		if slices.ContainsFunc(member.Positions, func(position *history.Position) bool { return position.Incarnation != incarnation }) {
+			continue
+		}
+		member.pendingDeletes = map[uint32]storage.Bitmap{}
 		for _, file := range member.PendingDeletes {
 			volume, key := protocol.UnpackFile(file)
-			keys := p.pendingDeletes[volume]
+			keys := member.pendingDeletes[volume]
 			keys.Add(key)
-			p.pendingDeletes[volume] = keys
+			member.pendingDeletes[volume] = keys
 		}
 	}
 	p.fleet, err = newFleet(nodes, servers)
@@ -135,6 +168,9 @@ func (p *planner) listNextRange(ctx context.Context) (map[uint32][]*protocol.Evi
 			target.nextVolume = page.NextVolume
 			mutex.Lock()
 			for _, evidence := range page.Evidence {
+				// They are deletes of the volume that this source has under the id.
+				(*storage.Bitmap)(&evidence.Deleted).AddAll(target.pendingDeletes[evidence.VolumeId])
+				delete(target.pendingDeletes, evidence.VolumeId)
 				byVolume[evidence.VolumeId] = append(byVolume[evidence.VolumeId], evidence)
 			}
 			mutex.Unlock()
@@ -147,16 +183,24 @@ func (p *planner) listNextRange(ctx context.Context) (map[uint32][]*protocol.Evi
 
 func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protocol.Evidence) error {
 	ids := slices.Sorted(maps.Keys(evidence))
-	volumes := make([]*mergedVolume, len(ids))
+	volumes, isAmbiguous := make([]*mergedVolume, len(ids)), make([]bool, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, id := range ids {
 		for _, described := range evidence[id] {
 			if settings := described.Volume.GetImportSettings(); settings.GetRevision() > p.cluster.ImportSettings.GetRevision() {
 				p.cluster.ImportSettings = settings
 			}
+			p.cluster.Version = max(p.cluster.Version, version.DecodeCluster(described.Volume.GetFormat()))
+		}
+		all := evidence[id]
+		for _, member := range p.nodes {
+			all = append(all, &protocol.Evidence{Deleted: member.pendingDeletes[id]})
 		}
 		group.Go(func() (err error) {
-			volumes[index], err = mergeVolume(ctx, p.fleet, append(evidence[id], &protocol.Evidence{Deleted: p.pendingDeletes[id]}))
+			volumes[index], err = mergeVolume(ctx, p.fleet, all)
+			if isAmbiguous[index] = errors.Is(err, errAmbiguousDrop); isAmbiguous[index] {
+				return nil
+			}
 			return err
 		})
 	}
@@ -164,7 +208,10 @@ func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protoco
 		return err
 	}
 	for index, volume := range volumes {
-		p.highestVolume = ids[index]
+		p.highestVolume = max(p.highestVolume, ids[index])
+		if isAmbiguous[index] {
+			p.summary.AmbiguousVolumes = append(p.summary.AmbiguousVolumes, ids[index])
+		}
 		if volume == nil {
 			continue
 		}
@@ -202,5 +249,5 @@ func (p *planner) addVolume(volume *mergedVolume) error {
 	if volume.mayLackFiles() {
 		p.summary.IncompleteVolumes = append(p.summary.IncompleteVolumes, volume.Id)
 	}
-	return volume.seal(uint64(p.recoveryCount)*epochsPerRecovery, p.fleet.findServerID).WriteTo(p.plan)
+	return volume.seal(uint64(p.recoveryCount)*protocol.EpochsPerRecovery, p.fleet.findServerID).WriteTo(p.plan)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 const (
@@ -58,6 +59,12 @@ func NewService(state *metadata.State, log *replog.Log, environment node.Environ
 	s := &Service{
 		state: state, log: log, peers: environment.Peers, process: rand.Uint64(),
 		announcementTimes: map[string]time.Time{}, activated: async.NewSignal(),
+	}
+	log.History().GetNextVolume = func() uint32 {
+		if state.ClusterVersion() < version.Cluster3 {
+			return 0
+		}
+		return state.NextVolumeID()
 	}
 	protocol.AnnounceServer.Handle(environment.RPC, s.recordAnnouncement)
 	protocol.DescribeSource.Handle(environment.RPC, s.describeSource)
@@ -97,13 +104,11 @@ func (s *Service) recordAnnouncement(_ context.Context, location *protocol.Locat
 	return new(protocol.Empty), nil
 }
 
-// discoverServers returns the addresses of the volume servers that announce themselves during the call.
-func (s *Service) discoverServers(ctx context.Context) []string {
-	startTime := time.Now()
-	async.Sleep(ctx, discoveryTime)
+// listAnnouncedServers returns the addresses of the volume servers that announced themselves in the last discoveryTime.
+func (s *Service) listAnnouncedServers() []string {
 	s.announcementMutex.Lock()
 	defer s.announcementMutex.Unlock()
-	maps.DeleteFunc(s.announcementTimes, func(_ string, last time.Time) bool { return last.Before(startTime) })
+	maps.DeleteFunc(s.announcementTimes, func(_ string, last time.Time) bool { return time.Since(last) > discoveryTime })
 	return slices.Sorted(maps.Keys(s.announcementTimes))
 }
 
@@ -111,6 +116,7 @@ func (s *Service) describeSource(ctx context.Context, _ *protocol.Empty) (*proto
 	keys, err := s.log.ListPendingKeys(ctx)
 	source := &protocol.RecoverySource{
 		IsIntact: s.log.Status().Intact, Process: s.process,
+		ClusterVersion: uint32(s.state.ClusterVersion()), AnnouncedServers: s.listAnnouncedServers(),
 		PendingDeletes: slices.DeleteFunc(keys, func(key uint64) bool { return !metadata.IsDeleteConflictKey(key) }),
 	}
 	for _, server := range s.state.Servers() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/catalog"
 	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/version"
@@ -25,7 +27,10 @@ func (m *Manager) openCatalog(d *storage.Disk) *catalog.Catalog {
 		m.config.Logger.Error("read the catalog", "disk", d.Directory(), "error", d.Guard().Fail(err))
 	}
 	for _, position := range positions {
-		m.witness.AddStored(position)
+		// A log that has checked the disk stands for those that it replaced.
+		if !slices.ContainsFunc(positions, func(other *history.Position) bool { return other.RecoveryCount > position.RecoveryCount }) {
+			m.witness.AddStored(position)
+		}
 	}
 	return opened
 }
@@ -33,10 +38,20 @@ func (m *Manager) openCatalog(d *storage.Disk) *catalog.Catalog {
 // recordVolumeLocked adds volume to the catalogs of the disks that have or had a replica of it.
 func (m *Manager) recordVolumeLocked(volume *protocol.Volume) {
 	for _, d := range m.listGrantedDisksLocked() {
-		if d.catalog.HasVolume(volume.Id) || slices.ContainsFunc(volume.Replicas, func(member *protocol.VolumeMember) bool { return member.Disk == d.ID() }) {
-			d.catalog.PutVolume(volume)
+		isMember := slices.ContainsFunc(volume.Replicas, func(member *protocol.VolumeMember) bool { return member.Disk == d.ID() })
+		if !isMember && !d.catalog.HasVolume(volume.Id) {
+			continue
+		}
+		// The entry of another volume with this id stays as long as its files.
+		if m.matchesCatalog(d, volume) || isMember && !d.hasStoreLocked(volume.Id) {
+			m.putVolume(d, volume)
 		}
 	}
+}
+
+func (m *Manager) putVolume(d *disk, volume *protocol.Volume) {
+	d.catalog.PutVolume(volume)
+	d.catalog.SetRecoveryCount(volume, m.witness.GetRecoveryCount())
 }
 
 // syncCatalog precedes the creation and the erasure of a replica, so the disk refuses metadata that lacks the cause.
@@ -44,6 +59,7 @@ func (m *Manager) syncCatalog(d *disk) error {
 	if m.config.Version.Get() < version.Cluster2 {
 		return nil
 	}
+	d.catalog.Version.Raise(m.config.Version.Get())
 	return d.catalog.Sync(m.witness.GetNewest)
 }
 
@@ -87,7 +103,7 @@ func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) 
 	return nil
 }
 
-// loadFileStates is session.GetFileStates, after it has repeated the deletes that a recovery missed because the disk was absent.
+// loadFileStates is session.GetFileStates, after it has repeated the deletes, or the drop, that a recovery missed because the disk was absent.
 func (m *Manager) loadFileStates(ctx context.Context, d *disk, id storage.ReplicaID) (*protocol.GetFileStatesResponse, error) {
 	states, err := m.session.GetFileStates(ctx, id.Volume, id.Replica)
 	// In any other volume, a history that lacks a delete may have issued its id again.
@@ -95,6 +111,9 @@ func (m *Manager) loadFileStates(ctx context.Context, d *disk, id storage.Replic
 		return states, err
 	}
 	missed := d.catalog.ListTombstonesExcept(id.Volume, states.Deleted)
+	if recorded := d.catalog.GetVolume(id.Volume); recorded.IsDropped() && bytes.Equal(recorded.Secret, states.Volume.Secret) {
+		missed = storage.Bitmap(states.Committed).Subtract(states.Deleted)
+	}
 	var files []uint64
 	for key := range missed.Keys() {
 		files = append(files, protocol.PackFile(id.Volume, key))

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -30,6 +31,7 @@ const (
 
 // runErasure erases the disk's retired replicas and displaced copies.
 func (m *Manager) runErasure(ctx context.Context, d *disk) {
+	m.workers.Go(func() { m.runCatalogChecks(ctx, d) })
 	var kept, failed []*storage.ReplicaStore
 	for retry := time.Tick(erasureRetryInterval); ; {
 		var retired []*storage.ReplicaStore
@@ -82,7 +84,11 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 			return err
 		}
 		uncommitted = stored.Subtract(states.Committed).Subtract(states.Deleted)
-		if err := m.compareRetired(d, store, states.Volume, stored.Intersect(states.Committed).Subtract(states.Deleted)); err != nil {
+		live := stored.Intersect(states.Committed).Subtract(states.Deleted)
+		if err := m.checkOtherCopies(states.Volume, live); err != nil {
+			return err
+		}
+		if err := m.compareRetired(d, store, states.Volume, live); err != nil {
 			return err
 		}
 	}
@@ -101,6 +107,27 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 		return nil
 	}
 	return store.Compact(m.ctx, nil)
+}
+
+// checkOtherCopies fails unless two replicas of volume hold each key of live. A move has checked that before
+// it retired its source, but a recovery from outdated sources retires replicas that it has never seen.
+func (m *Manager) checkOtherCopies(volume *protocol.Volume, live storage.Bitmap) error {
+	if !volume.IsRebuilt() {
+		return nil
+	}
+	var heldOnce storage.Bitmap
+	for _, member := range volume.Replicas {
+		states, err := m.session.GetFileStates(m.ctx, volume.Id, member.Id)
+		if err != nil {
+			return err
+		}
+		live = live.Subtract(heldOnce.Intersect(states.Held)).Subtract(states.Deleted)
+		heldOnce.AddAll(states.Held)
+	}
+	if fileCount := live.Count(); fileCount > 0 {
+		return fmt.Errorf("the replica is kept, because fewer than two others hold %d of its files", fileCount)
+	}
+	return nil
 }
 
 // compareRetired keeps the copies of live files that have other content, if the replica took uploads and was never verified.

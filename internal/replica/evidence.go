@@ -106,6 +106,9 @@ func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidence
 
 func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error) {
 	evidence := &protocol.Evidence{VolumeId: volume.id, Volume: volume.entry.GetVolume(), UncommittedKeys: volume.entry.GetUncommittedKeys()}
+	if evidence.Volume.GetEpoch() == 0 {
+		evidence.Volume = nil // Damage has left only tombstones.
+	}
 	var deleted storage.Bitmap
 	deleted.AddAll(volume.entry.GetDeleted())
 	for _, store := range volume.stores {

@@ -89,7 +89,7 @@ func (m *Manager) ApplyListing(volumes map[uint32]*protocol.Volume, index uint64
 	defer m.mutex.Unlock()
 	for _, d := range m.listGrantedDisksLocked() {
 		for id := range d.stores {
-			if isRetired(volumes[id.Volume], id.Replica) {
+			if volume := volumes[id.Volume]; isRetired(volume, id.Replica) && m.matchesCatalog(d, volume) {
 				d.retireLocked(id)
 			}
 		}
@@ -110,7 +110,7 @@ func (m *Manager) ApplyVolume(volume *protocol.Volume) {
 	}
 	if current != nil {
 		for _, member := range current.Volume().Replicas {
-			if d := m.findUsableDiskLocked(member.Disk); d != nil && isRetired(volume, member.Id) {
+			if d := m.findUsableDiskLocked(member.Disk); d != nil && isRetired(volume, member.Id) && m.matchesCatalog(d, volume) {
 				d.retireLocked(storage.ReplicaID{Volume: volume.Id, Replica: member.Id})
 			}
 		}
@@ -189,6 +189,9 @@ func (m *Manager) findLocalMemberLocked(volume *protocol.Volume) (id storage.Rep
 	for _, member := range volume.Replicas {
 		if member.Server == m.session.ServerID() && d == nil {
 			id, d = storage.ReplicaID{Volume: volume.Id, Replica: member.Id}, m.findUsableDiskLocked(member.Disk)
+			if d != nil && !m.matchesCatalog(d, volume) {
+				d = nil
+			}
 		}
 	}
 	return id, d

@@ -17,6 +17,17 @@ import (
 type uncommittedSet struct {
 	mutex sync.Mutex
 	sizes map[*storage.ReplicaStore]map[uint32]int64 // By key. None is empty.
+	// foreignBytes has, by disk, the size of the stores with files that the metadata lacks.
+	foreignBytes map[uint64]uint64
+}
+
+func (s *uncommittedSet) setForeignBytes(disk, byteCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.foreignBytes == nil {
+		s.foreignBytes = map[uint64]uint64{}
+	}
+	s.foreignBytes[disk] = byteCount
 }
 
 // put replaces the files of store.

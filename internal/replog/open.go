@@ -134,7 +134,7 @@ func OpenNode(config NodeConfig, machine StateMachine, driver Driver, now time.D
 		n.counters.DiscardedDisks++
 		err = n.load(config.formatGenerationPath(generation + 1))
 	} else if err == nil && n.core.Status().Phase != consensus.PhaseRecovering {
-		err = config.removeGenerations(generations[:len(generations)-1])
+		err = config.removeEarlierGenerations(generations)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open replicated log in %s: %w", config.Directory, err), lock.Close())

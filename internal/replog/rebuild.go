@@ -3,6 +3,8 @@ package replog
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/async"
@@ -13,6 +15,8 @@ import (
 const (
 	// A generation does not count while a file has its name and stagedSuffix.
 	stagedSuffix = ".staged"
+	// replacedFileName marks the generation that a rebuild has replaced.
+	replacedFileName = "replaced"
 	// slotsPerRecovery is more than a log uses in ten years.
 	slotsPerRecovery = 1 << 48
 )
@@ -36,8 +40,26 @@ func (l *Log) StageRebuild(origin *history.Record, state Changes) (activate func
 	if err != nil {
 		return nil, err
 	}
-	activate = func() error { return errors.Join(c.FS.Remove(directory+stagedSuffix), c.FS.SyncDir(c.Directory)) }
+	activate = func() error {
+		// The state of a surviving node is evidence that no other disk may have, and the rebuild may be wrong.
+		previous := filepath.Join(c.formatGenerationPath(slices.Max(generations)), replacedFileName)
+		if err := vfs.WriteFileAtomic(c.FS, previous, nil); err != nil {
+			return err
+		}
+		return errors.Join(c.FS.Remove(directory+stagedSuffix), c.FS.SyncDir(c.Directory))
+	}
 	return activate, c.createLog(directory, origin.RecoveryCount, changesWithHistory{state, record})
+}
+
+// removeEarlierGenerations keeps the last of generations, and the one before it if a rebuild replaced that.
+func (c NodeConfig) removeEarlierGenerations(generations []int) error {
+	earlier := generations[:len(generations)-1]
+	if last := len(earlier) - 1; last >= 0 {
+		if _, err := vfs.ReadFile(c.FS, filepath.Join(c.formatGenerationPath(earlier[last]), replacedFileName)); !errors.Is(err, fs.ErrNotExist) {
+			earlier = earlier[:last]
+		}
+	}
+	return c.removeGenerations(earlier)
 }
 
 // ListPendingKeys returns the conflict keys of the batches that the node has accepted, and does not know as chosen.

@@ -46,3 +46,16 @@ func TestNodeThatMissedTheActivationDiscardsItsState(t *testing.T) {
 	cluster.requireState(append(cluster[:2].commitMany(5, 0), rebuiltKey))
 	require.False(t, cluster[2].machine.contains(oldKey))
 }
+
+func TestRebuildKeepsTheGenerationThatItReplaced(t *testing.T) {
+	node := startCluster(t, 1, Limits{})[0]
+	for _, expected := range [][]string{{"generation-1", "generation-2", "lock"}, {"generation-2", "generation-3", "lock"}} {
+		activate := node.stageRebuild()
+		require.NoError(t, node.stop())
+		require.NoError(t, activate())
+		node.start()
+		names, err := node.disk.ReadDir(testDirectory)
+		require.NoError(t, err)
+		require.Equal(t, expected, names)
+	}
+}

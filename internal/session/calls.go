@@ -23,6 +23,9 @@ const (
 
 var errNoMajority = rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes answered in time")
 
+var errHistoryIgnored = rpc.Errorf(rpc.Unavailable, "a metadata node has the binary and the state from before the upgrade from 0.1.0, "+
+	"which this server saw finalized; upgrade the metadata nodes, and run smalti admin recover")
+
 func isRetryable(err error) bool { return rpc.CodeOf(err).IsNodeSpecific() }
 
 // metadataCall is a procedure of the metadata nodes, with its own estimate of when to try another node.
@@ -41,6 +44,17 @@ func newCall[Request, Response any](
 
 // callOnce tries each node at most once.
 func (c *metadataCall[Request, Response]) callOnce(ctx context.Context, request *Request) (*Response, error) {
+	if c.witness.IsIgnored() {
+		// Most responses have no position. This call has one, and does not make the server look reachable.
+		if _, err := newCall(c.group, c.witness, protocol.ListVolumes, 0).send(ctx, new(protocol.ListVolumesRequest)); err != nil {
+			return nil, err
+		}
+		c.witness.SetIgnored(false)
+	}
+	return c.send(ctx, request)
+}
+
+func (c *metadataCall[Request, Response]) send(ctx context.Context, request *Request) (*Response, error) {
 	var seen []*history.Position
 	if witnessed, isWitnessed := any(request).(protocol.WitnessRequest); isWitnessed {
 		seen = c.witness.ListPositions()
@@ -49,6 +63,9 @@ func (c *metadataCall[Request, Response]) callOnce(ctx context.Context, request 
 	response, err := c.procedure.CallHedged(ctx, &c.hedger, c.group.Clients(), request)
 	if witnessed, isWitnessed := any(response).(protocol.WitnessResponse); isWitnessed && witnessed.GetHistory() != nil {
 		c.witness.Advance(seen, witnessed.GetHistory())
+	} else if isWitnessed && err == nil && len(seen) > 0 {
+		c.witness.SetIgnored(true)
+		return nil, errHistoryIgnored
 	} else if len(seen) > 0 && rpc.CodeOf(err) == rpc.Gone {
 		c.witness.MarkReplaced()
 		return nil, rpc.Errorf(rpc.Unavailable, "this volume server is restarting: %v", err)

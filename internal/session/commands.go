@@ -94,6 +94,23 @@ func (s *Session) MayHaveReplica(ctx context.Context, volume uint32) (bool, erro
 	return slices.ContainsFunc(response.Volumes[0].Replicas, func(member *protocol.VolumeMember) bool { return member.Server == s.ServerID() }), nil
 }
 
+// FindVolumes returns the volumes with the given ids, as of the feed's cursor or later. It omits those that the metadata does not know.
+func (s *Session) FindVolumes(ctx context.Context, ids []uint32) (map[uint32]*protocol.Volume, error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	volumes := map[uint32]*protocol.Volume{}
+	for page := range slices.Chunk(ids, maxNamedVolumeCount) {
+		response, err := s.metadata.listVolumes.call(ctx, &protocol.ListVolumesRequest{MinIndex: s.feed.getCursor(), Volumes: page})
+		if err != nil {
+			return nil, err
+		}
+		for _, volume := range response.Volumes {
+			volumes[volume.Id] = volume
+		}
+	}
+	return volumes, nil
+}
+
 // GetFileStates returns the linearizable file states of a replica. They, and the
 // tombstones that the feed applies after the call has started, miss no delete.
 func (s *Session) GetFileStates(ctx context.Context, volume, replica uint32) (*protocol.GetFileStatesResponse, error) {
@@ -118,14 +135,22 @@ func (s *Session) ReportDelay(delay time.Duration) {
 	}
 }
 
-// Announce tells every configured metadata node where this server is. It does not block.
+// Announce tells every configured or learned metadata node where this server is. It does not block.
 func (s *Session) Announce() {
-	for _, address := range s.config.MetadataAddresses {
+	addresses := slices.Clone(s.config.MetadataAddresses)
+	for _, client := range s.metadata.group.Clients() {
+		addresses = append(addresses, client.Address())
+	}
+	slices.Sort(addresses)
+	for _, address := range slices.Compact(addresses) {
 		protocol.AnnounceServer.Send(s.config.Peers.Client(address), s.config.Location)
 	}
 }
 
 // DescribeSource describes this server to a recovery, except for its disks.
 func (s *Session) DescribeSource() *protocol.RecoverySource {
-	return &protocol.RecoverySource{Positions: s.config.Witness.ListPositions(), Location: s.config.Location, Rack: s.config.Rack, Host: s.config.Host}
+	return &protocol.RecoverySource{
+		Positions: s.config.Witness.ListPositions(), ClusterVersion: uint32(s.config.Version.Get()),
+		Location: s.config.Location, Rack: s.config.Rack, Host: s.config.Host,
+	}
 }
