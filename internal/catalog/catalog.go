@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/mosaic-lens/smalti/internal/diskguard"
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -57,7 +58,7 @@ type Catalog struct {
 
 // Open reads the catalog in directory, and returns the positions that it has. Damage is not an error,
 // since the metadata nodes supply the content again.
-func Open(system vfs.FS, directory string) (*Catalog, []*history.Position, error) {
+func Open(system *diskguard.Guard, directory string) (*Catalog, []*history.Position, error) {
 	c := &Catalog{
 		entries: map[uint32]*Entry{}, unsynced: map[uint32]bool{},
 		positionFile: positionFile{file: file{system: system, path: filepath.Join(directory, positionFileName)}},

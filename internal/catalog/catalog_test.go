@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/diskguard"
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -18,7 +19,7 @@ const directory = "/disk"
 // openCatalog returns the catalog and the greatest length of its positions.
 func openCatalog(t *testing.T, disk *vfs.Memory) (c *Catalog, length uint64) {
 	require.NoError(t, disk.MkdirAll(directory))
-	c, positions, err := Open(disk, directory)
+	c, positions, err := Open(diskguard.New(disk, directory), directory)
 	require.NoError(t, err)
 	for _, position := range positions {
 		length = max(length, position.Length)

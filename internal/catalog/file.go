@@ -6,20 +6,25 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/mosaic-lens/smalti/internal/vfs"
+	"github.com/mosaic-lens/smalti/internal/diskguard"
 )
 
 // file is a file that need not exist until it is written. It holds no descriptor between calls.
 type file struct {
-	system        vfs.FS
+	system        *diskguard.Guard
 	path          string
 	isNameDurable bool
+	// hasBadSector is set if read has returned zeros for unreadable pages.
+	hasBadSector bool
 }
 
 func (f *file) read() ([]byte, error) {
-	content, err := vfs.ReadFile(f.system, f.path)
+	content, err := f.system.ReadFile(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	}
+	if f.hasBadSector = errors.Is(err, diskguard.ErrBadSector); f.hasBadSector {
+		return content, nil
 	}
 	return content, err
 }

@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"errors"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/diskguard"
 	"github.com/mosaic-lens/smalti/internal/history"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 const (
@@ -48,7 +51,13 @@ func (c *Catalog) StorePosition(position *history.Position) error {
 	if position == f.written && (f.isSynced || !isSyncDue) {
 		return nil
 	}
-	if err := f.writeAt(encodeFrame(position), f.nextSlot*slotSize, isSyncDue); err != nil {
+	frame := encodeFrame(position)
+	err := f.writeAt(frame, f.nextSlot*slotSize, isSyncDue)
+	if f.hasBadSector || errors.Is(err, diskguard.ErrBadSector) {
+		err = vfs.WriteFileAtomic(f.system, f.path, frame)
+		f.hasBadSector, f.nextSlot, isSyncDue = err != nil, 0, true
+	}
+	if err != nil {
 		return err
 	}
 	if f.written, f.isSynced = position, isSyncDue; isSyncDue {

@@ -50,6 +50,9 @@ type Volume struct {
 	// KeepsUncommitted is set if the log may have lost commits of the volume, so that a stored file
 	// without a commit may be a saved one.
 	KeepsUncommitted bool
+	// MayLackFiles and DisputedKeys are as in protocol.Volume.
+	MayLackFiles bool
+	DisputedKeys []uint32
 	// SizeLimitBytes is the size at which the volume is drained.
 	SizeLimitBytes uint64
 	// NextKey is the lowest key that has not been granted.

@@ -137,6 +137,7 @@ func (s *State) EncodeVolume(volume *Volume) *protocol.Volume {
 		NextReplica: volume.NextReplica, CompactingReplica: volume.CompactingReplica,
 		CompactionGrant: volume.CompactionGrant, SizeLimitBytes: volume.SizeLimitBytes, Import: volume.Import, ImportSettings: s.ImportSettings(),
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: make([]*protocol.VolumeMember, len(volume.Replicas)),
+		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys,
 	}
 	for index, replica := range volume.Replicas {
 		encoded.Replicas[index] = s.encodeReplica(replica)

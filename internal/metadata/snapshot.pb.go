@@ -89,7 +89,7 @@ type ClusterRecord struct {
 	Withdrawals      []*Withdrawal            `protobuf:"bytes,7,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
 	StartedMoveCount uint64                   `protobuf:"varint,8,opt,name=started_move_count,json=startedMoveCount,proto3" json:"started_move_count,omitempty"`
 	ImportSettings   *protocol.ImportSettings `protobuf:"bytes,13,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
-	// The ids that a recovery skipped or found no evidence of, ascending. They do not count as dropped.
+	// The ids that a restart or a recovery skipped, or that a recovery found no evidence of, ascending. They do not count as dropped.
 	UnknownVolumes []*VolumeRange `protobuf:"bytes,15,rep,name=unknown_volumes,json=unknownVolumes,proto3" json:"unknown_volumes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -196,9 +196,11 @@ func (x *ClusterRecord) GetUnknownVolumes() []*VolumeRange {
 }
 
 type VolumeRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// An operator has declared that no volume with these ids will return. From cluster version 3 on.
+	IsLost        bool `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *VolumeRange) GetLast() uint32 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *VolumeRange) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
 }
 
 // Withdrawal is an ordered change that is not yet final.
@@ -758,11 +767,14 @@ type OrderedVolumeRecord struct {
 	CompactingReplica uint32                 `protobuf:"varint,7,opt,name=compacting_replica,json=compactingReplica,proto3" json:"compacting_replica,omitempty"`
 	CompactionGrant   uint64                 `protobuf:"varint,8,opt,name=compaction_grant,json=compactionGrant,proto3" json:"compaction_grant,omitempty"`
 	Replicas          []*ReplicaRecord       `protobuf:"bytes,9,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Import            *protocol.ImportState  `protobuf:"bytes,12,opt,name=import,proto3" json:"import,omitempty"`
-	KeepsUncommitted  bool                   `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
-	Format            uint32                 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// These two are set from cluster version 3 on.
+	MayLackFiles     bool                  `protobuf:"varint,10,opt,name=may_lack_files,json=mayLackFiles,proto3" json:"may_lack_files,omitempty"`
+	DisputedKeys     []uint32              `protobuf:"varint,11,rep,packed,name=disputed_keys,json=disputedKeys,proto3" json:"disputed_keys,omitempty"`
+	Import           *protocol.ImportState `protobuf:"bytes,12,opt,name=import,proto3" json:"import,omitempty"`
+	KeepsUncommitted bool                  `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
+	Format           uint32                `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OrderedVolumeRecord) Reset() {
@@ -854,6 +866,20 @@ func (x *OrderedVolumeRecord) GetCompactionGrant() uint64 {
 func (x *OrderedVolumeRecord) GetReplicas() []*ReplicaRecord {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *OrderedVolumeRecord) GetMayLackFiles() bool {
+	if x != nil {
+		return x.MayLackFiles
+	}
+	return false
+}
+
+func (x *OrderedVolumeRecord) GetDisputedKeys() []uint32 {
+	if x != nil {
+		return x.DisputedKeys
 	}
 	return nil
 }
@@ -1156,10 +1182,11 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\vwithdrawals\x18\a \x03(\v2\x1b.smalti.metadata.WithdrawalR\vwithdrawals\x12,\n" +
 	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\x12H\n" +
 	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12E\n" +
-	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\"7\n" +
+	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\"P\n" +
 	"\vVolumeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\rR\x04last\"\xcf\x01\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\x12\x17\n" +
+	"\ais_lost\x18\x03 \x01(\bR\x06isLost\"\xcf\x01\n" +
 	"\n" +
 	"Withdrawal\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .smalti.metadata.Withdrawal.KindR\x04kind\x12\x1d\n" +
@@ -1209,7 +1236,7 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xf0\x03\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xbb\x04\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -1219,7 +1246,10 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\fnext_replica\x18\x06 \x01(\rR\vnextReplica\x12-\n" +
 	"\x12compacting_replica\x18\a \x01(\rR\x11compactingReplica\x12)\n" +
 	"\x10compaction_grant\x18\b \x01(\x04R\x0fcompactionGrant\x12:\n" +
-	"\breplicas\x18\t \x03(\v2\x1e.smalti.metadata.ReplicaRecordR\breplicas\x124\n" +
+	"\breplicas\x18\t \x03(\v2\x1e.smalti.metadata.ReplicaRecordR\breplicas\x12$\n" +
+	"\x0emay_lack_files\x18\n" +
+	" \x01(\bR\fmayLackFiles\x12#\n" +
+	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\x124\n" +
 	"\x06import\x18\f \x01(\v2\x1c.smalti.protocol.ImportStateR\x06import\x12+\n" +
 	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\"\xab\x01\n" +

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/replog"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
@@ -147,3 +148,7 @@ func (l *sealList) stop() {
 	defer l.mutex.Unlock()
 	l.volumes, l.isStopped = nil, true
 }
+
+// confirmedLog keeps a controller from deciding while its node has lost its confirmation. Before the
+// first one, the controller does not run, and only an operator's commands reach the log.
+type confirmedLog struct{ *replog.Log }

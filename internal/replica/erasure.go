@@ -2,10 +2,8 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
@@ -14,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/session"
 	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // erasureRetryInterval is how often the files that a disk keeps outside its open replicas are checked for deletes.
@@ -70,7 +69,7 @@ func (m *Manager) runErasure(ctx context.Context, d *disk) {
 // eraseRetired erases a retired replica, except for its uncommitted files; see uncommittedSet.
 func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 	// A full disk must still free space.
-	if err := m.syncCatalog(d); err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err := m.syncCatalog(d); err != nil && vfs.ClassifyError(err) != vfs.ClassNoSpace {
 		return err
 	}
 	states, err := m.waitForFileStates(d, store.ID())
@@ -99,7 +98,7 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 		d.catalog.SetUncommitted(store.ID().Volume, uncommitted)
 	}
 	if keys := slices.Collect(stored.Subtract(uncommitted).Keys()); len(keys) > 0 {
-		if err := store.Discard(keys); err != nil {
+		if err := store.DiscardCopies(keys); err != nil {
 			return err
 		}
 	}

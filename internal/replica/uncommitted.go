@@ -57,6 +57,26 @@ func (s *uncommittedSet) subtract(store *storage.ReplicaStore, deleted storage.B
 	return len(sizes) > 0
 }
 
+// addUnknownBytes sets DiskStatus.UnknownBytes. It moves there the uncommitted bytes of volumes that may lack files.
+func (m *Manager) addUnknownBytes(status *protocol.DiskStatus) {
+	d, s := m.findLoadedDisk(status.Disk), &m.uncommitted
+	if d == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var byteCount uint64
+	for store, sizes := range s.sizes {
+		if store.Disk() == d.Disk && d.catalog.GetVolume(store.ID().Volume).GetMayLackFiles() {
+			for _, size := range sizes {
+				byteCount += uint64(max(size, 1))
+			}
+		}
+	}
+	status.UncommittedBytes -= min(byteCount, status.UncommittedBytes)
+	status.UnknownBytes = byteCount + s.foreignBytes[status.Disk]
+}
+
 // sumBytesByDisk also forgets the files of disks that have failed.
 func (s *uncommittedSet) sumBytesByDisk() map[uint64]uint64 {
 	s.mutex.Lock()
