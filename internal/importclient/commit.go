@@ -66,9 +66,7 @@ func (s *Session) Commit(ctx context.Context, options CommitOptions) error {
 func (s *Session) startPublication(options CommitOptions) *publication {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if options.Progress != nil && !bytes.Equal(options.Progress, s.progress) {
-		s.progress, s.isDirty = slices.Clone(options.Progress), true
-	}
+	s.setProgressLocked(options.Progress)
 	if !s.isDirty && (s.isSwitched || !options.Switch) && (s.isComplete || !options.Complete) {
 		return nil
 	}

@@ -162,6 +162,19 @@ func (s *Session) Progress() []byte {
 	return s.progress
 }
 
+// SetProgress sets the progress of the next commit, which may be a checkpoint.
+func (s *Session) SetProgress(progress []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.setProgressLocked(progress)
+}
+
+func (s *Session) setProgressLocked(progress []byte) {
+	if progress != nil && !bytes.Equal(progress, s.progress) {
+		s.progress, s.isDirty = slices.Clone(progress), true
+	}
+}
+
 // Find returns the entry of key. It may miss a delete through this cluster, which holds regardless.
 func (s *Session) Find(key uint64) (Entry, bool) {
 	s.mutex.Lock()

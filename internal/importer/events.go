@@ -58,7 +58,7 @@ type VolumeResult struct {
 	Volume     uint32 `json:"volume"`
 	Collection string `json:"collection"`
 	State      string `json:"state"`
-	// IsRemovable is set if the volume is switched, and the local replicas are read-only and have nothing that the cluster lacks.
+	// IsRemovable is set if the volume is switched, all its replicas were compared, and the local ones are read-only and have nothing that the cluster lacks.
 	IsRemovable bool `json:"isRemovable"`
 	// FinalCopyCount of the volume's CopyCount replicas were imported completely while they were read-only.
 	FinalCopyCount int `json:"finalCopyCount"`

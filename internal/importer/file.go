@@ -23,8 +23,12 @@ type file struct {
 	*seaweedfs.Needle
 	// subject names the file in events.
 	subject Warning
-	version stamp
-	held    heldVersion
+	// replicaName is that of its replica in the history.
+	replicaName string
+	version     stamp
+	held        heldVersion
+	// isDisputed is set if the held version is another copy of the same upload, and differs.
+	isDisputed bool
 	// chunks are those of a manifest.
 	chunks []fileid.Needle
 }
@@ -38,20 +42,30 @@ func (e clusterError) Unwrap() error { return e.error }
 func (p *pass) importEntry(ctx context.Context, r replica, run *seaweedfs.Run, entry seaweedfs.Entry) error {
 	f := &file{
 		subject: Warning{Volume: p.job.volumeID, Path: r.BasePath, Key: formatKey(entry.Key)},
-		version: newStamp(r.Replica, entry), held: p.findHeldVersion(entry.Key),
+		version: newStamp(r.Replica, entry), held: p.findHeldVersion(entry.Key), replicaName: p.getReplicaName(r),
 	}
 	var err error
 	if f.Needle, err = run.ReadNeedle(entry); f.Needle != nil {
 		f.version.Time, f.subject.ID = f.AppendedAt, fileid.Needle{Volume: p.job.volumeID, Key: f.Key, Cookie: f.Cookie}.String()
 	}
-	switch {
-	case entry.IsDeleted() || err == nil && f.isExpired():
-		p.deleteFile(entry.Key, f) // The index is proof enough of a delete.
+	isDelete := entry.IsDeleted() || err == nil && f.isExpired()
+	switch conflict := seaweedfs.FindKeyConflict(err); {
+	case conflict != nil:
+		p.addKeyConflict(keyConflict{entry: entry, header: conflict, version: f.version, subject: f.subject})
+		return nil
+	case entry.IsSuperseded:
+		return nil
+	case isDelete:
+		if p.isChange(r, entry) {
+			p.deleteFile(entry.Key, f) // Damage does not produce the size of a delete, so its needle may be unreadable.
+		}
 		return nil
 	case f.Needle != nil && p.session.IsDeleted(f.Key, f.Cookie):
 		return nil
-	case err == nil:
+	case err == nil && p.isChange(r, entry):
 		err = p.importFile(ctx, f)
+	case err == nil:
+		err = p.verifyFile(ctx, f)
 	}
 	if _, isFatal := errors.AsType[clusterError](err); err == nil || isFatal || ctx.Err() != nil {
 		return cmp.Or(ctx.Err(), err)
@@ -60,8 +74,8 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *seaweedfs.Run, e
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// Replicas come in the order of their revisions.
-	if earlier, found := p.refusals[entry.Key]; !found || f.version.Revision == earlier.version.Revision && f.version.mayFollow(earlier.version) {
-		p.refusals[entry.Key] = refusal{version: f.version, event: Refusal(f.subject), cause: err}
+	if earlier, found := p.refusals[entry.Key]; !found || f.isDisputed || f.version.Revision == earlier.version.Revision && f.version.mayFollow(earlier.version) {
+		p.refusals[entry.Key] = refusal{version: f.version, event: Refusal(f.subject), cause: err, isDisputed: f.isDisputed}
 	}
 	return nil
 }
@@ -85,22 +99,40 @@ func (p *pass) deleteFile(key uint64, f *file) {
 	}
 }
 
+// readChecksums verifies the content, completes f.version, and returns the size of the content.
+func (f *file) readChecksums() (size int64, err error) {
+	f.version.NameChecksum, f.version.IsManifest = f.getNameChecksum(), f.IsManifest()
+	size, f.version.Checksum, err = f.CopyContent(io.Discard)
+	return size, err
+}
+
+func (f *file) getNameChecksum() uint32 { return crc32.Checksum([]byte(f.Name), castagnoli) }
+
 func (p *pass) importFile(ctx context.Context, f *file) error {
-	size, checksum, err := f.CopyContent(io.Discard)
+	size, err := f.readChecksums()
 	if err != nil {
 		return err
 	}
-	f.version.Checksum, f.version.NameChecksum, f.version.IsManifest = checksum, crc32.Checksum([]byte(f.Name), castagnoli), f.IsManifest()
 	switch held := f.held; {
-	case held.isLive && held.cookie == f.Cookie && held.Checksum == checksum && held.NameChecksum == f.version.NameChecksum && !f.isOverwrite():
+	case held.isLive && f.getVote() == held.getVote() && !f.isOverwrite():
 		if f.version.Revision >= held.Revision {
 			p.session.SetStamp(f.Key, f.version.encode())
 		}
 		return nil
+	case held.isLive && !f.isOverwrite() && f.isCopyOfHeld():
+		return p.resolveDisagreement(ctx, f, size)
 	case !f.isLater() && held.IsInferred:
-		return p.judgeVacuumedFile(f)
+		return p.judgeVacuumedFile(ctx, f, size)
 	case !f.isLater():
 		return nil
+	}
+	p.clearVotes(f.Key)
+	return p.saveFile(ctx, f, size)
+}
+
+// saveFile makes f the version of its key.
+func (p *pass) saveFile(ctx context.Context, f *file, size int64) error {
+	switch {
 	case f.TTL > 0 && !p.options.DropsTTL:
 		return fmt.Errorf("the file %w", newTTLError(f.TTL))
 	case len(f.Headers) > 0 && !p.options.DropsHeaders:
@@ -110,7 +142,7 @@ func (p *pass) importFile(ctx context.Context, f *file) error {
 	}
 	attributes := client.Attributes{Name: f.Name, ContentType: f.ContentType}
 	if stored := f.GetStoredContent(); stored != nil {
-		return p.save(ctx, f, stored, attributes, func() uint32 { return checksum })
+		return p.save(ctx, f, stored, attributes, func() uint32 { return f.version.Checksum })
 	}
 	return p.saveStream(ctx, f, attributes, size, func() (io.ReadCloser, error) {
 		content, err := f.OpenContent()
@@ -125,14 +157,21 @@ func newTTLError(ttl time.Duration) error {
 	return fmt.Errorf("has a TTL of %s, and files in Smalti do not expire; --drop ttl imports what has not expired yet", ttl)
 }
 
-// judgeVacuumedFile handles a file that a replica with a later vacuum lacks. Keys are assigned in ascending order,
-// so if that replica has a higher one, it was in service for the upload, and has since seen a delete.
-func (p *pass) judgeVacuumedFile(f *file) error {
-	if f.Key > p.history.Vacuum.HighestKey {
-		return errors.New("a replica with a later vacuum lacks the file, and has either seen its delete or missed its upload")
+// judgeVacuumedFile handles a file that the replicas with a later vacuum lack. One of them may have lost its upload,
+// and this one its delete, so it takes two replicas to decide. Keys are assigned in ascending order, so a replica
+// without a higher key may not have been in service for the upload.
+func (p *pass) judgeVacuumedFile(ctx context.Context, f *file, size int64) error {
+	switch lackingCount := p.history.countLaterRevisions(f.version.Revision, f.replicaName); {
+	case lackingCount < min(quorum, p.copyCount):
+		if agreeingCount, _ := p.castVote(f); agreeingCount >= quorum {
+			return p.saveFile(ctx, f, size)
+		}
+	case f.Key <= p.history.Vacuum.HighestKey:
+		p.warn(f, "it is not imported, because the replicas with a later vacuum have deleted it")
+		return nil
 	}
-	p.warn(f, "it is not imported, because a replica with a later vacuum has deleted it")
-	return nil
+	return errors.New(`a replica with a later vacuum lacks the file, and has either seen its delete or missed its upload: import the other replicas, ` +
+		`and then this one again; or vacuum this one to keep the file, or delete it with "smalti rm"`)
 }
 
 // save uploads content, and checks that the servers have computed the size and the checksum of the source.

@@ -18,6 +18,23 @@ type history struct {
 	FinalReplicas []string `json:"finalReplicas"`
 	// Vacuum describes the imported replica with the highest revision.
 	Vacuum vacuum `json:"vacuum"`
+	// Replicas describes the last pass over each replica, by the names of FinalReplicas.
+	Replicas map[string]replicaRecord `json:"replicas"`
+	// OnlySource, unless empty, names the replica from which all entries of the map stem.
+	OnlySource string `json:"onlySource,omitempty"`
+	// Servers are the sorted URLs of the old servers that had the volume in the last pass.
+	Servers []string `json:"servers,omitempty"`
+	// Votes has, for each key about which replicas disagree, what each of them has.
+	Votes map[uint64]map[string]vote `json:"votes,omitempty"`
+	// IsVerified is set once all replicas were final, or the operator has switched the volume without the others.
+	IsVerified bool `json:"isVerified,omitempty"`
+}
+
+type replicaRecord struct {
+	Revision    uint16 `json:"revision"`
+	Fingerprint string `json:"fingerprint"`
+	// Verified has the entries that were compared with their needles and with the map, and need no further read.
+	Verified seaweedfs.IndexPrefix `json:"verified"`
 }
 
 // vacuum is the evidence of deletes that have left no tombstone: that replica lacked every key which is neither
@@ -31,12 +48,14 @@ type vacuum struct {
 }
 
 func decodeHistory(encoded []byte, collection string) (history, error) {
-	h := history{Collection: collection}
+	h := history{Collection: collection, Replicas: map[string]replicaRecord{}, Votes: map[uint64]map[string]vote{}}
 	if len(encoded) > 0 {
 		if err := json.Unmarshal(encoded, &h); err != nil {
 			return h, fmt.Errorf("decode the history of the import: %w", err)
 		}
 	}
+	// The passes of release 0.2.0 did not compare replicas.
+	h.FinalReplicas = slices.DeleteFunc(h.FinalReplicas, func(name string) bool { return h.Replicas[name] == replicaRecord{} })
 	return h, nil
 }
 

@@ -1,8 +1,9 @@
 // Package importer copies SeaweedFS volumes from local directories into a cluster, under their ids.
 //
 // The unit of work is a pass over one volume. It compares the index of each local replica with the map that the cluster
-// has of the volume, and reads only the needles that may be newer. So one mechanism resumes after a kill, picks up later
-// changes, and merges replicas from any number of hosts. The importer keeps no state of its own. docs/migration.md is the guide.
+// has of the volume, and reads only the needles that may be newer or that no pass has verified.
+// So one mechanism resumes after a kill, picks up later changes, and merges replicas from any number of hosts.
+// The importer keeps no state of its own. docs/migration.md is the guide.
 package importer
 
 import (
@@ -19,6 +20,7 @@ import (
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/importclient"
+	"github.com/mosaic-lens/smalti/internal/oldcluster"
 	"github.com/mosaic-lens/smalti/internal/seaweedfs"
 )
 
@@ -67,6 +69,7 @@ type Importer struct {
 	store       *client.Client
 	cluster     *importclient.Cluster
 	settings    importclient.Settings
+	old         *oldcluster.Client
 	openSession func(context.Context, *job) (session, error)
 	host        string
 	jobs        []*job
@@ -88,7 +91,7 @@ func New(store *client.Client, locations []seaweedfs.Location, options Options) 
 		return nil, fmt.Errorf("get the host name: %w", err)
 	}
 	im := &Importer{
-		options: options, store: store, host: host, jobs: planJobs(locations, options.DiskRate), passedVolumes: map[uint32]bool{}, awaitsChunks: true,
+		options: options, store: store, old: oldcluster.New(), host: host, jobs: planJobs(locations, options.DiskRate), passedVolumes: map[uint32]bool{}, awaitsChunks: true,
 		loadedBytes: semaphore.NewWeighted(maxLoadedBytes), expandedBytes: semaphore.NewWeighted(maxExpandedBytes),
 		indexBytes: semaphore.NewWeighted(maxIndexBytes), fileSlots: semaphore.NewWeighted(slotCount),
 	}
@@ -106,6 +109,7 @@ func (im *Importer) isForwarding() bool { return len(im.settings.OldMasters) > 0
 // It works in rounds. A volume moves to the next round if another host has it open, if its manifests wait for
 // chunks, or if it changed during a pass that depended on that.
 func (im *Importer) Run(ctx context.Context) (_ Summary, err error) {
+	defer im.old.Close()
 	if !im.isDryRun() {
 		// A wrong address should fail sooner than a running import in an outage.
 		startCtx, cancel := context.WithTimeout(ctx, client.DefaultRetryTimeout)

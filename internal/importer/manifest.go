@@ -28,8 +28,7 @@ type chunk struct {
 	size int64
 }
 
-// saveManifest saves the file that a manifest describes as one. It reads the chunks by their ids from the cluster,
-// which has imported or forwards them, so they may be on any host.
+// saveManifest saves the file that a manifest describes as one. It reads the chunks by their ids, so they may be on any host.
 func (p *pass) saveManifest(ctx context.Context, f *file) error {
 	manifest, err := f.ReadManifest()
 	if err != nil {
@@ -45,10 +44,8 @@ func (p *pass) saveManifest(ctx context.Context, f *file) error {
 	attributes := client.Attributes{Name: cmp.Or(manifest.Name, f.Name), ContentType: manifest.ContentType}
 	if p.isDryRun() {
 		err = p.save(ctx, f, io.NewSectionReader(nil, 0, manifest.Size), attributes, nil)
-	} else if err = p.checkChunkVolumes(ctx, chunks); err == nil {
-		err = p.saveStream(ctx, f, attributes, manifest.Size, func() (io.ReadCloser, error) {
-			return &chunkReader{ctx: ctx, store: p.store, chunks: chunks}, nil
-		})
+	} else {
+		err = p.saveChunks(ctx, f, attributes, manifest.Size, chunks)
 	}
 	if err == nil {
 		event := Manifest{Volume: p.job.volumeID, ID: f.subject.ID, Chunks: []string{}}
@@ -74,65 +71,38 @@ func parseChunks(listed []seaweedfs.Chunk) (chunks []chunk, err error) {
 }
 
 // checkChunkVolumes fails at once where a read would be retried until its timeout.
-func (p *pass) checkChunkVolumes(ctx context.Context, chunks []chunk) error {
-	checked := map[uint32]bool{}
+func (p *pass) checkChunkVolumes(ctx context.Context, chunks []chunk) (isSwitched map[uint32]bool, err error) {
+	isSwitched = map[uint32]bool{}
 	for _, c := range chunks {
-		if checked[c.id.Volume] {
+		volume := c.id.Volume
+		if _, isChecked := isSwitched[volume]; isChecked {
 			continue
 		}
-		checked[c.id.Volume] = true
-		switch isSwitched, err := p.cluster.IsSwitched(ctx, c.id.Volume); {
+		switch isSwitched[volume], err = p.cluster.IsSwitched(ctx, volume); {
 		case errors.Is(err, importclient.ErrNotReserved):
-			return fmt.Errorf("the file has a chunk in %w", err)
+			return nil, fmt.Errorf("the file has a chunk in %w", err)
 		case err != nil:
-			return clusterError{err}
-		case !isSwitched && !p.isForwarding():
-			return &chunkError{c.id.Volume, errors.New("import that volume, and then this one again")}
+			return nil, clusterError{err}
+		case !isSwitched[volume] && !p.isForwarding():
+			return nil, &chunkError{volume, errors.New("import that volume, and then this one again")}
 		}
 	}
-	return nil
+	return isSwitched, nil
 }
 
-// chunkReader reads chunks one after another.
-type chunkReader struct {
-	ctx    context.Context
-	store  *client.Client
-	chunks []chunk
-	// current reads chunks[0], or is nil.
-	current *client.File
-}
-
-func (r *chunkReader) Read(buffer []byte) (int, error) {
-	if len(r.chunks) == 0 {
-		return 0, io.EOF
+// saveChunks saves the joined chunks. It starts again with another copy after each one that fails.
+func (p *pass) saveChunks(ctx context.Context, f *file, attributes client.Attributes, size int64, chunks []chunk) (err error) {
+	sources := &chunkSources{Importer: p.Importer, failures: map[chunkCopy]error{}, failureCounts: map[string]int{}}
+	if sources.isSwitched, err = p.checkChunkVolumes(ctx, chunks); err != nil {
+		return err
 	}
-	size, err := r.readChunk(r.chunks[0], buffer)
-	if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncation.
-		r.chunks, err = r.chunks[1:], r.Close()
-	}
-	if err != nil {
-		return 0, &chunkError{r.chunks[0].id.Volume, err}
-	}
-	return size, nil
-}
-
-func (r *chunkReader) readChunk(c chunk, buffer []byte) (_ int, err error) {
-	if r.current == nil {
-		if r.current, err = r.store.Get(r.ctx, c.id.String()); err != nil {
-			return 0, err
+	for {
+		failureCount := len(sources.failures)
+		err = p.saveStream(ctx, f, attributes, size, func() (io.ReadCloser, error) {
+			return &chunkReader{ctx: ctx, sources: sources, chunks: chunks}, nil
+		})
+		if err == nil || ctx.Err() != nil || len(sources.failures) == failureCount {
+			return err
 		}
 	}
-	if r.current.Size != c.size {
-		return 0, fmt.Errorf("%s has %d bytes, expected %d", c.id, r.current.Size, c.size)
-	}
-	return r.current.Read(buffer)
-}
-
-// Close ends the read of the current chunk. It always returns nil.
-func (r *chunkReader) Close() error {
-	if r.current != nil {
-		r.current.Close()
-		r.current = nil
-	}
-	return nil
 }

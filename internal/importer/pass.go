@@ -23,17 +23,21 @@ type pass struct {
 	job     *job
 	session session
 	history history
+	// copyCount is how many replicas the volume has, or should have if that is more.
+	copyCount int
 
-	// mutex guards refusals and job.result.
+	// mutex guards refusals, keyConflicts, history.Votes and job.result.
 	mutex sync.Mutex
 	// refusals has the latest version of each key that could not be imported. Another replica may still supply it.
-	refusals map[uint64]refusal
+	refusals     map[uint64]refusal
+	keyConflicts []keyConflict
 }
 
 type refusal struct {
-	version stamp
-	event   Refusal
-	cause   error
+	version    stamp
+	event      Refusal
+	cause      error
+	isDisputed bool
 }
 
 // replica is an open source.
@@ -72,6 +76,11 @@ func (im *Importer) runPass(ctx context.Context, j *job) (outcome, error) {
 			im.refuseVolume(j, fmt.Errorf("%s: another volume with this id has the collection %q: expected the volumes of one cluster", r.BasePath, p.history.Collection))
 			return finished, nil
 		}
+		err = errors.Join(err, p.checkOrigin(r))
+	}
+	if err = errors.Join(err, p.identifyReplicas(ctx, replicas)); err != nil {
+		im.refuseVolume(j, err)
+		return finished, ctx.Err()
 	}
 	return p.run(ctx, replicas, failures)
 }
@@ -109,15 +118,18 @@ func closeReplicas(replicas []replica) {
 func (p *pass) run(ctx context.Context, replicas []replica, failures []error) (outcome, error) {
 	for _, r := range replicas {
 		p.removeVacuumedFiles(r)
+		p.updateOnlySource(r)
+		p.session.SetProgress(p.history.encode())
 		if err := p.copyReplica(ctx, r); err != nil {
 			checkpointCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkpointTimeout)
 			defer cancel()
 			_ = p.session.Commit(checkpointCtx, importclient.CommitOptions{}) // The next run repeats what this loses.
 			return finished, err
 		}
-		p.history.recordVacuum(r.Replica, slices.Sorted(maps.Keys(p.refusals)))
+		p.history.recordRevision(p.getReplicaName(r), r.Revision)
+		p.history.recordVacuum(r.Replica, p.listUnreadKeys())
 	}
-	warnings := p.resolveRefusals()
+	warnings := append(p.resolveRefusals(), p.resolveKeyConflicts()...)
 	result := p.chooseOutcome(replicas)
 	isFinal, options := p.updateFinalReplicas(replicas)
 	if err := p.session.Commit(ctx, options); err != nil || result != finished {
@@ -132,7 +144,18 @@ func (p *pass) run(ctx context.Context, replicas []replica, failures []error) (o
 	return finished, nil
 }
 
+// listUnreadKeys returns, in ascending order, the keys that the replicas have and the map may lack.
+func (p *pass) listUnreadKeys() []uint64 {
+	keys := slices.Collect(maps.Keys(p.refusals))
+	for _, conflict := range p.keyConflicts {
+		keys = append(keys, conflict.entry.Key, conflict.header.Key)
+	}
+	slices.Sort(keys)
+	return keys
+}
+
 // removeVacuumedFiles deletes the files that were imported before the replica's last vacuum, and that it lacks.
+// The replicas of earlier revisions then need another pass, in which judgeVacuumedFile may restore the files.
 func (p *pass) removeVacuumedFiles(r replica) {
 	inferred := stamp{Revision: r.Revision, Time: r.ModifiedAt.UnixNano(), IsInferred: true}
 	for held := range p.session.Entries() {
@@ -141,6 +164,7 @@ func (p *pass) removeVacuumedFiles(r replica) {
 		}
 		if version := decodeStamp(held.Stamp); version.Revision < inferred.Revision && version.Time <= inferred.Time {
 			p.session.Delete(held.Key, inferred.encode())
+			p.history.FinalReplicas = slices.DeleteFunc(p.history.FinalReplicas, func(name string) bool { return p.history.Replicas[name].Revision < r.Revision })
 			p.job.result.DeletedCount++
 		}
 	}
@@ -155,6 +179,7 @@ func (p *pass) resolveRefusals() (warnings []Warning) {
 		// Damage can hide the append time, without which versions of different revisions have no order.
 		isUnordered := isDamaged && held.State == importclient.Live && version.Revision != refused.version.Revision
 		switch {
+		case refused.isDisputed:
 		case found && (held.State == importclient.Deleted || isUnordered || !refused.version.mayFollow(version)):
 			delete(p.refusals, key)
 			if isDamaged && held.State == importclient.Live {
@@ -177,7 +202,9 @@ func (p *pass) chooseOutcome(replicas []replica) outcome {
 	}
 	// The change may be a request that was in progress when the replica became read-only, or the delete of a refused file.
 	needsRepeat := func(r replica) bool { return (r.IsReadOnly || len(p.refusals) > 0) && !r.IsCurrent() }
-	if p.job.repeatCount < maxRepeatCount && slices.ContainsFunc(replicas, needsRepeat) {
+	// The local replicas that were read before a disagreement vote in the next pass.
+	needsVotes := len(replicas) > quorum && len(p.refusals) > 0 && len(p.history.Votes) > 0
+	if p.job.repeatCount < maxRepeatCount && (needsVotes || slices.ContainsFunc(replicas, needsRepeat)) {
 		p.job.repeatCount++
 		return changed
 	}
@@ -192,10 +219,16 @@ func (p *pass) updateFinalReplicas(replicas []replica) (areFinal bool, options i
 	areFinal = true
 	for _, r := range replicas {
 		isFinal := r.IsReadOnly && len(p.refusals) == 0 && r.IsCurrent()
-		p.history.setFinal(p.host+":"+r.BasePath, isFinal)
+		name := p.getReplicaName(r)
+		if record := p.history.Replicas[name]; len(p.refusals) == 0 {
+			record.Verified = r.GetIndexPrefix()
+			p.history.Replicas[name] = record
+		}
+		p.history.setFinal(name, isFinal)
 		areFinal = areFinal && isFinal
 	}
-	isComplete := areFinal && len(p.history.FinalReplicas) >= replicas[0].CopyCount
+	isComplete := areFinal && len(p.history.FinalReplicas) >= p.copyCount
+	p.history.IsVerified = p.history.IsVerified || isComplete || p.options.ForcesSwitch
 	return areFinal, importclient.CommitOptions{Progress: p.history.encode(), Switch: isComplete || !p.isForwarding() || p.options.ForcesSwitch, Complete: isComplete}
 }
 
@@ -220,12 +253,12 @@ func (p *pass) reportResult(replicas []replica, failures []error, warnings []War
 			result.FileCount++
 		}
 	}
-	result.RefusedCount, result.CopyCount, result.FinalCopyCount = len(p.refusals), replicas[0].CopyCount, len(p.history.FinalReplicas)
+	result.RefusedCount, result.CopyCount, result.FinalCopyCount = len(p.refusals), p.copyCount, len(p.history.FinalReplicas)
 	switch {
 	case p.isDryRun():
 		result.State = StateChecked
 	case p.session.IsSwitched():
-		result.State, result.IsRemovable = StateSwitched, isFinal && len(p.refusals) == 0
+		result.State, result.IsRemovable = StateSwitched, isFinal && p.history.IsVerified && len(p.refusals) == 0
 	default:
 		result.State = StateCopied
 	}

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -12,29 +13,46 @@ import (
 	"github.com/mosaic-lens/smalti/internal/seaweedfs"
 )
 
+// minSkippedSize is what a hard disk reads in the time of a seek.
+const minSkippedSize = 1 << 20
+
 // heldVersion is what the cluster knows of a key.
 type heldVersion struct {
 	stamp
 	cookie          uint32
 	isKnown, isLive bool
+	// isDeleted is set if the id with cookie was deleted through the cluster.
+	isDeleted bool
 }
 
 func (p *pass) findHeldVersion(key uint64) heldVersion {
 	if held, found := p.session.Find(key); found {
-		return heldVersion{stamp: decodeStamp(held.Stamp), cookie: held.Cookie, isKnown: true, isLive: held.State == importclient.Live}
+		return heldVersion{stamp: decodeStamp(held.Stamp), cookie: held.Cookie, isKnown: true, isLive: held.State == importclient.Live, isDeleted: held.State == importclient.Deleted}
 	}
 	inferred, isKnown := p.history.Vacuum.infer(key)
 	return heldVersion{stamp: inferred, isKnown: isKnown}
 }
 
-// listChanges returns the entries of a replica that may be later than those of the map.
+// listChanges returns the entries of a replica that may be later than those of the map, with their size, and those to verify.
 func (p *pass) listChanges(r replica) (changes []seaweedfs.Entry, size int64) {
-	for _, entry := range r.Entries() {
-		if held := p.findHeldVersion(entry.Key); !held.isKnown || newStamp(r.Replica, entry).mayFollow(held.stamp) {
+	verified := p.history.Replicas[p.getReplicaName(r)].Verified
+	if !r.HasIndexPrefix(verified) {
+		verified = seaweedfs.IndexPrefix{}
+	}
+	for entry := range r.ListAllEntries() {
+		isVerified := verified.Contains(entry) || p.history.OnlySource != "" && !entry.IsSuperseded
+		if p.isChange(r, entry) {
 			changes, size = append(changes, entry), size+r.GetRecordSize(entry)
+		} else if !isVerified || p.history.Votes[entry.Key] != nil {
+			changes = append(changes, entry)
 		}
 	}
 	return changes, size
+}
+
+func (p *pass) isChange(r replica, entry seaweedfs.Entry) bool {
+	held := p.findHeldVersion(entry.Key)
+	return !entry.IsSuperseded && (!held.isKnown || newStamp(r.Replica, entry).mayFollow(held.stamp))
 }
 
 // copyReplica reads the changes of a replica in the order of their offsets, and imports many at once.
@@ -54,7 +72,11 @@ func (p *pass) copyReplica(ctx context.Context, r replica) error {
 		r.disk.reader.Lock()
 		defer r.disk.reader.Unlock()
 		for run := range r.SplitIntoRuns(changes) {
-			if err := r.disk.waitForRate(ctx, run.Size()); err != nil {
+			readSize := run.Size()
+			if !p.needsData(r, run) {
+				readSize = minSkippedSize * int64(len(run.Entries))
+			}
+			if err := r.disk.waitForRate(ctx, readSize); err != nil {
 				return err
 			}
 			weight := min(run.Size(), seaweedfs.MaxLoadSize)
@@ -74,12 +96,19 @@ func (p *pass) copyReplica(ctx context.Context, r replica) error {
 	return group.Wait()
 }
 
+// needsData reports whether to read all of a run. A verification needs only the two ends of each needle.
+func (p *pass) needsData(r replica, run *seaweedfs.Run) bool {
+	return run.Size() < minSkippedSize*int64(len(run.Entries)) || slices.ContainsFunc(run.Entries, func(e seaweedfs.Entry) bool { return p.isChange(r, e) })
+}
+
 // startRun loads a run, and imports its entries in group. It calls done after the last.
 func (p *pass) startRun(ctx context.Context, group *errgroup.Group, r replica, run *seaweedfs.Run, weight int64, done func()) error {
 	if err := p.loadedBytes.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	run.Load()
+	if p.needsData(r, run) {
+		run.Load()
+	}
 	var userCount atomic.Int64
 	leave := func() {
 		if userCount.Add(-1) == 0 {

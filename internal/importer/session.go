@@ -17,6 +17,7 @@ import (
 type session interface {
 	IsSwitched() bool
 	Progress() []byte
+	SetProgress(progress []byte)
 	Find(key uint64) (importclient.Entry, bool)
 	IsDeleted(key uint64, cookie uint32) bool
 	Entries() iter.Seq[importclient.Entry]
@@ -54,6 +55,7 @@ func openDrySession(context.Context, *job) (session, error) {
 
 func (*drySession) IsSwitched() bool              { return false }
 func (s *drySession) Progress() []byte            { return s.progress }
+func (s *drySession) SetProgress(progress []byte) { s.progress = progress }
 func (*drySession) IsDeleted(uint64, uint32) bool { return false }
 func (*drySession) SetExpectedBytes(uint64)       {}
 func (*drySession) Close() error                  { return nil }

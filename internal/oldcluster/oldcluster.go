@@ -30,9 +30,9 @@ const (
 // ErrRefused reports a delete that the old cluster did not complete, although the file exists and the cookie is right.
 var ErrRefused = errors.New("the old cluster refused the delete")
 
-// errUnknownVolume proves no absence: a master forgets a volume while its servers are down and after
+// ErrUnknownVolume proves no absence: a master forgets a volume while its servers are down and after
 // each election, and after a restart even the highest id that it has issued.
-var errUnknownVolume = errors.New("the master knows no server of it")
+var ErrUnknownVolume = errors.New("the master knows no server of it")
 
 // Client is safe for concurrent use. Its methods take the URLs of the masters, and return errors with an rpc.Code.
 type Client struct {
@@ -98,16 +98,16 @@ type placement struct {
 }
 
 // lookUp asks the masters for the servers of a file, and caches them.
-func (c *Client) lookUp(ctx context.Context, masters []string, needle fileid.Needle) (found placement, err error) {
-	for offset := range masters {
-		if found, err = c.askMaster(ctx, masters[(int(needle.Volume)+offset)%len(masters)], needle); err == nil {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.locations[needle.Volume] = locations{found.servers, time.Now().Add(locationLifetime)}
-			return found, nil
-		}
+func (c *Client) lookUp(ctx context.Context, masters []string, needle fileid.Needle) (placement, error) {
+	ask := func(master string) (placement, error) { return c.askMaster(ctx, master, needle) }
+	found, failures := callHedged(rotateURLs(masters, uint64(needle.Volume)), ask, func(placement) {})
+	if len(found.servers) == 0 {
+		return found, rpc.Errorf(rpc.Unavailable, "look up volume %d at the old cluster: %w", needle.Volume, errors.Join(failures...))
 	}
-	return found, rpc.Errorf(rpc.Unavailable, "look up volume %d at the old cluster: %v", needle.Volume, err)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.locations[needle.Volume] = locations{found.servers, time.Now().Add(locationLifetime)}
+	return found, nil
 }
 
 func (c *Client) askMaster(ctx context.Context, master string, needle fileid.Needle) (found placement, err error) {
@@ -122,7 +122,7 @@ func (c *Client) askMaster(ctx context.Context, master string, needle fileid.Nee
 	// Another kind of server answers 404 too, and must not pass for a master. Only this system sends a code.
 	isLookupReply := json.Unmarshal(answer.body, &decoded) == nil && decoded.VolumeOrFileID != "" && decoded.Code == ""
 	if isLookupReply && answer.status == http.StatusNotFound {
-		return found, errUnknownVolume
+		return found, ErrUnknownVolume
 	} else if answer.status != http.StatusOK || len(decoded.Locations) == 0 {
 		return found, fmt.Errorf("%s answered a lookup with %d %.200q", master, answer.status, answer.body)
 	}
@@ -136,7 +136,7 @@ func (c *Client) askMaster(ctx context.Context, master string, needle fileid.Nee
 
 // CheckMaster returns nil if a SeaweedFS master answers at a URL.
 func (c *Client) CheckMaster(ctx context.Context, master string) error {
-	if _, err := c.askMaster(ctx, master, fileid.Needle{}); !errors.Is(err, errUnknownVolume) {
+	if _, err := c.askMaster(ctx, master, fileid.Needle{}); !errors.Is(err, ErrUnknownVolume) {
 		return err
 	}
 	return nil

@@ -38,6 +38,12 @@ func (n *Needle) isCompressed() bool {
 	return n.flags&flagCompressed != 0 && readExactly(n.data, magic[:], 0) == nil && magic == [2]byte{0x1f, 0x8b}
 }
 
+// InvertCompressionFlag returns the needle as damage to that flag would leave it.
+func (n Needle) InvertCompressionFlag() *Needle {
+	n.flags ^= flagCompressed
+	return &n
+}
+
 // GetStoredContent returns the content if it is stored as it is, and nil if it is compressed. Reading it checks nothing.
 func (n *Needle) GetStoredContent() *io.SectionReader {
 	if n.isCompressed() {

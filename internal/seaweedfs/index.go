@@ -27,6 +27,8 @@ type Entry struct {
 	// DeleteCount is how often the key was deleted since the last vacuum, and WriteCount how often it was
 	// written since then. Unlike offsets and append times, they are equal in replicas that agree.
 	DeleteCount, WriteCount uint16
+	// IsSuperseded is set if the index has a later entry of the key.
+	IsSuperseded bool
 
 	size   int32
 	offset int64
@@ -35,9 +37,10 @@ type Entry struct {
 // IsDeleted reports whether the key's last operation is a delete.
 func (e Entry) IsDeleted() bool { return e.WriteCount == 0 }
 
-// newEntry returns the entry of a key without a history.
+// newEntry returns the entry of a key without a history. SeaweedFS writes a delete with the size -1, or in a vacuum with
+// neither an offset nor a size. Any other entry counts as a write, which damage makes unreadable.
 func newEntry(key uint64, offset int64, size int32) Entry {
-	if size < 0 || offset == 0 {
+	if size == -1 || offset == 0 && size == 0 {
 		return Entry{Key: key, DeleteCount: 1, offset: offset, size: -1}
 	}
 	return Entry{Key: key, WriteCount: 1, offset: offset, size: size}
@@ -87,10 +90,10 @@ func (r *Replica) readIndex(index *io.SectionReader, firstOffset int64, isCommit
 			indexedEnd = max(indexedEnd, e.offset+r.GetRecordSize(e))
 		}
 	}
-	r.entries = keepLastEntries(entries)
+	r.entries = r.keepLastEntries(entries)
 	unindexed, end := r.scanNeedles(indexedEnd)
 	if len(unindexed) > 0 {
-		r.entries = keepLastEntries(append(r.entries, unindexed...))
+		r.entries = r.keepLastEntries(append(r.entries, unindexed...))
 	}
 	r.UnreadableTailSize = max(r.data.Size()-end, 0)
 	return nil
@@ -153,12 +156,14 @@ func (r *Replica) scanNeedles(offset int64) (entries []Entry, end int64) {
 	}
 }
 
-// keepLastEntries sorts entries by key, and reduces those of one key to the last.
-func keepLastEntries(entries []Entry) []Entry {
+// keepLastEntries sorts entries by key, and reduces those of one key to the last. It adds the others to r.superseded.
+func (r *Replica) keepLastEntries(entries []Entry) []Entry {
 	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
 	kept := entries[:0]
 	for _, e := range entries {
 		if last := len(kept) - 1; last >= 0 && kept[last].Key == e.Key {
+			kept[last].IsSuperseded = true
+			r.superseded = append(r.superseded, kept[last])
 			e, kept = e.follow(kept[last]), kept[:last]
 		}
 		kept = append(kept, e)

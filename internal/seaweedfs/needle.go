@@ -90,10 +90,34 @@ func readHeader(source io.ReaderAt, e Entry) (cookie uint32, err error) {
 		return 0, err
 	}
 	key, size := binary.BigEndian.Uint64(header[4:]), int32(binary.BigEndian.Uint32(header[12:]))
-	if key != e.Key || size != max(e.size, 0) {
-		return 0, newDamageError("the needle at offset %d has key %x and size %d, expected %x and %d", e.offset, key, size, e.Key, e.size)
+	cookie = binary.BigEndian.Uint32(header[:])
+	if key != e.Key || size != max(e.size, 0) || e.size < 0 && !e.IsDeleted() {
+		return 0, newDamageError("%w", &HeaderError{Key: key, Cookie: cookie, size: size, entry: e})
 	}
-	return binary.BigEndian.Uint32(header[:]), nil
+	return cookie, nil
+}
+
+// HeaderError describes a needle that contradicts its index entry. Neither has a checksum, so either may be damaged.
+type HeaderError struct {
+	Key    uint64
+	Cookie uint32
+
+	size  int32
+	entry Entry
+}
+
+func (h *HeaderError) Error() string {
+	return fmt.Sprintf("the needle at offset %d has key %x and size %d, expected %x and %d", h.entry.offset, h.Key, h.size, h.entry.Key, h.entry.size)
+}
+
+// FindKeyConflict returns the header that err describes, if the entry may belong to the key of that header. Otherwise it returns nil.
+func FindKeyConflict(err error) *HeaderError {
+	h, found := errors.AsType[*HeaderError](err)
+	// A delete in a volume that was erasure-coded points to its file.
+	if found && h.entry.offset != 0 && h.Key != 0 && h.Key != h.entry.Key && (h.size == h.entry.size || h.entry.IsDeleted()) {
+		return h
+	}
+	return nil
 }
 
 // parseNeedle reads all of a needle but its data, which stays in source.
@@ -174,9 +198,18 @@ func decodeTTL(raw uint16) time.Duration {
 	return time.Duration(raw>>8) * units[min(int(raw&0xff), len(units)-1)]
 }
 
-// checkData compares the CRC-32C of the data with the stored one, which releases before 3.09 masked.
+// MatchesChecksum compares a CRC-32C with the stored checksum of a needle, which releases before 3.09 masked.
+func MatchesChecksum(stored, checksum uint32) bool {
+	return stored == checksum || stored == bits.RotateLeft32(checksum, -15)+0xa282ead8
+}
+
+// StatesChecksum reports, without reading the data, whether it is uncompressed and should have a CRC-32C.
+func (n *Needle) StatesChecksum(checksum uint32) bool {
+	return !n.isCompressed() && MatchesChecksum(n.checksum, checksum)
+}
+
 func (n *Needle) checkData(checksum uint32) error {
-	if n.checksum != checksum && n.checksum != bits.RotateLeft32(checksum, -15)+0xa282ead8 {
+	if !MatchesChecksum(n.checksum, checksum) {
 		return newDamageError("the data has checksum %08x, expected %08x", checksum, n.checksum)
 	}
 	return nil

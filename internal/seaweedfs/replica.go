@@ -1,6 +1,7 @@
 package seaweedfs
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strconv"
 	"time"
 )
 
@@ -43,12 +45,16 @@ type Replica struct {
 	version uint8
 	// entries has the last entry of each key, in key order.
 	entries []Entry
+	// superseded has all other entries.
+	superseded []Entry
 }
 
 // volumeInfo is the content of the .vif file.
 type volumeInfo struct {
 	RemoteFiles []json.RawMessage `json:"files"`
 	IsReadOnly  bool              `json:"readOnly"`
+	// Replication, unless empty, overrides that of the superblock. "volume.configure.replication" sets it.
+	Replication string `json:"replication"`
 }
 
 // readVolumeInfo returns the zero value if the file is missing or malformed, as it may be on a working server.
@@ -105,7 +111,7 @@ func openReplica(location Location) (_ *Replica, err error) {
 		Location: location, ModifiedAt: dataStatus.ModTime(), IsReadOnly: info.IsReadOnly,
 		file: dataFile, status: dataStatus, data: io.NewSectionReader(dataFile, 0, dataStatus.Size()),
 	}
-	return r, r.load(io.NewSectionReader(indexFile, 0, indexStatus.Size()), isCommitting)
+	return r, r.load(io.NewSectionReader(indexFile, 0, indexStatus.Size()), info, isCommitting)
 }
 
 func openFile(path string) (*os.File, fs.FileInfo, error) {
@@ -147,7 +153,7 @@ func hasOnlyNewIndex(location Location) bool {
 // load parses the superblock and the index.
 //
 //	version (1) | replication (1) | TTL (2) | revision (2) | length of the extension that follows (2)
-func (r *Replica) load(index *io.SectionReader, isCommitting bool) error {
+func (r *Replica) load(index *io.SectionReader, info volumeInfo, isCommitting bool) error {
 	var superblock [superblockSize]byte
 	if _, err := r.data.ReadAt(superblock[:], 0); err != nil {
 		return fmt.Errorf("read the superblock: %w", err)
@@ -157,7 +163,11 @@ func (r *Replica) load(index *io.SectionReader, isCommitting bool) error {
 		return fmt.Errorf("the needle version is %d, expected 2 or 3", r.version)
 	}
 	// The replication is a decimal number, whose digits count the further copies at three levels.
-	r.CopyCount, r.TTL = int(1+superblock[1]/100+superblock[1]/10%10+superblock[1]%10), decodeTTL(binary.BigEndian.Uint16(superblock[2:]))
+	replication, err := strconv.ParseUint(cmp.Or(info.Replication, strconv.Itoa(int(superblock[1]))), 10, 8)
+	if err != nil {
+		return fmt.Errorf("the .vif file has the replication %.20q, expected three digits", info.Replication)
+	}
+	r.CopyCount, r.TTL = int(1+replication/100+replication/10%10+replication%10), decodeTTL(binary.BigEndian.Uint16(superblock[2:]))
 	firstOffset := int64(superblockSize) + int64(binary.BigEndian.Uint16(superblock[6:]))
 	return r.readIndex(index, (firstOffset+alignment-1)/alignment*alignment, isCommitting)
 }

@@ -267,7 +267,7 @@ func FuzzReplica(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data, index []byte) {
 		replica := &Replica{data: io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))}
-		if replica.load(io.NewSectionReader(bytes.NewReader(index), 0, int64(len(index))), false) != nil {
+		if replica.load(io.NewSectionReader(bytes.NewReader(index), 0, int64(len(index))), volumeInfo{}, false) != nil {
 			return
 		}
 		for key, file := range readFiles(replica) {

@@ -176,10 +176,9 @@ func testDifferingReplicas(t *testing.T, s *site) {
 
 func testUnequalRevisions(t *testing.T, s *site) {
 	s.forEachOrder(t, func(a, b oldReplica) map[string]string {
-		expected := map[string]string{put(1, "vacuumed", a, b): notFound, put(2, "deleted later", a, b): notFound}
+		expected := map[string]string{put(2, "deleted later", a, b): notFound}
 		put(3, "old", a, b)
 		put(4, "old", a, b)
-		a.Delete(1)
 		expected[put(3, "before the vacuum", a)] = "before the vacuum"
 		a.Vacuum()
 		b.Delete(2)
@@ -187,11 +186,23 @@ func testUnequalRevisions(t *testing.T, s *site) {
 		expected[put(5, "after the vacuum", b)] = "after the vacuum"
 		return expected
 	})
-	// No later key shows that a was in service for this upload.
-	replicas := s.createReplicas(t, 2)
-	id := put(1, "deleted or missed", replicas[1])
+	// One replica has lost either the upload or the delete, and a second that lacks the file decides.
+	replicas := s.createReplicas(t, 3)
+	a, b, stale := replicas[0], replicas[1], replicas[2]
+	id := put(1, "vacuumed", stale)
+	put(2, "kept", replicas...)
+	a.Vacuum()
+	b.Vacuum()
+	require.Equal(t, id, s.runImport(t, cli.ExitRefused, a.directory, stale.directory).refusals[0].ID)
+	require.Equal(t, id, s.runImport(t, 0, b.directory, stale.directory).warnings[0].ID)
+	s.requireFiles(t, map[string]string{id: notFound})
+
+	// No later key shows that the vacuumed replicas were in service for this upload.
+	replicas = s.createReplicas(t, 3)
+	id = put(1, "deleted or missed", replicas[2])
 	replicas[0].Vacuum()
-	require.Equal(t, id, s.runImport(t, cli.ExitRefused, replicas[0].directory, replicas[1].directory).refusals[0].ID)
+	replicas[1].Vacuum()
+	require.Equal(t, id, s.runImport(t, cli.ExitRefused, replicas[0].directory, replicas[1].directory, replicas[2].directory).refusals[0].ID)
 }
 
 func testDamage(t *testing.T, s *site) {

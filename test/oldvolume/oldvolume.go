@@ -66,11 +66,15 @@ type Volume struct {
 	revision uint16
 	size     int64
 	live     map[uint64]record
+
+	isReadOnly  bool
+	replication string
 }
 
 type record struct {
 	offset, length int64
 	bodySize       int32
+	cookie         uint32
 }
 
 // Create writes an empty replica to directory.
@@ -102,8 +106,8 @@ func (v *Volume) Put(file File) string {
 
 // Delete appends a tombstone, unless the key has no file.
 func (v *Volume) Delete(key uint64) {
-	if _, isLive := v.live[key]; isLive {
-		v.appendNeedle(".dat", ".idx", key, v.encodeNeedle(File{Key: key}, nil, 0), -1)
+	if file, isLive := v.live[key]; isLive {
+		v.appendNeedle(".dat", ".idx", key, v.encodeNeedle(File{Key: key, Cookie: file.cookie}, nil, 0), -1)
 		delete(v.live, key)
 	}
 }
@@ -125,16 +129,30 @@ func (v *Volume) Vacuum() {
 
 // MarkReadOnly does what "volume.mark -readonly" does to the files.
 func (v *Volume) MarkReadOnly() {
-	require.NoError(v.t, os.WriteFile(v.BasePath+".vif", []byte(`{"readOnly": true}`), 0o644))
+	v.isReadOnly = true
+	v.writeInfo()
+}
+
+// ConfigureReplication does what "volume.configure.replication" does to the files, which leaves the superblock as it is.
+func (v *Volume) ConfigureReplication(digits string) {
+	v.replication = digits
+	v.writeInfo()
+}
+
+func (v *Volume) writeInfo() {
+	require.NoError(v.t, os.WriteFile(v.BasePath+".vif", fmt.Appendf(nil, `{"readOnly": %t, "replication": %q}`, v.isReadOnly, v.replication), 0o644))
 }
 
 // Damage inverts the first byte of a file's data.
-func (v *Volume) Damage(key uint64) {
-	file, err := os.OpenFile(v.BasePath+".dat", os.O_RDWR, 0)
+func (v *Volume) Damage(key uint64) { v.FlipBits(".dat", v.live[key].offset+20, 0xff) }
+
+// FlipBits inverts the bits of mask in one byte of the file with an extension.
+func (v *Volume) FlipBits(extension string, offset int64, mask byte) {
+	file, err := os.OpenFile(v.BasePath+extension, os.O_RDWR, 0)
 	require.NoError(v.t, err)
-	value, offset := make([]byte, 1), v.live[key].offset+20
+	value := make([]byte, 1)
 	_, readErr := file.ReadAt(value, offset)
-	_, writeErr := file.WriteAt([]byte{^value[0]}, offset)
+	_, writeErr := file.WriteAt([]byte{value[0] ^ mask}, offset)
 	require.NoError(v.t, errors.Join(readErr, writeErr, file.Close()))
 }
 
@@ -178,7 +196,7 @@ func (v *Volume) encodeNeedle(file File, body []byte, checksum uint32) []byte {
 }
 
 func (v *Volume) appendNeedle(dataExtension, indexExtension string, key uint64, needle []byte, bodySize int32) record {
-	appended := record{offset: v.size, length: int64(len(needle)), bodySize: bodySize}
+	appended := record{offset: v.size, length: int64(len(needle)), bodySize: bodySize, cookie: binary.BigEndian.Uint32(needle)}
 	entry := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, key), uint32(v.size/8))
 	if v.options.HasWideOffsets {
 		entry = append(entry, byte(v.size/8>>32))

@@ -1,0 +1,131 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/oldcluster"
+	"github.com/mosaic-lens/smalti/internal/seaweedfs"
+)
+
+// sampleSize is how many files show whether a replica belongs to the imported volume.
+const sampleSize = 16
+
+func (p *pass) getReplicaName(r replica) string { return p.host + ":" + r.BasePath }
+
+// identifyReplicas sets p.copyCount, and removes from the history the replicas that may have moved or got
+// another name, which would otherwise count twice.
+func (p *pass) identifyReplicas(ctx context.Context, replicas []replica) error {
+	h := &p.history
+	if p.isForwarding() && !h.IsVerified {
+		servers, err := p.old.ListServers(ctx, p.settings.OldMasters, fileid.Needle{Volume: p.job.volumeID})
+		if err != nil && !errors.Is(err, oldcluster.ErrUnknownVolume) && !p.options.ForcesSwitch {
+			return err
+		}
+		if slices.Sort(servers); len(servers) > 0 {
+			if slices.ContainsFunc(h.Servers, func(server string) bool { return !slices.Contains(servers, server) }) {
+				h.FinalReplicas = nil
+				clear(h.Votes)
+			}
+			h.Servers, p.copyCount = servers, len(servers)
+		}
+	}
+	for _, r := range replicas {
+		fingerprint, err := r.GetFingerprint()
+		if err != nil {
+			return err
+		}
+		name := p.getReplicaName(r)
+		for other, record := range h.Replicas {
+			if other != name && (record.Fingerprint == fingerprint || p.isRemovedLocally(other)) {
+				h.removeReplica(other)
+			}
+		}
+		record := h.Replicas[name]
+		record.Fingerprint = fingerprint
+		h.Replicas[name], p.copyCount = record, max(p.copyCount, r.CopyCount)
+	}
+	return nil
+}
+
+func (p *pass) isRemovedLocally(replicaName string) bool {
+	basePath, isLocal := strings.CutPrefix(replicaName, p.host+":")
+	if !isLocal {
+		return false
+	}
+	_, err := os.Stat(basePath + ".dat")
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (h *history) removeReplica(name string) {
+	h.setFinal(name, false)
+	delete(h.Replicas, name)
+	for _, votes := range h.Votes {
+		delete(votes, name)
+	}
+}
+
+// updateOnlySource is called before a replica is read. It spares a resumed pass the comparison of a replica with itself.
+func (p *pass) updateOnlySource(r replica) {
+	name := p.getReplicaName(r)
+	for range p.session.Entries() {
+		if p.history.OnlySource != name || !r.HasIndexPrefix(p.history.Replicas[name].Verified) {
+			p.history.OnlySource = ""
+		}
+		return
+	}
+	p.history.OnlySource = name
+}
+
+// recordRevision is called when a pass has read a replica.
+func (h *history) recordRevision(name string, revision uint16) {
+	record := h.Replicas[name]
+	record.Revision = revision
+	h.Replicas[name] = record
+}
+
+// countLaterRevisions counts the replicas, other than exceptName, that were read at a higher revision.
+func (h *history) countLaterRevisions(revision uint16, exceptName string) (replicaCount int) {
+	for name, record := range h.Replicas {
+		if name != exceptName && record.Revision > revision {
+			replicaCount++
+		}
+	}
+	return replicaCount
+}
+
+// checkOrigin fails if a replica has the keys of the imported volume for other files, as that of another cluster does.
+func (p *pass) checkOrigin(r replica) error {
+	if verified := p.history.Replicas[p.getReplicaName(r)].Verified; verified.Length > 0 && r.HasIndexPrefix(verified) {
+		return nil
+	}
+	var sample []seaweedfs.Entry
+	for _, entry := range r.Entries() {
+		if len(sample) < sampleSize && entry.DeleteCount == 0 && p.findHeldVersion(entry.Key).isLive {
+			sample = append(sample, entry)
+		}
+	}
+	mismatchCount := 0
+	for run := range r.SplitIntoRuns(sample) {
+		for _, entry := range run.Entries {
+			needle, err := run.ReadNeedle(entry)
+			if err != nil {
+				continue
+			}
+			if held := p.findHeldVersion(entry.Key); needle.Cookie == held.cookie || needle.StatesChecksum(held.Checksum) {
+				return nil
+			}
+			mismatchCount++
+		}
+	}
+	if mismatchCount < quorum {
+		return nil
+	}
+	return fmt.Errorf("%s: %d of %d sampled keys were imported with another cookie and content: expected the volumes of one cluster", r.BasePath, mismatchCount, len(sample))
+}
