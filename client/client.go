@@ -116,6 +116,7 @@ type Client struct {
 	readSizes   sizePredictor
 	spoolBudget spoolBudget
 	photoHedger photoHedger
+	window      sendWindow
 
 	putHedger, getHedger, removeHedger   rpc.Hedger
 	putLimiter, photoLimiter, getLimiter limiter
@@ -151,6 +152,7 @@ func New(config Config) (*Client, error) {
 	c.connections.localAddress = config.LocalAddress
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
 	c.assigns.initialize(c)
+	c.abandoned.closing = make(chan struct{})
 	c.putLimiter.competitor, c.getLimiter.competitor = &c.getLimiter, &c.putLimiter
 	c.putHedger.MinDelay, c.putHedger.BudgetLatency = minPutHedgeDelay, 2*minPutHedgeDelay
 	for _, hedger := range []*rpc.Hedger{&c.putHedger, &c.getHedger, &c.removeHedger} {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"os"
@@ -21,8 +20,7 @@ import (
 )
 
 const (
-	// A read that outlasts pingInterval fails if its server misses a ping.
-	// A timeout on progress would count a slow caller as a failure of the server.
+	// A transfer without progress for pingInterval fails if its server then answers no ping for pingTimeout.
 	pingInterval = 100 * time.Millisecond
 	pingTimeout  = 600 * time.Millisecond
 
@@ -45,16 +43,15 @@ type connection struct {
 	idleSince   time.Time
 }
 
-// watchedSocket fails a read when its server stops answering pings. It pings only
+// watchedSocket fails a read when its transfer makes no progress. It pings only
 // while a read waits, so a slow caller costs the server nothing.
 type watchedSocket struct {
 	net.Conn
 	replica *rpc.Client
 	ctx     context.Context
-	// timeout, if not zero, bounds each read in place of the pings.
+	// timeout, if not zero, bounds each read in place of the monitor.
 	timeout time.Duration
-	// canTimeOut, if not nil, says whether a missed ping may fail the read.
-	canTimeOut func() bool
+	monitor *progressMonitor
 }
 
 func (s *watchedSocket) Read(buffer []byte) (int, error) {
@@ -66,17 +63,20 @@ func (s *watchedSocket) Read(buffer []byte) (int, error) {
 		_ = s.SetReadDeadline(time.Now().Add(interval)) // On a closed socket, the read fails too.
 		count, err := s.Conn.Read(buffer)
 		if err == nil || s.timeout > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			s.monitor.recordProgress()
 			return count, err
 		}
-		if err := s.replica.Probe(s.ctx, pingTimeout); err != nil && (s.canTimeOut == nil || s.canTimeOut()) {
-			return 0, fmt.Errorf("the server stopped answering: %s", err.Error())
+		ctx := s.ctx // The ping may outlive the transfer.
+		ping := func(timeout time.Duration) error { return s.replica.Probe(ctx, timeout) }
+		if err := s.monitor.check(dial.GetSendState(s.Conn.(syscall.Conn)), ping); err != nil {
+			return 0, err
 		}
 	}
 }
 
 // bind makes the end of ctx interrupt the connection, until it is released or closed.
 func (c *connection) bind(ctx context.Context) {
-	c.socket.ctx = ctx
+	c.socket.ctx, c.socket.monitor = ctx, &progressMonitor{}
 	c.stopClosing = context.AfterFunc(ctx, func() { _ = c.socket.Close() })
 }
 
@@ -96,7 +96,10 @@ type connectionPool struct {
 // idle connection, which says nothing about a new one, so exchange is then called again.
 func (p *connectionPool) use(ctx context.Context, replica *rpc.Client, exchange func(*connection) error) error {
 	for c := p.takeIdle(ctx, replica); c != nil; c = p.takeIdle(ctx, replica) {
-		if err := exchange(c); !isClosedByServer(err) {
+		err := exchange(c)
+		if errors.Is(err, errDeadConnection) {
+			p.discardIdleOf(replica) // A firewall that lost one has lost them all.
+		} else if !isClosedByServer(err) {
 			return err
 		}
 	}
@@ -175,7 +178,7 @@ func (p *connectionPool) release(c *connection) {
 		p.idle = map[*rpc.Client][]*connection{}
 		p.idleCheck = time.AfterFunc(idleCheckInterval, func() { p.discardIdle(idleCheckInterval) })
 	}
-	c.socket.ctx = nil
+	c.socket.ctx, c.socket.monitor = nil, nil
 	p.idle[c.replica] = append(p.idle[c.replica], c)
 }
 
@@ -184,6 +187,15 @@ func (p *connectionPool) discard(c *connection) {
 	c.stopClosing()
 	_ = c.socket.Close() // The context may have closed it.
 	p.openCount.Add(-1)
+}
+
+func (p *connectionPool) discardIdleOf(replica *rpc.Client) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, c := range p.idle[replica] {
+		p.discard(c)
+	}
+	delete(p.idle, replica)
 }
 
 func (p *connectionPool) discardIdle(minIdleTime time.Duration) {

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -50,12 +52,14 @@ type abandonedSet struct {
 	mutex    sync.Mutex
 	count    int
 	isClosed bool
+	closing  chan struct{}
 	running  sync.WaitGroup
 }
 
-// abandon deletes an id whose upload failed but may still be committed. Nobody
+// abandon deletes an id whose upload of body failed but may still be committed. Nobody
 // knows the id, so its file would otherwise occupy space forever.
-func (c *Client) abandon(id fileid.ID) {
+func (c *Client) abandon(id fileid.ID, body *source) {
+	isContent := body.newMatcher()
 	set := &c.abandoned
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
@@ -64,15 +68,40 @@ func (c *Client) abandon(id fileid.ID) {
 	}
 	set.count++
 	set.running.Go(func() {
-		_, _ = c.remove(c.ctx, id) // A failure costs only space, and has no caller to report to.
+		c.removeAbandoned(id, isContent)
 		set.mutex.Lock()
 		defer set.mutex.Unlock()
 		set.count--
 	})
 }
 
+// removeAbandoned outlasts the outage that failed the upload, unless the client closes. A failure costs only space, and has no caller to report to.
+func (c *Client) removeAbandoned(id fileid.ID, isContent func(FileInfo) bool) {
+	_, err := c.remove(c.ctx, id)
+	for isTransient(err) && !c.abandoned.isClosing() {
+		select {
+		case <-time.After(rand.N(max(c.config.RetryTimeout, maxRetryDelay))):
+		case <-c.abandoned.closing:
+		}
+		// The outage may have ended with a rebuild of restored metadata, which can give the id to another upload.
+		var info FileInfo
+		if info, err = c.Stat(c.ctx, id.String()); errors.Is(err, ErrNotFound) || err == nil && isContent(info) {
+			_, err = c.remove(c.ctx, id)
+		}
+	}
+}
+
+func (s *abandonedSet) isClosing() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isClosed
+}
+
 func (s *abandonedSet) close() {
 	s.mutex.Lock()
+	if !s.isClosed {
+		close(s.closing)
+	}
 	s.isClosed = true
 	s.mutex.Unlock()
 	s.running.Wait()

@@ -13,7 +13,7 @@ import (
 
 // The kinds of error, for errors.Is. The text of an error names its cause.
 var (
-	// ErrInvalid means a malformed or forged id, or another invalid argument.
+	// ErrInvalid means a malformed id or another invalid argument, or a forged id in Put or Delete.
 	ErrInvalid = errors.New("invalid argument")
 	// ErrUnauthorized means a missing, expired or insufficient token.
 	ErrUnauthorized = errors.New("unauthorized")
@@ -73,6 +73,19 @@ func isTransient(err error) bool {
 	return found && coded.Code.IsNodeSpecific() && !errors.Is(err, errOverloaded) && !errors.Is(err, errNotRepeatable)
 }
 
+// isReplicaSpecific reports whether another replica may accept an upload that failed with err. One may lack a new token key.
+func isReplicaSpecific(err error) bool {
+	return isTransient(err) || rpc.CodeOf(err) == rpc.Unauthenticated && !errors.Is(err, errNotRepeatable)
+}
+
+// selectFailure returns the failure to report of two replicas. A refused token counts only if no replica may still accept it.
+func selectFailure(previous, current error) error {
+	if rpc.CodeOf(current) == rpc.Unauthenticated && isTransient(previous) && !errors.Is(previous, errNoReplica) {
+		return previous
+	}
+	return current
+}
+
 func parseID(text string) (fileid.ID, error) {
 	id, err := fileid.ParseAny(text)
 	if err != nil {
@@ -88,16 +101,26 @@ const (
 	minOverloadRetryDelay = 200 * time.Millisecond
 )
 
+// RetryCall is for the packages of this module. It retries attempt as the client retries its own calls.
+func (c *Client) RetryCall(ctx context.Context, attempt func() error) error {
+	return c.retry(ctx, isTransient, attempt)
+}
+
 // retry calls attempt, with jittered exponential backoff, until its error is not
 // retryable or the retry timeout has passed since its first failure.
 func (c *Client) retry(ctx context.Context, isRetryable func(error) bool, attempt func() error) error {
+	return c.retryTransfer(ctx, &sendHistory{}, isRetryable, attempt)
+}
+
+// retryTransfer is retry for an attempt that records its transfers in sends.
+func (c *Client) retryTransfer(ctx context.Context, sends *sendHistory, isRetryable func(error) bool, attempt func() error) error {
 	var deadline time.Time
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := attempt()
 		if err == nil || !isRetryable(err) {
 			return err
 		}
-		if deadline.IsZero() {
+		if sends.renewsRetryTimeout() || deadline.IsZero() {
 			deadline = time.Now().Add(c.config.RetryTimeout)
 		} else if time.Now().After(deadline) {
 			return err

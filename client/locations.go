@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -68,18 +69,31 @@ func (c *Client) lookUp(ctx context.Context, request *protocol.LookupRequest) (*
 	return response, err
 }
 
-// locationCache maps volume ids to replicas. A stale entry is harmless, because
-// a server without the volume answers Misdirected.
+// unresponsiveEntryLifetime is how long a cached list is used while one of its servers is unresponsive.
+const unresponsiveEntryLifetime = 5 * time.Second
+
+// locationCache maps volume ids to replicas. A server without the volume answers Misdirected,
+// but one that was drained and stopped does not answer, so its entries expire.
 type locationCache struct {
-	mutex sync.RWMutex
-	// Each list is stored twice in a row, so that every rotation is a subslice.
-	volumes map[uint32][]*rpc.Client
+	mutex   sync.RWMutex
+	volumes map[uint32]locationEntry
+}
+
+type locationEntry struct {
+	// repeated has the list twice in a row, so that every rotation is a subslice.
+	repeated []*rpc.Client
+	storedAt time.Time
 }
 
 func (l *locationCache) get(volume uint32) []*rpc.Client {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return l.volumes[volume]
+	entry := l.volumes[volume]
+	if slices.ContainsFunc(entry.repeated, func(replica *rpc.Client) bool { return !replica.IsResponsive() }) &&
+		time.Since(entry.storedAt) > unresponsiveEntryLifetime {
+		return nil
+	}
+	return entry.repeated
 }
 
 func (l *locationCache) set(volume uint32, replicas []*rpc.Client) []*rpc.Client {
@@ -88,9 +102,9 @@ func (l *locationCache) set(volume uint32, replicas []*rpc.Client) []*rpc.Client
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.volumes == nil || len(l.volumes) >= maxCachedVolumes {
-		l.volumes = map[uint32][]*rpc.Client{}
+		l.volumes = map[uint32]locationEntry{}
 	}
-	l.volumes[volume] = repeated
+	l.volumes[volume] = locationEntry{repeated, time.Now()}
 	return repeated
 }
 
@@ -117,7 +131,12 @@ func orderReplicas(repeated []*rpc.Client, id fileid.ID) []*rpc.Client {
 
 // callReplicas retries attempt with the replicas of a file, and looks them up again after each failure.
 func (c *Client) callReplicas(ctx context.Context, id fileid.ID, attempt func([]*rpc.Client) error) error {
-	return c.retry(ctx, isTransient, func() error {
+	return c.transferToReplicas(ctx, id, &sendHistory{}, attempt)
+}
+
+// transferToReplicas is callReplicas for an attempt that records its transfers in sends.
+func (c *Client) transferToReplicas(ctx context.Context, id fileid.ID, sends *sendHistory, attempt func([]*rpc.Client) error) error {
+	return c.retryTransfer(ctx, sends, isTransient, func() error {
 		repeated := c.locations.get(id.Volume)
 		if repeated == nil {
 			response, err := c.lookUp(ctx, &protocol.LookupRequest{Volume: id.Volume})

@@ -66,9 +66,9 @@ func (h *photoHedger) send(ctx context.Context, replicas []*rpc.Client, request 
 		}
 		select {
 		case <-hedge:
-		case last = <-outcomes:
+		case next := <-outcomes:
 			runningCount--
-			if !isTransient(last.err) {
+			if last = (outcome{next.info, selectFailure(last.err, next.err)}); !isReplicaSpecific(last.err) {
 				return last.info, last.err
 			}
 		}

@@ -12,9 +12,9 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
@@ -42,20 +42,24 @@ func (c *Client) putOverHTTP(ctx context.Context, to target, body *source, attri
 		path += "?ts=" + strconv.FormatInt(timestamp, 10)
 	}
 	request.requestLine = "PUT " + path + " HTTP/1.1\r\n"
-	if request.header, err = encodePutHeader(to.token, body, attributes); err != nil {
-		return info, err
-	}
+	request.header = encodePutHeader(to.token, body, attributes)
 	if body.isHedgeable() {
 		return c.photoHedger.send(ctx, to.replicas, request)
 	}
-	err = tryEach(to.replicas, func(replica *rpc.Client) (err error) {
+	err = errNoReplica
+	for _, replica := range rpc.OrderByResponsiveness(body.sends.sortReplicas(to.replicas)) {
+		previousErr := err
 		info, err = request.sendTo(ctx, replica)
-		return body.describeFailure(err)
-	})
+		err = selectFailure(previousErr, body.describeFailure(err))
+		// Content is sent again only after the metadata nodes have answered, since no replica can save it without them.
+		if err == nil || body.sends.recordFailure(replica) || !isReplicaSpecific(err) {
+			break
+		}
+	}
 	return info, err
 }
 
-func encodePutHeader(token string, body *source, attributes Attributes) ([]byte, error) {
+func encodePutHeader(token string, body *source, attributes Attributes) []byte {
 	header := http.Header{}
 	if body.size >= 0 {
 		header.Set("Content-Length", strconv.FormatInt(body.size, 10))
@@ -74,16 +78,14 @@ func encodePutHeader(token string, body *source, attributes Attributes) ([]byte,
 	}
 	header.Set("Content-Disposition", "inline") // Without it, a server parses content of the type multipart/form-data.
 	if attributes.Name != "" {
-		header.Set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": attributes.Name}))
+		header.Set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": shortenAttribute(attributes.Name)}))
 	}
-	if strings.ContainsAny(attributes.ContentType, "\r\n\x00") {
-		return nil, rpc.Errorf(rpc.InvalidArgument, "content type %q contains a control character", attributes.ContentType)
-	} else if attributes.ContentType != "" {
-		header.Set("Content-Type", attributes.ContentType)
+	if attributes.ContentType != "" {
+		header.Set("Content-Type", encodeContentType(attributes.ContentType))
 	}
 	var encoded bytes.Buffer
 	_ = header.Write(&encoded) // A Buffer does not fail. Write replaces line breaks in values.
-	return append(encoded.Bytes(), "\r\n"...), nil
+	return append(encoded.Bytes(), "\r\n"...)
 }
 
 func (r *putRequest) sendTo(ctx context.Context, replica *rpc.Client) (info FileInfo, err error) {
@@ -94,7 +96,7 @@ func (r *putRequest) sendTo(ctx context.Context, replica *rpc.Client) (info File
 			return nil
 		}
 		r.pool.discard(c)
-		if _, isSourceError := errors.AsType[*sourceError](err); isSourceError || !r.body.isRepeatable() {
+		if _, isSourceError := errors.AsType[*sourceError](err); isSourceError || r.body.sends.lastOffset > 0 {
 			finalErr, err = err, nil
 		}
 		return err
@@ -121,12 +123,16 @@ func (r *putRequest) exchange(c *connection) (FileInfo, error) {
 		firstErr.CompareAndSwap(nil, &err)
 		_ = c.socket.Close()
 	}
-	c.socket.canTimeOut = r.body.isRepeatable
+	c.socket.monitor.upload = r.body
+	startTime := time.Now()
 	accepted := async.NewSignal()
 	reader.Go(func() {
 		defer close(accepted)
 		var err error
-		if info, err = r.readReply(c, accepted); err != nil {
+		if info, err = r.readReply(c, accepted); rpc.CodeOf(err) == rpc.InvalidArgument && time.Since(startTime) >= serverStallTimeout*9/10 {
+			// A server checks the request's head at once, so it has refused a body that stalled.
+			fail(rpc.Errorf(rpc.Unavailable, "%s", err.Error()))
+		} else if err != nil {
 			fail(err)
 		}
 	})
@@ -135,7 +141,6 @@ func (r *putRequest) exchange(c *connection) (FileInfo, error) {
 		fail(failure)
 	}
 	reader.Wait()
-	c.socket.canTimeOut = nil
 	if err := firstErr.Load(); err != nil {
 		return FileInfo{}, *err
 	}
@@ -153,7 +158,10 @@ func (r *putRequest) writeRequest(c *connection, accepted async.Signal) error {
 	}
 	buffer := bufferpool.Get(bufferpool.SegmentSize)
 	defer buffer.Release()
-	content := &sourceReader{source: r.body}
+	content := monitoredReader{&sourceReader{source: r.body}, c.socket.monitor}
+	if !r.body.isHedgeable() {
+		defer func() { r.body.sends.lastOffset = content.offset }()
+	}
 	if r.body.size >= 0 {
 		_, err := io.CopyBuffer(tlsbatch.Writer{Conn: c.stream}, content, buffer.Bytes)
 		return err

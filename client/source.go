@@ -2,7 +2,10 @@ package client
 
 import (
 	"bytes"
+	"context"
+	"encoding/hex"
 	"fmt"
+	"hash/crc32"
 	"io"
 
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
@@ -30,6 +33,7 @@ type source struct {
 	tail *spool
 	// rewind restores the offset of a stream that can seek, or is nil.
 	rewind func()
+	sends  sendHistory
 }
 
 type randomAccessReader interface {
@@ -41,7 +45,7 @@ type randomAccessReader interface {
 type sizedStream interface{ ContentLength() int64 }
 
 // newSource returns a source that the caller closes.
-func (c *Client) newSource(content io.Reader) (*source, error) {
+func (c *Client) newSource(ctx context.Context, content io.Reader) (*source, error) {
 	if section, err := getUnreadSection(content); err != nil {
 		return nil, &sourceError{err}
 	} else if section != nil {
@@ -61,6 +65,9 @@ func (c *Client) newSource(content io.Reader) (*source, error) {
 	}
 	if stream, ok := content.(interface{ ExpectedLength() int64 }); ok {
 		s.sizeHint = stream.ExpectedLength()
+	}
+	if s.rewind == nil { // A read that outlived the call would move the restored offset.
+		content = bindToContext(ctx, content)
 	}
 	s.buffered = sourceBuffers.NewContent(s.size)
 	switch err := s.buffered.Fill(content, bufferedSize); err {
@@ -118,6 +125,19 @@ func (s *source) describeFailure(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w (%w: %w)", err, errNotRepeatable, s.tail.getLoss())
+}
+
+// newMatcher returns a function that reports whether a saved file may have this content. It is valid after close.
+func (s *source) newMatcher() func(FileInfo) bool {
+	size, eTag := s.size, ""
+	if s.tail != nil {
+		size = s.head.Size() + s.tail.readBytes
+	} else if checksum := crc32.New(crc32.MakeTable(crc32.Castagnoli)); s.isHedgeable() {
+		if _, err := io.Copy(checksum, io.LimitReader(&sourceReader{source: s}, size)); err == nil {
+			eTag = hex.EncodeToString(checksum.Sum(nil))
+		}
+	}
+	return func(info FileInfo) bool { return info.Size == size && (eTag == "" || info.ETag == eTag) }
 }
 
 func (s *source) close() {

@@ -26,8 +26,10 @@ const attemptsPerID = 2
 //
 // The offset of an io.Seeker is the same after the call, and a *bytes.Buffer is emptied only on
 // success, so a failed call can be repeated with them. Any other reader is consumed, also by a failed call.
+// If ctx ends while a Read of such a reader blocks, the call returns and discards what that Read yields,
+// unless the reader has a method HasReadTimeout() bool that returns true.
 func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attributes) (FileInfo, error) {
-	body, err := c.newSource(content)
+	body, err := c.newSource(ctx, content)
 	if err != nil {
 		return FileInfo{}, exportError("upload", err)
 	}
@@ -70,16 +72,17 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 			return err
 		}
 		attemptsLeft--
-		if attemptsLeft == 0 || needsNewID(err) {
+		// Long content starts from its first byte anyway, and a new id avoids a volume that fails only at the commit.
+		if attemptsLeft == 0 || needsNewID(err) || body.sends.failureCount > 0 {
 			attemptsLeft, assign = 0, c.assign
 			c.prefetcher.discardVolume(current.id.Volume)
-			c.abandon(current.id)
+			c.abandon(current.id, body)
 		}
 		return err
 	}
-	err = c.retry(ctx, isRetryable, attempt)
+	err = c.retryTransfer(ctx, &body.sends, isRetryable, attempt)
 	if err != nil && attemptsLeft > 0 && isSent {
-		c.abandon(current.id)
+		c.abandon(current.id, body)
 	}
 	if code := rpc.CodeOf(err); code == rpc.Sealed || code == rpc.Gone {
 		err = rpc.Errorf(rpc.Unavailable, "no assigned id was usable: %w", err)
@@ -90,6 +93,13 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 
 // limitUpload exempts streamed content, whose latency depends on its size and its source.
 func (c *Client) limitUpload(ctx context.Context, body *source, attempt func() error) error {
+	if body.isHedgeable() && body.size > maxFramedLength {
+		return c.window.run(ctx, body.size, c.config.RetryTimeout, func() error { return c.limitUploadCount(ctx, body, attempt) })
+	}
+	return c.limitUploadCount(ctx, body, attempt)
+}
+
+func (c *Client) limitUploadCount(ctx context.Context, body *source, attempt func() error) error {
 	switch {
 	case body.isInline():
 		return c.putLimiter.run(ctx, c.config.QueueTimeout, attempt)
@@ -107,21 +117,38 @@ func needsNewID(err error) bool {
 // Put saves content under an assigned id, with the guarantees of Upload. It may
 // be repeated with the same content; other content gets ErrConflict.
 func (c *Client) Put(ctx context.Context, assignment Assignment, content io.Reader, attributes Attributes) (FileInfo, error) {
+	return c.PutWithRenewal(ctx, assignment, content, attributes, nil)
+}
+
+// PutWithRenewal is for the packages of this module. It is Put, except that it continues with
+// the result of renewToken, unless that is nil, when the replicas refuse the upload token.
+func (c *Client) PutWithRenewal(
+	ctx context.Context, assignment Assignment, content io.Reader, attributes Attributes, renewToken func(context.Context) (string, error),
+) (FileInfo, error) {
 	id, err := parseID(assignment.ID)
 	if err != nil {
 		return FileInfo{}, exportError("put", err)
 	}
-	body, err := c.newSource(content)
+	body, err := c.newSource(ctx, content)
 	if err != nil {
 		return FileInfo{}, exportError("put "+assignment.ID, err)
 	}
 	defer body.close()
 	var info FileInfo
-	err = c.callReplicas(ctx, id, func(replicas []*rpc.Client) error {
-		return c.limitUpload(ctx, body, func() (err error) {
+	err = c.transferToReplicas(ctx, id, &body.sends, func(replicas []*rpc.Client) error {
+		err := c.limitUpload(ctx, body, func() (err error) {
 			info, err = c.put(ctx, target{id, assignment.Token, &destination{replicas: replicas}}, body, attributes)
 			return err
 		})
+		if rpc.CodeOf(err) != rpc.Unauthenticated || renewToken == nil || !body.isRepeatable() {
+			return err
+		}
+		token, renewalErr := renewToken(ctx)
+		if renewalErr != nil {
+			return renewalErr
+		}
+		assignment.Token = token
+		return rpc.Errorf(rpc.Unavailable, "the upload token was refused: %s", err.Error())
 	})
 	if errors.Is(err, errVolumeDropped) {
 		err = rpc.Errorf(rpc.Gone, "%s", err.Error())

@@ -1,0 +1,104 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
+)
+
+// minWindowBytes is the initial size of the window. minWindowCount uploads run whatever their size.
+const minWindowBytes, minWindowCount = 2 << 20, 8
+
+const windowLatency = 2 * timeouts.Promised
+
+// sendWindow bounds the bytes of the uploads in progress, as TCP's congestion window does. More than the client's link
+// carries in a few seconds would starve each other and the pings, and fail on a healthy cluster.
+// The zero value is ready to use.
+type sendWindow struct {
+	mutex sync.Mutex
+	// extraBytes is the size of the window beyond minWindowBytes.
+	extraBytes, runningBytes int64
+	runningCount             int
+	waiters                  list.List // Of *windowWaiter, oldest first.
+	// lastPromptSuccess is that of an upload that took less than timeouts.Promised.
+	lastSuccess, lastPromptSuccess time.Time
+}
+
+type windowWaiter struct {
+	size     int64
+	admitted chan struct{}
+}
+
+// run calls attempt once the window has room for size bytes. It waits until no upload has succeeded for timeout.
+func (w *sendWindow) run(ctx context.Context, size int64, timeout time.Duration, attempt func() error) error {
+	if err := w.acquire(ctx, size, timeout); err != nil {
+		return err
+	}
+	startTime := time.Now()
+	err := attempt()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch now := time.Now(); {
+	case err == nil && now.Sub(startTime) < timeouts.Promised:
+		w.lastSuccess, w.lastPromptSuccess = now, now
+		w.extraBytes += size
+	case err == nil:
+		// The link is full, or the cluster is slow or distant. The window settles where an upload takes windowLatency.
+		if w.lastSuccess = now; w.lastPromptSuccess.Before(startTime) {
+			w.extraBytes = min(w.extraBytes, w.runningBytes) + size/4
+			if now.Sub(startTime) > windowLatency {
+				w.extraBytes = max(w.extraBytes-size*3/4, 0)
+			}
+		}
+	case (errors.Is(err, errSilentServer) || errors.Is(err, errDeadConnection)) && w.lastPromptSuccess.Before(startTime):
+		w.extraBytes = min(w.extraBytes, w.runningBytes/2)
+	}
+	w.release(size)
+	return err
+}
+
+func (w *sendWindow) acquire(ctx context.Context, size int64, timeout time.Duration) error {
+	queued := &windowWaiter{size, make(chan struct{}, 1)}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	element := w.waiters.PushBack(queued)
+	w.admitWaiters()
+	for remaining := timeout; len(queued.admitted) == 0; remaining = timeout - time.Since(w.lastSuccess) {
+		if remaining <= 0 || ctx.Err() != nil {
+			w.waiters.Remove(element)
+			if ctx.Err() != nil {
+				return rpc.Errorf(rpc.Overloaded, "%w: %w", errOverloaded, ctx.Err())
+			}
+			return rpc.Errorf(rpc.Unavailable, "no upload has succeeded for %v: %w", timeout, errOverloaded)
+		}
+		w.mutex.Unlock()
+		select {
+		case <-queued.admitted:
+			queued.admitted <- struct{}{}
+		case <-ctx.Done():
+		case <-time.After(remaining):
+		}
+		w.mutex.Lock()
+	}
+	return nil
+}
+
+// The other methods need the mutex.
+
+func (w *sendWindow) release(size int64) {
+	w.runningBytes, w.runningCount = w.runningBytes-size, w.runningCount-1
+	w.admitWaiters()
+}
+
+func (w *sendWindow) admitWaiters() {
+	for w.waiters.Len() > 0 && (w.runningCount < minWindowCount || w.runningBytes < minWindowBytes+w.extraBytes) {
+		next := w.waiters.Remove(w.waiters.Front()).(*windowWaiter)
+		w.runningBytes, w.runningCount = w.runningBytes+next.size, w.runningCount+1
+		next.admitted <- struct{}{}
+	}
+}

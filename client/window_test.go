@@ -1,0 +1,37 @@
+package client
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestUploadsDoNotOverfillASlowLink(t *testing.T) {
+	const size, count = 400_000, 1000
+	for _, transmissionTime := range []time.Duration{160 * time.Millisecond, 100 * time.Microsecond} {
+		synctest.Test(t, func(t *testing.T) {
+			store, link := &Client{config: Config{RetryTimeout: DefaultRetryTimeout}}, make(chan struct{}, 1)
+			var uploads sync.WaitGroup
+			startTime := time.Now()
+			for range count {
+				uploads.Go(func() {
+					assert.NoError(t, store.limitUpload(t.Context(), &source{size: size}, func() error {
+						sendTime := time.Now()
+						link <- struct{}{}
+						time.Sleep(transmissionTime)
+						<-link
+						time.Sleep(10 * time.Millisecond)
+						assert.Less(t, time.Since(sendTime), 2*windowLatency)
+						return nil
+					}))
+				})
+			}
+			uploads.Wait()
+			require.Less(t, time.Since(startTime), count*transmissionTime+100*time.Millisecond, "the link was idle")
+		})
+	}
+}
