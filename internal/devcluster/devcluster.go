@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,9 @@ Examples:
 
 // Run starts the cluster, and stops it when ctx is canceled.
 func (c *Command) Run(ctx context.Context) error {
+	if strings.Contains(c.Dir, ",") {
+		return fmt.Errorf("--dir %q contains a comma, which separates the data directories of a volume server", c.Dir)
+	}
 	logDirectory := filepath.Join(c.Dir, "logs")
 	if err := (vfs.OS{}).MkdirAll(logDirectory); err != nil {
 		return err
@@ -134,9 +138,10 @@ func (c *Command) prepareNodes(ctx context.Context) (metadata, volumes []Node, e
 		_ = listener.Close()
 	}
 	if isNew {
+		// A bootstrap that stopped halfway would leave directories of a cluster id that is stored nowhere.
 		for _, node := range metadata {
-			command := exec.CommandContext(ctx, executable, append([]string{"bootstrap", fmt.Sprint("--first-volume-id=", layout.FirstVolumeID)}, node.Command[2:]...)...)
-			command.Env = getChildEnvironment()
+			command := exec.CommandContext(context.WithoutCancel(ctx), executable, append([]string{"bootstrap", fmt.Sprint("--first-volume-id=", layout.FirstVolumeID)}, node.Command[2:]...)...)
+			command.Env, command.SysProcAttr = getChildEnvironment(), &syscall.SysProcAttr{Setpgid: true}
 			if output, err := command.CombinedOutput(); err != nil {
 				return nil, nil, fmt.Errorf("bootstrap %s: %w: %s", node.getName(), err, output)
 			}
@@ -163,7 +168,7 @@ func waitUntilServing(ctx context.Context, processes, metadata []*process) error
 	return probeProcesses(ctx, metadata, "/dir/assign")
 }
 
-// probeProcesses waits until each process has answered GET path with 200.
+// probeProcesses waits until each process has answered GET path with 200, or with 507, since a full cluster serves reads and deletes.
 func probeProcesses(ctx context.Context, processes []*process, path string) error {
 	client := &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	group, ctx := errgroup.WithContext(ctx)
@@ -194,7 +199,7 @@ func probeURL(client *http.Client, url string) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
+	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusInsufficientStorage {
 		return nil
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProbeReply))

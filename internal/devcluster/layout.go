@@ -106,6 +106,10 @@ func (l Layout) validate() error {
 		return fmt.Errorf("--volume-servers is %d, but three replicas need at least %d", l.VolumeServers, minVolumeCount)
 	case *l.Gateways < 0 || *l.Gateways > maxGatewayCount:
 		return fmt.Errorf("--gateways is %d, expected 0 to %d", *l.Gateways, maxGatewayCount)
+	case !(l.GarbageThreshold >= 0 && l.GarbageThreshold <= 1):
+		return fmt.Errorf("--garbage-threshold is %v, expected 0 to 1", l.GarbageThreshold)
+	case l.RepairGracePeriod < 0:
+		return fmt.Errorf("--repair-grace-period is %v, expected a positive duration", l.RepairGracePeriod)
 	case l.Racks < 0:
 		return fmt.Errorf("--racks is %d, expected a positive number", l.Racks)
 	case l.BasePort < 1 || l.VolumeServers > math.MaxUint16+1-volumePortOffset-l.BasePort:
