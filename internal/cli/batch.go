@@ -22,8 +22,9 @@ const batchGCPercent, longBatchCount = 400, 100
 // reported and skipped, as cp and rm do. An error that every other item would get too stops the batch.
 func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount int, process func(context.Context, Item) error) error {
 	var (
-		mutex    sync.Mutex
-		failures []error
+		mutex        sync.Mutex
+		firstFailure error
+		failureCount int
 	)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCount)
@@ -43,7 +44,11 @@ func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			failures = append(failures, err)
+			if failureCount++; failureCount == 1 {
+				firstFailure = err
+			} else {
+				fmt.Fprintln(os.Stderr, quoteText(err.Error()))
+			}
 			return nil
 		})
 	}
@@ -52,13 +57,16 @@ func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount
 		fatalErr = ctx.Err()
 	}
 	if fatalErr == nil && itemCount == 1 {
-		return errors.Join(failures...)
+		return firstFailure
 	}
-	for _, err := range failures {
-		fmt.Fprintln(os.Stderr, quoteText(err.Error()))
+	if firstFailure != nil {
+		fmt.Fprintln(os.Stderr, quoteText(firstFailure.Error()))
 	}
-	if fatalErr == nil && len(failures) > 0 {
-		return fmt.Errorf("%d of %d failed, first: %w", len(failures), itemCount, failures[0])
+	if fatalErr == nil && failureCount > 0 {
+		return fmt.Errorf("%d of %d failed, first: %w", failureCount, itemCount, firstFailure)
+	}
+	if fatalErr != nil && itemCount > 1 {
+		return fmt.Errorf("stopped before all files were processed: %w", fatalErr)
 	}
 	return fatalErr
 }
@@ -66,6 +74,6 @@ func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount
 var errOutput = errors.New("write to standard output")
 
 func isFatal(err error) bool {
-	return errors.Is(err, client.ErrUnauthorized) || errors.Is(err, client.ErrUnavailable) ||
+	return errors.Is(err, client.ErrUnauthorized) || errors.Is(err, client.ErrUnavailable) && !errors.Is(err, errFileUnavailable) ||
 		errors.Is(err, client.ErrNoSpace) || errors.Is(err, errOutput)
 }

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -28,11 +29,8 @@ func downloadFiles(ctx context.Context, store *client.Client, listing io.Reader,
 	bar := newProgressBar(-1, withBytes)
 	defer bar.Close()
 	input := newLineReader(listing)
-	downloadFile := func(ctx context.Context, line string) error {
-		id, err := parseRowID(line)
-		if err != nil {
-			return err
-		}
+	outages := &outageTracker{store: store}
+	downloadFile := func(ctx context.Context, id fileid.ID, line string) error {
 		file, err := store.Get(ctx, id.String())
 		if err != nil {
 			return err
@@ -45,7 +43,11 @@ func downloadFiles(ctx context.Context, store *client.Client, listing io.Reader,
 		return output.createFile(name, id.String(), io.TeeReader(file, progressWriter{bar}), file.Size)
 	}
 	err = runBatch(ctx, input.listRows, parallelDownloadCount, func(ctx context.Context, row listRow) error {
-		return row.annotateError(downloadFile(ctx, row.text))
+		id, err := parseRowID(row.text)
+		if err == nil {
+			err = outages.processFile(ctx, id, func() error { return downloadFile(ctx, id, row.text) })
+		}
+		return row.annotateError(err)
 	})
 	return errors.Join(err, input.Err())
 }

@@ -143,10 +143,11 @@ func (c *RemoveCommand) Run(ctx context.Context) error {
 			inputErr = errors.Join(inputErr, input.Err())
 		}
 	}
+	outages := &outageTracker{store: store}
 	err = runBatch(ctx, listRows, parallelDeleteCount, func(ctx context.Context, row listRow) error {
 		id, err := parseRowID(row.text)
 		if err == nil {
-			err = store.Delete(ctx, id.String())
+			err = outages.processFile(ctx, id, func() error { return store.Delete(ctx, id.String()) })
 		}
 		if err != nil || !c.JSON {
 			return row.annotateError(err)
