@@ -19,6 +19,8 @@ const (
 	// diskInUseTimeout is how long a disk is offered while a running server has it. That is enough
 	// for a server to notice that the disk was detached. Otherwise one of the two is a copy.
 	diskInUseTimeout = time.Minute
+	// The registration is renewed when a disk's capacity has grown by over 1/capacityGrowthDivisor.
+	capacityGrowthDivisor = 8
 )
 
 // registrationState belongs to runRegistration, except for its first four fields.
@@ -37,6 +39,8 @@ type registrationState struct {
 	// Both maps are by generation.
 	grants map[uint64]*protocol.DiskGrant
 	offers map[uint64]offerState
+	// capacities are those of the last request, by disk.
+	capacities map[uint64]uint64
 }
 
 type offerState struct {
@@ -100,7 +104,8 @@ func (s *Session) selectOffers(offers []*protocol.DiskOffer) []*protocol.DiskOff
 func (s *Session) updateRegistration(ctx context.Context, offers []*protocol.DiskOffer) error {
 	r := &s.registration
 	lacksGrant := func(offer *protocol.DiskOffer) bool { return r.grants[offer.Generation()] == nil }
-	if r.needsRenewal.Load() || r.version != s.config.Version.Get() || len(offers) != len(r.grants) || slices.ContainsFunc(offers, lacksGrant) {
+	if r.needsRenewal.Load() || r.version != s.config.Version.Get() || len(offers) != len(r.grants) || slices.ContainsFunc(offers, lacksGrant) ||
+		s.hasCapacityGrown(offers) {
 		r.needsRenewal.Store(true) // A request that fails may take effect.
 		if err := s.register(ctx, offers); err != nil {
 			return err
@@ -119,6 +124,24 @@ func (s *Session) updateRegistration(ctx context.Context, offers []*protocol.Dis
 	}
 	s.config.Logger.Info("registered", "server", s.ServerID(), "disk_count", len(r.grants))
 	return nil
+}
+
+func (s *Session) getCapacities() map[uint64]uint64 {
+	capacities := map[uint64]uint64{}
+	for _, status := range s.inventory.DescribeDisks() {
+		capacities[status.Disk] = max(capacities[status.Disk], status.CapacityBytes)
+	}
+	return capacities
+}
+
+// hasCapacityGrown reports whether another program has freed space on an offered disk, or its file system was enlarged.
+// A loss of capacity needs no renewal, since heartbeats report the free space.
+func (s *Session) hasCapacityGrown(offers []*protocol.DiskOffer) bool {
+	capacities := s.getCapacities()
+	return slices.ContainsFunc(offers, func(offer *protocol.DiskOffer) bool {
+		registered := s.registration.capacities[offer.Disk]
+		return capacities[offer.Disk] > registered+registered/capacityGrowthDivisor
+	})
 }
 
 func (s *Session) register(ctx context.Context, offers []*protocol.DiskOffer) error {
@@ -150,10 +173,8 @@ func (s *Session) register(ctx context.Context, offers []*protocol.DiskOffer) er
 func (s *Session) sendRegistration(ctx context.Context, offers []*protocol.DiskOffer) (*protocol.RegisterResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
 	defer cancel()
-	capacities := map[uint64]uint64{}
-	for _, status := range s.inventory.DescribeDisks() {
-		capacities[status.Disk] = max(capacities[status.Disk], status.CapacityBytes)
-	}
+	capacities := s.getCapacities()
+	s.registration.capacities = capacities
 	var disks []*protocol.DiskStatus
 	for _, offer := range offers {
 		disks = append(disks, &protocol.DiskStatus{Disk: offer.Disk, CapacityBytes: capacities[offer.Disk]})
