@@ -2,7 +2,13 @@ package maintenance
 
 import (
 	"context"
+	"errors"
+
+	"github.com/mosaic-lens/smalti/internal/storage"
 )
+
+// An interrupted compaction is finished, and repeated only if over 1/remainingGarbageDivisor of the garbage is still there.
+const remainingGarbageDivisor = 8
 
 // compaction is the state of a task's compactions. It is guarded by Service.mutex.
 type compaction struct {
@@ -62,7 +68,10 @@ func (s *Service) compact(ctx context.Context, t *task) error {
 		s.metrics.compactedBytes.Add(float64(byteCount))
 		return err
 	}
-	if err := store.Compact(ctx, throttle); err != nil {
+	if err := store.CompactDownTo(ctx, throttle, before.GarbageBytes/remainingGarbageDivisor); err != nil {
+		if unreadable, found := errors.AsType[*storage.UnreadableFilesError](err); found {
+			s.addCorruptKeys(t, unreadable.Keys...)
+		}
 		return err
 	}
 	s.metrics.compactions.Inc()

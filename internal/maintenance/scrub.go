@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -23,7 +24,12 @@ func (s *Service) runScrubs(ctx context.Context, disk *storage.Disk, limits *dis
 	for pause := firstScrubDelay; async.Sleep(ctx, pause) && disk.Err() == nil; {
 		start := time.Now()
 		for _, t := range s.listTasks(limits) {
-			if err := s.scrub(t); err != nil {
+			err := s.scrub(t)
+			// A lack of descriptors would otherwise fail all remaining replicas at once.
+			for errors.Is(err, storage.ErrOverloaded) && async.Sleep(t.ctx, maxRetryDelay) {
+				err = s.scrub(t)
+			}
+			if err != nil {
 				s.reportFailure(t, "scrub failed", err, s.metrics.scrubFailures.Inc)
 			}
 		}
@@ -80,9 +86,16 @@ func (s *Service) scrub(t *task) error {
 func (s *Service) requestRepair(t *task, key uint32, corruption error) {
 	s.metrics.scrubErrors.Inc()
 	s.logger.Error("scrub found a corrupt copy", "error", corruption)
+	s.addCorruptKeys(t, key)
+}
+
+// addCorruptKeys has the copies of keys fetched again.
+func (s *Service) addCorruptKeys(t *task, keys ...uint32) {
 	s.update(func() {
 		r := &t.reconciliation
-		r.corrupt.Add(key)
+		for _, key := range keys {
+			r.corrupt.Add(key)
+		}
 		r.request(time.Now())
 	})
 }

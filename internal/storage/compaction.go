@@ -27,11 +27,29 @@ type compaction struct {
 	chunksMovedAt location
 	// writebackEnd is the offset in the new segment up to which writeback has started.
 	writebackEnd int64
+	// isResumed is set if firstSegment is from an earlier compaction.
+	isResumed bool
+	// unreadableKeys are skipped. readFault is the error of the last one.
+	unreadableKeys Bitmap
+	readFault      error
 
 	moves     []*request
 	records   []record // the buffers of moves
 	moveBytes int
 }
+
+// UnreadableFilesError is the result of a compaction that has kept its old segments because of read faults.
+type UnreadableFilesError struct {
+	// Keys must be readable, replaced or deleted before a compaction can finish.
+	Keys  []uint32
+	Cause error
+}
+
+func (e *UnreadableFilesError) Error() string {
+	return fmt.Sprintf("%d files cannot be moved; the last, key %d: %v", len(e.Keys), e.Keys[len(e.Keys)-1], e.Cause)
+}
+
+func (e *UnreadableFilesError) Unwrap() error { return e.Cause }
 
 // Compact frees the space of deleted and replaced files and abandoned uploads,
 // while the replica serves reads and appends. If
@@ -41,10 +59,24 @@ type compaction struct {
 // On a disk without space for a copy of the live files, it alternates between
 // punching holes in the old segments and moving what fits.
 func (r *ReplicaStore) Compact(ctx context.Context, throttle Throttle) error {
+	return r.CompactDownTo(ctx, throttle, 0)
+}
+
+// CompactDownTo is Compact, but stops after finishing an interrupted compaction if that leaves at most maxGarbageBytes.
+func (r *ReplicaStore) CompactDownTo(ctx context.Context, throttle Throttle, maxGarbageBytes int64) error {
 	r.compactionMutex.Lock()
 	defer r.compactionMutex.Unlock()
 	c := &compaction{replica: r, throttle: throttle}
-	if err := c.run(ctx); err != nil {
+	err := c.run(ctx)
+	if err == nil && c.isResumed && r.GetStats().GarbageBytes > maxGarbageBytes {
+		c = &compaction{replica: r, throttle: throttle}
+		err = c.run(ctx)
+	}
+	if errors.Is(err, ErrNoSpace) || errors.Is(err, ErrUnreadable) {
+		// Holes need no new file, which a full XFS refuses, and no measurement, which misses a quota.
+		err = errors.Join(err, r.punchAllGarbage())
+	}
+	if err != nil {
 		return fmt.Errorf("compact replica %v: %w", r.id, err)
 	}
 	return nil
@@ -52,6 +84,9 @@ func (r *ReplicaStore) Compact(ctx context.Context, throttle Throttle) error {
 
 func (c *compaction) run(ctx context.Context) error {
 	r := c.replica
+	if err := c.checkSpaceForWriters(); err != nil {
+		return err
+	}
 	if err := c.startSegment(); err != nil {
 		return err
 	}
@@ -88,32 +123,46 @@ func (c *compaction) run(ctx context.Context) error {
 	return nil
 }
 
-// startSegment directs appends to an empty segment.
+// startSegment directs appends to an empty segment, unless an earlier compaction has left one to continue.
 func (c *compaction) startSegment() error {
 	r := c.replica
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
 	r.mutex.RLock()
-	tail := r.tail
-	isEmpty := len(r.segments) > 1 && tail.offset() == 0 && r.segments[len(r.segments)-1].chunksEnd == 0
+	c.firstSegment, c.writebackEnd = r.tail.segment(), alignDown(r.tail.offset())
+	c.isResumed = len(r.segments) > 1 && !r.needsNewSegment
 	r.mutex.RUnlock()
-	if err := r.checkOpen(); err != nil || isEmpty {
-		c.firstSegment = tail.segment() // left by an attempt that moved nothing
+	if err := r.checkOpen(); err != nil || c.isResumed {
 		return err
 	}
-	c.firstSegment = tail.segment() + 1
+	c.firstSegment, c.writebackEnd = c.firstSegment+1, 0
 	return r.appendSegment()
 }
 
-// moveOpenWriters moves the chunks of unfinished uploads, so that compaction
-// never waits for one. An upload whose chunks do not fit on the disk fails.
-func (c *compaction) moveOpenWriters(ctx context.Context) error {
+// checkSpaceForWriters fails if a copy of the unfinished uploads would take over half of the space that they can still use.
+func (c *compaction) checkSpaceForWriters() error {
 	r := c.replica
 	r.mutex.RLock()
-	writers := slices.Collect(maps.Keys(r.writers))
+	uploadingBytes := r.uploadingBytes
 	r.mutex.RUnlock()
-	for _, w := range writers {
-		for c.moveWriterChunk(w) {
+	space, err := r.disk.space.measure(forUpload)
+	if err == nil && uploadingBytes > space.FreeBytes/2 {
+		return fmt.Errorf("%w: uploads in progress have %d bytes, over half of the %d free bytes", ErrNoSpace, uploadingBytes, space.FreeBytes)
+	}
+	return err
+}
+
+// moveOpenWriters moves the chunks of unfinished uploads, so that compaction never waits for one.
+func (c *compaction) moveOpenWriters(ctx context.Context) error {
+	r := c.replica
+	for _, w := range r.listWriters() {
+		for {
+			hasMoved, err := c.moveWriterChunk(w)
+			if err != nil {
+				return err
+			} else if !hasMoved {
+				break
+			}
 			if err := c.pace(ctx, w.kind.getChunkSize()); err != nil {
 				return err
 			}
@@ -125,16 +174,25 @@ func (c *compaction) moveOpenWriters(ctx context.Context) error {
 	return nil
 }
 
-// moveWriterChunk moves one old chunk, or returns false if the writer needs none.
-func (c *compaction) moveWriterChunk(w *Writer) bool {
+func (r *ReplicaStore) listWriters() []*Writer {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return slices.Collect(maps.Keys(r.writers))
+}
+
+// moveWriterChunk moves one old chunk, or returns false if the writer needs none. After an error, the writer keeps the old chunk.
+func (c *compaction) moveWriterChunk(w *Writer) (hasMoved bool, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	index := slices.IndexFunc(w.chunks, c.isOld)
 	if w.err != nil || index < 0 {
-		return false
+		return false, nil
 	}
-	w.chunks[index], w.err = c.replica.copyChunk(w.getAllocatedChunkLocked(index))
-	return true
+	at, err := c.replica.copyChunk(w.getAllocatedChunkLocked(index))
+	if err == nil {
+		w.chunks[index] = at
+	}
+	return err == nil, err
 }
 
 func (c *compaction) pace(ctx context.Context, byteCount int) error {
@@ -162,11 +220,15 @@ func (c *compaction) listOldFiles() (files []keyedEntry, tombstones []uint32, er
 	return files, tombstones, err
 }
 
-// moveWhatFits moves at least one file or fails. It fills at most half of the
-// free space, or one file, so that uploads continue.
+// moveWhatFits tries to move at least one file that is not known to be unreadable, or fails. It stops when the
+// free space has halved, whoever has used it, so that uploads continue and the disk keeps a part of its headroom.
 func (c *compaction) moveWhatFits(ctx context.Context, files []keyedEntry) error {
+	movable := slices.DeleteFunc(slices.Clone(files), func(file keyedEntry) bool { return c.unreadableKeys.Contains(file.key) })
+	if len(movable) == 0 {
+		return &UnreadableFilesError{slices.Collect(c.unreadableKeys.Keys()), c.readFault}
+	}
 	var neededBytes int64
-	for _, file := range files {
+	for _, file := range movable {
 		neededBytes += file.getStoredBytes()
 	}
 	space, err := c.measureSpace(2*neededBytes, files)
@@ -174,18 +236,26 @@ func (c *compaction) moveWhatFits(ctx context.Context, files []keyedEntry) error
 		return err
 	}
 	defer c.discardMoves()
-	var movedBytes int64
-	for _, file := range files {
+	minFreeBytes, hasMoved := space.FreeBytes/2, false
+	for _, file := range movable {
 		size := file.getStoredBytes()
-		if size > space.FreeBytes || movedBytes > 0 && movedBytes+size > space.FreeBytes/2 {
+		if size > space.FreeBytes || hasMoved && space.FreeBytes-size < minFreeBytes {
 			continue
 		}
-		if err := c.moveFile(ctx, file); err != nil {
+		if err := c.moveFile(ctx, file); errors.Is(err, ErrUnreadable) {
+			c.unreadableKeys.Add(file.key)
+			c.readFault = err
+		} else if err != nil {
 			return err
 		}
-		movedBytes += size
+		hasMoved, space.FreeBytes = true, space.FreeBytes-size
+		if len(c.moves) == 0 {
+			if space, err = c.replica.disk.space.measure(forMaintenance); err != nil {
+				return err
+			}
+		}
 	}
-	if movedBytes == 0 {
+	if !hasMoved {
 		return fmt.Errorf("%w: none of the %d remaining files fits in %d bytes", ErrNoSpace, len(files), space.FreeBytes)
 	}
 	return c.commitMoves(ctx)
@@ -216,8 +286,11 @@ func (c *compaction) moveFile(ctx context.Context, file keyedEntry) error {
 	}
 	if err == nil && len(rec.prefetched) == rec.header.payloadLength() {
 		move.header, move.payload = rec.header, [][]byte{rec.prefetched}
-		if err := c.moveChunks(ctx, rec.header); err != nil {
-			return err
+		if rec.header.chunkCount() > 0 {
+			if err := c.commitWithChunks(ctx, move); err != nil {
+				return err
+			}
+			return c.commitMoves(ctx)
 		}
 	}
 	c.moves = append(c.moves, move)
@@ -234,8 +307,17 @@ func isUnrecoverable(err error) bool {
 	return errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrUnreadable)
 }
 
-// moveChunks moves the old chunks of a file, and updates its header.
-func (c *compaction) moveChunks(ctx context.Context, h header) error {
+// commitWithChunks copies the old chunks of a file, updates its header, and commits move. After a failure it frees the copies.
+func (c *compaction) commitWithChunks(ctx context.Context, move *request) (err error) {
+	r, h := c.replica, move.header
+	var copies []byteRange
+	defer func() {
+		if err != nil {
+			for _, pages := range copies {
+				_ = r.freeChunkPages(pages) // After an error, the pages remain as garbage.
+			}
+		}
+	}()
 	for index := range h.chunkCount() {
 		source := h.getChunk(index)
 		if !c.isOld(source.location) {
@@ -244,16 +326,17 @@ func (c *compaction) moveChunks(ctx context.Context, h header) error {
 		if err := c.pace(ctx, source.length); err != nil {
 			return err
 		}
-		at, err := c.replica.copyChunk(source)
+		at, err := r.copyChunk(source)
 		if err != nil && !isUnrecoverable(err) {
 			return err
 		}
 		h.setChunkLocation(index, at)
+		copies = append(copies, h.getChunk(index).getPages())
 	}
-	if h.chunkCount() == 0 {
-		return nil
+	if err := r.syncChunks(); err != nil {
+		return err
 	}
-	return c.replica.syncChunks()
+	return r.committer.commitAll([]*request{move})
 }
 
 // commitMoves submits the collected requests and waits until they are visible.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 const (
@@ -90,8 +92,8 @@ func (j *journal) open() {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if err != nil {
-		// Only after a lack of space is it tried again.
-		if j.isBusy = !errors.Is(err, ErrNoSpace); j.isBusy {
+		// Only after a lack of space or descriptors is it tried again.
+		if j.isBusy = !errors.Is(err, ErrNoSpace) && vfs.ClassifyError(err) != vfs.ClassShortage; j.isBusy {
 			j.disk.options.Logger.Warn("continuing without a journal", "error", err)
 		}
 		return

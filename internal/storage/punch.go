@@ -18,7 +18,39 @@ func (b byteRange) getEnd() location { return b.start + location(b.length) }
 
 // punchGarbage frees every range of the old segments that is not part of files.
 func (c *compaction) punchGarbage(files []keyedEntry) error {
-	r := c.replica
+	end := makeLocation(c.firstSegment, 0)
+	return c.replica.punchAround(files, nil, end, end)
+}
+
+// punchAllGarbage frees the garbage of every segment, while appends and streams continue. It requires compactionMutex.
+func (r *ReplicaStore) punchAllGarbage() error {
+	// What is needed before these ends has a writer or an entry, and a writer ends only after its file has an entry.
+	r.mutex.RLock()
+	recordsEnd, chunksEnd := r.logEnd, location(0)
+	for _, s := range r.segments {
+		chunksEnd = makeLocation(s.number, s.chunksEnd)
+	}
+	r.mutex.RUnlock()
+	var writerChunks []byteRange
+	for _, w := range r.listWriters() {
+		w.mutex.Lock()
+		writerChunks = append(writerChunks, w.listChunkPagesLocked()...)
+		w.mutex.Unlock()
+	}
+	var files []keyedEntry
+	err := r.scanAllEntries(func(key uint32, e entry) {
+		if e.state == stateStored {
+			files = append(files, keyedEntry{key, e})
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return r.punchAround(files, writerChunks, recordsEnd, chunksEnd)
+}
+
+// punchAround frees the ranges before recordsEnd and chunksEnd that belong to neither files nor writerChunks.
+func (r *ReplicaStore) punchAround(files []keyedEntry, writerChunks []byteRange, recordsEnd, chunksEnd location) error {
 	// The holes also destroy tombstone records, so the index must have those.
 	if err := r.saveCheckpoint(); err != nil {
 		return err
@@ -27,23 +59,24 @@ func (c *compaction) punchGarbage(files []keyedEntry) error {
 	if err != nil {
 		return err
 	}
+	chunks = append(chunks, writerChunks...)
+	for _, ranges := range [][]byteRange{records, chunks} {
+		slices.SortFunc(ranges, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
+	}
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
 	if err := r.checkFullyScanned(); err != nil {
 		return err
 	}
 	for _, s := range r.segments {
-		if s.number >= c.firstSegment {
-			break
-		}
-		if err := errors.Join(r.punchBetween(&s.records, s.number, records), r.punchBetween(&s.chunks, s.number, chunks)); err != nil {
+		if err := errors.Join(r.punchBetween(&s.records, s.number, records, recordsEnd), r.punchBetween(&s.chunks, s.number, chunks, chunksEnd)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// listRanges returns the ranges that files occupy, in log order. files are in that order.
+// listRanges returns the ranges that files occupy.
 func (r *ReplicaStore) listRanges(files []keyedEntry) (records, chunks []byteRange, err error) {
 	for _, file := range files {
 		records = append(records, byteRange{file.location, int64(file.recordLength)})
@@ -54,6 +87,9 @@ func (r *ReplicaStore) listRanges(files []keyedEntry) (records, chunks []byteRan
 		if isUnrecoverable(err) {
 			continue
 		}
+		if errors.Is(err, ErrUnreadable) {
+			return nil, nil, &UnreadableFilesError{[]uint32{file.key}, err}
+		}
 		if err != nil {
 			return nil, nil, err
 		}
@@ -62,16 +98,19 @@ func (r *ReplicaStore) listRanges(files []keyedEntry) (records, chunks []byteRan
 		}
 		rec.release()
 	}
-	slices.SortFunc(chunks, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
 	return records, chunks, nil
 }
 
-// punchBetween frees the whole pages of a segment's file that none of liveRanges touches.
-func (r *ReplicaStore) punchBetween(f *segmentFile, segment uint32, liveRanges []byteRange) error {
+// punchBetween frees the whole pages of a segment's file before limit that none of liveRanges touches.
+func (r *ReplicaStore) punchBetween(f *segmentFile, segment uint32, liveRanges []byteRange, limit location) error {
+	if limit <= makeLocation(segment, 0) {
+		return nil
+	}
+	limitOffset := min(limit, makeLocation(segment, maxSegmentSize)).offset()
 	size, err := r.measureFile(f)
 	var start int64
 	punchUntil := func(end int64) {
-		if first, last := alignUp(start), alignDown(min(end, alignUp(size))); err == nil && first < last {
+		if first, last := alignUp(start), alignDown(min(end, limitOffset, alignUp(size))); err == nil && first < last {
 			err = f.use(func(file vfs.File) error { return file.PunchHole(first, last-first) })
 		}
 	}

@@ -127,6 +127,13 @@ func (w *Writer) getAllocatedChunkLocked(index int) chunk {
 	return w.kind.describeChunk(w.chunks[index], w.uploadID, index, w.allocatedLength)
 }
 
+func (w *Writer) listChunkPagesLocked() (ranges []byteRange) {
+	for index := range w.chunks {
+		ranges = append(ranges, w.getAllocatedChunkLocked(index).getPages())
+	}
+	return ranges
+}
+
 func (w *Writer) describeChunksLocked() *headerFields {
 	return &headerFields{kind: w.kind, uploadID: w.uploadID, precedingLength: w.chunksLength, precedingChecksum: w.chunksChecksum, chunks: w.chunks}
 }
@@ -201,8 +208,8 @@ func (w *Writer) Close() error {
 func (w *Writer) Abort() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for index := range w.chunks {
-		_ = w.replica.freeChunkPages(w.getAllocatedChunkLocked(index).getPages()) // After an error, the pages remain as garbage.
+	for _, pages := range w.listChunkPagesLocked() {
+		_ = w.replica.freeChunkPages(pages) // After an error, the pages remain as garbage.
 	}
 	w.finishLocked()
 }
