@@ -78,6 +78,7 @@ func (m *Manager) DescribeDisks() []*protocol.DiskStatus {
 	statuses, byteCounts := m.config.Disks.DescribeDisks(), m.uncommitted.sumBytesByDisk()
 	for _, status := range statuses {
 		status.UncommittedBytes = byteCounts[status.Disk]
+		m.addUnknownBytes(status)
 	}
 	return statuses
 }

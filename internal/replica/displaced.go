@@ -142,8 +142,8 @@ func (m *Manager) eraseDisplacedCopies(ctx context.Context, d *disk) error {
 		if _, err := fmt.Sscanf(name, displacedNameFormat, &volume, &key, new([]byte)); err != nil {
 			continue
 		}
-		record, err := m.session.LookupFile(ctx, protocol.PackFile(volume, key))
-		if err == nil && record.State == protocol.FileState_FILE_STATE_DELETED {
+		isDeleted, err := m.isDeletedFromOwnVolume(ctx, d, volume, key)
+		if err == nil && isDeleted {
 			err = d.Guard().Remove(filepath.Join(d.Directory(), name))
 		}
 		if err != nil {

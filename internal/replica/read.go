@@ -149,7 +149,7 @@ func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) 
 func (r *Replica) lookupSaved(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
 	record, err := r.LookupFile(ctx, key)
 	if err == nil && record.State != protocol.FileState_FILE_STATE_SAVED {
-		err = newNotFoundError(record.State)
+		err = r.explainUnsaved(record.State)
 	}
 	return record, err
 }
