@@ -119,6 +119,23 @@ func GetExpiry(token string) time.Time {
 	return time.Unix(int64(binary.BigEndian.Uint64(raw[6:])), 0)
 }
 
+// CheckFormat returns an error unless token has the form of a token without limits. It does not verify the token.
+func CheckFormat(token string) error {
+	if !decodeToken(new([tokenSize]byte), token) {
+		return rpc.Errorf(rpc.Unauthenticated, "malformed token of %d characters, expected the %d that \"smalti token\" prints", len(token), tokenLength)
+	}
+	return nil
+}
+
+// CheckStatedScope returns nil if the scope that token states includes required. It does not verify the token.
+func CheckStatedScope(token string, required Scope) error {
+	var raw [tokenSize]byte
+	if decodeToken(&raw, token) && !Scope(raw[1]).includes(required) {
+		return newScopeError(Scope(raw[1]), required)
+	}
+	return CheckFormat(token)
+}
+
 // ErrExpired is the cause of refusing a token that is valid except for its expiry.
 var ErrExpired = errors.New("token expired")
 

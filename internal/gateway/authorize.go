@@ -35,10 +35,10 @@ const (
 type authorizer struct {
 	metadata *rpc.Group
 	// isSecured is false for a cluster without credentials, which permits everything.
-	isSecured     bool
-	requiresToken bool
-	port          string
-	ownToken      atomic.Pointer[string]
+	isSecured  bool
+	lendsToken bool
+	port       string
+	ownToken   atomic.Pointer[string]
 
 	mutex         sync.RWMutex
 	verifiedUntil map[verification]time.Time
@@ -50,7 +50,7 @@ type verification struct {
 }
 
 func newAuthorizer(config Config, metadata *rpc.Group) *authorizer {
-	a := &authorizer{metadata: metadata, isSecured: config.Client.TLS != nil, requiresToken: config.RequireToken, verifiedUntil: map[verification]time.Time{}}
+	a := &authorizer{metadata: metadata, isSecured: config.Client.TLS != nil, lendsToken: config.LendToken, verifiedUntil: map[verification]time.Time{}}
 	_, a.port, _ = net.SplitHostPort(config.Address) // The gateway listens on it.
 	a.ownToken.Store(&config.Client.Token)
 	return a
@@ -62,10 +62,16 @@ func (a *authorizer) Authorize(r *http.Request, scope auth.Scope) error {
 		return nil
 	}
 	token := auth.GetToken(r)
-	if token == "" {
-		return a.checkLocal(r)
-	}
 	isVerifiedOnUse := scope == auth.ScopeAssign || scope == auth.ScopeAPI
+	if token == "" {
+		if err := a.checkLocal(r); err != nil || isVerifiedOnUse {
+			return err
+		}
+		if err := auth.CheckStatedScope(*a.ownToken.Load(), scope); err != nil {
+			return fmt.Errorf("the request has no token, and the gateway's own (--token-file) does not permit it: %w", err)
+		}
+		return nil
+	}
 	if isVerifiedOnUse && subtle.ConstantTimeCompare([]byte(token), []byte(*a.ownToken.Load())) == 1 {
 		return nil
 	}
@@ -128,8 +134,8 @@ func (a *authorizer) getUploadToken(ctx context.Context, upload *blobapi.Upload)
 
 // checkLocal returns nil if the request may use the gateway's token.
 func (a *authorizer) checkLocal(r *http.Request) error {
-	reason := "it runs with --require-token"
-	if !a.requiresToken {
+	reason := "it runs without --lend-token"
+	if a.lendsToken {
 		if reason = findRemoteEvidence(r, a.port); reason == "" {
 			return nil
 		}

@@ -35,8 +35,9 @@ type Config struct {
 	Address string
 	// PublicAddress is returned as publicUrl. Optional; the default is the request's Host.
 	PublicAddress string
-	// RequireToken keeps the gateway from using its own token for local callers.
-	RequireToken bool
+	// LendToken makes the gateway use its own token for local callers that send none. It is off by default,
+	// because a TCP proxy is indistinguishable from a local program. See journal/bug-gateway-lends-token.md.
+	LendToken bool
 	// MemoryLimit bounds the bytes of content in memory. A quarter is for reads, and the rest for uploads.
 	MemoryLimit int64
 }

@@ -65,7 +65,7 @@ func (c *connection) parseSimpleRequest(head string) bool {
 	line, isVersion11 := strings.CutSuffix(line, " HTTP/1.1")
 	method, target, _ := strings.Cut(line, " ")
 	path, query, hasQuery := strings.Cut(target, "?")
-	if !isVersion11 || method == "" || !tokenBytes.containsAll(method) || !strings.HasPrefix(path, "/") ||
+	if !isVersion11 || method == "" || isConnect(method) || !tokenBytes.containsAll(method) || !strings.HasPrefix(path, "/") ||
 		!pathBytes.containsAll(path) || !queryBytes.containsAll(query) || hasQuery && query == "" {
 		return false
 	}
@@ -127,6 +127,9 @@ func (c *connection) readGeneralRequest() (*http.Request, int, error) {
 		return nil, http.StatusBadRequest, err
 	case request.ProtoMajor != 1:
 		return nil, http.StatusHTTPVersionNotSupported, fmt.Errorf("%s is not supported: use HTTP/1.1", request.Proto)
+	case isConnect(request.Method):
+		// After any 2xx, a proxy becomes a tunnel and applies none of its rules (RFC 9110, section 9.3.6).
+		return nil, http.StatusNotImplemented, errors.New("method CONNECT is not supported")
 	case request.Host == "" && request.ProtoMinor > 0 || !hostBytes.containsAll(request.Host):
 		return nil, http.StatusBadRequest, fmt.Errorf("missing or malformed Host header %q", request.Host)
 	}
@@ -145,6 +148,9 @@ func (c *connection) readGeneralRequest() (*http.Request, int, error) {
 	c.body.awaitsContinue = expectation != "" && request.ProtoMinor > 0 && request.ContentLength != 0
 	return request, 0, nil
 }
+
+// isConnect ignores case, as HAProxy does.
+func isConnect(method string) bool { return strings.EqualFold(method, http.MethodConnect) }
 
 // skipEmptyLine ignores the CRLF that some clients send after a body (RFC 9112, section 2.2).
 func (c *connection) skipEmptyLine() {

@@ -103,6 +103,7 @@ func (c *Cluster) ListCredentialVariables() []string {
 func (c *Cluster) NewGateway(index int) *Node {
 	node := &Node{Role: RoleGateway, Index: index, Address: formatLoopbackAddress(ReservePorts(c.t, 1)), cluster: c}
 	node.Command = []string{BuildBinary(c.t), "gateway", "--config", c.getSetupPath("gateway", "gateway.toml"), "--listen", node.Address}
+	node.Environment = []string{"SMALTI_LEND_TOKEN=true"} // Release 0.2.0 would refuse the flag.
 	c.t.Cleanup(func() { Kill(node) })
 	return node
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -34,6 +35,8 @@ type Node struct {
 	Command       []string `json:"command"`
 	// Disks is empty until MountDisk or AttachDisks is called.
 	Disks []*Disk `json:"-"`
+	// Environment holds KEY=value settings for the next Launch.
+	Environment []string `json:"-"`
 
 	cluster *Cluster
 	process *os.Process // nil while the test has the node stopped
@@ -136,7 +139,7 @@ func Launch(nodes ...*Node) {
 		c := node.cluster
 		require.Nil(c.t, node.process, "%s is already running", node.Name())
 		logPath := filepath.Join(c.Directory, node.Name()+".restarted.log")
-		node.process = c.processes.startProcess(node.Command, c.environment, logPath)
+		node.process = c.processes.startProcess(node.Command, slices.Concat(c.environment, node.Environment), logPath)
 		node.PID = node.process.Pid
 	}
 }

@@ -129,10 +129,10 @@ func (d *deployment) testLending(t *testing.T) {
 		}
 	}
 	strict := d.NewGateway(1)
-	addFlags(strict, "--require-token")
+	strict.Environment = nil // It has only the settings that "smalti init" writes.
 	cluster.Restart(strict)
 	for _, request := range requests {
-		c.send(request[0], strict.URL(request[1]), "").expect(401, "--require-token")
+		c.send(request[0], strict.URL(request[1]), "").expect(401, "without --lend-token")
 	}
 	d.connect(t, strict.URL("")).save(makeContent(photoSize)).get().expect(200, "")
 
@@ -140,5 +140,7 @@ func (d *deployment) testLending(t *testing.T) {
 	f.get("Via", "1.1 cdn").expectContent(200, "x")
 	c.send("DELETE", f.getURL(), "").expect(202, "")
 	c.send("GET", "/metrics", "").expect(200, "smalti_gateway_request_seconds")
+	c.send("GET", "/debug/pprof/", "").expect(403, "the gateway's own")
+	c.send("GET", "/debug/pprof/", "", bearer(d.issueToken("admin"))...).expect(200, "")
 	c.send("GET", "/rpc", "", "Connection", "Upgrade", "Upgrade", "smalti-rpc/1").expect(404, "")
 }
