@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"time"
 
@@ -56,6 +57,12 @@ var errorKinds = map[rpc.Code]error{
 func exportError(operation string, err error) error {
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		// A caller that reads would take the end of a connection for the end of the file.
+		if coded, found := errors.AsType[*rpc.Error](err); found {
+			err = rpc.Errorf(coded.Code, "%s", err.Error())
+		}
 	}
 	if coded, found := errors.AsType[*rpc.Error](err); found && errorKinds[coded.Code] != nil {
 		return fmt.Errorf("%s: %w: %w", operation, errorKinds[coded.Code], err)
