@@ -62,14 +62,22 @@ func extractID(text string) string {
 		return text
 	}
 	column, _, _ := splitFirstColumn(text)
+	if id, err := parseColumnID(column); err == nil {
+		return id.String()
+	}
+	return column
+}
+
+// parseColumnID parses a file id or a file's URL.
+func parseColumnID(column string) (fileid.ID, error) {
 	path, _, _ := strings.Cut(column, "?")
 	for _, candidate := range []string{path, path[len(originPattern.FindString(path)):]} {
 		candidate, _ = url.PathUnescape(candidate) // After an error it is empty, and no id.
 		if id, _, err := httpapi.ParseFilePath(candidate); err == nil && !strings.HasPrefix(path, "//") {
-			return id.String()
+			return id, nil
 		}
 	}
-	return column
+	return fileid.ParseAny(column)
 }
 
 // parseRowID returns the id of the one file that a line names. Other ids may follow only after a tab,
@@ -78,7 +86,8 @@ func parseRowID(line string) (fileid.ID, error) {
 	if id, err := fileid.ParseAny(line); err == nil {
 		return id, nil
 	}
-	id, err := fileid.ParseAny(extractID(line))
+	column, _, _ := splitFirstColumn(line)
+	id, err := parseColumnID(column)
 	if err != nil {
 		return id, rpc.Errorf(rpc.InvalidArgument, "the first column is not a file id or a file's URL: %w", err)
 	}

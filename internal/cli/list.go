@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/config"
 	"github.com/mosaic-lens/smalti/internal/fileid"
@@ -44,6 +45,9 @@ func (c *ListCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "Requests are forwarded to SeaweedFS, so the list lacks the files of the volumes that are not switched yet.")
 	}
 	omitted, err := c.readOmittedFiles(listing.Settings)
+	if err == nil {
+		err = omitted.verifyIDs(ctx, &c.Connection, listing.Imports)
+	}
 	if err == nil && !c.Uncommitted {
 		err = listImportedFiles(ctx, &c.Connection, listing.Imports, omitted)
 	}
@@ -78,7 +82,7 @@ func (c *ListCommand) Run(ctx context.Context) error {
 }
 
 func (c *ListCommand) readOmittedFiles(settings *protocol.ImportSettings) (*fileSet, error) {
-	files := &fileSet{words: map[uint64]uint64{}, needleKeys: map[uint32][]uint64{}}
+	files := &fileSet{words: map[uint64]uint64{}, needleKeys: map[uint32][]uint64{}, needleCookies: map[uint32][]uint32{}}
 	for _, path := range c.Except {
 		if err := files.addList(path, settings); err != nil {
 			return nil, MarkUsageError(fmt.Errorf("--except %s: %w", path, err))
@@ -99,11 +103,12 @@ func (s *fileSet) addList(path string, settings *protocol.ImportSettings) (err e
 	addID := func(id fileid.ID) {
 		if settings.IsReserved(id.Volume) {
 			s.needleKeys[id.Volume] = append(s.needleKeys[id.Volume], id.Needle().Key)
+			s.needleCookies[id.Volume] = append(s.needleCookies[id.Volume], id.Needle().Cookie)
 		} else if !id.IsNeedle {
 			s.add(id)
 		}
 	}
-	input, isEmpty := newLineReader(file), true
+	input, lastRow, lastID := newLineReader(file), listRow{}, fileid.ID{}
 	for row := range input.listRows {
 		id, err := parseRowID(row.text)
 		if err == nil && id.IsNeedle && !settings.IsReserved(id.Volume) {
@@ -113,14 +118,17 @@ func (s *fileSet) addList(path string, settings *protocol.ImportSettings) (err e
 			return row.annotateError(err)
 		}
 		addID(id)
+		lastRow, lastID = row, id
 		for other := range findIDs(row.text) {
 			if other != id {
 				addID(other)
 			}
 		}
-		isEmpty = false
 	}
-	if isEmpty && input.Err() == nil {
+	if _, digits, _ := strings.Cut(lastID.String(), ","); !settings.IsReserved(lastID.Volume) && !strings.Contains(strings.ToLower(lastRow.text), digits) {
+		s.shortLastIDs = append(s.shortLastIDs, lastID)
+	}
+	if lastRow.lineNumber == 0 && input.Err() == nil {
 		// A failed export leaves an empty list, and all of its files would be listed as orphans.
 		return errors.New("the list has no file id; omit the flag if that is intended")
 	}
@@ -132,6 +140,10 @@ type fileSet struct {
 	words map[uint64]uint64
 	// needleKeys has the keys of imported files, by volume.
 	needleKeys map[uint32][]uint64
+	// needleCookies is parallel to needleKeys until the listing sorts those.
+	needleCookies map[uint32][]uint32
+	// shortLastIDs are the ids that end a list and have fewer than 24 digits.
+	shortLastIDs []fileid.ID
 }
 
 func (s *fileSet) add(id fileid.ID) {

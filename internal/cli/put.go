@@ -61,6 +61,9 @@ func (c *PutCommand) Run(ctx context.Context) error {
 	if c.Parallel < 1 {
 		return rpc.Errorf(rpc.InvalidArgument, "--parallel is %d, expected at least 1", c.Parallel)
 	}
+	if index := slices.Index(c.Paths, "-"); index >= 0 && slices.Contains(c.Paths[index+1:], "-") {
+		return rpc.Errorf(rpc.InvalidArgument, "the path - is given twice, but standard input can be read only once")
+	}
 	store, err := openClient(&c.Connection)
 	if err != nil {
 		return err
@@ -178,17 +181,32 @@ func listSources(paths []string) []source {
 		case !status.IsDir():
 			sources = append(sources, source{path: root, size: status.Size()})
 		default:
-			// The separator makes WalkDir follow a root that is a link. The callback never fails.
-			_ = filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
-				if err != nil {
-					sources = append(sources, source{path: path, err: err})
-				} else if !entry.IsDir() {
-					sources = append(sources, inspectSource(path))
-				}
-				return nil
-			})
+			sources = appendDirectory(sources, root)
 		}
 	}
+	return sources
+}
+
+func appendDirectory(sources []source, root string) []source {
+	// WalkDir removes ".." from its paths as text, which names another directory after a link.
+	if slices.Contains(strings.Split(root, string(filepath.Separator)), "..") {
+		resolved, err := filepath.EvalSymlinks(root)
+		if err != nil {
+			return append(sources, source{path: root, err: err})
+		}
+		if cleaned, _ := filepath.EvalSymlinks(filepath.Clean(root)); cleaned != resolved {
+			root = resolved
+		}
+	}
+	// The separator makes WalkDir follow a root that is a link. The callback never fails.
+	_ = filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			sources = append(sources, source{path: path, err: err})
+		} else if !entry.IsDir() {
+			sources = append(sources, inspectSource(path))
+		}
+		return nil
+	})
 	return sources
 }
 

@@ -39,6 +39,12 @@ func TestListsOfIDsLoseNoFile(t *testing.T) {
 			require.Empty(t, output)
 		}
 	})
+	t.Run("ls with a truncated id", func(t *testing.T) {
+		for _, list := range []string{"http://host/" + first[:len(first)-1] + "\n" + second, "1,01002a01c4f1e9a07b3d552"} {
+			output, _ := runWithInput(t, cli.ExitUsage, list, "ls", "--except", "-")
+			require.Empty(t, output)
+		}
+	})
 	t.Run("get with one path twice", func(t *testing.T) {
 		_, errorOutput := runWithInput(t, cli.ExitUsage, first+"\ta.jpg\n"+second+"\ta.jpg", "get", "-", "-o", t.TempDir())
 		require.Contains(t, errorOutput, "another file of this list")

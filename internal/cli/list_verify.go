@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/importclient"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+// verifyIDs refuses truncated ids. An id may lack its leading zeros, so a truncated one can be the valid spelling of another key.
+func (s *fileSet) verifyIDs(ctx context.Context, connection *config.Connection, imports []*protocol.ImportSummary) error {
+	store, err := openClient(connection)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentMapCount)
+	for _, id := range s.shortLastIDs {
+		group.Go(func() error {
+			_, err := store.Lookup(ctx, id.String())
+			if errors.Is(err, client.ErrNotFound) {
+				return rpc.Errorf(rpc.InvalidArgument, "--except: the last id of a list, %s, names no saved file and may be truncated", id)
+			}
+			return err
+		})
+	}
+	cluster := importclient.New(store)
+	for _, summary := range imports {
+		if summary.IsSwitched && len(s.needleKeys[summary.Volume]) > 0 {
+			group.Go(func() error { return s.verifyCookies(ctx, cluster, summary.Volume) })
+		}
+	}
+	return group.Wait()
+}
+
+// verifyCookies fails if the list has the key of a live file with another cookie.
+func (s *fileSet) verifyCookies(ctx context.Context, cluster *importclient.Cluster, volume uint32) error {
+	snapshot, err := cluster.Load(ctx, volume)
+	if err != nil {
+		return err
+	}
+	cookies := map[uint64]uint32{}
+	for entry := range snapshot.Entries() {
+		if entry.State == importclient.Live {
+			cookies[entry.Key] = entry.Cookie
+		}
+	}
+	for index, key := range s.needleKeys[volume] {
+		listed := fileid.Needle{Volume: volume, Key: key, Cookie: s.needleCookies[volume][index]}
+		if cookie, isLive := cookies[key]; isLive && cookie != listed.Cookie {
+			return rpc.Errorf(rpc.InvalidArgument, "--except: the id %s has a wrong cookie, and may be truncated", listed)
+		}
+	}
+	return nil
+}

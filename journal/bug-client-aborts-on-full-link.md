@@ -1,0 +1,18 @@
+# A client that filled its link aborted its own uploads
+
+**Found by** a model tester of the commands and the Go client.
+
+**Symptom.** On a healthy cluster behind 100 Mbit/s, `put` of a video and 900 photos left 538 files unsaved. Behind 20 Mbit/s, about 60 of 300 photos failed as invalid input.
+
+**Cause.** One failed ping ended a transfer that was advancing, and the ping shared a full queue with the small uploads. The client started 64 MiB of
+transfers whatever the link carried. It took the server's 400 for a stalled body as final.
+
+**Fix.** A transfer ends only after 600 ms with neither progress nor an answered ping. Progress is the bytes that TCP has had acknowledged, or on other
+systems than Linux those written. Uploads share a window of bytes that settles where one takes 2 s. A 400 that arrives after the server's stall timeout is retried.
+Both cases then saved every file: 901 in 25 s, and 300 in 52 s, where the link needs 48 s.
+
+**Rejected.** Shrinking the window at every slow failure: one volume with two dead replicas would throttle the uploads to all others.
+
+**Tests.** `TestTransferIsBoundedByItsOwnProgress`, `TestUploadsDoNotOverfillASlowLink`.
+
+**Cost.** A new client starts with 8 photos or 2 MiB in flight, and doubles that each round. A long upload leaves a paused server only after that server's socket buffer is full.

@@ -1,0 +1,23 @@
+package imports
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+)
+
+func TestListRefusesAnImportedIDWithAWrongCookie(t *testing.T) {
+	s := startSite(t)
+	first, second := newNeedle(1, 0x12), newNeedle(1, 0x123)
+	s.importFiles(1, map[fileid.Needle]string{first: "first", second: "second"})
+	list := first.String() + "\n" + second.String()
+	command := s.NewCommand("ls", "--except", "-")
+	command.Stdin = strings.NewReader(list[:len(list)-1])
+	output, err := command.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "has a wrong cookie")
+	require.NotContains(t, string(output), second.String())
+}
