@@ -118,11 +118,19 @@ func (c *Client) getInline(stream *rangeReader) (*File, error) {
 		return nil, err
 	}
 	file := &File{FileInfo: newFileInfo("", response.Info), ReadCloser: stream}
-	stream.end = min(stream.end, file.Size)
-	if int64(len(response.Content)) >= stream.end-stream.offset {
+	switch end := min(stream.end, file.Size); {
+	case int64(len(response.Content)) >= end-stream.offset:
 		file.ReadCloser = io.NopCloser(bytes.NewReader(response.Content))
+	case stream.id.IsNeedle:
+		// An imported file can change between two requests, so the response with the content describes it.
+		err = c.callOverHTTP(stream.ctx, stream.id, func(replica *rpc.Client) (err error) {
+			file.FileInfo, err = stream.open(replica)
+			return err
+		})
+	default:
+		stream.end, stream.etag, stream.size = end, file.ETag, file.Size
 	}
-	return file, nil
+	return file, err
 }
 
 // Stat describes a saved file.

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -18,13 +20,19 @@ import (
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
-// rangeReader streams the bytes [offset, end) over HTTP. Files are immutable, so
-// it can resume at any replica. Close may interrupt a Read.
+// errFileChanged ends the retries of a read.
+var errFileChanged = rpc.Errorf(rpc.Conflict, "the file changed while it was read")
+
+// rangeReader streams the bytes [offset, end) over HTTP. It can resume at any replica that
+// has the same version: an imported file may be overwritten. Close may interrupt a Read.
 type rangeReader struct {
 	client      *Client
 	ctx         context.Context
 	id          fileid.ID
 	offset, end int64
+	// etag and size describe the version that is being read. etag is empty until that is known.
+	etag string
+	size int64
 	// connection is at offset in a response that ends at end, or nil. Whoever swaps it out releases or discards it.
 	connection atomic.Pointer[connection]
 	isClosed   atomic.Bool
@@ -54,6 +62,9 @@ func (r *rangeReader) Read(buffer []byte) (count int, err error) {
 		}
 		return err
 	})
+	if errors.Is(err, errFileChanged) {
+		err = rpc.Errorf(rpc.Unavailable, "%v, at offset %d", err, r.offset) // A new read may succeed.
+	}
 	return count, exportError("get "+r.id.String(), err)
 }
 
@@ -124,6 +135,9 @@ func (r *rangeReader) request(c *connection, timeout time.Duration) (FileInfo, e
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		err := rpc.DecodeHTTPError(response)
+		if response.StatusCode == http.StatusRequestedRangeNotSatisfiable && r.etag != "" {
+			err = errFileChanged
+		}
 		if response.Body.Close() == nil {
 			pool.release(c)
 		} else {
@@ -132,11 +146,15 @@ func (r *rangeReader) request(c *connection, timeout time.Duration) (FileInfo, e
 		return FileInfo{}, err
 	}
 	info, start := parseFileInfo(response)
+	if r.etag != "" && (cmp.Or(info.ETag, r.etag) != r.etag || info.Size != r.size) {
+		pool.discard(c)
+		return FileInfo{}, errFileChanged
+	}
 	if end := min(r.end, info.Size); start != r.offset || end < start || response.ContentLength != end-start {
 		pool.discard(c)
 		return FileInfo{}, r.describeFailure(c.replica, fmt.Errorf("the response has %d bytes from offset %d of %d", response.ContentLength, start, info.Size))
 	}
-	r.end = r.offset + response.ContentLength
+	r.end, r.etag, r.size = r.offset+response.ContentLength, info.ETag, info.Size
 	r.connection.Store(c)
 	r.releaseIfComplete()
 	return info, nil

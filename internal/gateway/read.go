@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 // A read copies through a buffer of largeBufferSize, or of smallBufferSize while many slow readers hold memory.
@@ -69,6 +70,10 @@ func (f *remoteFile) openRange(ctx context.Context, offset, length int64) error 
 	file, err := f.server.client.GetRange(ctx, f.info.ID, offset, length)
 	if err != nil {
 		return err
+	}
+	if f.info.ETag != "" && (file.ETag != f.info.ETag || file.Size != f.info.Size) {
+		_ = file.Close()
+		return rpc.Errorf(rpc.Unavailable, "file %s changed while it was read", f.info.ID)
 	}
 	f.info, f.source, f.window = file.FileInfo, file.ReadCloser, nil
 	f.sourceStart, f.sourceOffset, f.sourceEnd = offset, offset, offset+max(min(length, file.Size-offset), 0)
