@@ -64,9 +64,8 @@ func (s *Server) serveListVolumes(ctx context.Context, request *protocol.ListVol
 	if len(request.Volumes) == 0 {
 		var volumes []*metadata.Volume
 		volumes, response.More = s.state.ListServerVolumes(request.Server, request.AfterVolume, volumesPerPage)
-		for _, volume := range volumes {
-			response.Volumes = append(response.Volumes, s.state.EncodeVolume(volume))
-		}
+		response.Volumes = s.feed.EncodePage(volumes)
+		response.More = response.More || len(response.Volumes) < len(volumes)
 	}
 	response.Index, response.History = s.feed.OrderedIndex(), s.log.History().GetPosition()
 	return response, nil

@@ -19,6 +19,8 @@ const (
 	// falls further behind than its share reloads its state instead.
 	totalWeightLimit = 1 << 20
 	minWeightLimit   = 1 << 10
+	// maxVolumeBytes keeps the volumes of one reply far below the size of a message. A server with more changes lists its volumes in pages.
+	maxVolumeBytes = 4 << 20
 )
 
 // Feed is the replog.StateMachine of a metadata node. It passes every call to a
@@ -150,20 +152,50 @@ func (f *Feed) Read(server uint32, cursor uint64, conflicts []replog.Conflict) *
 		response.Reset_ = true
 		return response
 	}
+	var updates []change
+	// Each epoch of a part has all its recorded deletes, so only the last is sent.
+	partIndexes := map[uint32]int{}
 	for change := range queue.listAfter(cursor) {
-		switch {
+		switch index, isListed := partIndexes[change.volumeID]; {
 		case len(change.keys) > 0:
 			response.Tombstones = change.appendFiles(response.Tombstones)
-		case change.volume == nil:
-			response.Volumes = append(response.Volumes, metadata.EncodeDroppedVolume(change.volumeID))
-		case change.slot <= f.index || !hasServer(change.volume, server):
+		case change.slot > f.index && hasServer(change.volume, server):
 			// A server must not learn of a replica before its cursor covers it: the
 			// next node may be unaware of that replica, and omit its deletes.
-			response.Volumes = append(response.Volumes, f.EncodeVolume(change.volume))
+		case isListed:
+			updates[index] = change
+		default:
+			if change.volume != nil && change.volume.Import != nil {
+				partIndexes[change.volumeID] = len(updates)
+			}
+			updates = append(updates, change)
 		}
+	}
+	size := 0
+	for _, update := range updates {
+		encoded := f.encodeUpdate(update)
+		if size += encoded.SizeVT(); size > maxVolumeBytes && cursor < f.index {
+			return &protocol.SyncResponse{Cursor: response.Cursor, ClusterVersion: response.ClusterVersion, Reset_: true}
+		}
+		response.Volumes = append(response.Volumes, encoded)
 	}
 	response.PendingDeletes = f.listPendingDeletes(server, cursor, conflicts)
 	return response
+}
+
+// EncodePage encodes volumes until their size reaches maxVolumeBytes.
+func (f *Feed) EncodePage(volumes []*metadata.Volume) (page []*protocol.Volume) {
+	for size := 0; size < maxVolumeBytes && len(page) < len(volumes); size += page[len(page)-1].SizeVT() {
+		page = append(page, f.EncodeVolume(volumes[len(page)]))
+	}
+	return page
+}
+
+func (f *Feed) encodeUpdate(update change) *protocol.Volume {
+	if update.volume == nil {
+		return metadata.EncodeDroppedVolume(update.volumeID)
+	}
+	return f.EncodeVolume(update.volume)
 }
 
 func (f *Feed) listPendingDeletes(server uint32, cursor uint64, conflicts []replog.Conflict) (files []uint64) {
