@@ -24,10 +24,11 @@ const (
 
 // The errors of this package, for errors.Is. Those of package client occur too.
 var (
-	ErrNotReserved = errors.New("the volume id is not reserved for imports")
-	ErrBusy        = errors.New("another importer has opened the volume")
-	ErrSuperseded  = errors.New("another importer has taken the volume over")
-	ErrDeleted     = errors.New("the file was deleted through this cluster")
+	ErrNotReserved     = errors.New("the volume id is not reserved for imports")
+	ErrBusy            = errors.New("another importer has opened the volume")
+	ErrSuperseded      = errors.New("another importer has taken the volume over")
+	ErrPartUnavailable = errors.New("the volume has files whose state is unknown")
+	ErrDeleted         = errors.New("the file was deleted through this cluster")
 )
 
 // Cluster is safe for concurrent use.

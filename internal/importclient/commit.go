@@ -18,7 +18,9 @@ const (
 	checkpointInterval = 5 * time.Second
 	// minBytesPerMapByte keeps the maps of checkpoints to a small share of what a pass writes.
 	minBytesPerMapByte = 16
-	filesPerDelete     = 1 << 14
+	// A map up to maxCheapMapSize is written for any progress, and a larger one when it has grown by 1/maxUnpublishedShare.
+	maxCheapMapSize, maxUnpublishedShare = 4 << 20, 16
+	filesPerDelete                       = 1 << 14
 )
 
 // CommitOptions modify a commit.
@@ -76,7 +78,7 @@ func (s *Session) startPublication(options CommitOptions) *publication {
 		encoded: needlemap.Encode(entries, s.progress), switches: s.isSwitched, completes: s.isComplete,
 		garbage: s.garbage, guardedKeys: s.tombstones.listGuardedRemovals(entries),
 	}
-	s.isDirty, s.unpublishedBytes, s.garbage = false, 0, nil
+	s.isDirty, s.unpublishedBytes, s.unpublishedCount, s.garbage = false, 0, 0, nil
 	return started
 }
 
@@ -96,8 +98,12 @@ func (s *Session) finishPublication(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	lists, err := s.lease.cluster.readRecordedDeletes(ctx, state, s.tombstones.archiveCount)
+	if err != nil {
+		return err
+	}
 	// Volume servers notice the new map by the deletion of the previous one.
-	garbage := slices.Concat(p.garbage, s.listRecordedFiles(state))
+	garbage := slices.Concat(p.garbage, s.listRecordedFiles(lists))
 	if s.mapFile != 0 {
 		garbage = slices.Insert(garbage, 0, s.mapFile)
 	}
@@ -123,7 +129,9 @@ func (s *Session) releaseGuards(ctx context.Context, keys []uint64) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.tombstones = newTombstones(response)
+	current := newTombstones(response)
+	s.tombstones.parts, s.tombstones.lastPart = current.parts, current.lastPart
+	s.tombstones.addRecorded(response.State)
 	for _, key := range keys {
 		if entry, _ := s.findLocked(key); s.tombstones.describe(entry).State == Removed {
 			entry.Guard = 0
@@ -140,11 +148,11 @@ func (s *Session) publish(ctx context.Context, p *publication, mapVersion uint64
 	return response.GetState(), err
 }
 
-// listRecordedFiles returns the files of the deletes that state records. Nothing serves them, but they take space.
-func (s *Session) listRecordedFiles(state *protocol.ImportState) (files []uint64) {
+// listRecordedFiles returns the files of all recorded deletes, to which it adds lists. Nothing serves them, but they take space.
+func (s *Session) listRecordedFiles(lists []*protocol.ImportState) (files []uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.tombstones.addRecorded(state)
+	s.tombstones.addRecorded(lists...)
 	for deleted := range s.tombstones.recorded {
 		if entry, _ := s.findLocked(deleted.key); entry.Cookie == deleted.cookie {
 			files = append(files, entry.ListFiles()...)
@@ -165,11 +173,17 @@ func (s *Session) deleteFiles(ctx context.Context, files []uint64) error {
 // runCheckpoints bounds the work that a kill loses. The caller's commit repeats a checkpoint that failed.
 func (s *Session) runCheckpoints(ctx context.Context) {
 	for async.Sleep(ctx, checkpointInterval) {
-		s.mutex.Lock()
-		isDue := s.unpublishedBytes >= minBytesPerMapByte*needlemap.GetSize(len(s.entries)+len(s.changes))
-		s.mutex.Unlock()
-		if isDue {
+		if s.isCheckpointDue() {
 			_ = s.Commit(ctx, CommitOptions{})
 		}
 	}
+}
+
+func (s *Session) isCheckpointDue() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entryCount := len(s.entries) + len(s.changes)
+	mapSize := needlemap.GetSize(entryCount)
+	return s.unpublishedCount > 0 &&
+		(mapSize <= maxCheapMapSize || s.unpublishedBytes >= minBytesPerMapByte*mapSize || s.unpublishedCount*maxUnpublishedShare >= entryCount)
 }

@@ -25,7 +25,7 @@ type Options struct {
 	// ExpectedBytes is the size of the files to save, for which space is reserved.
 	ExpectedBytes uint64
 	// SwitchesEarly states that the session may switch the volume while its old replicas take deletes.
-	// The cluster then records the deletes that it forwards, which the session would miss.
+	// Volume servers of release 0.2.0 only then record the deletes that they forward, which the session would miss.
 	SwitchesEarly bool
 }
 
@@ -54,8 +54,9 @@ type Session struct {
 	isSwitched bool
 	isComplete bool
 	isDirty    bool
-	// unpublishedBytes is the size of the files that a kill would lose.
+	// unpublishedBytes and unpublishedCount describe the files that a kill would lose.
 	unpublishedBytes int64
+	unpublishedCount int
 	// garbage has the files that the next map will not refer to.
 	garbage []uint64
 }
@@ -91,6 +92,8 @@ func (s *Session) load(ctx context.Context) error {
 	snapshot, err := s.lease.cluster.readSnapshot(ctx, response)
 	if err != nil {
 		return err
+	} else if snapshot.absenceErr != nil {
+		return snapshot.absenceErr
 	}
 	s.entries, s.tombstones, s.progress, s.isSwitched = snapshot.entries, snapshot.tombstones, snapshot.Progress, snapshot.IsSwitched
 	s.mapFile, s.mapVersion, s.writer.part = response.State.MapFile, response.State.MapVersion, s.tombstones.lastPart
@@ -117,9 +120,7 @@ func (s *Session) listUnreferencedFiles(parts []*protocol.ImportPart) (files []u
 	}
 	add(s.mapFile)
 	for _, entry := range s.entries {
-		// The part of a guard may be missing because a recovery has not found it yet.
-		guardPart, _ := protocol.UnpackFile(entry.Guard)
-		if s.tombstones.describe(entry).State != Deleted || entry.Guard != 0 && referenced[guardPart] == nil {
+		if s.tombstones.describe(entry).State != Deleted {
 			add(entry.File)
 			add(entry.Guard)
 			add(entry.ChunkList)
@@ -250,6 +251,7 @@ func (s *Session) Save(
 	}
 	s.putLocked(entry)
 	s.unpublishedBytes += content.Size()
+	s.unpublishedCount++
 	return info, nil
 }
 

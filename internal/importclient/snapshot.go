@@ -38,8 +38,9 @@ type Entry struct {
 
 // tombstones are the deletes through this cluster that were known at some time.
 type tombstones struct {
-	// recorded has the deletes of ImportState.
-	recorded map[recordedDelete]bool
+	// recorded has the deletes of ImportState, and of its first archiveCount archives.
+	recorded     map[recordedDelete]bool
+	archiveCount uint32
 	// parts has the deleted keys of each part that is not dropped.
 	parts map[uint32]storage.Bitmap
 	// lastPart is the newest part. Later ones have no known tombstone.
@@ -60,10 +61,28 @@ func newTombstones(response *protocol.LookupImportResponse) tombstones {
 	return t
 }
 
-func (t *tombstones) addRecorded(state *protocol.ImportState) {
-	for index, key := range state.GetDeletedKeys() {
-		t.recorded[recordedDelete{key, state.DeletedCookies[index]}] = true
+func (t *tombstones) addRecorded(lists ...*protocol.ImportState) {
+	for _, list := range lists {
+		for index, key := range list.GetDeletedKeys() {
+			t.recorded[recordedDelete{key, list.DeletedCookies[index]}] = true
+		}
+		if list.GetIsArchive() {
+			t.archiveCount++
+		}
 	}
+}
+
+// readRecordedDeletes returns state, and its archives from firstIndex on.
+func (c *Cluster) readRecordedDeletes(ctx context.Context, state *protocol.ImportState, firstIndex uint32) ([]*protocol.ImportState, error) {
+	lists := []*protocol.ImportState{state}
+	for index := firstIndex; index < state.GetArchiveCount(); index++ {
+		response, err := callMetadata(ctx, c, protocol.LookupImport, &protocol.LookupImportRequest{Source: state.Source, ArchiveIndex: &index})
+		if err != nil {
+			return nil, fmt.Errorf("read the recorded deletes of volume %d: %w", state.Source, err)
+		}
+		lists = append(lists, response.Archive)
+	}
+	return lists, nil
 }
 
 func (t *tombstones) hasFile(file uint64) bool {
@@ -99,6 +118,8 @@ type Snapshot struct {
 
 	entries    []needlemap.Entry
 	tombstones tombstones
+	// absenceErr is set if an entry has a file in a part that a recovery lacked. Such a file counts as live.
+	absenceErr error
 }
 
 // Load returns a snapshot, which is empty if nothing was committed. It needs no lease.
@@ -120,8 +141,9 @@ func (c *Cluster) Load(ctx context.Context, volume uint32) (*Snapshot, error) {
 func (c *Cluster) readSnapshot(ctx context.Context, response *protocol.LookupImportResponse) (*Snapshot, error) {
 	state := response.State
 	snapshot := &Snapshot{IsSwitched: state.GetIsSwitched(), tombstones: newTombstones(response)}
-	if state.GetMapVersion() == 0 {
-		return snapshot, nil
+	lists, err := c.readRecordedDeletes(ctx, state, 0)
+	if snapshot.tombstones.addRecorded(lists...); err != nil || state.GetMapVersion() == 0 {
+		return snapshot, err
 	}
 	encoded, err := c.readFile(ctx, protocol.NewPartSigners(response.Parts), state.MapFile)
 	if err == nil {
@@ -130,7 +152,26 @@ func (c *Cluster) readSnapshot(ctx context.Context, response *protocol.LookupImp
 	if err != nil {
 		return nil, fmt.Errorf("read the map of volume %d: %w", state.Source, err)
 	}
-	return snapshot, nil
+	c.findAbsentParts(ctx, snapshot)
+	return snapshot, ctx.Err()
+}
+
+// findAbsentParts adds to the snapshot's tombstones, without any, the parts that are not known to be dropped.
+func (c *Cluster) findAbsentParts(ctx context.Context, snapshot *Snapshot) {
+	isDropped := map[uint32]bool{0: true}
+	for _, entry := range snapshot.entries {
+		for _, file := range [...]uint64{entry.File, entry.Guard, entry.ChunkList} {
+			part, _ := protocol.UnpackFile(file)
+			if _, isListed := snapshot.tombstones.parts[part]; isListed || isDropped[part] {
+				continue
+			}
+			response, err := callMetadata(ctx, c, protocol.Lookup, &protocol.LookupRequest{Volume: part})
+			if err = protocol.CheckPartDropped(part, response, err); err != nil {
+				snapshot.tombstones.parts[part], snapshot.absenceErr = nil, fmt.Errorf("%w: %w", ErrPartUnavailable, err)
+			}
+			isDropped[part] = err == nil
+		}
+	}
 }
 
 func (c *Cluster) readFile(ctx context.Context, signers protocol.PartSigners, packed uint64) ([]byte, error) {

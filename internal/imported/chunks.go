@@ -64,10 +64,10 @@ func (l chunkList) read(ctx context.Context) ([]fileid.Needle, error) {
 }
 
 // lookUpAnyRoute is lookUpRoute, except that it relays the calls for a volume of which this server has no part.
-func (s *Service) lookUpAnyRoute(ctx context.Context, source uint32) (route, error) {
-	response, err := s.lookUpVolume(ctx, source)
+func (s *Service) lookUpAnyRoute(ctx context.Context, needle fileid.Needle) (route, error) {
+	response, err := s.lookUpVolume(ctx, needle, 0)
 	if err != nil || response.IsForwarded() {
-		return route{forwarded: response}, err
+		return route{forwarded: response, isDeleted: response.GetIsDeleted()}, err
 	}
-	return route{switched: newSwitchedVolume(s.files, response)}, nil
+	return route{switched: newSwitchedVolume(s.files, response), isDeleted: response.IsDeleted}, nil
 }

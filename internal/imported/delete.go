@@ -16,7 +16,7 @@ import (
 var (
 	errNotRecorded    = rpc.Errorf(rpc.Unavailable, "the old cluster may still have the file, and the delete could not be recorded")
 	errTooManyRecords = rpc.Errorf(rpc.Unavailable, `an import may still bring the file, and no more deletes can be recorded for its volume: `+
-		`import that volume while it is read-only, or run "smalti admin finish-import"`)
+		`cluster version 2 has a limit, which "smalti admin finalize" removes`)
 )
 
 // Delete is blobapi.Backend.DeleteFile. Applications take NotFound for success, so no import may undo that either.
@@ -31,11 +31,14 @@ func (s *Service) Delete(ctx context.Context, needle fileid.Needle) (size int64,
 // deleteNeedle counts an attempt only if the volume has the same route afterwards. Otherwise an importer may
 // have read the old replicas, or the tombstones, before the attempt changed them.
 func (s *Service) deleteNeedle(ctx context.Context, routes router, needle fileid.Needle) (size int64, chunks chunkList, err error) {
-	err = routes.followRoute(ctx, needle.Volume, func(r route) (isFinal bool, err error) {
+	err = routes.followRoute(ctx, needle, func(r route) (isFinal bool, err error) {
+		if r.isDeleted {
+			return true, nil
+		}
 		var deletedSize int64
 		if chunks.volume = r.switched; r.switched != nil {
 			deletedSize, chunks.file, err = s.deleteSwitched(ctx, r.switched, needle)
-			isFinal = err != nil && !errors.Is(err, errMapDeleted) && !errors.Is(err, errNotRecorded)
+			isFinal = err != nil && !mayBeOutdated(err) && !errors.Is(err, errNotRecorded)
 		} else {
 			deletedSize, err = s.deleteForwarded(ctx, r.forwarded, needle)
 		}
@@ -57,12 +60,16 @@ func (s *Service) deleteSwitched(ctx context.Context, volume *switchedVolume, ne
 	return 0, 0, cmp.Or(s.recordDelete(ctx, needle, volume.state), err)
 }
 
+// deleteForwarded records the delete whatever the old servers answer, unless the cookie is wrong. They answer
+// 404 for a file that they cannot read, sync no tombstone, and lose some when a volume is decoded.
 func (s *Service) deleteForwarded(ctx context.Context, volume *protocol.LookupImportResponse, needle fileid.Needle) (size int64, err error) {
-	if volume.State.HasDeleted(needle.Key, needle.Cookie) {
-		return 0, nil
+	masters := volume.Settings.OldMasters
+	forwarded, err := s.old.ReplaceUncheckedCookie(ctx, masters, needle)
+	if err != nil {
+		return 0, err
 	}
-	size, err = s.old.Delete(ctx, volume.Settings.OldMasters, needle)
-	if errors.Is(err, oldcluster.ErrRefused) || err == nil && volume.State.GetSwitchesEarly() {
+	size, err = s.old.Delete(ctx, masters, forwarded)
+	if err == nil || errors.Is(err, oldcluster.ErrRefused) || errors.Is(err, oldcluster.ErrUnanswered) {
 		err = s.recordDelete(ctx, needle, volume.State)
 	}
 	return size, err

@@ -25,7 +25,7 @@ var errAwaitsImport = errors.New("its import has not begun")
 
 // Metadata is the part of *session.Session that a Service uses.
 type Metadata interface {
-	LookupImport(ctx context.Context, source uint32) (*protocol.LookupImportResponse, error)
+	LookupImport(ctx context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error)
 	ChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error)
 }
 
@@ -41,6 +41,8 @@ type Files interface {
 	GetLocalState(part uint32) *protocol.ImportState
 	// RequireLocal fails with Misdirected unless this server has a replica of part.
 	RequireLocal(ctx context.Context, part uint32) error
+	// RequireDropped fails with Unavailable unless part was dropped.
+	RequireDropped(ctx context.Context, part uint32) error
 }
 
 // Service is safe for concurrent use.
@@ -61,75 +63,98 @@ func New(metadata Metadata, files Files, buffers *bufferpool.Budget) *Service {
 // Close closes the connections to the old cluster.
 func (s *Service) Close() { s.old.Close() }
 
-// route says who serves a volume. Exactly one field is set.
+// route says who serves a file. Exactly one of switched and forwarded is set.
 type route struct {
 	switched  *switchedVolume
 	forwarded *protocol.LookupImportResponse
+	// isDeleted is set if the delete of the file is recorded.
+	isDeleted bool
 }
 
 // isSame reports whether r and other give the same answers.
 func (r route) isSame(other route) bool {
 	if r.switched == nil || other.switched == nil {
-		return r.switched == other.switched && r.forwarded.State.GetSwitchesEarly() == other.forwarded.State.GetSwitchesEarly()
+		return r.switched == other.switched
 	}
-	return r.switched.state.MapVersion == other.switched.state.MapVersion
+	return r.switched.state.MapVersion == other.switched.state.MapVersion && len(r.switched.signers) >= len(other.switched.signers)
 }
 
 // findRoute may return an outdated map. Its file is then deleted, so using it fails.
-func (s *Service) findRoute(ctx context.Context, source uint32) (route, error) {
+func (s *Service) findRoute(ctx context.Context, needle fileid.Needle) (route, error) {
+	// Only the metadata nodes search the archives.
+	if volume := s.getCachedVolume(needle.Volume); volume != nil && volume.state.ArchiveCount == 0 {
+		return route{switched: volume, isDeleted: volume.state.HasDeleted(needle.Key, needle.Cookie)}, nil
+	}
+	return s.lookUpRoute(ctx, needle)
+}
+
+// getCachedVolume returns nil unless this server still has a part of the volume, and knows no later map.
+func (s *Service) getCachedVolume(source uint32) *switchedVolume {
 	if cached, found := s.volumes.Load(source); found {
 		volume := cached.(*switchedVolume)
 		if local := s.files.GetLocalState(volume.localPart); local != nil && local.MapVersion <= volume.state.MapVersion {
-			return route{switched: volume}, nil
+			return volume
 		}
 		s.volumes.CompareAndDelete(source, cached)
 	}
-	return s.lookUpRoute(ctx, source)
+	return nil
 }
 
 // lookUpVolume is linearizable. It fails for a volume that is neither forwarded nor switched.
-func (s *Service) lookUpVolume(ctx context.Context, source uint32) (*protocol.LookupImportResponse, error) {
+// A state with knownMapVersion lacks its deletes.
+func (s *Service) lookUpVolume(ctx context.Context, needle fileid.Needle, knownMapVersion uint64) (*protocol.LookupImportResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
-	response, err := s.metadata.LookupImport(ctx, source)
+	response, err := s.metadata.LookupImport(ctx, &protocol.LookupImportRequest{
+		Source: needle.Volume, NeedleKey: &needle.Key, Cookie: needle.Cookie, KnownMapVersion: knownMapVersion,
+	})
 	if err != nil {
 		return nil, err
 	}
 	if response.AwaitsImport() {
-		return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found: it is reserved, and %w", source, errAwaitsImport)
+		return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found: it is reserved, and %w", needle.Volume, errAwaitsImport)
 	}
-	return response, response.CheckServed(source)
+	response.IsDeleted = response.IsDeleted || response.State.HasDeleted(needle.Key, needle.Cookie)
+	return response, response.CheckServed(needle.Volume)
 }
 
 // lookUpRoute is linearizable.
-func (s *Service) lookUpRoute(ctx context.Context, source uint32) (route, error) {
+func (s *Service) lookUpRoute(ctx context.Context, needle fileid.Needle) (route, error) {
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
-	response, err := s.lookUpVolume(ctx, source)
-	if err != nil || response.IsForwarded() {
-		return route{forwarded: response}, err
+	cached, knownMapVersion := s.getCachedVolume(needle.Volume), uint64(0)
+	if cached != nil {
+		knownMapVersion = cached.state.MapVersion
 	}
-	if cached, found := s.volumes.Load(source); found && cached.(*switchedVolume).state.MapVersion >= response.State.MapVersion {
-		return route{switched: cached.(*switchedVolume)}, nil
+	response, err := s.lookUpVolume(ctx, needle, knownMapVersion)
+	if err != nil || response.IsForwarded() {
+		return route{forwarded: response, isDeleted: response.GetIsDeleted()}, err
+	}
+	if cached != nil && knownMapVersion >= response.State.MapVersion {
+		if cached.hasParts(response.Parts) {
+			return route{switched: cached, isDeleted: response.IsDeleted}, nil
+		}
+		s.volumes.CompareAndDelete(needle.Volume, cached)
+		return s.lookUpRoute(ctx, needle)
 	}
 	volume, err := newLocalVolume(ctx, s.files, response)
 	if err == nil {
-		s.volumes.Store(source, volume)
+		s.volumes.Store(needle.Volume, volume)
 	}
-	return route{switched: volume}, err
+	return route{switched: volume, isDeleted: response.IsDeleted}, err
 }
 
-// router finds the route of a volume at first, and again after an attempt.
+// router finds the route of a file at first, and again after an attempt.
 type router struct {
-	find, lookUp func(ctx context.Context, source uint32) (route, error)
+	find, lookUp func(ctx context.Context, needle fileid.Needle) (route, error)
 }
 
 // getLocalRouter refuses a switched volume of which this server has no part.
 func (s *Service) getLocalRouter() router { return router{s.findRoute, s.lookUpRoute} }
 
 // followRoute calls attempt until it reports a final outcome, or the volume has the same route after the call as before.
-func (r router) followRoute(ctx context.Context, source uint32, attempt func(route) (isFinal bool, err error)) error {
-	current, err := r.find(ctx, source)
+func (r router) followRoute(ctx context.Context, needle fileid.Needle, attempt func(route) (isFinal bool, err error)) error {
+	current, err := r.find(ctx, needle)
 	if err != nil {
 		return err
 	}
@@ -138,7 +163,7 @@ func (r router) followRoute(ctx context.Context, source uint32, attempt func(rou
 		if isFinal {
 			return attemptErr
 		}
-		next, err := r.lookUp(ctx, source)
+		next, err := r.lookUp(ctx, needle)
 		if err != nil {
 			return err
 		} else if next.isSame(current) {
@@ -146,16 +171,19 @@ func (r router) followRoute(ctx context.Context, source uint32, attempt func(rou
 		}
 		current = next
 	}
-	return rpc.Errorf(rpc.Unavailable, "the map of volume %d keeps changing", source)
+	return rpc.Errorf(rpc.Unavailable, "the map of volume %d keeps changing", needle.Volume)
 }
 
 // Open is blobapi.Backend.OpenFile.
 func (s *Service) Open(ctx context.Context, needle fileid.Needle, expected blobapi.Range) (file blobapi.File, err error) {
-	err = s.getLocalRouter().followRoute(ctx, needle.Volume, func(r route) (isFinal bool, err error) {
+	err = s.getLocalRouter().followRoute(ctx, needle, func(r route) (isFinal bool, err error) {
+		if r.isDeleted {
+			return true, errNotInMap
+		}
 		if r.switched != nil {
 			file, err = r.switched.open(ctx, needle, expected)
 			// A later map may have replaced this one, or the file.
-			return rpc.CodeOf(err) != rpc.NotFound && !errors.Is(err, errMapDeleted) || errors.Is(err, errNotInMap), err
+			return rpc.CodeOf(err) != rpc.NotFound && !mayBeOutdated(err) || errors.Is(err, errNotInMap), err
 		}
 		// The old cluster may have lost the volume after a switch.
 		file, err = s.openForwarded(ctx, r.forwarded, needle, expected)
@@ -165,9 +193,6 @@ func (s *Service) Open(ctx context.Context, needle fileid.Needle, expected bloba
 }
 
 func (s *Service) openForwarded(ctx context.Context, volume *protocol.LookupImportResponse, needle fileid.Needle, expected blobapi.Range) (blobapi.File, error) {
-	if volume.State.HasDeleted(needle.Key, needle.Cookie) {
-		return nil, errDeleted
-	}
 	return openBuffered(s.buffers, 2*oldcluster.BufferSize, bufferpool.ShareStream, func() (source, error) {
 		return s.old.Open(ctx, volume.Settings.OldMasters, needle, expected)
 	})

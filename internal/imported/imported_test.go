@@ -28,6 +28,7 @@ type fakeCluster struct {
 	encoded      []byte
 	afterDelete  func()
 	recordErr    error
+	absenceErr   error
 	records      []*protocol.ChangeImportRequest
 	barrierCount int
 }
@@ -46,7 +47,7 @@ func (c *fakeCluster) publish(entries ...needlemap.Entry) {
 	c.encoded = needlemap.Encode(entries, nil)
 }
 
-func (c *fakeCluster) LookupImport(context.Context, uint32) (*protocol.LookupImportResponse, error) {
+func (c *fakeCluster) LookupImport(context.Context, *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
 	return &protocol.LookupImportResponse{State: c.state, Parts: []*protocol.ImportPart{{Volume: testPart, Secret: make([]byte, fileid.SecretSize)}}}, nil
 }
 
@@ -81,6 +82,8 @@ func (c *fakeCluster) DeleteFile(context.Context, fileid.ID) (int64, error) {
 
 func (c *fakeCluster) GetLocalState(uint32) *protocol.ImportState { return c.state }
 func (c *fakeCluster) RequireLocal(context.Context, uint32) error { return nil }
+
+func (c *fakeCluster) RequireDropped(context.Context, uint32) error { return c.absenceErr }
 
 type fakeFile struct {
 	blobapi.File
@@ -118,4 +121,18 @@ func TestReadWaitsForOneBarrier(t *testing.T) {
 	_, err := service.Open(t.Context(), testNeedle, blobapi.Range{})
 	require.NoError(t, err)
 	require.Equal(t, 1, c.barrierCount)
+}
+
+func TestFileOfAMissingPartIsDeletedOnlyIfThePartWasDropped(t *testing.T) {
+	entry := liveEntry
+	entry.File = protocol.PackFile(testPart-1, 50)
+	service, c := startService(t, entry)
+	requireCodes := func(readCode, deleteCode rpc.Code) {
+		_, readErr := service.Open(t.Context(), testNeedle, blobapi.Range{})
+		_, deleteErr := service.Delete(t.Context(), testNeedle)
+		require.Equal(t, []rpc.Code{readCode, deleteCode}, []rpc.Code{rpc.CodeOf(readErr), rpc.CodeOf(deleteErr)})
+	}
+	requireCodes(rpc.NotFound, 0)
+	c.absenceErr = rpc.Errorf(rpc.Unavailable, "absent")
+	requireCodes(rpc.Unavailable, rpc.Unavailable)
 }

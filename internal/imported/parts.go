@@ -2,6 +2,7 @@ package imported
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/blobapi"
@@ -43,6 +44,14 @@ func (p *Parts) RequireLocal(ctx context.Context, part uint32) error {
 	return err
 }
 
+// RequireDropped implements Files.
+func (p *Parts) RequireDropped(ctx context.Context, part uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
+	defer cancel()
+	response, err := p.Session.LookupVolume(ctx, part)
+	return protocol.CheckPartDropped(part, response, err)
+}
+
 // WaitForBarrier implements Files.
 func (p *Parts) WaitForBarrier(ctx context.Context) (*session.Barrier, error) {
 	return p.Session.WaitForBarrier(ctx, time.Now().Add(session.RequestTimeout))
@@ -82,6 +91,10 @@ func (p *Parts) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err e
 	if local := p.Manager.Get(id.Volume); local != nil {
 		return local.Delete(ctx, id.Key())
 	}
+	// The metadata cannot store the tombstone of a part that it lacks.
+	if _, err := p.locate(ctx, id.Volume); err != nil && !errors.Is(err, errDeleted) {
+		return 0, err
+	}
 	// A delete needs no replica, so it works without the size.
 	if file, err := p.openRemote(ctx, id, blobapi.Range{}); err == nil {
 		size = file.GetInfo().Size
@@ -96,6 +109,8 @@ func (p *Parts) locate(ctx context.Context, part uint32) (replicas []*rpc.Client
 	response, err := p.Session.LookupVolume(ctx, part)
 	if response.GetDropped() {
 		return nil, errDeleted
+	} else if err != nil {
+		return nil, protocol.CheckPartDropped(part, response, err)
 	}
 	for _, location := range response.GetLocations() {
 		replicas = append(replicas, p.Peers.BulkClient(location.Address))

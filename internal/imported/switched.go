@@ -3,6 +3,8 @@ package imported
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/internal/blobapi"
@@ -19,7 +21,14 @@ var (
 	errNotInMap = rpc.Errorf(rpc.NotFound, "the file is deleted, was never imported, or has another cookie")
 	// errMapDeleted says nothing about the file: an importer deletes a map when it has published the next.
 	errMapDeleted = rpc.Errorf(rpc.Unavailable, "the map of the imported volume is missing")
+	// errPartUnknown says nothing about the file either: a later recovery may have found its part.
+	errPartUnknown = rpc.Errorf(rpc.Unavailable, "the file is in a part that is unavailable")
 )
+
+// mayBeOutdated reports whether err may not occur with the present state of the volume.
+func mayBeOutdated(err error) bool {
+	return errors.Is(err, errMapDeleted) || errors.Is(err, errPartUnknown)
+}
 
 // switchedVolume is one version of the map of a volume.
 type switchedVolume struct {
@@ -50,8 +59,28 @@ func newLocalVolume(ctx context.Context, files Files, response *protocol.LookupI
 	return v, err
 }
 
-func (v *switchedVolume) openInternally(ctx context.Context, barrier *session.Barrier, file uint64) (blobapi.File, error) {
+func (v *switchedVolume) hasParts(parts []*protocol.ImportPart) bool {
+	return !slices.ContainsFunc(parts, func(part *protocol.ImportPart) bool {
+		_, found := v.signers[part.Volume]
+		return !found
+	})
+}
+
+// signFile returns the id of a packed file. It fails with errDeleted only if the file's part was dropped.
+func (v *switchedVolume) signFile(ctx context.Context, file uint64) (fileid.ID, error) {
 	id, err := v.signers.Sign(file)
+	if err == nil {
+		return id, nil
+	}
+	part, _ := protocol.UnpackFile(file)
+	if err := v.files.RequireDropped(ctx, part); err != nil {
+		return id, fmt.Errorf("%w: %s", errPartUnknown, err.Error())
+	}
+	return id, errDeleted
+}
+
+func (v *switchedVolume) openInternally(ctx context.Context, barrier *session.Barrier, file uint64) (blobapi.File, error) {
+	id, err := v.signFile(ctx, file)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +127,7 @@ func (v *switchedVolume) open(ctx context.Context, needle fileid.Needle, expecte
 	if err != nil {
 		return nil, err
 	}
-	if entry.File == 0 || entry.Cookie != needle.Cookie || v.state.HasDeleted(needle.Key, needle.Cookie) {
+	if entry.File == 0 || entry.Cookie != needle.Cookie {
 		return nil, errNotInMap
 	}
 	if entry.Guard != 0 {
@@ -108,19 +137,16 @@ func (v *switchedVolume) open(ctx context.Context, needle fileid.Needle, expecte
 		}
 		guard.Close()
 	}
-	id, err := v.signers.Sign(entry.File)
+	id, err := v.signFile(ctx, entry.File)
 	if err != nil {
 		return nil, err
 	}
 	return v.files.OpenFile(ctx, barrier, id, expected)
 }
 
-// delete reports whether the map has a file for the key, or the delete is recorded already. It returns the key's chunk list, or 0.
+// delete reports whether the map has a file for the key. It returns the key's chunk list, or 0.
 // It deletes the guard too, since a server with an earlier map may serve that.
 func (v *switchedVolume) delete(ctx context.Context, needle fileid.Needle) (size int64, hasFile bool, chunkList uint64, err error) {
-	if v.state.HasDeleted(needle.Key, needle.Cookie) {
-		return 0, true, 0, nil
-	}
 	barrier, err := v.files.WaitForBarrier(ctx)
 	if err != nil {
 		return 0, false, 0, err
@@ -139,9 +165,14 @@ func (v *switchedVolume) delete(ctx context.Context, needle fileid.Needle) (size
 }
 
 func (v *switchedVolume) deleteFile(ctx context.Context, file uint64) (size int64, err error) {
-	id, err := v.signers.Sign(file)
-	if file == 0 || err != nil {
-		return 0, nil // A dropped part has only deleted files.
+	if file == 0 {
+		return 0, nil
+	}
+	id, err := v.signFile(ctx, file)
+	if errors.Is(err, errDeleted) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
 	}
 	return v.files.DeleteFile(ctx, id)
 }

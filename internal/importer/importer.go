@@ -178,7 +178,7 @@ func (im *Importer) runJob(ctx context.Context, j *job) error {
 		j.outcome, j.ownerSuffix = busy, fmt.Sprintf(" (process %d)", os.Getpid())
 	case errors.Is(err, importclient.ErrBusy):
 		j.outcome = busy
-	case errors.Is(err, importclient.ErrNotReserved):
+	case errors.Is(err, importclient.ErrNotReserved) || errors.Is(err, importclient.ErrPartUnavailable):
 		im.refuseVolume(j, err)
 		j.outcome = finished
 	case err != nil:

@@ -26,13 +26,13 @@ func (s *State) HasCreatedVolumes() bool {
 	return s.NextVolumeID() > 1+settings.GetEndReserved()-settings.GetFirstReserved()
 }
 
-// GetImport returns the state of a reserved volume and its parts in id order, or nil if it has none.
+// GetImport returns the state of a reserved volume and its parts in id order, or nil if it has none. It omits the archives.
 func (s *State) GetImport(source uint32) (*protocol.ImportState, []*Volume) {
 	return s.current.Load().getImport(source)
 }
 
 func (c *contents) getImport(source uint32) (state *protocol.ImportState, parts []*Volume) {
-	parts = c.resolveVolumes(c.listParts(source))
+	parts = slices.DeleteFunc(c.resolveVolumes(c.listParts(source)), func(part *Volume) bool { return part.Import.IsArchive })
 	// The copies differ while a command is applied, and may after a recovery.
 	for _, part := range parts {
 		if part.Import.Revision > state.GetRevision() {

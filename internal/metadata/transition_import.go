@@ -15,11 +15,12 @@ const (
 	// MaxFirstVolumeID leaves half of the volume ids unreserved.
 	MaxFirstVolumeID = math.MaxInt32
 	// MaxRecordedDeleteCount bounds ImportState.DeletedKeys, which every change of a part sends to its servers.
+	// From cluster version 3 on, a list of this length is archived, and may reach twice that meanwhile.
 	MaxRecordedDeleteCount = 4096
 )
 
 var (
-	// ErrTooManyRecordedDeletes reports that a volume has MaxRecordedDeleteCount recorded deletes.
+	// ErrTooManyRecordedDeletes reports that ImportState.DeletedKeys is full.
 	ErrTooManyRecordedDeletes = errors.New("the volume has too many deletes of files that are not imported")
 	// ErrImportsFinished refuses an importer while ImportSettings.IsFinished is set.
 	ErrImportsFinished = errors.New(`the import was declared finished; "smalti admin finish-import --undo" permits further passes`)
@@ -86,9 +87,18 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 		return ImportResult{Err: ErrImportsFinished}
 	}
 	previous, parts := t.getImport(request.Source)
+	archives, canArchive := t.getDeleteArchives(request.Source), t.version.Get() >= version.Cluster3
 	state, err := applyImportAction(previous, request)
+	if err == nil && request.Action == protocol.ChangeImportRequest_RECORD_DELETE {
+		err = recordDelete(state, request, archives, canArchive)
+	}
 	if err != nil {
 		return ImportResult{Err: err}
+	}
+	// A recovery may have found an archive that is newer than the state.
+	state.ArchiveCount = max(previous.GetArchiveCount(), uint32(len(archives)))
+	if canArchive && command.NewPart != nil && len(state.DeletedKeys) > max(len(previous.GetDeletedKeys()), MaxRecordedDeleteCount) {
+		t.archiveDeletes(state, command.NewPart)
 	}
 	result := ImportResult{State: state}
 	if len(parts) > 0 {
@@ -116,17 +126,12 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 	return result
 }
 
-// applyImportAction returns the state after request. previous may be nil.
+// applyImportAction returns the state after request, without the delete that it may record. previous may be nil.
 func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeImportRequest) (*protocol.ImportState, error) {
-	state := &protocol.ImportState{
-		Source: request.Source, Revision: previous.GetRevision() + 1,
-		Session: previous.GetSession(), Owner: previous.GetOwner(), RenewalCount: previous.GetRenewalCount(), SwitchesEarly: previous.GetSwitchesEarly(),
-		MapFile: previous.GetMapFile(), MapVersion: previous.GetMapVersion(), IsSwitched: previous.GetIsSwitched(), IsComplete: previous.GetIsComplete(),
-		DeletedKeys: previous.GetDeletedKeys(), DeletedCookies: previous.GetDeletedCookies(),
-	}
+	state := previous.CloneWithoutDeletes()
+	state.Source, state.Revision, state.DeletedKeys, state.DeletedCookies = request.Source, state.Revision+1, previous.GetDeletedKeys(), previous.GetDeletedCookies()
 	switch action := request.Action; {
 	case action == protocol.ChangeImportRequest_RECORD_DELETE:
-		return state, recordDelete(state, request)
 	case action == protocol.ChangeImportRequest_OPEN && state.Session == request.PreviousSession:
 		state.Session, state.Owner, state.SwitchesEarly = request.Session, request.Owner, request.Switches
 	case request.Session == 0 || state.Session != request.Session:
@@ -145,14 +150,14 @@ func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeI
 }
 
 // recordDelete appends to slices that it shares with earlier states, which never read beyond their lengths.
-func recordDelete(state *protocol.ImportState, request *protocol.ChangeImportRequest) error {
+func recordDelete(state *protocol.ImportState, request *protocol.ChangeImportRequest, archives DeleteArchives, canArchive bool) error {
 	switch {
 	// A volume server reads the records only when it learns of a map.
 	case state.IsSwitched && (!request.Switches || request.MapVersion != state.MapVersion):
 		return fmt.Errorf("%w: volume %d is switched, with map version %d", ErrConflict, state.Source, state.MapVersion)
-	case state.HasDeleted(request.NeedleKey, request.Cookie):
+	case state.HasDeleted(request.NeedleKey, request.Cookie) || archives.HasDeleted(request.NeedleKey, request.Cookie):
 		state.Revision--
-	case len(state.DeletedKeys) >= MaxRecordedDeleteCount:
+	case len(state.DeletedKeys) >= 2*MaxRecordedDeleteCount || len(state.DeletedKeys) >= MaxRecordedDeleteCount && !canArchive:
 		return ErrTooManyRecordedDeletes
 	default:
 		state.DeletedKeys, state.DeletedCookies = append(state.DeletedKeys, request.NeedleKey), append(state.DeletedCookies, request.Cookie)

@@ -83,13 +83,13 @@ func (s *Server) serveChangeImport(ctx context.Context, request *protocol.Change
 	} else if result.Err != nil {
 		return nil, convertImportError(result.Err)
 	}
-	response := &protocol.ChangeImportResponse{State: result.State, LastPart: result.LastPart}
+	response := &protocol.ChangeImportResponse{LastPart: result.LastPart}
 	switch batch := result.Batch; request.Action {
 	case protocol.ChangeImportRequest_GRANT_KEYS:
 		response.Batch = batch.String()
 		response.Token = s.environment.Auth.IssueUploadToken(batch.Volume, batch.BaseKey, time.Now().Add(importTokenLifetime))
 	case protocol.ChangeImportRequest_PUBLISH:
-		err = s.persistMap(ctx, request)
+		response.State, err = result.State, s.persistMap(ctx, request)
 	}
 	return response, err
 }
@@ -110,6 +110,8 @@ func (s *Server) buildImportCommand(ctx context.Context, request *protocol.Chang
 		if command.NewPart, err = s.controller.PlanPart(request.PartSizeBytes); err != nil {
 			return nil, rpc.Errorf(rpc.NoSpace, "place %d bytes of volume %d: %w", request.PartSizeBytes, request.Source, err)
 		}
+	case request.Action == protocol.ChangeImportRequest_RECORD_DELETE && len(state.DeletedKeys) >= metadata.MaxRecordedDeleteCount && s.state.ClusterVersion() >= version.Cluster3:
+		command.NewPart, _ = s.controller.PlanPart(0) // The list has room until an archive can be placed.
 	case request.Action == protocol.ChangeImportRequest_GRANT_KEYS && s.countReachableReplicas(request.Part) < metadata.ReplicaCount-1:
 		return nil, convertImportError(metadata.ErrVolumeSealed)
 	}
@@ -167,6 +169,9 @@ func (s *Server) serveListImports(ctx context.Context, request *protocol.ListImp
 		state, parts := s.state.GetImport(source)
 		summary := &protocol.ImportSummary{
 			Volume: source, IsSwitched: state.GetIsSwitched(), RecordedDeleteCount: uint32(len(state.GetDeletedKeys())), Importer: state.GetOwner(),
+		}
+		for _, archive := range s.state.GetDeleteArchives(source) {
+			summary.RecordedDeleteCount += uint32(len(archive.DeletedKeys))
 		}
 		for _, part := range parts {
 			summary.Parts = append(summary.Parts, part.ID)

@@ -18,18 +18,42 @@ func (s *Server) serveLookupImport(ctx context.Context, request *protocol.Lookup
 	if err != nil {
 		return nil, err
 	}
-	if !request.IncludesBitmaps {
-		return read.getImport(ctx, request.Source)
-	}
-	if err := read.waitForAll(ctx); err != nil {
-		return nil, err
+	if request.IncludesBitmaps {
+		if err := read.waitForAll(ctx); err != nil {
+			return nil, err
+		}
 	}
 	response, err := read.getImport(ctx, request.Source)
-	for _, part := range response.GetParts() {
-		states, _ := s.state.GetFileStates(part.Volume, 0) // A part that was just dropped has no files.
-		part.Committed, part.Deleted = states.GetCommitted(), states.GetDeleted()
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range response.Parts {
+		if request.IncludesBitmaps {
+			states, _ := s.state.GetFileStates(part.Volume, 0) // A part that was just dropped has no files.
+			part.Committed, part.Deleted = states.GetCommitted(), states.GetDeleted()
+		}
+	}
+	if request.NeedleKey != nil || request.ArchiveIndex != nil {
+		err = s.addRecordedDeletes(request, response)
 	}
 	return response, err
+}
+
+func (s *Server) addRecordedDeletes(request *protocol.LookupImportRequest, response *protocol.LookupImportResponse) error {
+	state, archives := response.State, s.state.GetDeleteArchives(request.Source)
+	if key := request.NeedleKey; key != nil {
+		response.IsDeleted = state.HasDeleted(*key, request.Cookie) || archives.HasDeleted(*key, request.Cookie)
+		if state != nil && (!state.IsSwitched || state.MapVersion == request.KnownMapVersion) {
+			response.State = state.CloneWithoutDeletes()
+		}
+	}
+	if len(archives) < int(state.GetArchiveCount()) && !response.IsDeleted {
+		return rpc.Errorf(rpc.Unavailable, "volume %d has recorded deletes in a part that %w", request.Source, protocol.ErrPartAbsent)
+	}
+	if index := request.ArchiveIndex; index != nil && int(*index) < len(archives) {
+		response.Archive = archives[*index]
+	}
+	return nil
 }
 
 func (r linearizableRead) getImport(ctx context.Context, source uint32) (*protocol.LookupImportResponse, error) {

@@ -19,16 +19,13 @@ import (
 
 const (
 	dialTimeout = time.Second
-	// replyTimeout bounds the wait for the headers of one server, before the next is tried.
+	// replyTimeout bounds the wait for the headers of one server.
 	replyTimeout = 3 * time.Second
 	// locationLifetime bounds how long reads miss a new replica. One that is gone is noticed at once.
 	locationLifetime   = time.Minute
 	maxIdleConnections = 64
 	maxReplySize       = 64 << 10
 )
-
-// ErrRefused reports a delete that the old cluster did not complete, although the file exists and the cookie is right.
-var ErrRefused = errors.New("the old cluster refused the delete")
 
 // ErrUnknownVolume proves no absence: a master forgets a volume while its servers are down and after
 // each election, and after a restart even the highest id that it has issued.
@@ -140,33 +137,4 @@ func (c *Client) CheckMaster(ctx context.Context, master string) error {
 		return err
 	}
 	return nil
-}
-
-// Delete deletes a file, and returns the size that the old cluster reports, or 0 if it has no such file. It fails with
-// InvalidArgument for a wrong cookie, and with ErrRefused if the volume is read-only or lacks a replica.
-func (c *Client) Delete(ctx context.Context, masters []string, needle fileid.Needle) (size int64, err error) {
-	// A server that no longer has the volume answers 404, so cached locations will not do.
-	found, err := c.lookUp(ctx, masters, needle)
-	if err != nil {
-		return 0, err
-	}
-	var failure error
-	for _, server := range found.servers {
-		answer, err := c.call(ctx, http.MethodDelete, server+"/"+needle.String(), found.writeHeader)
-		switch {
-		case err != nil:
-			failure = rpc.Errorf(rpc.Unavailable, "delete %s at the old cluster: %v", needle, err)
-		case answer.status == http.StatusAccepted:
-			var decoded struct{ Size int64 }
-			_ = json.Unmarshal(answer.body, &decoded) // The file is deleted, whatever its size.
-			return decoded.Size, nil
-		case answer.status == http.StatusBadRequest:
-			return 0, rpc.Errorf(rpc.InvalidArgument, "file id %s was never assigned: its cookie is wrong", needle)
-		case answer.status == http.StatusInternalServerError:
-			return 0, rpc.Errorf(rpc.Unavailable, "%w: %.200s", ErrRefused, answer.body)
-		case answer.status != http.StatusNotFound:
-			failure = rpc.Errorf(rpc.Unavailable, "delete %s at the old cluster: %s answered %d %.200q", needle, server, answer.status, answer.body)
-		}
-	}
-	return 0, failure
 }

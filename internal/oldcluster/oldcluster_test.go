@@ -1,6 +1,7 @@
 package oldcluster
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -22,6 +23,9 @@ func startServer(t *testing.T, status int) *httptest.Server {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if status == 0 {
 			panic(http.ErrAbortHandler)
+		} else if status == hangingStatus {
+			<-r.Context().Done()
+			return
 		} else if r.Method == http.MethodDelete && r.Header.Get("Authorization") != writeToken {
 			w.WriteHeader(http.StatusUnauthorized)
 			return
@@ -96,4 +100,37 @@ func TestDeleteSucceedsOnlyIfNoReplicaKeepsTheFile(t *testing.T) {
 	place(http.StatusNotFound, http.StatusInternalServerError)
 	_, err := c.Delete(t.Context(), masters, fileid.Needle{Volume: 2})
 	require.ErrorIs(t, err, ErrRefused)
+}
+
+// hangingStatus makes a server of startServer answer no request.
+const hangingStatus = -1
+
+func TestReadNeedsMostReplicasToDenyAFile(t *testing.T) {
+	masters, place := startMasters(t)
+	for _, test := range []struct {
+		statuses []int
+		expected rpc.Code
+	}{
+		{[]int{http.StatusNotFound, http.StatusNotFound, http.StatusOK}, 0},
+		{[]int{hangingStatus, http.StatusOK}, 0},
+		{[]int{http.StatusNotFound, 0, 0}, rpc.Unavailable},
+		{[]int{http.StatusNotFound, 0, http.StatusNotFound}, rpc.NotFound},
+	} {
+		place(test.statuses...)
+		ctx, cancel := context.WithTimeout(t.Context(), replyTimeout)
+		c := New()
+		_, err := c.Open(ctx, masters, fileid.Needle{Volume: 2}, blobapi.Range{})
+		cancel()
+		c.Close()
+		require.Equal(t, test.expected, rpc.CodeOf(err), test.statuses)
+	}
+}
+
+func TestDeleteAtHangingServersIsUnanswered(t *testing.T) {
+	masters, place := startMasters(t)
+	c := New()
+	defer c.Close()
+	place(hangingStatus, hangingStatus)
+	_, err := c.Delete(t.Context(), masters, fileid.Needle{Volume: 2})
+	require.ErrorIs(t, err, ErrUnanswered)
 }

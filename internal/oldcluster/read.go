@@ -68,16 +68,22 @@ func (c *Client) Open(ctx context.Context, masters []string, needle fileid.Needl
 	return nil, lookupErr
 }
 
-func (c *Client) openAtAny(ctx context.Context, servers []string, needle fileid.Needle, expected blobapi.Range) (file *File, err error) {
-	for offset := range servers {
-		file = &File{client: c, url: servers[(int(needle.Key%uint64(len(servers)))+offset)%len(servers)] + "/" + needle.String(), body: http.NoBody}
-		if file.info, err = file.request(ctx, expected); err == nil {
-			return file, nil
-		} else if errors.Is(err, errFileNotFound) {
-			break
-		}
+// openAtAny fails with errFileNotFound only if no server has sent the file and most have denied it. A replica
+// may have lost its last uploads, and answers 404 for a file that it cannot read.
+func (c *Client) openAtAny(ctx context.Context, servers []string, needle fileid.Needle, expected blobapi.Range) (_ *File, err error) {
+	file, failures := callHedged(rotateURLs(servers, needle.Key), func(server string) (_ *File, err error) {
+		file := &File{client: c, url: server + "/" + needle.String(), body: http.NoBody}
+		file.info, err = file.request(ctx, expected)
+		return file, err
+	}, (*File).Close)
+	if file != nil {
+		return file, nil
 	}
-	return nil, err
+	failures = slices.DeleteFunc(failures, func(err error) bool { return errors.Is(err, errFileNotFound) })
+	if 2*len(failures) < len(servers) {
+		return nil, errFileNotFound
+	}
+	return nil, failures[0]
 }
 
 // request replaces the body by that of a range, or by none if the range is empty.
@@ -151,7 +157,9 @@ func (f *File) fillWindow(ctx context.Context, offset int64) error {
 		info, err := f.request(ctx, blobapi.Range{Offset: offset, Length: f.info.Size - offset})
 		if err != nil {
 			return err
-		} else if info != f.info || f.offset != offset || f.end <= offset {
+		}
+		// The type of a file without one depends on the range.
+		if info.Size != f.info.Size || info.Checksum != f.info.Checksum || f.offset != offset || f.end <= offset {
 			return rpc.Errorf(rpc.Unavailable, "%s changed while it was read", f.url)
 		}
 	}

@@ -121,14 +121,19 @@ type ImportState struct {
 	MapVersion uint64 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The map, and no longer the old cluster, decides which files exist. It is never cleared.
 	IsSwitched bool `protobuf:"varint,8,opt,name=is_switched,json=isSwitched,proto3" json:"is_switched,omitempty"`
-	// The files whose delete the old cluster refused, or that were deleted before they were imported.
+	// The files that were deleted before the switch, or before they were imported, except those in archives.
 	// They are deleted, whatever the map says. The arrays are parallel.
 	DeletedKeys    []uint64 `protobuf:"fixed64,9,rep,packed,name=deleted_keys,json=deletedKeys,proto3" json:"deleted_keys,omitempty"`
 	DeletedCookies []uint32 `protobuf:"fixed32,10,rep,packed,name=deleted_cookies,json=deletedCookies,proto3" json:"deleted_cookies,omitempty"`
 	// No later map will add a file, so the delete of a file that the map lacks needs no record.
 	IsComplete bool `protobuf:"varint,11,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// The importer that has the lease may switch the volume although its old replicas take deletes, so those are recorded too.
+	// The importer that has the lease may switch the volume although its old replicas take deletes, so a volume
+	// server of release 0.2.0 records those too.
 	SwitchesEarly bool `protobuf:"varint,12,opt,name=switches_early,json=switchesEarly,proto3" json:"switches_early,omitempty"`
+	// An archive is a part without files, whose state has only source, and earlier deletes in key order. It never changes.
+	// From cluster version 3 on.
+	IsArchive     bool   `protobuf:"varint,13,opt,name=is_archive,json=isArchive,proto3" json:"is_archive,omitempty"`
+	ArchiveCount  uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +252,20 @@ func (x *ImportState) GetSwitchesEarly() bool {
 	return false
 }
 
+func (x *ImportState) GetIsArchive() bool {
+	if x != nil {
+		return x.IsArchive
+	}
+	return false
+}
+
+func (x *ImportState) GetArchiveCount() uint32 {
+	if x != nil {
+		return x.ArchiveCount
+	}
+	return 0
+}
+
 var File_internal_protocol_import_state_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_import_state_proto_rawDesc = "" +
@@ -259,7 +278,7 @@ const file_internal_protocol_import_state_proto_rawDesc = "" +
 	"\vold_masters\x18\x04 \x03(\tR\n" +
 	"oldMasters\x12\x1f\n" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
-	"isFinished\"\x87\x03\n" +
+	"isFinished\"\xcb\x03\n" +
 	"\vImportState\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -276,7 +295,10 @@ const file_internal_protocol_import_state_proto_rawDesc = "" +
 	" \x03(\aR\x0edeletedCookies\x12\x1f\n" +
 	"\vis_complete\x18\v \x01(\bR\n" +
 	"isComplete\x12%\n" +
-	"\x0eswitches_early\x18\f \x01(\bR\rswitchesEarlyB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
+	"\x0eswitches_early\x18\f \x01(\bR\rswitchesEarly\x12\x1d\n" +
+	"\n" +
+	"is_archive\x18\r \x01(\bR\tisArchive\x12#\n" +
+	"\rarchive_count\x18\x0e \x01(\rR\farchiveCountB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_import_state_proto_rawDescOnce sync.Once

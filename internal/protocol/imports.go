@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"errors"
+
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -31,6 +33,30 @@ func (x *ImportState) HasDeleted(needleKey uint64, cookie uint32) bool {
 	return false
 }
 
+// CloneWithoutDeletes returns a copy that lacks DeletedKeys and DeletedCookies. The receiver may be nil.
+func (x *ImportState) CloneWithoutDeletes() *ImportState {
+	return &ImportState{
+		Source: x.GetSource(), Revision: x.GetRevision(), ArchiveCount: x.GetArchiveCount(),
+		Session: x.GetSession(), Owner: x.GetOwner(), RenewalCount: x.GetRenewalCount(), SwitchesEarly: x.GetSwitchesEarly(),
+		MapFile: x.GetMapFile(), MapVersion: x.GetMapVersion(), IsSwitched: x.GetIsSwitched(), IsComplete: x.GetIsComplete(),
+	}
+}
+
+// ErrPartAbsent describes a part that is neither present nor known to be dropped.
+var ErrPartAbsent = errors.New(`was absent from a rebuild of the metadata: start its volume servers, and rebuild again`)
+
+// CheckPartDropped takes the result of a Lookup of a part that is not among those of its volume. It returns
+// nil only if the part was dropped, which proves that all its files are deleted.
+func CheckPartDropped(part uint32, response *LookupResponse, err error) error {
+	switch {
+	case response.GetDropped():
+		return nil
+	case err == nil || rpc.CodeOf(err) == rpc.NotFound:
+		return rpc.Errorf(rpc.Unavailable, "part %d %w", part, ErrPartAbsent)
+	}
+	return rpc.Errorf(rpc.Unavailable, "look up part %d: %v", part, err)
+}
+
 // IsForwarded reports whether the old cluster serves the volume.
 func (x *LookupImportResponse) IsForwarded() bool {
 	return !x.GetState().GetIsSwitched() && len(x.GetSettings().GetOldMasters()) > 0
@@ -46,7 +72,7 @@ func (x *LookupImportResponse) CheckServed(source uint32) error {
 	switch {
 	case x.IsForwarded() || x.State.GetIsSwitched():
 		return nil
-	case x.State != nil:
+	case x.State != nil && !x.Settings.GetIsFinished():
 		return rpc.Errorf(rpc.Unavailable, "the import of volume %d has not finished, and requests are not forwarded to the old cluster", source)
 	}
 	return NewNotImportedError(source)
@@ -69,7 +95,7 @@ func NewPartSigners(parts []*ImportPart) PartSigners {
 	return signers
 }
 
-// Sign returns the id of a packed file, or NotFound if its part is dropped.
+// Sign returns the id of a packed file, or NotFound if its part is dropped or absent from a recovery.
 func (s PartSigners) Sign(file uint64) (fileid.ID, error) {
 	part, key := UnpackFile(file)
 	signer, found := s[part]

@@ -37,7 +37,7 @@ const (
 	ChangeImportRequest_GRANT_KEYS ChangeImportRequest_Action = 5
 	// Makes map_file the map, if map_version is the next.
 	ChangeImportRequest_PUBLISH ChangeImportRequest_Action = 6
-	// Records a delete that the old cluster refused or, with switches, one of a key that has no file in map_version.
+	// Records a forwarded delete or, with switches, one of a key that has no file in map_version.
 	// It fails with Conflict if the volume has been switched, or got another map, since then. Past the limit, it fails with TooLarge.
 	ChangeImportRequest_RECORD_DELETE ChangeImportRequest_Action = 7
 )
@@ -169,8 +169,14 @@ type LookupImportRequest struct {
 	// A reserved volume id, or 0 for the settings alone.
 	Source          uint32 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
 	IncludesBitmaps bool   `protobuf:"varint,2,opt,name=includes_bitmaps,json=includesBitmaps,proto3" json:"includes_bitmaps,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Asks for is_deleted. The state then lacks its deletes, unless it is switched and its map is not known_map_version.
+	NeedleKey       *uint64 `protobuf:"fixed64,3,opt,name=needle_key,json=needleKey,proto3,oneof" json:"needle_key,omitempty"`
+	Cookie          uint32  `protobuf:"fixed32,4,opt,name=cookie,proto3" json:"cookie,omitempty"`
+	KnownMapVersion uint64  `protobuf:"varint,5,opt,name=known_map_version,json=knownMapVersion,proto3" json:"known_map_version,omitempty"`
+	// Asks for an archive, in the order of their creation.
+	ArchiveIndex  *uint32 `protobuf:"varint,6,opt,name=archive_index,json=archiveIndex,proto3,oneof" json:"archive_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupImportRequest) Reset() {
@@ -217,15 +223,46 @@ func (x *LookupImportRequest) GetIncludesBitmaps() bool {
 	return false
 }
 
+func (x *LookupImportRequest) GetNeedleKey() uint64 {
+	if x != nil && x.NeedleKey != nil {
+		return *x.NeedleKey
+	}
+	return 0
+}
+
+func (x *LookupImportRequest) GetCookie() uint32 {
+	if x != nil {
+		return x.Cookie
+	}
+	return 0
+}
+
+func (x *LookupImportRequest) GetKnownMapVersion() uint64 {
+	if x != nil {
+		return x.KnownMapVersion
+	}
+	return 0
+}
+
+func (x *LookupImportRequest) GetArchiveIndex() uint32 {
+	if x != nil && x.ArchiveIndex != nil {
+		return *x.ArchiveIndex
+	}
+	return 0
+}
+
 type LookupImportResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Settings *ImportSettings        `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Absent if the volume has no part.
 	State *ImportState `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	// In id order.
+	// In id order, without the archives.
 	Parts []*ImportPart `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The part with the most live files, whose replicas a lookup returns.
-	MainPart      uint32 `protobuf:"varint,4,opt,name=main_part,json=mainPart,proto3" json:"main_part,omitempty"`
+	MainPart uint32 `protobuf:"varint,4,opt,name=main_part,json=mainPart,proto3" json:"main_part,omitempty"`
+	// The delete of the requested file is recorded. Release 0.2.0 sends all deletes in state instead.
+	IsDeleted     bool         `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	Archive       *ImportState `protobuf:"bytes,6,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +323,20 @@ func (x *LookupImportResponse) GetMainPart() uint32 {
 		return x.MainPart
 	}
 	return 0
+}
+
+func (x *LookupImportResponse) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
+func (x *LookupImportResponse) GetArchive() *ImportState {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 // ImportPart has bitmaps as in GetFileStatesResponse.
@@ -511,7 +562,8 @@ func (x *ChangeImportRequest) GetCompletes() bool {
 
 type ChangeImportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	State *ImportState           `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// For PUBLISH.
+	State *ImportState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The newest part.
 	LastPart uint32 `protobuf:"varint,2,opt,name=last_part,json=lastPart,proto3" json:"last_part,omitempty"`
 	// For GRANT_KEYS: the id of the batch, and its upload token.
@@ -820,15 +872,25 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"\vis_finished\x18\x04 \x01(\bH\x01R\n" +
 	"isFinished\x88\x01\x01B\x0f\n" +
 	"\r_end_reservedB\x0e\n" +
-	"\f_is_finished\"X\n" +
+	"\f_is_finished\"\x8b\x02\n" +
 	"\x13LookupImportRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12)\n" +
-	"\x10includes_bitmaps\x18\x02 \x01(\bR\x0fincludesBitmaps\"\xd7\x01\n" +
+	"\x10includes_bitmaps\x18\x02 \x01(\bR\x0fincludesBitmaps\x12\"\n" +
+	"\n" +
+	"needle_key\x18\x03 \x01(\x06H\x00R\tneedleKey\x88\x01\x01\x12\x16\n" +
+	"\x06cookie\x18\x04 \x01(\aR\x06cookie\x12*\n" +
+	"\x11known_map_version\x18\x05 \x01(\x04R\x0fknownMapVersion\x12(\n" +
+	"\rarchive_index\x18\x06 \x01(\rH\x01R\farchiveIndex\x88\x01\x01B\r\n" +
+	"\v_needle_keyB\x10\n" +
+	"\x0e_archive_index\"\xae\x02\n" +
 	"\x14LookupImportResponse\x12;\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\bsettings\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.smalti.protocol.ImportStateR\x05state\x121\n" +
 	"\x05parts\x18\x03 \x03(\v2\x1b.smalti.protocol.ImportPartR\x05parts\x12\x1b\n" +
-	"\tmain_part\x18\x04 \x01(\rR\bmainPart\"\x8f\x01\n" +
+	"\tmain_part\x18\x04 \x01(\rR\bmainPart\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x05 \x01(\bR\tisDeleted\x126\n" +
+	"\aarchive\x18\x06 \x01(\v2\x1c.smalti.protocol.ImportStateR\aarchive\"\x8f\x01\n" +
 	"\n" +
 	"ImportPart\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
@@ -918,15 +980,16 @@ var file_internal_protocol_imports_proto_depIdxs = []int32{
 	11, // 0: smalti.protocol.LookupImportResponse.settings:type_name -> smalti.protocol.ImportSettings
 	12, // 1: smalti.protocol.LookupImportResponse.state:type_name -> smalti.protocol.ImportState
 	4,  // 2: smalti.protocol.LookupImportResponse.parts:type_name -> smalti.protocol.ImportPart
-	0,  // 3: smalti.protocol.ChangeImportRequest.action:type_name -> smalti.protocol.ChangeImportRequest.Action
-	12, // 4: smalti.protocol.ChangeImportResponse.state:type_name -> smalti.protocol.ImportState
-	11, // 5: smalti.protocol.ListImportsResponse.settings:type_name -> smalti.protocol.ImportSettings
-	9,  // 6: smalti.protocol.ListImportsResponse.imports:type_name -> smalti.protocol.ImportSummary
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 3: smalti.protocol.LookupImportResponse.archive:type_name -> smalti.protocol.ImportState
+	0,  // 4: smalti.protocol.ChangeImportRequest.action:type_name -> smalti.protocol.ChangeImportRequest.Action
+	12, // 5: smalti.protocol.ChangeImportResponse.state:type_name -> smalti.protocol.ImportState
+	11, // 6: smalti.protocol.ListImportsResponse.settings:type_name -> smalti.protocol.ImportSettings
+	9,  // 7: smalti.protocol.ListImportsResponse.imports:type_name -> smalti.protocol.ImportSummary
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_imports_proto_init() }
@@ -936,6 +999,7 @@ func file_internal_protocol_imports_proto_init() {
 	}
 	file_internal_protocol_import_state_proto_init()
 	file_internal_protocol_imports_proto_msgTypes[0].OneofWrappers = []any{}
+	file_internal_protocol_imports_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -7,8 +7,8 @@ import (
 )
 
 // LookupImport returns the linearizable state of a reserved volume. It retries until ctx ends.
-func (s *Session) LookupImport(ctx context.Context, source uint32) (*protocol.LookupImportResponse, error) {
-	return s.metadata.lookupImport.call(ctx, &protocol.LookupImportRequest{Source: source})
+func (s *Session) LookupImport(ctx context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
+	return s.metadata.lookupImport.call(ctx, request)
 }
 
 // ChangeImport changes the state of a reserved volume. It tries each metadata node once.

@@ -27,8 +27,14 @@ type oldCluster struct {
 type oldVolume struct {
 	files      map[fileid.Needle]string
 	isReadOnly bool
+	// isEncoded selects the deletes of an erasure-coded volume, and failsChecksums those of needles that 4.18 cannot verify.
+	isEncoded, failsChecksums bool
+	// isUntyped omits the name and the type, which a GET then detects in the range.
+	isUntyped bool
 	// beforeRequest, unless nil, runs once, when the next request for a file arrives.
 	beforeRequest func()
+	// afterHead, unless nil, runs with the lock held when a HEAD has found its file.
+	afterHead func()
 }
 
 func startOldCluster(t *testing.T) *oldCluster {
@@ -113,14 +119,22 @@ func (o *oldCluster) serveFile(w http.ResponseWriter, r *http.Request) {
 		o.mutex.Lock()
 	}
 	status, content := o.volumes[needle.Volume].apply(r.Method, needle)
+	isUntyped := status == http.StatusOK && o.volumes[needle.Volume].isUntyped
 	o.mutex.Unlock()
 	if status != http.StatusOK {
 		w.WriteHeader(status)
+		fmt.Fprint(w, content)
 		return
 	}
 	w.Header().Set("Etag", fmt.Sprintf(`"%08x"`, crc32.Checksum([]byte(content), crc32.MakeTable(crc32.Castagnoli))))
 	w.Header().Set("Content-Type", "image/x-cat")
 	w.Header().Set("Content-Disposition", "inline; filename=cat.jpg")
+	if isUntyped {
+		w.Header().Del("Content-Disposition")
+		if w.Header().Del("Content-Type"); r.Method == http.MethodHead {
+			w.Header()["Content-Type"] = nil
+		}
+	}
 	http.ServeContent(w, r, "", modifiedAt, strings.NewReader(content))
 }
 
@@ -133,9 +147,15 @@ func (v *oldVolume) apply(method string, needle fileid.Needle) (status int, cont
 		switch {
 		case stored.Key != needle.Key:
 		case method != http.MethodDelete && stored == needle:
+			if method == http.MethodHead && v.afterHead != nil {
+				v.afterHead()
+			}
 			return http.StatusOK, content
 		case method != http.MethodDelete:
-		case stored != needle:
+		case v.failsChecksums:
+		case stored != needle && v.isEncoded && needle.Cookie != 0:
+			return http.StatusInternalServerError, fmt.Sprintf(`{"error":"Deletion Failed: unexpected cookie %x"}`, needle.Cookie)
+		case stored != needle && !v.isEncoded:
 			return http.StatusBadRequest, ""
 		case v.isReadOnly:
 			return http.StatusInternalServerError, ""

@@ -1,0 +1,78 @@
+package oldcluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/blobapi"
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
+
+var (
+	// ErrRefused reports a delete that a server did not complete, and ErrUnanswered one with an unknown outcome.
+	ErrRefused    = errors.New("the old cluster refused the delete")
+	ErrUnanswered = errors.New("a server of the old cluster did not answer the delete")
+
+	errWrongCookie     = errors.New("its cookie is wrong")
+	errUnexpectedReply = errors.New("unexpected reply of the old cluster")
+)
+
+// ReplaceUncheckedCookie returns the id to pass to Delete. In an erasure-coded volume, the cookie 0 deletes a file
+// with any cookie. So unless a read shows that it is right, it is replaced by a random one, which the servers check.
+func (c *Client) ReplaceUncheckedCookie(ctx context.Context, masters []string, needle fileid.Needle) (fileid.Needle, error) {
+	if needle.Cookie != 0 {
+		return needle, nil
+	}
+	file, err := c.Open(ctx, masters, needle, blobapi.Range{})
+	if err == nil {
+		file.Close()
+	} else if errors.Is(err, errFileNotFound) {
+		needle.Cookie, err = rand.Uint32()|1, nil
+	}
+	return needle, err
+}
+
+// Delete deletes a file, and returns the size that the old cluster reports, or 0 if no server finds the file. It fails with
+// InvalidArgument for a wrong cookie, and with ErrRefused if the volume is read-only or lacks a replica.
+func (c *Client) Delete(ctx context.Context, masters []string, needle fileid.Needle) (size int64, err error) {
+	// A server that no longer has the volume answers 404, so cached locations will not do.
+	found, err := c.lookUp(ctx, masters, needle)
+	if err != nil {
+		return 0, err
+	}
+	attempt := func(server string) (int64, error) { return c.deleteAt(ctx, server, needle, found.writeHeader) }
+	size, failures := callHedged(found.servers, attempt, func(int64) {})
+	// A server that refuses has checked the cookie, and that of another replica may be damaged.
+	for _, kind := range []error{ErrRefused, errWrongCookie, errUnexpectedReply, ErrUnanswered} {
+		if index := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, kind) }); index >= 0 {
+			return 0, failures[index]
+		}
+	}
+	return size, nil
+}
+
+func (c *Client) deleteAt(ctx context.Context, server string, needle fileid.Needle, header http.Header) (size int64, err error) {
+	answer, err := c.call(ctx, http.MethodDelete, server+"/"+needle.String(), header)
+	switch isRefused := answer.status == http.StatusInternalServerError; {
+	case err != nil:
+		return 0, rpc.Errorf(rpc.Unavailable, "%w: %v", ErrUnanswered, err)
+	case answer.status == http.StatusAccepted:
+		var decoded struct{ Size int64 }
+		_ = json.Unmarshal(answer.body, &decoded) // The file is deleted, whatever its size.
+		return decoded.Size, nil
+	// Only the text tells a wrong cookie in an erasure-coded volume.
+	case answer.status == http.StatusBadRequest || isRefused && bytes.Contains(answer.body, []byte("Deletion Failed: unexpected cookie")):
+		return 0, rpc.Errorf(rpc.InvalidArgument, "file id %s was never assigned: %w", needle, errWrongCookie)
+	case isRefused:
+		return 0, rpc.Errorf(rpc.Unavailable, "%w: %.200s", ErrRefused, answer.body)
+	case answer.status == http.StatusNotFound:
+		return 0, errFileNotFound
+	}
+	return 0, rpc.Errorf(rpc.Unavailable, "delete %s: %w: %s answered %d %.200q", needle, errUnexpectedReply, server, answer.status, answer.body)
+}
