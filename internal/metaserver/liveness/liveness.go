@@ -10,6 +10,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
@@ -38,9 +39,11 @@ type Tracker struct {
 	// The state has every command that was acknowledged before catchUpTime, and has been within
 	// maxLag of the log since currentSince.
 	catchUpTime, currentSince time.Time
-	// getHorizon caches computeHorizon.
-	getHorizon func() uint64
+	// horizon is the cache of getHorizon, or nil.
+	horizon atomic.Pointer[horizon]
 }
+
+type horizon struct{ appliedIndex, slot uint64 }
 
 type contact struct {
 	version metadata.Version
@@ -49,6 +52,17 @@ type contact struct {
 	leaving bool
 	// slots are those of the last heartbeats, newest first.
 	slots [missedHeartbeatCount + 1]uint64
+	// previousHorizon is the result of getHorizon before the last heartbeat.
+	previousHorizon uint64
+}
+
+// getHorizon returns a slot after which the server has sent missedHeartbeatCount heartbeats up to
+// appliedIndex. Above that index, the lanes with the other servers' heartbeats may be missing.
+func (c *contact) getHorizon(appliedIndex uint64) uint64 {
+	if c.slots[0] > appliedIndex {
+		return c.previousHorizon
+	}
+	return c.slots[missedHeartbeatCount]
 }
 
 // NewTracker returns a tracker that observes state. Call it before the log starts.
@@ -101,24 +115,31 @@ func (t *Tracker) recordContact(server uint32, slot uint64, version metadata.Ver
 	if version == previous.version {
 		return // A node that resumes commits the hedged duplicates of old heartbeats.
 	}
-	next := contact{version: version, leaving: leaving}
+	next := contact{version: version, leaving: leaving, previousHorizon: previous.getHorizon(t.state.Index())}
 	next.slots[0] = slot
 	copy(next.slots[1:], previous.slots[:])
 	if now := time.Now(); t.isCurrent(now) {
 		next.time = now
 	}
-	t.contacts[server], t.getHorizon = next, sync.OnceValue(t.computeHorizon)
+	t.contacts[server] = next
+	t.horizon.Store(nil)
 }
 
-// computeHorizon returns the slot after which a quarter of the servers have sent missedHeartbeatCount
+// getHorizon returns the slot after which a quarter of the servers have sent missedHeartbeatCount
 // heartbeats. It is not the maximum, because a server sends heartbeats early when its replicas change.
-func (t *Tracker) computeHorizon() uint64 {
+func (t *Tracker) getHorizon() uint64 {
+	appliedIndex := t.state.Index()
+	if cached := t.horizon.Load(); cached != nil && cached.appliedIndex == appliedIndex {
+		return cached.slot
+	}
 	slots := make([]uint64, 0, len(t.contacts))
 	for _, contact := range t.contacts {
-		slots = append(slots, contact.slots[missedHeartbeatCount])
+		slots = append(slots, contact.getHorizon(appliedIndex))
 	}
 	slices.Sort(slots)
-	return slots[len(slots)*3/4]
+	slot := slots[len(slots)*3/4]
+	t.horizon.Store(&horizon{appliedIndex, slot})
+	return slot
 }
 
 func (t *Tracker) assessServer(server uint32) (isReachable, isKnown bool) {
