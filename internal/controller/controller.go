@@ -28,6 +28,8 @@ import (
 
 const (
 	roundPeriod = 250 * time.Millisecond
+	// maxStateAge is how far the state of a round may be behind the log. The margin of a seal covers it.
+	maxStateAge = time.Second
 	// maxVolumesPerRound bounds the work of a round.
 	maxVolumesPerRound = 4096
 	// maxChangesPerCommand keeps a command under half of replog.MaxCommandSize.
@@ -153,8 +155,20 @@ func (c *Controller) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-time.After(now.Add(-phase).Truncate(roundPeriod).Add(roundPeriod + phase).Sub(now)):
-			c.runRound(ctx, time.Now())
+			c.catchUpAndRunRound(ctx)
 		}
+	}
+}
+
+// catchUpAndRunRound plans nothing from a state that may be old. A compare-and-swap would not
+// refuse such a plan, because the servers' reports do not change a volume's epoch.
+func (c *Controller) catchUpAndRunRound(ctx context.Context) {
+	startTime := time.Now()
+	if c.catchUp(ctx) != nil {
+		return
+	}
+	if now := time.Now(); now.Sub(startTime) <= maxStateAge {
+		c.runRound(ctx, now)
 	}
 }
 
@@ -163,7 +177,11 @@ func (c *Controller) Run(ctx context.Context) error {
 func (c *Controller) IsOutOfSpace() bool { return c.outOfSpace.Load() }
 
 func (c *Controller) newPlanner() *scheduler.Planner {
-	return scheduler.NewPlanner(c.config.Policy, c.state, c.health.getHealth, c.diskFaults.getFaultAge, rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	planner := scheduler.NewPlanner(c.config.Policy, c.state, c.health.getHealth, c.diskFaults.getFaultAge, rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	planner.SetObservations(func(server uint32) scheduler.Observation {
+		return scheduler.Observation{Silence: c.health.getSilence(server), IsHealthEstimated: !c.config.IsReachabilityKnown(server)}
+	})
+	return planner
 }
 
 // runRound plans from the local state, and waits for its proposals so that the
@@ -171,7 +189,7 @@ func (c *Controller) newPlanner() *scheduler.Planner {
 func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	started := time.Now()
 	c.roundCount++
-	c.health.update(c.state.Servers(), now)
+	c.health.update(c.state, now)
 	c.diskFaults.update(c.state, now)
 	settings := c.state.Settings()
 	if c.settings.CompactionPaused && !settings.CompactionPaused || c.settings.RepairPaused && !settings.RepairPaused {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
 )
 
 func TestRacingControllersCreateEachVolumeOnce(t *testing.T) {
@@ -176,4 +179,44 @@ func TestOutOfSpaceIsReported(t *testing.T) {
 	s.fullServer = 1
 	s.runFor(roundPeriod)
 	require.True(t, s.controllers[0].IsOutOfSpace())
+}
+
+func TestOutageOfTheMetadataNodesIsNoPartOfTheGracePeriod(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.addSealedVolumes(10)
+	s.unreachable[1] = true
+	s.runFor(time.Second)
+	s.now = s.now.Add(2 * gracePeriod)
+	s.runFor(time.Second)
+	require.Zero(t, s.countAddedReplicas())
+}
+
+func TestServerThatIsShuttingDownIsNotDead(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.addSealedVolumes(10)
+	s.unreachable[1] = true
+	for range 2 * gracePeriod / time.Second {
+		s.Heartbeat(&protocol.HeartbeatRequest{Server: 1, Leaving: true})
+		s.runFor(time.Second)
+	}
+	require.Zero(t, s.countAddedReplicas())
+}
+
+// partitionedLog fails read rounds, but applies proposals, as a node does once its partition heals.
+type partitionedLog struct{ Log }
+
+func (partitionedLog) Read(context.Context) (*replog.ReadRound, error) {
+	return nil, replog.ErrUnavailable
+}
+
+func TestNodeThatHasNotCaughtUpPlansNothing(t *testing.T) {
+	s := newSimulation(t, 3)
+	volume, controller := s.WritableVolumes()[0], s.controllers[0]
+	s.ReportSize(volume.ID, volume.SizeLimitBytes, 0)
+	controller.log = partitionedLog{s.Cluster}
+	controller.catchUpAndRunRound(t.Context())
+	require.Equal(t, metadata.Writable, s.Volume(volume.ID).State)
+	controller.log = s.Cluster
+	controller.catchUpAndRunRound(t.Context())
+	require.Equal(t, metadata.Draining, s.Volume(volume.ID).State)
 }

@@ -12,14 +12,23 @@ import (
 // The replicated state has no times. Each node measures on its monotonic clock
 // how long it has seen a condition, which can only underestimate its duration.
 
+// maxObservedGap bounds what the time between two rounds counts for. In a longer gap, this node or the log had stopped.
+const maxObservedGap = time.Second
+
 // healthTracker turns reachability into scheduler.Health.
 type healthTracker struct {
 	isReachable func(server uint32) bool
 	gracePeriod time.Duration
 
-	mutex            sync.Mutex
-	now              time.Time
-	unreachableSince map[uint32]time.Time
+	mutex    sync.Mutex
+	now      time.Time
+	silences map[uint32]silence
+}
+
+// silence is the observed time since lastHeartbeat. A server that is shutting down is unreachable, but not silent.
+type silence struct {
+	lastHeartbeat metadata.Version
+	duration      time.Duration
 }
 
 func newHealthTracker(isReachable func(server uint32) bool, gracePeriod time.Duration) *healthTracker {
@@ -30,36 +39,40 @@ func newHealthTracker(isReachable func(server uint32) bool, gracePeriod time.Dur
 // unreachable: the cause is then a partition or this node, and copying would
 // only add load when it ends. An unreachable server without replicas does not
 // count, or the servers that were replaced over the years would stop all repair.
-func (h *healthTracker) update(servers []*metadata.Server, now time.Time) {
+func (h *healthTracker) update(state *metadata.State, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	unreachableSince := make(map[uint32]time.Time)
+	servers, silences := state.Servers(), make(map[uint32]silence)
 	replacedCount := 0
 	for _, server := range servers {
 		if !h.isReachable(server.ID) {
-			since, found := h.unreachableSince[server.ID]
-			if !found {
-				since = now
+			current := silence{lastHeartbeat: metadata.GetVersion(state.LastHeartbeat(server.ID))}
+			if previous, found := h.silences[server.ID]; found && previous.lastHeartbeat == current.lastHeartbeat {
+				current.duration = previous.duration + min(now.Sub(h.now), maxObservedGap)
 			}
-			unreachableSince[server.ID] = since
+			silences[server.ID] = current
 			if server.CountReplicas() == 0 {
 				replacedCount++
 			}
 		}
 	}
-	if len(unreachableSince)-replacedCount > (len(servers)-replacedCount)/2 {
-		clear(unreachableSince)
+	if len(silences)-replacedCount > (len(servers)-replacedCount)/2 {
+		clear(silences)
 	}
-	h.now, h.unreachableSince = now, unreachableSince
+	h.now, h.silences = now, silences
+}
+
+func (h *healthTracker) getSilence(server uint32) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.silences[server].duration
 }
 
 func (h *healthTracker) getHealth(server uint32) scheduler.Health {
-	if h.isReachable(server) {
+	switch {
+	case h.isReachable(server):
 		return scheduler.Reachable
-	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if since, found := h.unreachableSince[server]; found && h.now.Sub(since) >= h.gracePeriod {
+	case h.getSilence(server) >= h.gracePeriod:
 		return scheduler.Dead
 	}
 	return scheduler.Unreachable

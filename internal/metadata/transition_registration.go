@@ -37,7 +37,10 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 	for _, status := range kept {
 		server.FindDisk(status.Disk).Generation = request.FindOffer(status.Disk).Generation()
 	}
-	if len(acquired) == 0 && !server.differsFrom(previous) && !previous.IsRevoked() {
+	// A capacity excludes the files of other programs, so it changes while a server runs.
+	isResized := t.version.Get() >= version.Cluster3 &&
+		!slices.EqualFunc(server.Disks, previous.Disks, func(a, b Disk) bool { return a.CapacityBytes == b.CapacityBytes })
+	if len(acquired) == 0 && !isResized && !server.differsFrom(previous) && !previous.IsRevoked() {
 		return previous, nil
 	}
 

@@ -52,11 +52,11 @@ func (v *volumePlanner) planCompaction() {
 	}
 }
 
-// isGrantInUse reports whether the current grant has to stay. The grant of an
-// unavailable replica does not: compaction is local, so an overlap is harmless.
+// isGrantInUse reports whether the current grant has to stay. The end of a grant aborts its compaction.
+// That of a replica that stays unavailable ends all the same: compaction is local, so an overlap is harmless.
 func (v *volumePlanner) isGrantInUse(threshold float64) bool {
 	for index, replica := range v.Replicas {
-		if replica.ID != v.CompactingReplica || !v.isAvailable(index) {
+		if replica.ID != v.CompactingReplica || !v.isAvailable(index) && !v.getDisk(replica).isBrieflySilent() {
 			continue
 		}
 		report := v.Statuses[index].ReplicaReport

@@ -5,8 +5,9 @@ import "github.com/mosaic-lens/smalti/internal/metadata"
 // disk is the planner's view of a disk.
 type disk struct {
 	metadata.Disk
-	server  *metadata.Server
-	health  Health
+	server *metadata.Server
+	health Health
+	Observation
 	domains [domainLevelCount]int
 	// These are set by assessDiskFaults.
 	isAvoided, needsReplacement bool

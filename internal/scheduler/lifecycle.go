@@ -88,7 +88,7 @@ func (v *volumePlanner) planLifecycle() {
 			v.revisitAfter(remaining)
 		} else if v.awaitsImportedFiles() {
 			v.revisitAfter(maxWritableAge - v.ages.State)
-		} else if v.isUploading() {
+		} else if v.mayHaveUploads() {
 			v.revisitAfter(retryDelay)
 		} else {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_SEAL})
@@ -105,7 +105,7 @@ func (v *volumePlanner) planLifecycle() {
 // mayHaveUncommittedFiles reports whether a drop could erase a saved file whose commit the log has lost.
 // A retired replica keeps such files too, and reports nothing.
 func (v *volumePlanner) mayHaveUncommittedFiles() bool {
-	return v.KeepsUncommitted && v.NextReplica > metadata.ReplicaCount+1 ||
+	return v.MayLackFiles || v.KeepsUncommitted && v.NextReplica > metadata.ReplicaCount+1 ||
 		slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return v.mayHaveUncommittedCopy(replica.ID) })
 }
 
@@ -124,7 +124,25 @@ func (v *volumePlanner) hasFiles() bool {
 	return false
 }
 
-// isUploading ignores unavailable replicas, whose last report may stay forever.
+// mayHaveUploads reports whether a seal could fail an upload. Only its coordinator reports an upload, so
+// the last report of a silent server holds, and the server may have begun one that it could not report.
+func (v *volumePlanner) mayHaveUploads() bool {
+	for index, replica := range v.Replicas {
+		d := v.getDisk(replica)
+		if v.hasStopped(d) {
+			continue
+		}
+		// The report of a closed replica stays forever. Its server's next heartbeat lists the upload as detached.
+		isReportValid := !d.Missing && !d.server.IsShadowed(v.Volume, replica.ID) ||
+			v.state.LastHeartbeat(d.server.ID).GetRegistration() < d.server.Registration
+		if v.Statuses[index].Uploading && isReportValid || d.health != Reachable && d.Silence < v.config.AssignLifetime || d.IsHealthEstimated {
+			return true
+		}
+	}
+	return v.hasDetachedUpload(v.ID)
+}
+
+// isUploading ignores unavailable replicas, so it may only delay a step that fails no upload.
 func (v *volumePlanner) isUploading() bool {
 	for index := range v.Statuses {
 		if v.Statuses[index].Uploading && v.isAvailable(index) {

@@ -20,7 +20,9 @@ func TestSealWaitsForAssignsAndUploads(t *testing.T) {
 	expired := Ages{State: 2 * DefaultAssignLifetime}
 	f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 2, Uploading: true})
 	require.Empty(t, f.step(volume, expired))
-	f.health[2] = Unreachable
+	f.health[2], f.observations[2] = Unreachable, Observation{Silence: 2 * DefaultAssignLifetime}
+	require.Empty(t, f.step(volume, expired), "the last report of a silent server holds")
+	f.health[2] = Dead
 	require.Equal(t, []string{"SEAL"}, f.step(volume, expired))
 }
 
@@ -121,6 +123,8 @@ func TestDeadReplicaLosesItsCompactionGrant(t *testing.T) {
 	f.ReportSize(volume, 1000, 500)
 	f.settle(volume)
 	f.health[1] = Unreachable
+	require.Empty(t, f.settle(volume), "a pause does not abort the compaction")
+	f.observations[1] = Observation{Silence: maxTransientSilence}
 	require.Equal(t, []string{"START_COMPACTION"}, f.settle(volume))
 	require.EqualValues(t, 2, f.Volume(volume).CompactingReplica)
 }
@@ -148,4 +152,43 @@ func TestFullDiskCompactsEarlierAndOneVolumeAtATime(t *testing.T) {
 	require.Empty(t, f.settle(second))
 	f.reportFreeBytes(1, 4000)
 	require.Equal(t, []string{"START_COMPACTION"}, f.settle(second))
+}
+
+func (f *fixture) addDrainingVolume() uint32 {
+	volume := f.CreateVolume(volumeSize, 1, 2, 3)
+	f.ReportSize(volume, volumeSize, 0)
+	require.Equal(f.t, []string{"DRAIN"}, f.settle(volume))
+	return volume
+}
+
+func TestSealWaitsForTheReportOfASilentServer(t *testing.T) {
+	f := newFixture(t, 3)
+	volume, expired := f.addDrainingVolume(), Ages{State: time.Hour}
+	f.observations[2] = Observation{IsHealthEstimated: true}
+	require.Empty(t, f.step(volume, expired))
+	f.health[2], f.observations[2] = Unreachable, Observation{Silence: 2 * time.Second}
+	require.Empty(t, f.step(volume, expired))
+	f.observations[2] = Observation{Silence: DefaultAssignLifetime}
+	require.Equal(t, []string{"SEAL"}, f.step(volume, expired))
+}
+
+func TestSealWaitsForAnUploadWhoseLocalReplicaHasClosed(t *testing.T) {
+	f := newFixture(t, 3)
+	volume, expired := f.addDrainingVolume(), Ages{State: time.Hour}
+	f.Heartbeat(&protocol.HeartbeatRequest{Server: 2, DetachedUploadVolumes: []uint32{volume}})
+	require.Empty(t, f.step(volume, expired))
+	f.Heartbeat(&protocol.HeartbeatRequest{Server: 2})
+	require.Equal(t, []string{"SEAL"}, f.step(volume, expired))
+}
+
+func TestEstimatedHealthErasesNoReplica(t *testing.T) {
+	f := newFixture(t, 4)
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	f.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 1})
+	require.Equal(t, []string{"ADD_REPLICA"}, f.settle(volume))
+	f.copyFiles(volume, 4)
+	f.observations[4] = Observation{IsHealthEstimated: true}
+	require.Empty(t, f.settle(volume))
+	clear(f.observations)
+	require.Equal(t, []string{"REMOVE_REPLICA"}, f.settle(volume))
 }

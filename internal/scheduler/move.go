@@ -81,11 +81,16 @@ func (v *volumePlanner) isTargetUnusable(target metadata.ReplicaPlacement) bool 
 	return d.needsReplacement || isOutOfSpace || d.server.IsShadowed(v.Volume, target.ID) || sourceDisk.isAvailable() && isSourceBetter
 }
 
+// isKnownAvailable is isAvailable for the decisions that erase a replica.
+func (v *volumePlanner) isKnownAvailable(replicaIndex int) bool {
+	return v.isAvailable(replicaIndex) && !v.getDisk(v.Replicas[replicaIndex]).IsHealthEstimated
+}
+
 // isIntact reports whether a replica is available and has every live file, both
 // by the metadata and by its own report.
 func (v *volumePlanner) isIntact(replicaIndex int) bool {
 	status := &v.Statuses[replicaIndex]
-	return status.Complete && v.isAvailable(replicaIndex) && status.ConfirmsAllFiles(v.getDisk(v.Replicas[replicaIndex]).server)
+	return status.Complete && v.isKnownAvailable(replicaIndex) && status.ConfirmsAllFiles(v.getDisk(v.Replicas[replicaIndex]).server)
 }
 
 func (v *volumePlanner) countIntactReplicas(excludedReplica uint32) (replicaCount int) {
@@ -101,7 +106,7 @@ func (v *volumePlanner) countIntactReplicas(excludedReplica uint32) (replicaCoun
 // Otherwise replica id may have copied the last surviving copy of one.
 func (v *volumePlanner) isRedundant(id uint32) bool {
 	for index, replica := range v.Replicas {
-		if replica.ID != id && v.isAvailable(index) && v.Statuses[index].ConfirmsAllFiles(v.getDisk(replica).server) &&
+		if replica.ID != id && v.isKnownAvailable(index) && v.Statuses[index].ConfirmsAllFiles(v.getDisk(replica).server) &&
 			v.state.CountUnheldFiles(v.ID, replica.ID) == 0 {
 			return true
 		}

@@ -61,6 +61,8 @@ type Planner struct {
 	// outdated has the writable volumes that this round drains because of their format.
 	outdated map[uint32]bool
 	grouping grouping
+	// detachedUploads is the cache of hasDetachedUpload.
+	detachedUploads map[uint32]bool
 	// unlimited lifts the job limits, to plan all of an operation at once.
 	unlimited bool
 	// isUsageInconsistent is set if the disks' usage may include replicas whose moves have ended.

@@ -62,7 +62,7 @@ func (p *Planner) PlanRebalance() (changes []*metadata.VolumeChange, balanced bo
 			}
 		}
 	}
-	return changes, p.moveCount == 0 && len(disks) > 0
+	return changes, p.moveCount == 0 && len(disks) > 0 && !slices.ContainsFunc(p.disks, (*disk).isBrieflySilent)
 }
 
 // startBalancingMove adds the change that moves the volume off source, if that helps.

@@ -9,6 +9,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 const (
@@ -21,10 +22,11 @@ const (
 	leaveDelay = time.Second
 )
 
-// heartbeatState belongs to runHeartbeats, except for wake and isLeaving.
+// heartbeatState belongs to runHeartbeats, except for its first group of fields.
 type heartbeatState struct {
 	wake      async.Signal
 	isLeaving atomic.Bool
+	uploads   uploadTable
 
 	// registration is that of the last heartbeat.
 	registration uint64
@@ -99,6 +101,9 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 		Server: s.ServerID(), Registration: state.registration, Sequence: state.sequence,
 		Disks: s.inventory.DescribeDisks(), Cursor: s.feed.getCursor(), Leaving: state.isLeaving.Load(),
 		CertificateExpiryUnix: s.config.GetCertificateExpiry(),
+	}
+	if s.config.Version.Get() >= version.Cluster3 {
+		request.DetachedUploadVolumes = state.uploads.listDetached(statuses)
 	}
 	for _, status := range statuses {
 		request.ReplicaDigest ^= protocol.HashReplica(status.Volume, status.Replica)

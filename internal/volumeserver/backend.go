@@ -38,6 +38,8 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (info blo
 	defer s.uploadBuffers.Unreserve(replication.RequestOverhead)
 	local.BeginUpload()
 	defer local.EndUpload()
+	s.session.BeginUpload(upload.ID.Volume)
+	defer s.session.EndUpload(upload.ID.Volume)
 
 	content, err := upload.OpenContent()
 	if err != nil {

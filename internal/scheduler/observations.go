@@ -1,0 +1,44 @@
+package scheduler
+
+import "time"
+
+// maxTransientSilence is the longest silence that is taken for a pause or a restart of a server.
+const maxTransientSilence = 10 * time.Second
+
+// Observation is what the planning node has itself observed of a server, beside its Health.
+type Observation struct {
+	// Silence is how long the server has sent no heartbeat while the node kept up with the log.
+	Silence time.Duration
+	// IsHealthEstimated is set if the node has observed neither a recent heartbeat nor a silence.
+	IsHealthEstimated bool
+}
+
+// SetObservations must precede the planning.
+func (p *Planner) SetObservations(getObservation func(server uint32) Observation) {
+	for _, d := range p.disks {
+		d.Observation = getObservation(d.server.ID)
+	}
+}
+
+// isBrieflySilent reports whether the disk is unavailable for a reason that may end within seconds.
+func (d *disk) isBrieflySilent() bool {
+	return d.health == Unreachable && !d.Missing && d.Silence < maxTransientSilence
+}
+
+// hasStopped reports whether the process of the disk's server is taken to have no upload in progress.
+func (p *Planner) hasStopped(d *disk) bool {
+	return d.health == Dead || d.health == Unreachable && (d.server.IsRevoked() || d.Draining && d.Silence >= p.config.AssignLifetime)
+}
+
+// hasDetachedUpload reports whether a server coordinates an upload to the volume without an open replica.
+func (p *Planner) hasDetachedUpload(volume uint32) bool {
+	if p.detachedUploads == nil {
+		p.detachedUploads = make(map[uint32]bool)
+		for _, d := range p.disks {
+			for _, id := range p.state.LastHeartbeat(d.server.ID).GetDetachedUploadVolumes() {
+				p.detachedUploads[id] = p.detachedUploads[id] || !p.hasStopped(d)
+			}
+		}
+	}
+	return p.detachedUploads[volume]
+}
