@@ -3,7 +3,6 @@
 package tlsbatch
 
 import (
-	"cmp"
 	"crypto/tls"
 	"net"
 	"slices"
@@ -17,6 +16,8 @@ const (
 	Size = 128 << 10
 	// minSize is the length up to which a buffer is not worth copying.
 	minSize = 32 << 10
+	// recordSize is the plaintext of a full TLS record.
+	recordSize = 16 << 10
 )
 
 type batchingConn struct {
@@ -24,6 +25,8 @@ type batchingConn struct {
 
 	mutex sync.Mutex
 	batch *bufferpool.Buffer // nil outside of a batch.
+	// isEnding makes the next record the last of the batch.
+	isEnding bool
 }
 
 // Wrap returns socket in a form that lets Write batch the records of a tls.Conn on it.
@@ -42,10 +45,11 @@ func Write(conn net.Conn, buffers *net.Buffers) (err error) {
 	for _, buffer := range *buffers {
 		for plaintext := range slices.Chunk(buffer, Size) {
 			if len(plaintext) > minSize {
-				socket.beginBatch(len(plaintext))
+				err = socket.writeBatch(conn, plaintext)
+			} else {
+				_, err = conn.Write(plaintext)
 			}
-			_, err = conn.Write(plaintext)
-			if err = cmp.Or(err, socket.flush()); err != nil {
+			if err != nil {
 				return err
 			}
 		}
@@ -63,10 +67,25 @@ func (w Writer) Write(buffer []byte) (int, error) {
 	return len(buffer), nil
 }
 
+// writeBatch sends the batch from within the Write of its last record. tls.Conn.Close interrupts
+// only a Write in progress, and would otherwise wait 5 s to send its alert.
+func (c *batchingConn) writeBatch(secured net.Conn, plaintext []byte) error {
+	c.beginBatch(len(plaintext))
+	lastOffset := (len(plaintext) - 1) / recordSize * recordSize
+	_, err := secured.Write(plaintext[:lastOffset])
+	c.mutex.Lock()
+	c.isEnding = true
+	c.mutex.Unlock()
+	if err == nil {
+		_, err = secured.Write(plaintext[lastOffset:])
+	}
+	return err
+}
+
 func (c *batchingConn) beginBatch(plaintextLength int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.batch = bufferpool.Get(plaintextLength)
+	c.batch, c.isEnding = bufferpool.Get(plaintextLength), false
 	c.batch.Bytes = c.batch.Bytes[:0]
 }
 
@@ -84,16 +103,11 @@ func (c *batchingConn) Write(record []byte) (int, error) {
 		c.batch.Bytes = c.batch.Bytes[:0]
 	}
 	c.batch.Bytes = append(c.batch.Bytes, record...)
-	return len(record), nil
-}
-
-func (c *batchingConn) flush() (err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.batch != nil {
-		_, err = c.Conn.Write(c.batch.Bytes)
-		c.batch.Release()
-		c.batch = nil
+	if !c.isEnding {
+		return len(record), nil
 	}
-	return err
+	_, err := c.Conn.Write(c.batch.Bytes)
+	c.batch.Release()
+	c.batch = nil
+	return len(record), err
 }

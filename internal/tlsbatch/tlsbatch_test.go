@@ -2,6 +2,7 @@ package tlsbatch
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"io"
 	"math/rand/v2"
@@ -40,4 +41,21 @@ func TestRecordsShareWritesAndKeepTheirOrder(t *testing.T) {
 	require.Less(t, socket.writeCount, 12)
 	require.NoError(t, client.Close())
 	require.True(t, bytes.Equal(content, <-received))
+}
+
+func TestCloseInterruptsABlockedBatch(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	certified.Close()
+	clientEnd, serverEnd := net.Pipe()
+	client := tls.Client(Wrap(clientEnd), &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
+	result := make(chan error)
+	go func() {
+		result <- cmp.Or(client.Handshake(), Write(client, &net.Buffers{make([]byte, Size)}))
+	}()
+	server := tls.Server(serverEnd, &tls.Config{Certificates: certified.TLS.Certificates, SessionTicketsDisabled: true})
+	_, err := server.Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	require.NoError(t, client.Close())
+	require.ErrorIs(t, <-result, io.ErrClosedPipe)
 }
