@@ -29,8 +29,9 @@ type Conn struct {
 	*net.TCPConn
 	controller       *Controller
 	isTLS, isReserve bool
-	isClosed         atomic.Bool
-	requestState     atomic.Int32
+	// counter is the count of the controller that includes the connection, or nil after Close.
+	counter      atomic.Pointer[atomic.Int64]
+	requestState atomic.Int32
 	// requestTimer stops counting a request that hangs, so that one failed disk or volume cannot block the others.
 	requestTimer *time.Timer
 
@@ -91,6 +92,21 @@ func (c *Conn) releaseRequest() {
 
 // IsReserve reports whether the connection exceeds the limit, and must close after one response.
 func (c *Conn) IsReserve() bool { return c.isReserve }
+
+// BeginDrain stops counting a connection against the limit, because it only discards a refused body.
+// It returns false if maxDrainingCount connections already do that.
+func (c *Conn) BeginDrain() bool {
+	open, draining := &c.controller.connectionCount, &c.controller.drainingCount
+	if draining.Add(1) > maxDrainingCount || !c.counter.CompareAndSwap(open, draining) {
+		draining.Add(-1)
+		return false
+	}
+	open.Add(-1)
+	return true
+}
+
+// HasClientClosed reports whether the client has closed its side of the connection, or reset it.
+func (c *Conn) HasClientClosed() bool { return c.isDisconnected() }
 
 func (c *Conn) suspendRequest() {
 	if c.requestState.CompareAndSwap(requestRunning, requestSuspended) {
@@ -159,8 +175,8 @@ func (c *Conn) Write(data []byte) (int, error) {
 
 // Close closes the socket. It may be called more than once.
 func (c *Conn) Close() error {
-	if !c.isClosed.Swap(true) {
-		c.controller.connectionCount.Add(-1)
+	if counter := c.counter.Swap(nil); counter != nil {
+		counter.Add(-1)
 	}
 	return c.TCPConn.Close()
 }

@@ -9,14 +9,31 @@ import (
 
 // inspectSocket reports whether the client has closed its side, and how long ago its last data arrived.
 func inspectSocket(conn *net.TCPConn) (isDisconnected bool, dataAge time.Duration) {
+	info, isClosed := getTCPInfo(conn)
+	if info == nil {
+		return isClosed, 0
+	}
+	return info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv) * time.Millisecond
+}
+
+// GetAcknowledgedBytes returns how many bytes the client's TCP has acknowledged, or 0 if that is unknown.
+func (c *Conn) GetAcknowledgedBytes() uint64 {
+	if info, _ := getTCPInfo(c.TCPConn); info != nil {
+		return info.Bytes_acked
+	}
+	return 0
+}
+
+// getTCPInfo returns a nil info if the kernel does not provide it.
+func getTCPInfo(conn *net.TCPConn) (info *unix.TCPInfo, isClosed bool) {
 	socket, err := conn.SyscallConn()
 	if err != nil {
-		return false, 0
+		return nil, false
 	}
 	err = socket.Control(func(descriptor uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			isDisconnected, dataAge = info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv)*time.Millisecond
+		if result, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = result
 		}
 	})
-	return isDisconnected || err != nil, dataAge
+	return info, err != nil
 }

@@ -28,6 +28,8 @@ import (
 const (
 	// reserveConnectionCount connections beyond the limit are accepted, for critical requests only.
 	reserveConnectionCount = 1024
+	// maxDrainingCount further connections may discard the rest of a refused body.
+	maxDrainingCount = 1024
 	// minIdleTimeout applies at the limit of connections.
 	minIdleTimeout = 2 * time.Second
 )
@@ -45,6 +47,7 @@ type Config struct {
 type Controller struct {
 	maxConnectionCount    int64
 	connectionCount       atomic.Int64
+	drainingCount         atomic.Int64
 	errTooManyConnections error
 	refusedConnections    prometheus.Counter
 
@@ -67,7 +70,7 @@ func NewController(config Config) *Controller {
 		requests: newRequestLimiter(config), handshakes: newHandshakeLimiter(config),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "smalti_connections", Help: "Open incoming connections."},
-		func() float64 { return float64(c.connectionCount.Load()) })
+		func() float64 { return float64(c.connectionCount.Load() + c.drainingCount.Load()) })
 	return c
 }
 
@@ -79,6 +82,7 @@ func (c *Controller) Accept(socket *net.TCPConn, isTLS bool) *Conn {
 		uploads.advanceWindow()
 	}
 	count := c.connectionCount.Add(1)
+	conn.counter.Store(&c.connectionCount)
 	if count > c.maxConnectionCount+reserveConnectionCount {
 		c.refusedConnections.Inc()
 		conn.reset()

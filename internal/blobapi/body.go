@@ -48,8 +48,7 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 	case err != io.EOF:
 		return count, rpc.Errorf(rpc.InvalidArgument, "truncated body: %v after %d bytes", err, b.readBytes)
 	}
-	// The server now reads from the connection only to notice that it closes.
-	_ = b.controller.SetReadDeadline(time.Time{})
+	_ = b.controller.SetReadDeadline(time.Time{}) // The deadline applies only to the body.
 	return count, io.EOF
 }
 

@@ -16,8 +16,7 @@ type Handler struct {
 	// Buffers is charged for the memory of the form parser and the decompressor.
 	Buffers     *bufferpool.Budget
 	MaxFileSize int64
-	// ClientTimeout ends a transfer that makes no progress for this long, or an upload that
-	// falls this far behind minClientRate.
+	// ClientTimeout ends an upload that makes no progress for this long, or falls this far behind minClientRate.
 	ClientTimeout time.Duration
 	Metrics       *Metrics
 }

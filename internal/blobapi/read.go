@@ -60,7 +60,7 @@ func (h *Handler) serveRead(w http.ResponseWriter, r fileRequest) (int64, error)
 	}
 	setFileHeaders(w.Header(), r, &info, contentType)
 
-	reply := &contentReply{ResponseWriter: w, ctx: ctx, file: file, size: info.Size, timeout: h.ClientTimeout}
+	reply := &contentReply{ResponseWriter: w, ctx: ctx, file: file, size: info.Size}
 	if len(r.Header["Range"])+len(r.Header["If-Match"])+len(r.Header["If-None-Match"])+
 		len(r.Header["If-Modified-Since"])+len(r.Header["If-Unmodified-Since"]) == 0 {
 		w.Header()["Content-Length"] = []string{strconv.FormatInt(info.Size, 10)}

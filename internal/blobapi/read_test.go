@@ -49,8 +49,9 @@ func (f deletedFile) WriteRange(ctx context.Context, writer io.Writer, offset, l
 	return nil
 }
 
-func readDeletedFile(t *testing.T, readableSize int64, ranges string) *http.Response {
-	handler := &Handler{Backend: deletedFile{readableSize: readableSize}, ClientTimeout: time.Minute, Metrics: NewMetrics(prometheus.NewRegistry(), "test")}
+// requestFile starts a server for backend, and returns its response to a GET.
+func requestFile(t *testing.T, backend Backend, stallTimeout time.Duration, ranges string) *http.Response {
+	handler := &Handler{Backend: backend, ClientTimeout: stallTimeout, Metrics: NewMetrics(prometheus.NewRegistry(), "test")}
 	server := httpserver.New(httpserver.Config{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if err := handler.ServeFile(w, r); err != nil {
@@ -58,7 +59,7 @@ func readDeletedFile(t *testing.T, readableSize int64, ranges string) *http.Resp
 			}
 		}),
 		Logger: slog.New(slog.DiscardHandler), MaxHeaderBytes: 8 << 10,
-		HeaderTimeout: time.Minute, IdleTimeout: time.Minute, StallTimeout: time.Minute,
+		HeaderTimeout: time.Minute, IdleTimeout: time.Minute, StallTimeout: stallTimeout,
 		Admission:  admission.NewController(admission.Config{MaxConnections: 10, ThreadCount: 1}),
 		Prioritize: func(*http.Request) admission.Priority { return admission.PriorityDefault },
 	})
@@ -102,4 +103,36 @@ func TestReadThatFailsAfterItsStatusIsTruncated(t *testing.T) {
 	require.Equal(t, http.StatusOK, response.StatusCode)
 	_, err := io.ReadAll(response.Body)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+func readDeletedFile(t *testing.T, readableSize int64, ranges string) *http.Response {
+	return requestFile(t, deletedFile{readableSize: readableSize}, time.Minute, ranges)
+}
+
+// longFile is a backend with one file of 1 TiB. It reports the error that ends its download.
+type longFile struct {
+	deletedFile
+	writeErr chan error
+}
+
+func (f longFile) OpenFile(context.Context, fileid.ID, Range) (File, error) { return f, nil }
+func (f longFile) GetInfo() FileInfo {
+	return FileInfo{Size: 1 << 40, Attributes: Attributes{ContentType: "video/mp4"}}
+}
+
+func (f longFile) WriteRange(_ context.Context, writer io.Writer, _, _ int64) (err error) {
+	for block := make([]byte, 1<<20); err == nil; {
+		_, err = writer.Write(block)
+	}
+	f.writeErr <- err
+	return err
+}
+
+func TestDownloadThatStallsAfterAFastStartIsClosed(t *testing.T) {
+	backend := longFile{writeErr: make(chan error, 1)}
+	response := requestFile(t, backend, time.Second, "")
+	defer response.Body.Close()
+	_, err := io.CopyN(io.Discard, response.Body, 4<<20)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return len(backend.writeErr) == 1 }, 20*time.Second, 10*time.Millisecond)
 }

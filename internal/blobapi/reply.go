@@ -7,32 +7,24 @@ import (
 	"os"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/readcache"
 )
 
-const (
-	maxWriteSize = 256 << 10
-	// minReadRate is in bytes per second. Bytes that a client takes faster extend its deadline without
-	// a limit, because a proxy fills a buffer of up to 1 GiB and then waits for its own slow client.
-	minReadRate = 8 << 10
-)
+const maxWriteSize = 256 << 10
 
 // contentReply holds back the status until the first content is verified, so that
 // a file that cannot be read gets an error status instead of a truncated body.
 type contentReply struct {
 	http.ResponseWriter
-	ctx     context.Context
-	file    File
-	size    int64
-	timeout time.Duration
+	ctx  context.Context
+	file File
+	size int64
 
 	status       int
 	isStarted    bool
 	writtenBytes int64
-	deadline     time.Time
 	// err is the failure to read or to write content.
 	err error
 }
@@ -51,7 +43,7 @@ func (c *contentReply) WriteMapped(content []byte, source *os.File, offset int64
 	mapped, isMapped := c.ResponseWriter.(readcache.MappedWriter)
 	for total < len(content) && err == nil {
 		chunk := content[total:min(total+maxWriteSize, len(content))]
-		c.prepareWrite(len(chunk))
+		c.prepareWrite()
 		var count int
 		if isMapped && source != nil {
 			count, err = mapped.WriteMapped(chunk, source, offset+int64(total))
@@ -64,17 +56,11 @@ func (c *contentReply) WriteMapped(content []byte, source *os.File, offset int64
 	return total, err
 }
 
-func (c *contentReply) prepareWrite(byteCount int) {
+func (c *contentReply) prepareWrite() {
 	if !c.isStarted {
 		c.isStarted = true
 		c.ResponseWriter.WriteHeader(c.status)
 	}
-	if earliest := time.Now().Add(c.timeout); earliest.After(c.deadline) {
-		c.deadline = earliest
-	}
-	c.deadline = c.deadline.Add(time.Duration(byteCount) * time.Second / minReadRate)
-	// Fails only on a closed connection. The server clears the deadline before the next request.
-	_ = http.NewResponseController(c.ResponseWriter).SetWriteDeadline(c.deadline)
 }
 
 // ReadFrom lets http.ServeContent send a single range from the file's own buffers.

@@ -44,8 +44,8 @@ func (c *Content) Preallocate() { c.buffers = append(c.buffers, c.budget.Get(Seg
 func (c *Content) Size() int { return c.size }
 
 // Fill appends from source until Size is size. It returns the error of source unchanged, so
-// io.EOF means that the content is complete. The first segment is never refused. For each further
-// one, Fill waits up to timeouts.Request for room in ShareStream, and then fails as Reserve does.
+// io.EOF means that the content is complete. Before each allocation, Fill waits up to timeouts.Request for room,
+// in ShareRequest for the first segment and in ShareStream for the others, and then fails as Reserve does.
 func (c *Content) Fill(source io.Reader, size int) error {
 	for c.size < size {
 		free, err := c.getFreeSpace()
@@ -66,6 +66,9 @@ func (c *Content) getFreeSpace() ([]byte, error) {
 	switch {
 	case index < len(c.buffers) && offset < len(c.buffers[index].Bytes):
 	case index == 0:
+		if err := c.budget.waitForRoom(ShareRequest); err != nil {
+			return nil, err
+		}
 		c.growFirstSegment()
 	default:
 		if err := c.budget.waitForRoom(ShareStream); err != nil {

@@ -36,13 +36,8 @@ func (d *Coarse) Extend(timeout time.Duration) {
 // Pin makes each Extend until Unpin set the deadline to expiry. Input that is already buffered thus costs no timer.
 func (d *Coarse) Pin(expiry time.Time) { d.pinnedExpiry, d.isPinned = expiry, true }
 
-// PinApproximately is Pin with the tolerance of Extend.
-func (d *Coarse) PinApproximately(expiry time.Time) {
-	if extension := expiry.Sub(d.expiry); extension >= 0 && extension < time.Until(expiry)/toleranceDivisor {
-		expiry = d.expiry
-	}
-	d.Pin(expiry)
-}
+// HasExpired reports whether the deadline that Extend set has passed.
+func (d *Coarse) HasExpired() bool { return time.Until(d.expiry) <= 0 }
 
 // Unpin lets Extend use its timeout again. It does not move the deadline.
 func (d *Coarse) Unpin() { d.isPinned = false }

@@ -37,8 +37,6 @@ func TestPinOverridesTheTimeoutOfExtend(t *testing.T) {
 		deadline.Pin(time.Now().Add(timeout))
 		require.Empty(t, *expiries)
 		deadline.Extend(time.Second)
-		deadline.Unpin()
-		deadline.PinApproximately(time.Now().Add(timeout + time.Second/2))
 		deadline.Extend(time.Second)
 		require.Equal(t, []time.Duration{timeout}, *expiries)
 

@@ -3,12 +3,14 @@ package httpapi
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -53,7 +55,11 @@ func WriteEncodedJSON(w http.ResponseWriter, status int, body []byte) {
 
 // WriteError replies with the status that err's rpc.Code maps to.
 func WriteError(w http.ResponseWriter, err error) {
-	writeErrorReply(w, rpc.CodeOf(err), err.Error())
+	code := rpc.CodeOf(err)
+	if code == rpc.Unavailable && errors.Is(err, bufferpool.ErrExhausted) {
+		code = rpc.Overloaded
+	}
+	writeErrorReply(w, code, err.Error())
 }
 
 // WriteErrorStatus replies with an error whose status has no rpc.Code, such as 405 or 416.

@@ -1,6 +1,9 @@
 package httpserver
 
-import "io"
+import (
+	"io"
+	"time"
+)
 
 // maxDiscardedSize is the most unread input that is skipped to keep a connection.
 const maxDiscardedSize = 256 << 10
@@ -60,8 +63,13 @@ func (b *body) isDiscardable() bool {
 
 // discard skips the unread input, and reports whether it has reached the next request.
 func (b *body) discard() bool {
+	c := b.connection
 	if !b.isComplete() {
-		_, _ = io.Copy(io.Discard, b) // After an error, the body is not complete.
+		c.isClaimed.Store(false) // Shutdown does not wait for it.
+	}
+	for err := error(nil); err == nil && !b.isComplete(); {
+		c.readDeadline.Pin(time.Now().Add(c.server.config.Admission.LimitIdleTimeout(c.server.config.StallTimeout)))
+		_, err = io.CopyN(io.Discard, b, drainStep)
 	}
 	return b.isComplete()
 }

@@ -34,13 +34,20 @@ type connection struct {
 	socket   net.Conn // admitted, or TLS over it.
 	// isClaimed is false while the connection is idle. The next request and Shutdown compete to set it.
 	isClaimed atomic.Bool
+	// Handlers derive contexts from ctx. A parent that all connections share would be a contended lock.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// writeSequence is odd during a write. Only checkProgress uses the two fields after it.
+	writeSequence     atomic.Uint64
+	lastProgress      progress
+	stalledCheckCount int
 
-	limited                     io.LimitedReader // Between socket and reader; bounds the headers.
-	reader                      *bufio.Reader
-	readDeadline, writeDeadline deadline.Coarse
-	isHijacked                  bool
-	date                        []byte
-	dateUnix                    int64
+	limited      io.LimitedReader // Between socket and reader; bounds the headers.
+	reader       *bufio.Reader
+	readDeadline deadline.Coarse
+	isHijacked   bool
+	date         []byte
+	dateUnix     int64
 
 	// template has the fields that all requests of the connection share. The rest is reused by each request.
 	template     *http.Request
@@ -55,6 +62,7 @@ type connection struct {
 
 func newConnection(server *Server, admitted *admission.Conn) *connection {
 	c := &connection{server: server, admitted: admitted, socket: admitted}
+	c.ctx, c.cancel = context.WithCancel(admitted.NewContext(server.ctx))
 	if server.config.TLS != nil {
 		c.socket = tls.Server(tlsbatch.Wrap(admitted), server.config.TLS)
 	}
@@ -66,7 +74,7 @@ func (c *connection) initialize(ctx context.Context) {
 	c.header, c.response.header = make(http.Header), make(http.Header)
 	c.limited = io.LimitedReader{R: c.socket, N: math.MaxInt64}
 	c.reader = bufio.NewReaderSize(&c.limited, readBufferSize)
-	c.readDeadline, c.writeDeadline = deadline.NewCoarse(c.socket.SetReadDeadline), deadline.NewCoarse(c.socket.SetWriteDeadline)
+	c.readDeadline = deadline.NewCoarse(c.socket.SetReadDeadline)
 	c.template = (&http.Request{
 		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, URL: &c.url, Header: c.header, RemoteAddr: c.socket.RemoteAddr().String(),
 	}).WithContext(ctx)
@@ -87,14 +95,12 @@ func (c *connection) serve() {
 			c.server.removeConnection(c)
 		}
 	}()
+	defer c.cancel()
 	if !c.completeHandshake() {
 		return
 	}
-	// Handlers derive contexts from this one. A parent that all connections share would be a contended lock.
-	ctx, cancel := context.WithCancel(c.admitted.NewContext(c.server.ctx))
-	defer cancel()
-	c.initialize(ctx)
-	for c.waitForRequest() && c.serveRequest() {
+	c.initialize(c.ctx)
+	for c.waitForRequest() && c.serveRequest() && c.ctx.Err() == nil {
 		c.isClaimed.Store(false)
 	}
 }
@@ -121,7 +127,6 @@ func (c *connection) completeHandshake() bool {
 
 func (c *connection) waitForRequest() bool {
 	c.readDeadline.Unpin()
-	c.writeDeadline.Unpin()
 	c.readDeadline.Extend(c.server.config.Admission.LimitIdleTimeout(c.server.config.IdleTimeout))
 	_, err := c.reader.Peek(1)
 	return err == nil && c.isClaimed.CompareAndSwap(false, true)
@@ -180,7 +185,8 @@ func (c *connection) refuseRequest(status int, message string) {
 }
 
 func (c *connection) write(data []byte) error {
-	c.writeDeadline.Extend(c.server.config.StallTimeout)
+	c.beginWrite()
+	defer c.endWrite()
 	_, err := c.socket.Write(data)
 	return err
 }

@@ -22,7 +22,7 @@ func (c *connection) linger() {
 	}
 	c.admitted.EndRequest()
 	timeout, end := lingerTimeout, time.Now().Add(lingerTimeout)
-	if isSending := !c.body.isComplete() && c.body.err == nil; isSending {
+	if isSending := !c.body.isComplete() && c.body.err == nil; isSending && c.admitted.BeginDrain() {
 		timeout, end = c.server.config.StallTimeout, time.Now().Add(maxDrainTime)
 		c.isClaimed.Store(false) // Shutdown does not wait for it.
 	}

@@ -7,7 +7,6 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"os"
 	"strconv"
 	"strings"
 )
@@ -121,7 +120,7 @@ func (c *connection) readGeneralRequest() (*http.Request, int, error) {
 	switch {
 	case err != nil && isTooLarge:
 		return nil, http.StatusRequestHeaderFieldsTooLarge, fmt.Errorf("headers exceed the limit of %d bytes", config.MaxHeaderBytes)
-	case errors.Is(err, os.ErrDeadlineExceeded):
+	case err != nil && c.readDeadline.HasExpired(): // net/http reports a timeout within a line as a malformed line.
 		return nil, http.StatusRequestTimeout, fmt.Errorf("headers are incomplete after %s", config.HeaderTimeout)
 	case err != nil:
 		return nil, http.StatusBadRequest, err

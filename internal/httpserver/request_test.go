@@ -3,6 +3,7 @@ package httpserver
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -15,4 +16,13 @@ func TestConnectIsRefused(t *testing.T) {
 		require.Equal(t, http.StatusNotImplemented, status, requestLine)
 		require.True(t, closes)
 	}
+}
+
+func TestTimeoutWithinAHeaderLineGets408(t *testing.T) {
+	config := newTestConfig(serveScript)
+	config.HeaderTimeout = 50 * time.Millisecond
+	_, address := startServer(t, config)
+	_, reader := sendText(t, address, "GET / HTTP/1.1\r\nHos")
+	status, _, _ := readResponse(t, reader)
+	require.Equal(t, http.StatusRequestTimeout, status)
 }

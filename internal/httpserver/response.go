@@ -177,9 +177,10 @@ func (r *response) appendContent(data []byte) {
 		r.output = append(r.output, data...)
 	} else {
 		c := r.connection
-		c.writeDeadline.Extend(c.server.config.StallTimeout)
 		r.vector = append(r.vectorArray[:0], r.output, data)
+		c.beginWrite()
 		r.err = tlsbatch.Write(c.socket, &r.vector)
+		c.endWrite()
 		r.output, r.vectorArray, r.isCommitted = r.output[:0], [2][]byte{}, true
 	}
 	if r.isChunked {
@@ -230,15 +231,9 @@ func (r *response) finish() error {
 	return err
 }
 
-// SetReadDeadline is called by http.ResponseController. Like SetWriteDeadline, it does not affect a call in progress.
+// SetReadDeadline is called by http.ResponseController. It does not affect a call in progress.
 func (r *response) SetReadDeadline(expiry time.Time) error {
 	r.connection.readDeadline.Pin(expiry)
-	return nil
-}
-
-// SetWriteDeadline is called by http.ResponseController.
-func (r *response) SetWriteDeadline(expiry time.Time) error {
-	r.connection.writeDeadline.PinApproximately(expiry)
 	return nil
 }
 

@@ -19,7 +19,8 @@ func (r *response) WriteMapped(content []byte, source *os.File, offset int64) (i
 		int64(len(content)) > r.declaredSize-r.writtenSize {
 		return r.Write(content)
 	}
-	c.writeDeadline.Extend(c.server.config.StallTimeout)
+	c.beginWrite()
+	defer c.endWrite()
 	if r.err = sendFile(socket, r.output, source, offset, len(content)); r.err != nil {
 		return 0, r.err
 	}

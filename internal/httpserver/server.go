@@ -4,7 +4,7 @@
 //
 // A handler sees these differences from net/http:
 //   - It must not keep the request, its URL, headers or body, or the ResponseWriter. Strings may be kept.
-//   - The request's context ends with the server, not when the client disconnects.
+//   - The request's context ends Config.StallTimeout after the client disconnects, not at once.
 //   - Content-Type is never guessed, and responses have no trailers and no 1xx status.
 package httpserver
 
@@ -49,7 +49,8 @@ type Config struct {
 	HeaderTimeout time.Duration
 	// IdleTimeout bounds the wait for a request.
 	IdleTimeout time.Duration
-	// StallTimeout bounds each read of a body and each write, until the handler sets a deadline of its own.
+	// StallTimeout bounds the time in which a client acknowledges no byte of a write, and each read
+	// of a body until the handler sets a deadline of its own.
 	StallTimeout time.Duration
 }
 
@@ -60,6 +61,7 @@ type Server struct {
 	cancel            context.CancelFunc
 	isClosing         atomic.Bool
 	handshakeWarnings rate.Sometimes
+	acceptWarnings    rate.Sometimes
 
 	mutex       sync.Mutex
 	listener    net.Listener
@@ -71,7 +73,7 @@ func New(config Config) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Server{
 		config: config, ctx: ctx, cancel: cancel, connections: make(map[*connection]struct{}),
-		handshakeWarnings: rate.Sometimes{Interval: time.Second},
+		handshakeWarnings: rate.Sometimes{Interval: time.Second}, acceptWarnings: rate.Sometimes{Interval: time.Second},
 	}
 }
 
@@ -81,9 +83,17 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.mutex.Lock()
 	s.listener = listener
 	s.mutex.Unlock()
+	go s.watchConnections()
+	var spare spareDescriptor
+	spare.acquire()
+	defer spare.release()
 	for !s.isClosing.Load() {
 		socket, err := listener.Accept()
 		switch {
+		case err == nil && !spare.acquire():
+			_ = socket.(*net.TCPConn).SetLinger(0) // The client may have reset it already.
+			_ = socket.Close()
+			spare.acquire()
 		case err == nil:
 			if conn := s.config.Admission.Accept(socket.(*net.TCPConn), s.config.TLS != nil); conn != nil {
 				s.startConnection(conn)
@@ -92,8 +102,10 @@ func (s *Server) Serve(listener net.Listener) error {
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default: // The process is out of file descriptors or memory.
-			s.config.Logger.Warn("accept failed", "error", err)
-			time.Sleep(acceptRetryDelay)
+			s.acceptWarnings.Do(func() { s.config.Logger.Warn("accept failed", "error", err) })
+			if !isOutOfDescriptors(err) || !spare.release() {
+				time.Sleep(acceptRetryDelay)
+			}
 		}
 	}
 	return http.ErrServerClosed

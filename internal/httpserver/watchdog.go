@@ -1,0 +1,59 @@
+package httpserver
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+)
+
+// stallCheckCount is the number of checks in each StallTimeout. Counting checks, not elapsed time,
+// keeps a pause of this process from closing connections.
+const stallCheckCount = 15
+
+// progress changes while a connection sends a response. A deadline on each write could not replace it,
+// because a write of 256 KiB to a slow client takes minutes.
+type progress struct {
+	writeSequence     uint64
+	acknowledgedBytes uint64
+}
+
+// watchConnections ends stalled requests until the server closes.
+func (s *Server) watchConnections() {
+	for async.Sleep(s.ctx, s.config.StallTimeout/stallCheckCount) {
+		s.mutex.Lock()
+		connections := slices.Collect(maps.Keys(s.connections))
+		s.mutex.Unlock()
+		for _, c := range connections {
+			c.checkProgress()
+		}
+	}
+}
+
+// checkProgress ends a request that has sent nothing for StallTimeout, if its client does not read or has disconnected.
+// A client that has closed only its own side looks the same, and gets that time for its response.
+func (c *connection) checkProgress() {
+	if !c.isClaimed.Load() {
+		return
+	}
+	current := progress{c.writeSequence.Load(), c.admitted.GetAcknowledgedBytes()}
+	isWriting := current.writeSequence%2 == 1
+	if current != c.lastProgress || !isWriting && !c.admitted.HasClientClosed() {
+		c.lastProgress, c.stalledCheckCount = current, 0
+		return
+	}
+	if c.stalledCheckCount++; c.stalledCheckCount < stallCheckCount {
+		return
+	}
+	c.cancel()
+	if isWriting {
+		// A reset frees the unsent bytes in the kernel. Both calls fail only on a closed socket.
+		_ = c.admitted.SetLinger(0)
+		_ = c.admitted.SetWriteDeadline(time.Now())
+	}
+}
+
+// beginWrite and endWrite surround each write to the socket.
+func (c *connection) beginWrite() { c.writeSequence.Add(1) }
+func (c *connection) endWrite()   { c.writeSequence.Add(1) }
