@@ -131,6 +131,9 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 		volume.Secret, previous = previous.GetVolume().GetSecret(), nil
 	}
 	entry := cmp.Or(previous, new(Entry))
+	if void := storage.NewBitmap(volume.DisputedKeys); len(void) > 0 {
+		entry.Deleted = storage.Bitmap(entry.Deleted).Subtract(void.Subtract(storage.NewBitmap(entry.Volume.GetDisputedKeys())))
+	}
 	entry.Volume = volume
 	c.entries[volume.Id], c.unsynced[volume.Id] = entry, true
 }

@@ -9,14 +9,16 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // maxListedVolumeCount bounds the volume ids in the text of a recovery plan.
 const maxListedVolumeCount = 20
 
 type recoverCommand struct {
-	Yes        bool `env:"-" help:"Replace the metadata. Without it, the command prints what it found and changes nothing."`
-	AcceptLoss bool `env:"-" help:"Go on although saved files may be only on absent disks."`
+	Yes         bool `env:"-" help:"Replace the metadata. Without it, the command prints what it found and changes nothing."`
+	AcceptLoss  bool `env:"-" help:"Go on although saved files may be only on absent disks."`
+	DeclareLoss bool `env:"-" help:"Rebuild nothing. Declare that no absent disk will return, so that the ids which earlier rebuilds could not see get 404 instead of 503."`
 }
 
 func (*recoverCommand) Help() string {
@@ -29,6 +31,10 @@ Examples:
 }
 
 func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
+	if c.DeclareLoss {
+		_, err := callProcedure(ctx, s.session, protocol.DeclareLoss, &protocol.Empty{})
+		return err
+	}
 	// The calls have no timeout, since their time grows with the cluster.
 	coordinator := s.pool.Client(s.addresses[s.current])
 	fmt.Fprintln(os.Stderr, "Reading the volumes of all servers...")
@@ -46,6 +52,9 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 	if len(plan.IncompleteVolumes) > 0 && !c.AcceptLoss {
 		return errors.New("saved files may be only on absent disks; start their servers, or add --accept-loss if they are permanently lost")
 	}
+	if plan.DisputedFileCount > 0 && version.Cluster(plan.ClusterVersion) < version.Cluster3 && !c.AcceptLoss {
+		return errors.New("saved files would be deleted; stop the volume servers and empty the metadata nodes of the history that deleted them, or add --accept-loss")
+	}
 	if _, err := protocol.ApplyRecovery.Call(ctx, coordinator, &protocol.ApplyRecoveryRequest{Plan: plan.Id}); err != nil {
 		return err
 	}
@@ -60,13 +69,17 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 	text := fmt.Sprintf("Found\n  Metadata nodes with a log  %d\n  Volume servers             %d, with %d disks\n"+
 		"  Volumes                    %d\n  Files                      %d live, %d deleted\n",
 		len(plan.SurvivingNodes), plan.ServerCount, plan.DiskCount, plan.VolumeCount, plan.LiveFileCount, plan.DeletedFileCount)
+	unseenStatus, disputedOutcome := 503, `served; repeat the deletes that were meant for them with "smalti rm"`
+	if version.Cluster(plan.ClusterVersion) < version.Cluster3 {
+		unseenStatus, disputedOutcome = 404, "deleted"
+	}
 	var missing []string
 	if plan.AbsentDiskCount > 0 {
 		missing = append(missing, fmt.Sprintf("Disks that do not answer: %d, last at %s.", plan.AbsentDiskCount, strings.Join(plan.AbsentServers, ", ")))
 	}
 	if ids := plan.IncompleteVolumes; len(ids) > 0 {
-		missing = append(missing, fmt.Sprintf("Volumes with two absent replicas: %d, such as %v. Files that are only on those would get 404.",
-			len(ids), ids[:min(len(ids), maxListedVolumeCount)]))
+		missing = append(missing, fmt.Sprintf("Volumes with two absent replicas: %d, such as %v. Files that are only on those would get %d.",
+			len(ids), ids[:min(len(ids), maxListedVolumeCount)], unseenStatus))
 	}
 	if plan.UndecidedFileCount > 0 {
 		missing = append(missing, fmt.Sprintf("Files whose saved content is not proven: %d. They would get 503, and keep every copy.", plan.UndecidedFileCount))
@@ -74,8 +87,15 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 			missing = append(missing, "  "+id)
 		}
 	}
+	if plan.DisputedFileCount > 0 {
+		missing = append(missing, fmt.Sprintf("Saved files whose ids a diverged history deleted: %d. They would be %s.", plan.DisputedFileCount, disputedOutcome))
+		for _, id := range plan.DisputedIds {
+			missing = append(missing, "  "+id)
+		}
+	}
 	if plan.UnknownVolumeCount > 0 {
-		missing = append(missing, fmt.Sprintf("Volume ids that no source knows: %d. They were dropped or skipped, or all their replicas are absent.", plan.UnknownVolumeCount))
+		missing = append(missing, fmt.Sprintf("Volume ids that no source knows: %d. They were dropped or skipped, or all their replicas are absent. They would get 503.",
+			plan.UnknownVolumeCount))
 	}
 	if ids := plan.AmbiguousVolumes; len(ids) > 0 {
 		missing = append(missing, fmt.Sprintf("Volumes that have files, and a drop that may be that of another volume with their id: %d, such as %v. "+

@@ -76,6 +76,13 @@ func (c *Chain) GetPosition() *Position {
 	return position
 }
 
+// HasMember reports whether the node of lane has proposed a batch, or has taken part in a recovery, which needs every node.
+func (c *Chain) HasMember(lane int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.record.RecoveryCount > 0 || lane < len(c.record.Proposers) && c.record.Proposers[lane] != 0
+}
+
 func (c *Chain) getCurrentEra() uint64 {
 	if eras := c.record.Eras; len(eras) > 0 {
 		return eras[len(eras)-1].Id

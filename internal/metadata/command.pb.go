@@ -1281,8 +1281,10 @@ type ConfigureCluster struct {
 	CompactionPaused *bool                  `protobuf:"varint,1,opt,name=compaction_paused,json=compactionPaused,proto3,oneof" json:"compaction_paused,omitempty"`
 	RepairPaused     *bool                  `protobuf:"varint,2,opt,name=repair_paused,json=repairPaused,proto3,oneof" json:"repair_paused,omitempty"`
 	Rebalancing      *bool                  `protobuf:"varint,3,opt,name=rebalancing,proto3,oneof" json:"rebalancing,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From cluster version 3 on: sets is_lost of all unknown ids, and clears may_lack_files of all volumes.
+	DeclaresLoss  bool `protobuf:"varint,4,opt,name=declares_loss,json=declaresLoss,proto3" json:"declares_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfigureCluster) Reset() {
@@ -1332,6 +1334,13 @@ func (x *ConfigureCluster) GetRepairPaused() bool {
 func (x *ConfigureCluster) GetRebalancing() bool {
 	if x != nil && x.Rebalancing != nil {
 		return *x.Rebalancing
+	}
+	return false
+}
+
+func (x *ConfigureCluster) GetDeclaresLoss() bool {
+	if x != nil {
+		return x.DeclaresLoss
 	}
 	return false
 }
@@ -1493,10 +1502,13 @@ func (x *ChangeImport) GetNewPart() *NewVolume {
 // RecordRestart follows a restart of a majority of the nodes. It drains the volumes, and sets
 // their keeps_uncommitted.
 type RecordRestart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volumes       []uint32               `protobuf:"varint,1,rep,packed,name=volumes,proto3" json:"volumes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Volumes []uint32               `protobuf:"varint,1,rep,packed,name=volumes,proto3" json:"volumes,omitempty"`
+	// From cluster version 3 on: this many ids become unknown, if expected_next_volume is the next id.
+	SkippedVolumeCount uint32 `protobuf:"varint,2,opt,name=skipped_volume_count,json=skippedVolumeCount,proto3" json:"skipped_volume_count,omitempty"`
+	ExpectedNextVolume uint32 `protobuf:"varint,3,opt,name=expected_next_volume,json=expectedNextVolume,proto3" json:"expected_next_volume,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RecordRestart) Reset() {
@@ -1534,6 +1546,20 @@ func (x *RecordRestart) GetVolumes() []uint32 {
 		return x.Volumes
 	}
 	return nil
+}
+
+func (x *RecordRestart) GetSkippedVolumeCount() uint32 {
+	if x != nil {
+		return x.SkippedVolumeCount
+	}
+	return 0
+}
+
+func (x *RecordRestart) GetExpectedNextVolume() uint32 {
+	if x != nil {
+		return x.ExpectedNextVolume
+	}
+	return 0
 }
 
 var File_internal_metadata_command_proto protoreflect.FileDescriptor
@@ -1636,11 +1662,12 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x10START_COMPACTION\x10\x05\x12\x15\n" +
 	"\x11FINISH_COMPACTION\x10\x06\x12\v\n" +
 	"\aRESERVE\x10\a\x12\b\n" +
-	"\x04DROP\x10\b\"\xcd\x01\n" +
+	"\x04DROP\x10\b\"\xf2\x01\n" +
 	"\x10ConfigureCluster\x120\n" +
 	"\x11compaction_paused\x18\x01 \x01(\bH\x00R\x10compactionPaused\x88\x01\x01\x12(\n" +
 	"\rrepair_paused\x18\x02 \x01(\bH\x01R\frepairPaused\x88\x01\x01\x12%\n" +
-	"\vrebalancing\x18\x03 \x01(\bH\x02R\vrebalancing\x88\x01\x01B\x14\n" +
+	"\vrebalancing\x18\x03 \x01(\bH\x02R\vrebalancing\x88\x01\x01\x12#\n" +
+	"\rdeclares_loss\x18\x04 \x01(\bR\fdeclaresLossB\x14\n" +
 	"\x12_compaction_pausedB\x10\n" +
 	"\x0e_repair_pausedB\x0e\n" +
 	"\f_rebalancing\"\\\n" +
@@ -1651,9 +1678,11 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2(.smalti.protocol.ConfigureImportsRequestR\arequest\"\x85\x01\n" +
 	"\fChangeImport\x12>\n" +
 	"\arequest\x18\x01 \x01(\v2$.smalti.protocol.ChangeImportRequestR\arequest\x125\n" +
-	"\bnew_part\x18\x02 \x01(\v2\x1a.smalti.metadata.NewVolumeR\anewPart\")\n" +
+	"\bnew_part\x18\x02 \x01(\v2\x1a.smalti.metadata.NewVolumeR\anewPart\"\x8d\x01\n" +
 	"\rRecordRestart\x12\x18\n" +
-	"\avolumes\x18\x01 \x03(\rR\avolumesB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
+	"\avolumes\x18\x01 \x03(\rR\avolumes\x120\n" +
+	"\x14skipped_volume_count\x18\x02 \x01(\rR\x12skippedVolumeCount\x120\n" +
+	"\x14expected_next_volume\x18\x03 \x01(\rR\x12expectedNextVolumeB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_command_proto_rawDescOnce sync.Once

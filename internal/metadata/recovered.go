@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -66,7 +67,8 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	c.nextVolume.Store(r.NextVolume)
 	c.settings.Store(&r.Settings)
 	c.importSettings.Store(r.ImportSettings)
-	c.nextServer, c.unknownVolumes = uint32(len(r.Servers)+1), r.UnknownVolumes
+	c.nextServer = uint32(len(r.Servers) + 1)
+	c.unknownVolumes.Store(&r.UnknownVolumes)
 	captured := &changes{cluster: c.encodeCluster()}
 	for _, server := range r.Servers {
 		captured.servers = append(captured.servers, capturedServer{&serverEntry{id: server.ID}, server})
@@ -74,10 +76,25 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	return captured.WriteTo(writer)
 }
 
-// isUnknownToRecovery reports whether id has no volume although none was dropped.
-func (c *contents) isUnknownToRecovery(id uint32) bool {
-	index, _ := slices.BinarySearchFunc(c.unknownVolumes, id, func(ids *VolumeRange, id uint32) int { return cmp.Compare(ids.Last, id) })
-	return index < len(c.unknownVolumes) && c.unknownVolumes[index].First <= id
+// ErrUnseenVolume is an ErrUnknownVolume for an id that a volume on absent disks may have.
+var ErrUnseenVolume = fmt.Errorf("%w in the metadata, but a restart or a recovery of that may have missed it", ErrUnknownVolume)
+
+// listUnknownVolumes returns ClusterRecord.UnknownVolumes, which must not be modified.
+func (c *contents) listUnknownVolumes() []*VolumeRange {
+	if ranges := c.unknownVolumes.Load(); ranges != nil {
+		return *ranges
+	}
+	return nil
+}
+
+// findUnknownRange returns nil unless id has no volume although none was dropped.
+func (c *contents) findUnknownRange(id uint32) *VolumeRange {
+	ranges := c.listUnknownVolumes()
+	index, _ := slices.BinarySearchFunc(ranges, id, func(ids *VolumeRange, id uint32) int { return cmp.Compare(ids.Last, id) })
+	if index < len(ranges) && ranges[index].First <= id {
+		return ranges[index]
+	}
+	return nil
 }
 
 // ListEvidence returns what the state has of a range of volumes, for a recovery.

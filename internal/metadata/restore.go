@@ -100,7 +100,8 @@ func (r *restorer) putCluster(value []byte) error {
 	r.nextVolume.Store(record.NextVolume)
 	r.importSettings.Store(record.ImportSettings)
 	r.startedMoveCount.Store(record.StartedMoveCount)
-	r.nextServer, r.withdrawals, r.unknownVolumes = record.NextServer, record.Withdrawals, record.UnknownVolumes
+	r.nextServer, r.withdrawals = record.NextServer, record.Withdrawals
+	r.unknownVolumes.Store(&record.UnknownVolumes)
 	r.settings.Store(&Settings{
 		CompactionPaused: record.CompactionPaused, RepairPaused: record.RepairPaused, Rebalancing: record.Rebalancing,
 	})

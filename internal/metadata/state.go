@@ -56,8 +56,8 @@ type contents struct {
 	importSettings   atomic.Pointer[protocol.ImportSettings]
 	volumes          table[volumeEntry]
 	servers          table[serverEntry]
-	importParts      table[idSet]   // by reserved id; each set is immutable
-	unknownVolumes   []*VolumeRange // immutable
+	importParts      table[idSet] // by reserved id; each set is immutable
+	unknownVolumes   atomic.Pointer[[]*VolumeRange]
 
 	volumeCounts  [Sealed + 1]atomic.Int64 // by state
 	liveFileCount atomic.Int64
@@ -264,8 +264,10 @@ func (c *contents) lookUpVolume(id uint32) (*Volume, *volumeEntry, error) {
 	if c.importSettings.Load().IsReserved(id) {
 		return nil, nil, errVolumeReserved
 	}
-	if c.isUnknownToRecovery(id) {
+	if ids := c.findUnknownRange(id); ids.GetIsLost() {
 		return nil, nil, ErrUnknownVolume
+	} else if ids != nil {
+		return nil, nil, ErrUnseenVolume
 	}
 	return nil, nil, ErrVolumeDropped
 }

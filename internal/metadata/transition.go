@@ -114,6 +114,9 @@ func (t transition) configureCluster(command *ConfigureCluster) {
 		settings.Rebalancing = *command.Rebalancing
 	}
 	t.settings.Store(&settings)
+	if command.DeclaresLoss {
+		t.declareLoss()
+	}
 }
 
 // withdraw schedules the completion of a change, for when no command that was

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -15,17 +16,21 @@ import (
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
-// Nodes that have all restarted cannot tell whether their disks were restored from a copy. They
-// confirm their history with the volume servers, whose heartbeats are committed only if the log has
+// A majority that needs restarted nodes cannot tell whether their disks were restored from a copy. It
+// confirms its history with the volume servers, whose heartbeats are committed only if the log has
 // what they have seen. A node that restarts beside a confirmed one takes over its confirmation.
 
 const (
 	// witnessTimeout is how long the other servers get after the first. It exceeds the heartbeat interval.
 	witnessTimeout           = 400 * time.Millisecond
 	confirmationPollInterval = 10 * time.Millisecond
+	// Silent servers may have volumes whose creation the log has lost, so a restart skips ids. The
+	// count is random, because the lost history may have begun with a restart too.
+	minSkippedVolumeCount = 1 << 12
+	skippedVolumeSpread   = 1 << 15
 )
 
-var errUnconfirmed = rpc.Errorf(rpc.Unavailable, "no volume server has confirmed the history of the metadata nodes since they started")
+var errUnconfirmed = rpc.Errorf(rpc.Unavailable, "too few volume servers have confirmed the history of the metadata nodes since those last had no majority")
 
 func (s *Server) isConfirmed() bool {
 	select {
@@ -49,62 +54,106 @@ func (s *Server) waitUntilConfirmed(ctx context.Context, deadline time.Time) err
 	return errUnconfirmed
 }
 
-// confirmHistory returns true once the history is confirmed, and false if ctx ends first.
+// confirmHistory returns true once the history is confirmed, and false if ctx ends first. Until
+// ctx ends, it then confirms the history again after each lapse.
 func (s *Server) confirmHistory(ctx context.Context) bool {
-	for !s.isConfirmed() {
-		// The log reports its own failures, and a peer's confirmation makes them irrelevant.
-		_ = s.attemptConfirmation(ctx)
-		select {
-		case <-s.log.Confirmed():
-		case <-time.After(confirmationPollInterval):
-		case <-ctx.Done():
-			return false
-		}
+	confirmed := s.log.Confirmed()
+	go s.runConfirmations(ctx)
+	select {
+	case <-confirmed:
+		return true
+	case <-ctx.Done():
+		return false
 	}
-	s.recentSeals.stop()
-	return true
+}
+
+func (s *Server) runConfirmations(ctx context.Context) {
+	for ctx.Err() == nil {
+		lapsed := s.log.Lapsed()
+		if !s.isConfirmed() {
+			// The log reports its own failures, and a peer's confirmation makes them irrelevant.
+			_ = s.attemptConfirmation(ctx)
+			_ = s.waitUntilConfirmed(ctx, time.Now().Add(confirmationPollInterval))
+			continue
+		}
+		s.recentSeals.setStopped(true)
+		select {
+		case <-lapsed:
+		case <-ctx.Done():
+		}
+		s.recentSeals.setStopped(false)
+		s.witnesses.clear()
+	}
+}
+
+func (w *witnessSet) clear() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	clear(w.servers)
 }
 
 func (s *Server) attemptConfirmation(ctx context.Context) error {
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.catchUp(ctx); err != nil || s.isConfirmed() {
 		return err
 	}
+	// No process has applied this slot before now, so only a later heartbeat has a cursor that covers it.
+	marker, err := s.log.Propose(ctx, metadata.NewProposal(new(metadata.Heartbeats)))
+	if err != nil {
+		return err
+	}
+	if s.log.HasEverLapsed() {
+		// Unless a node has restarted, an exchange of positions ends the lapse, and no volume is drained.
+		_ = s.waitUntilConfirmed(ctx, time.Now().Add(witnessTimeout))
+	}
+	counts := s.waitForWitnesses(ctx, marker.Slot)
+	if s.isConfirmed() || ctx.Err() != nil {
+		return ctx.Err()
+	}
 	if s.state.ClusterVersion() >= version.Cluster2 {
-		heardCount := s.waitForWitnesses(ctx)
-		if s.isConfirmed() || ctx.Err() != nil {
-			return ctx.Err()
+		command := &metadata.RecordRestart{Volumes: s.listRecentlyOpenVolumes()}
+		if s.state.ClusterVersion() >= version.Cluster3 && counts.silentHolderCount > 0 {
+			command.ExpectedNextVolume, command.SkippedVolumeCount = s.state.NextVolumeID(), minSkippedVolumeCount+rand.Uint32N(skippedVolumeSpread)
 		}
-		volumes := s.listRecentlyOpenVolumes()
-		if _, err := s.log.Propose(ctx, metadata.NewProposal(&metadata.RecordRestart{Volumes: volumes})); err != nil {
+		if _, err := s.log.Propose(ctx, metadata.NewProposal(command)); err != nil {
 			return err
 		}
-		s.environment.Logger.Info("volume servers confirmed the history", "server_count", heardCount, "drained_volume_count", len(volumes))
+		s.environment.Logger.Info("volume servers confirmed the history", "server_count", counts.heardCount, "drained_volume_count", len(command.Volumes))
 	}
 	return s.log.Confirm()
 }
 
-// waitForWitnesses returns the number of servers that have sent a heartbeat since the call, once that
-// is all of them or witnessTimeout has passed since the first. It also returns when a peer confirms the history.
-func (s *Server) waitForWitnesses(ctx context.Context) (heardCount int) {
-	earlier := make(map[uint32]metadata.Version)
+// witnessCounts are numbers of volume servers. A holder is one with a replica.
+type witnessCounts struct {
+	heardCount, silentCount, heardHolderCount, silentHolderCount int
+}
+
+// countWitnesses counts a server as heard if this process has checked its history, or if it has been in contact since markerSlot.
+// Any other heartbeat may have been accepted before a copy of the disks was taken, and chosen after their restore.
+func (s *Server) countWitnesses(markerSlot uint64) (counts witnessCounts) {
 	for _, server := range s.state.Servers() {
-		earlier[server.ID] = metadata.GetVersion(s.state.LastHeartbeat(server.ID))
-	}
-	for startTime := time.Now(); !s.isConfirmed() && async.Sleep(ctx, confirmationPollInterval); {
-		servers := s.state.Servers()
-		heardCount = 0
-		for _, server := range servers {
-			if metadata.GetVersion(s.state.LastHeartbeat(server.ID)).IsAfter(earlier[server.ID]) {
-				heardCount++
-			}
+		holderCount := min(server.CountReplicas(), 1)
+		if s.witnesses.contains(server.ID) || s.state.LastHeartbeat(server.ID).GetCursor() >= markerSlot {
+			counts.heardCount, counts.heardHolderCount = counts.heardCount+1, counts.heardHolderCount+holderCount
+		} else {
+			counts.silentCount, counts.silentHolderCount = counts.silentCount+1, counts.silentHolderCount+holderCount
 		}
-		if heardCount == 0 {
+	}
+	return counts
+}
+
+// waitForWitnesses returns once all servers are heard, or enough have been for witnessTimeout. One is enough while every metadata node
+// agrees. Otherwise most holders are needed, since the absent nodes may have served the others. It also returns when a peer confirms the history.
+func (s *Server) waitForWitnesses(ctx context.Context, markerSlot uint64) (counts witnessCounts) {
+	for startTime := time.Now(); !s.isConfirmed() && async.Sleep(ctx, confirmationPollInterval); {
+		counts = s.countWitnesses(markerSlot)
+		hasMostHolders := counts.silentHolderCount == 0 || counts.heardHolderCount > counts.silentHolderCount
+		if counts.heardCount == 0 || !hasMostHolders && !s.log.DoAllPeersAgree() {
 			startTime = time.Now()
-		} else if heardCount == len(servers) || time.Since(startTime) >= witnessTimeout {
+		} else if counts.silentCount == 0 || time.Since(startTime) >= witnessTimeout {
 			break
 		}
 	}
-	return heardCount
+	return counts
 }
 
 // listRecentlyOpenVolumes returns the volumes that may have taken commits when the nodes stopped.
@@ -143,12 +192,24 @@ func (l *sealList) list() []uint32 {
 	return slices.Clone(l.volumes)
 }
 
-func (l *sealList) stop() {
+func (l *sealList) setStopped(isStopped bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.volumes, l.isStopped = nil, true
+	l.volumes, l.isStopped = nil, isStopped
 }
 
 // confirmedLog keeps a controller from deciding while its node has lost its confirmation. Before the
 // first one, the controller does not run, and only an operator's commands reach the log.
 type confirmedLog struct{ *replog.Log }
+
+// Propose implements controller.Log.
+func (l confirmedLog) Propose(ctx context.Context, proposal replog.Proposal) (replog.Result, error) {
+	if l.HasEverLapsed() {
+		select {
+		case <-l.Confirmed():
+		default:
+			return replog.Result{}, errUnconfirmed
+		}
+	}
+	return l.Log.Propose(ctx, proposal)
+}

@@ -96,6 +96,11 @@ func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol
 			if err != nil {
 				return nil, err
 			}
+			if state == metadata.NotSaved && volume.MayLackFiles {
+				return nil, protocol.NewUnseenFileError(volume.ID)
+			}
+		} else if volume != nil && !r.server.log.HaveAllNodesJoined() {
+			return nil, errNodeNeverJoined
 		}
 		// One message for all causes, so that a forged id reveals nothing about its key.
 		if state != metadata.Saved {

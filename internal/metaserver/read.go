@@ -17,6 +17,9 @@ import (
 // answer says so within a second.
 const requestTimeout = timeouts.Request
 
+var errNodeNeverJoined = rpc.Errorf(rpc.Unavailable,
+	"the id is unknown, but a metadata node has not run since this bootstrap of the cluster, and may have the log of an earlier one")
+
 // linearizableRead is a read round with the deadline of its request. Local state
 // is linearizable for a file or volume once the matching wait has returned.
 type linearizableRead struct {
@@ -92,7 +95,12 @@ func (r linearizableRead) getVolume(ctx context.Context, id uint32) (*metadata.V
 		return nil, err
 	}
 	volume, err := r.server.state.LookUpVolume(id)
-	if errors.Is(err, metadata.ErrUnknownVolume) {
+	switch {
+	case errors.Is(err, metadata.ErrUnseenVolume):
+		return nil, rpc.Errorf(rpc.Unavailable, "volume id %d: %w", id, err)
+	case err != nil && id >= r.server.state.NextVolumeID() && !r.server.log.HaveAllNodesJoined():
+		return nil, errNodeNeverJoined
+	case errors.Is(err, metadata.ErrUnknownVolume):
 		return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found", id)
 	}
 	return volume, err

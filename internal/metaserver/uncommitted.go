@@ -26,7 +26,8 @@ func (s *Server) serveListUncommittedFiles(ctx context.Context, request *protoco
 	for _, file := range files {
 		volumeID, key := protocol.UnpackFile(file)
 		// The caller cannot tell which files of a part it knows, since it knows them by their ids in SeaweedFS.
-		if volume := s.state.Volume(volumeID); volume != nil && volume.Import == nil && s.state.FileState(volumeID, key) == metadata.NotSaved {
+		// Those of a volume that may lack files are probably saved.
+		if volume := s.state.Volume(volumeID); volume != nil && volume.Import == nil && !volume.MayLackFiles && s.state.FileState(volumeID, key) == metadata.NotSaved {
 			id := fileid.NewSigner(volumeID, volume.Secret[:]).Sign(key, 1)
 			response.Volumes = append(response.Volumes, &protocol.ListedFiles{Volume: volumeID, Keys: []uint32{key}, Macs: []uint64{id.MAC}})
 		}

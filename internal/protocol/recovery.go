@@ -23,6 +23,11 @@ var (
 	ApplyRecovery    = rpc.Declare[ApplyRecoveryRequest, Empty](117, "ApplyRecovery", rpc.RoleAdmin)
 	InstallRecovery  = rpc.Declare[InstallRecoveryRequest, Empty](118, "InstallRecovery", rpc.RoleNode)
 	ReadRecoveryPage = rpc.Declare[ReadRecoveryPageRequest, RecoveryPage](119, "ReadRecoveryPage", rpc.RoleNode)
+
+	// CheckPositions is served by a metadata node in any state, and halts none.
+	CheckPositions = rpc.Declare[CheckPositionsRequest, CheckPositionsResponse](125, "CheckPositions", rpc.RoleNode)
+	// DeclareLoss makes the files that restarts and recoveries could not see count as never saved.
+	DeclareLoss = rpc.Declare[Empty, Empty](126, "DeclareLoss", rpc.RoleAdmin)
 )
 
 const (

@@ -804,8 +804,14 @@ type RecoveryPlan struct {
 	UnknownVolumeCount uint64 `protobuf:"varint,12,opt,name=unknown_volume_count,json=unknownVolumeCount,proto3" json:"unknown_volume_count,omitempty"`
 	// Those of them that have both files and a drop, which may be that of another volume with the id.
 	AmbiguousVolumes []uint32 `protobuf:"varint,14,rep,packed,name=ambiguous_volumes,json=ambiguousVolumes,proto3" json:"ambiguous_volumes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Files that one history saved, and that a diverged one deleted without having their commit.
+	DisputedFileCount uint64 `protobuf:"varint,15,opt,name=disputed_file_count,json=disputedFileCount,proto3" json:"disputed_file_count,omitempty"`
+	// As undecided_ids.
+	DisputedIds []string `protobuf:"bytes,16,rep,name=disputed_ids,json=disputedIds,proto3" json:"disputed_ids,omitempty"`
+	// That of the rebuilt metadata. Version 2 can record neither disputed files, which it deletes, nor incomplete volumes.
+	ClusterVersion uint32 `protobuf:"varint,17,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
@@ -936,6 +942,116 @@ func (x *RecoveryPlan) GetAmbiguousVolumes() []uint32 {
 	return nil
 }
 
+func (x *RecoveryPlan) GetDisputedFileCount() uint64 {
+	if x != nil {
+		return x.DisputedFileCount
+	}
+	return 0
+}
+
+func (x *RecoveryPlan) GetDisputedIds() []string {
+	if x != nil {
+		return x.DisputedIds
+	}
+	return nil
+}
+
+func (x *RecoveryPlan) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+type CheckPositionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Positions     []*history.Position    `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckPositionsRequest) Reset() {
+	*x = CheckPositionsRequest{}
+	mi := &file_internal_protocol_recovery_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckPositionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckPositionsRequest) ProtoMessage() {}
+
+func (x *CheckPositionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_recovery_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckPositionsRequest.ProtoReflect.Descriptor instead.
+func (*CheckPositionsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CheckPositionsRequest) GetPositions() []*history.Position {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+// CheckPositionsResponse says for each position whether the node's history lacks it.
+type CheckPositionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsLacking     []bool                 `protobuf:"varint,1,rep,packed,name=is_lacking,json=isLacking,proto3" json:"is_lacking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckPositionsResponse) Reset() {
+	*x = CheckPositionsResponse{}
+	mi := &file_internal_protocol_recovery_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckPositionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckPositionsResponse) ProtoMessage() {}
+
+func (x *CheckPositionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_recovery_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckPositionsResponse.ProtoReflect.Descriptor instead.
+func (*CheckPositionsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CheckPositionsResponse) GetIsLacking() []bool {
+	if x != nil {
+		return x.IsLacking
+	}
+	return nil
+}
+
 type ApplyRecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Plan          uint64                 `protobuf:"fixed64,1,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -945,7 +1061,7 @@ type ApplyRecoveryRequest struct {
 
 func (x *ApplyRecoveryRequest) Reset() {
 	*x = ApplyRecoveryRequest{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1073,7 @@ func (x *ApplyRecoveryRequest) String() string {
 func (*ApplyRecoveryRequest) ProtoMessage() {}
 
 func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1086,7 @@ func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ApplyRecoveryRequest) GetPlan() uint64 {
@@ -996,7 +1112,7 @@ type InstallRecoveryRequest struct {
 
 func (x *InstallRecoveryRequest) Reset() {
 	*x = InstallRecoveryRequest{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1124,7 @@ func (x *InstallRecoveryRequest) String() string {
 func (*InstallRecoveryRequest) ProtoMessage() {}
 
 func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1137,7 @@ func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*InstallRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InstallRecoveryRequest) GetPlan() uint64 {
@@ -1076,7 +1192,7 @@ type ReadRecoveryPageRequest struct {
 
 func (x *ReadRecoveryPageRequest) Reset() {
 	*x = ReadRecoveryPageRequest{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1204,7 @@ func (x *ReadRecoveryPageRequest) String() string {
 func (*ReadRecoveryPageRequest) ProtoMessage() {}
 
 func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1217,7 @@ func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecoveryPageRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecoveryPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadRecoveryPageRequest) GetPlan() uint64 {
@@ -1129,7 +1245,7 @@ type RecoveryPage struct {
 
 func (x *RecoveryPage) Reset() {
 	*x = RecoveryPage{}
-	mi := &file_internal_protocol_recovery_proto_msgTypes[13]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1257,7 @@ func (x *RecoveryPage) String() string {
 func (*RecoveryPage) ProtoMessage() {}
 
 func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_recovery_proto_msgTypes[13]
+	mi := &file_internal_protocol_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1270,7 @@ func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPage.ProtoReflect.Descriptor instead.
 func (*RecoveryPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoveryPage) GetKeys() []uint64 {
@@ -1239,7 +1355,7 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x06format\x18\x05 \x01(\rR\x06format\x12\x16\n" +
 	"\x06secret\x18\x06 \x01(\fR\x06secret\"5\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
-	"\adigests\x18\x01 \x03(\fR\adigests\"\xba\x04\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\"\xb6\x05\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1256,7 +1372,15 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x14undecided_file_count\x18\v \x01(\x04R\x12undecidedFileCount\x12#\n" +
 	"\rundecided_ids\x18\r \x03(\tR\fundecidedIds\x120\n" +
 	"\x14unknown_volume_count\x18\f \x01(\x04R\x12unknownVolumeCount\x12+\n" +
-	"\x11ambiguous_volumes\x18\x0e \x03(\rR\x10ambiguousVolumes\"*\n" +
+	"\x11ambiguous_volumes\x18\x0e \x03(\rR\x10ambiguousVolumes\x12.\n" +
+	"\x13disputed_file_count\x18\x0f \x01(\x04R\x11disputedFileCount\x12!\n" +
+	"\fdisputed_ids\x18\x10 \x03(\tR\vdisputedIds\x12'\n" +
+	"\x0fcluster_version\x18\x11 \x01(\rR\x0eclusterVersion\"O\n" +
+	"\x15CheckPositionsRequest\x126\n" +
+	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\"7\n" +
+	"\x16CheckPositionsResponse\x12\x1d\n" +
+	"\n" +
+	"is_lacking\x18\x01 \x03(\bR\tisLacking\"*\n" +
 	"\x14ApplyRecoveryRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x06R\x04plan\"\xcf\x01\n" +
 	"\x16InstallRecoveryRequest\x12\x12\n" +
@@ -1291,7 +1415,7 @@ func file_internal_protocol_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_recovery_proto_goTypes = []any{
 	(Provenance)(0),                   // 0: smalti.protocol.Provenance
 	(*RecoverySource)(nil),            // 1: smalti.protocol.RecoverySource
@@ -1304,32 +1428,35 @@ var file_internal_protocol_recovery_proto_goTypes = []any{
 	(*ListStoredDigestsRequest)(nil),  // 8: smalti.protocol.ListStoredDigestsRequest
 	(*ListStoredDigestsResponse)(nil), // 9: smalti.protocol.ListStoredDigestsResponse
 	(*RecoveryPlan)(nil),              // 10: smalti.protocol.RecoveryPlan
-	(*ApplyRecoveryRequest)(nil),      // 11: smalti.protocol.ApplyRecoveryRequest
-	(*InstallRecoveryRequest)(nil),    // 12: smalti.protocol.InstallRecoveryRequest
-	(*ReadRecoveryPageRequest)(nil),   // 13: smalti.protocol.ReadRecoveryPageRequest
-	(*RecoveryPage)(nil),              // 14: smalti.protocol.RecoveryPage
-	(*history.Position)(nil),          // 15: smalti.history.Position
-	(*Location)(nil),                  // 16: smalti.protocol.Location
-	(*DiskStatus)(nil),                // 17: smalti.protocol.DiskStatus
-	(*Volume)(nil),                    // 18: smalti.protocol.Volume
-	(*PinnedDigest)(nil),              // 19: smalti.protocol.PinnedDigest
+	(*CheckPositionsRequest)(nil),     // 11: smalti.protocol.CheckPositionsRequest
+	(*CheckPositionsResponse)(nil),    // 12: smalti.protocol.CheckPositionsResponse
+	(*ApplyRecoveryRequest)(nil),      // 13: smalti.protocol.ApplyRecoveryRequest
+	(*InstallRecoveryRequest)(nil),    // 14: smalti.protocol.InstallRecoveryRequest
+	(*ReadRecoveryPageRequest)(nil),   // 15: smalti.protocol.ReadRecoveryPageRequest
+	(*RecoveryPage)(nil),              // 16: smalti.protocol.RecoveryPage
+	(*history.Position)(nil),          // 17: smalti.history.Position
+	(*Location)(nil),                  // 18: smalti.protocol.Location
+	(*DiskStatus)(nil),                // 19: smalti.protocol.DiskStatus
+	(*Volume)(nil),                    // 20: smalti.protocol.Volume
+	(*PinnedDigest)(nil),              // 21: smalti.protocol.PinnedDigest
 }
 var file_internal_protocol_recovery_proto_depIdxs = []int32{
-	15, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
-	16, // 1: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
-	17, // 2: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
+	17, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
+	18, // 1: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
+	19, // 2: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
 	2,  // 3: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
 	5,  // 4: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
-	18, // 5: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
+	20, // 5: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
 	6,  // 6: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
 	7,  // 7: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
-	19, // 8: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	21, // 8: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
 	0,  // 9: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 10: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_recovery_proto_init() }
@@ -1344,7 +1471,7 @@ func file_internal_protocol_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_recovery_proto_rawDesc), len(file_internal_protocol_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,6 +23,8 @@ type source struct {
 	nextVolume uint32
 	// pendingDeletes has RecoverySource.PendingDeletes by volume, until the source has listed that volume.
 	pendingDeletes map[uint32]storage.Bitmap
+	// divergedSources have seen commands that this metadata node's history lacks.
+	divergedSources map[*source]bool
 }
 
 // callSources calls all sources at once. An error names its source.

@@ -35,6 +35,8 @@ type mergedVolume struct {
 	hasSeal bool
 	// hasFinalFiles is set if a source knew all files of the sealed volume.
 	hasFinalFiles bool
+	// disputed has Volume.DisputedKeys of all evidence.
+	disputed storage.Bitmap
 }
 
 // member is a replica.
@@ -47,6 +49,8 @@ type member struct {
 	stored, verified    storage.Bitmap
 	// reported is held according to a metadata node. held is the result of the merge.
 	reported, held storage.Bitmap
+	// isVerified is StoredReplica.IsVerified.
+	isVerified, hasVoidTombstone bool
 }
 
 // isCurrent reports whether no other copy of the replica's disk is known to have registered since this one.
@@ -60,10 +64,14 @@ func (m *member) isOutdated() bool { return m.provenance == protocol.Provenance_
 func newMergedVolume(disks diskSet, all []*protocol.Evidence, secret []byte, isOnlySecret bool) *mergedVolume {
 	v := new(mergedVolume)
 	for _, evidence := range all {
-		if volume := evidence.Volume; bytes.Equal(volume.GetSecret(), secret) &&
-			(v.Volume == nil || cmp.Or(cmp.Compare(volume.NextReplica, v.NextReplica), cmp.Compare(volume.Epoch, v.Epoch)) > 0) {
+		volume := evidence.Volume
+		if !bytes.Equal(volume.GetSecret(), secret) {
+			continue
+		}
+		if v.Volume == nil || cmp.Or(cmp.Compare(volume.NextReplica, v.NextReplica), cmp.Compare(volume.Epoch, v.Epoch)) > 0 {
 			v.Volume = volume
 		}
+		v.disputed.AddAll(storage.NewBitmap(volume.DisputedKeys))
 	}
 	for _, replica := range v.Replicas {
 		isPresent := disks.isPresent(replica.Disk)
@@ -84,7 +92,11 @@ func newMergedVolume(disks diskSet, all []*protocol.Evidence, secret []byte, isO
 func (v *mergedVolume) isDropped() bool { return len(v.Replicas) == 0 }
 
 // mayLackFiles reports whether a saved file may be only on absent replicas, and unknown.
-func (v *mergedVolume) mayLackFiles() bool { return v.absentCount >= 2 && !v.hasFinalFiles }
+// The replicas that were added after a recovery with that result prove nothing.
+func (v *mergedVolume) mayLackFiles() bool {
+	voters := slices.DeleteFunc(slices.Concat(v.members, v.retired), func(replica *member) bool { return !replica.isPresent || replica.Id > metadata.ReplicaCount })
+	return !v.hasFinalFiles && (v.absentCount >= 2 || v.MayLackFiles && len(voters) < 2)
+}
 
 func (v *mergedVolume) findMember(id uint32, disk uint64) *member {
 	for _, candidate := range v.members {
@@ -96,7 +108,8 @@ func (v *mergedVolume) findMember(id uint32, disk uint64) *member {
 }
 
 func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
-	v.deleted.AddAll(evidence.Deleted)
+	void := v.listVoidTombstones(evidence)
+	v.deleted.AddAll(storage.Bitmap(evidence.Deleted).Subtract(void))
 	v.committed.AddAll(evidence.Committed)
 	v.pinnedDigests = append(v.pinnedDigests, evidence.PinnedDigests...)
 	for _, pinned := range evidence.PinnedDigests {
@@ -120,10 +133,11 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 		holder := v.findMember(replica.Id, replica.Disk)
 		isRetired := holder == nil
 		if isRetired {
-			holder = &member{VolumeMember: &protocol.VolumeMember{Id: replica.Id, Disk: replica.Disk}}
+			holder = &member{VolumeMember: &protocol.VolumeMember{Id: replica.Id, Disk: replica.Disk}, isPresent: true}
 			v.retired = append(v.retired, holder)
 		}
 		holder.stored, holder.verified = replica.Stored, replica.VerifiedKeys
+		holder.isVerified, holder.hasVoidTombstone = replica.IsVerified, void.Count() > 0
 		holder.provenance, holder.ownToken = replica.Provenance, evidence.Volume.FindMember(replica.Id).GetToken()
 		if isRetired {
 			continue
@@ -139,6 +153,7 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 
 // decideFiles commits the files of verified replicas and those whose copies are all verified. It compares the copies of all others.
 func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
+	v.adoptUnlistedReplicas()
 	var verified storage.Bitmap
 	for _, holder := range v.members {
 		verified.AddAll(holder.held)
@@ -169,7 +184,57 @@ func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
 			v.decideFile(key, contents[key])
 		}
 	}
+	v.renewMembers()
 	return nil
+}
+
+// adoptUnlistedReplicas makes a member of each added replica that has a file which no member stores. An earlier recovery
+// from an outdated replica list has missed it. It replaces a member that is absent, or that has no file of its own.
+func (v *mergedVolume) adoptUnlistedReplicas() {
+	for index, unlisted := range v.retired {
+		missing := unlisted.stored.Subtract(v.deleted)
+		for _, holder := range v.members {
+			missing = missing.Subtract(holder.stored)
+		}
+		if unlisted.Id <= metadata.ReplicaCount || missing.Count() == 0 {
+			continue
+		}
+		replacedIndex := v.findReplaceableMember(unlisted)
+		if replacedIndex < 0 {
+			v.MayLackFiles = true
+			continue
+		}
+		replaced := v.members[replacedIndex]
+		if !replaced.isPresent {
+			v.absentCount--
+		}
+		v.members[replacedIndex], v.retired[index] = unlisted, replaced
+		unlisted.held, v.NextReplica = unlisted.stored, max(v.NextReplica, unlisted.Id+1)
+		v.hasFinalFiles = v.hasFinalFiles || unlisted.isVerified
+	}
+	v.retired = slices.DeleteFunc(v.retired, func(replica *member) bool { return !replica.isPresent })
+	v.sortMembers()
+}
+
+// findReplaceableMember returns the index of a member that unlisted can replace, or -1. It prefers an absent one.
+func (v *mergedVolume) findReplaceableMember(unlisted *member) (found int) {
+	found = -1
+	for index, candidate := range v.members {
+		unique, isReplaceable := candidate.stored.Subtract(unlisted.stored).Subtract(v.deleted), candidate.Replaces == 0
+		for _, other := range v.members {
+			if other != candidate {
+				unique, isReplaceable = unique.Subtract(other.stored), isReplaceable && other.Id != unlisted.Id && other.Replaces != candidate.Id
+			}
+		}
+		if isReplaceable && unique.Count() == 0 && (found < 0 || v.members[found].isPresent) {
+			found = index
+		}
+	}
+	return found
+}
+
+func (v *mergedVolume) sortMembers() {
+	slices.SortFunc(v.members, func(a, b *member) int { return cmp.Compare(a.Id, b.Id) })
 }
 
 // reinstateRetired makes each retired replica that has kept uncommitted files the source of a move,
@@ -189,7 +254,7 @@ func (v *mergedVolume) reinstateRetired() {
 		v.members = append(v.members, source)
 	}
 	v.retired = remaining
-	slices.SortFunc(v.members, func(a, b *member) int { return cmp.Compare(a.Id, b.Id) })
+	v.sortMembers()
 }
 
 // findMoveTarget returns an added member that is part of no move. It returns nil if there is none, or if sourceID is not retired.
@@ -213,8 +278,12 @@ func (v *mergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 			ID: v.Id, State: metadata.Sealed, Epoch: epoch, Secret: [fileid.SecretSize]byte(v.Secret), Format: v.FormatVersion(),
 			KeepsUncommitted: v.KeepsUncommitted || v.absentCount > 0 && !v.hasFinalFiles || v.stored.Subtract(v.committed).Subtract(v.deleted).Count() > 0,
 			SizeLimitBytes:   v.SizeLimitBytes, NextKey: fileid.KeyLimit, NextReplica: v.NextReplica, Import: v.Import,
+			MayLackFiles: v.mayLackFiles(), DisputedKeys: slices.Collect(v.disputed.Keys()),
 		},
 		Committed: v.committed, Deleted: v.deleted, PinnedDigests: v.pinnedDigests,
+	}
+	if sealed.MayLackFiles {
+		sealed.NextReplica += skippedReplicaCount
 	}
 	if v.Import != nil {
 		// The state may be older than its importer knows, so that one must open the volume again.

@@ -25,7 +25,9 @@ const (
 	// digests are therefore read in parallel.
 	volumesPerRange = 4096
 	// skippedVolumeCount exceeds the ids that a loss of the newest volumes can hide.
-	skippedVolumeCount  = 1 << 16
+	skippedVolumeCount = 1 << 16
+	// skippedReplicaCount exceeds the moves of a volume that its last present replica may have missed.
+	skippedReplicaCount = 1 << 8
 	maxUndecidedIDCount = 10_000
 )
 
@@ -60,6 +62,8 @@ type planner struct {
 	fleet         *fleet
 	cluster       metadata.RecoveredCluster // NextVolume follows the last described volume.
 	highestVolume uint32
+	// origins has the source of each evidence in the current range.
+	origins map[*protocol.Evidence]*source
 }
 
 func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
@@ -73,6 +77,9 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 	}
 	p, err := newPlanner(nodes, servers)
 	if err != nil {
+		return nil, err
+	}
+	if err := findDivergedSources(ctx, nodes, servers); err != nil {
 		return nil, err
 	}
 	for p.sources = slices.Concat(nodes, servers); len(p.sources) > 0; {
@@ -91,7 +98,7 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 	}
 	p.skipVolumesBelow(uint32(end + skippedCount))
 	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.GetEndReserved()-reserved.GetFirstReserved())
-	p.cluster.Servers = p.fleet.servers
+	p.cluster.Servers, p.summary.ClusterVersion = p.fleet.servers, uint32(p.cluster.Version)
 	p.fleet.summarize(p.summary)
 	return p.plan, p.cluster.WriteTo(p.plan)
 }
@@ -154,6 +161,7 @@ func (p *planner) listNextRange(ctx context.Context) (map[uint32][]*protocol.Evi
 	}
 	var mutex sync.Mutex
 	byVolume := map[uint32][]*protocol.Evidence{}
+	p.origins = map[*protocol.Evidence]*source{}
 	err := callSources(ctx, p.sources, func(ctx context.Context, target *source) error {
 		request := &protocol.ListEvidenceRequest{EndVolume: end}
 		for _, status := range target.Disks {
@@ -171,6 +179,7 @@ func (p *planner) listNextRange(ctx context.Context) (map[uint32][]*protocol.Evi
 				// They are deletes of the volume that this source has under the id.
 				(*storage.Bitmap)(&evidence.Deleted).AddAll(target.pendingDeletes[evidence.VolumeId])
 				delete(target.pendingDeletes, evidence.VolumeId)
+				p.origins[evidence] = target
 				byVolume[evidence.VolumeId] = append(byVolume[evidence.VolumeId], evidence)
 			}
 			mutex.Unlock()
@@ -192,7 +201,10 @@ func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protoco
 			}
 			p.cluster.Version = max(p.cluster.Version, version.DecodeCluster(described.Volume.GetFormat()))
 		}
-		all := evidence[id]
+		all, disputes := evidence[id], findDisputes(evidence[id], p.origins)
+		if p.addDisputes(id, disputes); p.cluster.Version >= version.Cluster3 {
+			all = append(all, disputes...)
+		}
 		for _, member := range p.nodes {
 			all = append(all, &protocol.Evidence{Deleted: member.pendingDeletes[id]})
 		}
@@ -224,6 +236,19 @@ func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protoco
 	return nil
 }
 
+func (p *planner) addDisputes(id uint32, disputes []*protocol.Evidence) {
+	var listed storage.Bitmap
+	for _, dispute := range disputes {
+		for _, key := range dispute.Volume.DisputedKeys {
+			if !listed.Contains(key) && len(p.summary.DisputedIds) < maxUndecidedIDCount {
+				p.summary.DisputedIds = append(p.summary.DisputedIds, fileid.NewSigner(id, dispute.Volume.Secret).Sign(key, 1).String())
+			}
+			listed.Add(key)
+		}
+	}
+	p.summary.DisputedFileCount += uint64(listed.Count())
+}
+
 // skipVolumesBelow records ids as unknown. They must not count as dropped, or a server that returns would erase them.
 func (p *planner) skipVolumesBelow(id uint32) {
 	if first := p.cluster.NextVolume; first < id {
@@ -249,5 +274,7 @@ func (p *planner) addVolume(volume *mergedVolume) error {
 	if volume.mayLackFiles() {
 		p.summary.IncompleteVolumes = append(p.summary.IncompleteVolumes, volume.Id)
 	}
-	return volume.seal(uint64(p.recoveryCount)*protocol.EpochsPerRecovery, p.fleet.findServerID).WriteTo(p.plan)
+	sealed := volume.seal(uint64(p.recoveryCount)*protocol.EpochsPerRecovery, p.fleet.findServerID)
+	sealed.MayLackFiles = sealed.MayLackFiles && p.cluster.Version >= version.Cluster3
+	return sealed.WriteTo(p.plan)
 }

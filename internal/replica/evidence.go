@@ -116,7 +116,8 @@ func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error)
 		if err != nil {
 			return nil, err
 		}
-		deleted.AddAll(tombstones)
+		// Only the catalog tells a later delete of a disputed key from its void tombstone.
+		deleted.AddAll(tombstones.Subtract(storage.NewBitmap(evidence.Volume.GetDisputedKeys())))
 		described := &protocol.StoredReplica{
 			Id: store.ID().Replica, Disk: store.Disk().ID(), Stored: stored, SizeBytes: uint64(store.GetStats().SizeBytes),
 			IsVerified: store.ID().Replica == volume.entry.GetVerifiedReplica(), Provenance: m.getProvenance(volume, store.ID().Replica),

@@ -39,12 +39,18 @@ type comparisons struct {
 	// A node may start on one side of a divergence, so its reads are held until a majority agrees with it.
 	isVerified bool
 	heldReads  []readRequest
-	// isConfirmed is set by Confirm, here or at a peer.
-	isConfirmed          bool
-	nextAnnouncementTime time.Duration
+	// wasConfirmed is set by Confirm, here or at a peer. isConfirmed is set unless that has lapsed.
+	wasConfirmed, isConfirmed bool
+	confirmationTime          time.Duration
+	nextAnnouncementTime      time.Duration
 }
 
-type peerComparison struct{ isPending, agrees, isHalted bool }
+type peerComparison struct {
+	isPending, agrees, isHalted bool
+	// wasConfirmed is that of the peer, unless it has been silent for confirmationTimeout since it said so.
+	wasConfirmed bool
+	contactTime  time.Duration
+}
 
 func (c *comparisons) countPeers(matches func(peerComparison) bool) (peerCount int) {
 	for _, peer := range c.peers {
@@ -95,18 +101,11 @@ func (n *Node) finishCheck(check *pendingCheck) (isFinished bool) {
 	return true
 }
 
-// Confirm records that the application has found the history complete. Nodes whose history includes
-// this one's take that over, so it is lost only if they all restart.
-func (n *Node) Confirm() {
-	if c := &n.comparisons; !c.isConfirmed {
-		c.isConfirmed, c.nextAnnouncementTime = true, n.now
-	}
-}
-
 // advanceComparisons finishes the checks and releases the reads that it can.
 func (n *Node) advanceComparisons() {
 	c := &n.comparisons
 	c.pending = slices.DeleteFunc(c.pending, n.finishCheck)
+	n.updateConfirmation()
 	if c.isVerified {
 		return
 	}
@@ -141,6 +140,7 @@ func (n *Node) announceHistory() time.Duration {
 func (n *Node) sendPosition(peer int, kind TransferMessage_Kind) {
 	n.driver.SendTransfer(peer, &TransferMessage{
 		Kind: kind, Position: n.chain.GetPosition(), IsConfirmed: n.comparisons.isConfirmed && n.haltReason == nil, IsHalted: n.haltReason != nil,
+		WasConfirmed: n.comparisons.wasConfirmed && n.haltReason == nil,
 	})
 }
 
@@ -148,10 +148,13 @@ func (n *Node) receivePosition(peer int, message *TransferMessage) {
 	if !n.hasFlushed {
 		return // The history lacks the write-ahead log.
 	}
+	n.recordContact(peer)
+	comparison, wasConfirmed := &n.comparisons.peers[peer], message.WasConfirmed || message.IsConfirmed
+	comparison.wasConfirmed = comparison.wasConfirmed && wasConfirmed
+	n.updateConfirmation()
 	if message.Kind == TransferMessage_POSITION_EXCHANGE {
 		n.sendPosition(peer, TransferMessage_POSITION)
 	}
-	comparison := &n.comparisons.peers[peer]
 	comparison.isHalted = message.IsHalted
 	// A peer from before a recovery has no vote until it has replaced its state.
 	if comparison.isPending || message.Position.GetRecoveryCount() < n.chain.GetPosition().GetRecoveryCount() {
@@ -163,8 +166,11 @@ func (n *Node) receivePosition(peer int, message *TransferMessage) {
 		comparison.isPending, comparison.agrees = false, comparison.agrees || err == nil
 		if errors.Is(err, ErrForeignHistory) {
 			n.Halt(witness + " has the log of another bootstrap of the cluster")
-		} else if err == nil && message.IsConfirmed {
-			n.Confirm()
+		} else if err == nil {
+			comparison.wasConfirmed = wasConfirmed
+			if message.IsConfirmed && !n.comparisons.wasConfirmed {
+				n.Confirm()
+			}
 		}
 	})
 }

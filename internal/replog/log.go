@@ -84,7 +84,7 @@ type Log struct {
 
 	appliedIndex atomic.Uint64
 	status       atomic.Pointer[publishedStatus]
-	confirmed    chan struct{}
+	confirmation atomic.Pointer[confirmation]
 }
 
 // publishingMachine makes the applied index visible before the callbacks that depend on it run.
@@ -102,7 +102,8 @@ func (m publishingMachine) Advance(index uint64) uint64 {
 // the node from its peers. The directory stays locked until Run returns.
 func Open(config Config, machine StateMachine) (*Log, error) {
 	nodeConfig := config.newNodeConfig()
-	l := &Log{inbox: inbox{wake: async.NewSignal()}, metrics: newMetrics(), confirmed: make(chan struct{})}
+	l := &Log{inbox: inbox{wake: async.NewSignal()}, metrics: newMetrics()}
+	l.confirmation.Store(newConfirmation(false))
 	nodeConfig.Logger = newAsyncLogger(nodeConfig.Logger, &l.jobs)
 	var err error
 	if l.node, err = OpenNode(nodeConfig, publishingMachine{machine, &l.appliedIndex}, driver{l}, 0); err != nil {

@@ -99,6 +99,9 @@ func (n *Node) SetTime(now time.Duration) {
 
 // Receive handles a peer's message, and keeps it. An error means that the message was invalid.
 func (n *Node) Receive(message consensus.Message) error {
+	if int(message.From) < n.config.NodeCount {
+		n.recordContact(int(message.From))
+	}
 	// The log cannot be truncated during a download. If that is very slow, only dropping messages bounds the log.
 	if n.haltReason != nil || n.download != nil && n.snapshots.measureGrowth() > n.config.Limits.BacklogBytes {
 		return nil
@@ -228,6 +231,8 @@ type NodeStatus struct {
 	QueuedCommands int
 	IsDownloading  bool
 	IsMerging      bool
+	// DoAllPeersAgree and HaveAllNodesJoined are the results of the methods with these names.
+	DoAllPeersAgree, HaveAllNodesJoined bool
 	// HaltReason is nil unless the node, or a majority, has halted.
 	HaltReason error
 }
@@ -242,6 +247,8 @@ func (n *Node) Status() NodeStatus {
 		IsDownloading:  n.download != nil,
 		IsMerging:      n.snapshots.merge != nil,
 		HaltReason:     n.checkHalt(),
+
+		DoAllPeersAgree: n.doAllPeersAgree(), HaveAllNodesJoined: n.haveAllNodesJoined(),
 	}
 	for _, layer := range n.snapshots.base.Layers {
 		status.SnapshotBytes += layer.Size

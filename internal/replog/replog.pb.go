@@ -282,9 +282,11 @@ type TransferMessage struct {
 	// The encoded manifest or the chunk.
 	Data []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// The end of the sender's history, and whether that is confirmed.
-	Position      *history.Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
-	IsConfirmed   bool              `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	IsHalted      bool              `protobuf:"varint,7,opt,name=is_halted,json=isHalted,proto3" json:"is_halted,omitempty"`
+	Position    *history.Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	IsConfirmed bool              `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IsHalted    bool              `protobuf:"varint,7,opt,name=is_halted,json=isHalted,proto3" json:"is_halted,omitempty"`
+	// The sender's process has had a confirmation, which may have lapsed.
+	WasConfirmed  bool `protobuf:"varint,8,opt,name=was_confirmed,json=wasConfirmed,proto3" json:"was_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +370,13 @@ func (x *TransferMessage) GetIsHalted() bool {
 	return false
 }
 
+func (x *TransferMessage) GetWasConfirmed() bool {
+	if x != nil {
+		return x.WasConfirmed
+	}
+	return false
+}
+
 var File_internal_replog_replog_proto protoreflect.FileDescriptor
 
 const file_internal_replog_replog_proto_rawDesc = "" +
@@ -387,7 +396,7 @@ const file_internal_replog_replog_proto_rawDesc = "" +
 	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\"W\n" +
 	"\x06Sender\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.smalti.replog.IdentityR\bidentity\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9b\x03\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xc0\x03\n" +
 	"\x0fTransferMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.smalti.replog.TransferMessage.KindR\x04kind\x12\x19\n" +
 	"\blayer_id\x18\x02 \x01(\x06R\alayerId\x12\x16\n" +
@@ -395,7 +404,8 @@ const file_internal_replog_replog_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x124\n" +
 	"\bposition\x18\x05 \x01(\v2\x18.smalti.history.PositionR\bposition\x12!\n" +
 	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\x12\x1b\n" +
-	"\tis_halted\x18\a \x01(\bR\bisHalted\"\x91\x01\n" +
+	"\tis_halted\x18\a \x01(\bR\bisHalted\x12#\n" +
+	"\rwas_confirmed\x18\b \x01(\bR\fwasConfirmed\"\x91\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10MANIFEST_REQUEST\x10\x01\x12\f\n" +

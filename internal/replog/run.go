@@ -102,7 +102,7 @@ func (l *Log) runLoop(ctx context.Context) error {
 	l.startTime = time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	publishConfirmation := sync.OnceFunc(func() { close(l.confirmed) })
+	var isConfirmed bool
 	var pending inputs
 	var timerDeadline, wakeDeadline, nextStatusTime, busyTime time.Duration
 	for {
@@ -130,8 +130,9 @@ func (l *Log) runLoop(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if l.node.comparisons.isConfirmed {
-			publishConfirmation()
+		if isConfirmed != l.node.comparisons.isConfirmed {
+			isConfirmed = !isConfirmed
+			l.publishConfirmation(isConfirmed)
 		}
 		if now >= nextStatusTime {
 			l.publishStatus()

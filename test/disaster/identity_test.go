@@ -12,17 +12,19 @@ import (
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
+func (s *site) bootstrapNode(node *cluster.Node) {
+	node.WipeDisk()
+	output, err := exec.Command(node.Command[0], slices.Concat([]string{"bootstrap"}, node.Command[2:])...).CombinedOutput()
+	require.NoError(s.t, err, "%s", output)
+}
+
 // bootstrapAgain stops all nodes, empties the disks of servers, and starts the metadata nodes as a new cluster.
 func (s *site) bootstrapAgain(servers ...*cluster.Node) {
 	cluster.Stop(s.VolumeServers...)
 	for _, server := range servers {
 		server.WipeDisk()
 	}
-	s.changeDisks(func(node *cluster.Node) {
-		node.WipeDisk()
-		output, err := exec.Command(node.Command[0], slices.Concat([]string{"bootstrap"}, node.Command[2:])...).CombinedOutput()
-		require.NoError(s.t, err, "%s", output)
-	}, s.MetadataNodes...)
+	s.changeDisks(s.bootstrapNode, s.MetadataNodes...)
 	clear(s.statuses)
 	clear(s.assigned)
 }
@@ -69,6 +71,7 @@ func TestDropInADivergedHistoryErasesNoFile(t *testing.T) {
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[1:]...)
 	s.RunCommand("admin", "recover", "--yes")
 	cluster.Restart(witnesses...)
+	s.waitForProblem("files that the metadata lacks")
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[1:]...)
 	s.recoverMetadata()
 }
@@ -84,10 +87,7 @@ func TestDiskOfAnotherBootstrapHaltsNoNodeAndEntersNoRecovery(t *testing.T) {
 	s.saveFiles(10)
 
 	s.launchNodes(foreign)
-	cluster.WaitUntil(t, waitTimeout, "the foreign server is refused", func() bool {
-		output, _ := s.NewCommand("status").CombinedOutput()
-		return strings.Contains(string(output), "another bootstrap")
-	})
+	s.waitForProblem("another bootstrap")
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[0])
 	cluster.WaitUntilReady(s.MetadataNodes...)
 

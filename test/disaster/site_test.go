@@ -4,6 +4,7 @@ package disaster
 import (
 	"encoding/json"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -68,6 +69,25 @@ func (s *site) trySave(node *cluster.Node) (id string) {
 	}
 	s.setStatus(assigned.FID, http.StatusOK)
 	return assigned.FID
+}
+
+// assignBatch returns ids of one volume.
+func (s *site) assignBatch(node *cluster.Node, idCount int) []string {
+	s.t.Helper()
+	var assigned struct{ FIDs []string }
+	_, body := s.waitForAnswer(http.MethodGet, node.URL("/dir/assign?count="+strconv.Itoa(idCount)))
+	require.NoError(s.t, json.Unmarshal([]byte(body), &assigned))
+	require.Len(s.t, assigned.FIDs, idCount, body)
+	return assigned.FIDs
+}
+
+func (s *site) putFile(server *cluster.Node, id string) {
+	s.t.Helper()
+	cluster.WaitUntil(s.t, waitTimeout, id+" is saved", func() bool {
+		status, _ := cluster.SendRequest(http.MethodPut, server.URL("/"+id), nil, id)
+		return status == http.StatusCreated
+	})
+	s.setStatus(id, http.StatusOK)
 }
 
 func (s *site) saveFiles(fileCount int) (ids []string) {

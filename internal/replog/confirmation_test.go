@@ -1,0 +1,52 @@
+package replog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (n *testNode) isConfirmed() bool {
+	select {
+	case <-n.Confirmed():
+		return true
+	default:
+		return false
+	}
+}
+
+func TestConfirmationLapsesWhenTheMajorityNeedsARestartedNode(t *testing.T) {
+	cluster := startCluster(t, 3, Limits{})
+	for _, node := range cluster {
+		node.crash()
+		node.config.KeepsHistory = func() bool { return true }
+	}
+	cluster[0].start()
+	cluster[1].start()
+	confirm := func() {
+		waitUntil(t, "both nodes are confirmed", func() bool { return cluster[0].Confirm() == nil && cluster[0].isConfirmed() && cluster[1].isConfirmed() })
+	}
+	confirm()
+	cluster[1].crash()
+	waitUntil(t, "the confirmation lapses", func() bool { return !cluster[0].isConfirmed() })
+	cluster[1].start()
+	cluster[:2].requireState(cluster[:2].commitMany(5, 0))
+	require.False(t, cluster[0].isConfirmed() || cluster[1].isConfirmed())
+	confirm()
+}
+
+type silentDriver struct{ Driver }
+
+func (silentDriver) SendTransfer(int, *TransferMessage) {}
+
+func TestLapseEndsOnlyWithPeersThatHaveNotRestarted(t *testing.T) {
+	n := &Node{config: NodeConfig{NodeCount: 3, KeepsHistory: func() bool { return true }}, driver: silentDriver{}, hasFlushed: true}
+	n.comparisons.peers = make([]peerComparison, 3)
+	n.Confirm()
+	n.now += confirmationTimeout
+	for _, wasConfirmed := range []bool{false, true, false} {
+		n.receivePosition(1, &TransferMessage{Kind: TransferMessage_POSITION_EXCHANGE, WasConfirmed: wasConfirmed})
+		n.advanceComparisons()
+		require.Equal(t, wasConfirmed, n.comparisons.isConfirmed)
+	}
+}
