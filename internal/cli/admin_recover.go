@@ -17,7 +17,7 @@ const maxListedVolumeCount = 20
 
 type recoverCommand struct {
 	Yes         bool `env:"-" help:"Replace the metadata. Without it, the command prints what it found and changes nothing."`
-	AcceptLoss  bool `env:"-" help:"Go on although saved files may be only on absent disks."`
+	AcceptLoss  bool `env:"-" help:"Go on although saved files or deletes may be only on absent disks."`
 	DeclareLoss bool `env:"-" help:"Rebuild nothing. Declare that no absent disk will return, so that the ids which earlier rebuilds could not see get 404 instead of 503."`
 }
 
@@ -50,7 +50,7 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 		return nil
 	}
 	if len(plan.IncompleteVolumes) > 0 && !c.AcceptLoss {
-		return errors.New("saved files may be only on absent disks; start their servers, or add --accept-loss if they are permanently lost")
+		return errors.New("saved files or deletes may be only on absent disks; start their servers, or add --accept-loss if they are permanently lost")
 	}
 	if plan.DisputedFileCount > 0 && version.Cluster(plan.ClusterVersion) < version.Cluster3 && !c.AcceptLoss {
 		return errors.New("saved files would be deleted; stop the volume servers and empty the metadata nodes of the history that deleted them, or add --accept-loss")
@@ -78,7 +78,7 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 		missing = append(missing, fmt.Sprintf("Disks that do not answer: %d, last at %s.", plan.AbsentDiskCount, strings.Join(plan.AbsentServers, ", ")))
 	}
 	if ids := plan.IncompleteVolumes; len(ids) > 0 {
-		missing = append(missing, fmt.Sprintf("Volumes with two absent replicas: %d, such as %v. Files that are only on those would get %d.",
+		missing = append(missing, fmt.Sprintf("Volumes with two absent replicas: %d, such as %v. Deletes that only those have would be undone, and such files would get %d.",
 			len(ids), ids[:min(len(ids), maxListedVolumeCount)], unseenStatus))
 	}
 	if plan.UndecidedFileCount > 0 {

@@ -794,7 +794,7 @@ type RecoveryPlan struct {
 	VolumeCount      uint64   `protobuf:"varint,7,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
 	LiveFileCount    uint64   `protobuf:"varint,8,opt,name=live_file_count,json=liveFileCount,proto3" json:"live_file_count,omitempty"`
 	DeletedFileCount uint64   `protobuf:"varint,9,opt,name=deleted_file_count,json=deletedFileCount,proto3" json:"deleted_file_count,omitempty"`
-	// Volumes of which two replicas are absent, and no other is known to have every file.
+	// Volumes whose files or deletes may be only on absent replicas.
 	IncompleteVolumes []uint32 `protobuf:"varint,10,rep,packed,name=incomplete_volumes,json=incompleteVolumes,proto3" json:"incomplete_volumes,omitempty"`
 	// Files for which nothing proves which content was saved.
 	UndecidedFileCount uint64 `protobuf:"varint,11,opt,name=undecided_file_count,json=undecidedFileCount,proto3" json:"undecided_file_count,omitempty"`

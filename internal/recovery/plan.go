@@ -271,7 +271,8 @@ func (p *planner) addVolume(volume *mergedVolume) error {
 			p.summary.UndecidedIds = append(p.summary.UndecidedIds, fileid.NewSigner(volume.Id, volume.Secret).Sign(key, 1).String())
 		}
 	}
-	if volume.mayLackFiles() {
+	// Two absent replicas may also be the only ones with a delete.
+	if volume.mayLackFiles() || volume.absentCount >= 2 {
 		p.summary.IncompleteVolumes = append(p.summary.IncompleteVolumes, volume.Id)
 	}
 	sealed := volume.seal(uint64(p.recoveryCount)*protocol.EpochsPerRecovery, p.fleet.findServerID)

@@ -24,7 +24,9 @@ func TestConfirmationLapsesWhenTheMajorityNeedsARestartedNode(t *testing.T) {
 	cluster[0].start()
 	cluster[1].start()
 	confirm := func() {
-		waitUntil(t, "both nodes are confirmed", func() bool { return cluster[0].Confirm() == nil && cluster[0].isConfirmed() && cluster[1].isConfirmed() })
+		waitUntil(t, "both nodes are confirmed", func() bool {
+			return cluster[0].Confirm() == nil && cluster[0].isConfirmed() && cluster[1].isConfirmed()
+		})
 	}
 	confirm()
 	cluster[1].crash()
