@@ -30,8 +30,7 @@ type CommitOptions struct {
 	// Switch makes this cluster serve the volume from now on. A delete at the old cluster then has no effect
 	// until a later session repeats it, so that cluster must refuse deletes first, or not be in use.
 	Switch bool
-	// Complete states that the source can no longer change, and has been read in full. Until then, the cluster
-	// records the deletes of files that the map lacks, since a later session might save them.
+	// Complete states that the source can no longer change, and has been read in full.
 	Complete bool
 }
 

@@ -53,10 +53,10 @@ func (s *Service) deleteNeedle(ctx context.Context, routes router, needle fileid
 
 func (s *Service) deleteSwitched(ctx context.Context, volume *switchedVolume, needle fileid.Needle) (size int64, chunkList uint64, err error) {
 	size, hasFile, chunkList, err := volume.delete(ctx, needle)
-	if hasFile || volume.state.IsComplete || err != nil && !errors.Is(err, errNotInMap) {
+	if hasFile || err != nil && !errors.Is(err, errNotInMap) {
 		return size, chunkList, err
 	}
-	// The old cluster may have the file, for the next pass to find.
+	// The old cluster may have the file, for the next pass to find. Even a read-only volume can be made writable again.
 	return 0, 0, cmp.Or(s.recordDelete(ctx, needle, volume.state), err)
 }
 

@@ -27,7 +27,7 @@ type file struct {
 	replicaName string
 	version     stamp
 	held        heldVersion
-	// isDisputed is set if the held version is another copy of the same upload, and differs.
+	// isDisputed is set if the held version differs, and its counts do not prove that it is right.
 	isDisputed bool
 	// chunks are those of a manifest.
 	chunks []fileid.Needle

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/seaweedfs"
@@ -17,6 +18,8 @@ const (
 	quorum = 2
 	// maxVotedKeyCount bounds the size of a history, at about 300 bytes for each key.
 	maxVotedKeyCount = 10_000
+	// maxClockSkew is the difference in append times above which they overrule the counts.
+	maxClockSkew = 10 * time.Minute
 )
 
 // vote is what the copies of one upload have in common. Their types, times and compression differ without any fault.
@@ -35,6 +38,13 @@ func (f *file) hasHeldCounts() bool {
 	return f.version.Revision == f.held.Revision && f.version.DeleteCount == f.held.DeleteCount && f.version.WriteCount == f.held.WriteCount
 }
 
+// hasUncountedRequest reports whether f is later than the held version although its counts are not, as after
+// "weed fix", which omits overwritten needles from the index.
+func (f *file) hasUncountedRequest() bool {
+	held := f.held
+	return f.version.Revision == held.Revision && held.Time != 0 && f.version.Time > held.Time+int64(maxClockSkew)
+}
+
 // isCopyOfHeld reports whether f and the held version stem from one upload. A vacuum resets the counts, so
 // across revisions only the content and the name tell.
 func (f *file) isCopyOfHeld() bool {
@@ -47,7 +57,7 @@ func (f *file) isCopyOfHeld() bool {
 // verifyFile compares a file with the held version, which is no earlier one.
 func (p *pass) verifyFile(ctx context.Context, f *file) error {
 	held := f.held
-	if !f.hasHeldCounts() && (!held.isLive || f.version.Revision == held.Revision) {
+	if !f.hasHeldCounts() && !f.hasUncountedRequest() && (!held.isLive || f.version.Revision == held.Revision) {
 		return nil
 	}
 	if held.isLive && f.StatesChecksum(held.Checksum) && held.getVote() == (vote{f.Cookie, held.Checksum, f.getNameChecksum(), f.IsManifest()}) {
@@ -56,8 +66,14 @@ func (p *pass) verifyFile(ctx context.Context, f *file) error {
 	}
 	size, err := f.readChecksums()
 	switch {
-	case err != nil || !f.isCopyOfHeld():
+	case err != nil:
 		return err
+	case !f.hasHeldCounts() && f.hasUncountedRequest():
+		f.isDisputed = true
+		f.version.DeleteCount, f.version.WriteCount = held.DeleteCount, max(held.WriteCount, 1)
+		return p.saveFile(ctx, f, size)
+	case !f.isCopyOfHeld():
+		return nil
 	case held.isDeleted && !p.hasVotes(f.Key):
 		p.warn(f, "it is not imported, because another replica has it with another cookie, and that id is deleted")
 		return nil
@@ -75,6 +91,12 @@ func (p *pass) verifyFile(ctx context.Context, f *file) error {
 // resolveDisagreement keeps the copy that most replicas have, and refuses f until that is known.
 func (p *pass) resolveDisagreement(ctx context.Context, f *file, size int64) error {
 	f.isDisputed = true
+	if f.isOtherUpload() {
+		if f.version.Time <= f.held.Time {
+			return nil
+		}
+		return p.saveFile(ctx, f, size)
+	}
 	heldID := fileid.Needle{Volume: p.job.volumeID, Key: f.Key, Cookie: f.held.cookie}
 	switch agreeingCount, opposingCount := p.castVote(f); {
 	case agreeingCount >= quorum && agreeingCount > opposingCount:
@@ -83,14 +105,12 @@ func (p *pass) resolveDisagreement(ctx context.Context, f *file, size int64) err
 	case opposingCount >= quorum && opposingCount > agreeingCount:
 		p.warn(f, fmt.Sprintf("it differs from the copy of %d replicas, %s, which was imported", opposingCount, heldID))
 		return nil
-	case f.isOtherUpload():
-		return nil
 	}
 	return fmt.Errorf("its cookie, name or content differs from the copy of another replica, %s: import all replicas again, so that their majority decides", heldID)
 }
 
 // isOtherUpload reports whether f has the held cookie, and content that no damage to a copy of the held version
-// would produce. Failed requests, and vacuums at different times, leave such files with equal counts.
+// would produce. Failed requests, vacuums at different times and a rebuilt index leave such files with equal counts.
 func (f *file) isOtherUpload() bool {
 	if f.Cookie != f.held.cookie || f.version.Checksum == f.held.Checksum {
 		return false

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -140,4 +141,26 @@ func TestVolumeOfAnotherClusterIsRefused(t *testing.T) {
 	expected := v.describeFiles()
 	require.Equal(t, StateRefused, v.runPass(1).State)
 	require.Equal(t, expected, v.describeFiles())
+}
+
+func TestRebuiltIndexHidesNoChange(t *testing.T) {
+	appendedAt := time.Now().Add(-24 * time.Hour)
+	write := func(replica *oldvolume.Volume, key uint64, content string, delay time.Duration) {
+		appendedAt = appendedAt.Add(delay)
+		replica.Put(oldvolume.File{Key: key, Content: []byte(content), AppendedAt: appendedAt})
+	}
+	v := createVolume(t, 0, func(_ int, replica *oldvolume.Volume) {
+		write(replica, 2, "first", time.Second)
+		write(replica, 2, "second", time.Second)
+		write(replica, 1, "first", time.Second)
+	})
+	v.runPass(2)
+	write(v.replicas[2], 1, "last", time.Second)
+	write(v.replicas[2], 2, "last", time.Hour)
+	v.replicas[2].RebuildIndex()
+	v.runPass(2)
+	actual := v.describeFiles()
+	v.clearMap()
+	v.runPass(2)
+	require.Equal(t, v.describeFiles(), actual)
 }

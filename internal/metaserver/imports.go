@@ -73,6 +73,9 @@ func (s *Server) serveChangeImport(ctx context.Context, request *protocol.Change
 	if err != nil {
 		return nil, err
 	}
+	if request.Action == protocol.ChangeImportRequest_RECORD_DELETE && s.state.ImportSettings().GetIsFinished() {
+		return new(protocol.ChangeImportResponse), nil // The command would change nothing.
+	}
 	proposed, err := s.log.Propose(ctx, metadata.NewProposal(command))
 	if err != nil {
 		return nil, err

@@ -125,7 +125,7 @@ type ImportState struct {
 	// They are deleted, whatever the map says. The arrays are parallel.
 	DeletedKeys    []uint64 `protobuf:"fixed64,9,rep,packed,name=deleted_keys,json=deletedKeys,proto3" json:"deleted_keys,omitempty"`
 	DeletedCookies []uint32 `protobuf:"fixed32,10,rep,packed,name=deleted_cookies,json=deletedCookies,proto3" json:"deleted_cookies,omitempty"`
-	// No later map will add a file, so the delete of a file that the map lacks needs no record.
+	// All old replicas were read while they were read-only. A volume server of release 0.2.0 then records no more deletes.
 	IsComplete bool `protobuf:"varint,11,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// The importer that has the lease may switch the volume although its old replicas take deletes, so a volume
 	// server of release 0.2.0 records those too.

@@ -127,6 +127,16 @@ func (v *Volume) Vacuum() {
 	require.NoError(v.t, errors.Join(os.Rename(v.BasePath+".cpd", v.BasePath+".dat"), os.Rename(v.BasePath+".cpx", v.BasePath+".idx")))
 }
 
+// RebuildIndex does what "weed fix" does to a volume without deletes and wide offsets: it omits overwritten needles.
+func (v *Volume) RebuildIndex() {
+	var index []byte
+	for _, key := range slices.Sorted(maps.Keys(v.live)) {
+		index = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(index, key), uint32(v.live[key].offset/8))
+		index = binary.BigEndian.AppendUint32(index, uint32(v.live[key].bodySize))
+	}
+	require.NoError(v.t, os.WriteFile(v.BasePath+".idx", index, 0o644))
+}
+
 // MarkReadOnly does what "volume.mark -readonly" does to the files.
 func (v *Volume) MarkReadOnly() {
 	v.isReadOnly = true
