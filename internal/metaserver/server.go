@@ -90,7 +90,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy, ListRequestedRacks: s.keys.ListRacks,
 		IsReachabilityKnown: s.liveness.IsKnown,
 	}
-	if s.controller, err = controller.New(controllerConfig, s.state, s.log, s.liveness.IsReachable, environment); err != nil {
+	if s.controller, err = controller.New(controllerConfig, s.state, confirmedLog{s.log}, s.liveness.IsReachable, environment); err != nil {
 		return nil, err
 	}
 	s.registerMetrics()
