@@ -4,9 +4,9 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
-	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -20,7 +20,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/version"
-	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 const (
@@ -34,7 +33,7 @@ const (
 	minTombstoneSyncGap = 300 * time.Millisecond
 )
 
-// Catalog is safe for concurrent use. Only Open, StorePosition and Sync wait for the disk.
+// Catalog is safe for concurrent use. Only Open, StorePosition and the syncs wait for the disk.
 type Catalog struct {
 	// Version selects the fields that Sync writes.
 	Version version.Active
@@ -44,7 +43,6 @@ type Catalog struct {
 	unsynced map[uint32]bool
 	// unsyncedTombstones has the next Update.DeletedFiles.
 	unsyncedTombstones []uint64
-	syncTime           time.Time
 
 	// fileMutex is taken before mutex.
 	fileMutex    sync.Mutex
@@ -54,6 +52,11 @@ type Catalog struct {
 	fileSize       int64
 	fileEntryCount int
 	hasDamagedTail bool
+	// hasUnsyncedFrames is also set after Open, since the previous process may have ended before its sync.
+	hasUnsyncedFrames bool
+	// paddedSize includes the zeros after the frames.
+	paddedSize                 int64
+	syncTime, rewriteRetryTime time.Time
 }
 
 // Open reads the catalog in directory, and returns the positions that it has. Damage is not an error,
@@ -74,12 +77,14 @@ func Open(system *diskguard.Guard, directory string) (*Catalog, []*history.Posit
 
 func (c *Catalog) loadVolumes() (position *history.Position, err error) {
 	content, err := c.volumesFile.read()
-	for c.fileSize < int64(len(content)) {
+	c.paddedSize, c.hasDamagedTail = int64(len(content)), c.volumesFile.hasBadSector
+	c.hasUnsyncedFrames = len(content) > 0
+	for end := int64(len(bytes.TrimRight(content, "\x00"))); c.fileSize < end; {
 		var update Update
 		frameSize := decodeFrame(content[c.fileSize:], &update)
 		if frameSize == 0 {
 			c.hasDamagedTail = true
-			c.fileSize += int64(findNextUpdate(content[c.fileSize:]))
+			c.fileSize += int64(findNextUpdate(content[c.fileSize:end]))
 			continue
 		}
 		for _, entry := range update.Entries {
@@ -212,55 +217,4 @@ func (e *Entry) clone() *Entry {
 	return &Entry{
 		Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted), UncommittedKeys: e.UncommittedKeys, RecoveryCount: e.RecoveryCount,
 	}
-}
-
-// Sync makes all earlier changes of entries durable, with the position that getPosition returns after them.
-// If those are only tombstones, it may leave them to a call after minTombstoneSyncGap.
-func (c *Catalog) Sync(getPosition func() *history.Position) (err error) {
-	c.fileMutex.Lock()
-	defer c.fileMutex.Unlock()
-	update, isRewrite := c.takeUnsynced()
-	if update.countEntries() == 0 {
-		return nil
-	}
-	update.Position = getPosition()
-	var frame []byte
-	if isRewrite {
-		// With one frame for each entry, damage takes only the entries that it touches.
-		for _, entry := range update.Entries {
-			frame = append(frame, encodeFrame(&Update{Position: update.Position, Entries: []*Entry{entry}})...)
-		}
-		c.fileSize, c.fileEntryCount = 0, 0
-		err = vfs.WriteFileAtomic(c.volumesFile.system, c.volumesFile.path, frame)
-	} else {
-		frame = encodeFrame(update)
-		err = c.volumesFile.writeAt(frame, c.fileSize, true)
-	}
-	c.fileSize, c.fileEntryCount, c.hasDamagedTail = c.fileSize+int64(len(frame)), c.fileEntryCount+update.countEntries(), err != nil
-	return err
-}
-
-// takeUnsynced returns the changes to append, or all entries if the file needs a rewrite.
-func (c *Catalog) takeUnsynced() (update *Update, isRewrite bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	update, volumes := new(Update), maps.Keys(c.unsynced)
-	switch isRewrite = c.hasDamagedTail || c.fileEntryCount > 2*len(c.entries)+minRewriteCount; {
-	case isRewrite:
-		volumes = maps.Keys(c.entries)
-	case len(c.unsynced) == 0 && (len(c.unsyncedTombstones) == 0 || time.Since(c.syncTime) < minTombstoneSyncGap):
-		return update, false
-	default:
-		update.DeletedFiles = c.unsyncedTombstones
-	}
-	for volume := range volumes {
-		entry := c.entries[volume].clone()
-		if c.Version.Get() < version.Cluster3 {
-			entry.RecoveryCount = 0
-		}
-		update.Entries = append(update.Entries, entry)
-	}
-	clear(c.unsynced)
-	c.unsyncedTombstones, c.syncTime = nil, time.Now()
-	return update, isRewrite
 }

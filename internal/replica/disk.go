@@ -24,6 +24,7 @@ type disk struct {
 	*storage.Disk
 	lineage                   lineage
 	wakeCreation, wakeErasure async.Signal
+	tombstoneSyncs            syncQueue
 	stopWorkers               context.CancelFunc
 	// displacementMutex guards the temporary file of a displaced copy.
 	displacementMutex sync.Mutex
@@ -147,9 +148,10 @@ func (m *Manager) refreshDisks() {
 func (m *Manager) startDisk(opened *storage.Disk) *disk {
 	ctx, cancel := context.WithCancel(m.ctx)
 	d := &disk{Disk: opened, wakeCreation: async.NewSignal(), wakeErasure: async.NewSignal(), stopWorkers: cancel}
+	d.tombstoneSyncs.wake = async.NewSignal()
 	m.workers.Go(func() {
 		m.loadDisk(d)
-		for _, run := range []func(context.Context, *disk){m.runCreation, m.runErasure, m.runCatalog, m.runLineage} {
+		for _, run := range []func(context.Context, *disk){m.runCreation, m.runErasure, m.runCatalog, m.runLineage, m.runTombstoneSyncs} {
 			m.workers.Go(func() { run(ctx, d) })
 		}
 	})

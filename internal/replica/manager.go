@@ -97,6 +97,7 @@ func NewManager(config Config) *Manager {
 	m.readers = async.NewWorkerPool(m.ctx)
 	m.metrics = newMetrics(m)
 	protocol.PersistImport.Handle(config.RPC, m.persistImport)
+	protocol.PersistTombstones.Handle(config.RPC, m.persistTombstones)
 	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
 	protocol.ListUncommittedCopies.Handle(config.RPC, m.uncommitted.servePage)
 	protocol.ListAcknowledgedKeys.Handle(config.RPC, m.listAcknowledgedKeys)

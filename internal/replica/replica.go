@@ -181,7 +181,7 @@ func (r *Replica) isVerifiedLocked(key uint32, digest storage.Digest) bool {
 	return r.isLoaded && r.verified.Contains(key)
 }
 
-// Delete commits a tombstone. It returns the size of the file, or 0 if no copy is left.
+// Delete commits a tombstone, and has two replicas sync it. It returns the size of the file, or 0 if no copy is left.
 func (r *Replica) Delete(ctx context.Context, key uint32) (size int64, err error) {
 	size = r.findSize(ctx, key)
 	if !r.IsDeleted(key) {
@@ -190,7 +190,7 @@ func (r *Replica) Delete(ctx context.Context, key uint32) (size int64, err error
 		}
 		r.markDeleted([]uint32{key})
 	}
-	return size, nil
+	return size, r.manager.ReplicateTombstone(ctx, r.packFile(key), r.listAddresses())
 }
 
 func (r *Replica) packFile(key uint32) uint64 { return protocol.PackFile(r.volumeID, key) }

@@ -120,7 +120,7 @@ func TestServerThatReturnsAfterARecoveryRepeatsTheDeletesThatOnlyItHas(t *testin
 		id := c.saveFiles(1)[0]
 		c.network.cut(servers[1].endpoint, c.metadataEndpoints...)
 		c.network.cut(servers[2].endpoint, c.metadataEndpoints...)
-		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		c.expect(http.StatusServiceUnavailable, http.MethodDelete, servers[0], id, "")
 		time.Sleep(time.Second)
 		disks := c.powerOff(servers[0])
 		c.wipeMetadataNodes(0, 1, 2)

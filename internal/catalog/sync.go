@@ -1,0 +1,149 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/history"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+const (
+	// reserveSize is the least number of zeros after the last frame, into which a full disk can still append tombstones.
+	reserveSize = 64 << 10
+	// rewriteRetryDelay follows a rewrite that found no space.
+	rewriteRetryDelay = 10 * time.Second
+)
+
+// Sync is SyncNow, but may leave changes other than those of entries to a call after minTombstoneSyncGap.
+func (c *Catalog) Sync(getPosition func() *history.Position) error {
+	return c.syncAfterGap(getPosition, minTombstoneSyncGap)
+}
+
+// SyncNow makes all earlier changes durable, with the position that getPosition returns after them.
+func (c *Catalog) SyncNow(getPosition func() *history.Position) error {
+	return c.syncAfterGap(getPosition, 0)
+}
+
+func (c *Catalog) syncAfterGap(getPosition func() *history.Position, minGap time.Duration) error {
+	c.fileMutex.Lock()
+	defer c.fileMutex.Unlock()
+	isRewrite := c.needsRewrite()
+	update := c.takeUnsynced(isRewrite || time.Since(c.syncTime) >= minGap)
+	if update == nil && !isRewrite {
+		return nil
+	}
+	c.syncTime = time.Now()
+	var err error
+	if isRewrite {
+		if err = c.rewrite(getPosition); vfs.ClassifyError(err) == vfs.ClassNoSpace {
+			c.rewriteRetryTime, isRewrite, err = time.Now().Add(rewriteRetryDelay), false, nil
+		}
+	}
+	if !isRewrite && update != nil {
+		update.Position = getPosition()
+		frame := encodeFrame(update)
+		if err = c.extendReserve(len(frame)); err == nil || vfs.ClassifyError(err) == vfs.ClassNoSpace {
+			err = c.appendFrame(frame, update.countEntries(), true)
+		}
+	}
+	if err != nil {
+		c.restoreUnsynced(cmp.Or(update, new(Update)))
+		c.hasDamagedTail = c.hasDamagedTail || vfs.ClassifyError(err) != vfs.ClassNoSpace
+	}
+	return err
+}
+
+func (c *Catalog) needsRewrite() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.entries) > 0 && !time.Now().Before(c.rewriteRetryTime) &&
+		(c.hasDamagedTail || c.fileEntryCount > 2*len(c.entries)+minRewriteCount)
+}
+
+// rewrite gives each entry its own frame, so damage takes only the entries that it touches.
+func (c *Catalog) rewrite(getPosition func() *history.Position) error {
+	var updates []*Update
+	c.mutex.Lock()
+	for volume := range c.entries {
+		updates = append(updates, &Update{Entries: []*Entry{c.encodeEntryLocked(volume)}})
+	}
+	c.mutex.Unlock()
+	var content []byte
+	position, entryCount := getPosition(), 0
+	for _, update := range updates {
+		update.Position = position
+		content, entryCount = append(content, encodeFrame(update)...), entryCount+update.countEntries()
+	}
+	padded := slices.Concat(content, make([]byte, reserveSize))
+	if err := vfs.WriteFileAtomic(c.volumesFile.system, c.volumesFile.path, padded); err != nil {
+		return err
+	}
+	c.fileSize, c.paddedSize, c.fileEntryCount, c.hasDamagedTail = int64(len(content)), int64(len(padded)), entryCount, false
+	return nil
+}
+
+// extendReserve makes room for a frame of frameSize bytes and for reserveSize more.
+func (c *Catalog) extendReserve(frameSize int) error {
+	missingSize := c.fileSize + int64(frameSize) + reserveSize - c.paddedSize
+	if missingSize <= 0 {
+		return nil
+	}
+	zeros := make([]byte, missingSize+reserveSize/4)
+	err := c.volumesFile.writeAt(zeros, c.paddedSize, false)
+	if err == nil {
+		c.paddedSize += int64(len(zeros))
+	}
+	return err
+}
+
+func (c *Catalog) appendFrame(frame []byte, entryCount int, shouldSync bool) error {
+	err := c.volumesFile.writeAt(frame, c.fileSize, shouldSync)
+	if err == nil {
+		c.fileSize, c.fileEntryCount = c.fileSize+int64(len(frame)), c.fileEntryCount+entryCount
+		c.paddedSize, c.hasUnsyncedFrames = max(c.paddedSize, c.fileSize), !shouldSync
+	}
+	return err
+}
+
+// takeUnsynced returns the changes to append, or nil. Unless isDue is set, only a changed entry causes an append.
+func (c *Catalog) takeUnsynced(isDue bool) *Update {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.unsynced) == 0 && (!isDue || len(c.unsyncedTombstones) == 0 && !c.hasUnsyncedFrames) {
+		return nil
+	}
+	// An entry has its own tombstones, and may have voided earlier ones.
+	update := &Update{DeletedFiles: slices.DeleteFunc(c.unsyncedTombstones, func(file uint64) bool {
+		volume, _ := protocol.UnpackFile(file)
+		return c.unsynced[volume]
+	})}
+	for _, volume := range slices.Sorted(maps.Keys(c.unsynced)) {
+		update.Entries = append(update.Entries, c.encodeEntryLocked(volume))
+	}
+	clear(c.unsynced)
+	c.unsyncedTombstones = nil
+	return update
+}
+
+// restoreUnsynced leaves the volumes of an update that failed to the next sync.
+func (c *Catalog) restoreUnsynced(update *Update) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, entry := range update.Entries {
+		c.unsynced[entry.Volume.Id] = true
+	}
+	c.unsyncedTombstones = append(update.DeletedFiles, c.unsyncedTombstones...)
+}
+
+func (c *Catalog) encodeEntryLocked(volume uint32) *Entry {
+	entry := c.entries[volume].clone()
+	if c.Version.Get() < version.Cluster3 {
+		entry.RecoveryCount = 0
+	}
+	return entry
+}

@@ -1,0 +1,72 @@
+package fencing
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRecoveryUndoesNoAcknowledgedDelete(t *testing.T) {
+	for absentIndex := range 3 {
+		t.Run(fmt.Sprint("without server ", absentIndex), func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+				ids := c.saveFiles(10)
+				for _, id := range ids[1:] {
+					c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+				}
+				servers, disks := c.powerOffAll()
+				c.wipeMetadataNodes(0, 1, 2)
+				c.restartAll(slices.Delete(servers, absentIndex, absentIndex+1), slices.Delete(disks, absentIndex, absentIndex+1))
+				c.recoverMetadata()
+				for _, id := range ids[1:] {
+					c.expectEverywhere(http.StatusNotFound, id, "deleted")
+				}
+			})
+		})
+	}
+}
+
+func TestDeleteNeedsTwoReplicasAndDoesNotWaitForTheThird(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		ids := c.saveFiles(2)
+		c.network.cut(servers[0].endpoint, servers[1].endpoint)
+		startTime := time.Now()
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], ids[0], "")
+		require.Less(c.t, time.Since(startTime), 200*time.Millisecond)
+
+		disks := c.powerOff(servers[2])
+		for range 2 { // The second attempt finds the tombstone committed.
+			require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodDelete, servers[0], ids[1], ""), "repeat the delete")
+		}
+		c.expect(http.StatusNotFound, http.MethodGet, servers[0], ids[1], "")
+		c.startReady(servers[2].address, disks...)
+		time.Sleep(time.Second)
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], ids[1], "")
+	})
+}
+
+func TestDeletesAreDurableOnDisksWithoutAFreeByte(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		ids := c.saveFiles(150)
+		for _, s := range servers {
+			s.mounts[0].Load().SetCapacity(1)
+		}
+		for _, id := range ids {
+			c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		}
+		servers, disks := c.powerOffAll()
+		c.wipeMetadataNodes(0, 1, 2)
+		for index, s := range servers {
+			disks[index][0].SetCapacity(1 << 40)
+			c.start(s.address, disks[index]...)
+		}
+		c.recoverMetadata()
+		for _, id := range ids {
+			c.expectEverywhere(http.StatusNotFound, id, "")
+		}
+	})
+}
