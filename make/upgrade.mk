@@ -1,13 +1,14 @@
-# The commit of release 0.1.0. A clone may lack the tag.
-PREVIOUS_COMMIT = a0913eb
+# The commits of the earlier releases. A clone may lack their tags.
+RELEASE_COMMIT_0.1.0 = a0913eb
+RELEASE_COMMIT_0.2.0 = 8eb666f
 
-bin/previous/smalti: test/upgrade/testdata/load/main.go
-	rm -rf bin/previous
-	mkdir -p bin/previous
-	source=$$(mktemp -d) && git archive $(PREVIOUS_COMMIT) | tar -x -C "$$source" && \
+bin/releases/%/smalti: test/upgrade/testdata/load/main.go
+	rm -rf $(@D)
+	mkdir -p $(@D)
+	source=$$(mktemp -d) && git archive $(RELEASE_COMMIT_$*) | tar -x -C "$$source" && \
 		cp -r test/upgrade/testdata/load "$$source/cmd/" && \
-		go build -C "$$source" -trimpath -o "$(CURDIR)/bin/previous/" ./cmd/load ./cmd/smalti && rm -r "$$source"
+		go build -C "$$source" -trimpath -o "$(CURDIR)/$(@D)/" ./cmd/load ./cmd/smalti && rm -r "$$source"
 
 .PHONY: test-upgrade
-test-upgrade: bin/previous/smalti ## Upgrade a cluster of the previous release under load, and roll it back (needs git)
-	SMALTI_TEST_PREVIOUS="$(CURDIR)/bin/previous" go test -count=1 -timeout=20m -v -run TestRollingUpgrade ./test/upgrade
+test-upgrade: bin/releases/0.1.0/smalti bin/releases/0.2.0/smalti ## Upgrade a cluster of each earlier release under load, and roll it back (needs git)
+	SMALTI_TEST_RELEASES="$(CURDIR)/bin/releases" go test -count=1 -timeout=20m -v -run TestRollingUpgrade ./test/upgrade

@@ -1,4 +1,4 @@
-// Package upgrade tests this release against the data, nodes and Go client of the previous one.
+// Package upgrade tests this release against the data, nodes and Go client of the earlier ones.
 package upgrade
 
 import (
@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
@@ -100,11 +102,45 @@ func (u *upgrade) requireFinalizeRefused(reason string) {
 	require.Contains(u.t, string(output), reason)
 }
 
-func TestRollingUpgrade(t *testing.T) {
-	directory := os.Getenv("SMALTI_TEST_PREVIOUS")
-	if directory == "" {
-		t.Skip(`needs the binaries of the previous release: run "make test-upgrade"`)
+func (u *upgrade) requireStartRefused(binary string, node *cluster.Node) {
+	ctx, cancel := context.WithTimeout(u.t.Context(), 30*time.Second)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, binary, node.Command[1:]...).CombinedOutput()
+	require.True(u.t, err != nil && ctx.Err() == nil, "the previous release runs on the directory of %s after finalize", node.Name())
+	require.Regexp(u.t, "a newer (version|release) wrote it|format version", string(output))
+}
+
+// requireRegistrationRefused is for a release that may still know the format of the server's disk.
+func (u *upgrade) requireRegistrationRefused(binary string, server *cluster.Node) {
+	ctx, cancel := context.WithTimeout(u.t.Context(), 30*time.Second)
+	defer cancel()
+	command := exec.CommandContext(ctx, binary, server.Command[1:]...)
+	output, err := command.StderrPipe()
+	require.NoError(u.t, err)
+	require.NoError(u.t, command.Start())
+	isRefused, refusal := false, regexp.MustCompile("binary supports up to|format version")
+	for lines := bufio.NewScanner(output); !isRefused && lines.Scan(); {
+		isRefused = refusal.Match(lines.Bytes())
 	}
+	cancel()
+	require.Error(u.t, command.Wait())
+	require.True(u.t, isRefused, "the previous release runs as %s after finalize", server.Name())
+}
+
+func TestRollingUpgrade(t *testing.T) {
+	directory := os.Getenv("SMALTI_TEST_RELEASES")
+	if directory == "" {
+		t.Skip(`needs the binaries of the earlier releases: run "make test-upgrade"`)
+	}
+	for release, clusterVersion := range map[string]version.Cluster{"0.1.0": version.Cluster1, "0.2.0": version.Cluster2} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			testRollingUpgrade(t, filepath.Join(directory, release), clusterVersion)
+		})
+	}
+}
+
+func testRollingUpgrade(t *testing.T, directory string, previousVersion version.Cluster) {
 	previous, current := filepath.Join(directory, "smalti"), cluster.BuildBinary(t)
 	c := cluster.Start(t, cluster.Options{Binary: previous, VolumeSize: "32MiB", DiskSize: "4GiB"})
 	u := startLoad(t, c, filepath.Join(directory, "load"))
@@ -116,7 +152,7 @@ func TestRollingUpgrade(t *testing.T) {
 	nodes := c.Nodes()
 	lastServer := nodes[len(nodes)-1]
 	u.replaceBinaries("upgrade", current, cluster.Stop, nodes[:len(nodes)-1]...)
-	u.requireFinalizeRefused(lastServer.Address + " supports cluster versions up to 1")
+	u.requireFinalizeRefused(fmt.Sprintf("%s supports cluster versions up to %d", lastServer.Address, previousVersion))
 	u.replaceBinaries("upgrade", current, cluster.Stop, lastServer)
 	u.compactVolumes()
 
@@ -132,18 +168,18 @@ func TestRollingUpgrade(t *testing.T) {
 	u.requireFinalizeRefused(lastServer.Address + " does not answer")
 	cluster.Restart(lastServer)
 	lastOldVolume := slices.Max(u.listWritableVolumes())
-	require.Contains(t, string(c.RunCommand("admin", "finalize")), "from 1 to 3")
+	require.Contains(t, string(c.RunCommand("admin", "finalize")), fmt.Sprintf("from %d to %d", previousVersion, version.MaxCluster))
 	cluster.WaitUntil(t, waitTimeout, "only new volumes are writable", func() bool { return slices.Min(u.listWritableVolumes()) > lastOldVolume })
 	u.checkLoad("audit", "finalize")
 	u.compactVolumes()
 
 	for _, node := range []*cluster.Node{c.MetadataNodes[0], lastServer} {
 		cluster.Stop(node)
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-		output, err := exec.CommandContext(ctx, previous, node.Command[1:]...).CombinedOutput()
-		require.True(t, err != nil && ctx.Err() == nil, "the previous release runs on the directory of %s after finalize", node.Name())
-		cancel()
-		require.Regexp(t, "a newer version wrote it|format version", string(output))
+		if node == lastServer && previousVersion == version.Cluster2 {
+			u.requireRegistrationRefused(previous, node)
+		} else {
+			u.requireStartRefused(previous, node)
+		}
 		cluster.Restart(node)
 	}
 	u.replaceBinaries("restart", current, cluster.Kill, nodes...)
