@@ -8,7 +8,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/catalog"
-	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -104,14 +103,17 @@ func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) 
 }
 
 // loadFileStates is session.GetFileStates, after it has repeated the deletes, or the drop, that a recovery missed because the disk was absent.
+// It also repeats those that the metadata disks have lost unnoticed.
 func (m *Manager) loadFileStates(ctx context.Context, d *disk, id storage.ReplicaID) (*protocol.GetFileStatesResponse, error) {
 	states, err := m.session.GetFileStates(ctx, id.Volume, id.Replica)
-	// In any other volume, a history that lacks a delete may have issued its id again.
-	if members := states.GetVolume().GetReplicas(); len(members) == 0 || members[0].KeyFloor != fileid.KeyLimit {
+	// A restart of a majority drains the volumes. In a writable one, a history that lacks a delete may have issued its id again.
+	if volume := states.GetVolume(); len(volume.GetReplicas()) == 0 || volume.State == protocol.VolumeState_VOLUME_STATE_WRITABLE {
 		return states, err
 	}
 	missed := d.catalog.ListTombstonesExcept(id.Volume, states.Deleted)
-	if recorded := d.catalog.GetVolume(id.Volume); recorded.IsDropped() && bytes.Equal(recorded.Secret, states.Volume.Secret) {
+	if !states.Volume.IsRebuilt() {
+		missed = missed.Intersect(states.Committed) // The log may lack the grant of any other key.
+	} else if recorded := d.catalog.GetVolume(id.Volume); recorded.IsDropped() && bytes.Equal(recorded.Secret, states.Volume.Secret) {
 		missed = storage.Bitmap(states.Committed).Subtract(states.Deleted)
 	}
 	var files []uint64

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/test/cluster"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 const lostHistory = "has seen commands that this node's log lacks"
@@ -88,17 +89,17 @@ func TestSecondBootstrapHaltsUntilItIsRecovered(t *testing.T) {
 	s.recoverMetadata()
 }
 
-// A copy from just before an outage of all nodes is newer than what any volume server has stored.
-func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
-	s := startSite(t, cluster.Options{MetadataNodeCount: 3})
-	earlier := s.saveFiles(5)
+// loseCommandsUnnoticed stops all nodes, and takes from the metadata what sendRequests did. A copy from just
+// before an outage of all nodes is newer than what any volume server has stored, as if they lacked fileNames.
+func (s *site) loseCommandsUnnoticed(sendRequests func(), fileNames ...string) {
+	t := s.t
 	backups := t.TempDir()
 	cluster.Pause(s.Nodes()...)
 	for _, node := range s.Nodes() {
 		require.NoError(t, os.CopyFS(filepath.Join(backups, node.Name()), os.DirFS(node.DataDirectory)))
 	}
 	cluster.Resume(s.Nodes()...)
-	lost := s.saveFiles(20)
+	sendRequests()
 
 	cluster.Kill(s.Nodes()...)
 	for _, node := range s.MetadataNodes {
@@ -106,11 +107,39 @@ func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
 		require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(filepath.Join(backups, node.Name()))))
 	}
 	for _, server := range s.VolumeServers {
-		for _, name := range []string{"history", "volumes"} {
+		for _, name := range fileNames {
 			require.NoError(t, os.RemoveAll(filepath.Join(server.DataDirectory, name)))
 		}
 	}
-	cluster.Restart(s.Nodes()...)
+}
+
+func TestRestoreOfAllMetadataDeniesNoFileWhileItsWitnessesAreDown(t *testing.T) {
+	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3})
+	witnesses, other := s.VolumeServers[:2], s.VolumeServers[2]
+	id := s.assignBatch(s.MetadataNodes[0], 2)[0]
+	cluster.Stop(other)
+	s.changeDisks((*cluster.Node).BackUpDisk, s.MetadataNodes...)
+	s.putFile(witnesses[0], id)
+	cluster.Stop(witnesses...)
+	s.changeDisks((*cluster.Node).RollBackDisk, s.MetadataNodes...)
+	cluster.Restart(other)
+	status, body := s.waitForAnswer(http.MethodGet, other.URL("/"+id))
+	knownbug.ExpectFailure(t, "An undetected restore of the metadata answers wrongly", func(t require.TestingT) {
+		require.NotEqual(t, http.StatusNotFound, status, body)
+	})
+}
+
+func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
+	s := startSite(t, cluster.Options{MetadataNodeCount: 3})
+	earlier := s.saveFiles(5)
+	var lost []string
+	s.loseCommandsUnnoticed(func() { lost = s.saveFiles(20) }, "history", "volumes")
+	// Two replicas would repeat the uploads before the seal.
+	cluster.Restart(append(slices.Clone(s.MetadataNodes), s.VolumeServers[0])...)
+	for volume := range listVolumes(lost) {
+		s.RunCommand("admin", "seal", volume, "--immediate")
+	}
+	cluster.Restart(s.VolumeServers...)
 	status, _ := s.waitForAnswer(http.MethodGet, s.MetadataNodes[0].URL("/dir/lookup?fileId="+lost[0]))
 	require.Equal(t, http.StatusNotFound, status, "the restore must be undetected for this test")
 	s.saveFiles(50)
