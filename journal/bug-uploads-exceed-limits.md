@@ -6,7 +6,8 @@
 
 **Cause.** Admission reserved a few KiB, and the first segment then grew to 256 KiB unchecked. A refused body was discarded for up to 10 minutes on a connection that still counted, so refusals caused further refusals.
 
-**Fix.** Every allocation of a `Content` needs room in its budget, which covers volume servers, gateways and `/submit`. A connection that only discards leaves the
+**Fix.** Every allocation of a `Content` needs room in its budget, which covers volume servers, gateways and `/submit`. That alone left 1.4 times the limit, because a buffer was counted only after its `mmap`; it is now counted before.
+A connection that only discards leaves the
 count and joins a separate one of at most 1,024; beyond that it closes half a second after its reply.
 
 **Tests.** `TestFirstSegmentsGrowOnlyWithinTheLimit` (internal/bufferpool) and `TestRefusedBodiesDoNotCountAsConnections` (internal/httpserver).

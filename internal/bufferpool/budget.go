@@ -72,8 +72,9 @@ func (b *Budget) Get(length int) *Buffer {
 	if findClass(length) >= findClass(SegmentSize) {
 		allocate = getMapped
 	}
+	// Allocating can block, and all callers that check for room meanwhile must see these bytes.
+	b.usedBytes.Add(int64(getCapacity(findClass(length))))
 	buffer := allocate(length)
 	buffer.budget = b
-	b.usedBytes.Add(int64(getCapacity(buffer.class)))
 	return buffer
 }
