@@ -177,13 +177,22 @@ func (c *volumeCommand) Run(ctx context.Context) error {
 	})
 }
 
+// exitTimeout bounds the printing of a node's fatal error, so that its supervisor restarts it even if standard error is not read.
+const exitTimeout = 5 * time.Second
+
 func runNode(ctx context.Context, nodeConfig *node.Config, newService func(node.Environment) (node.Service, error)) error {
 	nodeConfig.TuneRuntime()
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
+	signal.Ignore(syscall.SIGPIPE) // Go otherwise exits on a write to a closed standard error.
+	logger, flushLog := nodeConfig.NewLogger()
+	defer flushLog()
 	for {
-		process := &node.Node{Config: nodeConfig, Logger: nodeConfig.NewLogger(), NewService: newService, Reload: reload}
-		if err := process.Run(ctx); !errors.Is(err, node.ErrRestart) {
+		process := &node.Node{Config: nodeConfig, Logger: logger, NewService: newService, Reload: reload}
+		if err := process.Run(ctx); err == nil {
+			return nil
+		} else if !errors.Is(err, node.ErrRestart) {
+			time.AfterFunc(exitTimeout, func() { os.Exit(cli.GetExitCode(err)) })
 			return err
 		}
 		process.Logger.Warn("restarting", "reason", node.ErrRestart)

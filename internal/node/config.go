@@ -102,13 +102,17 @@ func (c *Config) hasCredentials() bool {
 	return c.CAFile+c.CertFile+c.KeyFile+c.TokenKeyFile+c.PublicCertFile != ""
 }
 
-// NewLogger returns a logger that writes to standard error.
-func (c *Config) NewLogger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
+// NewLogger returns a logger that writes to standard error without blocking, and a function to call before the process exits.
+func (c *Config) NewLogger() (logger *slog.Logger, flush func()) {
+	writer, options := newLogWriter(), &slog.HandlerOptions{Level: c.LogLevel}
+	logger = slog.New(slog.NewTextHandler(writer, options))
 	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		logger = slog.New(slog.NewJSONHandler(writer, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	go writer.copyLines(os.Stderr, func(lineCount int64) {
+		logger.Error("log lines were dropped, because standard error was not read", "line_count", lineCount)
+	})
+	return logger, writer.flush
 }
 
 // gcBallast stays reachable until the process exits. Without it, a heap of a few MiB is collected hundreds of times a second.
