@@ -10,7 +10,6 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
-	"os"
 	"time"
 )
 
@@ -92,7 +91,7 @@ func createKeyPair(template *x509.Certificate, issuer *tls.Certificate) (KeyPair
 
 // ReadCertificatePool reads the certificate authorities in a PEM file.
 func ReadCertificatePool(path string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(path)
+	text, err := readPEM(path)
 	if err != nil {
 		return nil, fmt.Errorf("read certificate authority: %w", err)
 	}

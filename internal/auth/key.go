@@ -8,7 +8,6 @@ import (
 	"encoding/pem"
 	"fmt"
 	"hash"
-	"os"
 	"strconv"
 	"sync"
 )
@@ -74,7 +73,7 @@ func EncodeKeys(keys []*Key) []byte {
 
 // ReadKeys reads a file that EncodeKeys wrote. It returns at least one key or an error.
 func ReadKeys(path string) ([]*Key, error) {
-	text, err := os.ReadFile(path)
+	text, err := readPEM(path)
 	if err != nil {
 		return nil, fmt.Errorf("read token keys: %w", err)
 	}

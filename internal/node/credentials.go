@@ -35,7 +35,7 @@ func (s *credentials) load(c *Config) error {
 	}
 	var public []tls.Certificate
 	if c.PublicCertFile != "" {
-		certificate, err := tls.LoadX509KeyPair(c.PublicCertFile, c.PublicKeyFile)
+		certificate, err := auth.ReadKeyPair(c.PublicCertFile, c.PublicKeyFile)
 		if err != nil {
 			return fmt.Errorf("read %s and %s: %w", c.PublicCertFile, c.PublicKeyFile, err)
 		}
@@ -56,7 +56,7 @@ func (s *credentials) load(c *Config) error {
 	if err != nil {
 		return err
 	}
-	certificate, err := tls.LoadX509KeyPair(c.CertFile, c.KeyFile)
+	certificate, err := auth.ReadKeyPair(c.CertFile, c.KeyFile)
 	if err != nil {
 		return fmt.Errorf("read %s and %s: %w", c.CertFile, c.KeyFile, err)
 	}
