@@ -173,7 +173,7 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// SetToken replaces Config.Token for new connections. A node closes a connection when its token expires or is revoked.
+// SetToken replaces Config.Token for all later calls. A node closes a connection when its token expires or is revoked.
 func (c *Client) SetToken(token string) { c.pool.SetToken(strings.TrimSpace(token)) }
 
 // MetadataNodes is for the packages of this module, which alone can use its result.

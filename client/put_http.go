@@ -27,7 +27,7 @@ const maxReplySize = 64 << 10
 // putRequest is an HTTP upload that can be sent to any replica, also to several at once unless its body is a stream.
 type putRequest struct {
 	pool *connectionPool
-	// requestLine and header are the request's head, except for the Host field between them.
+	// requestLine and header are the request's head, except for the fields for the replica between them.
 	requestLine string
 	header      []byte
 	body        *source
@@ -148,7 +148,7 @@ func (r *putRequest) exchange(c *connection) (FileInfo, error) {
 }
 
 func (r *putRequest) writeRequest(c *connection, accepted async.Signal) error {
-	if _, err := fmt.Fprintf(c.stream, "%sHost: %s\r\n%s", r.requestLine, c.replica.Address(), r.header); err != nil {
+	if _, err := fmt.Fprintf(c.stream, "%sHost: %s\r\n%s: %s\r\n%s", r.requestLine, c.replica.Address(), rpc.ClusterHeader, c.replica.ClusterID(), r.header); err != nil {
 		return err
 	}
 	if !r.body.isHedgeable() {

@@ -164,6 +164,7 @@ func (r *rangeReader) exchange(c *connection) (*http.Response, error) {
 	request := make([]byte, 0, 160)
 	request = append(append(append(request, "GET /"...), r.id.String()...), " HTTP/1.1\r\nHost: "...)
 	request = append(request, c.replica.Address()...)
+	request = append(append(request, "\r\n"+rpc.ClusterHeader+": "...), c.replica.ClusterID()...)
 	if !r.isWholeFile() {
 		request = strconv.AppendInt(append(request, "\r\nRange: bytes="...), r.offset, 10)
 		request = strconv.AppendInt(append(request, '-'), r.end-1, 10)

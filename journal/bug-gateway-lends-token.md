@@ -9,7 +9,7 @@
 method, and a 2xx to `CONNECT` turns HAProxy into a tunnel. Profiles and metrics never reach the cluster, so nothing compared them with the lent token's scope.
 
 **Fix.** Lending needs `lend-token`. The HTTP server refuses `CONNECT` before any handler, which covers `/readyz`, `/cluster/*` and all node types.
-A lent token permits metrics and profiles only if it states that scope. `require-token` remains, and now refuses a start with `lend-token`, so configurations that followed the manual still start.
+A lent token permits metrics and profiles only if it states that scope. `require-token` remains, and overrides `lend-token`, so configurations that followed the manual still start.
 
 **Tests.** `TestRequests/lending` (test/frontdoor) and `TestConnectIsRefused` (internal/httpserver).
 

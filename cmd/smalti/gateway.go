@@ -27,7 +27,7 @@ type gatewayCommand struct {
 	SpoolLimit    config.Size   `default:"16GiB" help:"Limit on the files in $$TMPDIR from which long uploads are sent again if their server fails. 0 keeps none."`
 
 	LendToken      bool   `group:"Security" help:"Use the gateway's token for local requests that have none. Never set it if a proxy or a tunnel can reach the gateway."`
-	RequireToken   bool   `group:"Security" help:"Refuse to start with --lend-token. A safeguard for a gateway behind a proxy."`
+	RequireToken   bool   `group:"Security" help:"Override --lend-token. A safeguard for a gateway behind a proxy."`
 	PublicCertFile string `group:"Security" type:"path" placeholder:"FILE" help:"Certificate to serve HTTPS with."`
 	PublicKeyFile  string `group:"Security" type:"path" placeholder:"FILE" help:"Private key of --public-cert-file."`
 	node.ProcessConfig
@@ -50,15 +50,13 @@ func (c *gatewayCommand) newServerConfig() (serverConfig gateway.Config, err err
 		return serverConfig, errors.New("--public-cert-file and --public-key-file must be set together")
 	case !address.IP.IsLoopback() && (c.CAFile == "" || c.PublicCertFile == ""):
 		return serverConfig, fmt.Errorf("refusing to listen on %s without --ca-file and --public-cert-file, because other machines can reach it", c.Listen)
-	case c.LendToken && c.RequireToken:
-		return serverConfig, errors.New("--lend-token and --require-token exclude each other")
 	case c.MemoryLimit < minGatewayMemory:
 		return serverConfig, fmt.Errorf("--memory-limit is %s, expected at least %s", c.MemoryLimit, minGatewayMemory)
 	case c.RetryTimeout <= 0:
 		return serverConfig, fmt.Errorf("--retry-timeout is %s, expected a positive duration", c.RetryTimeout)
 	}
 	serverConfig = gateway.Config{
-		Address: address.String(), LendToken: c.LendToken, MemoryLimit: int64(c.MemoryLimit),
+		Address: address.String(), LendToken: c.LendToken && !c.RequireToken, MemoryLimit: int64(c.MemoryLimit),
 		ReadClient: func() (client.Config, error) { return cli.NewClientConfig(&c.Connection) },
 	}
 	if c.PublicAddress != "" {

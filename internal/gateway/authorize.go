@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"crypto/subtle"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -34,6 +33,8 @@ const (
 // hosts, so it holds no token key, and has the metadata nodes verify the tokens of its callers.
 type authorizer struct {
 	metadata *rpc.Group
+	// retry repeats a call as the client repeats its own.
+	retry func(context.Context, func() error) error
 	// isSecured is false for a cluster without credentials, which permits everything.
 	isSecured  bool
 	lendsToken bool
@@ -49,8 +50,11 @@ type verification struct {
 	scope auth.Scope
 }
 
-func newAuthorizer(config Config, metadata *rpc.Group) *authorizer {
-	a := &authorizer{metadata: metadata, isSecured: config.Client.TLS != nil, lendsToken: config.LendToken, verifiedUntil: map[verification]time.Time{}}
+func newAuthorizer(config Config, store *client.Client) *authorizer {
+	a := &authorizer{
+		metadata: store.MetadataNodes(), retry: store.RetryCall,
+		isSecured: config.Client.TLS != nil, lendsToken: config.LendToken, verifiedUntil: map[verification]time.Time{},
+	}
 	_, a.port, _ = net.SplitHostPort(config.Address) // The gateway listens on it.
 	a.ownToken.Store(&config.Client.Token)
 	return a
@@ -91,7 +95,7 @@ func (a *authorizer) verifyToken(ctx context.Context, key verification) error {
 	if now.Before(expiry) {
 		return nil
 	}
-	response, err := protocol.VerifyToken.CallAny(ctx, a.metadata, &protocol.VerifyTokenRequest{Token: key.token, Scope: uint32(key.scope)})
+	response, err := callMetadata(ctx, a, protocol.VerifyToken, &protocol.VerifyTokenRequest{Token: key.token, Scope: uint32(key.scope)})
 	if err != nil {
 		return err
 	}
@@ -105,36 +109,55 @@ func (a *authorizer) verifyToken(ctx context.Context, key verification) error {
 	return nil
 }
 
+func callMetadata[Request, Response any](
+	ctx context.Context, a *authorizer, procedure rpc.Procedure[Request, Response], request *Request,
+) (response *Response, err error) {
+	err = a.retry(ctx, func() (err error) {
+		response, err = procedure.CallAny(ctx, a.metadata, request)
+		return err
+	})
+	return response, err
+}
+
 // hasShortContent is false for a compressed body, and for a form, whose part may be compressed.
 func hasShortContent(r *http.Request) bool {
 	return 0 <= r.ContentLength && r.ContentLength <= maxUnverifiedLength &&
 		r.Header.Get("Content-Encoding") == "" && !strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "multipart/")
 }
 
-// getUploadToken returns the token that the replicas will verify. It verifies that of a remote
-// caller at once if the content may be long, so that a caller without one cannot fill the buffers.
-func (a *authorizer) getUploadToken(ctx context.Context, upload *blobapi.Upload) (string, error) {
-	if !a.isSecured || upload.Token != "" && hasShortContent(upload.Request) {
-		return upload.Token, nil
+// uploadToken is the token that the replicas will verify.
+type uploadToken struct {
+	text string
+	// renew replaces a token that expires or is retired during the upload. It is nil
+	// unless the gateway knows that the request was authorized when it started.
+	renew func(context.Context) (string, error)
+}
+
+// getUploadToken verifies the caller's token at once if the content may be long, so that a caller without one cannot fill the buffers.
+func (a *authorizer) getUploadToken(ctx context.Context, upload *blobapi.Upload) (token uploadToken, err error) {
+	if token.text = upload.Token; !a.isSecured || upload.Token != "" && hasShortContent(upload.Request) {
+		return token, nil
 	}
-	target, localErr := &protocol.UploadTarget{Volume: upload.ID.Volume, BaseKey: upload.ID.BaseKey}, a.checkLocal(upload.Request)
-	switch {
-	case upload.Token == "" && localErr == nil:
-		response, err := protocol.IssueUploadToken.CallAny(ctx, a.metadata, target)
+	target := &protocol.UploadTarget{Volume: upload.ID.Volume, BaseKey: upload.ID.BaseKey}
+	issueToken := func(ctx context.Context) (string, error) {
+		response, err := callMetadata(ctx, a, protocol.IssueUploadToken, target)
 		return response.GetToken(), attributeRefusal(err)
-	case upload.Token != "" && localErr != nil:
-		_, err := protocol.VerifyToken.CallAny(ctx, a.metadata, &protocol.VerifyTokenRequest{Token: upload.Token, Upload: target})
-		if rpc.CodeOf(err) == rpc.Unimplemented { // A metadata node of release 0.1.0.
-			err = nil
-		}
-		return upload.Token, err
 	}
-	return upload.Token, localErr
+	if upload.Token != "" {
+		_, err = callMetadata(ctx, a, protocol.VerifyToken, &protocol.VerifyTokenRequest{Token: upload.Token, Upload: target})
+		if rpc.CodeOf(err) == rpc.Unimplemented { // A metadata node of release 0.1.0.
+			return token, nil
+		}
+	} else if err = a.checkLocal(upload.Request); err == nil {
+		token.text, err = issueToken(ctx)
+	}
+	token.renew = issueToken
+	return token, err
 }
 
 // checkLocal returns nil if the request may use the gateway's token.
 func (a *authorizer) checkLocal(r *http.Request) error {
-	reason := "it runs without --lend-token"
+	reason := "it runs without --lend-token, or with --require-token"
 	if a.lendsToken {
 		if reason = findRemoteEvidence(r, a.port); reason == "" {
 			return nil
@@ -170,7 +193,7 @@ func findRemoteEvidence(r *http.Request, ownPort string) string {
 
 // attributeRefusal distinguishes a refusal of the gateway's token from one of the caller's.
 func attributeRefusal(err error) error {
-	if errors.Is(err, client.ErrUnauthorized) {
+	if code := rpc.CodeOf(err); code == rpc.Unauthenticated || code == rpc.PermissionDenied {
 		return fmt.Errorf("the cluster refused the gateway's own token (--token-file): %w", err)
 	}
 	return err

@@ -5,6 +5,7 @@ package gateway
 import (
 	"context"
 	"crypto/x509"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -71,7 +72,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	}
 	readLimit := config.MemoryLimit / 4
 	s := &Server{
-		config: config, client: store, authorities: authorities, authorizer: newAuthorizer(config, store.MetadataNodes()),
+		config: config, client: store, authorities: authorities, authorizer: newAuthorizer(config, store),
 		uploader: uploader{bufferpool.NewBudget(config.MemoryLimit - readLimit)}, readBuffers: bufferpool.NewBudget(readLimit),
 	}
 	s.files = &blobapi.Handler{
@@ -153,9 +154,32 @@ func (s *Server) Reload() error {
 		return err
 	}
 	if config.TLS != nil {
+		if err := s.checkNewToken(config.Token); err != nil {
+			return fmt.Errorf("--token-file: %w", err)
+		}
 		s.authorities.Store(config.TLS.RootCAs)
 	}
 	s.client.SetToken(config.Token)
 	s.ownToken.Store(&config.Token)
+	return nil
+}
+
+// checkNewToken refuses a token that is malformed, or that the metadata nodes refuse. Their silence is no refusal.
+func (s *Server) checkNewToken(token string) error {
+	if token == *s.ownToken.Load() {
+		return nil
+	}
+	if err := auth.CheckFormat(token); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeouts.Request)
+	defer cancel()
+	// The client's connections present the previous token, which may be retired.
+	pool := rpc.NewPool(rpc.Dialer{TLS: s.config.Client.TLS, LocalAddress: s.config.Client.LocalAddress})
+	defer pool.Close()
+	request := &protocol.VerifyTokenRequest{Token: token, Scope: uint32(auth.ScopeAssign)}
+	if _, err := protocol.VerifyToken.CallAny(ctx, rpc.NewGroup(pool, s.metadata.ListAddresses()), request); rpc.CodeOf(err) == rpc.Unauthenticated {
+		return err
+	}
 	return nil
 }

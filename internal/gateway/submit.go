@@ -105,6 +105,10 @@ func (s *submitService) getClient() (_ *client.Client, err error) {
 	defer s.mutex.Unlock()
 	if s.client == nil {
 		s.config.QueueTimeout = queueTimeout
+		// All configured nodes may have been replaced since the process started.
+		if member, isLister := s.Service.(interface{ ListMetadataAddresses() []string }); isLister {
+			s.config.Addresses = member.ListMetadataAddresses()
+		}
 		s.client, err = client.New(s.config)
 	}
 	return s.client, err

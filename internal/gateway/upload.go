@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/mosaic-lens/smalti/client"
@@ -44,7 +45,7 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 	// A routine seal waits only for the uploads that a replica knows of, so a slow one must reach it before its id expires.
 	bufferingTime := max(time.Until(auth.GetExpiry(upload.Token))-httpapi.StallTimeout, minBufferingTime)
 	return s.uploader.forwardContent(upload, bufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
-		return s.client.Put(ctx, client.Assignment{ID: upload.ID.String(), Token: token}, content, attributes)
+		return s.client.PutWithRenewal(ctx, client.Assignment{ID: upload.ID.String(), Token: token.text}, content, attributes, token.renew)
 	})
 }
 
@@ -70,31 +71,66 @@ func (u uploader) forwardContent(upload *blobapi.Upload, bufferingTime time.Dura
 	if err != nil {
 		return info, err
 	}
-	prefix := u.buffers.NewContent(content.SizeHint)
-	defer prefix.Release()
-	err = u.fillPrefix(prefix, content, time.Now().Add(bufferingTime))
-	var source io.Reader = io.NewSectionReader(prefix, 0, int64(prefix.Size()))
-	switch {
-	case err == nil:
-		if err := u.buffers.Reserve(streamMemory, bufferpool.ShareStream); err != nil {
-			return info, err
-		}
-		defer u.buffers.Unreserve(streamMemory)
-		source = stream{io.MultiReader(source, content), content}
-	case !errors.Is(err, io.EOF):
-		return info, err
-	}
 	attributes := client.Attributes{Name: content.Attributes.Name, ContentType: content.Attributes.ContentType}
 	if content.HasTimestamp {
 		attributes.Timestamp = time.Unix(content.Attributes.ModifiedAt, 0)
 	}
-	saved, err := save(source, attributes)
+	saved, err := u.bufferOrStream(content, bufferingTime, func(source io.Reader) (client.FileInfo, error) { return save(source, attributes) })
 	if err != nil {
 		return info, err
 	}
 	info = convertInfo(&saved)
 	info.ID, err = fileid.Parse(saved.ID)
 	return info, err
+}
+
+// bufferOrStream calls save once, at the latest after bufferingTime.
+func (u uploader) bufferOrStream(content *blobapi.Content, bufferingTime time.Duration, save func(io.Reader) (client.FileInfo, error)) (client.FileInfo, error) {
+	prefix := u.buffers.NewContent(content.SizeHint)
+	defer prefix.Release()
+	var (
+		source    pendingReader
+		streaming sync.WaitGroup
+		info      client.FileInfo
+		streamErr error
+	)
+	saveStream := func() {
+		defer streaming.Done()
+		if streamErr = u.buffers.Reserve(streamMemory, bufferpool.ShareStream); streamErr == nil {
+			defer u.buffers.Unreserve(streamMemory)
+			info, streamErr = save(stream{&source, content})
+		}
+	}
+	source.ready.Add(1)
+	streaming.Add(1)
+	// A read of the request can block past the deadline, so the stream starts on the timer's goroutine.
+	timer := time.AfterFunc(bufferingTime, saveStream)
+	err := u.fillPrefix(prefix, content, time.Now().Add(bufferingTime))
+	buffered := io.NewSectionReader(prefix, 0, int64(prefix.Size()))
+	isStreaming := !timer.Stop()
+	if !isStreaming && errors.Is(err, io.EOF) {
+		return save(buffered)
+	} else if !isStreaming && err != nil {
+		return info, err
+	}
+	source.reader = io.MultiReader(buffered, content) // content repeats its io.EOF or its error.
+	source.ready.Done()
+	if !isStreaming {
+		saveStream()
+	}
+	streaming.Wait()
+	return info, streamErr
+}
+
+// pendingReader blocks until ready is done, and then reads from reader.
+type pendingReader struct {
+	ready  sync.WaitGroup
+	reader io.Reader
+}
+
+func (r *pendingReader) Read(buffer []byte) (int, error) {
+	r.ready.Wait()
+	return r.reader.Read(buffer)
 }
 
 // fillPrefix returns io.EOF if prefix has the whole content, and nil if that is too long or too slow, or if memory is short.

@@ -19,14 +19,19 @@ const (
 	pprofPrefix      = "/debug/pprof/"
 )
 
+var errShuttingDown = rpc.Errorf(rpc.Unavailable, "node is shutting down")
+
 // handler serves the endpoints that every node has, and passes the rest to the service.
 type handler struct {
 	service     Service
 	authorizer  Authorizer
 	upgrade     http.Handler // nil in a gateway.
+	clusterID   string       // Empty in a gateway.
 	metrics     http.Handler
 	corsOrigins []string
 	isDraining  atomic.Bool
+	// isRefusing keeps new requests from the service, late in a shutdown.
+	isRefusing atomic.Bool
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -45,6 +50,18 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case strings.HasPrefix(path, pprofPrefix):
 		h.serveAuthorized(w, r, auth.ScopeAdmin, serveProfile)
 	default:
+		h.callService(w, r)
+	}
+}
+
+func (h *handler) callService(w http.ResponseWriter, r *http.Request) {
+	switch err := rpc.CheckClusterID(r.Header.Get(rpc.ClusterHeader), h.clusterID); {
+	case err != nil:
+		httpapi.WriteError(w, err)
+	case h.isRefusing.Load():
+		w.Header().Set("Connection", "close")
+		httpapi.WriteError(w, errShuttingDown)
+	default:
 		h.service.ServeHTTP(w, r)
 	}
 }
@@ -59,7 +76,7 @@ func (h *handler) serveAuthorized(w http.ResponseWriter, r *http.Request, scope 
 
 func (h *handler) serveReadiness(w http.ResponseWriter, r *http.Request) {
 	if h.isDraining.Load() {
-		httpapi.WriteErrorStatus(w, http.StatusServiceUnavailable, "node is shutting down")
+		httpapi.WriteError(w, errShuttingDown)
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), readinessTimeout)

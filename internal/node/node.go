@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -20,6 +21,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
+
+// refusalDelay is how long a shutdown still accepts requests, whose clients may have just been sent to this node.
+const refusalDelay = 2 * time.Second
 
 // Node is one process of a cluster.
 type Node struct {
@@ -80,7 +84,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return err
 	}
 	h := &handler{
-		service: service, authorizer: environment.Auth, corsOrigins: n.Config.CORSOrigins,
+		service: service, authorizer: environment.Auth, corsOrigins: n.Config.CORSOrigins, clusterID: n.Config.ClusterID,
 		metrics: promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}),
 	}
 	if authorizer, isAuthorizer := service.(Authorizer); isAuthorizer {
@@ -154,6 +158,8 @@ func (n *Node) drain(h *handler, server *httpserver.Server) {
 	ctx, cancel := context.WithTimeout(context.Background(), n.Config.ShutdownTimeout)
 	defer cancel()
 	h.isDraining.Store(true)
+	// Drain can wait for long transfers of peers, and a request that started meanwhile would lack the time to finish.
+	defer time.AfterFunc(refusalDelay, func() { h.isRefusing.Store(true) }).Stop()
 	h.service.Drain(ctx)
 	if err := server.Shutdown(ctx); err != nil {
 		n.Logger.Warn("aborting the requests in progress", "timeout", n.Config.ShutdownTimeout, "error", err)

@@ -27,15 +27,17 @@ type clientKey struct {
 func NewPool(dialer Dialer) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
 	pool := &Pool{ctx: ctx, cancel: cancel}
+	dialer.learnedClusterID = new(atomic.Pointer[string])
 	pool.dialer.Store(&dialer)
 	return pool
 }
 
-// SetToken replaces Dialer.Token for new connections.
+// SetToken replaces Dialer.Token for all later calls. Those in progress finish on their connections.
 func (p *Pool) SetToken(token string) {
-	dialer := *p.dialer.Load()
-	dialer.Token = token
-	p.dialer.Store(&dialer)
+	if dialer := *p.dialer.Load(); dialer.Token != token {
+		dialer.Token = token
+		p.dialer.Store(&dialer)
+	}
 }
 
 // Close fails all calls, present and future.
@@ -75,12 +77,18 @@ type Client struct {
 // Address returns the node's address.
 func (c *Client) Address() string { return c.address }
 
+// ClusterID returns the cluster to which the node must belong, or "" if that is not known yet.
+func (c *Client) ClusterID() string { return c.pool.dialer.Load().getClusterID() }
+
 // start sends a request; call.done is nil if it needs no response.
 func (c *Client) start(procedure uint16, request Message, call pendingCall) {
 	current := c.connection.Load()
-	if current == nil || current.isReplaceable() {
-		if next := newConnection(); c.connection.CompareAndSwap(current, next) {
+	if dialer := c.pool.dialer.Load(); current == nil || current.isReplaceable() || current.dialer != dialer {
+		if next := newConnection(dialer); c.connection.CompareAndSwap(current, next) {
 			go next.run(c.pool, c.address)
+			if current != nil {
+				current.closeWhenIdle()
+			}
 		}
 		current = c.connection.Load()
 	}

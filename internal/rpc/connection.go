@@ -25,6 +25,7 @@ const (
 // connection is the client's side of one TCP connection. It queues requests
 // while it dials, and is not reused after it fails.
 type connection struct {
+	dialer   *Dialer
 	queue    *sendQueue
 	received atomic.Bool // Bytes arrived since the last check.
 	failure  atomic.Pointer[failure]
@@ -36,6 +37,7 @@ type connection struct {
 	watching     bool
 	sentOneWay   bool // Since the last check.
 	silentChecks int
+	isReplaced   bool
 }
 
 // pendingCall is a call that waits for its response. The zero value is no call.
@@ -49,8 +51,8 @@ type failure struct {
 	time time.Time
 }
 
-func newConnection() *connection {
-	return &connection{queue: newSendQueue(), pending: map[uint64]pendingCall{}}
+func newConnection(dialer *Dialer) *connection {
+	return &connection{dialer: dialer, queue: newSendQueue(), pending: map[uint64]pendingCall{}}
 }
 
 func (c *connection) isReplaceable() bool {
@@ -73,16 +75,29 @@ func (c *connection) start(procedure uint16, request Message, call pendingCall) 
 	} else {
 		c.sentOneWay = true
 	}
-	if !c.watching && c.watchdog != nil {
-		c.watching = true
-		c.watchdog.Reset(checkInterval)
-	}
+	c.startWatchdog()
 	c.mutex.Unlock()
 
 	if err := c.queue.push(h, request, maxQueuedBytes); err != nil && c.takePending(h.callID).done != nil {
 		return err
 	}
 	return nil
+}
+
+// startWatchdog needs the mutex. A connection that is still dialing starts it afterwards.
+func (c *connection) startWatchdog() {
+	if !c.watching && c.watchdog != nil {
+		c.watching = true
+		c.watchdog.Reset(checkInterval)
+	}
+}
+
+// closeWhenIdle makes the watchdog close the connection once no call is pending.
+func (c *connection) closeWhenIdle() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isReplaced = true
+	c.startWatchdog()
 }
 
 func (c *connection) takePending(callID uint64) pendingCall {
@@ -94,7 +109,7 @@ func (c *connection) takePending(callID uint64) pendingCall {
 }
 
 func (c *connection) run(pool *Pool, address string) {
-	socket, err := pool.dialer.Load().dial(pool.ctx, address, "")
+	socket, err := c.dialer.dial(pool.ctx, address, "")
 	if err != nil {
 		c.fail(err)
 		return
@@ -176,7 +191,7 @@ func (c *connection) findRecycler(callID uint64, size int) *Recycler {
 	return c.pending[callID].recycler
 }
 
-// checkLiveness returns false if the peer has been silent for too long. It
+// checkLiveness returns false if the peer has been silent for too long, or closeWhenIdle applies. It
 // leaves the watchdog stopped on a connection that expects nothing.
 func (c *connection) checkLiveness() bool {
 	c.mutex.Lock()
@@ -185,7 +200,7 @@ func (c *connection) checkLiveness() bool {
 	if c.received.Swap(false) {
 		c.silentChecks = 0
 	}
-	if c.silentChecks >= maxSilentChecks {
+	if c.silentChecks >= maxSilentChecks || c.isReplaced && len(c.pending) == 0 {
 		return false
 	}
 	needsPing := c.silentChecks > 0 || c.sentOneWay

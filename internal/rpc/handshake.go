@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,13 +21,15 @@ const (
 	// Path is the URL path at which a node serves its Server.
 	Path = "/rpc"
 
+	// ClusterHeader names the cluster for which a request is meant, and in the reply to an upgrade that of the node.
+	ClusterHeader = "Smalti-Cluster"
+
 	// ALPNProtocol is offered in the TLS handshake, and never selected. It lets a busy node put that handshake first.
 	ALPNProtocol = "smalti-rpc"
 
 	// protocolName carries the wire format's version.
-	protocolName  = "smalti-rpc/1"
-	clusterHeader = "Smalti-Cluster"
-	streamHeader  = "Smalti-Stream"
+	protocolName = "smalti-rpc/1"
+	streamHeader = "Smalti-Stream"
 
 	// connectTimeout is below TCP's first SYN retransmission of one second, so a
 	// new attempt finds a healed link sooner than the kernel would.
@@ -36,7 +39,7 @@ const (
 
 // Dialer holds what a process needs to connect to nodes.
 type Dialer struct {
-	// ClusterID, if not empty, makes a node of another cluster refuse the connection.
+	// ClusterID makes a node of another cluster refuse the connection. The default is that of the first node that accepts one.
 	ClusterID string
 	// Token is sent as a bearer credential if it is not empty.
 	Token string
@@ -48,6 +51,34 @@ type Dialer struct {
 	Control func(network, address string, socket syscall.RawConn) error
 	// Connect, if not nil, replaces TCP, as a simulated network does.
 	Connect func(ctx context.Context, address string) (net.Conn, error)
+
+	// learnedClusterID is shared by the successive dialers of a Pool.
+	learnedClusterID *atomic.Pointer[string]
+}
+
+func (d *Dialer) getClusterID() string {
+	if learned := d.learnedClusterID.Load(); learned != nil {
+		return *learned
+	}
+	return d.ClusterID
+}
+
+// learnClusterID takes the id in a node's reply, which is empty before release 0.3.0. It
+// fails if a concurrent handshake has reached another cluster first.
+func (d *Dialer) learnClusterID(id string) error {
+	if id == "" {
+		return nil
+	}
+	d.learnedClusterID.CompareAndSwap(nil, &id)
+	return CheckClusterID(d.getClusterID(), id)
+}
+
+// CheckClusterID returns a Misdirected error unless expectedID is empty or a node's actualID.
+func CheckClusterID(expectedID, actualID string) error {
+	if expectedID != "" && expectedID != actualID {
+		return Errorf(Misdirected, "this node belongs to cluster %s, not to cluster %q", actualID, expectedID)
+	}
+	return nil
 }
 
 func (d *Dialer) connect(ctx context.Context, address, stream string) (net.Conn, error) {
@@ -116,7 +147,7 @@ func (d *Dialer) upgrade(conn net.Conn, address, stream string) error {
 	}
 	request.Header = http.Header{
 		"Connection": {"Upgrade"}, "Upgrade": {protocolName},
-		clusterHeader: {d.ClusterID}, streamHeader: {stream},
+		ClusterHeader: {d.getClusterID()}, streamHeader: {stream},
 	}
 	if d.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+d.Token)
@@ -129,10 +160,12 @@ func (d *Dialer) upgrade(conn net.Conn, address, stream string) error {
 		return Errorf(Unavailable, "handshake with %s: %w", address, err)
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusSwitchingProtocols {
+	var cause error
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		cause = DecodeHTTPError(response)
+	} else if cause = d.learnClusterID(response.Header.Get(ClusterHeader)); cause == nil {
 		return nil
 	}
-	cause := DecodeHTTPError(response)
 	code := CodeOf(cause)
 	if code != Unauthenticated && code != PermissionDenied {
 		code = Unavailable // Any other refusal concerns this node, not the call.
@@ -145,8 +178,8 @@ func (s *Server) checkUpgrade(request *http.Request) (Grant, error) {
 	if name := request.Header.Get("Upgrade"); name != protocolName {
 		return Grant{}, Errorf(InvalidArgument, "protocol %q is not supported: this node speaks %s", name, protocolName)
 	}
-	if id := request.Header.Get(clusterHeader); id != "" && id != s.clusterID {
-		return Grant{}, Errorf(Misdirected, "this node belongs to cluster %s, not to cluster %q", s.clusterID, id)
+	if err := CheckClusterID(request.Header.Get(ClusterHeader), s.clusterID); err != nil {
+		return Grant{}, err
 	}
 	return s.authorize(request)
 }
@@ -160,13 +193,13 @@ func refuseUpgrade(writer http.ResponseWriter, err error) {
 
 // acceptUpgrade may discard the server's read buffer, because a client sends
 // nothing after its request until it has read the response.
-func acceptUpgrade(writer http.ResponseWriter) (net.Conn, error) {
+func acceptUpgrade(writer http.ResponseWriter, clusterID string) (net.Conn, error) {
 	conn, _, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
 		return nil, err
 	}
 	if err = conn.SetDeadline(time.Time{}); err == nil {
-		_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", protocolName)
+		_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", protocolName, ClusterHeader, clusterID)
 	}
 	if err != nil {
 		_ = conn.Close()

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -101,8 +102,9 @@ func orderAttempts(clients []*Client) (ordered []*Client, initialCount int) {
 // hedger allows it or a call fails with a node-specific code. It returns
 // the first other outcome, or an error once every client has failed. After
 // Misdirected the list is stale, so it waits only briefly for the rest. After Overloaded it
-// skips the nodes that are overloaded too, so that a refusal does not multiply the load. The
-// procedure must be safe to execute more than once.
+// skips the nodes that are overloaded too, so that a refusal does not multiply the load. A node that missed
+// a key rotation refuses valid tokens, so Unauthenticated is the result only if half of the nodes report it.
+// The procedure must be safe to execute more than once.
 func (p Procedure[Request, Response]) CallHedged(
 	ctx context.Context, hedger *Hedger, clients []*Client, request *Request,
 ) (*Response, error) {
@@ -116,12 +118,13 @@ func (p Procedure[Request, Response]) CallHedged(
 		latency  time.Duration
 	}
 	clients, initialCount := orderAttempts(clients)
+	nodeCount := len(clients)
 	attempts := make(chan attempt, len(clients))
 	delay := hedger.Delay()
 	timer := time.NewTimer(hedger.getSilenceDelay(delay))
 	defer timer.Stop()
 
-	var startedCount, failedCount int
+	var startedCount, failedCount, refusalCount int
 	var lastStartTime time.Time
 	startNext := func() {
 		index, startTime := startedCount, time.Now()
@@ -152,7 +155,7 @@ func (p Procedure[Request, Response]) CallHedged(
 			hedger.hedgeCount.Add(-1)
 		}
 	}()
-	var lastError error
+	var lastError, refusal error
 	for failedCount < len(clients) {
 		select {
 		case result := <-attempts:
@@ -160,6 +163,13 @@ func (p Procedure[Request, Response]) CallHedged(
 				// Only the winner is a sample. The late replies of a node that returns
 				// would lengthen the delay just when that node may fail again.
 				hedger.observe(min(result.latency, 2*delay))
+			}
+			if CodeOf(result.err) == Unauthenticated {
+				failedCount++
+				if refusal, refusalCount = result.err, refusalCount+1; 2*refusalCount > nodeCount {
+					return nil, refusal
+				}
+				break
 			}
 			if !CodeOf(result.err).IsNodeSpecific() {
 				if result.index >= initialCount {
@@ -217,6 +227,12 @@ func (p Procedure[Request, Response]) CallHedged(
 			timer.Reset(maxHedgeDelay)
 		}
 	}
+	switch {
+	case 2*refusalCount >= nodeCount:
+		return nil, refusal
+	case refusal != nil:
+		return nil, fmt.Errorf("%w (another node: %s)", lastError, refusal.Error())
+	}
 	return nil, lastError
 }
 
@@ -238,6 +254,14 @@ func NewGroup(pool *Pool, addresses []string) *Group {
 
 // Clients returns the members in order of preference. The caller must not modify the slice.
 func (g *Group) Clients() []*Client { return *g.clients.Load() }
+
+// ListAddresses returns the addresses of the members.
+func (g *Group) ListAddresses() (addresses []string) {
+	for _, client := range g.Clients() {
+		addresses = append(addresses, client.address)
+	}
+	return addresses
+}
 
 // SetAddresses replaces the members, unless addresses is empty or names the present ones.
 func (g *Group) SetAddresses(addresses []string) {

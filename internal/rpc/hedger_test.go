@@ -22,9 +22,9 @@ const (
 // returns how many requests each node has after a further duration.
 func startBacklog(t *testing.T) (clients []*Client, countAttempts func(time.Duration) []int) {
 	for range 3 {
-		client := new(Client)
+		client := &Client{pool: new(Pool)}
 		client.answeredAt.Store(int64(time.Since(processStart))) // Virtual time begins before the process.
-		client.connection.Store(newConnection())
+		client.connection.Store(newConnection(nil))
 		clients = append(clients, client)
 	}
 	hedger := &Hedger{MinDelay: testHedgeDelay}
@@ -121,9 +121,9 @@ func TestCallToASilentNodeIsHedgedSoonerThanToASlowOne(t *testing.T) {
 	const mean, deviation = 20 * time.Millisecond, 5 * time.Millisecond
 	for lastAnswerTime, expected := range map[time.Duration]time.Duration{0: mean + 4*deviation, mean + 3*deviation: 2*mean + 4*deviation} {
 		synctest.Test(t, func(t *testing.T) {
-			clients, hedger := []*Client{{}, {}}, new(Hedger)
+			clients, hedger := []*Client{{pool: new(Pool)}, {pool: new(Pool)}}, new(Hedger)
 			for _, client := range clients {
-				client.connection.Store(newConnection())
+				client.connection.Store(newConnection(nil))
 			}
 			hedger.mean.Store(int64(mean))
 			hedger.deviation.Store(int64(deviation))

@@ -94,7 +94,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		refuseUpgrade(writer, err)
 		return
 	}
-	conn, err := acceptUpgrade(writer)
+	conn, err := acceptUpgrade(writer, s.clusterID)
 	if err != nil {
 		return
 	}

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -110,19 +109,9 @@ func TestPublicNamesAndReload(t *testing.T) {
 			require.Equal(t, expected, isRequested, name)
 		}
 	})
-	reload := func(nodes ...*cluster.Node) {
-		for _, node := range nodes {
-			countReloads := func() int {
-				return strings.Count(readFile(t, filepath.Join(d.Directory, node.Name()+".restarted.log")), "reloaded the credentials")
-			}
-			previousCount := countReloads()
-			require.NoError(t, syscall.Kill(node.PID, syscall.SIGHUP))
-			cluster.WaitUntil(t, waitTimeout, "the reload", func() bool { return countReloads() > previousCount })
-		}
-	}
 	t.Run("access log", func(t *testing.T) {
 		require.NoError(t, os.Rename(logPath, logPath+".1"))
-		reload(d.gateway)
+		d.reloadNodes(t, reloadedMessage, d.gateway)
 		d.connectToGateway(t).send("POST", "/a%0Ab?jwt="+d.Token, "body").expect(404, "")
 		cluster.WaitUntil(t, waitTimeout, "the record", func() bool {
 			return strings.Contains(readFile(t, logPath), `"method":"POST","path":"/a\nb","status":404,"request_bytes":4`)
@@ -133,7 +122,7 @@ func TestPublicNamesAndReload(t *testing.T) {
 		c := d.connectToGateway(t)
 		for _, step := range []string{"add", "activate", "retire"} {
 			d.RunCommand("rotate-key", step, "--setup-dir", d.getSetupPath(""))
-			reload(append(d.Nodes(), d.gateway)...)
+			d.reloadNodes(t, reloadedMessage, append(d.Nodes(), d.gateway)...)
 			c.send("POST", "/submit", "x").expect(201, "")
 		}
 		c.send("DELETE", "/"+c.send("GET", "/dir/assign", "").decode().FID, "", bearer(d.Token)...).expect(401, "retired")
