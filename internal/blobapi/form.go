@@ -1,27 +1,30 @@
 package blobapi
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"io"
 	"mime"
 	"mime/multipart"
+	"net"
 	"net/http"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 const (
-	// maxFieldSize is the longest first part without a file name that may be a form field and not the file.
-	maxFieldSize = 16 << 10
+	// fieldChunkSize is the step in which a first part without a file name is buffered.
+	fieldChunkSize = 16 << 10
+	// fileFieldName is the name that SeaweedFS's clients give to the file's part.
+	fileFieldName = "file"
 	// maxPartHeaderSize bounds the headers of a part. The limit of multipart.Reader is 10 MiB.
 	maxPartHeaderSize = 16 << 10
-	headerReadSize    = 512
 )
 
 var (
 	errAmbiguousForm = rpc.Errorf(rpc.InvalidArgument,
-		"the multipart body has several parts: the file's needs a filename, and a field before it at most %d bytes", maxFieldSize)
+		"the multipart body has several parts: the file's needs a filename, and the others may have at most %d bytes", maxFormOverhead)
 	errPartHeaderTooLarge = rpc.Errorf(rpc.TooLarge, "the headers of a part of the multipart body exceed the limit of %d bytes", maxPartHeaderSize)
 )
 
@@ -46,7 +49,7 @@ func newFormReader(body io.Reader, contentType string, memory *reservation) (*fo
 	if err != nil || boundary == "" {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "Content-Type %q has no multipart boundary", contentType)
 	}
-	f := &formReader{body: formBody{source: body, closingDelimiter: "--" + boundary + "--", memory: memory}}
+	f := &formReader{body: formBody{source: bufio.NewReader(body), closingDelimiter: "--" + boundary + "--", memory: memory}}
 	f.parts = multipart.NewReader(&f.body, boundary)
 	return f, memory.grow(formMemory)
 }
@@ -57,11 +60,11 @@ func (f *formReader) readNextPart() (formPart, error) {
 		return formPart{}, io.EOF
 	}
 	if f.current != nil {
-		_ = f.current.Close() // It discards the content. NextPart reports a failure to read.
+		_ = f.current.Close() // It discards the content. NextRawPart reports a failure to read.
 	}
 	var err error
 	f.body.isInHeaders, f.body.headerBytes = true, 0
-	f.current, err = f.parts.NextPart()
+	f.current, err = f.parts.NextRawPart() // NextPart would decode quoted-printable content.
 	f.body.isInHeaders = false
 	switch err = cmp.Or(f.body.headerErr, err); {
 	case err == io.EOF: //nolint:errorlint // An error that wraps io.EOF is a truncation.
@@ -93,20 +96,37 @@ func (f *formReader) findFile() (formPart, error) {
 			f.isFileNamed = true
 			return part, nil
 		case partCount == 0:
-			if err := f.body.memory.grow(maxFieldSize); err != nil {
-				return part, err
-			}
-			value, err := io.ReadAll(io.LimitReader(part.content, maxFieldSize+1))
-			if err != nil {
-				return part, describeBodyError(err)
-			}
-			first = formPart{header: part.header, content: bytes.NewReader(value)}
-			if len(value) > maxFieldSize {
-				first.content = io.MultiReader(first.content, part.content)
-				return first, nil
+			first = part
+			if mayBeField, err := f.bufferField(&first); !mayBeField {
+				return first, err
 			}
 		}
 	}
+}
+
+// bufferField reads a first part without a file name, which is the file unless another part follows.
+// It stops, and returns false, when the part is too long for a field.
+func (f *formReader) bufferField(part *formPart) (mayBeField bool, err error) {
+	maxSize := maxFormOverhead
+	if _, parameters, _ := mime.ParseMediaType(part.header.Get("Content-Disposition")); parameters["name"] == fileFieldName {
+		maxSize = fieldChunkSize
+	}
+	var chunks net.Buffers
+	for range maxSize / fieldChunkSize {
+		if err := f.body.memory.grow(fieldChunkSize); err != nil {
+			return false, err
+		}
+		chunk, err := io.ReadAll(io.LimitReader(part.content, fieldChunkSize))
+		if err != nil {
+			return false, describeBodyError(err)
+		}
+		if chunks = append(chunks, chunk); len(chunk) < fieldChunkSize {
+			part.content = &chunks
+			return true, nil
+		}
+	}
+	part.content = io.MultiReader(&chunks, part.content)
+	return false, nil
 }
 
 // checkEnd reads the parts after the file.
@@ -126,15 +146,17 @@ func (f *formReader) checkEnd() error {
 	}
 }
 
-// formBody adds two checks to the input of a multipart.Reader. It bounds the headers of a part. And it
-// returns io.EOF only directly after the closing delimiter: multipart.Reader would report a body that ends
-// in the headers of a part as complete.
+// formBody is the input of a multipart.Reader. It bounds the headers of a part, and replaces the control characters
+// in them, which that would refuse. And it returns io.EOF only directly after the closing delimiter:
+// multipart.Reader would report a body that ends in the headers of a part as complete.
 type formBody struct {
-	source           io.Reader
+	source           *bufio.Reader
 	memory           *reservation
 	closingDelimiter string
 	// tail has the last bytes that were read: enough for closingDelimiter and padding after it.
 	tail []byte
+	// isLinePending means that the last read ended within a line that getReadLength must end at.
+	isLinePending bool
 
 	isInHeaders bool
 	headerBytes int
@@ -148,12 +170,14 @@ func (b *formBody) Read(buffer []byte) (int, error) {
 	if b.headerErr != nil {
 		return 0, b.headerErr
 	}
-	if b.isInHeaders {
-		// A short read keeps the content after the headers out of their count.
-		buffer = buffer[:min(len(buffer), headerReadSize)]
+	var count int
+	_, err := b.source.Peek(1)
+	if err == nil {
+		available, _ := b.source.Peek(min(len(buffer), b.source.Buffered()))
+		count, _ = b.source.Read(buffer[:b.getReadLength(available)]) // The bytes are buffered.
 	}
-	count, err := b.source.Read(buffer)
 	if b.isInHeaders {
+		b.replaceControlCharacters(buffer[:count])
 		b.headerBytes += count
 		b.headerErr = b.memory.grow(2*count + bytes.Count(buffer[:count], []byte{'\n'})*headerLineMemory)
 	}
@@ -164,4 +188,35 @@ func (b *formBody) Read(buffer []byte) (int, error) {
 		err = io.ErrUnexpectedEOF
 	}
 	return count, err
+}
+
+// getReadLength ends a read after each header line, and after each line that may be a delimiter. multipart.Reader
+// thus cannot read ahead, and isInHeaders is set for all headers and for no content.
+func (b *formBody) getReadLength(available []byte) int {
+	lineStart := 0
+	startsDashedLine := bytes.HasSuffix(b.tail, []byte("\n")) && bytes.HasPrefix(available, []byte("-"))
+	if !b.isInHeaders && !b.isLinePending && !startsDashedLine {
+		if lineStart = bytes.Index(available, []byte("\n-")) + 1; lineStart == 0 {
+			return len(available)
+		}
+	}
+	lineLength := bytes.IndexByte(available[lineStart:], '\n') + 1
+	if b.isLinePending = lineLength == 0; b.isLinePending {
+		return len(available)
+	}
+	return lineStart + lineLength
+}
+
+// replaceControlCharacters takes the bytes that were read last, and keeps their line break.
+func (b *formBody) replaceControlCharacters(line []byte) {
+	for index, character := range line {
+		rest := line[index+1:]
+		if character == '\r' && len(rest) == 0 {
+			rest, _ = b.source.Peek(1) // The next read fails too.
+		}
+		isLineBreak := character == '\n' || character == '\r' && bytes.HasPrefix(rest, []byte("\n"))
+		if (character < ' ' || character == 0x7f) && character != '\t' && !isLineBreak {
+			line[index] = '_'
+		}
+	}
 }

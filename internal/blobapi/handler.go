@@ -63,6 +63,12 @@ func (h *Handler) serveDelete(w http.ResponseWriter, r fileRequest) (int64, erro
 	if err := h.Backend.AuthorizeDelete(r.Request, r.id); err != nil {
 		return 0, err
 	}
+	if isMet, err := h.checkConditions(r); err != nil {
+		return 0, err
+	} else if !isMet {
+		httpapi.WriteErrorStatus(w, http.StatusPreconditionFailed, "the file fails If-Match, If-None-Match or If-Unmodified-Since, and was not deleted")
+		return 0, nil
+	}
 	size, err := h.Backend.DeleteFile(r.Context(), r.id)
 	if err == nil {
 		httpapi.WriteJSON(w, r.Request, http.StatusAccepted, map[string]int64{"size": size})

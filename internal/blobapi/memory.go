@@ -4,8 +4,8 @@ import "github.com/mosaic-lens/smalti/internal/bufferpool"
 
 // The memory that parsing an upload allocates, in bytes.
 const (
-	// formMemory covers a multipart.Reader and its buffer.
-	formMemory = 5 << 10
+	// formMemory covers a multipart.Reader and the two buffers of its input.
+	formMemory = 9 << 10
 	// headerLineMemory covers the map entry of one header of a part, without its text.
 	headerLineMemory = 128
 	// gzipMemory covers the window and the tables of a gzip.Reader.

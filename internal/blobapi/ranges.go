@@ -33,7 +33,8 @@ func predictRange(r *http.Request) Range {
 }
 
 // normalizeRangeHeader rewrites the ranges for which http.ServeContent departs from RFC 9110, section 14.
-// It removes a header with an unknown unit, and turns a suffix that selects no byte into an unsatisfiable range.
+// It removes a header with an unknown unit, limits a last position to 63 bits,
+// and turns a suffix that selects no byte into an unsatisfiable range.
 func normalizeRangeHeader(header http.Header, size int64) {
 	list, isBytes := strings.CutPrefix(strings.ToLower(header.Get("Range")), rangeUnit)
 	if !isBytes {
@@ -42,12 +43,14 @@ func normalizeRangeHeader(header http.Header, size int64) {
 	}
 	ranges := strings.Split(list, ",")
 	for index, text := range ranges {
-		lengthText, isSuffix := strings.CutPrefix(strings.TrimSpace(text), "-")
-		if !isSuffix {
-			continue
-		}
-		if length, err := strconv.ParseInt(strings.TrimSpace(lengthText), 10, 64); err == nil && min(length, size) == 0 {
+		firstText, lastText, _ := strings.Cut(strings.TrimSpace(text), "-")
+		last, err := strconv.ParseInt(strings.TrimSpace(lastText), 10, 64)
+		switch {
+		case err != nil && last != math.MaxInt64:
+		case firstText == "" && min(last, size) == 0:
 			ranges[index] = strconv.FormatInt(size, 10) + "-"
+		case err != nil:
+			ranges[index] = firstText + "-" + strconv.FormatInt(last, 10)
 		}
 	}
 	header["Range"][0] = rangeUnit + strings.Join(ranges, ",")

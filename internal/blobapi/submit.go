@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 // Submitter saves the file of a /submit request.
@@ -32,6 +33,9 @@ func (h *Handler) ServeSubmit(w http.ResponseWriter, r *http.Request, submitter 
 	query, err := httpapi.ParseQuery(r)
 	if err != nil {
 		return 0, err
+	}
+	if query.Get("contentType") != "" {
+		return 0, rpc.Errorf(rpc.InvalidArgument, "parameter \"contentType\" is not supported: it restricts the token of /dir/assign; send the type as Content-Type")
 	}
 	upload := &Upload{Request: r, handler: h, writer: w, query: query}
 	defer upload.content.memory.release()

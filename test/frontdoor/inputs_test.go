@@ -30,6 +30,8 @@ func TestRequests(t *testing.T) {
 	d.runOnBothRoutes(t, "ranges", testRanges)
 	d.runOnBothRoutes(t, "error codes", testErrorCodes)
 	d.runOnBothRoutes(t, "early replies", testEarlyReplies)
+	d.runOnBothRoutes(t, "conditional delete", testConditionalDelete)
+	d.runOnBothRoutes(t, "long range", testRangeBeyond63Bits)
 	d.runOnBothRoutes(t, "batches", testBatches)
 	d.runOnBothRoutes(t, "token limits", testTokenLimits)
 	d.runOnBothRoutes(t, "assign scope", testAssignScope)
@@ -253,6 +255,26 @@ func (d *deployment) testSubmit(t *testing.T) {
 			c.send("POST", "/submit", form[:len(form)-20], bearer(d.Token, formHeaders...)...).expect(400, "truncated")
 		}
 		c.send("POST", "/submit", "x", bearer("wrong")...).expectCode(401, "unauthenticated")
+		c.send("POST", "/submit?contentType=image/*", "x", bearer(d.Token)...).expect(400, "contentType")
 		c.send("GET", "/submit", "").expectCode(405, "method_not_allowed")
 	}
+}
+
+func testConditionalDelete(c caller) {
+	f := c.save("x")
+	etag := f.get().Header.Get("Etag")
+	for _, condition := range [][]string{{"If-Match", `"other"`}, {"If-None-Match", etag}, {"If-Unmodified-Since", "Sat, 01 Jan 2000 00:00:00 GMT"}} {
+		c.send("DELETE", f.getURL(), "", bearer(c.Token, condition...)...).expectCode(412, "precondition_failed")
+	}
+	f.get().expectContent(200, "x")
+	for range 2 {
+		c.send("DELETE", f.getURL(), "", bearer(c.Token, "If-Match", etag)...).expect(202, "")
+		f.get().expect(404, "")
+	}
+}
+
+func testRangeBeyond63Bits(c caller) {
+	f := c.save("photo")
+	f.get("Range", "bytes=1-18446744073709551615").expectContent(206, "hoto")
+	f.get("Range", "bytes=-18446744073709551615").expectContent(206, "photo")
 }
