@@ -66,8 +66,10 @@ type ClusterStatus struct {
 	UnavailableCopyCount uint64 `protobuf:"varint,23,opt,name=unavailable_copy_count,json=unavailableCopyCount,proto3" json:"unavailable_copy_count,omitempty"`
 	// The part of move_count that makes no progress.
 	StalledMoveCount uint32 `protobuf:"varint,24,opt,name=stalled_move_count,json=stalledMoveCount,proto3" json:"stalled_move_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Of the reachable disks that are not draining. A file system that disks share counts once.
+	FreeBytes     uint64 `protobuf:"varint,25,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -257,6 +259,13 @@ func (x *ClusterStatus) GetUnavailableCopyCount() uint64 {
 func (x *ClusterStatus) GetStalledMoveCount() uint32 {
 	if x != nil {
 		return x.StalledMoveCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
 	}
 	return 0
 }
@@ -1765,7 +1774,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\x0fsmalti.protocol\x1a internal/protocol/metadata.proto\"\xb4\b\n" +
+	"\x1dinternal/protocol/admin.proto\x12\x0fsmalti.protocol\x1a internal/protocol/metadata.proto\"\xd3\b\n" +
 	"\rClusterStatus\x127\n" +
 	"\aservers\x18\x01 \x03(\v2\x1d.smalti.protocol.ServerStatusR\aservers\x12&\n" +
 	"\x0flive_file_count\x18\x02 \x01(\x04R\rliveFileCount\x122\n" +
@@ -1793,7 +1802,9 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x0ecreation_error\x18\x16 \x01(\tR\rcreationError\x12+\n" +
 	"\x11uncommitted_bytes\x18\x1e \x01(\x04R\x10uncommittedBytes\x124\n" +
 	"\x16unavailable_copy_count\x18\x17 \x01(\x04R\x14unavailableCopyCount\x12,\n" +
-	"\x12stalled_move_count\x18\x18 \x01(\rR\x10stalledMoveCount\"\xdb\x01\n" +
+	"\x12stalled_move_count\x18\x18 \x01(\rR\x10stalledMoveCount\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x19 \x01(\x04R\tfreeBytes\"\xdb\x01\n" +
 	"\n" +
 	"Redundancy\x12/\n" +
 	"\x14no_copy_volume_count\x18\x01 \x01(\x04R\x11noCopyVolumeCount\x121\n" +

@@ -824,6 +824,9 @@ type DiskStatus struct {
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The length of the prefix of path at which the disk's file system is mounted, or 0 if unknown.
 	MountPointLength uint32 `protobuf:"varint,7,opt,name=mount_point_length,json=mountPointLength,proto3" json:"mount_point_length,omitempty"`
+	// The device number of that file system, or 0 if unknown, and the free space that all its disks share. Only the status reads them.
+	FileSystemDevice    uint64 `protobuf:"varint,8,opt,name=file_system_device,json=fileSystemDevice,proto3" json:"file_system_device,omitempty"`
+	FileSystemFreeBytes uint64 `protobuf:"varint,9,opt,name=file_system_free_bytes,json=fileSystemFreeBytes,proto3" json:"file_system_free_bytes,omitempty"`
 	// The content of sealed volumes that is neither committed nor deleted, and is kept.
 	UncommittedBytes uint64 `protobuf:"varint,13,opt,name=uncommitted_bytes,json=uncommittedBytes,proto3" json:"uncommitted_bytes,omitempty"`
 	// The content that may be saved files and that the metadata lacks, as after a recovery without this disk.
@@ -907,6 +910,20 @@ func (x *DiskStatus) GetReason() string {
 func (x *DiskStatus) GetMountPointLength() uint32 {
 	if x != nil {
 		return x.MountPointLength
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetFileSystemDevice() uint64 {
+	if x != nil {
+		return x.FileSystemDevice
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetFileSystemFreeBytes() uint64 {
+	if x != nil {
+		return x.FileSystemFreeBytes
 	}
 	return 0
 }
@@ -1557,7 +1574,7 @@ type HeartbeatRequest struct {
 	ReplicaDigest uint64 `protobuf:"fixed64,6,opt,name=replica_digest,json=replicaDigest,proto3" json:"replica_digest,omitempty"`
 	// The Sync cursor, which heartbeats advance on a server that has no reads.
 	Cursor uint64 `protobuf:"varint,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The server is shutting down, and should get no more assigns.
+	// The server is shutting down or cannot be called, and should get no more assigns.
 	Leaving bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// When the server's certificate expires, or 0 without TLS.
 	CertificateExpiryUnix int64 `protobuf:"varint,9,opt,name=certificate_expiry_unix,json=certificateExpiryUnix,proto3" json:"certificate_expiry_unix,omitempty"`
@@ -2768,7 +2785,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\vretry_index\x18\x06 \x01(\x04R\n" +
 	"retryIndex\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xc7\x02\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xaa\x03\n" +
 	"\n" +
 	"DiskStatus\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12%\n" +
@@ -2778,7 +2795,9 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x123\n" +
 	"\x06health\x18\x05 \x01(\x0e2\x1b.smalti.protocol.DiskHealthR\x06health\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12,\n" +
-	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\x12+\n" +
+	"\x12mount_point_length\x18\a \x01(\rR\x10mountPointLength\x12,\n" +
+	"\x12file_system_device\x18\b \x01(\x04R\x10fileSystemDevice\x123\n" +
+	"\x16file_system_free_bytes\x18\t \x01(\x04R\x13fileSystemFreeBytes\x12+\n" +
 	"\x11uncommitted_bytes\x18\r \x01(\x04R\x10uncommittedBytes\x12#\n" +
 	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\"\xec\x04\n" +
 	"\x06Volume\x12\x0e\n" +

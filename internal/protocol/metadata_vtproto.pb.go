@@ -642,6 +642,16 @@ func (m *DiskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
+	if m.FileSystemFreeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileSystemFreeBytes))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.FileSystemDevice != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileSystemDevice))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MountPointLength != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MountPointLength))
 		i--
@@ -2810,6 +2820,12 @@ func (m *DiskStatus) SizeVT() (n int) {
 	}
 	if m.MountPointLength != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MountPointLength))
+	}
+	if m.FileSystemDevice != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileSystemDevice))
+	}
+	if m.FileSystemFreeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileSystemFreeBytes))
 	}
 	if m.UncommittedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncommittedBytes))
@@ -5203,6 +5219,44 @@ func (m *DiskStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MountPointLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemDevice", wireType)
+			}
+			m.FileSystemDevice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileSystemDevice |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemFreeBytes", wireType)
+			}
+			m.FileSystemFreeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileSystemFreeBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11587,6 +11641,44 @@ func (m *DiskStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MountPointLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemDevice", wireType)
+			}
+			m.FileSystemDevice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileSystemDevice |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemFreeBytes", wireType)
+			}
+			m.FileSystemFreeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileSystemFreeBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
