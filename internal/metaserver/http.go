@@ -89,7 +89,7 @@ func (s *Server) serveDroppedFile(w http.ResponseWriter, r *http.Request, id fil
 		httpapi.WriteJSON(w, r, http.StatusAccepted, json.RawMessage(`{"size":0}`))
 		return nil
 	case http.MethodPut, http.MethodPost:
-		return rpc.Errorf(rpc.Gone, "file %s was deleted with its volume", id)
+		return rpc.Errorf(rpc.Sealed, "the volume of file %s was dropped: %s", id, rpc.SealedMarker)
 	}
 	return rpc.Errorf(rpc.NotFound, "file %s not found: it was deleted with its volume", id)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -105,9 +106,12 @@ func TestSealedVolumeConfirmsOnlySavedFiles(t *testing.T) {
 	})
 	call(c, 1, protocol.Delete, &protocol.DeleteRequest{Files: packFile(saved)})
 	c.waitUntil("the volume is dropped", func() bool { return call(c, 2, protocol.Lookup, &protocol.LookupRequest{Volume: run.Volume}).Dropped })
-	for method, expected := range map[string]int{http.MethodGet: 404, http.MethodPut: 410, http.MethodDelete: 202} {
+	for method, expected := range map[string]int{http.MethodGet: 404, http.MethodDelete: 202} {
 		require.Equal(t, expected, c.send(1, method, "/"+saved.String()).Status, method)
 	}
+	c.waitUntil("an upload is told to assign again", func() bool {
+		return strings.Contains(c.sendOnce(1, http.MethodPut, "/"+saved.String()).Error, rpc.SealedMarker)
+	})
 	require.Equal(t, metadata.Deleted, c.commitFile(0, saved))
 }
 

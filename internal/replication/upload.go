@@ -296,8 +296,6 @@ func (u *upload) describeVotes() error {
 	}
 	detail := strings.Join(causes, "; ")
 	switch {
-	case count(protocol.Vote_VOTE_CONFLICT) >= quorum:
-		return errConflict
 	case count(protocol.Vote_VOTE_NO_SPACE) >= quorum:
 		return rpc.Errorf(rpc.NoSpace, "no space for two copies (%s)", detail)
 	case u.Replica.Volume().State >= protocol.VolumeState_VOLUME_STATE_SEALING:
@@ -308,7 +306,7 @@ func (u *upload) describeVotes() error {
 		// A retry would get the same vote from that replica.
 		return rpc.Errorf(rpc.Sealed, "the volume is sealed for this key: %s (%s)", rpc.SealedMarker, detail)
 	case count(protocol.Vote_VOTE_CONFLICT) > 0:
-		// Neither content can be saved until the third replica returns.
+		// This content cannot be saved now, and the other may never be, so the id is not known to have any.
 		return rpc.Errorf(rpc.Sealed, "another upload to this id has the vote of a replica: %s (%s)", rpc.SealedMarker, detail)
 	default:
 		return rpc.Errorf(rpc.Unavailable, "fewer than two replicas stored the content (%s)", detail)

@@ -346,7 +346,7 @@ func TestDroppedVolume(t *testing.T) {
 		c.metadata.changeVolume(func(volume *protocol.Volume) { volume.Replicas = nil })
 	})
 	c.a.get(id).expect(http.StatusNotFound, "deleted")
-	c.a.put(id, nil).expect(http.StatusGone, "dropped")
+	c.a.put(id, nil).expect(http.StatusServiceUnavailable, `"code":"sealed"`)
 	c.a.delete(id).expect(http.StatusAccepted, "")
 	c.waitUntil("an erased replica", func() bool { return len(c.a.disks.ListDisks()[0].ListReplicas()) == 0 })
 }

@@ -38,6 +38,16 @@ func TestSplitVoteWithoutTheThirdReplicaAsksForANewID(t *testing.T) {
 	})
 }
 
+func TestVotesForTwoOtherContentsAreNoConflict(t *testing.T) {
+	forEachSize(t, func(t *testing.T, size int) {
+		c := startCluster(t)
+		id := c.assign()
+		c.a.plant(id, makeContent(1, size))
+		c.b.plant(id, makeContent(2, size))
+		c.c.put(id, makeContent(3, size)).expect(http.StatusServiceUnavailable, `"code":"sealed"`)
+	})
+}
+
 // idleService is a node.Service whose Run only waits.
 type idleService struct{ node.Service }
 

@@ -48,7 +48,8 @@ func (s *Server) admitUpload(ctx context.Context, id fileid.ID, token string) (*
 	}
 	local, err := s.resolveForWrite(ctx, id)
 	if errors.Is(err, replica.ErrDropped) {
-		return nil, rpc.Errorf(rpc.Gone, "%v", err)
+		// A drop keeps no tombstones, so the id is not known to be deleted.
+		return nil, rpc.Errorf(rpc.Sealed, "%v: %s", err, rpc.SealedMarker)
 	}
 	return local, err
 }
