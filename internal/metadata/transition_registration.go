@@ -33,7 +33,7 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 		return nil, err
 	}
 	server := previous.cloneFor(request)
-	server.replaceDisks(kept)
+	t.replaceDisks(server, kept)
 	for _, status := range kept {
 		server.FindDisk(status.Disk).Generation = request.FindOffer(status.Disk).Generation()
 	}
@@ -57,7 +57,7 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 	for _, other := range displaced {
 		// It is not at its address. If it still runs, it renews its registration, and has its disks again.
 		other = other.clone()
-		other.replaceDisks(nil)
+		t.replaceDisks(other, nil)
 		t.revokeServer(other)
 	}
 	var sources idSet
@@ -155,7 +155,8 @@ func (t transition) acquireDisk(server *Server, status *protocol.DiskStatus, off
 	if owner != nil && owner.ID != server.ID {
 		source, disk.DiskUsage = owner.ID, DiskUsage{} // The usage follows the replicas.
 		owner = owner.clone()
-		owner.FindDisk(status.Disk).Missing = true
+		released := owner.FindDisk(status.Disk)
+		released.Missing, released.Draining = true, false // The drain follows the disk.
 		t.revokeServer(owner)
 	}
 	if disk.Generation != 0 && !slices.Contains(offer.GetGenerations(), disk.Generation) {
@@ -177,7 +178,7 @@ func (t transition) acquireDisk(server *Server, status *protocol.DiskStatus, off
 // revokeServer publishes a server from which the registration of another has taken disks or the address.
 func (t transition) revokeServer(server *Server) {
 	server.RevocationSlot = t.slot
-	server.forgetEmptyMissingDisks()
+	t.forgetUnusedDisks(server)
 	t.publishServer(server)
 }
 

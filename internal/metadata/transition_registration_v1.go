@@ -26,7 +26,7 @@ func (t transition) registerUnfenced(request *protocol.RegisterRequest) (*Server
 	}
 	t.nextServer = max(t.nextServer, previous.ID+1)
 	server := previous.cloneFor(request)
-	server.replaceDisks(request.Disks)
+	t.replaceDisks(server, request.Disks)
 	if !server.differsFrom(previous) {
 		return previous, nil
 	}

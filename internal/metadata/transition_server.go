@@ -5,9 +5,10 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
-func (s *Server) replaceDisks(working []*protocol.DiskStatus) {
+func (t transition) replaceDisks(s *Server, working []*protocol.DiskStatus) {
 	for index := range s.Disks {
 		s.Disks[index].Missing = true
 	}
@@ -18,7 +19,22 @@ func (s *Server) replaceDisks(working []*protocol.DiskStatus) {
 		disk := s.FindDisk(status.Disk)
 		disk.Missing, disk.CapacityBytes = false, status.CapacityBytes
 	}
+	t.forgetUnusedDisks(s)
+}
+
+// forgetUnusedDisks is forgetEmptyMissingDisks, but from cluster version 3 on it ends no drain: the disk or the server may return.
+func (t transition) forgetUnusedDisks(s *Server) {
+	var drainedDisks []Disk
+	for _, disk := range s.Disks {
+		if disk.Draining && disk.Missing && disk.ReplicaCount == 0 {
+			drainedDisks = append(drainedDisks, disk)
+		}
+	}
+	wasDraining := s.Draining
 	s.forgetEmptyMissingDisks()
+	if t.version.Get() >= version.Cluster3 {
+		s.Disks, s.Draining = append(s.Disks, drainedDisks...), wasDraining
+	}
 }
 
 // forgetEmptyMissingDisks also removes a server that others have left without a disk.
@@ -46,6 +62,9 @@ func (t transition) configureServer(command *ConfigureServer) error {
 			draining = &disk.Draining
 		}
 		*draining = command.Action == ConfigureServer_DRAIN
+		if t.version.Get() >= version.Cluster3 {
+			t.forgetUnusedDisks(server)
+		}
 	case ConfigureServer_REMOVE:
 		if volumeCount := len(t.serverVolumes[server.ID]); volumeCount > 0 {
 			return newInvalidError("server %d still has replicas of %d volumes; drain it first", server.ID, volumeCount)

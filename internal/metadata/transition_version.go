@@ -31,7 +31,12 @@ func (t transition) raiseVersion(command *RaiseVersion) error {
 	}
 	for _, entry := range t.servers.all() {
 		if server := entry.ordered.Load(); server != nil && server.Registration > command.CheckedIndex {
-			return ErrConflict
+			if version.Cluster(command.ClusterVersion) < version.Cluster3 {
+				return ErrConflict
+			}
+			// A failure would end the rollback as a success does. The server may have been rolled
+			// back, so it has to register again, which checks its version.
+			t.revokeServer(server.clone())
 		}
 	}
 	t.version.Raise(version.Cluster(command.ClusterVersion))

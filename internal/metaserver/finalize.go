@@ -32,12 +32,15 @@ func (s *Server) serveFinalize(ctx context.Context, _ *protocol.Empty) (*protoco
 	if err := s.checkNodeVersions(ctx); err != nil {
 		return nil, err
 	}
-	result, err := s.log.Propose(ctx, metadata.NewProposal(command))
-	if err != nil {
+	// No earlier release can read a log with the command, so a refusal must precede it.
+	if err := s.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	if result.Value != nil {
+	if slices.ContainsFunc(s.state.Servers(), func(server *metadata.Server) bool { return server.Registration > command.CheckedIndex }) {
 		return nil, rpc.Errorf(rpc.Unavailable, "a volume server registered while the versions were checked; try again")
+	}
+	if _, err := s.log.Propose(ctx, metadata.NewProposal(command)); err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "the upgrade may or may not be finalized; repeat the command, and do not roll back: %w", err)
 	}
 	return response, nil
 }

@@ -1,0 +1,48 @@
+package metadata_test
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/metadata/metadatatest"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+func TestDrainOfADiskOutlastsItsAbsence(t *testing.T) {
+	c := metadatatest.New(t)
+	require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3)}))
+	register := func(address string, disks ...uint64) *metadata.Server {
+		request := &protocol.RegisterRequest{
+			Location: &protocol.Location{Address: address}, ProcessId: fmt.Append(nil, c.Index()), ObservedIndex: c.Index(),
+			MaxClusterVersion: uint32(version.MaxCluster),
+		}
+		for _, disk := range disks {
+			request.Disks = append(request.Disks, &protocol.DiskStatus{Disk: disk})
+		}
+		return c.Register(request)
+	}
+	register("v1", 1, 2, 3)
+	require.Nil(t, c.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 1, Disk: 3}))
+	register("v1", 1, 2)
+	dumpState(t, c.State).restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
+	require.True(t, register("v1", 1, 2, 3).FindDisk(3).Draining)
+	require.True(t, register("v2", 3, 4).FindDisk(3).Draining)
+	require.Nil(t, c.Server(1).FindDisk(3))
+}
+
+// No earlier release reads a log with the command, so it must not fail.
+func TestFinalizeRevokesAServerThatRegisteredAfterTheCheck(t *testing.T) {
+	c := metadatatest.New(t)
+	c.AddServers(2, 1<<40)
+	command := &metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3), CheckedIndex: c.Index()}
+	c.Restart(1, false)
+	require.Nil(t, c.Apply(command))
+	require.Equal(t, version.Cluster3, c.ClusterVersion())
+	require.True(t, c.Server(1).IsRevoked())
+	require.False(t, c.Server(2).IsRevoked())
+}
