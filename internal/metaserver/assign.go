@@ -14,6 +14,15 @@ import (
 // maxIDsPerAssign is the most ids that one call returns.
 const maxIDsPerAssign = 4096
 
+// A node that lags behind the total order may not know that a volume is draining.
+const (
+	// maxCoveredLag is within the margin of a seal.
+	maxCoveredLag = time.Second
+	// Up to maxAssignLag, an assign waits lagTimeout for the total order, and then shortens the lifetime of its ids.
+	maxAssignLag = 10 * time.Second
+	lagTimeout   = 50 * time.Millisecond
+)
+
 // assignRequest asks for up to idCount batches of batchCount ids.
 type assignRequest struct {
 	idCount, batchCount uint32
@@ -33,6 +42,10 @@ func (s *Server) assign(ctx context.Context, runs []keypool.Run, request assignR
 	if err != nil {
 		return nil, time.Time{}, err
 	}
+	excessLag, err := read.limitLag(ctx, time.Since(s.liveness.GetCatchUpTime()))
+	if err != nil {
+		return nil, time.Time{}, err
+	}
 	runs, err = read.takeCurrentKeys(ctx, runs, request)
 	if err != nil {
 		return nil, time.Time{}, err
@@ -42,7 +55,23 @@ func (s *Server) assign(ctx context.Context, runs []keypool.Run, request assignR
 		assignedCount += run.IDCount
 	}
 	s.metrics.assigns.Add(float64(assignedCount))
-	return runs, read.deadline.Add(s.policy.AssignLifetime - requestTimeout), nil
+	return runs, read.deadline.Add(s.policy.AssignLifetime - requestTimeout - excessLag), nil
+}
+
+// limitLag catches up if the node's state may be older than maxCoveredLag, and returns by how much it still may.
+func (r linearizableRead) limitLag(ctx context.Context, lag time.Duration) (excessLag time.Duration, err error) {
+	switch {
+	case lag <= maxCoveredLag:
+		return 0, nil
+	case lag > maxAssignLag:
+		return 0, r.waitForAll(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lagTimeout)
+	defer cancel()
+	if r.waitForAll(ctx) == nil {
+		return 0, nil
+	}
+	return lag - maxCoveredLag, nil
 }
 
 // takeCurrentKeys returns no locations that predate an acknowledged move.

@@ -107,6 +107,7 @@ func (s *Server) registerProcedures() {
 	protocol.IssueUploadToken.Handle(server, s.serveIssueUploadToken)
 	protocol.Members.Handle(server, s.serveMembers)
 	protocol.GetNodeVersion.Handle(server, protocol.ServeNodeVersion)
+	protocol.CheckInbound.Handle(server, s.serveCheckInbound)
 	protocol.Finalize.Handle(server, s.serveFinalize)
 	protocol.ListUncommittedFiles.Handle(server, s.serveListUncommittedFiles)
 	protocol.Register.Handle(server, requireHistory(s, s.serveRegister))

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 type heartbeatState struct {
 	wake      async.Signal
 	isLeaving atomic.Bool
+	// isBlocked is set while the metadata nodes cannot call the server.
+	isBlocked atomic.Bool
 	uploads   uploadTable
 
 	// registration is that of the last heartbeat.
@@ -64,6 +67,9 @@ func (s *Session) runHeartbeats(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	checks.Go(func() { s.runInboundChecks(ctx) })
 	var lastErr error
 	for {
 		startTime := time.Now()
@@ -99,7 +105,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 	state.sequence++
 	request := &protocol.HeartbeatRequest{
 		Server: s.ServerID(), Registration: state.registration, Sequence: state.sequence,
-		Disks: s.inventory.DescribeDisks(), Cursor: s.feed.getCursor(), Leaving: state.isLeaving.Load(),
+		Disks: s.inventory.DescribeDisks(), Cursor: s.feed.getCursor(), Leaving: state.isLeaving.Load() || state.isBlocked.Load(),
 		CertificateExpiryUnix: s.config.GetCertificateExpiry(),
 	}
 	if s.config.Version.Get() >= version.Cluster3 {

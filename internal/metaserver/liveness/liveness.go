@@ -189,3 +189,10 @@ func (t *Tracker) WaitUntil(ctx context.Context, isKnown func() bool) bool {
 	}
 	return true
 }
+
+// GetCatchUpTime returns a time before which every acknowledged command is in the state.
+func (t *Tracker) GetCatchUpTime() time.Time {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.catchUpTime
+}

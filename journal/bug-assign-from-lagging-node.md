@@ -1,0 +1,15 @@
+# A reconnected node assigned ids that were sealed before they expired
+
+**Found by** a model tester of request histories.
+
+**Symptom.** At the end of a partition of 6 s, 6 of 50 ids named volumes that had begun to drain meanwhile. They got 503 `sealed` a second before `expiresAt`.
+
+**Cause.** A drain has no conflict key, so an assign does not wait for it. The seal's margin assumes a lag of 2 s, and a read round allows 512 entries.
+
+**Fix.** A node that has not caught up with the total order in the last second first does so. If that takes over 50 ms, it subtracts its lag from `expiresAt`; after 10 s of lag it refuses.
+
+A conflict key for drains was rejected: lookups and assigns of every volume that fills would wait for the total order.
+
+**Tests.** `TestLaggingNodeShortensOrRefusesAssigns`.
+
+**Cost.** While the total order stalls for over a second, assigns take 50 ms more, and their ids expire sooner.
