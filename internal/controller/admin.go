@@ -125,6 +125,12 @@ func (c *Controller) removeServer(ctx context.Context, request *protocol.RemoveS
 	if err != nil {
 		return nil, err
 	}
+	// Of several servers that have used an address, only one that has stopped can be meant.
+	for _, other := range c.state.Servers() {
+		if c.health.isReachable(server.ID) && protocol.IsServerNamed(request.Server, other.ID, other.Location) {
+			server = other
+		}
+	}
 	if !c.config.IsReachabilityKnown(server.ID) {
 		return nil, rpc.Errorf(rpc.Unavailable, "this node does not know yet whether server %s is running", server.Location.Address)
 	}

@@ -68,6 +68,7 @@ type Controller struct {
 	metrics    *metrics
 	health     *healthTracker
 	diskFaults diskFaultTracker
+	stalls     *stallTracker
 	queue      *queue
 	sweep      *sweep
 	lag        lagTracker
@@ -100,7 +101,7 @@ func New(config Config, state *metadata.State, log Log, isReachable func(server 
 	c := &Controller{
 		config: config, state: state, log: log, logger: environment.Logger,
 		health: newHealthTracker(isReachable, config.Policy.RepairGracePeriod),
-		queue:  newQueue(), sweep: newSweep(state), lag: lagTracker{state: state}, ages: make(ageTracker),
+		queue:  newQueue(), sweep: newSweep(state), lag: lagTracker{state: state}, ages: make(ageTracker), stalls: newStallTracker(),
 	}
 	c.metrics = newMetrics(environment.Metrics, c)
 	c.observeState()
@@ -128,6 +129,7 @@ func (c *Controller) observeState() {
 		HeldReported: func(_ uint64, report *metadata.ReportHeld) {
 			for _, held := range report.Replicas {
 				c.queue.add(held.Volume)
+				c.stalls.recordProgress(held.Volume, held.Replica)
 			}
 			for _, name := range report.CompleteReplicas {
 				c.queue.add(name.Volume)
@@ -179,7 +181,9 @@ func (c *Controller) IsOutOfSpace() bool { return c.outOfSpace.Load() }
 func (c *Controller) newPlanner() *scheduler.Planner {
 	planner := scheduler.NewPlanner(c.config.Policy, c.state, c.health.getHealth, c.diskFaults.getFaultAge, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	planner.SetObservations(func(server uint32) scheduler.Observation {
-		return scheduler.Observation{Silence: c.health.getSilence(server), IsHealthEstimated: !c.config.IsReachabilityKnown(server)}
+		return scheduler.Observation{
+			Silence: c.health.getSilence(server), IsHealthEstimated: !c.config.IsReachabilityKnown(server), IsStalled: c.stalls.isServerStalled(server),
+		}
 	})
 	return planner
 }
@@ -191,6 +195,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	c.roundCount++
 	c.health.update(c.state, now)
 	c.diskFaults.update(c.state, now)
+	c.stalls.startRound(now)
 	settings := c.state.Settings()
 	if c.settings.CompactionPaused && !settings.CompactionPaused || c.settings.RepairPaused && !settings.RepairPaused {
 		c.sweep.requestFastPass()
@@ -218,6 +223,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	// Replacements exist before the volumes that they replace are drained.
 	c.createVolumes(ctx, creations)
 	c.changeVolumes(ctx, planner, changes, now)
+	c.removeReplacedServers(ctx)
 	if balanced {
 		// On failure the setting stays, and a later round tries again.
 		_, _ = c.log.Propose(ctx, metadata.NewProposal(&metadata.ConfigureCluster{Rebalancing: new(false)}))
@@ -266,11 +272,15 @@ func (c *Controller) planVolumes(planner *scheduler.Planner, now time.Time) (cha
 			byAvailableCount[count] = append(byAvailableCount[count], status)
 		} else {
 			delete(c.ages, id)
+			c.stalls.recordCopies(id, nil)
 		}
 	}
 	for _, statuses := range byAvailableCount {
 		for _, status := range statuses {
-			plan := planner.PlanVolume(status, c.ages.observe(status.Volume, now))
+			ages := c.ages.observe(status.Volume, now)
+			ages.Stalls = c.stalls.getStalls(status.ID)
+			plan := planner.PlanVolume(status, ages)
+			c.stalls.recordCopies(status.ID, planner.ListPendingCopies(status))
 			changes, complete = append(changes, plan.Changes...), append(complete, plan.CompleteReplicas...)
 			if plan.RevisitAfter > 0 {
 				c.queue.addAt(status.ID, now.Add(plan.RevisitAfter))

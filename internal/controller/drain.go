@@ -13,8 +13,11 @@ import (
 // maxDrainSampleCount bounds the moves that a status request plans for one server.
 const maxDrainSampleCount = 8
 
+// departureCount counts the moves off a disk.
+type departureCount struct{ total, stalled uint32 }
+
 // describeDrain returns nil unless server or one of its disks is draining.
-func (c *Controller) describeDrain(server *metadata.Server, departureCounts map[uint64]uint32) *protocol.DrainStatus {
+func (c *Controller) describeDrain(server *metadata.Server, departureCounts map[uint64]departureCount) *protocol.DrainStatus {
 	isDraining := func(id uint64) bool {
 		disk := server.FindDisk(id)
 		return disk != nil && (server.Draining || disk.Draining)
@@ -22,15 +25,18 @@ func (c *Controller) describeDrain(server *metadata.Server, departureCounts map[
 	if !server.Draining && !slices.ContainsFunc(server.Disks, func(disk metadata.Disk) bool { return disk.Draining }) {
 		return nil
 	}
-	drain := new(protocol.DrainStatus)
+	drain, stalledCount := new(protocol.DrainStatus), uint32(0)
 	for _, disk := range server.Disks {
 		if isDraining(disk.ID) {
 			drain.RemainingCount += uint32(disk.ReplicaCount)
-			drain.MovingCount += departureCounts[disk.ID]
+			drain.MovingCount += departureCounts[disk.ID].total
+			stalledCount += departureCounts[disk.ID].stalled
 		}
 	}
 	if drain.RemainingCount > 0 && drain.MovingCount == 0 {
 		drain.StuckReason = c.explainIdleDrain(server, isDraining)
+	} else if stalledCount > 0 && stalledCount == drain.MovingCount {
+		drain.StuckReason = "its moves make no progress"
 	}
 	return drain
 }

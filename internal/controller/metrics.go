@@ -58,7 +58,7 @@ func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metr
 		for _, disk := range server.Disks {
 			if disk.Missing && disk.ReplicaCount > 0 {
 				missingDiskCount++
-			} else if !disk.Missing && server.Reachable {
+			} else if !disk.Missing && server.Reachable && !disk.Draining && !server.Draining {
 				capacityBytes += disk.CapacityBytes
 				freeBytes += disk.FreeBytes
 			}
@@ -71,8 +71,8 @@ func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metr
 		{"servers", "Registered volume servers.", uint64(len(status.Servers))},
 		{"unreachable_servers", "Volume servers without a recent heartbeat.", unreachableCount},
 		{"missing_disks", "Failed or wiped disks whose replicas have not been replaced yet.", missingDiskCount},
-		{"capacity_bytes", "Capacity of the available disks.", capacityBytes},
-		{"free_bytes", "Free space of the available disks.", freeBytes},
+		{"capacity_bytes", "Capacity of the available disks that are not draining.", capacityBytes},
+		{"free_bytes", "Free space of the available disks that are not draining.", freeBytes},
 		{"stored_bytes", "Size of the replicas, as last reported.", status.StoredBytes},
 		{"garbage_bytes", "Bytes that compaction of the available replicas would free.", status.GarbageBytes},
 		{"live_files", "Files that are saved and not deleted.", status.LiveFileCount},

@@ -31,13 +31,14 @@ const (
 // servers. The controllers run at the same instant, so they race in every round.
 type simulation struct {
 	*metadatatest.Cluster
-	t           *testing.T
-	controllers []*Controller
-	registry    *prometheus.Registry // of the first controller
-	now         time.Time
-	unreachable map[uint32]bool
-	fullServer  uint32 // its disk was filled by another program
-	replicas    map[[2]uint32]*replicaModel
+	t              *testing.T
+	controllers    []*Controller
+	registry       *prometheus.Registry // of the first controller
+	now            time.Time
+	unreachable    map[uint32]bool
+	fullServer     uint32 // its disk was filled by another program
+	isolatedServer uint32 // it can fetch no file
+	replicas       map[[2]uint32]*replicaModel
 }
 
 type replicaModel struct {
@@ -129,6 +130,8 @@ func (s *simulation) runReplica(volume *metadata.Volume, id uint32) {
 	status := &protocol.ReplicaStatus{Volume: volume.ID, Replica: id, FinishedCompactionGrant: model.finishedGrant}
 	for key := range volume.NextKey {
 		switch saved := s.FileState(volume.ID, key) == metadata.Saved; {
+		case saved && !model.stored[key] && volume.FindReplica(id).Server == s.isolatedServer:
+			status.MissingCount++
 		case saved && !model.stored[key]:
 			model.stored[key] = true
 			s.Hold(volume.ID, id, key)

@@ -27,19 +27,21 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 		StoredBytes:         sums.storedBytes, GarbageBytes: sums.garbageBytes, MissingCopyCount: sums.missingCopyCount,
 		DegradedVolumeCount: sums.degradedVolumeCount, Redundancy: &sums.redundancy, UnavailableReplicaCount: sums.unavailableReplicaCount,
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
-		FailureDomain: scheduler.GetFailureDomain(servers),
+		FailureDomain: scheduler.GetFailureDomain(servers), UnavailableCopyCount: sums.unavailableCopyCount, FreeBytes: c.sumFreeBytes(servers),
 	}
 	if err := c.creationError.Load(); err != nil {
 		status.CreationError = (*err).Error()
 	}
-	departureCounts := map[uint64]uint32{} // By disk.
+	departureCounts := map[uint64]departureCount{} // By disk.
 	for _, volume := range c.state.BusyVolumes() {
 		if busy, found := c.state.GetVolumeStatus(volume.ID); found {
 			c.addJobs(status, busy, departureCounts)
 		}
 	}
+	successors := c.findSuccessors(servers)
 	for _, server := range servers {
 		described := c.describeServer(server)
+		described.ReplacedBy = successors[server.ID]
 		described.Drain = c.describeDrain(server, departureCounts)
 		status.Servers = append(status.Servers, described)
 		for _, disk := range c.state.LastHeartbeat(server.ID).GetDisks() {
@@ -76,10 +78,17 @@ func findDiskStatus(heartbeat *protocol.HeartbeatRequest, disk uint64) *protocol
 	return nil
 }
 
-func (c *Controller) addJobs(status *protocol.ClusterStatus, volume metadata.VolumeStatus, departureCounts map[uint64]uint32) {
+func (c *Controller) addJobs(status *protocol.ClusterStatus, volume metadata.VolumeStatus, departureCounts map[uint64]departureCount) {
 	for index, replica := range volume.Replicas {
 		if replica.Replaces != 0 {
-			departureCounts[volume.FindReplica(replica.Replaces).Disk]++
+			sourceDisk := volume.FindReplica(replica.Replaces).Disk
+			count := departureCounts[sourceDisk]
+			count.total++
+			if c.stalls.isCopyStalled(volume.ID, replica.ID) {
+				count.stalled++
+				status.StalledMoveCount++
+			}
+			departureCounts[sourceDisk] = count
 			status.MoveCount++
 			if status.MoveCount <= maxStatusJobCount {
 				status.Moves = append(status.Moves, &protocol.Move{
@@ -148,7 +157,7 @@ func (c *Controller) describeVolume(status metadata.VolumeStatus, assessor *repl
 			Id: replica.ID, Server: replica.Server, Address: c.getAddress(replica.Server), Disk: replica.Disk,
 			Available: condition.isAvailable, Unverified: !condition.isVerified, MissingFileCount: condition.countMissingFiles(),
 			SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
-			Replaces: replica.Replaces, Compacting: replica.ID == status.CompactingReplica,
+			Replaces: replica.Replaces, Compacting: replica.ID == status.CompactingReplica, Stalled: c.stalls.isCopyStalled(status.ID, replica.ID),
 		})
 	}
 	return detail

@@ -23,8 +23,8 @@ type volumeTotals struct {
 	// Sums over the available replicas.
 	garbageBytes, missingCopyCount uint64
 
-	unavailableReplicaCount, degradedVolumeCount uint64
-	redundancy                                   protocol.Redundancy
+	unavailableReplicaCount, unavailableCopyCount, degradedVolumeCount uint64
+	redundancy                                                         protocol.Redundancy
 }
 
 type totalsCache struct {
@@ -57,6 +57,7 @@ func (c *Controller) sumVolumes(volumes []*metadata.Volume) *volumeTotals {
 
 func (t *volumeTotals) addVolume(status metadata.VolumeStatus, assessor *replicaAssessor) {
 	copies, verifiedCopies := make(copySet, 0, metadata.ReplicaCount), make(copySet, 0, metadata.ReplicaCount)
+	availableCount := 0
 	for index, replica := range status.Replicas {
 		report, condition := &status.Statuses[index], assessor.assessReplica(status, index)
 		if _, isRegistered := assessor.disks[replica.Disk]; isRegistered {
@@ -66,6 +67,7 @@ func (t *volumeTotals) addVolume(status metadata.VolumeStatus, assessor *replica
 			t.unavailableReplicaCount++
 			continue
 		}
+		availableCount++
 		t.garbageBytes += report.GarbageBytes
 		t.missingCopyCount += uint64(condition.countMissingFiles())
 		if condition.reportedCount > 0 {
@@ -75,6 +77,7 @@ func (t *volumeTotals) addVolume(status metadata.VolumeStatus, assessor *replica
 			verifiedCopies = append(verifiedCopies, condition.missed)
 		}
 	}
+	t.unavailableCopyCount += uint64(status.LiveCount) * uint64(max(metadata.ReplicaCount-availableCount, 0))
 	if verifiedCopies.countCopies() >= metadata.ReplicaCount {
 		return
 	}

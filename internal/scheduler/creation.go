@@ -168,9 +168,9 @@ func (d *disk) isEligibleForVolume() bool {
 	return d.getPlacementHealth() == Reachable && d.isInService() && d.canTakeVolume()
 }
 
-// hasMoveTarget reports whether an empty replica could move to a disk beside peers.
+// hasMoveTarget reports whether a replica of a writable volume could move to a disk beside peers.
 func (p *Planner) hasMoveTarget(peers []*disk) bool {
-	return len(p.extendCopyset(peers, func(d *disk) bool { return d.canTakeMove(0) })) > len(peers)
+	return len(p.extendCopyset(peers, func(d *disk) bool { return d.canTakeMove(d.getMinVolumeBytes()) })) > len(peers)
 }
 
 // chooseCopyset extends disks with disks of the given health that have room.
@@ -183,7 +183,8 @@ func (p *Planner) chooseCopyset(disks []*disk, health Health) []*disk {
 func (p *Planner) extendCopyset(disks []*disk, isEligible func(*disk) bool) []*disk {
 	getLoad := func(d *disk) float64 { return float64(d.writableCount) + d.getUtilization() }
 	for len(disks) < metadata.ReplicaCount {
-		chosen := p.chooseDisk(p.disks, disks, isEligible, getLoad)
+		mustSpread := p.mustSpread(disks, (*disk).canTakeVolume)
+		chosen := p.chooseDisk(p.disks, disks, func(d *disk) bool { return isEligible(d) && !(mustSpread && p.isConfined(d, disks)) }, getLoad)
 		if chosen == nil {
 			break
 		}

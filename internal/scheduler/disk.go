@@ -8,7 +8,9 @@ type disk struct {
 	server *metadata.Server
 	health Health
 	Observation
-	domains [domainLevelCount]int
+	// isLeaving is set if the server has itself reported that it is out of service. Its reports are then complete.
+	isLeaving bool
+	domains   [domainLevelCount]int
 	// These are set by assessDiskFaults.
 	isAvoided, needsReplacement bool
 
@@ -65,8 +67,11 @@ func (d *disk) isAvailable() bool { return d.health == Reachable && !d.Missing }
 func (d *disk) isInService() bool { return !d.Missing && !d.Draining }
 func (d *disk) isEvacuated() bool { return d.health == Dead || !d.isInService() }
 
-// getPlacementHealth treats an avoided disk like one that is expected to return.
+// getPlacementHealth treats an avoided disk like one that is expected to return, until its replicas are replaced.
 func (d *disk) getPlacementHealth() Health {
+	if d.isAvoided && d.needsReplacement {
+		return Dead
+	}
 	if d.isAvoided {
 		return Unreachable
 	}
@@ -103,8 +108,10 @@ func (d *disk) canTakeMove(sizeBytes uint64) bool {
 
 // canTakeVolume reports whether a new volume of a useful size fits.
 func (d *disk) canTakeVolume() bool {
-	return d.getAvailableBytes() > d.sizeLimitBytes/4
+	return d.getAvailableBytes() > d.getMinVolumeBytes()
 }
+
+func (d *disk) getMinVolumeBytes() uint64 { return d.sizeLimitBytes / 4 }
 
 func (d *disk) getUtilization() float64 {
 	return float64(d.ReservedBytes) / float64(max(d.CapacityBytes, 1))

@@ -8,6 +8,9 @@ func (p *Planner) PlanPart(sizeBytes uint64) (*metadata.NewVolume, error) {
 	part, disks := &metadata.NewVolume{SizeLimitBytes: sizeBytes}, []*disk(nil)
 	for range metadata.ReplicaCount {
 		chosen := p.chooseDisk(p.disks, disks, func(d *disk) bool { return d.canTakeMove(sizeBytes) }, (*disk).getUtilization)
+		if chosen != nil && p.isConfined(chosen, disks) && p.mustSpread(disks, func(d *disk) bool { return d.getBytesAvailableForMove() > sizeBytes }) {
+			chosen = nil
+		}
 		if chosen == nil && len(disks) == metadata.ReplicaCount-1 {
 			// Two replicas can save files. The third catches up when it returns.
 			chosen = p.chooseDisk(p.disks, disks, func(d *disk) bool {

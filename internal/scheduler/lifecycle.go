@@ -25,6 +25,8 @@ type Ages struct {
 	State time.Duration
 	// CompactionGrant is the time since the current grant.
 	CompactionGrant time.Duration
+	// Stalls has, for each replica of ListPendingCopies, the time without progress.
+	Stalls map[uint32]time.Duration
 }
 
 // VolumePlan is the next step for a volume.
@@ -51,6 +53,11 @@ type volumePlanner struct {
 func (p *Planner) PlanVolume(status metadata.VolumeStatus, ages Ages) VolumePlan {
 	v := &volumePlanner{Planner: p, VolumeStatus: status, ages: ages}
 	if v.State == metadata.Sealed && v.LiveCount == 0 && !v.KeepsImportState() && !v.mayHaveUncommittedFiles() && !p.settings.CompactionPaused {
+		if v.isUploading() || v.hasDetachedUpload(v.ID) {
+			// After a drop, the upload would find its id deleted.
+			v.revisitAfter(retryDelay)
+			return v.VolumePlan
+		}
 		v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_DROP})
 		return v.VolumePlan
 	}
@@ -135,7 +142,8 @@ func (v *volumePlanner) mayHaveUploads() bool {
 		// The report of a closed replica stays forever. Its server's next heartbeat lists the upload as detached.
 		isReportValid := !d.Missing && !d.server.IsShadowed(v.Volume, replica.ID) ||
 			v.state.LastHeartbeat(d.server.ID).GetRegistration() < d.server.Registration
-		if v.Statuses[index].Uploading && isReportValid || d.health != Reachable && d.Silence < v.config.AssignLifetime || d.IsHealthEstimated {
+		mayLackReport := d.IsHealthEstimated || d.health != Reachable && !d.isLeaving && d.Silence < v.config.AssignLifetime
+		if v.Statuses[index].Uploading && isReportValid || mayLackReport {
 			return true
 		}
 	}

@@ -192,3 +192,13 @@ func TestEstimatedHealthErasesNoReplica(t *testing.T) {
 	clear(f.observations)
 	require.Equal(t, []string{"REMOVE_REPLICA"}, f.settle(volume))
 }
+
+func TestVolumeIsNotDroppedUnderAnUpload(t *testing.T) {
+	f := newFixture(t, 3)
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	f.Delete(volume, 0, 1)
+	f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 1, SizeBytes: volumeSize, Uploading: true})
+	require.Empty(t, f.settle(volume))
+	f.ReportSize(volume, volumeSize, 0)
+	require.Equal(t, []string{"DROP"}, f.settle(volume))
+}

@@ -34,7 +34,8 @@ func (v *volumePlanner) planMoves() {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: replica.Replaces, KeepsUncommitted: v.mayHaveUncommittedCopy(replica.Replaces)})
 			return
 		}
-		if v.isTargetUnusable(replica) && v.isRedundant(replica.ID) {
+		if (v.isTargetUnusable(replica) || v.hasStalled(index)) && v.isRedundant(replica.ID) ||
+			v.getDisk(replica).needsReplacement && v.isTargetCovered(replica.ID) {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: replica.ID})
 			return
 		}
@@ -48,7 +49,8 @@ func (v *volumePlanner) planMoves() {
 		}
 		d, isIncomplete := v.getDisk(replica), v.isIncomplete(index)
 		// After a start, every replica is incomplete until it is compared. That must not empty a full disk.
-		cannotCatchUp := isIncomplete && v.Statuses[index].MissingCount != protocol.UnknownMissingCount && d.isNearlyFull()
+		cannotCatchUp := isIncomplete && v.lacksFiles(index) &&
+			(v.Statuses[index].MissingCount != protocol.UnknownMissingCount && d.isNearlyFull() || v.hasStalled(index))
 		if !d.needsReplacement && !v.isMisplaced(replica) && !cannotCatchUp {
 			if isIncomplete {
 				// A disk that fills up changes no state of the volume.
@@ -67,7 +69,7 @@ func (v *volumePlanner) planMoves() {
 // isIncomplete reports whether an available replica of a sealed volume may lack files
 // that it could copy from another. Before the seal, a replica may only be lagging.
 func (v *volumePlanner) isIncomplete(replicaIndex int) bool {
-	return v.State == metadata.Sealed && v.Statuses[replicaIndex].MissingCount > 0 &&
+	return v.State == metadata.Sealed && (v.Statuses[replicaIndex].MissingCount > 0 || v.lacksFiles(replicaIndex)) &&
 		v.isAvailable(replicaIndex) && v.isRedundant(v.Replicas[replicaIndex].ID)
 }
 
@@ -77,7 +79,8 @@ func (v *volumePlanner) isTargetUnusable(target metadata.ReplicaPlacement) bool 
 	source, d := *v.FindReplica(target.Replaces), v.getDisk(target)
 	isOutOfSpace := d.isAvailable() && d.freeBytes < min(d.headroomBytes/2, d.pendingCopyBytes) && v.state.CountUnheldFiles(v.ID, target.ID) > 0
 	sourceDisk, peers := v.getDisk(source), v.listPeerDisks(target)
-	isSourceBetter := !sourceDisk.isEvacuated() && d.sharesDomain(peers, v.level) && !sourceDisk.sharesDomain(peers, v.level)
+	isSourceBetter := !sourceDisk.isEvacuated() && d.sharesDomain(peers, v.level) && !sourceDisk.sharesDomain(peers, v.level) ||
+		!sourceDisk.needsReplacement && v.isConfined(d, peers) && !v.isConfined(sourceDisk, peers)
 	return d.needsReplacement || isOutOfSpace || d.server.IsShadowed(v.Volume, target.ID) || sourceDisk.isAvailable() && isSourceBetter
 }
 
@@ -118,11 +121,21 @@ func (v *volumePlanner) isMoving(replica metadata.ReplicaPlacement) bool {
 	return replica.Replaces != 0 || v.FindSuccessor(replica.ID) != nil
 }
 
-// isMisplaced reports whether a replica shares a failure domain with another. That
+// isMisplaced reports whether a replica shares a failure domain with another, or one of two with both others. That
 // happens when racks are added or return, servers change racks, or disks change servers.
 func (v *volumePlanner) isMisplaced(replica metadata.ReplicaPlacement) bool {
 	d := v.disksByID[replica.Disk]
-	return d != nil && d.sharesDomain(v.listPeerDisks(replica), v.level)
+	peers := v.listPeerDisks(replica)
+	// A new volume lies in one domain if none fits in the other. To move it would drain every new volume.
+	hasRoom := func(other *disk) bool {
+		return v.hasRoomOn(other) && (v.State != metadata.Writable || other.canTakeVolume())
+	}
+	return d != nil && (d.sharesDomain(peers, v.level) || v.isConfined(d, peers) && v.mustSpread(peers, hasRoom))
+}
+
+// hasRoomOn reports whether d could take a replica once it is reachable and below its job limit.
+func (v *volumePlanner) hasRoomOn(d *disk) bool {
+	return d.getBytesAvailableForMove() > v.getMoveSize() && !v.hasReplicaOn(d.server)
 }
 
 // listPeerDisks returns the disks of the other replicas that stay.
@@ -153,13 +166,18 @@ func (v *volumePlanner) startMove(source metadata.ReplicaPlacement, candidates [
 		return false
 	}
 	peers := v.listPeerDisks(source)
+	// Three copies in one domain are better than two, but no reason to move a working replica.
+	mayConfine := (sourceDisk.needsReplacement || sourceDisk.sharesDomain(peers, v.level)) && !v.mustSpread(peers, v.hasRoomOn) ||
+		v.isConfined(sourceDisk, peers) && !v.isMisplaced(source)
+	// A move drains its volume. If no new volume fitted on the target, the next would be created on the source, and moved, without end.
+	needsRoomForVolume := v.State == metadata.Writable && sourceDisk.needsReplacement && sourceDisk.isInService()
 	isEligible := func(d *disk) bool {
-		return d.canTakeMove(sizeBytes) &&
+		return d.canTakeMove(sizeBytes) && (!needsRoomForVolume || d.canTakeMove(d.getMinVolumeBytes())) && (mayConfine || !v.isConfined(d, peers)) &&
 			(float64(d.getSettledBytes()+sizeBytes) <= maxFallbackUtilization*float64(d.CapacityBytes) || !d.sharesDomain(peers, v.fullLevel)) &&
 			(v.unlimited || d.arrivals.admits(sizeBytes, largeCopiesPerDisk, smallJobBytesPerDisk)) &&
 			!v.hasReplicaOn(d.server) && (isAcceptable == nil || isAcceptable(d))
 	}
-	target := v.chooseDisk(candidates, peers, isEligible, (*disk).getSettledUtilization)
+	target := v.chooseDisk(candidates, peers, isEligible, (*disk).getMoveLoad)
 	if target == nil {
 		return false
 	}
@@ -170,6 +188,17 @@ func (v *volumePlanner) startMove(source metadata.ReplicaPlacement, candidates [
 	placement := target.reserve(sizeBytes, target.pendingUploadBytes)
 	v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_ADD_REPLICA, Replica: source.ID, SizeBytes: sizeBytes, Target: placement})
 	return true
+}
+
+// stalledLoad exceeds every utilization.
+const stalledLoad = 1 << 10
+
+// getMoveLoad orders the targets of a move.
+func (d *disk) getMoveLoad() float64 {
+	if d.IsStalled {
+		return stalledLoad + d.getSettledUtilization()
+	}
+	return d.getSettledUtilization()
 }
 
 // hasReplicaOn ignores missing disks, so a wiped server can get its volumes back.

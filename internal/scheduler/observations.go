@@ -11,6 +11,8 @@ type Observation struct {
 	Silence time.Duration
 	// IsHealthEstimated is set if the node has observed neither a recent heartbeat nor a silence.
 	IsHealthEstimated bool
+	// IsStalled is set if a copy to the server has stalled recently, and none has advanced since.
+	IsStalled bool
 }
 
 // SetObservations must precede the planning.
@@ -22,7 +24,7 @@ func (p *Planner) SetObservations(getObservation func(server uint32) Observation
 
 // isBrieflySilent reports whether the disk is unavailable for a reason that may end within seconds.
 func (d *disk) isBrieflySilent() bool {
-	return d.health == Unreachable && !d.Missing && d.Silence < maxTransientSilence
+	return d.health == Unreachable && !d.isLeaving && !d.Missing && d.Silence < maxTransientSilence
 }
 
 // hasStopped reports whether the process of the disk's server is taken to have no upload in progress.

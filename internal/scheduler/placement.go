@@ -20,11 +20,8 @@ const (
 func GetFailureDomain(servers []*metadata.Server) string {
 	disks := listDisks(servers)
 	numberDomains(disks)
-	level := findWidestLevel(disks, (*disk).isInService)
+	level := findWidestLevel(disks, metadata.ReplicaCount, (*disk).isInService)
 	// A level that no server names has the domains of the next one.
-	if level == rackLevel && !slices.ContainsFunc(disks, func(d *disk) bool { return d.isInService() && d.server.Rack != "" }) {
-		level = hostLevel
-	}
 	if level == hostLevel && !slices.ContainsFunc(disks, func(d *disk) bool { return d.isInService() && d.server.Host != "" }) {
 		level = serverLevel
 	}
@@ -53,13 +50,15 @@ func numberDomains(disks []*disk) {
 	}
 }
 
-// findWidestLevel returns the widest level at which the included disks have a domain for each replica.
-func findWidestLevel(disks []*disk, isIncluded func(*disk) bool) domainLevel {
+// findWidestLevel returns the widest level at which the included disks have domainCount domains.
+// A server without a rack adds none: it would get a replica of every volume.
+func findWidestLevel(disks []*disk, domainCount int, isIncluded func(*disk) bool) domainLevel {
 	for level := range serverLevel {
 		var domains []int
 		for _, d := range disks {
-			if isIncluded(d) && !slices.Contains(domains, d.domains[level]) {
-				if domains = append(domains, d.domains[level]); len(domains) == metadata.ReplicaCount {
+			isNamed := level != rackLevel || d.server.Rack != ""
+			if isNamed && isIncluded(d) && !slices.Contains(domains, d.domains[level]) {
+				if domains = append(domains, d.domains[level]); len(domains) == domainCount {
 					return level
 				}
 			}
@@ -71,8 +70,24 @@ func findWidestLevel(disks []*disk, isIncluded func(*disk) bool) domainLevel {
 // chooseLevels counts unreachable servers, so a short outage never weakens
 // placement. It excludes dead ones: three copies in two racks are safer than two.
 func (p *Planner) chooseLevels() {
-	p.fullLevel = findWidestLevel(p.disks, (*disk).isInService)
-	p.level = findWidestLevel(p.disks, func(d *disk) bool { return !d.isEvacuated() })
+	p.fullLevel = findWidestLevel(p.disks, metadata.ReplicaCount, (*disk).isInService)
+	isWorking := func(d *disk) bool { return !d.isEvacuated() }
+	p.level, p.spreadLevel = findWidestLevel(p.disks, metadata.ReplicaCount, isWorking), findWidestLevel(p.disks, 2, isWorking)
+}
+
+// isConfined reports whether d would complete a replica set that lies in one domain, although another works.
+func (p *Planner) isConfined(d *disk, peers []*disk) bool {
+	return len(peers) >= metadata.ReplicaCount-1 &&
+		!slices.ContainsFunc(peers, func(peer *disk) bool { return peer.domains[p.spreadLevel] != d.domains[p.spreadLevel] })
+}
+
+// mustSpread reports whether peers lie in one domain, and a disk that hasRoom lies in another. The last
+// replica then waits for that disk, even if it is unreachable or busy now.
+func (p *Planner) mustSpread(peers []*disk, hasRoom func(*disk) bool) bool {
+	return len(peers) > 0 && p.isConfined(peers[0], peers) &&
+		slices.ContainsFunc(p.disks, func(d *disk) bool {
+			return !d.isEvacuated() && !d.needsReplacement && !p.isConfined(d, peers) && hasRoom(d)
+		})
 }
 
 // sharesDomain reports whether d is in the same domain of level as one of peers.

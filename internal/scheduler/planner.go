@@ -51,6 +51,8 @@ type Planner struct {
 	disksByID map[uint64]*disk
 	// level separates replicas now. It is narrower than fullLevel while too many domains are dead.
 	level, fullLevel domainLevel
+	// spreadLevel is the widest level with two working domains. A volume uses both.
+	spreadLevel domainLevel
 	// The two counters are read before the rest, so that placements planned from
 	// an older view always fail their compare-and-swap.
 	nextVolume       uint32
@@ -119,6 +121,7 @@ func (p *Planner) addDisks(getHealth func(server uint32) Health) {
 	p.disksByID = make(map[uint64]*disk, len(p.disks))
 	for _, d := range p.disks {
 		d.health, d.freeBytes = getHealth(d.server.ID), GetFreeBytes(p.state, d.server.ID, d.Disk)
+		d.isLeaving = p.state.LastHeartbeat(d.server.ID).GetLeaving()
 		d.sizeLimitBytes = min(p.config.VolumeSizeBytes, d.CapacityBytes/minVolumesPerDisk)
 		d.headroomBytes = max(d.sizeLimitBytes, d.CapacityBytes/minHeadroomDivisor)
 		p.disksByID[d.ID] = d

@@ -1,0 +1,102 @@
+package controller
+
+import (
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/scheduler"
+)
+
+const (
+	// stallReportDelay is the time without progress after which the status calls a copy stalled.
+	stallReportDelay = 30 * time.Second
+	// stallMemory is how long after a stall a server that makes no progress is the last choice for a move.
+	stallMemory = 10 * time.Minute
+)
+
+// stallTracker measures for how long moves and repairs have made no progress. A server queues its
+// copies, so the progress of one counts for all. Its times are sums of the gaps between rounds.
+type stallTracker struct {
+	mutex         sync.Mutex
+	lastRoundTime time.Time
+	now           time.Duration
+	copies        map[uint32]map[uint32]trackedCopy // By volume and replica.
+	servers       map[uint32]serverProgress
+}
+
+type trackedCopy struct {
+	scheduler.PendingCopy
+	startTime time.Duration
+}
+
+type serverProgress struct{ progressTime, stalledUntil time.Duration }
+
+func newStallTracker() *stallTracker {
+	return &stallTracker{copies: make(map[uint32]map[uint32]trackedCopy), servers: make(map[uint32]serverProgress)}
+}
+
+func (t *stallTracker) startRound(now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.now, t.lastRoundTime = t.now+min(now.Sub(t.lastRoundTime), maxObservedGap), now
+}
+
+// recordCopies replaces the pending copies of a volume.
+func (t *stallTracker) recordCopies(volume uint32, pendingCopies []scheduler.PendingCopy) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(pendingCopies) == 0 {
+		delete(t.copies, volume)
+		return
+	}
+	copies := make(map[uint32]trackedCopy, len(pendingCopies))
+	for _, pending := range pendingCopies {
+		tracked, server := trackedCopy{pending, t.now}, t.servers[pending.Server]
+		if previous, found := t.copies[volume][pending.Replica]; found && previous.HasSource == pending.HasSource {
+			tracked.startTime = previous.startTime
+			if pending.Progress > previous.Progress {
+				server.progressTime = t.now
+			} else if pending.HasSource && t.measureStall(tracked) >= stallReportDelay {
+				server.stalledUntil = t.now + stallMemory
+			}
+		}
+		copies[pending.Replica], t.servers[pending.Server] = tracked, server
+	}
+	t.copies[volume] = copies
+}
+
+// recordProgress notes that a replica has reported a file. A small copy ends between two rounds.
+func (t *stallTracker) recordProgress(volume, replica uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if tracked, found := t.copies[volume][replica]; found {
+		t.servers[tracked.Server] = serverProgress{progressTime: t.now}
+	}
+}
+
+func (t *stallTracker) measureStall(tracked trackedCopy) time.Duration {
+	return t.now - max(tracked.startTime, t.servers[tracked.Server].progressTime)
+}
+
+// getStalls returns scheduler.Ages.Stalls.
+func (t *stallTracker) getStalls(volume uint32) (stalls map[uint32]time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if copies := t.copies[volume]; copies != nil {
+		stalls = make(map[uint32]time.Duration, len(copies))
+		for replica, tracked := range copies {
+			stalls[replica] = t.measureStall(tracked)
+		}
+	}
+	return stalls
+}
+
+func (t *stallTracker) isCopyStalled(volume, replica uint32) bool {
+	return t.getStalls(volume)[replica] >= stallReportDelay
+}
+
+func (t *stallTracker) isServerStalled(server uint32) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.now < t.servers[server].stalledUntil
+}

@@ -1,0 +1,64 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+func TestStalledMovesAreReportedAndRedirected(t *testing.T) {
+	s := newSimulation(t, 4)
+	s.addSealedVolumes(6)
+	s.isolatedServer = s.AddServer("", "", diskSize)
+	require.Nil(t, s.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 1}))
+	s.runFor(stallReportDelay + 3*assignLifetime)
+	require.Positive(t, s.getStatus().StalledMoveCount)
+	require.NotEmpty(t, s.getStatus().Servers[0].Drain.StuckReason)
+	s.runFor(time.Minute)
+	require.Zero(t, s.countReplicas(1))
+	require.Empty(t, s.controllers[0].stalls.copies)
+}
+
+func TestServerOfOneStartWithoutTheDiskIsRemoved(t *testing.T) {
+	s := newSimulation(t, 4)
+	s.addSealedVolumes(4)
+	s.raiseVersion()
+	original := s.Server(1)
+	register := func(disk uint64) uint32 {
+		return s.Register(&protocol.RegisterRequest{
+			Location: original.Location, ProcessId: []byte{byte(disk)}, ObservedIndex: s.Index(), MaxClusterVersion: uint32(version.MaxCluster),
+			Disks: []*protocol.DiskStatus{{Disk: disk, CapacityBytes: diskSize}},
+		}).ID
+	}
+	empty := register(99)
+	require.Equal(t, original.ID, register(original.Disks[0].ID))
+	s.unreachable[empty] = true
+	require.Equal(t, original.ID, s.getStatus().Servers[4].ReplacedBy)
+	s.runFor(2 * replacedServerSilence)
+	require.Len(t, s.Servers(), 4)
+}
+
+func TestStatusCountsTheCopiesOfADeadServer(t *testing.T) {
+	s := newSimulation(t, 3)
+	s.addSealedVolumes(5)
+	require.Zero(t, s.getStatus().UnavailableCopyCount)
+	s.unreachable[1] = true
+	require.EqualValues(t, 5*filesPerVolume, s.getStatus().UnavailableCopyCount)
+}
+
+func TestFreeSpaceOmitsDrainedServersAndCountsAFileSystemOnce(t *testing.T) {
+	s := newSimulation(t, 0)
+	for _, device := range []uint64{1, 1, 2, 3} {
+		server := s.Server(s.AddServer("", "host", diskSize))
+		s.Heartbeat(&protocol.HeartbeatRequest{Server: server.ID, Disks: []*protocol.DiskStatus{
+			{Disk: server.Disks[0].ID, FreeBytes: 100, FileSystemDevice: device, FileSystemFreeBytes: 130},
+		}})
+	}
+	require.Nil(t, s.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 4}))
+	require.EqualValues(t, 130+100, s.getStatus().FreeBytes)
+}
