@@ -128,6 +128,8 @@ func describeReplica(replica *protocol.ReplicaDetail) string {
 	switch {
 	case !replica.Available:
 		return "(unavailable)"
+	case replica.Stalled:
+		return fmt.Sprintf("(stalled, %d missing)", replica.MissingFileCount)
 	case replica.Replaces != 0:
 		return "(copying)"
 	case replica.MissingFileCount > 0:

@@ -27,7 +27,7 @@ func (f jobFlags) isWaiting() bool { return !f.DryRun && !f.NoWait }
 type progress struct {
 	remainingCount int
 	description    string
-	// isIdle means that no move is running.
+	// isIdle means that no move makes progress.
 	isIdle bool
 }
 
@@ -77,7 +77,7 @@ func (s *adminSession) waitForCompletion(ctx context.Context, getProgress func()
 		case current.remainingCount == 0:
 			return s.printCompletion(bar)
 		case time.Since(lastActivity) > idleTimeout:
-			return fmt.Errorf("%d replicas have not moved for %s, because repair is paused or no disk can take them; the operation stays in effect",
+			return fmt.Errorf("%d replicas have not moved for %s, because repair is paused, no disk can take them, or their files cannot be copied; the operation stays in effect",
 				current.remainingCount, idleTimeout)
 		default:
 			if lastAnswer = time.Now(); bar == nil {
@@ -110,7 +110,7 @@ func newMoveProgress(status *protocol.ClusterStatus, remainingCount int) progres
 	if status.RepairPaused {
 		description = "repair is paused"
 	}
-	return progress{remainingCount: remainingCount, description: description, isIdle: status.MoveCount == 0}
+	return progress{remainingCount: remainingCount, description: description, isIdle: status.MoveCount == status.StalledMoveCount}
 }
 
 type moveCommand struct {
@@ -128,6 +128,7 @@ func (c *moveCommand) Run(ctx context.Context, s *adminSession) error {
 	if err != nil {
 		return err
 	}
+	follower := moveFollower{plan: plan}
 	return s.followPlan(ctx, c.jobFlags, plan, func() (progress, error) {
 		volumes, err := s.listVolumes(ctx, &protocol.ListVolumeDetailsRequest{Volume: c.Volume})
 		if rpc.CodeOf(err) == rpc.NotFound || err == nil && len(volumes) == 0 {
@@ -135,19 +136,35 @@ func (c *moveCommand) Run(ctx context.Context, s *adminSession) error {
 		} else if err != nil {
 			return progress{}, err
 		}
-		findReplica := func(address string) int {
-			return slices.IndexFunc(volumes[0].Replicas, func(r *protocol.ReplicaDetail) bool { return r.Address == address })
-		}
-		source, target := findReplica(plan.Moves[0].Source), findReplica(plan.Moves[0].Target)
-		switch {
-		case source < 0:
-			return progress{}, nil
-		case target < 0:
-			return progress{}, rpc.Errorf(rpc.Conflict, "the move was rolled back: %s no longer has a replica", plan.Moves[0].Target)
-		}
-		// The last step is the removal of the source, after the seal is final.
-		return progress{remainingCount: int(volumes[0].Replicas[target].MissingFileCount) + 1, description: "copying files"}, nil
+		return follower.getProgress(volumes[0].Replicas)
 	})
+}
+
+// moveFollower follows a move by the id of its source replica, because several servers may have used an address.
+type moveFollower struct {
+	plan          *protocol.Plan
+	sourceReplica uint32 // 0 until the move was seen running.
+}
+
+func (f *moveFollower) getProgress(replicas []*protocol.ReplicaDetail) (progress, error) {
+	move, hasSource := f.plan.Moves[0], false
+	for _, source := range replicas {
+		if source.Id != f.sourceReplica && (f.sourceReplica != 0 || source.Address != move.Source) {
+			continue
+		}
+		hasSource = true
+		for _, target := range replicas {
+			if target.Replaces == source.Id && target.Address == move.Target {
+				f.sourceReplica = source.Id
+				// The last step is the removal of the source, after the seal is final.
+				return progress{remainingCount: int(target.MissingFileCount) + 1, description: "copying files", isIdle: target.Stalled}, nil
+			}
+		}
+	}
+	if hasSource {
+		return progress{}, rpc.Errorf(rpc.Conflict, "the move was rolled back: %s no longer has a replica", move.Target)
+	}
+	return progress{}, nil
 }
 
 type drainCommand struct {
@@ -177,20 +194,37 @@ func (c *drainCommand) Run(ctx context.Context, s *adminSession) error {
 	if err != nil {
 		return err
 	}
+	followed := make(map[uint32]bool)
 	return s.followPlan(ctx, c.jobFlags, plan, func() (progress, error) {
 		status, err := s.getClusterStatus(ctx)
 		if err != nil {
 			return progress{}, err
 		}
-		index := slices.IndexFunc(status.Servers, func(server *protocol.ServerStatus) bool {
-			return protocol.IsServerNamed(c.Server, server.Id, server.Location)
-		})
-		if index < 0 {
-			return progress{}, rpc.Errorf(rpc.NotFound, "server %s is not listed", c.Server)
+		return c.getProgress(status, followed)
+	})
+}
+
+// getProgress adds the draining servers that the command names to followed, and sums up those. Several
+// servers may have used an address, and one may change its address during the drain.
+func (c *drainCommand) getProgress(status *protocol.ClusterStatus, followed map[uint32]bool) (progress, error) {
+	isSelected := func(disk *protocol.DiskDetail) bool { return c.Disk == 0 || disk.Id == c.Disk }
+	isNamed := func(server *protocol.ServerStatus) bool {
+		return protocol.IsServerNamed(c.Server, server.Id, server.Location)
+	}
+	for _, server := range status.Servers {
+		hasDrainingDisk := slices.ContainsFunc(server.Disks, func(disk *protocol.DiskDetail) bool { return disk.Id == c.Disk && disk.Draining })
+		if c.Disk == 0 && server.Draining && server.ReplacedBy == 0 && isNamed(server) || hasDrainingDisk {
+			followed[server.Id] = true
 		}
-		server, current := status.Servers[index], newMoveProgress(status, 0)
+	}
+	current, isListed := newMoveProgress(status, 0), false
+	for _, server := range status.Servers {
+		if !followed[server.Id] && (len(followed) > 0 || !isNamed(server)) {
+			continue
+		}
+		isListed, current.isIdle = true, current.isIdle || server.Drain.GetStuckReason() != ""
 		for _, disk := range server.Disks {
-			if c.Disk != 0 && disk.Id != c.Disk || disk.ReplicaCount == 0 {
+			if !isSelected(disk) || disk.ReplicaCount == 0 {
 				continue
 			}
 			if !server.Draining && !disk.Draining {
@@ -198,8 +232,12 @@ func (c *drainCommand) Run(ctx context.Context, s *adminSession) error {
 			}
 			current.remainingCount += int(disk.ReplicaCount)
 		}
-		return current, nil
-	})
+	}
+	// A server that was followed is no longer listed once it has neither an address nor a replica.
+	if !isListed && len(followed) == 0 {
+		return progress{}, rpc.Errorf(rpc.NotFound, "server %s is not listed", c.Server)
+	}
+	return current, nil
 }
 
 type rebalanceCommand struct {

@@ -112,7 +112,7 @@ func printOverview(overview *statuspage.Overview) error {
 	}
 	fmt.Printf("Volumes  %d writable, %d draining, %d sealed; failure domain: %s\n",
 		storage.WritableVolumeCount, storage.DrainingVolumeCount, storage.SealedVolumeCount, storage.FailureDomain)
-	fmt.Printf("Running  %d moves, %d compactions; %d copies to repair\n\n", storage.MoveCount, storage.CompactionCount, storage.MissingCopyCount)
+	fmt.Printf("Running  %d moves, %d compactions; %d copies to repair\n\n", storage.MoveCount, storage.CompactionCount, storage.MissingCopyCount+storage.UnavailableCopyCount)
 
 	t := newTable("LANE", "METADATA NODE", "STATE", "APPLIED", "WAL", "VERSION")
 	for _, node := range overview.Metadata {

@@ -128,19 +128,24 @@ func AssessServer(server *protocol.ServerStatus) Verdict {
 			verdict.Level = level
 		}
 	}
-	var failedCount, slowCount int
+	var failedCount, slowCount, drainingCount int
 	for _, disk := range server.Disks {
+		if disk.Draining && !disk.Missing {
+			drainingCount++
+		}
 		if isFailed(disk) {
 			failedCount++
 		} else if isSlow(disk) {
 			slowCount++
 		}
 	}
-	addPart(!server.Reachable, LevelFailing, "unreachable")
+	addPart(!server.Reachable && server.ReplacedBy == 0, LevelFailing, "unreachable")
+	addPart(server.ReplacedBy != 0, LevelWarning, "replaced by server %d", server.ReplacedBy)
 	addPart(server.Reachable && failedCount > 0, LevelFailing, "%s failed", english.Plural(failedCount, "disk", ""))
 	addPart(server.Reachable && slowCount > 0, LevelWarning, "%s slow", english.Plural(slowCount, "disk", ""))
 	if drain := server.Drain; drain != nil {
-		addPart(drain.RemainingCount == 0, LevelOK, "drained")
+		addPart(drain.RemainingCount == 0 && server.Draining, LevelOK, "drained")
+		addPart(drain.RemainingCount == 0 && !server.Draining && drainingCount > 0, LevelOK, "%s drained", english.Plural(drainingCount, "disk", ""))
 		addPart(drain.StuckReason != "", LevelWarning, "drain stuck (%d left)", drain.RemainingCount)
 		addPart(drain.RemainingCount > 0 && drain.StuckReason == "", LevelOK, "draining (%d left)", drain.RemainingCount)
 	}

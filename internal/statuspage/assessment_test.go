@@ -39,11 +39,13 @@ func TestEachFaultOfAServerIsNamed(t *testing.T) {
 		{"ready", "Volume servers with a nearly full disk: v1 /mnt/2", &protocol.DiskDetail{Path: "/mnt/2", CapacityBytes: 100, FreeBytes: 4}, nil},
 		{"ready", "Disks with files that the metadata lacks (see docs/recovery.md#after-a-recovery): v1 /mnt/2 (9 B)", &protocol.DiskDetail{Path: "/mnt/2", UnknownBytes: 9}, nil},
 		{state: "drained", drain: &protocol.DrainStatus{}},
+		{state: "1 disk drained", disk: &protocol.DiskDetail{Id: 8, Draining: true}, drain: &protocol.DrainStatus{}},
 		{state: "draining (3 left)", drain: &protocol.DrainStatus{RemainingCount: 3}},
 		{"drain stuck (3 left)", "Drains that are stuck: v1 (no space)", nil, &protocol.DrainStatus{RemainingCount: 3, StuckReason: "no space"}},
 	} {
 		overview := newHealthyOverview()
 		server := overview.Storage.Servers[0]
+		server.Draining = testCase.drain != nil && testCase.disk == nil
 		if server.Drain = testCase.drain; testCase.disk != nil {
 			server.Disks = append(server.Disks, testCase.disk)
 		}

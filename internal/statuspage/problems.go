@@ -90,7 +90,11 @@ func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus) {
 		}
 	}
 	addEach(p, "Unreachable volume servers", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
-		return server.Location.GetAddress(), !server.Reachable
+		return server.Location.GetAddress(), !server.Reachable && server.ReplacedBy == 0
+	})
+	addEach(p, "Volume servers that returned without their disks", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
+		hasReplicas := slices.ContainsFunc(server.Disks, func(disk *protocol.DiskDetail) bool { return disk.ReplicaCount > 0 })
+		return server.Location.GetAddress(), server.ReplacedBy != 0 && hasReplicas
 	})
 	addEach(p, "Volume servers with a failed or missing disk", disks, func(disk namedDisk) (string, bool) { return disk.name, isFailed(disk.DiskDetail) })
 	addEach(p, "Volume servers with a slow disk", disks, func(disk namedDisk) (string, bool) { return disk.name, isSlow(disk.DiskDetail) })
@@ -105,6 +109,7 @@ func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus) {
 		reason := server.Drain.GetStuckReason()
 		return server.Location.GetAddress() + " (" + reason + ")", reason != ""
 	})
+	p.add(storage.StalledMoveCount > 0, fmt.Sprintf("Moves that make no progress: %d; the logs of their targets have the cause", storage.StalledMoveCount))
 	p.add(storage.RepairPaused, "Repair is paused")
 	p.add(storage.CompactionPaused, "Compaction is paused")
 }

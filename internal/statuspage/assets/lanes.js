@@ -43,6 +43,9 @@ function measureLane(now, before) {
 /** @type {(lanes: Activity[], name: string) => number} */
 const sumRates = (lanes, name) => sumValues(lanes.map((lane) => lane.rates[name] ?? 0));
 
+/** @type {(lanes: Activity[], name: string) => string} */
+const formatRate = (lanes, name) => (lanes.some((lane) => name in lane.rates) ? formatCount(sumRates(lanes, name)) : "–");
+
 /**
  * Returns the upper bound of the histogram bucket that contains the quantile.
  * @type {(lanes: Activity[], quantile: number) => string}
@@ -70,13 +73,13 @@ export function renderLanes(nodes) {
   previousNodes = nodes;
   updateChildren("rates", [
     ...Object.entries(RATE_LABELS).map(([name, label]) =>
-      createTile(label, formatCount(sumRates(lanes, name)), createSparkline(samples.map((sample) => sumRates(sample, name))))),
+      createTile(label, formatRate(lanes, name), createSparkline(samples.map((sample) => sumRates(sample, name))))),
     createTile("Commit latency, p99", formatLatency(lanes, 0.99), `median ${formatLatency(lanes, 0.5)}`),
   ]);
   fillTable("lanes", ["Node", "State", "Applied up to", "Assigns/s", "Uploads/s", "Uploads, last minute", "Commit p99", "WAL", "Version"],
     nodes.map((node, index) => [
       node.address, createNodeState(node), node.report ? formatCount(node.report.appliedIndex) : "–",
-      formatCount(sumRates([lanes[index]], "assigns")), formatCount(sumRates([lanes[index]], "commits")),
+      formatRate([lanes[index]], "assigns"), formatRate([lanes[index]], "commits"),
       createSparkline(samples.map((sample) => sumRates([sample[index]], "commits"))),
       formatLatency([lanes[index]], 0.99), node.report ? formatBytes(node.report.walBytes) : "–", node.report?.version ?? "–",
     ]));

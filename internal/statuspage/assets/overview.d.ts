@@ -14,7 +14,7 @@ interface NodeReport {
 interface Bucket { seconds: number; count: number }
 interface ClusterStatus {
   servers: ServerStatus[]; failureDomain: string;
-  liveFileCount: string; missingCopyCount: string; storedBytes: string; garbageBytes: string;
+  liveFileCount: string; missingCopyCount: string; unavailableCopyCount: string; freeBytes: string; storedBytes: string; garbageBytes: string;
   writableVolumeCount: string; drainingVolumeCount: string; sealedVolumeCount: string;
   moveCount: number; moves: Move[]; compactionCount: number; compactions: Compaction[];
   rebalancing: boolean; repairPaused: boolean; compactionPaused: boolean;

@@ -23,13 +23,13 @@ function renderHealth(overview) {
 /** @type {(overview: Overview) => void} */
 function renderTotals({ storage, isCurrent }) {
   const servers = storage.servers.filter((server) => server.reachable || !isCurrent);
-  const freeBytes = sumValues(servers.flatMap((server) => server.disks).filter((disk) => !disk.missing).map((disk) => disk.freeBytes));
+  const missingCopyCount = sumValues([storage.missingCopyCount, storage.unavailableCopyCount]);
   const volumeCount = sumValues([storage.writableVolumeCount, storage.drainingVolumeCount, storage.sealedVolumeCount]);
   const tiles = [
-    ["Files", formatCount(storage.liveFileCount), `${formatCount(storage.missingCopyCount)} copies to repair`],
+    ["Files", formatCount(storage.liveFileCount), `${formatCount(missingCopyCount)} copies to repair`],
     ["Volumes", formatCount(volumeCount), `${formatCount(storage.writableVolumeCount)} writable`],
     ["Stored, all replicas", formatBytes(storage.storedBytes), `${formatBytes(storage.garbageBytes)} garbage`],
-    ["Free", formatBytes(freeBytes), "on reachable servers"],
+    ["Free", formatBytes(storage.freeBytes), "on disks in service"],
     ["Volume servers", `${isCurrent ? servers.length : "?"} of ${storage.servers.length}`, `failure domain: ${storage.failureDomain}`],
   ];
   updateChildren("totals", tiles.map(([label, value, detail]) => createTile(label, value, isCurrent ? detail : "last known")));
