@@ -7,8 +7,11 @@ An importer took those files for deleted, and deleted their guards, which delete
 
 **Cause.** Both inferred a drop from the part's absence in the volume's list.
 
-**Fix.** They look the part up, and only the answer "dropped" counts. Otherwise reads and deletes get 503, `ls` lists the files, and importers refuse the volume.
-A volume server reloads a cached volume when a later rebuild adds a part.
+**Fix.** They look the part up, and only the answer "dropped" counts. Otherwise reads and deletes get 503, `ls` fails, and importers refuse the volume.
+A volume server reloads a cached volume when a later rebuild adds a part. A volume without any part gets 503 too after a rebuild, unless it is forwarded.
+`admin recover --declare-loss` ends all of these, but importers still refuse a switched volume, whose lost part had its tombstones.
+
+**Open.** A forwarded volume whose parts are all absent looks like one whose import has not begun. Refusing those would stop every forwarded read.
 
 **Tests.** `TestPartThatARecoveryLacksIsNotTakenForDropped`, `TestFileOfAMissingPartIsDeletedOnlyIfThePartWasDropped`.
 

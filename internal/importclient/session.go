@@ -90,10 +90,14 @@ func (s *Session) load(ctx context.Context) error {
 		return err
 	}
 	snapshot, err := s.lease.cluster.readSnapshot(ctx, response)
-	if err != nil {
+	if err == nil {
+		err = snapshot.lossErr
+	}
+	if errors.Is(err, protocol.ErrPartLost) && !response.State.IsSwitched {
+		s.discardMap(response)
+		return nil
+	} else if err != nil {
 		return err
-	} else if snapshot.absenceErr != nil {
-		return snapshot.absenceErr
 	}
 	s.entries, s.tombstones, s.progress, s.isSwitched = snapshot.entries, snapshot.tombstones, snapshot.Progress, snapshot.IsSwitched
 	s.mapFile, s.mapVersion, s.writer.part = response.State.MapFile, response.State.MapVersion, s.tombstones.lastPart
@@ -106,6 +110,13 @@ func (s *Session) load(ctx context.Context) error {
 		}
 	}
 	return s.deleteFiles(ctx, garbage)
+}
+
+// discardMap starts the import of a volume again. Before the switch, its parts have no tombstone that is not recorded too.
+func (s *Session) discardMap(response *protocol.LookupImportResponse) {
+	s.tombstones = newTombstones(response)
+	s.mapVersion, s.writer.part, s.isDirty = response.State.MapVersion, s.tombstones.lastPart, true
+	s.garbage = s.listUnreferencedFiles(response.Parts)
 }
 
 func (s *Session) listUnreferencedFiles(parts []*protocol.ImportPart) (files []uint64) {

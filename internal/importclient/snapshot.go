@@ -3,15 +3,20 @@ package importclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/needlemap"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
+
+// partLookupTimeout bounds the retries for a part, whose absence gets the same code as an outage.
+const partLookupTimeout = 3 * time.Second
 
 // Stamp is stored with an entry, for the importer to describe its source.
 type Stamp = needlemap.Stamp
@@ -118,8 +123,8 @@ type Snapshot struct {
 
 	entries    []needlemap.Entry
 	tombstones tombstones
-	// absenceErr is set if an entry has a file in a part that a recovery lacked. Such a file counts as live.
-	absenceErr error
+	// lossErr is set if an entry has a file in a lost part. Such a file counts as deleted.
+	lossErr error
 }
 
 // Load returns a snapshot, which is empty if nothing was committed. It needs no lease.
@@ -152,32 +157,44 @@ func (c *Cluster) readSnapshot(ctx context.Context, response *protocol.LookupImp
 	if err != nil {
 		return nil, fmt.Errorf("read the map of volume %d: %w", state.Source, err)
 	}
-	c.findAbsentParts(ctx, snapshot)
-	return snapshot, ctx.Err()
+	return snapshot, c.checkMissingParts(ctx, snapshot)
 }
 
-// findAbsentParts adds to the snapshot's tombstones, without any, the parts that are not known to be dropped.
-func (c *Cluster) findAbsentParts(ctx context.Context, snapshot *Snapshot) {
-	isDropped := map[uint32]bool{0: true}
+// checkMissingParts fails unless each part that the entries name and the volume lacks is dropped or lost.
+func (c *Cluster) checkMissingParts(ctx context.Context, snapshot *Snapshot) error {
+	isChecked := map[uint32]bool{0: true}
 	for _, entry := range snapshot.entries {
 		for _, file := range [...]uint64{entry.File, entry.Guard, entry.ChunkList} {
 			part, _ := protocol.UnpackFile(file)
-			if _, isListed := snapshot.tombstones.parts[part]; isListed || isDropped[part] {
+			if _, isListed := snapshot.tombstones.parts[part]; isListed || isChecked[part] {
 				continue
 			}
-			response, err := callMetadata(ctx, c, protocol.Lookup, &protocol.LookupRequest{Volume: part})
-			if err = protocol.CheckPartDropped(part, response, err); err != nil {
-				snapshot.tombstones.parts[part], snapshot.absenceErr = nil, fmt.Errorf("%w: %w", ErrPartUnavailable, err)
+			isChecked[part] = true
+			if err := c.requireDropped(ctx, part); errors.Is(err, protocol.ErrPartLost) {
+				snapshot.lossErr = err
+			} else if err != nil {
+				return err
 			}
-			isDropped[part] = err == nil
 		}
 	}
+	return nil
+}
+
+func (c *Cluster) requireDropped(ctx context.Context, part uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, partLookupTimeout)
+	defer cancel()
+	response, err := callMetadata(ctx, c, protocol.Lookup, &protocol.LookupRequest{Volume: part})
+	if err := protocol.CheckPartDropped(part, response, err); err != nil {
+		return fmt.Errorf("%w: %w", ErrPartUnavailable, err)
+	}
+	return nil
 }
 
 func (c *Cluster) readFile(ctx context.Context, signers protocol.PartSigners, packed uint64) ([]byte, error) {
 	id, err := signers.Sign(packed)
 	if err != nil {
-		return nil, err
+		part, _ := protocol.UnpackFile(packed)
+		return nil, cmp.Or(c.requireDropped(ctx, part), err)
 	}
 	file, err := c.store.Get(ctx, id.String())
 	if err != nil {

@@ -41,7 +41,7 @@ type Files interface {
 	GetLocalState(part uint32) *protocol.ImportState
 	// RequireLocal fails with Misdirected unless this server has a replica of part.
 	RequireLocal(ctx context.Context, part uint32) error
-	// RequireDropped fails with Unavailable unless part was dropped.
+	// RequireDropped looks a part up for protocol.CheckPartDropped.
 	RequireDropped(ctx context.Context, part uint32) error
 }
 

@@ -73,7 +73,7 @@ func (v *switchedVolume) signFile(ctx context.Context, file uint64) (fileid.ID, 
 		return id, nil
 	}
 	part, _ := protocol.UnpackFile(file)
-	if err := v.files.RequireDropped(ctx, part); err != nil {
+	if err := v.files.RequireDropped(ctx, part); err != nil && !errors.Is(err, protocol.ErrPartLost) {
 		return id, fmt.Errorf("%w: %s", errPartUnknown, err.Error())
 	}
 	return id, errDeleted

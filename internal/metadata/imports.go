@@ -26,6 +26,11 @@ func (s *State) HasCreatedVolumes() bool {
 	return s.NextVolumeID() > 1+settings.GetEndReserved()-settings.GetFirstReserved()
 }
 
+// HasUnseenVolumes reports whether any id gets ErrUnseenVolume.
+func (s *State) HasUnseenVolumes() bool {
+	return slices.ContainsFunc(s.current.Load().listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost })
+}
+
 // GetImport returns the state of a reserved volume and its parts in id order, or nil if it has none. It omits the archives.
 func (s *State) GetImport(source uint32) (*protocol.ImportState, []*Volume) {
 	return s.current.Load().getImport(source)

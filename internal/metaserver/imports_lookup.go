@@ -47,7 +47,7 @@ func (s *Server) addRecordedDeletes(request *protocol.LookupImportRequest, respo
 			response.State = state.CloneWithoutDeletes()
 		}
 	}
-	if len(archives) < int(state.GetArchiveCount()) && !response.IsDeleted {
+	if len(archives) < int(state.GetArchiveCount()) && !response.IsDeleted && s.state.HasUnseenVolumes() {
 		return rpc.Errorf(rpc.Unavailable, "volume %d has recorded deletes in a part that %w", request.Source, protocol.ErrPartAbsent)
 	}
 	if index := request.ArchiveIndex; index != nil && int(*index) < len(archives) {
@@ -62,6 +62,8 @@ func (r linearizableRead) getImport(ctx context.Context, source uint32) (*protoc
 	}
 	state, parts := r.server.state.GetImport(source)
 	response := &protocol.LookupImportResponse{Settings: r.server.state.ImportSettings(), State: state}
+	// An ordinary restart leaves unseen ids too, and must not turn the 404 of a volume into a lasting 503.
+	response.MayHaveAbsentParts = state == nil && !response.IsForwarded() && r.server.log.History().GetPosition().GetRecoveryCount() > 0 && r.server.state.HasUnseenVolumes()
 	var mainFileCount uint32
 	for _, part := range parts {
 		response.Parts = append(response.Parts, &protocol.ImportPart{Volume: part.ID, Secret: part.Secret[:], NextKey: part.NextKey})

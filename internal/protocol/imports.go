@@ -42,8 +42,11 @@ func (x *ImportState) CloneWithoutDeletes() *ImportState {
 	}
 }
 
-// ErrPartAbsent describes a part that is neither present nor known to be dropped.
-var ErrPartAbsent = errors.New(`was absent from a rebuild of the metadata: start its volume servers, and rebuild again`)
+// ErrPartAbsent describes a part that is neither present nor known to be dropped, and ErrPartLost one that will not return.
+var (
+	ErrPartAbsent = errors.New(`was absent from a rebuild of the metadata: rebuild with its volume servers, or run "smalti admin recover --declare-loss"`)
+	ErrPartLost   = errors.New("is lost")
+)
 
 // CheckPartDropped takes the result of a Lookup of a part that is not among those of its volume. It returns
 // nil only if the part was dropped, which proves that all its files are deleted.
@@ -51,8 +54,10 @@ func CheckPartDropped(part uint32, response *LookupResponse, err error) error {
 	switch {
 	case response.GetDropped():
 		return nil
-	case err == nil || rpc.CodeOf(err) == rpc.NotFound:
-		return rpc.Errorf(rpc.Unavailable, "part %d %w", part, ErrPartAbsent)
+	case rpc.CodeOf(err) == rpc.NotFound:
+		return rpc.Errorf(rpc.NotFound, "part %d %w", part, ErrPartLost)
+	case err == nil:
+		return rpc.Errorf(rpc.Unavailable, "part %d has just returned", part)
 	}
 	return rpc.Errorf(rpc.Unavailable, "look up part %d: %v", part, err)
 }
@@ -64,7 +69,7 @@ func (x *LookupImportResponse) IsForwarded() bool {
 
 // AwaitsImport reports whether the volume has no files, but an import may still bring some.
 func (x *LookupImportResponse) AwaitsImport() bool {
-	return x.State == nil && !x.IsForwarded() && !x.Settings.GetIsFinished()
+	return x.State == nil && !x.MayHaveAbsentParts && !x.IsForwarded() && !x.Settings.GetIsFinished()
 }
 
 // CheckServed returns why neither the old cluster nor the map serves the volume with the id source, or nil.
@@ -72,6 +77,8 @@ func (x *LookupImportResponse) CheckServed(source uint32) error {
 	switch {
 	case x.IsForwarded() || x.State.GetIsSwitched():
 		return nil
+	case x.MayHaveAbsentParts:
+		return rpc.Errorf(rpc.Unavailable, "volume %d is not imported, or its part %w", source, ErrPartAbsent)
 	case x.State != nil && !x.Settings.GetIsFinished():
 		return rpc.Errorf(rpc.Unavailable, "the import of volume %d has not finished, and requests are not forwarded to the old cluster", source)
 	}

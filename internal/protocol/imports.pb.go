@@ -261,10 +261,12 @@ type LookupImportResponse struct {
 	// The part with the most live files, whose replicas a lookup returns.
 	MainPart uint32 `protobuf:"varint,4,opt,name=main_part,json=mainPart,proto3" json:"main_part,omitempty"`
 	// The delete of the requested file is recorded. Release 0.2.0 sends all deletes in state instead.
-	IsDeleted     bool         `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
-	Archive       *ImportState `protobuf:"bytes,6,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDeleted bool         `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	Archive   *ImportState `protobuf:"bytes,6,opt,name=archive,proto3" json:"archive,omitempty"`
+	// The volume has no part, but a rebuild of the metadata may have missed some.
+	MayHaveAbsentParts bool `protobuf:"varint,7,opt,name=may_have_absent_parts,json=mayHaveAbsentParts,proto3" json:"may_have_absent_parts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LookupImportResponse) Reset() {
@@ -337,6 +339,13 @@ func (x *LookupImportResponse) GetArchive() *ImportState {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *LookupImportResponse) GetMayHaveAbsentParts() bool {
+	if x != nil {
+		return x.MayHaveAbsentParts
+	}
+	return false
 }
 
 // ImportPart has bitmaps as in GetFileStatesResponse.
@@ -882,7 +891,7 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"\x11known_map_version\x18\x05 \x01(\x04R\x0fknownMapVersion\x12(\n" +
 	"\rarchive_index\x18\x06 \x01(\rH\x01R\farchiveIndex\x88\x01\x01B\r\n" +
 	"\v_needle_keyB\x10\n" +
-	"\x0e_archive_index\"\xae\x02\n" +
+	"\x0e_archive_index\"\xe1\x02\n" +
 	"\x14LookupImportResponse\x12;\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\bsettings\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.smalti.protocol.ImportStateR\x05state\x121\n" +
@@ -890,7 +899,8 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"\tmain_part\x18\x04 \x01(\rR\bmainPart\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x05 \x01(\bR\tisDeleted\x126\n" +
-	"\aarchive\x18\x06 \x01(\v2\x1c.smalti.protocol.ImportStateR\aarchive\"\x8f\x01\n" +
+	"\aarchive\x18\x06 \x01(\v2\x1c.smalti.protocol.ImportStateR\aarchive\x121\n" +
+	"\x15may_have_absent_parts\x18\a \x01(\bR\x12mayHaveAbsentParts\"\x8f\x01\n" +
 	"\n" +
 	"ImportPart\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +

@@ -62,22 +62,44 @@ func TestBulkDeleteSurvivesRecoveryAndSwitch(t *testing.T) {
 func TestPartThatARecoveryLacksIsNotTakenForDropped(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, cluster.Start(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 6, ExtraArguments: []string{fmt.Sprint("--first-volume-id=", firstVolumeID)}}))
-	early, late := newNeedle(1, 1), newNeedle(1, 2)
-	s.importFiles(1, map[fileid.Needle]string{early: "early"})
-	s.sealParts(1)
-	s.importFiles(1, map[fileid.Needle]string{late: "late"})
-	parts := s.lookUpImport(1).Parts
-	absent := s.locate(parts[0].Volume)
-	for _, source := range absent {
-		if holders := s.locate(parts[1].Volume); slices.Contains(holders, source) {
-			index := slices.IndexFunc(s.VolumeServers, func(node *cluster.Node) bool { return !slices.Contains(slices.Concat(absent, holders), node) })
-			s.RunCommand("admin", "move", fmt.Sprint(parts[1].Volume), source.Address, s.VolumeServers[index].Address, "--immediate")
+	absent, present := s.VolumeServers[:3], s.VolumeServers[3:]
+	// Volume 1 is switched and 2 is not. Each has its first part on the absent servers, and volume 3 its only part.
+	for volume := uint32(1); volume <= 3; volume++ {
+		for index, servers := range [][]*cluster.Node{absent, present}[:min(2, 4-volume)] {
+			session := s.open(volume)
+			s.save(session, newNeedle(volume, uint64(index+1)), "content")
+			s.commit(session, volume != 2)
+			require.NoError(t, session.Close())
+			s.sealParts(volume)
+			s.movePart(s.lookUpImport(volume).Parts[index].Volume, servers)
 		}
 	}
 	cluster.Stop(absent...)
 	s.rebuildMetadata("--accept-loss")
-	s.requireContent(late, "late")
-	s.requireDeleteIsRefused(early, fmt.Sprint("part ", parts[0].Volume))
-	_, err := s.importer.Open(t.Context(), 1, importclient.Options{})
+	s.requireContent(newNeedle(1, 2), "content")
+	for _, needle := range []fileid.Needle{newNeedle(1, 1), newNeedle(3, 1)} {
+		s.requireDeleteIsRefused(needle, "part")
+		status, _ := cluster.SendRequest(http.MethodGet, present[0].URL("/"+needle.String()), nil, "")
+		require.Equal(t, http.StatusServiceUnavailable, status)
+	}
+	_, err := s.importer.Open(t.Context(), 2, importclient.Options{})
 	require.ErrorIs(t, err, importclient.ErrPartUnavailable)
+
+	s.RunCommand("admin", "recover", "--declare-loss")
+	s.requireAbsent(newNeedle(1, 1))
+	s.requireAbsent(newNeedle(3, 1))
+	_, err = s.importer.Open(t.Context(), 1, importclient.Options{})
+	require.ErrorIs(t, err, importclient.ErrPartUnavailable, "the tombstones of the lost part are unknown")
+	s.importFiles(2, map[fileid.Needle]string{newNeedle(2, 1): "again"})
+	s.requireContent(newNeedle(2, 1), "again")
+}
+
+// movePart moves all replicas of a part to targets.
+func (s *site) movePart(part uint32, targets []*cluster.Node) {
+	for _, source := range s.locate(part) {
+		if holders := s.locate(part); !slices.Contains(targets, source) {
+			index := slices.IndexFunc(targets, func(node *cluster.Node) bool { return !slices.Contains(holders, node) })
+			s.RunCommand("admin", "move", fmt.Sprint(part), source.Address, targets[index].Address, "--immediate")
+		}
+	}
 }
