@@ -13,6 +13,6 @@ So that the limit of 4,096 records refuses nothing, cluster version 3 moves a fu
 **Rejected.** A longer list: each change sends it to three servers and their catalogs. Lists in files: a volume server would need the importer's lease.
 An archive reuses the snapshots, catalogs and recovery of volumes, and keeps every message under 100 KB.
 
-**Tests.** `TestMisleadingAnswersOfTheOldCluster`, `TestBulkDeleteSurvivesRecoveryAndSwitch`, `TestRecordedDeletesAreArchivedFromClusterVersion3`, `TestDeleteAtHangingServersIsUnanswered`.
+**Tests.** `TestMisleadingAnswersOfTheOldCluster`, `TestBulkDeleteSurvivesRecoveryAndSwitch`, `TestRecordedDeletesAreArchivedFromClusterVersion3`, `TestRecordedDeleteNeedsTwoCatalogs`, `TestDeleteAtHangingServersIsUnanswered`.
 
-**Cost.** An ordered command and 12 bytes of metadata for each forwarded delete, and an empty part for a volume that has one before its import. At cluster version 2, the limit now counts all deletes.
+**Cost.** An ordered command, a shared sync of two catalogs so that a rebuild keeps it, and 12 bytes of metadata for each forwarded delete, and an empty part for a volume that has one before its import. At cluster version 2, the limit now counts all deletes.

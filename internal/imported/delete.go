@@ -33,7 +33,9 @@ func (s *Service) Delete(ctx context.Context, needle fileid.Needle) (size int64,
 func (s *Service) deleteNeedle(ctx context.Context, routes router, needle fileid.Needle) (size int64, chunks chunkList, err error) {
 	err = routes.followRoute(ctx, needle, func(r route) (isFinal bool, err error) {
 		if r.isDeleted {
-			return true, nil
+			// The request that recorded it may have failed before the catalogs had the record.
+			err = s.recordDelete(ctx, needle, r.getState())
+			return err == nil, err
 		}
 		var deletedSize int64
 		if chunks.volume = r.switched; r.switched != nil {

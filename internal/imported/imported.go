@@ -71,6 +71,13 @@ type route struct {
 	isDeleted bool
 }
 
+func (r route) getState() *protocol.ImportState {
+	if r.switched != nil {
+		return r.switched.state
+	}
+	return r.forwarded.State
+}
+
 // isSame reports whether r and other give the same answers.
 func (r route) isSame(other route) bool {
 	if r.switched == nil || other.switched == nil {

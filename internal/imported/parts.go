@@ -2,7 +2,6 @@ package imported
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/blobapi"
@@ -92,7 +91,10 @@ func (p *Parts) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err e
 		return local.Delete(ctx, id.Key())
 	}
 	// The metadata cannot store the tombstone of a part that it lacks.
-	if _, err := p.locate(ctx, id.Volume); err != nil && !errors.Is(err, errDeleted) {
+	replicas, err := p.locate(ctx, id.Volume)
+	if rpc.CodeOf(err) == rpc.NotFound {
+		return 0, nil
+	} else if err != nil {
 		return 0, err
 	}
 	// A delete needs no replica, so it works without the size.
@@ -100,7 +102,14 @@ func (p *Parts) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err e
 		size = file.GetInfo().Size
 		file.Close()
 	}
-	return size, p.Session.Delete(ctx, protocol.PackFile(id.Volume, id.Key()))
+	file, addresses := protocol.PackFile(id.Volume, id.Key()), make([]string, len(replicas))
+	for index, server := range replicas {
+		addresses[index] = server.Address()
+	}
+	if err := p.Session.Delete(ctx, file); err != nil {
+		return 0, err
+	}
+	return size, p.Manager.ReplicateTombstone(ctx, file, addresses)
 }
 
 func (p *Parts) locate(ctx context.Context, part uint32) (replicas []*rpc.Client, err error) {

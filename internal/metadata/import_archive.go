@@ -38,6 +38,17 @@ func (a DeleteArchives) HasDeleted(needleKey uint64, cookie uint32) bool {
 	return false
 }
 
+// FindDeleteArchive returns the id of the archive that has the delete of a file, or 0.
+func (s *State) FindDeleteArchive(source uint32, needleKey uint64, cookie uint32) uint32 {
+	c := s.current.Load()
+	for _, part := range c.resolveVolumes(c.listParts(source)) {
+		if part.Import.IsArchive && (DeleteArchives{part.Import}).HasDeleted(needleKey, cookie) {
+			return part.ID
+		}
+	}
+	return 0
+}
+
 // archiveDeletes moves the deletes of state to a new part. If that cannot be created, a later command tries again.
 func (t transition) archiveDeletes(state *protocol.ImportState, part *NewVolume) {
 	order := make([]int, len(state.DeletedKeys))

@@ -93,6 +93,8 @@ func (s *Server) serveChangeImport(ctx context.Context, request *protocol.Change
 		response.Token = s.environment.Auth.IssueUploadToken(batch.Volume, batch.BaseKey, time.Now().Add(importTokenLifetime))
 	case protocol.ChangeImportRequest_PUBLISH:
 		response.State, err = result.State, s.persistMap(ctx, request)
+	case protocol.ChangeImportRequest_RECORD_DELETE:
+		err = s.persistRecord(ctx, request, result)
 	}
 	return response, err
 }
@@ -136,9 +138,25 @@ func (s *Server) countReachableReplicas(id uint32) (replicaCount int) {
 // deleted, and the old cluster's copy, because a recovery finds the map through the catalogs.
 func (s *Server) persistMap(ctx context.Context, request *protocol.ChangeImportRequest) error {
 	id, _ := protocol.UnpackFile(request.MapFile)
-	part := s.state.Volume(id)
+	return s.persistState(ctx, request.Source, &protocol.PersistImportRequest{Part: id, MapVersion: request.MapVersion})
+}
+
+// persistRecord returns once two disks have a recorded delete in their catalogs, so that a recovery does not undo it.
+func (s *Server) persistRecord(ctx context.Context, request *protocol.ChangeImportRequest, result metadata.ImportResult) error {
+	if result.State == nil {
+		return nil // The import is finished.
+	}
+	expected := &protocol.PersistImportRequest{Part: result.LastPart, Revision: result.State.Revision}
+	if !result.State.HasDeleted(request.NeedleKey, request.Cookie) {
+		expected = &protocol.PersistImportRequest{Part: s.state.FindDeleteArchive(request.Source, request.NeedleKey, request.Cookie)}
+	}
+	return s.persistState(ctx, request.Source, expected)
+}
+
+func (s *Server) persistState(ctx context.Context, source uint32, request *protocol.PersistImportRequest) error {
+	part := s.state.Volume(request.Part)
 	if part == nil {
-		return rpc.Errorf(rpc.Conflict, "part %d of volume %d was dropped", id, request.Source)
+		return rpc.Errorf(rpc.Conflict, "part %d of volume %d was dropped", request.Part, source)
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -148,7 +166,7 @@ func (s *Server) persistMap(ctx context.Context, request *protocol.ChangeImportR
 	for _, replica := range part.Replicas {
 		calls.Go(func() {
 			server := s.environment.Peers.Client(s.state.Server(replica.Server).Location.Address)
-			_, err := protocol.PersistImport.Call(ctx, server, &protocol.PersistImportRequest{Part: id, MapVersion: request.MapVersion})
+			_, err := protocol.PersistImport.Call(ctx, server, request)
 			results <- err
 		})
 	}
@@ -160,7 +178,7 @@ func (s *Server) persistMap(ctx context.Context, request *protocol.ChangeImportR
 			return nil
 		}
 	}
-	return rpc.Errorf(rpc.Unavailable, "fewer than two replicas have stored the state of volume %d: %v", request.Source, errors.Join(failures...))
+	return rpc.Errorf(rpc.Unavailable, "fewer than two replicas have stored the state of volume %d: %v", source, errors.Join(failures...))
 }
 
 func (s *Server) serveListImports(ctx context.Context, request *protocol.ListImportsRequest) (*protocol.ListImportsResponse, error) {

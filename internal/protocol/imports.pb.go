@@ -815,11 +815,13 @@ func (x *ImportSummary) GetImporter() string {
 	return ""
 }
 
-// PersistImportRequest waits until a volume server's catalog durably has a version of the map.
+// PersistImportRequest waits until a volume server's catalog durably has a version of the map, and a revision.
 type PersistImportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Part          uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
-	MapVersion    uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Part       uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	MapVersion uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// Of ImportState. Release 0.2.0 ignores it.
+	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,6 +866,13 @@ func (x *PersistImportRequest) GetPart() uint32 {
 func (x *PersistImportRequest) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *PersistImportRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -951,11 +960,12 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"isSwitched\x12\x14\n" +
 	"\x05parts\x18\x03 \x03(\rR\x05parts\x122\n" +
 	"\x15recorded_delete_count\x18\x04 \x01(\rR\x13recordedDeleteCount\x12\x1a\n" +
-	"\bimporter\x18\x05 \x01(\tR\bimporter\"K\n" +
+	"\bimporter\x18\x05 \x01(\tR\bimporter\"g\n" +
 	"\x14PersistImportRequest\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersionB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
+	"mapVersion\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevisionB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_imports_proto_rawDescOnce sync.Once

@@ -21,8 +21,10 @@ func (m *Manager) persistImport(ctx context.Context, request *protocol.PersistIm
 			return nil, err
 		}
 		// The catalog gets a volume before the replica does.
-		if part.Volume().Import.GetMapVersion() >= request.MapVersion {
-			return new(protocol.Empty), m.syncCatalog(part.disk)
+		if state := part.Volume().Import; state.GetMapVersion() >= request.MapVersion && state.GetRevision() >= request.Revision {
+			ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
+			defer cancel()
+			return new(protocol.Empty), part.disk.tombstoneSyncs.waitForSync(ctx)
 		}
 		if _, err := m.session.WaitForBarrier(ctx, deadline); err != nil {
 			return nil, err

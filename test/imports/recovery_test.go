@@ -3,7 +3,6 @@ package imports
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,7 +60,7 @@ func TestBulkDeleteSurvivesRecoveryAndSwitch(t *testing.T) {
 
 func TestPartThatARecoveryLacksIsNotTakenForDropped(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, cluster.Start(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 6, ExtraArguments: []string{fmt.Sprint("--first-volume-id=", firstVolumeID)}}))
+	s := newSite(t, cluster.Start(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 6, ExtraArguments: []string{"--racks=3", fmt.Sprint("--first-volume-id=", firstVolumeID)}}))
 	absent, present := s.VolumeServers[:3], s.VolumeServers[3:]
 	// Volume 1 is switched and 2 is not. Each has its first part on the absent servers, and volume 3 its only part.
 	for volume := uint32(1); volume <= 3; volume++ {
@@ -94,12 +93,27 @@ func TestPartThatARecoveryLacksIsNotTakenForDropped(t *testing.T) {
 	s.requireContent(newNeedle(2, 1), "again")
 }
 
-// movePart moves all replicas of a part to targets.
+// movePart moves each replica of a part to the target in its rack.
 func (s *site) movePart(part uint32, targets []*cluster.Node) {
 	for _, source := range s.locate(part) {
-		if holders := s.locate(part); !slices.Contains(targets, source) {
-			index := slices.IndexFunc(targets, func(node *cluster.Node) bool { return !slices.Contains(holders, node) })
-			s.RunCommand("admin", "move", fmt.Sprint(part), source.Address, targets[index].Address, "--immediate")
+		if target := targets[source.Index%len(targets)]; target != source {
+			s.RunCommand("admin", "move", fmt.Sprint(part), source.Address, target.Address, "--immediate")
 		}
 	}
+}
+
+func TestRecordedDeleteNeedsTwoCatalogs(t *testing.T) {
+	s, old := startSite(t), startOldCluster(t)
+	s.RunCommand("admin", "forward", old.URL)
+	needle := newNeedle(1, 1)
+	old.putFile(needle, "content")
+	s.open(1)
+	replicas := s.locate(s.lookUpImport(1).MainPart)
+	cluster.Kill(replicas[1:]...)
+	for range 2 {
+		status, body := cluster.SendRequest(http.MethodDelete, replicas[0].URL("/"+needle.String()), nil, "")
+		require.Equal(t, http.StatusServiceUnavailable, status, body)
+	}
+	cluster.Restart(replicas[1])
+	s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+needle.String())
 }
