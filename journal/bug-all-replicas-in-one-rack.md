@@ -8,6 +8,7 @@
 
 **Fix.** A move, a new volume or an imported part waits for a disk of the second domain that has space, even if that is busy or briefly unreachable. Only a replica that has to move may join the other two, and only if there is no such disk.
 A volume in one domain is misplaced once the other has space, which also repairs existing clusters. Two hosts are treated like two racks. Only named racks count.
+Elsewhere: the absent servers of a recovery, which have no host, each counted as one, so that a cluster on fewer than three hosts created no volume.
 
 **Tests.** `internal/scheduler/placement_test.go`.
 

@@ -21,10 +21,6 @@ func GetFailureDomain(servers []*metadata.Server) string {
 	disks := listDisks(servers)
 	numberDomains(disks)
 	level := findWidestLevel(disks, metadata.ReplicaCount, (*disk).isInService)
-	// A level that no server names has the domains of the next one.
-	if level == hostLevel && !slices.ContainsFunc(disks, func(d *disk) bool { return d.isInService() && d.server.Host != "" }) {
-		level = serverLevel
-	}
 	return [domainLevelCount]string{"rack", "host", "server"}[level]
 }
 
@@ -51,12 +47,12 @@ func numberDomains(disks []*disk) {
 }
 
 // findWidestLevel returns the widest level at which the included disks have domainCount domains.
-// A server without a rack adds none: it would get a replica of every volume.
+// A server without a rack adds none: it would get a replica of every volume. The absent servers of a recovery have no host either.
 func findWidestLevel(disks []*disk, domainCount int, isIncluded func(*disk) bool) domainLevel {
 	for level := range serverLevel {
 		var domains []int
 		for _, d := range disks {
-			isNamed := level != rackLevel || d.server.Rack != ""
+			isNamed := level == rackLevel && d.server.Rack != "" || level == hostLevel && d.server.Host != ""
 			if isNamed && isIncluded(d) && !slices.Contains(domains, d.domains[level]) {
 				if domains = append(domains, d.domains[level]); len(domains) == domainCount {
 					return level

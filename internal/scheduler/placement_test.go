@@ -85,3 +85,12 @@ func TestDeadServerBesideANearlyFullDiskCreatesBoundedVolumes(t *testing.T) {
 	}
 	require.Len(t, f.WritableVolumes(), minWritableCount)
 }
+
+func TestAbsentServersOfARecoveryAreNoHosts(t *testing.T) {
+	f := newFixture(t, 0)
+	for range metadata.ReplicaCount {
+		f.AddServer("", "host", diskSize)
+		f.health[f.AddServer("", "", 0)] = Unreachable
+	}
+	require.NotEmpty(t, f.createVolumes(0))
+}
