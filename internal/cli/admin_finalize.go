@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 type finalizeCommand struct{}
@@ -14,7 +16,20 @@ func (finalizeCommand) Help() string {
 }
 
 func (finalizeCommand) Run(ctx context.Context, s *adminSession) error {
-	response, err := callProcedure(ctx, s.session, protocol.Finalize, &protocol.Empty{})
+	var response *protocol.FinalizeResponse
+	err := s.tryNodes(ctx, func(ctx context.Context, address string) error {
+		// An older node would finalize its own release, or report that it has.
+		node := s.pool.Client(address)
+		nodeVersion, err := protocol.GetNodeVersion.Call(ctx, node, new(protocol.Empty))
+		if err != nil && rpc.CodeOf(err) != rpc.Unimplemented {
+			return err
+		}
+		if supported := version.DecodeCluster(nodeVersion.GetMaxClusterVersion()); supported < version.MaxCluster {
+			return rpc.Errorf(rpc.Conflict, "%s supports cluster versions up to %d; upgrade it", address, supported)
+		}
+		response, err = protocol.Finalize.Call(ctx, node, new(protocol.Empty))
+		return err
+	})
 	if err != nil {
 		return err
 	}

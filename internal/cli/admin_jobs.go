@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -105,6 +106,19 @@ func (s *adminSession) printCompletion(bar *progressbar.ProgressBar) error {
 	return err
 }
 
+// getCurrentStatus returns a status that reflects every acknowledged command. A status
+// is a node's local view, so an empty, linearizable listing at the same node precedes it.
+func (s *adminSession) getCurrentStatus(ctx context.Context) (status *protocol.ClusterStatus, err error) {
+	err = s.tryNodes(ctx, func(ctx context.Context, address string) error {
+		node := s.pool.Client(address)
+		if _, err = protocol.ListVolumeDetails.Call(ctx, node, &protocol.ListVolumeDetailsRequest{AfterVolume: math.MaxUint32}); err == nil {
+			status, err = protocol.GetClusterStatus.Call(ctx, node, new(protocol.Empty))
+		}
+		return err
+	})
+	return status, err
+}
+
 func newMoveProgress(status *protocol.ClusterStatus, remainingCount int) progress {
 	description := fmt.Sprintf("%d moves running", status.MoveCount)
 	if status.RepairPaused {
@@ -196,7 +210,7 @@ func (c *drainCommand) Run(ctx context.Context, s *adminSession) error {
 	}
 	followed := make(map[uint32]bool)
 	return s.followPlan(ctx, c.jobFlags, plan, func() (progress, error) {
-		status, err := s.getClusterStatus(ctx)
+		status, err := s.getCurrentStatus(ctx)
 		if err != nil {
 			return progress{}, err
 		}
@@ -252,7 +266,7 @@ func (c *rebalanceCommand) Run(ctx context.Context, s *adminSession) error {
 	}
 	c.NoWait = c.NoWait || c.Cancel
 	return s.followPlan(ctx, c.jobFlags, plan, func() (progress, error) {
-		status, err := s.getClusterStatus(ctx)
+		status, err := s.getCurrentStatus(ctx)
 		if err != nil || !status.Rebalancing {
 			return progress{}, err
 		}
