@@ -57,8 +57,8 @@ type Guard struct {
 	// slowReason is nil unless the disk is slow.
 	slowReason     atomic.Pointer[string]
 	probeRequested async.Signal
-	// probeMutex serializes the probes, which share a file.
-	probeMutex sync.Mutex
+	// probeSlot serializes the probes, which share a file.
+	probeSlot chan struct{}
 
 	// mutex is never held across a call.
 	mutex                 sync.Mutex
@@ -97,7 +97,7 @@ type Stats struct {
 func New(system vfs.FS, directory string) *Guard {
 	g := &Guard{
 		system: system, directory: directory, startTime: time.Now(),
-		failed: make(chan struct{}), probeRequested: async.NewSignal(),
+		failed: make(chan struct{}), probeRequested: async.NewSignal(), probeSlot: make(chan struct{}, 1),
 		badRegions: map[region]struct{}{}, stats: Stats{Slowness: 1},
 	}
 	g.reads.initialize(&g.mutex, readThreadLimit)

@@ -47,8 +47,12 @@ func (g *Guard) RunProbes(ctx context.Context) {
 // has every file that was opened. A lack of space or of descriptors proves nothing, and is ignored.
 // The caller must hold the lock of the directory.
 func (g *Guard) Probe() {
-	g.probeMutex.Lock()
-	defer g.probeMutex.Unlock()
+	select {
+	case g.probeSlot <- struct{}{}:
+		defer func() { <-g.probeSlot }()
+	case <-g.failed:
+		return
+	}
 	err := g.checkNames()
 	if err == nil {
 		err = g.checkDevice()

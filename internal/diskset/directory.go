@@ -39,6 +39,7 @@ const (
 var (
 	errNotInitialized = errors.New("the directory is empty, and the metadata nodes have not yet said where it was mounted")
 	errDuplicate      = errors.New("are copies of one disk")
+	errOpenTimeout    = errors.New("the disk is still being opened")
 	errRefused        = errors.New("the metadata nodes have refused the disk")
 )
 
@@ -49,9 +50,6 @@ type directory struct {
 	// stopped receives the result of run.
 	stopped chan error
 
-	// These belong to the goroutine of run: the file system at the last attempt, and at the last successful one.
-	attemptedMount, openedMount vfs.Mount
-
 	// Guarded by Set.mutex. After the first attempt, exactly one of disk and err is set.
 	disk  *storage.Disk
 	err   error
@@ -60,17 +58,26 @@ type directory struct {
 	guard      *diskguard.Guard
 	diskID     uint64
 	mountPoint string
+	// The file system at the last attempt, and at the last successful one.
+	attemptedMount, openedMount vfs.Mount
+	attemptGuard                *diskguard.Guard
+	// abandonedGuards are those of hung disks that another file system has replaced.
+	abandonedGuards []*diskguard.Guard
+	// wasHung is directoryRecord.IsHung from an earlier process, until the directory opens.
+	wasHung bool
 }
 
 // run keeps the disk open until ctx ends, and returns the error of closing it then.
 func (d *directory) run(ctx context.Context) error {
 	for failureDelay := minRetryDelay; ; {
-		guard, startTime := diskguard.New(d.set.options.FS, d.path), time.Now()
-		wasOpened, closeErr := d.runAttempt(ctx, guard)
+		guard, startTime := diskguard.New(vfs.BindOnLock(d.set.options.FS), d.path), time.Now()
+		result, isFinished := d.superviseAttempt(ctx, guard)
 		delay := minRetryDelay
 		switch {
 		case ctx.Err() != nil:
-			return closeErr
+			return result.closeErr
+		case !isFinished:
+			continue
 		case errors.Is(guard.Err(), errNotInitialized):
 			select {
 			case <-d.set.initialized:
@@ -81,55 +88,103 @@ func (d *directory) run(ctx context.Context) error {
 			delay = math.MaxInt64
 		case time.Since(startTime) > maxRetryDelay:
 			failureDelay = minRetryDelay
-		case wasOpened:
+		case result.wasOpened:
 			delay, failureDelay = failureDelay, min(2*failureDelay, maxRetryDelay)
 		}
-		guard.WaitForCalls() // A late write must not reach the files of the next attempt.
 		if !d.waitForRetry(ctx, delay) {
 			return nil
 		}
 	}
 }
 
-// runAttempt opens the disk, and closes it when guard fails or ctx ends.
-func (d *directory) runAttempt(ctx context.Context, guard *diskguard.Guard) (wasOpened bool, closeErr error) {
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	// This goroutine makes no call, so it can report a hang of the others.
-	tasks.Go(func() {
-		guard.Watch(ctx, d.set.isStallShared)
-		if ctx.Err() == nil {
-			d.setError(guard.Cause())
-		}
-	})
-	disk, err := d.openDisk(guard)
-	if err != nil {
-		_ = guard.Fail(err) // The caller reads guard.Err.
-		return false, nil
-	}
-	if err := d.publishDisk(disk); err != nil {
-		_ = guard.Fail(err)
-		return false, closeDisk(disk)
-	}
-	tasks.Go(func() { guard.RunProbes(ctx) })
-	for async.SleepUntilTick(ctx, spaceInterval) && guard.Err() == nil {
-		d.measureSpace(disk)
-	}
-	tasks.Wait() // A probe needs the lock that Close releases.
-	return true, closeDisk(disk)
+// attemptResult is the outcome of runAttempt.
+type attemptResult struct {
+	wasOpened bool
+	closeErr  error
 }
 
-// closeDisk ignores the error of a disk that had already failed.
+// superviseAttempt returns the result of runAttempt. It returns false instead if that waits for a failed disk and the path now
+// leads to another file system. The abandoned attempt keeps its lock until its calls return, and cannot reach the new directory.
+func (d *directory) superviseAttempt(ctx context.Context, guard *diskguard.Guard) (result attemptResult, isFinished bool) {
+	d.set.mutex.Lock()
+	if isHung(d.attemptGuard) {
+		d.abandonedGuards = append(d.abandonedGuards, d.attemptGuard)
+	}
+	d.attemptGuard = guard
+	d.set.mutex.Unlock()
+	finished := make(chan attemptResult, 1)
+	go func() { finished <- d.runAttempt(ctx, guard) }()
+	// This goroutine makes no call meanwhile, so it can report a hang of the others.
+	if guard.Watch(ctx, d.set.isStallShared); ctx.Err() != nil {
+		return <-finished, true
+	}
+	d.setError(guard.Cause())
+	for {
+		select {
+		case result = <-finished:
+			return result, true
+		case <-time.After(mountPollInterval):
+			if d.hasMountChanged() {
+				return result, false
+			}
+		}
+	}
+}
+
+// runAttempt opens the disk, and closes it when guard fails or ctx ends.
+func (d *directory) runAttempt(ctx context.Context, guard *diskguard.Guard) attemptResult {
+	stopCancellation := context.AfterFunc(ctx, func() { _ = guard.Fail(ctx.Err()) }) // A slow disk may take minutes to open.
+	disk, err := d.openDisk(guard)
+	stopCancellation()
+	if err != nil {
+		_ = guard.Fail(err) // The caller reads guard.Err.
+		return attemptResult{}
+	}
+	file := &recordsFile{records: d.loadRecords(disk)}
+	if err := d.publishDisk(disk, file.records); err != nil {
+		_ = guard.Fail(err)
+		return attemptResult{closeErr: closeDisk(disk)}
+	}
+	var probes sync.WaitGroup
+	probes.Go(func() { guard.RunProbes(ctx) })
+	for isRunning := true; isRunning && guard.Err() == nil; {
+		isRunning = async.SleepUntilTick(ctx, spaceInterval)
+		d.measureSpace(disk)
+		d.storeRecords(disk, file)
+	}
+	probes.Wait() // A probe needs the lock that Close releases.
+	return attemptResult{true, closeDisk(disk)}
+}
+
+// closeDisk ignores the error of a disk that had already failed. It keeps the lock while a call hangs, since that may still write.
 func closeDisk(disk *storage.Disk) error {
+	for disk.Err() == nil && isHung(disk.Guard()) {
+		time.Sleep(spaceInterval)
+	}
 	hadFailed := disk.Err() != nil
+	if hadFailed {
+		disk.Guard().WaitForCalls()
+	}
 	if err := disk.Close(); !hadFailed {
 		return err
 	}
 	return nil
 }
 
+// isHung reports whether guard, which may be nil, has a call in flight although it has stalled or failed.
+func isHung(guard *diskguard.Guard) bool {
+	return guard != nil && guard.GetStats().CallsInFlight > 0 && (guard.IsStalled() || guard.Err() != nil)
+}
+
 func (d *directory) openDisk(guard *diskguard.Guard) (disk *storage.Disk, err error) {
-	if d.attemptedMount, err = guard.GetMount(d.path); err != nil {
+	mount, err := guard.GetMount(d.path)
+	d.set.mutex.Lock()
+	if d.attemptGuard == guard {
+		d.attemptedMount = mount
+	}
+	wasOpened := d.guard != nil
+	d.set.mutex.Unlock()
+	if err != nil {
 		return nil, err
 	}
 	names, err := guard.ReadDir(d.path)
@@ -144,7 +199,7 @@ func (d *directory) openDisk(guard *diskguard.Guard) (disk *storage.Disk, err er
 	}
 	options := d.set.options
 	options.Directory, options.Guard = d.path, guard
-	if disk, err = storage.OpenDisk(options); err == nil && d.openedMount != (vfs.Mount{}) {
+	if disk, err = storage.OpenDisk(options); err == nil && wasOpened {
 		guard.Probe() // Opening may have read only the cache of a disk that has failed before.
 	}
 	return disk, err
@@ -167,20 +222,21 @@ func (d *directory) checkNewDisk() error {
 }
 
 // publishDisk puts disk into service.
-func (d *directory) publishDisk(disk *storage.Disk) error {
+func (d *directory) publishDisk(disk *storage.Disk, records []directoryRecord) error {
 	d.measureSpace(disk)
+	d.set.mutex.Lock()
+	defer d.set.mutex.Unlock()
 	if disk.Err() != nil {
 		return disk.Err()
 	}
-	d.set.mutex.Lock()
-	defer d.set.mutex.Unlock()
 	if other := d.set.findDirectoryLocked(disk.ID()); other != nil {
 		return fmt.Errorf("directories %s and %s %w", other.path, d.path, errDuplicate)
 	}
 	if d.err != nil && !errors.Is(d.err, errNotInitialized) {
 		d.set.options.Logger.Info("disk is in service", "disk", d.path, "is_new", disk.ID() != d.diskID)
 	}
-	d.openedMount = d.attemptedMount
+	d.set.restoreRecordsLocked(records)
+	d.openedMount, d.wasHung = d.attemptedMount, false
 	d.disk, d.err, d.guard, d.diskID, d.mountPoint = disk, nil, disk.Guard(), disk.ID(), d.openedMount.Point
 	d.set.changed.Notify()
 	return nil
@@ -200,7 +256,9 @@ func (d *directory) measureSpace(disk *storage.Disk) {
 	space := disk.GetSpace()
 	d.set.mutex.Lock()
 	defer d.set.mutex.Unlock()
-	d.space = space
+	if disk.Err() == nil {
+		d.space = space
+	}
 }
 
 func (d *directory) setError(err error) {
@@ -216,11 +274,18 @@ func (d *directory) setError(err error) {
 // waitForRetry returns after delay, or earlier if the directory's file system changes. It returns false if ctx ends.
 func (d *directory) waitForRetry(ctx context.Context, delay time.Duration) bool {
 	for startTime := time.Now(); async.Sleep(ctx, mountPollInterval); {
-		if mount, err := d.set.options.FS.GetMount(d.path); err == nil && mount != d.attemptedMount || time.Since(startTime) >= delay {
+		if d.hasMountChanged() || time.Since(startTime) >= delay {
 			return true
 		}
 	}
 	return false
+}
+
+func (d *directory) hasMountChanged() bool {
+	mount, err := d.set.options.FS.GetMount(d.path)
+	d.set.mutex.Lock()
+	defer d.set.mutex.Unlock()
+	return err == nil && mount != d.attemptedMount
 }
 
 // getFailureLocked returns why the directory has no disk in service, or nil.

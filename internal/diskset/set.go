@@ -6,6 +6,7 @@
 package diskset
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,12 @@ import (
 
 // closeTimeout bounds the wait for a hung disk at shutdown. An unclosed disk is recovered at the next start.
 const closeTimeout = 10 * time.Second
+
+// openTimeout is how long a start waits for the other directories, once one has opened.
+const openTimeout = 20 * time.Second
+
+// stopTimeout bounds the wait for the users of the disks at shutdown, while one is hung.
+const stopTimeout = 3 * time.Second
 
 // Set is safe for concurrent use. Only Open, Initialize and Close wait for a disk.
 type Set struct {
@@ -100,8 +107,9 @@ func (s *Set) restoreDirectories(previous []*protocol.DiskStatus) {
 	defer s.mutex.Unlock()
 	for _, d := range s.directories {
 		for _, status := range previous {
-			if d.diskID == 0 && status.Path == d.path {
-				d.diskID, d.mountPoint = status.Disk, d.path[:min(int(status.MountPointLength), len(d.path))]
+			if d.guard == nil && status.Path == d.path {
+				d.diskID = cmp.Or(d.diskID, status.Disk)
+				d.restoreMountPointLocked(int(status.MountPointLength))
 			}
 		}
 	}
@@ -109,7 +117,11 @@ func (s *Set) restoreDirectories(previous []*protocol.DiskStatus) {
 
 // waitForAttempts waits until no directory is pending, and returns why the server cannot start, or nil.
 func (s *Set) waitForAttempts(ctx context.Context, isPending func(*directory) bool) error {
+	var timeout <-chan time.Time
 	for {
+		if timeout == nil && len(s.ListDisks()) > 0 {
+			timeout = time.After(openTimeout)
+		}
 		s.mutex.Lock()
 		isDone, err := !slices.ContainsFunc(s.directories, isPending), s.checkUsableLocked()
 		s.mutex.Unlock()
@@ -118,8 +130,22 @@ func (s *Set) waitForAttempts(ctx context.Context, isPending func(*directory) bo
 		}
 		select {
 		case <-s.changed:
+		case <-timeout:
+			s.markTimedOut(isPending)
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+	}
+}
+
+// markTimedOut reports the pending directories as failed until they open.
+func (s *Set) markTimedOut(isPending func(*directory) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, d := range s.directories {
+		if isPending(d) {
+			s.options.Logger.Warn("starting without a disk that is still being opened", "disk", d.path, "timeout", openTimeout)
+			d.err = errOpenTimeout
 		}
 	}
 }
@@ -127,7 +153,7 @@ func (s *Set) waitForAttempts(ctx context.Context, isPending func(*directory) bo
 func (s *Set) checkUsableLocked() error {
 	var failures []error
 	for _, d := range s.directories {
-		if errors.Is(d.err, vfs.ErrLocked) || errors.Is(d.err, errDuplicate) {
+		if errors.Is(d.err, vfs.ErrLocked) && !d.wasHung || errors.Is(d.err, errDuplicate) {
 			return d.err
 		}
 		if d.err != nil && !errors.Is(d.err, errNotInitialized) {
@@ -181,6 +207,25 @@ func (s *Set) isStallShared() bool {
 		}
 	}
 	return protocol.IsFaultShared(stalledCount, len(s.directories))
+}
+
+// WaitForUsers returns true when stopped is closed. It returns false earlier if a disk is hung, since its users cannot stop.
+func (s *Set) WaitForUsers(stopped <-chan struct{}) bool {
+	for {
+		select {
+		case <-stopped:
+			return true
+		case <-time.After(stopTimeout):
+		}
+		s.mutex.Lock()
+		hasHungDisk := slices.ContainsFunc(s.directories, func(d *directory) bool {
+			return isHung(d.attemptGuard) || slices.ContainsFunc(d.abandonedGuards, isHung)
+		})
+		s.mutex.Unlock()
+		if hasHungDisk {
+			return false
+		}
+	}
 }
 
 // Close closes the disks. It reports the errors of those that were in service.

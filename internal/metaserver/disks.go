@@ -13,15 +13,19 @@ func (s *Server) serveGetLastDisks(ctx context.Context, request *protocol.GetLas
 	if err := s.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	last := new(metadata.Server)
+	byDisk, byAddress := new(metadata.Server), new(metadata.Server)
 	for _, server := range s.state.Servers() {
-		if slices.ContainsFunc(request.Disks, server.HasDisk) {
-			last = server
-			break
-		}
-		if server.Location.Address == request.Address && server.Registration > last.Registration {
-			last = server
+		hasDisk, hasAddress := slices.ContainsFunc(request.Disks, server.HasDisk), server.Location.Address == request.Address
+		switch {
+		case hasDisk && hasAddress:
+			return &protocol.GetLastDisksResponse{Disks: s.state.LastHeartbeat(server.ID).GetDisks()}, nil
+		case hasDisk && byDisk.ID == 0:
+			byDisk = server
+		case hasAddress && server.Registration > byAddress.Registration:
+			byAddress = server
 		}
 	}
-	return &protocol.GetLastDisksResponse{Disks: s.state.LastHeartbeat(last.ID).GetDisks()}, nil
+	// Either the server has a new address, or it has received the disk of another.
+	disks := slices.Concat(s.state.LastHeartbeat(byDisk.ID).GetDisks(), s.state.LastHeartbeat(byAddress.ID).GetDisks())
+	return &protocol.GetLastDisksResponse{Disks: disks}, nil
 }

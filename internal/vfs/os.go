@@ -43,7 +43,14 @@ type OS struct{}
 
 // OpenFile implements FS.
 func (OS) OpenFile(name string, flags int) (File, error) {
-	return openFile(name, flags&^(Direct|NoReadahead)|os.O_RDWR, flags&Direct != 0, flags&NoReadahead != 0)
+	return openWithFlags(os.OpenFile, name, flags)
+}
+
+// opener is os.OpenFile, or that method of an os.Root.
+type opener func(name string, flags int, mode fs.FileMode) (*os.File, error)
+
+func openWithFlags(open opener, name string, flags int) (File, error) {
+	return openFile(open, name, flags&^(Direct|NoReadahead)|os.O_RDWR, flags&Direct != 0, flags&NoReadahead != 0)
 }
 
 // Remove implements FS.
@@ -81,8 +88,10 @@ func (OS) ReadDir(directory string) ([]string, error) {
 }
 
 // SyncDir implements FS.
-func (OS) SyncDir(directory string) error {
-	file, err := os.Open(directory)
+func (OS) SyncDir(directory string) error { return syncDirectory(os.OpenFile, directory) }
+
+func syncDirectory(open opener, directory string) error {
+	file, err := open(directory, os.O_RDONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -90,8 +99,10 @@ func (OS) SyncDir(directory string) error {
 }
 
 // Lock implements FS.
-func (OS) Lock(name string) (io.Closer, error) {
-	file, err := os.OpenFile(name, os.O_CREATE|os.O_RDWR, 0o600)
+func (OS) Lock(name string) (io.Closer, error) { return lockFile(os.OpenFile, name) }
+
+func lockFile(open opener, name string) (io.Closer, error) {
+	file, err := open(name, os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}

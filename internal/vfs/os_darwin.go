@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"errors"
-	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,8 +9,8 @@ import (
 // macOS is for development. Files are as durable as on Linux, since the Sync of
 // os.File is F_FULLFSYNC, but all I/O is cached and no hole is punched.
 
-func openFile(name string, flags int, _, _ bool) (File, error) {
-	file, err := os.OpenFile(name, flags, 0o600)
+func openFile(open opener, name string, flags int, _, _ bool) (File, error) {
+	file, err := open(name, flags, 0o600)
 	if err != nil {
 		return nil, err
 	}

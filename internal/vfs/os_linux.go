@@ -2,18 +2,17 @@ package vfs
 
 import (
 	"errors"
-	"os"
 
 	"golang.org/x/sys/unix"
 )
 
-func openFile(name string, flags int, isDirect, hasNoReadahead bool) (File, error) {
+func openFile(open opener, name string, flags int, isDirect, hasNoReadahead bool) (File, error) {
 	if isDirect {
 		flags |= unix.O_DIRECT
 	}
-	opened, err := os.OpenFile(name, flags, 0o600)
+	opened, err := open(name, flags, 0o600)
 	if isDirect && errors.Is(err, unix.EINVAL) { // the file system has no direct I/O
-		opened, err = os.OpenFile(name, flags&^unix.O_DIRECT, 0o600)
+		opened, err = open(name, flags&^unix.O_DIRECT, 0o600)
 	}
 	if err != nil {
 		return nil, err

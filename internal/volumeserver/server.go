@@ -105,27 +105,39 @@ func openDisks(config Config, environment node.Environment, buffers *bufferpool.
 }
 
 // Run registers the server and maintains its replicas until ctx ends. It then closes the disks.
-func (s *Server) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func (s *Server) Run(parent context.Context) error {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		err := s.disks.Initialize(ctx, s.session.GetLastDisks)
 		if ctx.Err() != nil {
 			err = nil
 		} else if err != nil {
-			cancel()
+			cancel(err)
 		}
 		return errors.Join(err, s.manager.Run(ctx))
 	})
 	group.Go(func() error { return s.manager.AwaitRecovery(ctx) })
 	group.Go(func() error { return s.maintenance.Run(ctx) })
-	err := group.Wait()
-	s.tasks.Stop()
-	s.replicator.Close()
-	s.imported.Close()
-	s.readCache.Clear()
-	return errors.Join(err, s.disks.Close())
+	var runErr error
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		runErr = group.Wait()
+		s.tasks.Stop()
+		s.replicator.Close()
+		s.imported.Close()
+		s.readCache.Clear()
+	}()
+	<-ctx.Done()
+	if s.disks.WaitForUsers(stopped) {
+		return errors.Join(runErr, s.disks.Close())
+	}
+	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(parent)) {
+		return errors.Join(cause, s.disks.Close())
+	}
+	return s.disks.Close()
 }
 
 // CheckReady returns nil if the server has a working disk and reaches a majority of the metadata nodes.
