@@ -120,6 +120,7 @@ func (s *Server) Run(parent context.Context) error {
 	})
 	group.Go(func() error { return s.manager.AwaitRecovery(ctx) })
 	group.Go(func() error { return s.maintenance.Run(ctx) })
+	group.Go(func() error { return s.runInterruptedUploads(ctx) })
 	var runErr error
 	stopped := make(chan struct{})
 	go func() {
