@@ -72,7 +72,7 @@ func (d *directory) storeRecords(disk *storage.Disk, file *recordsFile) {
 	if !d.set.isInitialized() || slices.Equal(records, file.records) || time.Now().Before(file.retryTime) {
 		return
 	}
-	disk.Guard().Probe() // A directory that was emptied must stay empty.
+	disk.Guard().Probe()                // A directory that was emptied must stay empty.
 	encoded, _ := json.Marshal(records) // Strings and booleans always encode.
 	if vfs.WriteFileAtomic(disk.Guard(), filepath.Join(d.path, recordsFileName), append(encoded, '\n')) != nil {
 		file.retryTime = time.Now().Add(minRetryDelay) // Any error but a shortage has failed the disk.

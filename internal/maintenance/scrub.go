@@ -17,6 +17,8 @@ const (
 	scrubPauseFactor = 3
 	minScrubPause    = time.Minute
 	maxScrubPause    = 24 * time.Hour
+	// maxScrubRetryCount keeps one replica of an overloaded disk from holding up the others.
+	maxScrubRetryCount = 6
 )
 
 // runScrubs verifies every file of a disk repeatedly, until it fails.
@@ -26,7 +28,7 @@ func (s *Service) runScrubs(ctx context.Context, disk *storage.Disk, limits *dis
 		for _, t := range s.listTasks(limits) {
 			err := s.scrub(t)
 			// A lack of descriptors would otherwise fail all remaining replicas at once.
-			for errors.Is(err, storage.ErrOverloaded) && async.Sleep(t.ctx, maxRetryDelay) {
+			for retry := 0; retry < maxScrubRetryCount && errors.Is(err, storage.ErrOverloaded) && async.Sleep(t.ctx, maxRetryDelay); retry++ {
 				err = s.scrub(t)
 			}
 			if err != nil {
