@@ -47,3 +47,13 @@ func (c *Catalog) GetVolume(id uint32) *protocol.Volume {
 	defer c.mutex.Unlock()
 	return c.entries[id].GetVolume()
 }
+
+// FindLaterVolume returns Entry.Volume if the log with recoveryCount has described it with a later epoch than volume, or nil.
+func (c *Catalog) FindLaterVolume(volume *protocol.Volume, recoveryCount uint32) *protocol.Volume {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry := c.entries[volume.Id]; entry.GetVolume().GetEpoch() > volume.Epoch && entry.RecoveryCount == recoveryCount {
+		return entry.Volume
+	}
+	return nil
+}

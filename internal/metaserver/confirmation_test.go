@@ -1,7 +1,9 @@
 package metaserver
 
 import (
+	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,4 +23,15 @@ func TestHeartbeatFromBeforeTheRestartIsNoWitness(t *testing.T) {
 		s.state.ApplyCommutative(2*cursor, metadata.Encode(&metadata.Heartbeats{Heartbeats: []*protocol.HeartbeatRequest{heartbeat}}))
 		require.Equal(t, heardCount, s.countWitnesses(markerSlot).heardCount)
 	}
+}
+
+func TestClusterVersion1WaitsForAWitness(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	config := Config{ClusterID: testClusterID, Directory: t.TempDir(), Addresses: []string{listener.Addr().String()}}
+	require.NoError(t, replog.Bootstrap(config.newLogConfig())) // No snapshot stands for version 1.
+	server, _ := startTestNode(t, config, listener)
+	require.Eventually(t, func() bool { return server.CheckReady(t.Context()) == nil }, testTimeout, pollInterval)
+	require.ErrorIs(t, server.waitUntilConfirmed(t.Context(), time.Now().Add(2*witnessTimeout)), errUnconfirmed)
 }

@@ -108,6 +108,10 @@ func (m *Manager) ApplyVolume(volume *protocol.Volume) {
 	if current != nil && volume.Epoch <= current.Volume().Epoch || unopened != nil && volume.Epoch < unopened.volume.Epoch {
 		return
 	}
+	// The feed repeats epochs, and only the catalog remembers that of a retired replica.
+	if id, d := m.findLocalMemberLocked(volume); current == nil && d != nil && isRetired(d.catalog.FindLaterVolume(volume, m.witness.GetRecoveryCount()), id.Replica) {
+		return
+	}
 	if current != nil {
 		for _, member := range current.Volume().Replicas {
 			if d := m.findUsableDiskLocked(member.Disk); d != nil && isRetired(volume, member.Id) && m.matchesCatalog(d, volume) {

@@ -1,0 +1,21 @@
+# The delete of a reissued id destroyed a saved file
+
+Found by a model tester of the documented limits.
+
+**Symptom.** A restored node beside two that were cut off issued ids again. Their deletes, also the client's own clean-up, destroyed 5 to 20 saved files in the rebuild.
+
+**Cause.** The restored node took over the confirmation of nodes that had had no majority, so the open volumes were not drained. The rebuild united the tombstones of both histories.
+
+**Fix.** Two independent ones.
+
+1. A confirmation holds only while the processes that have had one are a majority in contact. Any other majority asks the volume servers, and drains the open volumes.
+   Dropping it at every loss of the majority would drain all volumes after a mere stall, so a node also tells its peers whether it ever had one.
+2. A rebuild asks each node which sources it lacks. A key that those saved, and that only the node's side deleted without its commit, is kept and listed. The volume
+   records the key, so that no disk repeats the void tombstone, and a replica that stored one is copied anew.
+
+**What remains.** Nodes that resume from a snapshot of their memory can still issue an id again.
+
+**Tests.** `TestConfirmationLapsesWhenTheMajorityNeedsARestartedNode`, `TestLapseEndsOnlyWithPeersThatHaveNotRestarted`, `TestRecoveryKeepsAFileThatOnlyADivergedHistoryDeleted`.
+
+**Cost.** A node that was cut off for 1.5 s waits for one exchange of positions. Restarting a third node while two are down now drains the open volumes. A listed key whose delete was
+meant for the saved file is served until the operator repeats it. The delays are unmeasured.

@@ -1,0 +1,22 @@
+# An undetected restore denied saved files and served deleted ones
+
+Found by a model tester of the documented limits.
+
+**Symptom.** Saved files got 404 and deleted ones 200: beside a restored node and two that were cut off, and permanently if all processes stopped just after the copy. A second bootstrap gave 404.
+
+**Cause.** Any one volume server confirmed the history of all volumes, and a 201 or 202 did not wait until its position was stored.
+
+**Fix.** It is partial.
+
+- While a metadata node is absent, more than half of the servers with replicas must confirm.
+- Until every node has run since the bootstrap, an unknown id gets 503. Founding a cluster only with all nodes would have made a first start need all five.
+- Replicas repeat the tombstones that the metadata lacks. After an outage of all nodes, they also repeat the uploads of which two have equal content.
+
+**Open.** If every witness is down, and enough other servers confirm, the answers are wrong until a witness returns. The present disks then equal those after a plain outage.
+The remedy is 503 for each volume until two of its replicas have confirmed. It was not built: after a power loss that destroys two servers, it would deny the last copy of their files.
+A lost upload also gets 404 until its repeat, and is not repeated if the grant of its key was lost too.
+
+**Tests.** `TestUndetectedRestoreRepeatsNoVolumeID`, `TestSecondBootstrapOfAMajorityDeniesNoFile`, `TestReplicasRepeatTheUploadsThatAnUndetectedRestoreLost`.
+`TestRestoreOfAllMetadataDeniesNoFileWhileItsWitnessesAreDown` is expected to fail.
+
+**Cost.** With a metadata node and half of the servers down, a restarted majority answers 503. Uploads that an outage interrupted can become live files that no caller knows.
