@@ -66,7 +66,7 @@ func (t transition) updateDiskUsage(previous, current *Volume) {
 func (t transition) accountReplica(volume uint32, replica ReplicaPlacement, sign int) {
 	server := t.getServer(replica.Server).clone()
 	server.FindDisk(replica.Disk).account(volume, replica, sign)
-	server.forgetEmptyMissingDisks()
+	t.forgetUnusedDisks(server)
 	t.touchServer(server.ID).ordered.Store(server)
 }
 
