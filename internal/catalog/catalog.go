@@ -33,7 +33,7 @@ const (
 	minTombstoneSyncGap = 300 * time.Millisecond
 )
 
-// Catalog is safe for concurrent use. Only Open, StorePosition and the syncs wait for the disk.
+// Catalog is safe for concurrent use. Only Open and the methods that take fileMutex wait for the disk.
 type Catalog struct {
 	// Version selects the fields that Sync writes.
 	Version version.Active
@@ -44,19 +44,24 @@ type Catalog struct {
 	// unsyncedTombstones has the next Update.DeletedFiles.
 	unsyncedTombstones []uint64
 
+	marks markSet
+
 	// fileMutex is taken before mutex.
 	fileMutex    sync.Mutex
 	positionFile positionFile
 	volumesFile  file
-	// fileSize and fileEntryCount describe the intact frames of volumesFile.
+	// fileSize and the counts describe the intact frames of volumesFile.
 	fileSize       int64
 	fileEntryCount int
+	fileMarkCount  int
 	hasDamagedTail bool
 	// hasUnsyncedFrames is also set after Open, since the previous process may have ended before its sync.
 	hasUnsyncedFrames bool
 	// paddedSize includes the zeros after the frames.
-	paddedSize                 int64
-	syncTime, rewriteRetryTime time.Time
+	paddedSize                   int64
+	syncTime, rewriteRetryTime   time.Time
+	generation, syncedGeneration uint64
+	loadedPosition               *history.Position
 }
 
 // Open reads the catalog in directory, and returns the positions that it has. Damage is not an error,
@@ -64,12 +69,13 @@ type Catalog struct {
 func Open(system *diskguard.Guard, directory string) (*Catalog, []*history.Position, error) {
 	c := &Catalog{
 		entries: map[uint32]*Entry{}, unsynced: map[uint32]bool{},
+		marks:        markSet{pages: map[uint32]map[uint32]*markPage{}, unwritten: map[uint32][]uint32{}},
 		positionFile: positionFile{file: file{system: system, path: filepath.Join(directory, positionFileName)}},
 		volumesFile:  file{system: system, path: filepath.Join(directory, volumesFileName)},
 	}
 	positions, positionErr := c.positionFile.load()
 	position, volumesErr := c.loadVolumes()
-	if position != nil {
+	if c.loadedPosition, c.generation = position, c.syncedGeneration; position != nil {
 		positions = append(positions, position)
 	}
 	return c, positions, errors.Join(positionErr, volumesErr)
@@ -88,8 +94,15 @@ func (c *Catalog) loadVolumes() (position *history.Position, err error) {
 			continue
 		}
 		for _, entry := range update.Entries {
+			if id := entry.Volume.GetId(); entry.VerifiedReplica != 0 || entry.Volume.IsDropped() || c.entries[id].isOfOtherVolume(entry.Volume) {
+				c.DropMarks(id)
+			}
 			c.entries[entry.Volume.GetId()] = entry
 		}
+		if update.Marks != nil {
+			c.loadMarks(update.Marks)
+		}
+		c.syncedGeneration = cmp.Or(update.Generation, c.syncedGeneration)
 		for _, file := range update.DeletedFiles {
 			volume, key := protocol.UnpackFile(file)
 			if c.entries[volume] == nil {
@@ -128,12 +141,14 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 	switch {
 	case previous.isOfOtherVolume(volume):
 		previous = nil
+		c.DropMarks(volume.Id)
 	case volume.Epoch <= previous.GetVolume().GetEpoch():
 		return
 	case volume.IsDropped():
 		// A drop stands for all tombstones.
 		volume = proto.CloneOf(volume)
 		volume.Secret, previous = previous.GetVolume().GetSecret(), nil
+		c.DropMarks(volume.Id)
 	}
 	entry := cmp.Or(previous, new(Entry))
 	if void := storage.NewBitmap(volume.DisputedKeys); len(void) > 0 {
@@ -150,12 +165,13 @@ func (c *Catalog) HasVolume(id uint32) bool {
 	return c.entries[id] != nil
 }
 
-// MarkVerified sets Entry.VerifiedReplica of a volume that the catalog has.
+// MarkVerified sets Entry.VerifiedReplica of a volume that the catalog has, which replaces its commit marks.
 func (c *Catalog) MarkVerified(volume, replica uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if entry := c.entries[volume]; entry != nil && entry.VerifiedReplica != replica {
 		entry.VerifiedReplica, c.unsynced[volume] = replica, true
+		c.DropMarks(volume)
 	}
 }
 

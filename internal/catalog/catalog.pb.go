@@ -113,7 +113,11 @@ type Update struct {
 	Position *history.Position `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Entries  []*Entry          `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Additions to Entry.deleted, each as volume<<32 | key.
-	DeletedFiles  []uint64 `protobuf:"fixed64,3,rep,packed,name=deleted_files,json=deletedFiles,proto3" json:"deleted_files,omitempty"`
+	DeletedFiles []uint64 `protobuf:"fixed64,3,rep,packed,name=deleted_files,json=deletedFiles,proto3" json:"deleted_files,omitempty"`
+	// These two are written from cluster version 3 on.
+	Marks *MarkList `protobuf:"bytes,4,opt,name=marks,proto3" json:"marks,omitempty"`
+	// The disk's generation, as in its lineage, or 0.
+	Generation    uint64 `protobuf:"fixed64,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +173,81 @@ func (x *Update) GetDeletedFiles() []uint64 {
 	return nil
 }
 
+func (x *Update) GetMarks() *MarkList {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *Update) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// MarkList has commit marks, in parallel arrays. A mark is the first 4 bytes of the committed content's digest, or 1 if those are 0.
+type MarkList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Keys          []uint32               `protobuf:"varint,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	Marks         []uint32               `protobuf:"fixed32,3,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkList) Reset() {
+	*x = MarkList{}
+	mi := &file_internal_catalog_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkList) ProtoMessage() {}
+
+func (x *MarkList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkList.ProtoReflect.Descriptor instead.
+func (*MarkList) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MarkList) GetVolume() uint32 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *MarkList) GetKeys() []uint32 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *MarkList) GetMarks() []uint32 {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 var File_internal_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalog_proto_rawDesc = "" +
@@ -179,11 +258,19 @@ const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\x12\x18\n" +
 	"\adeleted\x18\x03 \x03(\x06R\adeleted\x12)\n" +
 	"\x10uncommitted_keys\x18\x04 \x03(\rR\x0funcommittedKeys\x12%\n" +
-	"\x0erecovery_count\x18\x05 \x01(\rR\rrecoveryCount\"\x94\x01\n" +
+	"\x0erecovery_count\x18\x05 \x01(\rR\rrecoveryCount\"\xe4\x01\n" +
 	"\x06Update\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12/\n" +
 	"\aentries\x18\x02 \x03(\v2\x15.smalti.catalog.EntryR\aentries\x12#\n" +
-	"\rdeleted_files\x18\x03 \x03(\x06R\fdeletedFilesB0Z.github.com/mosaic-lens/smalti/internal/catalogb\x06proto3"
+	"\rdeleted_files\x18\x03 \x03(\x06R\fdeletedFiles\x12.\n" +
+	"\x05marks\x18\x04 \x01(\v2\x18.smalti.catalog.MarkListR\x05marks\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x06R\n" +
+	"generation\"L\n" +
+	"\bMarkList\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\rR\x04keys\x12\x14\n" +
+	"\x05marks\x18\x03 \x03(\aR\x05marksB0Z.github.com/mosaic-lens/smalti/internal/catalogb\x06proto3"
 
 var (
 	file_internal_catalog_catalog_proto_rawDescOnce sync.Once
@@ -197,22 +284,24 @@ func file_internal_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_catalog_catalog_proto_goTypes = []any{
 	(*Entry)(nil),            // 0: smalti.catalog.Entry
 	(*Update)(nil),           // 1: smalti.catalog.Update
-	(*protocol.Volume)(nil),  // 2: smalti.protocol.Volume
-	(*history.Position)(nil), // 3: smalti.history.Position
+	(*MarkList)(nil),         // 2: smalti.catalog.MarkList
+	(*protocol.Volume)(nil),  // 3: smalti.protocol.Volume
+	(*history.Position)(nil), // 4: smalti.history.Position
 }
 var file_internal_catalog_catalog_proto_depIdxs = []int32{
-	2, // 0: smalti.catalog.Entry.volume:type_name -> smalti.protocol.Volume
-	3, // 1: smalti.catalog.Update.position:type_name -> smalti.history.Position
+	3, // 0: smalti.catalog.Entry.volume:type_name -> smalti.protocol.Volume
+	4, // 1: smalti.catalog.Update.position:type_name -> smalti.history.Position
 	0, // 2: smalti.catalog.Update.entries:type_name -> smalti.catalog.Entry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 3: smalti.catalog.Update.marks:type_name -> smalti.catalog.MarkList
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalog_proto_init() }
@@ -226,7 +315,7 @@ func file_internal_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalog_proto_rawDesc), len(file_internal_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

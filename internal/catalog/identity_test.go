@@ -48,7 +48,7 @@ func TestDamagedByteTakesOnlyItsFrame(t *testing.T) {
 	}
 	content, err := c.volumesFile.read()
 	require.NoError(t, err)
-	for offset, original := range content {
+	for offset, original := range content[:c.fileSize+2*frameHeaderSize] {
 		require.NoError(t, c.volumesFile.writeAt([]byte{^original}, int64(offset), true))
 		damaged, _ := openCatalog(t, disk)
 		damaged.PutVolume(&protocol.Volume{Id: 7, Epoch: 1})

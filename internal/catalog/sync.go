@@ -53,16 +53,22 @@ func (c *Catalog) syncAfterGap(getPosition func() *history.Position, minGap time
 	}
 	if err != nil {
 		c.restoreUnsynced(cmp.Or(update, new(Update)))
-		c.hasDamagedTail = c.hasDamagedTail || vfs.ClassifyError(err) != vfs.ClassNoSpace
+		c.recordFailure(err)
+		return err
 	}
-	return err
+	c.syncedGeneration = cmp.Or(update.GetGeneration(), c.syncedGeneration)
+	return nil
+}
+
+func (c *Catalog) recordFailure(err error) {
+	c.hasDamagedTail = c.hasDamagedTail || vfs.ClassifyError(err) != vfs.ClassNoSpace
 }
 
 func (c *Catalog) needsRewrite() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return len(c.entries) > 0 && !time.Now().Before(c.rewriteRetryTime) &&
-		(c.hasDamagedTail || c.fileEntryCount > 2*len(c.entries)+minRewriteCount)
+		(c.hasDamagedTail || c.fileEntryCount > 2*len(c.entries)+minRewriteCount || c.fileMarkCount > 2*c.marks.getCount()+minRewriteMarkCount)
 }
 
 // rewrite gives each entry its own frame, so damage takes only the entries that it touches.
@@ -76,14 +82,17 @@ func (c *Catalog) rewrite(getPosition func() *history.Position) error {
 	var content []byte
 	position, entryCount := getPosition(), 0
 	for _, update := range updates {
-		update.Position = position
+		update.Position, update.Generation = position, c.encodeGeneration()
 		content, entryCount = append(content, encodeFrame(update)...), entryCount+update.countEntries()
 	}
+	markFrames, markCount := c.marks.encodeFrames(c.marks.listAllKeys())
+	content = append(content, markFrames...)
 	padded := slices.Concat(content, make([]byte, reserveSize))
 	if err := vfs.WriteFileAtomic(c.volumesFile.system, c.volumesFile.path, padded); err != nil {
 		return err
 	}
 	c.fileSize, c.paddedSize, c.fileEntryCount, c.hasDamagedTail = int64(len(content)), int64(len(padded)), entryCount, false
+	c.fileMarkCount = markCount
 	return nil
 }
 
@@ -114,11 +123,12 @@ func (c *Catalog) appendFrame(frame []byte, entryCount int, shouldSync bool) err
 func (c *Catalog) takeUnsynced(isDue bool) *Update {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.unsynced) == 0 && (!isDue || len(c.unsyncedTombstones) == 0 && !c.hasUnsyncedFrames) {
+	generation := c.encodeGeneration()
+	if len(c.unsynced) == 0 && (generation == 0 || generation == c.syncedGeneration) && (!isDue || len(c.unsyncedTombstones) == 0 && !c.hasUnsyncedFrames) {
 		return nil
 	}
 	// An entry has its own tombstones, and may have voided earlier ones.
-	update := &Update{DeletedFiles: slices.DeleteFunc(c.unsyncedTombstones, func(file uint64) bool {
+	update := &Update{Generation: generation, DeletedFiles: slices.DeleteFunc(c.unsyncedTombstones, func(file uint64) bool {
 		volume, _ := protocol.UnpackFile(file)
 		return c.unsynced[volume]
 	})}

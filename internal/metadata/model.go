@@ -53,6 +53,8 @@ type Volume struct {
 	// MayLackFiles and DisputedKeys are as in protocol.Volume.
 	MayLackFiles bool
 	DisputedKeys []uint32
+	// UnconfirmedKeys is sorted; see protocol.FileRecord.Candidates.
+	UnconfirmedKeys []uint32
 	// SizeLimitBytes is the size at which the volume is drained.
 	SizeLimitBytes uint64
 	// NextKey is the lowest key that has not been granted.

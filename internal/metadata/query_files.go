@@ -58,14 +58,23 @@ func (s *State) LookUpFile(volumeID, key uint32) *protocol.FileRecord {
 		record.PinnedDigest = entry.pinnedDigests[key]
 		for _, replica := range volume.Replicas {
 			if data := entry.getReplica(replica.ID); data.complete || data.held.contains(key) {
-				holder, server := s.encodeReplica(replica), s.Server(replica.Server)
-				holder.OutOfService = !server.HasDisk(replica.Disk) || server.IsShadowed(volume, replica.ID) ||
-					server.Draining || server.FindDisk(replica.Disk).Draining
-				record.Holders = append(record.Holders, holder)
+				record.Holders = append(record.Holders, s.encodeHolder(volume, replica))
+			}
+		}
+		if _, isUnconfirmed := slices.BinarySearch(volume.UnconfirmedKeys, key); isUnconfirmed && len(record.Holders) == 0 {
+			for _, replica := range volume.Replicas {
+				record.Candidates = append(record.Candidates, s.encodeHolder(volume, replica))
 			}
 		}
 	}
 	return record
+}
+
+func (s *State) encodeHolder(volume *Volume, replica ReplicaPlacement) *protocol.VolumeMember {
+	holder, server := s.encodeReplica(replica), s.Server(replica.Server)
+	holder.OutOfService = !server.HasDisk(replica.Disk) || server.IsShadowed(volume, replica.ID) ||
+		server.Draining || server.FindDisk(replica.Disk).Draining
+	return holder
 }
 
 // GetFileStates returns copies of the bitmaps of a volume and one of its

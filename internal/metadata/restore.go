@@ -223,7 +223,7 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		SizeLimitBytes: record.SizeLimitBytes, NextKey: record.NextKey, NextReplica: record.NextReplica,
 		CompactingReplica: record.CompactingReplica, CompactionGrant: record.CompactionGrant,
 		Format: version.DecodeCluster(record.Format), KeepsUncommitted: record.KeepsUncommitted, Replicas: make([]ReplicaPlacement, len(record.Replicas)),
-		MayLackFiles: record.MayLackFiles, DisputedKeys: record.DisputedKeys,
+		MayLackFiles: record.MayLackFiles, DisputedKeys: record.DisputedKeys, UnconfirmedKeys: record.UnconfirmedKeys,
 	}
 	if record.Import != nil {
 		// The record aliases the buffer of the snapshot.

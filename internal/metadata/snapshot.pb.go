@@ -767,9 +767,10 @@ type OrderedVolumeRecord struct {
 	CompactingReplica uint32                 `protobuf:"varint,7,opt,name=compacting_replica,json=compactingReplica,proto3" json:"compacting_replica,omitempty"`
 	CompactionGrant   uint64                 `protobuf:"varint,8,opt,name=compaction_grant,json=compactionGrant,proto3" json:"compaction_grant,omitempty"`
 	Replicas          []*ReplicaRecord       `protobuf:"bytes,9,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// These two are set from cluster version 3 on.
+	// These three are set from cluster version 3 on.
 	MayLackFiles     bool                  `protobuf:"varint,10,opt,name=may_lack_files,json=mayLackFiles,proto3" json:"may_lack_files,omitempty"`
 	DisputedKeys     []uint32              `protobuf:"varint,11,rep,packed,name=disputed_keys,json=disputedKeys,proto3" json:"disputed_keys,omitempty"`
+	UnconfirmedKeys  []uint32              `protobuf:"varint,16,rep,packed,name=unconfirmed_keys,json=unconfirmedKeys,proto3" json:"unconfirmed_keys,omitempty"`
 	Import           *protocol.ImportState `protobuf:"bytes,12,opt,name=import,proto3" json:"import,omitempty"`
 	KeepsUncommitted bool                  `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
 	Format           uint32                `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
@@ -880,6 +881,13 @@ func (x *OrderedVolumeRecord) GetMayLackFiles() bool {
 func (x *OrderedVolumeRecord) GetDisputedKeys() []uint32 {
 	if x != nil {
 		return x.DisputedKeys
+	}
+	return nil
+}
+
+func (x *OrderedVolumeRecord) GetUnconfirmedKeys() []uint32 {
+	if x != nil {
+		return x.UnconfirmedKeys
 	}
 	return nil
 }
@@ -1236,7 +1244,7 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xbb\x04\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xe6\x04\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -1249,7 +1257,8 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\breplicas\x18\t \x03(\v2\x1e.smalti.metadata.ReplicaRecordR\breplicas\x12$\n" +
 	"\x0emay_lack_files\x18\n" +
 	" \x01(\bR\fmayLackFiles\x12#\n" +
-	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\x124\n" +
+	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\x12)\n" +
+	"\x10unconfirmed_keys\x18\x10 \x03(\rR\x0funconfirmedKeys\x124\n" +
 	"\x06import\x18\f \x01(\v2\x1c.smalti.protocol.ImportStateR\x06import\x12+\n" +
 	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\"\xab\x01\n" +

@@ -104,7 +104,7 @@ func (e *volumeEncoder) encodeOrdered(volume *Volume) *OrderedVolumeRecord {
 		NextKey: volume.NextKey, NextReplica: volume.NextReplica,
 		CompactingReplica: volume.CompactingReplica, CompactionGrant: volume.CompactionGrant, Import: volume.Import,
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: e.ordered.Replicas[:0],
-		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys,
+		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, UnconfirmedKeys: volume.UnconfirmedKeys,
 	}
 	for _, replica := range volume.Replicas {
 		*appendReused(&e.ordered.Replicas) = ReplicaRecord{

@@ -1119,7 +1119,7 @@ type VolumeMember struct {
 	// The replica accepts no new content from uploads for lower keys, because it
 	// may have accepted other content for them before its disk was rolled back.
 	KeyFloor uint32 `protobuf:"varint,5,opt,name=key_floor,json=keyFloor,proto3" json:"key_floor,omitempty"`
-	// Only in FileRecord.holders: the replica's disk is missing, or an operator drains it.
+	// Only in a FileRecord: the replica's disk is missing, or an operator drains it.
 	OutOfService bool `protobuf:"varint,6,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
 	// Only in Volume.replicas: as in the disk's last DiskGrant. From the catalogs, a recovery learns which copies of a disk are outdated.
 	Token          uint64 `protobuf:"varint,13,opt,name=token,proto3" json:"token,omitempty"`
@@ -2441,8 +2441,11 @@ type FileRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State FileState              `protobuf:"varint,1,opt,name=state,proto3,enum=smalti.protocol.FileState" json:"state,omitempty"`
 	// The current replicas that hold a saved file.
-	Holders       []*VolumeMember `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
-	PinnedDigest  []byte          `protobuf:"bytes,3,opt,name=pinned_digest,json=pinnedDigest,proto3" json:"pinned_digest,omitempty"`
+	Holders      []*VolumeMember `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
+	PinnedDigest []byte          `protobuf:"bytes,3,opt,name=pinned_digest,json=pinnedDigest,proto3" json:"pinned_digest,omitempty"`
+	// All replicas, if the file has no holder and a recovery left it unconfirmed: its
+	// present copies were equal, but had no commit mark while a replica was absent.
+	Candidates    []*VolumeMember `protobuf:"bytes,4,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2494,6 +2497,13 @@ func (x *FileRecord) GetHolders() []*VolumeMember {
 func (x *FileRecord) GetPinnedDigest() []byte {
 	if x != nil {
 		return x.PinnedDigest
+	}
+	return nil
+}
+
+func (x *FileRecord) GetCandidates() []*VolumeMember {
+	if x != nil {
+		return x.Candidates
 	}
 	return nil
 }
@@ -2920,12 +2930,15 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\x12;\n" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"L\n" +
 	"\x13LookupFilesResponse\x125\n" +
-	"\arecords\x18\x01 \x03(\v2\x1b.smalti.protocol.FileRecordR\arecords\"\x9c\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.smalti.protocol.FileRecordR\arecords\"\xdb\x01\n" +
 	"\n" +
 	"FileRecord\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.smalti.protocol.FileStateR\x05state\x127\n" +
 	"\aholders\x18\x02 \x03(\v2\x1d.smalti.protocol.VolumeMemberR\aholders\x12#\n" +
-	"\rpinned_digest\x18\x03 \x01(\fR\fpinnedDigest\"\xa2\x01\n" +
+	"\rpinned_digest\x18\x03 \x01(\fR\fpinnedDigest\x12=\n" +
+	"\n" +
+	"candidates\x18\x04 \x03(\v2\x1d.smalti.protocol.VolumeMemberR\n" +
+	"candidates\"\xa2\x01\n" +
 	"\x14GetFileStatesRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x1b\n" +
@@ -3052,14 +3065,15 @@ var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	30, // 34: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
 	2,  // 35: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
 	13, // 36: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
-	36, // 37: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 38: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	27, // 39: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	13, // 37: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
+	36, // 38: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 39: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	27, // 40: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_metadata_proto_init() }

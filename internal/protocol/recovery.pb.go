@@ -737,8 +737,10 @@ func (x *ListStoredDigestsRequest) GetSecret() []byte {
 
 // ListStoredDigestsResponse has one digest for each key, as in PinnedDigest. It is empty if the file cannot be read.
 type ListStoredDigestsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Digests [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
+	// The disk's commit mark of each key, or 0. Releases before 0.3.0 send none.
+	Marks         []uint32 `protobuf:"fixed32,2,rep,packed,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +778,13 @@ func (*ListStoredDigestsResponse) Descriptor() ([]byte, []int) {
 func (x *ListStoredDigestsResponse) GetDigests() [][]byte {
 	if x != nil {
 		return x.Digests
+	}
+	return nil
+}
+
+func (x *ListStoredDigestsResponse) GetMarks() []uint32 {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -1353,9 +1362,10 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\areplica\x18\x03 \x01(\rR\areplica\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\rR\x04keys\x12\x16\n" +
 	"\x06format\x18\x05 \x01(\rR\x06format\x12\x16\n" +
-	"\x06secret\x18\x06 \x01(\fR\x06secret\"5\n" +
+	"\x06secret\x18\x06 \x01(\fR\x06secret\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
-	"\adigests\x18\x01 \x03(\fR\adigests\"\xb6\x05\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
+	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xb6\x05\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +

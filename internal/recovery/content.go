@@ -5,8 +5,10 @@ import (
 	"context"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/catalog"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // This file decides which content of a key was saved. That needed two votes, and a replica votes once.
@@ -18,19 +20,26 @@ type content struct {
 	holders []*member
 }
 
-func (v *mergedVolume) listContents(ctx context.Context, disks diskSet, keys []uint32) (map[uint32][]*content, error) {
-	contents := make(map[uint32][]*content, len(keys))
+// listContents also returns the commit marks that the disks have for each key.
+func (v *mergedVolume) listContents(ctx context.Context, disks diskSet, keys []uint32) (map[uint32][]*content, map[uint32][]catalog.Mark, error) {
+	contents, marks := make(map[uint32][]*content, len(keys)), map[uint32][]catalog.Mark{}
 	for _, holder := range slices.Concat(v.members, v.retired) {
 		stored := slices.DeleteFunc(slices.Clone(keys), func(key uint32) bool { return !holder.stored.Contains(key) })
 		if len(stored) == 0 {
 			continue
 		}
-		digests, err := disks.listDigests(ctx, &protocol.ListStoredDigestsRequest{
+		response, err := disks.listDigests(ctx, &protocol.ListStoredDigestsRequest{
 			Disk: holder.Disk, Volume: v.Id, Replica: holder.Id, Keys: stored, Format: v.Format, Secret: v.Secret,
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
+		for position, mark := range response.Marks {
+			if key := stored[position]; mark != 0 {
+				marks[key] = append(marks[key], catalog.Mark(mark))
+			}
+		}
+		digests := response.Digests
 		for position, key := range stored {
 			index := slices.IndexFunc(contents[key], func(other *content) bool { return bytes.Equal(other.digest, digests[position]) })
 			if index < 0 {
@@ -39,20 +48,31 @@ func (v *mergedVolume) listContents(ctx context.Context, disks diskSet, keys []u
 			contents[key][index].holders = append(contents[key][index].holders, holder)
 		}
 	}
-	return contents, nil
+	return contents, marks, nil
 }
 
 // decideFile commits key if an upload of it may have been acknowledged.
-func (v *mergedVolume) decideFile(key uint32, contents []*content) {
-	holders, mayBeSaved := v.findHolders(key, contents)
+func (v *mergedVolume) decideFile(key uint32, contents []*content, marks []catalog.Mark) {
+	readable := slices.DeleteFunc(slices.Clone(contents), func(candidate *content) bool { return len(candidate.digest) == 0 })
+	holders, isProofKnown := v.findProvenHolders(key, readable, marks)
+	mayBeSaved := true
+	if !isProofKnown {
+		holders, mayBeSaved = v.findHolders(key, readable, len(readable) < len(contents))
+	}
 	isMember := func(holder *member) bool { return slices.Contains(v.members, holder) }
 	// A retired replica would erase its copy of a committed file.
 	if !mayBeSaved || len(holders) > 0 && !slices.ContainsFunc(holders, isMember) {
 		return
 	}
 	// If no content can be restored, a file that had 404 for good keeps that answer, and its copies.
-	if len(holders) == 0 && !v.committed.Contains(key) && (v.hasSeal || v.unsaved.Contains(key)) {
+	wasUnsaved := len(marks) == 0 && !v.committed.Contains(key) && (v.hasSeal || v.unsaved.Contains(key))
+	if len(holders) == 0 && wasUnsaved {
 		return
+	}
+	// Copies without a mark are those of the last uploads, or of a failed one whose id the absent replica saved.
+	isAbsentVoter := func(voter *member) bool { return !voter.isPresent && voter.Id <= metadata.ReplicaCount }
+	if len(holders) > 0 && !isProofKnown && !wasUnsaved && v.FormatVersion() >= version.Cluster3 && slices.ContainsFunc(v.members, isAbsentVoter) {
+		holders, v.unconfirmedKeys = nil, append(v.unconfirmedKeys, key)
 	}
 	v.committed.Add(key)
 	for _, holder := range holders {
@@ -64,12 +84,14 @@ func (v *mergedVolume) decideFile(key uint32, contents []*content) {
 	}
 }
 
-// findHolders returns the present replicas that have the saved content of key, or none if that is not known.
-func (v *mergedVolume) findHolders(key uint32, contents []*content) (holders []*member, mayBeSaved bool) {
-	readable := slices.DeleteFunc(slices.Clone(contents), func(candidate *content) bool { return len(candidate.digest) == 0 })
-	hasHiddenVote := v.lacksVoter() || len(readable) < len(contents) || v.committed.Contains(key)
-	if proven, isProofKnown := v.findProvenHolders(key, readable); isProofKnown {
-		return proven, true
+// findHolders returns the present replicas that have the saved content of key by the count of its votes, or none if that is not known.
+func (v *mergedVolume) findHolders(key uint32, readable []*content, hasUnreadableCopy bool) (holders []*member, mayBeSaved bool) {
+	hasHiddenVote := v.lacksVoter() || hasUnreadableCopy || v.committed.Contains(key)
+	holders, hasQuorum := selectOnly(readable, func(candidate *content) bool {
+		return len(slices.DeleteFunc(slices.Clone(candidate.holders), func(holder *member) bool { return !holder.isCurrent() })) >= 2
+	})
+	if hasQuorum {
+		return holders, true
 	}
 	voters := slices.Concat(v.members, v.retired)
 	// With no other content in sight, only the pair of an outdated disk and a hidden vote is known to put one in doubt.
@@ -92,21 +114,19 @@ func (v *mergedVolume) findHolders(key uint32, contents []*content) (holders []*
 }
 
 // findProvenHolders applies the strongest proof that exists for key. It returns no holders if proofs contradict each other.
-func (v *mergedVolume) findProvenHolders(key uint32, readable []*content) (holders []*member, isProofKnown bool) {
+func (v *mergedVolume) findProvenHolders(key uint32, readable []*content, marks []catalog.Mark) (holders []*member, isProofKnown bool) {
 	if index := slices.IndexFunc(v.pinnedDigests, func(pinned *protocol.PinnedDigest) bool { return pinned.Key == key }); index >= 0 {
 		holders, _ = selectOnly(readable, func(candidate *content) bool { return bytes.HasPrefix(candidate.digest, v.pinnedDigests[index].Digest) })
 		return holders, true
 	}
-	holders, isProofKnown = selectOnly(readable, func(candidate *content) bool {
-		return slices.ContainsFunc(candidate.holders, func(holder *member) bool {
-			return holder.verified.Contains(key) || holder.isCurrent() && holder.reported.Contains(key)
-		})
-	})
-	if isProofKnown {
+	if len(marks) > 0 {
+		holders, _ = selectOnly(readable, func(candidate *content) bool { return slices.Contains(marks, catalog.ComputeMark(candidate.digest)) })
 		return holders, true
 	}
 	return selectOnly(readable, func(candidate *content) bool {
-		return len(slices.DeleteFunc(slices.Clone(candidate.holders), func(holder *member) bool { return !holder.isCurrent() })) >= 2
+		return slices.ContainsFunc(candidate.holders, func(holder *member) bool {
+			return holder.verified.Contains(key) || holder.isCurrent() && holder.reported.Contains(key)
+		})
 	})
 }
 

@@ -104,7 +104,7 @@ func (f *fleet) summarize(summary *protocol.RecoveryPlan) {
 func (f *fleet) isPresent(disk uint64) bool { return f.present[disk].server != nil }
 
 // listDigests returns the digests of at most digestsPerCall keys on a present disk.
-func (f *fleet) listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) ([][]byte, error) {
+func (f *fleet) listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
 	disk := f.present[request.Disk]
 	if err := disk.reader.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -114,5 +114,5 @@ func (f *fleet) listDigests(ctx context.Context, request *protocol.ListStoredDig
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", disk.server.client.Address(), err)
 	}
-	return response.Digests, nil
+	return response, nil
 }

@@ -15,7 +15,7 @@ import (
 // diskSet is the part of a fleet that a merge uses. It is safe for concurrent use.
 type diskSet interface {
 	isPresent(disk uint64) bool
-	listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) ([][]byte, error)
+	listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error)
 }
 
 // mergedVolume is the union of the evidence of one volume.
@@ -30,6 +30,8 @@ type mergedVolume struct {
 	stored, committed, deleted storage.Bitmap
 	pinnedDigests              []*protocol.PinnedDigest
 	undecidedKeys              []uint32
+	// unconfirmedKeys are those of undecidedKeys that only lack the answer of an absent replica.
+	unconfirmedKeys []uint32
 	// unsaved has keys that a disk saw without a commit after the seal. hasSeal is set if a source saw all such keys.
 	unsaved storage.Bitmap
 	hasSeal bool
@@ -176,12 +178,12 @@ func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
 		v.committed.AddAll(proven)
 	}
 	for keys := range slices.Chunk(slices.Collect(unproven.Subtract(verified).Subtract(v.deleted).Keys()), digestsPerCall) {
-		contents, err := v.listContents(ctx, disks, keys)
+		contents, marks, err := v.listContents(ctx, disks, keys)
 		if err != nil {
 			return err
 		}
 		for _, key := range keys {
-			v.decideFile(key, contents[key])
+			v.decideFile(key, contents[key], marks[key])
 		}
 	}
 	v.renewMembers()
@@ -278,7 +280,7 @@ func (v *mergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 			ID: v.Id, State: metadata.Sealed, Epoch: epoch, Secret: [fileid.SecretSize]byte(v.Secret), Format: v.FormatVersion(),
 			KeepsUncommitted: v.KeepsUncommitted || v.absentCount > 0 && !v.hasFinalFiles || v.stored.Subtract(v.committed).Subtract(v.deleted).Count() > 0,
 			SizeLimitBytes:   v.SizeLimitBytes, NextKey: fileid.KeyLimit, NextReplica: v.NextReplica, Import: v.Import,
-			MayLackFiles: v.mayLackFiles(), DisputedKeys: slices.Collect(v.disputed.Keys()),
+			MayLackFiles: v.mayLackFiles(), DisputedKeys: slices.Collect(v.disputed.Keys()), UnconfirmedKeys: v.unconfirmedKeys,
 		},
 		Committed: v.committed, Deleted: v.deleted, PinnedDigests: v.pinnedDigests,
 	}

@@ -27,11 +27,11 @@ type testDisks string
 
 func (d testDisks) isPresent(disk uint64) bool { return d[disk-1] != absentDisk }
 
-func (d testDisks) listDigests(_ context.Context, request *protocol.ListStoredDigestsRequest) ([][]byte, error) {
+func (d testDisks) listDigests(_ context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
 	if state := d[request.Disk-1]; state != unreadable {
-		return [][]byte{{state}}, nil
+		return &protocol.ListStoredDigestsResponse{Digests: [][]byte{{state}}}, nil
 	}
-	return [][]byte{nil}, nil
+	return &protocol.ListStoredDigestsResponse{Digests: [][]byte{nil}}, nil
 }
 
 func newTestVolume(secret byte) *protocol.Volume {

@@ -20,9 +20,9 @@ func computeReadTime(size int64) time.Duration {
 }
 
 // findAgreedContent identifies a saved file of which no holder has a verified copy, as when
-// all their disks were restored, or nil. Every holder in service must answer, at least two must have a copy, and
+// all their disks were restored, or nil. Every holder in service must answer, minCopyCount must have a copy, and
 // all copies must be equal. So the result is right if any holder in service still has the saved content.
-func (r *Replica) findAgreedContent(ctx context.Context, key uint32, holders []*protocol.VolumeMember) (agreed contentID) {
+func (r *Replica) findAgreedContent(ctx context.Context, key uint32, holders []*protocol.VolumeMember, minCopyCount int) (agreed contentID) {
 	timeout, isWeak := session.RequestTimeout, r.digestScheme.IsWeak()
 	if isWeak {
 		timeout += computeReadTime(r.findSize(ctx, key))
@@ -49,7 +49,7 @@ func (r *Replica) findAgreedContent(ctx context.Context, key uint32, holders []*
 			return nil
 		}
 	}
-	if copyCount < 2 {
+	if copyCount < minCopyCount {
 		return nil
 	}
 	return agreed

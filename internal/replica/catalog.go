@@ -97,7 +97,7 @@ func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) 
 	r.disk.catalog.SetUncommitted(r.volumeID, uncommitted)
 	r.isComparedAfterSeal.Store(true)
 	if isComplete && uncommitted.Count() == 0 && !r.Volume().MayLackFiles {
-		r.disk.catalog.MarkVerified(r.volumeID, r.id)
+		r.recordVerification()
 	}
 	return nil
 }

@@ -15,17 +15,18 @@ import (
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
-// lineageInterval is how often a disk's lineage is written, if it has changed.
+// lineageInterval is how often a disk's lineage is checked, and written if it has changed.
 const lineageInterval = 5 * time.Second
 
 // disk is one generation of a disk. Whatever the manager needs from it that may block
 // is done by its own workers, which hold no lock meanwhile.
 type disk struct {
 	*storage.Disk
-	lineage                   lineage
-	wakeCreation, wakeErasure async.Signal
-	tombstoneSyncs            syncQueue
-	stopWorkers               context.CancelFunc
+	lineage                       lineage
+	wakeCreation, wakeErasure     async.Signal
+	wakeMarkWrites, wakeMarkReads async.Signal
+	tombstoneSyncs                syncQueue
+	stopWorkers                   context.CancelFunc
 	// displacementMutex guards the temporary file of a displaced copy.
 	displacementMutex sync.Mutex
 
@@ -148,10 +149,12 @@ func (m *Manager) refreshDisks() {
 func (m *Manager) startDisk(opened *storage.Disk) *disk {
 	ctx, cancel := context.WithCancel(m.ctx)
 	d := &disk{Disk: opened, wakeCreation: async.NewSignal(), wakeErasure: async.NewSignal(), stopWorkers: cancel}
-	d.tombstoneSyncs.wake = async.NewSignal()
+	d.tombstoneSyncs.wake, d.wakeMarkWrites, d.wakeMarkReads = async.NewSignal(), async.NewSignal(), async.NewSignal()
 	m.workers.Go(func() {
 		m.loadDisk(d)
-		for _, run := range []func(context.Context, *disk){m.runCreation, m.runErasure, m.runCatalog, m.runLineage, m.runTombstoneSyncs} {
+		for _, run := range []func(context.Context, *disk){
+			m.runCreation, m.runErasure, m.runCatalog, m.runLineage, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads,
+		} {
 			m.workers.Go(func() { run(ctx, d) })
 		}
 	})
@@ -161,24 +164,30 @@ func (m *Manager) startDisk(opened *storage.Disk) *disk {
 // loadDisk stores the disk's new generation, and has it offered. A disk that
 // is too full for that is offered too: at worst, its next start finds it outdated.
 func (m *Manager) loadDisk(d *disk) {
-	if err := errors.Join(d.lineage.load(d.Disk), d.lineage.store(d.Disk)); err != nil {
+	opened, stores := m.openCatalog(d.Disk), map[storage.ReplicaID]*storage.ReplicaStore{}
+	loadErr := d.lineage.load(d.Disk)
+	generation := d.lineage.truncateAfter(opened.GetGeneration())
+	if err := errors.Join(loadErr, d.lineage.store(d.Disk), opened.StartGeneration(generation)); err != nil {
 		m.config.Logger.Warn("start a generation of the disk", "disk", d.Directory(), "error", err)
 	}
-	opened, stores := m.openCatalog(d.Disk), map[storage.ReplicaID]*storage.ReplicaStore{}
 	for _, store := range d.ListReplicas() {
 		stores[store.ID()] = store
 	}
-	generations := d.lineage.listGenerations()
 	m.mutex.Lock()
-	d.generation, d.catalog, d.stores = generations[len(generations)-1], opened, stores
+	d.generation, d.catalog, d.stores = generation, opened, stores
 	m.mutex.Unlock()
 	m.session.NotifyOffersChanged()
 }
 
 // runLineage writes the changes of the disk's lineage. Losing one only repeats comparisons.
+// It fails a disk whose files were restored under this process, so that it is opened again as an outdated copy.
 func (m *Manager) runLineage(ctx context.Context, d *disk) {
 	for isRunning := true; isRunning; {
 		isRunning = async.SleepUntilTick(ctx, lineageInterval)
+		if d.lineage.isReplaced(d.Disk) {
+			m.config.Logger.Error("check the disk's lineage", "disk", d.Directory(), "error", d.Guard().Fail(errRolledBack))
+			return
+		}
 		if err := d.lineage.store(d.Disk); err != nil && d.Err() == nil {
 			m.config.Logger.Warn("write the disk's lineage", "disk", d.Directory(), "error", err)
 		}

@@ -157,7 +157,8 @@ func (r *Replica) addProofs(evidence *protocol.Evidence, described *protocol.Sto
 
 func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
 	var stores []*storage.ReplicaStore
-	if d := m.findLoadedDisk(request.Disk); d != nil {
+	d := m.findLoadedDisk(request.Disk)
+	if d != nil {
 		stores = d.ListReplicas()
 	}
 	id := storage.ReplicaID{Volume: request.Volume, Replica: request.Replica}
@@ -174,6 +175,7 @@ func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListS
 		if found, err := identifyCopy(scheme, stores[index], key); err == nil {
 			response.Digests[position] = found
 		}
+		response.Marks = append(response.Marks, uint32(d.catalog.GetMark(request.Volume, key)))
 	}
 	return response, stores[index].Disk().Err()
 }

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/vfs"
@@ -32,7 +33,11 @@ type lineage struct {
 	mutex   sync.Mutex // Never held during disk I/O.
 	record  lineageRecord
 	isDirty bool
+	// wasStored is set once the file has had this generation.
+	wasStored atomic.Bool
 }
+
+var errRolledBack = errors.New("the directory was restored from a copy while it was in use")
 
 type lineageRecord struct {
 	// Generations is protocol.DiskOffer.Generations.
@@ -60,6 +65,25 @@ func (l *lineage) load(disk *storage.Disk) error {
 		return nil
 	}
 	return err
+}
+
+// truncateAfter follows load, and returns the new generation. It forgets the earlier ones that followed
+// catalogGeneration, unless that is 0: in a directory that is put together from two backups, the older one counts.
+func (l *lineage) truncateAfter(catalogGeneration uint64) (generation uint64) {
+	l.update(func(r *lineageRecord) {
+		generation = r.Generations[len(r.Generations)-1]
+		if keptCount := slices.Index(r.Generations, catalogGeneration) + 1; catalogGeneration != 0 {
+			r.Generations = append(r.Generations[:keptCount], generation)
+		}
+	})
+	return generation
+}
+
+// isReplaced reports whether the disk has the intact record of another generation.
+func (l *lineage) isReplaced(disk *storage.Disk) bool {
+	stored, err := readLineage(disk)
+	generations := l.listGenerations()
+	return err == nil && l.wasStored.Load() && !slices.Contains(stored.Generations, generations[len(generations)-1])
 }
 
 func readLineage(disk *storage.Disk) (record lineageRecord, err error) {
@@ -92,6 +116,8 @@ func (l *lineage) store(disk *storage.Disk) error {
 	}
 	if err != nil {
 		l.update(func(*lineageRecord) {})
+	} else {
+		l.wasStored.Store(true)
 	}
 	return err
 }

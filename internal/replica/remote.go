@@ -73,9 +73,11 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 	case accessForRepair:
 		request.Length, request.Background = storage.MaxFileSize, true
 	}
-	sources := record.Holders
+	sources, minCopyCount := record.Holders, 2
 	if pinned := r.getPinned(key); pinned != nil {
 		request.Digest, request.KeyedDigest, sources = pinned[:digestSize], pinned.getKeyed(), slices.Concat(sources, r.Volume().Replicas)
+	} else if len(record.Candidates) > 0 {
+		sources, minCopyCount = record.Candidates, 1 // As in a recovery at which all replicas are present.
 	} else if len(sources) == 0 {
 		sources = r.Volume().Replicas // A recovery left the content undecided, so only their agreement finds it.
 	}
@@ -87,8 +89,10 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 		// The holders' first blocks may be corrupt. With the digest, any replica is a source.
 		return r.openRemote(ctx, key, record, accessInfo)
 	}
-	if err != nil && request.Digest == nil && (!errors.Is(err, errNoAnswer) || slices.ContainsFunc(sources, (*protocol.VolumeMember).GetOutOfService)) {
-		if agreed := r.findAgreedContent(ctx, key, sources); agreed != nil {
+	// A holder with a commit mark has answered by itself. Equal copies without one may all be of a failed upload.
+	acceptsAgreement := request.Digest == nil && (len(record.Holders) == 0 || !r.hasMarks())
+	if err != nil && acceptsAgreement && (!errors.Is(err, errNoAnswer) || slices.ContainsFunc(sources, (*protocol.VolumeMember).GetOutOfService)) {
+		if agreed := r.findAgreedContent(ctx, key, sources, minCopyCount); agreed != nil {
 			request.Digest, request.KeyedDigest = agreed[:digestSize], agreed.getKeyed()
 			response, err = r.readCopy(ctx, sources, request, timeouts.Request, nil)
 		}

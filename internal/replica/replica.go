@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/catalog"
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -27,6 +28,7 @@ type Replica struct {
 	// then on it gets no tombstones, so its states are stale.
 	isClosed            atomic.Bool
 	isComparedAfterSeal atomic.Bool
+	isCheckingMarks     atomic.Bool
 	isOriginal          atomic.Bool
 	pendingCommitCount  atomic.Int32
 
@@ -62,6 +64,11 @@ type Replica struct {
 	resetCount uint64
 	// loading is closed when the load that reads wait for ends.
 	loading chan struct{}
+	// votes has the marks of the uploads that await their commit, and unmarked the verified keys that await a mark.
+	votes    map[uint32]catalog.Mark
+	unmarked storage.Bitmap
+	// unchecked has the held keys whose marks an earlier process recorded.
+	unchecked storage.Bitmap
 }
 
 func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *storage.ReplicaStore) *Replica {
@@ -121,7 +128,7 @@ func (r *Replica) IsDeleted(key uint32) bool {
 // MarkSaved records that the content which this process confirmed for key is
 // committed. If the commit did not name this replica, it reports the copy.
 func (r *Replica) MarkSaved(key uint32, isNamed bool) {
-	r.markVerified(key)
+	r.markVote(key)
 	if !isNamed {
 		r.manager.queueReport(r, key)
 	}
@@ -131,6 +138,7 @@ func (r *Replica) markVerified(key uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.verified.Add(key)
+	r.queueMarkLocked(key)
 }
 
 // markDeleted takes ownership of keys.
@@ -178,7 +186,7 @@ func (r *Replica) isVerifiedLocked(key uint32, digest storage.Digest) bool {
 	if pinned, isPinned := r.pinned[key]; isPinned {
 		return r.isLoaded && pinned.getDigest() == digest && (len(pinned.getKeyed()) == 0 || r.verified.Contains(key))
 	}
-	return r.isLoaded && r.verified.Contains(key)
+	return r.isLoaded && r.verified.Contains(key) && !r.contradictsMark(key, digest)
 }
 
 // Delete commits a tombstone, and has two replicas sync it. It returns the size of the file, or 0 if no copy is left.

@@ -44,6 +44,7 @@ func (r *Replica) applyRecords(ctx context.Context, keys []uint32, records []*pr
 	for index, record := range records {
 		key := keys[index]
 		r.pinLocked(key, record.PinnedDigest)
+		delete(r.votes, key) // A repair may follow, and replace the copy.
 		if record.State == protocol.FileState_FILE_STATE_DELETED {
 			deleted = append(deleted, key)
 		} else if !r.verified.Contains(key) && len(record.PinnedDigest) == 0 && slices.ContainsFunc(record.Holders, r.isMember) {
@@ -55,6 +56,13 @@ func (r *Replica) applyRecords(ctx context.Context, keys []uint32, records []*pr
 	for index, record := range records {
 		r.verifyContent(keys[index], contentID(record.PinnedDigest).getKeyed())
 	}
+	r.verifyHeldKeys(ctx, held)
+	for index, record := range records {
+		r.verifyByMark(keys[index], record)
+	}
+}
+
+func (r *Replica) verifyHeldKeys(ctx context.Context, held []uint32) {
 	if len(held) == 0 {
 		return
 	}
@@ -66,6 +74,7 @@ func (r *Replica) applyRecords(ctx context.Context, keys []uint32, records []*pr
 	for _, key := range held {
 		if !r.isDiverged || r.wasLoaded && !r.unproven.Contains(key) {
 			r.verified.Add(key)
+			r.queueMarkLocked(key)
 		}
 	}
 }
@@ -111,7 +120,11 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 	states.Held = storage.Bitmap(states.Held).Subtract(unproven.Subtract(r.verified))
 	r.disk.catalog.AddTombstones(r.volumeID, slices.Collect(storage.Bitmap(states.Deleted).Subtract(r.deleted).Keys()))
 	r.deleted.AddAll(states.Deleted)
+	r.queueMissingMarksLocked(states.Held)
 	r.verified.AddAll(states.Held)
+	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED {
+		r.votes = nil
+	}
 	r.updateDivergenceLocked()
 	return states, nil
 }

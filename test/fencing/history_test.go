@@ -217,6 +217,7 @@ func (c *cluster) outvoteSavedContent(servers []*server) (id string, disks [][]d
 	c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "failed")
 	newer, thirdDisks := c.powerOff(servers[0]), c.powerOff(servers[2])
 	restored := c.startReady(servers[0].address, older...)
+	time.Sleep(600 * time.Millisecond) // The holder's catalog gets the last registration.
 	c.expect(http.StatusCreated, http.MethodPut, servers[1], id, "saved")
 	c.powerOff(restored)
 	return id, [][]disk{newer, nil, thirdDisks}
@@ -238,8 +239,7 @@ func TestRecoveryWithoutProofLeavesContentThatARestoreBroughtBackUndecided(t *te
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 				id, disks := c.outvoteSavedContent(servers)
-				time.Sleep(600 * time.Millisecond) // The holder's catalog gets the last registration.
-				disks[1] = c.powerOff(servers[1])
+				disks[1] = c.powerOff(servers[1]) // It has not synced the commit mark.
 				if restoredDiskRegisters {
 					restored := c.startReady(servers[0].address, disks[0]...)
 					time.Sleep(600 * time.Millisecond)
@@ -301,10 +301,17 @@ func TestSavedContentThatARecoveryDidNotSeeIsKeptUntilItsDelete(t *testing.T) {
 				c.start(servers[0].address, disks[0]...)
 				c.start(servers[2].address, disks[2]...)
 				c.recoverMetadata()
+				c.startReady(servers[1].address, newDisk()) // The holder's disk counts as lost, so the other copies decide.
+				c.waitUntil("a decision", func() bool {
+					status, _ := c.send(http.MethodGet, servers[0].address, id, "")
+					return status == http.StatusOK
+				})
+				time.Sleep(time.Second)
 				if isReplaced {
-					c.moveReplica(id, servers[1], c.startReady(c.newAddress(), newDisk()))
+					time.Sleep(2 * repairTime)
+					require.Empty(c.t, c.getStatus().Moves)
 				}
-				holder := c.startReady(servers[1].address, holderDisks...)
+				holder := c.startReady(c.newAddress(), holderDisks...)
 				isDisplaced := func(name string) bool { return strings.HasPrefix(name, "displaced-") }
 				time.Sleep(repairTime)
 				require.True(c.t, slices.ContainsFunc(listFilesWith(holder.copyDisks()[0], "saved"), isDisplaced))

@@ -1,0 +1,174 @@
+package fencing
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+func TestRecoveryChoosesTheContentWithACommitMark(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id, disks := c.outvoteSavedContent(servers)
+		time.Sleep(time.Second)
+		disks[1] = c.powerOff(servers[1])
+		c.wipeMetadataNodes(0, 1, 2)
+		c.restartAll(servers, disks)
+		require.Empty(c.t, c.recoverMetadata().UndecidedIds)
+		c.expectEverywhere(http.StatusOK, id, "saved")
+	})
+}
+
+func TestRecoveryWaitsForTheAbsentHolderOfACommitMark(t *testing.T) {
+	for name, hasSecondCopy := range map[string]bool{"one failed copy": false, "two failed copies": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+				earlierID, earlierDisks := c.saveFiles(1)[0], servers[0].copyDisks()
+				id, disks := c.outvoteSavedContent(servers)
+				if !hasSecondCopy {
+					disks[0] = earlierDisks
+				}
+				time.Sleep(time.Second)
+				holderDisks := c.powerOff(servers[1])
+				c.wipeMetadataNodes(0, 1, 2)
+				c.start(servers[0].address, disks[0]...)
+				c.start(servers[2].address, disks[2]...)
+				require.Equal(c.t, []string{id}, c.recoverMetadata().UndecidedIds)
+				time.Sleep(repairTime)
+				c.expectEverywhere(http.StatusOK, earlierID, earlierID)
+				c.expectEverywhere(http.StatusServiceUnavailable, id, "")
+				c.startReady(servers[1].address, holderDisks...)
+				time.Sleep(repairTime)
+				c.expectEverywhere(http.StatusOK, id, "saved")
+			})
+		})
+	}
+}
+
+func TestFileWhoseMarksWereLostIsServedOnceTheAbsentDiskReturnsOrIsReplaced(t *testing.T) {
+	for name, isReplaced := range map[string]bool{"returns": false, "is replaced": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+				c.saveFiles(1)
+				id := c.assign()
+				c.network.cut(servers[2].endpoint, servers[0].endpoint, servers[1].endpoint)
+				c.expect(http.StatusCreated, http.MethodPut, servers[0], id, "saved")
+				servers, disks := c.powerOffAll()
+				c.wipeMetadataNodes(0, 1, 2)
+				c.restartAll(servers[1:], disks[1:])
+				require.Equal(c.t, []string{id}, c.recoverMetadata().UndecidedIds)
+				if isReplaced {
+					disks[0] = []disk{newDisk()}
+				}
+				c.startReady(servers[0].address, disks[0]...)
+				time.Sleep(2 * repairTime)
+				c.expectEverywhere(http.StatusOK, id, "saved")
+				require.Empty(c.t, c.getStatus().Moves)
+			})
+		})
+	}
+}
+
+func TestOnlyCopyIsServedFromAnOutdatedDisk(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		streamedID, streamedContent := c.assign(), strings.Repeat("s", 9<<20)
+		c.expect(http.StatusCreated, http.MethodPut, servers[0], streamedID, streamedContent)
+		ids, backup := c.saveFiles(10), servers[0].copyDisks()
+		c.startReady(servers[0].address, c.powerOff(servers[0])...)
+		c.powerOffAll()
+		restored := c.startReady(servers[0].address, backup...)
+		require.Equal(c.t, ids, c.listServedFiles(restored, ids))
+		require.Len(c.t, c.expect(http.StatusOK, http.MethodGet, restored, streamedID, ""), len(streamedContent))
+	})
+}
+
+func TestTwoRestoredHoldersDoNotServeTheirFailedUpload(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		id := c.assign()
+		c.powerOff(servers[2])
+		older := [][]disk{servers[0].copyDisks(), servers[1].copyDisks()}
+		c.network.cut(servers[0].endpoint, c.metadataEndpoints...)
+		c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "failed")
+		holders, newer := c.powerOffAll()
+		c.restartAll(holders, older)
+		c.waitUntilReady(c.listServers()...)
+		c.sendToAny(http.StatusCreated, http.MethodPut, id, "saved")
+		c.powerOffAll()
+		c.restartAll(holders, newer)
+		time.Sleep(repairTime)
+		c.expectEverywhere(http.StatusServiceUnavailable, id, "")
+	})
+}
+
+// repairAfterFailedUpload returns a running holder of "saved", and an earlier copy of its disk that has "wrong" under the same id.
+func (c *cluster) repairAfterFailedUpload(servers []*server) (holder *server, id string, backup disk) {
+	c.saveFiles(1)
+	id, older := c.assign(), servers[0].copyDisks()
+	c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+	c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "wrong")
+	backup = c.powerOff(servers[0])[0]
+	c.expect(http.StatusCreated, http.MethodPut, servers[1], id, "saved")
+	holder = c.startReady(servers[0].address, older...)
+	time.Sleep(repairTime)
+	require.Equal(c.t, 1.0, holder.countFetchedFiles())
+	return holder, id, backup
+}
+
+// overwriteFiles copies files in place, so that a process which has them open sees the change.
+func (c *cluster) overwriteFiles(target, source disk, names ...string) {
+	for _, name := range names {
+		content, err := vfs.ReadFile(source, "/data/"+name)
+		require.NoError(c.t, err)
+		file, err := target.OpenFile("/data/"+name, os.O_CREATE)
+		require.NoError(c.t, err)
+		_, err = file.WriteAt(content, 0)
+		require.NoError(c.t, errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), file.Close()))
+	}
+}
+
+func TestDirectoryFromTwoBackupsDoesNotServeAFailedUpload(t *testing.T) {
+	for _, laterFiles := range []string{"lineage.json", "volumes", "lineage.json volumes"} {
+		t.Run(laterFiles, func(t *testing.T) {
+			for _, isSealed := range []bool{false, true} {
+				simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+					holder, id, backup := c.repairAfterFailedUpload(servers)
+					c.overwriteFiles(backup, c.powerOff(holder)[0], strings.Fields(laterFiles)...)
+					c.startReady(holder.address, backup)
+					if isSealed {
+						c.sealAndCompact(id)
+					}
+					c.expectEverywhere(http.StatusOK, id, "saved")
+				})
+			}
+		})
+	}
+}
+
+func TestRollbackUnderARunningProcessDoesNotServeAFailedUpload(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		holder, id, backup := c.repairAfterFailedUpload(servers)
+		names, err := backup.ReadDir("/data")
+		require.NoError(c.t, err)
+		c.overwriteFiles(holder.mounts[0].Load(), backup, names...)
+		c.expectEverywhere(http.StatusOK, id, "saved")
+	})
+}
+
+func TestRollbackOfAVerifiedReplicaUnderARunningProcessIsDetected(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		holder, id, backup := c.repairAfterFailedUpload(servers)
+		c.sealAndCompact(id)
+		names, err := backup.ReadDir("/data")
+		require.NoError(c.t, err)
+		c.overwriteFiles(holder.mounts[0].Load(), backup, names...)
+		time.Sleep(2 * repairTime)
+		c.expectEverywhere(http.StatusOK, id, "saved")
+	})
+}
