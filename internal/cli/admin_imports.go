@@ -28,6 +28,7 @@ func (c *reserveCommand) Run(ctx context.Context, s *adminSession) error {
 type forwardCommand struct {
 	Masters []string `arg:"" optional:"" help:"The HTTP addresses of the SeaweedFS masters."`
 	Stop    bool     `env:"-" help:"Stop forwarding."`
+	Force   bool     `env:"-" help:"With --stop: stop although some volume ids of SeaweedFS are not switched."`
 }
 
 func (*forwardCommand) Help() string {
@@ -53,7 +54,46 @@ func (c *forwardCommand) Run(ctx context.Context, s *adminSession) error {
 	if err := checkMasters(ctx, request.OldMasters); err != nil {
 		return err
 	}
+	if c.Stop && !c.Force {
+		if err := checkVolumesSwitched(ctx, s.session); err != nil {
+			return fmt.Errorf("%w; --force stops the forwarding regardless", err)
+		}
+	}
 	return s.configureImports(ctx, request)
+}
+
+// maxNamedVolumeCount bounds the volume ids in an error.
+const maxNamedVolumeCount = 20
+
+// checkVolumesSwitched fails if some, but not all, of the ids that the old masters have issued are switched. It does not
+// use their list of volumes, which lacks those of stopped servers.
+func checkVolumesSwitched(ctx context.Context, s *session) error {
+	listing, err := listImports(ctx, s)
+	isSwitched, lastID := map[uint32]bool{}, uint32(0)
+	for _, summary := range listing.Imports {
+		if lastID = summary.Volume; summary.IsSwitched {
+			isSwitched[summary.Volume] = true
+		}
+	}
+	if err != nil || len(isSwitched) == 0 || len(listing.Settings.OldMasters) == 0 {
+		return err
+	}
+	old := oldcluster.New()
+	defer old.Close()
+	maxVolumeID, err := old.GetMaxVolumeID(ctx, listing.Settings.OldMasters)
+	if err != nil {
+		return fmt.Errorf("get the highest volume id of SeaweedFS: %w", err)
+	}
+	var unswitched []uint32
+	for id := listing.Settings.FirstReserved; id <= max(lastID, maxVolumeID) && len(unswitched) < maxNamedVolumeCount; id++ {
+		if !isSwitched[id] {
+			unswitched = append(unswitched, id)
+		}
+	}
+	if len(unswitched) > 0 {
+		return fmt.Errorf("volume ids of SeaweedFS are not switched, starting with %v: import them, or make sure that no stopped server has them", unswitched)
+	}
+	return nil
 }
 
 type finishImportCommand struct {

@@ -48,7 +48,11 @@ func (c *ListCommand) Run(ctx context.Context) error {
 	if err == nil {
 		err = omitted.verifyIDs(ctx, &c.Connection, listing.Imports)
 	}
-	if err == nil && !c.Uncommitted {
+	switch {
+	case err != nil || c.Uncommitted:
+	case len(c.Except) > 0 && len(listing.Imports) > 0 && !listing.Settings.IsFinished:
+		fmt.Fprintln(os.Stderr, `Imported files are omitted until "smalti admin finish-import": any of them may be a chunk of a file that is not imported yet.`)
+	default:
 		err = listImportedFiles(ctx, &c.Connection, listing.Imports, omitted)
 	}
 	if err != nil {

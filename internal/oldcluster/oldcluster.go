@@ -138,3 +138,16 @@ func (c *Client) CheckMaster(ctx context.Context, master string) error {
 	}
 	return nil
 }
+
+// GetMaxVolumeID returns the highest volume id that a master knows to be issued. After its restart, that may be too low.
+func (c *Client) GetMaxVolumeID(ctx context.Context, masters []string) (uint32, error) {
+	maxVolumeID, failures := callHedged(masters, func(master string) (uint32, error) {
+		var decoded struct{ MaxVolumeID uint32 }
+		answer, err := c.call(ctx, http.MethodGet, master+"/cluster/status", nil)
+		if err == nil && (answer.status != http.StatusOK || json.Unmarshal(answer.body, &decoded) != nil) {
+			err = fmt.Errorf("%s answered %d %.200q", master, answer.status, answer.body)
+		}
+		return decoded.MaxVolumeID, err
+	}, func(uint32) {})
+	return maxVolumeID, errors.Join(failures...)
+}

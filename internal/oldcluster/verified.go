@@ -56,7 +56,7 @@ func (r *verifyingReader) Read(buffer []byte) (int, error) {
 	defer stall.Stop()
 	count, err := r.body.Read(buffer)
 	r.hash.Write(buffer[:count])
-	if err == io.EOF && !seaweedfs.MatchesChecksum(r.expected, r.hash.Sum32()) { //nolint:errorlint // A wrapped io.EOF is a truncation.
+	if err == io.EOF && !seaweedfs.MatchesChecksum(r.expected, r.hash.Sum32()) {
 		return 0, fmt.Errorf("the data has checksum %08x, expected %08x", r.hash.Sum32(), r.expected)
 	}
 	return count, err

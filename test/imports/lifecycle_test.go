@@ -117,3 +117,16 @@ func TestNodesWithDifferentReservationsHalt(t *testing.T) {
 		return strings.Contains(body, "another bootstrap")
 	})
 }
+
+func TestForwardingStopsOnlyAfterTheLastVolume(t *testing.T) {
+	s, old := startSite(t), startOldCluster(t)
+	s.RunCommand("admin", "forward", old.URL)
+	s.importFiles(2, nil)
+	for maxVolumeID, expected := range map[uint32]string{0: "[1]", 4: "[1 3 4]"} {
+		old.maxVolumeID.Store(maxVolumeID)
+		output, err := s.NewCommand("admin", "forward", "--stop").CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), expected)
+	}
+	s.RunCommand("admin", "forward", "--stop", "--force")
+}

@@ -22,7 +22,7 @@ func TestMisleadingAnswersOfTheOldCluster(t *testing.T) {
 		t.Run(name, func(t *testing.T) { test(shared.with(t), old) })
 	}
 	// Volume 4 has a recorded delete, and no map.
-	shared.RunCommand("admin", "forward", "--stop")
+	shared.RunCommand("admin", "forward", "--stop", "--force")
 	shared.RunCommand("admin", "finish-import")
 	shared.requireStatus(http.StatusNotFound, http.MethodDelete, "/"+newNeedle(4, 2).String())
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,8 @@ var modifiedAt = time.Unix(1_600_000_000, 0)
 // oldCluster answers as a SeaweedFS master and its only volume server do.
 type oldCluster struct {
 	*httptest.Server
+	// maxVolumeID is 0 after a restart.
+	maxVolumeID atomic.Uint32
 
 	mutex   sync.Mutex
 	volumes map[uint32]*oldVolume
@@ -88,7 +91,7 @@ func (o *oldCluster) holdNextRequest(id uint32, send func()) (finish func()) {
 func (o *oldCluster) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
 	case "/cluster/status":
-		fmt.Fprintf(w, `{"IsLeader":true,"Leader":%q}`, o.Listener.Addr()) // After a restart, it has no MaxVolumeId.
+		fmt.Fprintf(w, `{"IsLeader":true,"Leader":%q,"MaxVolumeId":%d}`, o.Listener.Addr(), o.maxVolumeID.Load())
 	case "/dir/lookup":
 		o.serveLookup(w, r)
 	default:
