@@ -11,7 +11,7 @@ A replica whose counts equalled the map's was never read, although nothing but t
 - The importer reads a chunk from an old server as it is stored, compares the ETag, and tries another server after a failure.
 - Only the size -1 is a delete. An entry whose needle has another key applies to neither, and is refused unless another replica explains it.
 - Every replica compares each of its needles with the map once. The history keeps the votes on keys that differ, and two replicas overrule one. The same holds for a file that a vacuumed replica lacks.
-- `isRemovable` needs all replicas, also without forwarding. A replica with other files under the map's keys is refused as another cluster's.
+- `isRemovable` needs all replicas, also without forwarding. A replica with other files under the map's keys, or a vacuumed one with none of its files, is refused as another cluster's.
 
 **Failed attempts.** Verifying in the volume server does not work, since the client resumes a failed read at its offset and keeps the bad bytes; that was seen by reading.
 Refusing every difference in content failed `FuzzMerge`: vacuums at different times give two versions equal counts. Content is now disputed only if the compression flag explains the difference.

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/importclient"
 	"github.com/mosaic-lens/smalti/internal/oldcluster"
 	"github.com/mosaic-lens/smalti/internal/seaweedfs"
 )
@@ -125,7 +126,20 @@ func (p *pass) checkOrigin(r replica) error {
 		}
 	}
 	if mismatchCount < quorum {
-		return nil
+		return p.checkUnrelatedReplica(r)
 	}
 	return fmt.Errorf("%s: %d of %d sampled keys were imported with another cookie and content: expected the volumes of one cluster", r.BasePath, mismatchCount, len(sample))
+}
+
+// checkUnrelatedReplica fails if a new replica that shares no file with the map would delete served files by its vacuum.
+func (p *pass) checkUnrelatedReplica(r replica) error {
+	if _, isKnown := p.history.Replicas[p.getReplicaName(r)]; isKnown || !p.session.IsSwitched() || p.options.ForcesSwitch {
+		return nil
+	}
+	for held := range p.session.Entries() {
+		if _, isListed := r.FindEntry(held.Key); !isListed && held.State == importclient.Live && decodeStamp(held.Stamp).Revision < r.Revision {
+			return fmt.Errorf("%s: it has none of the imported files: expected the volumes of one cluster; --switch deletes those files", r.BasePath)
+		}
+	}
+	return nil
 }

@@ -103,6 +103,13 @@ func testRefusals(t *testing.T, s *site) {
 	otherCluster := t.TempDir()
 	oldvolume.Create(t, otherCluster, a.ID, oldvolume.Options{Collection: "other"}).Put(oldvolume.File{Key: 3, Content: []byte("c")})
 	require.Contains(t, s.runImport(t, cli.ExitRefused, otherCluster).refusals[0].Cause, "collection")
+
+	otherCluster = t.TempDir()
+	vacuumed := oldvolume.Create(t, otherCluster, a.ID, oldvolume.Options{})
+	vacuumed.Put(oldvolume.File{Key: 3, Content: []byte("c")})
+	vacuumed.Vacuum()
+	require.Contains(t, s.runImport(t, cli.ExitRefused, otherCluster).refusals[0].Cause, "one cluster")
+	s.requireFiles(t, map[string]string{expiring: "b"})
 }
 
 func testLaterChanges(t *testing.T, s *site) {
