@@ -27,6 +27,8 @@ func TestGetContinuesPastAnUnavailableVolume(t *testing.T) {
 	cluster.WaitUntil(t, time.Minute, "a file is on the fourth server", func() bool {
 		id, replicas := saveFile()
 		availableID = id
+		volume, _, _ := strings.Cut(id, ",")
+		c.RunCommand("admin", "seal", volume, "--immediate") // An idle cluster uses only its oldest volumes.
 		return !slices.Equal(replicas, stopped)
 	})
 	for _, server := range c.VolumeServers {
