@@ -6,4 +6,6 @@ type SendState struct {
 	// IsRetransmitting is set from a retransmission timeout until the next acknowledgment. The
 	// kernel of a paused or busy peer still acknowledges, so this shows a fault of the path.
 	IsRetransmitting bool
+	// IsProbing is set from a keepalive or zero window probe until the next acknowledgment.
+	IsProbing bool
 }

@@ -11,7 +11,7 @@ func GetSendState(socket syscall.Conn) (state SendState) {
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				state = SendState{AcknowledgedBytes: info.Bytes_acked, IsRetransmitting: info.Retransmits > 0}
+				state = SendState{AcknowledgedBytes: info.Bytes_acked, IsRetransmitting: info.Retransmits > 0, IsProbing: info.Probes > 0}
 			}
 		})
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
+
+// readBackTimeout bounds the read of one segment from a peer, so that the other source is tried before the upload fails.
+const readBackTimeout = replicaTimeout / 3
 
 // readBack returns the content [start, end), which has left the window, from a replica that has written it.
 // It asks first the one that is furthest ahead, which is the least likely to be stalled.
@@ -55,7 +59,9 @@ func (r *uploadReader) Read(buffer []byte) (int, error) {
 	} else {
 		request := &protocol.ReadUploadRequest{UploadId: t.id, Offset: uint64(r.offset), Length: uint64(len(buffer))}
 		client := t.replicator.clients.BulkClient(r.source.peer.client.Address())
-		content, err := protocol.ReadUpload.WithRecycler(&r.recycler).Call(t.ctx, client, request)
+		ctx, cancel := context.WithTimeout(t.ctx, readBackTimeout)
+		defer cancel()
+		content, err := protocol.ReadUpload.WithRecycler(&r.recycler).Call(ctx, client, request)
 		if err != nil {
 			return 0, err
 		}

@@ -3,12 +3,9 @@ package replication
 import (
 	"fmt"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
@@ -17,16 +14,6 @@ import (
 
 // streamMemory is what a stream holds besides the buffers that are counted by themselves.
 const streamMemory = 64 << 10
-
-// getDiskQuota returns the bound on the large content that waits for the disk of local.
-func (r *Replicator) getDiskQuota(local *replica.Replica) *semaphore.Weighted {
-	disk := local.DiskID()
-	found, isKnown := r.diskQuotas.Load(disk)
-	if !isKnown {
-		found, _ = r.diskQuotas.LoadOrStore(disk, semaphore.NewWeighted(r.quotaBytes))
-	}
-	return found.(*semaphore.Weighted)
-}
 
 func checkDigest(claimed, computed digest.Sum) error {
 	if claimed.Digest != computed.Digest {

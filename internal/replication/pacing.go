@@ -41,7 +41,7 @@ func (t *transfer) waitForQuorum() error {
 func (t *transfer) waitForWrites(timeout time.Duration) (isWritten bool, err error) {
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
-	for t.countWritten(t.window.getEnd()) < quorum {
+	for t.countCurrentSinks() < quorum {
 		select {
 		case <-t.progress:
 		case err := <-t.outcome:
@@ -53,9 +53,19 @@ func (t *transfer) waitForWrites(timeout time.Duration) (isWritten bool, err err
 	return true, nil
 }
 
+// countCurrentSinks returns the number of replicas that are known to have all content so far.
+func (t *transfer) countCurrentSinks() (count int) {
+	for _, s := range t.sinks {
+		if (!t.needsProbe.Load() || s.isProbed.Load()) && s.writtenSize.Load() >= t.window.getEnd() {
+			count++
+		}
+	}
+	return count
+}
+
 func (t *transfer) sumWrittenSizes() (total int64) {
 	for _, s := range t.sinks {
-		total += s.writtenSize.Load()
+		total += max(s.writtenSize.Load(), 0)
 	}
 	return total
 }

@@ -30,7 +30,8 @@ type peer struct {
 	replicator *Replicator
 	client     *rpc.Client
 	streams    streamPool
-	quota      *semaphore.Weighted // See sink.quota.
+	quota      *semaphore.Weighted
+	diskQuotas sync.Map // Disk id to *semaphore.Weighted.
 	// answerCount counts the peer's votes and its answers to pings.
 	answerCount atomic.Uint64
 
@@ -44,7 +45,7 @@ type peer struct {
 func (r *Replicator) getPeer(address string) *peer {
 	found, isKnown := r.peers.Load(address)
 	if !isKnown {
-		found, _ = r.peers.LoadOrStore(address, &peer{replicator: r, client: r.clients.Client(address), quota: semaphore.NewWeighted(r.quotaBytes)})
+		found, _ = r.peers.LoadOrStore(address, &peer{replicator: r, client: r.clients.Client(address), quota: semaphore.NewWeighted(peerQuotaFactor * r.quotaBytes)})
 	}
 	return found.(*peer)
 }

@@ -37,7 +37,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 	RPC     *rpc.Server
 	Peers   *rpc.Pool
-	// QuotaBytes bounds the large content that waits for any one disk or peer.
+	// QuotaBytes bounds the large content that waits for any one disk, of this server or of a peer.
 	QuotaBytes int64
 	Admission  *admission.UploadLimiter
 }

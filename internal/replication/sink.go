@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -35,12 +33,13 @@ type sink struct {
 	transfer *transfer
 	member   *protocol.VolumeMember
 	peer     *peer // nil for the local replica.
-	// quota bounds the content that all sinks hold for the peer or the local disk, in case that hangs.
-	quota *semaphore.Weighted
+	quota    quota
 
 	changed, retryNow async.Signal
 	// writtenSize is how much of a stream the replica has. It is -1 until the replica accepts the upload.
 	writtenSize atomic.Int64
+	// isProbed is set once the replica has answered the probe that transfer.needsProbe asks for.
+	isProbed atomic.Bool
 	// failure is the result of the last attempt at a stream, until the next one is accepted.
 	failure atomic.Pointer[vote]
 }
@@ -50,9 +49,9 @@ func (t *transfer) startSinks() {
 		v := &t.voters[index]
 		s := &sink{transfer: t, member: v.member, peer: v.peer, changed: async.NewSignal(), retryNow: async.NewSignal()}
 		if s.peer != nil {
-			s.quota = s.peer.quota
+			s.quota = s.peer.getDiskQuota(s.member.Disk)
 		} else {
-			s.quota = t.replicator.getDiskQuota(t.Replica)
+			s.quota = t.replicator.getDiskQuota(t.Replica.DiskID())
 		}
 		s.writtenSize.Store(-1)
 		t.sinks = append(t.sinks, s)
@@ -120,10 +119,15 @@ func (s *sink) waitForChange(timeout <-chan time.Time) error {
 func (s *sink) useExtent(offset int64, use func(segments [][]byte)) (end int64, err error) {
 	t := s.transfer
 	weight := min(t.window.getEnd()-offset, maxExtentSize)
-	if err := s.quota.Acquire(t.ctx, weight); err != nil {
+	if err := s.quota.acquire(t.ctx, weight); err != nil {
 		return 0, err
 	}
-	defer s.quota.Release(weight)
+	defer s.quota.release(weight)
+	return t.useContent(offset, use)
+}
+
+// useContent is useExtent for a sink that holds its quota.
+func (t *transfer) useContent(offset int64, use func(segments [][]byte)) (end int64, err error) {
 	e := t.window.find(offset)
 	if e.content == nil {
 		e.end = min(e.end, (offset/storage.ExtentSize+1)*storage.ExtentSize)
@@ -210,6 +214,13 @@ func (s *sink) streamTo(destination copyWriter) vote {
 		for offset == t.window.getEnd() {
 			if sum := t.sum.Load(); sum != nil && sum.Size == offset {
 				return destination.commit(*sum)
+			}
+			if t.needsProbe.Load() && !s.isProbed.Load() {
+				if refusal, isWritten = destination.write(nil); !isWritten {
+					return refusal
+				}
+				s.isProbed.Store(true)
+				t.progress.Notify()
 			}
 			if err := s.waitForChange(nil); err != nil {
 				return vote{err: err}

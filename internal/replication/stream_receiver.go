@@ -13,19 +13,14 @@ import (
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
-const (
-	// frameTimeout is how long a replica waits for the next frame. A client at the
-	// lowest rate that the coordinator accepts takes over an hour for an extent.
-	frameTimeout = 2 * time.Hour
-	// segmentTimeout is how long it waits for each segment while it holds a part of the disk's quota.
-	segmentTimeout = 3 * time.Second
-)
+// frameTimeout is how long a replica waits for the next frame. A client at the
+// lowest rate that the coordinator accepts takes over an hour for an extent.
+const frameTimeout = 2 * time.Hour
 
 // receiver is a replica's end of a stream, for the duration of one upload.
 type receiver struct {
 	replicator *Replicator
-	ctx        context.Context
-	conn       net.Conn
+	source     quotaReader
 	target     Target
 	hasher     *digest.Hasher // nil unless the volume's scheme is weak.
 }
@@ -39,7 +34,7 @@ func (r *Replicator) serveStream(ctx context.Context, conn net.Conn) {
 		}
 		r.incoming.Begin()
 		result := r.receiveUpload(ctx, conn, &request)
-		_, err := conn.Write(encodeFrame(result.encode()))
+		err := writeAnswer(conn, encodeFrame(result.encode()))
 		r.incoming.End()
 		if err != nil || result.kind != protocol.Vote_VOTE_STORED {
 			// Closing with unread data would reset the connection, and could discard the vote.
@@ -50,12 +45,18 @@ func (r *Replicator) serveStream(ctx context.Context, conn net.Conn) {
 	}
 }
 
+func writeAnswer(conn net.Conn, frame []byte) error {
+	_ = conn.SetWriteDeadline(time.Now().Add(replicaTimeout)) // On a closed connection, the write fails too.
+	_, err := conn.Write(frame)
+	return err
+}
+
 func (r *Replicator) receiveUpload(ctx context.Context, conn net.Conn, request *protocol.ReplicateRequest) vote {
 	local, err := r.resolveReplica(ctx, request)
 	if err != nil {
 		return vote{err: err}
 	}
-	stream := &receiver{replicator: r, ctx: ctx, conn: conn, target: decodeTarget(local, request)}
+	stream := &receiver{replicator: r, source: quotaReader{ctx: ctx, conn: conn, quota: r.getDiskQuota(local.DiskID())}, target: decodeTarget(local, request)}
 	if scheme := local.DigestScheme(); scheme.IsWeak() {
 		stream.hasher = scheme.NewHasher()
 	}
@@ -73,7 +74,7 @@ func (r *receiver) receiveWhole(sizeHint uint64) vote {
 	}
 	defer release()
 	for {
-		length, err := r.readContentLength(segmentTimeout)
+		length, err := r.readContentLength()
 		if err == nil {
 			err = r.readContent(content, length)
 		}
@@ -98,7 +99,7 @@ func (r *receiver) receiveExtents(request *protocol.ReplicateRequest) vote {
 	}
 	defer local.close()
 	for {
-		length, err := r.readContentLength(frameTimeout)
+		length, err := r.readContentLength()
 		if err != nil {
 			return vote{err: err}
 		}
@@ -129,14 +130,13 @@ func (r *receiver) receiveExtent(local *localCopy, length uint32) (refusal vote,
 }
 
 // readContentLength echoes the probes before the next frame.
-func (r *receiver) readContentLength(timeout time.Duration) (uint32, error) {
+func (r *receiver) readContentLength() (uint32, error) {
 	for {
-		_ = r.conn.SetReadDeadline(time.Now().Add(timeout)) // On a closed connection, the read fails too.
-		length, err := readLength(r.conn)
+		length, err := readLength(&r.source)
 		if err != nil || length != probeLength {
 			return length, err
 		}
-		if _, err := r.conn.Write(appendLength(nil, probeLength)); err != nil {
+		if err := writeAnswer(r.source.conn, appendLength(nil, probeLength)); err != nil {
 			return 0, err
 		}
 	}
@@ -145,17 +145,14 @@ func (r *receiver) readContentLength(timeout time.Duration) (uint32, error) {
 // reserveContent returns empty content once the disk's quota has room for size bytes.
 // They wait in the socket meanwhile, so a busy disk slows its senders down.
 func (r *receiver) reserveContent(size int64) (content *bufferpool.Content, release func(), err error) {
-	ctx, cancel := context.WithTimeout(r.ctx, replicaTimeout)
-	defer cancel()
-	diskQuota := r.replicator.getDiskQuota(r.target.Replica)
-	if diskQuota.Acquire(ctx, size) != nil {
-		return nil, nil, fmt.Errorf("the disk's queue has been full for %v", replicaTimeout)
+	if err := r.source.acquire(size); err != nil {
+		return nil, nil, err
 	}
 	content = r.replicator.buffers.NewContent(size)
 	content.Preallocate()
 	return content, func() {
 		content.Release()
-		diskQuota.Release(size)
+		r.source.release()
 	}, nil
 }
 
@@ -165,7 +162,7 @@ func (r *receiver) readContent(content *bufferpool.Content, length uint32) error
 	if size > maxExtentSize {
 		return fmt.Errorf("extent of %d bytes exceeds the limit of %d", size, maxExtentSize)
 	}
-	source := io.Reader(r.conn)
+	source := io.Reader(&r.source)
 	if r.hasher != nil {
 		source = io.TeeReader(source, r.hasher)
 	}
@@ -173,7 +170,6 @@ func (r *receiver) readContent(content *bufferpool.Content, length uint32) error
 		source = io.TeeReader(source, r.target.blockChecksums)
 	}
 	for content.Size() < int(size) {
-		_ = r.conn.SetReadDeadline(time.Now().Add(segmentTimeout))
 		if err := content.Fill(source, min(content.Size()+bufferpool.SegmentSize, int(size))); err != nil {
 			return err
 		}
@@ -182,7 +178,7 @@ func (r *receiver) readContent(content *bufferpool.Content, length uint32) error
 }
 
 func (r *receiver) readSum() (digest.Sum, error) {
-	claimed, err := readTrailer(r.conn)
+	claimed, err := readTrailer(&r.source)
 	if err != nil || r.hasher == nil {
 		return claimed, err
 	}

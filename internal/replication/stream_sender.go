@@ -65,17 +65,22 @@ func (p *streamPool) close() {
 	p.mutex.Lock()
 	p.isClosed = true
 	p.mutex.Unlock()
+	p.closeIdleStreams()
+}
+
+func (p *streamPool) closeIdleStreams() {
 	for conn := p.take(); conn != nil; conn = p.take() {
 		_ = conn.Close()
 	}
 }
 
-// remoteCopy is a copyWriter for the replica at a peer. It has no timeouts, so that
-// a paused replica continues where it stopped. The end of its context interrupts it.
+// remoteCopy is a copyWriter for the replica at a peer. After a pause that is shorter than
+// replicaTimeout, the replica continues where it stopped. The end of its context interrupts it.
 type remoteCopy struct {
-	peer   *peer
-	scheme *digest.Scheme
-	conn   net.Conn
+	peer    *peer
+	scheme  *digest.Scheme
+	conn    net.Conn
+	monitor *streamMonitor
 	// request is the first frame, until it is sent.
 	request     []byte
 	stopClosing func() bool
@@ -95,6 +100,7 @@ func (p *peer) openCopy(ctx context.Context, scheme *digest.Scheme, request *pro
 			return nil, err
 		}
 	}
+	c.monitor = newStreamMonitor(c.conn, c.isUnconfirmed)
 	c.stopClosing = context.AfterFunc(ctx, func() { _ = c.conn.Close() })
 	return c, nil
 }
@@ -109,8 +115,18 @@ func (c *remoteCopy) send(content [][]byte, suffix []byte) error {
 		prefix = appendLength(prefix, uint32(length))
 	}
 	c.request = nil
-	err := tlsbatch.Write(c.conn, new(slices.Concat(net.Buffers{prefix}, content, net.Buffers{suffix})))
+	c.monitor.beginWait()
+	err := c.endWait(tlsbatch.Write(c.conn, new(slices.Concat(net.Buffers{prefix}, content, net.Buffers{suffix}))))
 	c.wasClosedWhileIdle = err != nil && c.isUnconfirmed
+	return err
+}
+
+// endWait closes the idle streams if this one is dead. They took the same path, and each would cost another timeout.
+func (c *remoteCopy) endWait(operationErr error) error {
+	err := c.monitor.endWait(operationErr)
+	if errors.Is(err, errDeadStream) {
+		c.peer.streams.closeIdleStreams()
+	}
 	return err
 }
 
@@ -120,7 +136,8 @@ func (c *remoteCopy) receiveVote(sendErr error) vote {
 		return vote{err: sendErr}
 	}
 	var response protocol.ReplicateResponse
-	err := readMessage(c.conn, &response)
+	c.monitor.beginWait()
+	err := c.endWait(readMessage(c.conn, &response))
 	if err == nil || errors.Is(err, errProbe) {
 		c.peer.countAnswer(nil)
 		c.isUnconfirmed = false

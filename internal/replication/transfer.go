@@ -55,6 +55,8 @@ type transfer struct {
 	sinks  []*sink // Empty until there is content to send.
 	// isStreamed is set once the content is known not to be whole.
 	isStreamed atomic.Bool
+	// needsProbe is set if the content ends without a further extent, whose write would show that a replica has restarted.
+	needsProbe atomic.Bool
 	// sum is set once the replicas may vote.
 	sum atomic.Pointer[digest.Sum]
 	// progress is signaled when a sink has written an extent.
@@ -160,6 +162,7 @@ func (t *transfer) streamExtents() error {
 			return err
 		}
 		t.window.add(content)
+		t.needsProbe.Store(content.Size() == 0)
 		content.Release()
 		t.trimWindow()
 		t.wakeSinks()

@@ -33,9 +33,20 @@ func (s *sink) storeWhole() (result vote) {
 	return result
 }
 
-// sendWhole aborts if the content is incomplete and stops arriving, or has to be streamed.
+// sendWhole aborts if the content is incomplete and stops arriving, has to be streamed, or would
+// have to wait for the quota: in that queue, each slow client would delay all photos behind it.
 func (s *sink) sendWhole() vote {
 	t := s.transfer
+	weight := min(max(t.sizeHint, t.window.getEnd()), maxExtentSize)
+	if sum := t.sum.Load(); sum != nil {
+		weight = min(sum.Size, maxExtentSize)
+		if err := s.quota.acquire(t.ctx, weight); err != nil {
+			return vote{err: err}
+		}
+	} else if !s.quota.tryAcquire(weight) {
+		return vote{err: errAborted}
+	}
+	defer s.quota.release(weight)
 	return s.callPeer(true, func(remote *remoteCopy) vote {
 		var err, sendErr error
 		for offset := int64(0); err == nil && sendErr == nil && !t.isStreamed.Load(); {
@@ -43,7 +54,7 @@ func (s *sink) sendWhole() vote {
 				return remote.commit(*sum)
 			}
 			if offset < t.window.getEnd() {
-				offset, err = s.useExtent(offset, func(segments [][]byte) { sendErr = remote.send(segments, nil) })
+				offset, err = t.useContent(offset, func(segments [][]byte) { sendErr = remote.send(segments, nil) })
 			} else {
 				err = s.waitForChange(time.After(maxForwardingLag))
 			}

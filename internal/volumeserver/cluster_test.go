@@ -141,12 +141,15 @@ type testServer struct {
 	handler atomic.Pointer[http.HandlerFunc] // nil while the server is stopped.
 	// pauseMutex is locked while the server gets no input.
 	pauseMutex sync.RWMutex
-	stop       func()
+	// sockets has each accepted net.Conn as a key.
+	sockets sync.Map
+	stop    func()
 }
 
 type pausableListener struct {
 	net.Listener
-	mutex *sync.RWMutex
+	mutex   *sync.RWMutex
+	sockets *sync.Map
 }
 
 type pausableConn struct {
@@ -156,6 +159,9 @@ type pausableConn struct {
 
 func (l pausableListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
+	if err == nil {
+		l.sockets.Store(conn, nil)
+	}
 	return pausableConn{conn, l.mutex}, err
 }
 
@@ -175,7 +181,7 @@ func (c *testCluster) addServer() *testServer {
 		}
 		(*handler)(w, r)
 	}))
-	httpServer.Listener = pausableListener{httpServer.Listener, &s.pauseMutex}
+	httpServer.Listener = pausableListener{httpServer.Listener, &s.pauseMutex, &s.sockets}
 	httpServer.Start()
 	s.address = httpServer.Listener.Addr().String()
 	s.start()

@@ -2,6 +2,9 @@ package volumeserver
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"testing"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
@@ -150,4 +154,43 @@ func TestLongestPhotoIsStreamedFirstWhenMemoryGetsShort(t *testing.T) {
 	long.write(content[longSize:])
 	short.readResponse().expect(http.StatusCreated, "")
 	long.readResponse().expect(http.StatusCreated, "")
+}
+
+func TestStalledCoordinatorDoesNotHoldTheDiskQuota(t *testing.T) {
+	c := startCluster(t, func(config *Config) { config.MemoryLimit = 48 << 20 })
+	c.c.stop()
+	// Two of these photos fill the quota.
+	for range 24 {
+		request := &protocol.ReplicateRequest{
+			Volume: testVolume, Replica: c.b.manager.Get(testVolume).ID(), Key: c.assign().Key(), IsWhole: true, SizeHint: storage.MaxAppendSize,
+		}
+		message, err := request.MarshalVT()
+		require.NoError(t, err)
+		conn, err := protocol.ReplicateStream.Open(t.Context(), c.b.getClient())
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = conn.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(message))), message...))
+		require.NoError(t, err)
+	}
+	c.a.put(c.assign(), makeContent(1, largeSize)).expect(http.StatusCreated, "")
+}
+
+func TestStreamIsRepeatedIfPeersLoseItAfterItsLastExtent(t *testing.T) {
+	c := startCluster(t)
+	c.reserveMemory(0.7)
+	id, content := c.assign(), makeContent(1, 2*shortExtentSize)
+	header := fmt.Sprintf("PUT /%v HTTP/1.1\r\nHost: test\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n", id, len(content))
+	upload := c.a.beginRequest(header + string(content) + "\r\n")
+	for _, server := range c.replicas {
+		c.waitUntil("the extents", func() bool { return server.replicator.GetStreamedBytes() == int64(len(content)) })
+	}
+	for _, server := range []*testServer{c.b, c.c} {
+		for socket := range server.sockets.Range {
+			_ = socket.(net.Conn).Close()
+		}
+		c.waitUntil("the loss of the extents", func() bool { return server.replicator.GetStreamedBytes() == 0 })
+	}
+	upload.write([]byte("0\r\n\r\n"))
+	upload.readResponse().expect(http.StatusCreated, "")
+	c.b.get(id).expectContent(content)
 }
