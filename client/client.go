@@ -147,7 +147,7 @@ func New(config Config) (*Client, error) {
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
 	config.QueueTimeout = cmp.Or(config.QueueTimeout, config.RetryTimeout)
 
-	c := &Client{config: config, pool: rpc.NewPool(rpc.Dialer{Token: config.Token, TLS: config.TLS, LocalAddress: config.LocalAddress})}
+	c := &Client{config: config, pool: rpc.NewPool(rpc.Dialer{Seeds: config.Addresses, Token: config.Token, TLS: config.TLS, LocalAddress: config.LocalAddress})}
 	c.connections.tls, c.spoolBudget.limitBytes = config.TLS, config.SpoolLimit
 	c.connections.localAddress = config.LocalAddress
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)

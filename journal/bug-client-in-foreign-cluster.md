@@ -6,10 +6,11 @@
 
 **Cause.** Only nodes sent their cluster id. A client also adopted the member list of whichever node answered.
 
-**Fix.** A node names its cluster in the reply to an RPC upgrade. A client keeps the first id that it sees, and sends it with every later upgrade and HTTP transfer. A node of another
+**Fix.** A node names its cluster in the reply to an RPC upgrade. A client asks all its configured addresses, keeps the id of most of them, and sends it with every later upgrade and HTTP transfer. A node of another
 cluster answers 421, and the client tries the next node and looks the volume up again. Nodes before release 0.3.0 name no cluster, and check only upgrades.
-If a configured address already belongs to another cluster when the client starts, it cannot tell which is meant.
+Keeping the first id was not enough: a second model tester gave one of five configured addresses to another cluster, and some new clients adopted it.
+A tie is an error. If only a foreign node answers when the client starts, it cannot tell.
 
-**Tests.** `TestPoolStaysInTheClusterOfItsFirstConnection` (internal/rpc) and `TestRequestForAnotherClusterIsMisdirected` (internal/node).
+**Tests.** `TestPoolSelectsTheClusterOfMostSeeds`, `TestPoolStaysInTheClusterOfItsFirstConnection` (internal/rpc) and `TestRequestForAnotherClusterIsMisdirected` (internal/node).
 
-**Cost.** One header. A client or a gateway must be restarted to use a new cluster at the same addresses.
+**Cost.** One header, and at a client's start one more handshake with each configured address. Its first call waits 500 ms more if half of them are silent. A client or a gateway must be restarted to use a new cluster at the same addresses.

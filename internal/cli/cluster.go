@@ -33,7 +33,7 @@ func openSession(ctx context.Context, flags *config.Connection) (*session, error
 	if err != nil {
 		return nil, err
 	}
-	s := &session{dialer: rpc.Dialer{Token: clientConfig.Token, TLS: clientConfig.TLS}, addresses: clientConfig.Addresses}
+	s := &session{dialer: rpc.Dialer{Seeds: clientConfig.Addresses, Token: clientConfig.Token, TLS: clientConfig.TLS}, addresses: clientConfig.Addresses}
 	s.pool = rpc.NewPool(s.dialer)
 	response, err := callProcedure(ctx, s, protocol.Members, &protocol.Empty{})
 	if err != nil {

@@ -27,7 +27,7 @@ type clientKey struct {
 func NewPool(dialer Dialer) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
 	pool := &Pool{ctx: ctx, cancel: cancel}
-	dialer.learnedClusterID = new(atomic.Pointer[string])
+	dialer.learned = new(learnedCluster)
 	pool.dialer.Store(&dialer)
 	return pool
 }

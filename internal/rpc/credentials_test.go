@@ -79,3 +79,20 @@ func TestPoolStaysInTheClusterOfItsFirstConnection(t *testing.T) {
 	require.Equal(t, Unavailable, CodeOf(err))
 	require.ErrorContains(t, err, "belongs to cluster cluster-b")
 }
+
+func TestPoolSelectsTheClusterOfMostSeeds(t *testing.T) {
+	var seeds []string
+	for _, clusterID := range []string{"cluster-b", "cluster-a", "cluster-a"} {
+		seeds = append(seeds, startEchoServer(t, clusterID, authorizeByToken))
+	}
+	pool := newPool(t, Dialer{Seeds: seeds})
+	_, err := echo.Call(t.Context(), pool.Client(seeds[0]), new(Bytes))
+	require.ErrorContains(t, err, "belongs to cluster cluster-b")
+	_, err = echo.Call(t.Context(), pool.Client(seeds[1]), new(Bytes))
+	require.NoError(t, err)
+
+	_, err = echo.Call(t.Context(), newPool(t, Dialer{Seeds: seeds[:2]}).Client(seeds[0]), new(Bytes))
+	require.ErrorContains(t, err, "different clusters")
+	_, err = echo.Call(t.Context(), newPool(t, Dialer{Seeds: []string{"127.0.0.1:0", seeds[0]}}).Client(seeds[0]), new(Bytes))
+	require.NoError(t, err)
+}

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -39,8 +38,11 @@ const (
 
 // Dialer holds what a process needs to connect to nodes.
 type Dialer struct {
-	// ClusterID makes a node of another cluster refuse the connection. The default is that of the first node that accepts one.
+	// ClusterID makes a node of another cluster refuse the connection. The default
+	// is that of most Seeds, or else of the first node that accepts a connection.
 	ClusterID string
+	// Seeds are the configured addresses of a client. Optional.
+	Seeds []string
 	// Token is sent as a bearer credential if it is not empty.
 	Token string
 	// TLS is nil for plain TCP.
@@ -52,33 +54,7 @@ type Dialer struct {
 	// Connect, if not nil, replaces TCP, as a simulated network does.
 	Connect func(ctx context.Context, address string) (net.Conn, error)
 
-	// learnedClusterID is shared by the successive dialers of a Pool.
-	learnedClusterID *atomic.Pointer[string]
-}
-
-func (d *Dialer) getClusterID() string {
-	if learned := d.learnedClusterID.Load(); learned != nil {
-		return *learned
-	}
-	return d.ClusterID
-}
-
-// learnClusterID takes the id in a node's reply, which is empty before release 0.3.0. It
-// fails if a concurrent handshake has reached another cluster first.
-func (d *Dialer) learnClusterID(id string) error {
-	if id == "" {
-		return nil
-	}
-	d.learnedClusterID.CompareAndSwap(nil, &id)
-	return CheckClusterID(d.getClusterID(), id)
-}
-
-// CheckClusterID returns a Misdirected error unless expectedID is empty or a node's actualID.
-func CheckClusterID(expectedID, actualID string) error {
-	if expectedID != "" && expectedID != actualID {
-		return Errorf(Misdirected, "this node belongs to cluster %s, not to cluster %q", actualID, expectedID)
-	}
-	return nil
+	learned *learnedCluster
 }
 
 func (d *Dialer) connect(ctx context.Context, address, stream string) (net.Conn, error) {
@@ -98,6 +74,9 @@ func (d *Dialer) connect(ctx context.Context, address, stream string) (net.Conn,
 // dial connects to address and upgrades the connection: to frames or, if stream
 // is not empty, to the byte stream of that name.
 func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, error) {
+	if err := d.selectCluster(ctx); err != nil {
+		return nil, err
+	}
 	socket, err := d.connect(ctx, address, stream)
 	if err != nil {
 		return nil, Errorf(Unavailable, "%w", err)
