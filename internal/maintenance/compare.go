@@ -71,7 +71,7 @@ func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse) 
 		store.ReleaseTombstones()
 		unmarked = deleted.Intersect(stored)
 	}
-	if keys := slices.Collect(unmarked.Keys()); len(keys) > 0 {
+	if keys := t.replica.DeferOpenFiles(slices.Collect(unmarked.Keys())); len(keys) > 0 {
 		if err := store.Delete(keys); err != nil {
 			return d, err
 		}

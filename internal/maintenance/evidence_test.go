@@ -16,6 +16,8 @@ func (f *fixture) IsMissingCountKnown() bool {
 	return f.missingCount.Load() != protocol.UnknownMissingCount
 }
 
+func (*fixture) DeferOpenFiles(keys []uint32) []uint32 { return keys }
+
 func (f *fixture) IsDeleted(key uint32) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

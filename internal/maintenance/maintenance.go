@@ -49,6 +49,7 @@ type Target interface {
 	TakeCorruptKeys() storage.Bitmap
 	TakeMissedKeys() []uint32
 	IsDeleted(key uint32) bool
+	DeferOpenFiles(keys []uint32) []uint32
 	IsMissingCountKnown() bool
 	SetMissingCount(count uint32)
 	FinishCompaction(grant uint64)

@@ -53,6 +53,10 @@ func (m *Manager) runErasure(ctx context.Context, d *disk) {
 		retired, failed, d.retired = slices.Concat(retired, failed, d.retired), nil, nil
 		m.mutex.Unlock()
 		for _, store := range retired {
+			if m.hasOpenFiles(store) {
+				failed = append(failed, store)
+				continue
+			}
 			err := m.eraseRetired(d, store)
 			if err != nil && ctx.Err() == nil {
 				m.config.Logger.Error("erase retired replica", "volume", store.ID().Volume, "error", err)

@@ -68,6 +68,7 @@ type Manager struct {
 	// reserved has the volume ids that are reserved for imports, once a lookup has returned them. They never change.
 	reserved atomic.Pointer[protocol.ImportSettings]
 
+	openFiles   [openFileShardCount]openFileShard
 	reports     reportQueue
 	repairs     repairSet
 	readFaults  readFaultSet

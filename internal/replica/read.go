@@ -33,6 +33,9 @@ type File struct {
 	fetchedOffset int64
 	recycler      *rpc.Recycler // Of fetched; nil before the first fetch.
 	isBackground  bool
+	// isCounted is set while the file has one of openFile.openCount.
+	isCounted    bool
+	stopRenewals context.CancelFunc
 }
 
 // Open opens a file if it is saved and not deleted at some instant during the
@@ -43,6 +46,22 @@ func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
 
 // OpenAfter is Open for a call that began before barrier, so that several files can share one. With nil, it waits for its own.
 func (r *Replica) OpenAfter(ctx context.Context, key uint32, barrier *session.Barrier) (*File, error) {
+	if r.IsDeleted(key) { // Reads of a deleted file do not keep it open.
+		return nil, newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
+	}
+	r.addOpenCount(key, 1)
+	file, err := r.openVerified(ctx, key, barrier)
+	if err != nil {
+		r.addOpenCount(key, -1)
+		return nil, err
+	}
+	if file.isCounted = true; !file.isLocal() && int64(len(file.fetched)) < file.Info.Size {
+		file.startLeaseRenewals()
+	}
+	return file, nil
+}
+
+func (r *Replica) openVerified(ctx context.Context, key uint32, barrier *session.Barrier) (*File, error) {
 	mayCollide := r.mayHaveCollidingCopy(key)
 	file, err := r.openOnce(ctx, key, barrier)
 	if err != nil || !mayCollide || !file.isLocal() {
@@ -139,7 +158,7 @@ func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) 
 		r.MarkSaved(f.key, false)
 		return nil
 	}
-	f.Close()
+	f.closeLocal()
 	*f = *remote
 	r.manager.metrics.remoteReads.Inc()
 	r.startRepair(f.key, localErr)
@@ -218,8 +237,19 @@ func (f *File) WritePrefix(ctx context.Context, writer io.Writer, offset, length
 	return writer.Write(content)
 }
 
-// Close releases the local copy.
+// Close releases the copies.
 func (f *File) Close() {
+	f.closeLocal()
+	if f.stopRenewals != nil {
+		f.stopRenewals()
+	}
+	if f.isCounted {
+		f.isCounted = false
+		f.replica.addOpenCount(f.key, -1)
+	}
+}
+
+func (f *File) closeLocal() {
 	f.cached.Release()
 	f.cached = nil
 	if f.local != nil {

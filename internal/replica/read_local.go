@@ -58,13 +58,13 @@ func (f *File) readLocal(ctx context.Context, offset, length int64) (content []b
 		})
 	}
 	if !isLocal {
-		f.Close()
+		f.closeLocal()
 		return nil, err
 	}
 	f.local = local.reader
 	switch {
 	case local.err != nil:
-		f.Close()
+		f.closeLocal()
 		r.manager.metrics.remoteReads.Inc()
 		r.startRepair(f.key, local.err)
 		return nil, nil

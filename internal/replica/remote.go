@@ -108,6 +108,7 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 
 // fetch reads a prefix of the range from any other replica that has the file's content.
 func (f *File) fetch(ctx context.Context, offset, length int64) error {
+	f.startLeaseRenewals()
 	if f.recycler == nil {
 		f.recycler = new(rpc.Recycler)
 	}
@@ -230,7 +231,7 @@ func (r *Replica) findRemoteSize(ctx context.Context, key uint32) int64 {
 // handleReadCopy serves another replica's request.
 func (m *Manager) handleReadCopy(request *protocol.ReadCopyRequest, responder rpc.Responder[protocol.ReadCopyResponse]) {
 	m.workers.Go(func() {
-		replica, err := m.Resolve(responder.Context(), request.Volume)
+		replica, err := m.resolveCopy(responder.Context(), request)
 		if err == nil {
 			err = replica.serveCopy(responder.Context(), request, func(response *protocol.ReadCopyResponse) { responder.Reply(response, nil) })
 		}
@@ -258,6 +259,8 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 			return err
 		}
 	}
+	r.addOpenCount(request.Key, 1)
+	defer r.addOpenCount(request.Key, -1)
 	local, err := r.store.Open(request.Key)
 	if err != nil {
 		if errors.Is(err, storage.ErrCorrupt) {
@@ -294,6 +297,10 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 				return err
 			}
 		}
+	}
+	mayBeDownload := !request.Background && !request.AcceptsUnverified && (len(request.Digest) > 0 || request.Length > 0 || info.Size > protocol.MaxInlineSize)
+	if mayBeDownload && uint64(len(response.Content)) < response.Size {
+		r.extendLease(request.Key)
 	}
 	reply(response)
 	return nil

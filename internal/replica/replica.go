@@ -151,6 +151,8 @@ func (r *Replica) markDeleted(keys []uint32) {
 	r.mutex.Unlock()
 	if len(keys) > 0 {
 		r.disk.catalog.AddTombstones(r.volumeID, keys)
+	}
+	if keys = r.DeferOpenFiles(keys); len(keys) > 0 {
 		r.store.StartDelete(keys)
 	}
 }

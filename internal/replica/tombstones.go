@@ -149,6 +149,7 @@ func (m *Manager) persistDrop(ctx context.Context, volume uint32) error {
 	return fmt.Errorf("no catalog has the drop of volume %d", volume)
 }
 
+// listAddresses returns those of the volume's servers, starting with this one.
 func (r *Replica) listAddresses() []string {
 	addresses := []string{r.manager.session.Address()}
 	for _, member := range r.Volume().Replicas {

@@ -35,9 +35,10 @@ func (f *file) newOperation(kind history.Kind) history.Operation {
 	return history.Operation{Kind: kind, Volume: f.volume, Key: f.key}
 }
 
-// excuseDownload is for a download of f that has ended early.
+// excuseDownload is for a download of f that has ended early. A gateway whose replica fails cannot resume a
+// deleted file at another one, and SeaweedFS keeps no deleted file for its readers.
 func (f *file) excuseDownload(operation *history.Operation) {
-	if f.isDeleting.Load() {
+	if f.isDeleting.Load() && (f.isOld || operation.Flags&history.ViaGateway != 0) {
 		operation.Flags |= history.Excused
 	}
 }
