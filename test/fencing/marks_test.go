@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestRecoveryChoosesTheContentWithACommitMark(t *testing.T) {
@@ -149,6 +150,18 @@ func TestDirectoryFromTwoBackupsDoesNotServeAFailedUpload(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestVerifiedReplicaIsNotTrustedWithOlderDataFiles(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		holder, id, backup := c.repairAfterFailedUpload(servers)
+		c.sealAndCompact(id)
+		c.overwriteFiles(backup, c.powerOff(holder)[0], "lineage.json", "volumes")
+		content := c.expect(http.StatusOK, http.MethodGet, c.startReady(holder.address, backup), id, "")
+		knownbug.ExpectFailure(c.t, "A verified replica is trusted with older data files", func(t require.TestingT) {
+			require.Equal(t, "saved", content)
+		})
+	})
 }
 
 func TestRollbackUnderARunningProcessDoesNotServeAFailedUpload(t *testing.T) {
