@@ -101,7 +101,8 @@ func (m *Manager) checkVolumes(ctx context.Context, d *disk, stores map[uint32][
 		if volume != nil {
 			volume = copyVolume(volume)
 		}
-		if volume.IsDropped() && !m.matchesCatalog(d, volume) && m.isDropKnownToPeer(ctx, d.catalog.GetVolume(id)) {
+		isDoubtfulDrop := volume.IsDropped() && !m.matchesCatalog(d, volume)
+		if isDoubtfulDrop && (isFirstCheck || len(closed) > 0) && m.isDropKnownToPeer(ctx, d.catalog.GetVolume(id)) {
 			m.putVolume(d, volume)
 		}
 		known := d.catalog.ListTombstonesExcept(id, nil)

@@ -161,3 +161,12 @@ func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
 func hasContent(server *cluster.Node, content string) bool {
 	return exec.Command("grep", "-rqF", content, server.DataDirectory).Run() == nil
 }
+
+func TestReplicasRepeatTheUploadsThatAnUndetectedRestoreLost(t *testing.T) {
+	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3})
+	id := s.assignBatch(s.MetadataNodes[0], 2)[0]
+	s.loseCommandsUnnoticed(func() { s.putFile(s.VolumeServers[0], id) }, "history", "volumes")
+	cluster.Restart(s.Nodes()...)
+	s.waitForStatus(s.VolumeServers[0].URL("/"+id), http.StatusOK)
+	s.requireFiles()
+}
