@@ -14,6 +14,8 @@ another server's disk wait for knowledge, or answer "unknown" or 503.
 
 Assigns and lookups must not wait, so they use an estimate from the order of the log: a server is last if a quarter of the servers have sent three
 heartbeats since its own. To treat unknown servers as unreachable was rejected, because an overloaded node would then lose all routing.
+The first estimate still named the dead server in about 2 of 700 assigns. It now reads only the complete prefix of the log, because a node catches up lane by lane.
+If no replica looks reachable, the one whose last heartbeat had seen most of the log is first.
 
 **Elsewhere.** The confirmation of a restored history counted heartbeats that were accepted before the stop and chosen after it. A read round
 cannot exclude those, so `witnessSet` has only the heartbeats that the process itself received. For the scheduler, see [the seal](bug-seal-under-upload.md).

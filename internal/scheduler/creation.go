@@ -184,7 +184,7 @@ func (p *Planner) extendCopyset(disks []*disk, isEligible func(*disk) bool) []*d
 	getLoad := func(d *disk) float64 { return float64(d.writableCount) + d.getUtilization() }
 	for len(disks) < metadata.ReplicaCount {
 		mustSpread := p.mustSpread(disks, (*disk).canTakeVolume)
-		chosen := p.chooseDisk(p.disks, disks, func(d *disk) bool { return isEligible(d) && !(mustSpread && p.isConfined(d, disks)) }, getLoad)
+		chosen := p.chooseDisk(p.disks, disks, func(d *disk) bool { return isEligible(d) && (!mustSpread || !p.isConfined(d, disks)) }, getLoad)
 		if chosen == nil {
 			break
 		}

@@ -147,19 +147,21 @@ func (p *Pool) updateTarget(previous *Target, c *candidate) *Target {
 	if previous != nil && previous.epoch == c.Epoch && previous.available == c.available {
 		return previous
 	}
-	var coordinators, others, unavailable []*protocol.Location
+	var coordinators, others []*protocol.Location
+	var unavailableServers []*metadata.Server
 	var hosts []string
 	for index := range c.Replicas {
 		server := p.config.State.Server(c.Replicas[index].Server)
 		switch location := server.Location; {
 		case c.available&(1<<index) == 0:
-			unavailable = append(unavailable, location)
+			unavailableServers = append(unavailableServers, server)
 		case p.isInRack(c.Replicas[index]):
 			coordinators, hosts = append(coordinators, location), append(hosts, server.Host)
 		default:
 			others = append(others, location)
 		}
 	}
+	unavailable := p.config.State.ListLocationsByRecency(unavailableServers)
 	target := &Target{Volume: c.ID, Signer: fileid.NewSigner(c.ID, c.Secret[:]), epoch: c.Epoch, available: c.available}
 	target.spansHosts = len(slices.Compact(hosts)) > 1
 	for first := range max(1, len(coordinators)) {

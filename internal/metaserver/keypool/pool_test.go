@@ -422,3 +422,16 @@ func TestVolumeIsUsableWhileTheSchedulerKeepsItWritable(t *testing.T) {
 		require.False(t, c.pools[0].HasUsableVolume())
 	})
 }
+
+func TestServerWithTheOldestHeartbeatIsLastIfNoneIsReachable(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.update(func() { c.unreachable = map[uint32]bool{1: true, 2: true, 3: true} })
+		for server := range uint32(3) {
+			c.Heartbeat(&protocol.HeartbeatRequest{Server: server + 1, Cursor: uint64(server)})
+		}
+		c.CreateVolume(1<<30, 1, 2, 3)
+		time.Sleep(3 * maxRefreshInterval)
+		runs := c.pools[0].Take(nil, 1, 1)
+		require.Equal(c.t, []*protocol.Location{c.Server(3).Location, c.Server(2).Location, c.Server(1).Location}, runs[0].Locations)
+	})
+}
