@@ -52,8 +52,8 @@ type Limits struct {
 	// RetentionBytes more were logged.
 	RetentionTime  time.Duration
 	RetentionBytes int64
-	// BacklogBytes is how much a node logs while it downloads a snapshot, before it stops voting
-	// until the download ends.
+	// BacklogBytes is how much a node logs while it downloads or writes a snapshot, before it stops
+	// voting until that ends.
 	BacklogBytes int64
 	// ChunkBytes is the size of a snapshot chunk, and TransferRate limits a download, in bytes per second.
 	ChunkBytes   int

@@ -179,13 +179,14 @@ func (n *Node) loadDownload() {
 			return store.Commit(manifest)
 		}
 		if errors.Is(restoreErr, snapshot.ErrCorrupt) {
-			return nil
+			// The damage may be in a layer that this node already had.
+			return store.RemoveCorruptLayers(manifest)
 		}
 		return restoreErr
 	}, func() {
 		if restoreErr != nil {
-			n.config.Logger.Error("downloaded snapshot is corrupt", "peer", n.download.peer, "error", restoreErr)
-			n.selectNextPeer(n.now)
+			n.config.Logger.Error("snapshot is corrupt, downloading its damaged layers from the next peer", "peer", n.download.peer, "error", restoreErr)
+			n.selectNextPeer(n.now + n.config.Limits.TransferTimeout)
 		} else {
 			n.download, n.snapshots.durable = nil, manifest
 			// Inputs since the last Flush may have extended the chosen prefix.

@@ -78,6 +78,7 @@ type Log struct {
 	node *Node // belongs to the goroutine of Run
 	*transport
 	inbox     inbox
+	fs        *retryingFS
 	jobs      sync.WaitGroup // disk jobs and log records
 	metrics   *metrics
 	startTime time.Time
@@ -105,6 +106,8 @@ func Open(config Config, machine StateMachine) (*Log, error) {
 	l := &Log{inbox: inbox{wake: async.NewSignal()}, metrics: newMetrics()}
 	l.confirmation.Store(newConfirmation(false))
 	nodeConfig.Logger = newAsyncLogger(nodeConfig.Logger, &l.jobs)
+	l.fs = &retryingFS{FS: nodeConfig.FS, logger: nodeConfig.Logger}
+	nodeConfig.FS = l.fs
 	var err error
 	if l.node, err = OpenNode(nodeConfig, publishingMachine{machine, &l.appliedIndex}, driver{l}, 0); err != nil {
 		return nil, err

@@ -102,8 +102,8 @@ func (n *Node) Receive(message consensus.Message) error {
 	if int(message.From) < n.config.NodeCount {
 		n.recordContact(int(message.From))
 	}
-	// The log cannot be truncated during a download. If that is very slow, only dropping messages bounds the log.
-	if n.haltReason != nil || n.download != nil && n.snapshots.measureGrowth() > n.config.Limits.BacklogBytes {
+	// The log cannot be truncated during a download or a snapshot. If that is very slow, only dropping messages bounds the log.
+	if n.haltReason != nil || (n.download != nil || n.snapshots.isBusy) && n.snapshots.measureGrowth() > n.config.Limits.BacklogBytes {
 		return nil
 	}
 	return n.core.Receive(message)

@@ -149,6 +149,10 @@ func (n *Node) load(directory string) error {
 		return err
 	}
 	store := snapshot.Store{FS: n.config.FS, Directory: directory}
+	// They may have filled the disk, to which the start of the write-ahead log writes.
+	if err := store.RemoveTemporaryFiles(); err != nil {
+		return err
+	}
 	manifest, err := store.ReadManifest()
 	if err != nil {
 		return err

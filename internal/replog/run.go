@@ -87,7 +87,9 @@ func (d driver) StartJob(job *Job) {
 
 // Run serves the log until ctx ends, when it returns nil, or until the disk fails.
 func (l *Log) Run(ctx context.Context) error {
+	l.fs.isRetrying.Store(true)
 	err := l.runLoop(ctx)
+	l.fs.isRetrying.Store(false)
 	l.inbox.close()
 	var remaining inputs
 	l.inbox.swap(&remaining)

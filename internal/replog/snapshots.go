@@ -7,10 +7,14 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/consensus"
 	"github.com/mosaic-lens/smalti/internal/replog/snapshot"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // batchOverheadBytes approximates the memory of a retained batch beyond its content.
 const batchOverheadBytes = 200
+
+// mergeRetryIntervals is the number of Limits.SnapshotInterval for which no merge follows one that filled the disk.
+const mergeRetryIntervals = 12
 
 // logPosition is the progress of the log at the capture of a snapshot.
 type logPosition struct {
@@ -23,10 +27,11 @@ type logPosition struct {
 // snapshots schedules a node's snapshots and the truncation of its log. Neither waits for a peer,
 // so the write-ahead log and memory are bounded however long one is away.
 type snapshots struct {
-	store  snapshot.Store
-	isBusy bool // a job is changing store
-	pacer  pacer
-	merge  *layerMerge // nil unless one is being written or awaits its commit
+	store         snapshot.Store
+	isBusy        bool // a job is changing store
+	pacer         pacer
+	merge         *layerMerge // nil unless one is being written or awaits its commit
+	nextMergeTime time.Duration
 	// base is the snapshot that the state machine's changes are relative to. durable is the one
 	// that a restart would load. They differ after a download that the log overtook.
 	base, durable snapshot.Manifest
@@ -112,19 +117,25 @@ func (n *Node) setManifest(manifest snapshot.Manifest) {
 func (n *Node) startMerge() {
 	s := &n.snapshots
 	planned := snapshot.PlanMerge(s.base)
-	if planned == nil {
+	if planned == nil || n.now < s.nextMergeTime {
 		return
 	}
 	merge, store := &layerMerge{Merge: planned}, s.store
 	s.merge, store.Pace = merge, merge.newPace(&n.config, mergeSleepRatio)
+	var lacksSpace bool
 	n.startJob(JobBackground, func() error {
+		err := store.WriteMerge(planned)
 		// The inputs of a canceled merge may have been removed.
-		if err := store.WriteMerge(planned); !merge.isCanceled.Load() {
-			return err
+		if lacksSpace = vfs.ClassifyError(err) == vfs.ClassNoSpace; lacksSpace || merge.isCanceled.Load() {
+			return nil
 		}
-		return nil
+		return err
 	}, func() {
-		if merge.isWritten = true; merge.isCanceled.Load() {
+		if lacksSpace {
+			n.config.Logger.Warn("no space to merge the layers of the snapshot; free space on the disk", "directory", store.Directory)
+			s.nextMergeTime = n.now + mergeRetryIntervals*n.config.Limits.SnapshotInterval
+		}
+		if merge.isWritten = true; lacksSpace || merge.isCanceled.Load() {
 			s.merge = nil
 		}
 	})

@@ -1,6 +1,7 @@
 package replog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -93,7 +94,7 @@ func (l *Log) Status() Status {
 		NodeIndex:     l.config.NodeIndex,
 		Voting:        status.Consensus.Phase == consensus.PhaseVoting && status.HaltReason == nil,
 		Intact:        status.Consensus.Phase != consensus.PhaseRecovering && status.HaltReason == nil,
-		Problem:       status.describeProblem(),
+		Problem:       cmp.Or(l.fs.describeShortage(), status.describeProblem()),
 		Downloading:   status.IsDownloading,
 		AppliedIndex:  l.AppliedIndex(),
 		SnapshotIndex: status.SnapshotIndex,

@@ -109,7 +109,7 @@ func (r *pacingReader) Read(buffer []byte) (int, error) {
 func (s Store) writeLayer(temporaryName string, write func(*Writer) error) (Layer, error) {
 	// An interrupted merge leaves a file that is too large to free at once.
 	path := filepath.Join(s.Directory, temporaryName)
-	if err := s.removeLayerFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.removeIfPresent(path); err != nil {
 		return Layer{}, err
 	}
 	file, err := s.FS.OpenFile(path, os.O_CREATE|os.O_EXCL)

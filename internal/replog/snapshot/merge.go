@@ -1,7 +1,9 @@
 package snapshot
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 )
 
@@ -34,7 +36,10 @@ func (m *Merge) IsLagging(current Manifest) bool {
 	return sumSizes(current.Layers[len(m.older)+len(m.inputs):]) > sumSizes(m.inputs)/2
 }
 
-// WriteMerge writes the output of merge, without changing the current snapshot.
+// IsMergePath reports whether path names the file that WriteMerge writes.
+func IsMergePath(path string) bool { return filepath.Base(path) == mergeName }
+
+// WriteMerge writes the output of merge, without changing the current snapshot. If it fails, it frees that space.
 func (s Store) WriteMerge(merge *Merge) (err error) {
 	merge.output, err = s.writeLayer(mergeName, func(writer *Writer) error {
 		return s.scanLayers(merge.inputs, func(key uint64, value []byte, deleted bool) error {
@@ -48,7 +53,10 @@ func (s Store) WriteMerge(merge *Merge) (err error) {
 			}
 		})
 	})
-	return err
+	if err != nil {
+		return errors.Join(err, s.removeIfPresent(filepath.Join(s.Directory, mergeName)))
+	}
+	return nil
 }
 
 // CommitMerge commits an equivalent of current that has the output of merge in place of its inputs.

@@ -110,6 +110,33 @@ func (s Store) RemoveUnusedLayers(used []Layer) error {
 	return nil
 }
 
+// RemoveCorruptLayers deletes the damaged layers of manifest, so that a transfer copies them again.
+// A snapshot that has such a layer cannot be restored with it or without it.
+func (s Store) RemoveCorruptLayers(manifest Manifest) error {
+	for _, layer := range manifest.Layers {
+		err := s.scanLayer(layer, func(uint64, []byte, bool) error { return nil })
+		if errors.Is(err, ErrCorrupt) {
+			err = s.removeIfPresent(s.formatLayerPath(layer))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RemoveTemporaryFiles frees the space of an interrupted Append or WriteMerge. Neither may be running.
+func (s Store) RemoveTemporaryFiles() error {
+	return errors.Join(s.removeIfPresent(filepath.Join(s.Directory, appendName)), s.removeIfPresent(filepath.Join(s.Directory, mergeName)))
+}
+
+func (s Store) removeIfPresent(path string) error {
+	if err := s.removeLayerFile(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // removeLayerFile frees the blocks of a large file in steps, since syncs of the write-ahead log wait meanwhile.
 func (s Store) removeLayerFile(path string) error {
 	file, err := s.FS.OpenFile(path, 0)
