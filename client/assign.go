@@ -121,6 +121,17 @@ type destination struct {
 	expiresAt time.Time
 	// assignedAt is on the client's clock.
 	assignedAt time.Time
+	// firstKey and abandonTokens are as in protocol.AssignedRun.
+	firstKey      uint32
+	abandonTokens []string
+}
+
+// getAbandonToken returns "" in a cluster without credentials, or if a node before release 0.3.0 assigned the id.
+func (t target) getAbandonToken() string {
+	if index := int(t.id.BaseKey-t.firstKey) / protocol.IDsPerAbandonToken; index < len(t.abandonTokens) {
+		return t.abandonTokens[index]
+	}
+	return ""
 }
 
 // assignQueue turns concurrent assigns into one call. Callers wait in it while
@@ -203,6 +214,7 @@ func (c *Client) assignMany(count int) ([]target, error) {
 	targets := make([]target, 0, request.IdCount)
 	for _, run := range response.Runs {
 		shared := &destination{locations: newLocations(run.Locations), expiresAt: time.Unix(response.ExpiresAtUnix, 0), assignedAt: time.Now()}
+		shared.firstKey, shared.abandonTokens = run.FirstKey, run.AbandonTokens
 		shared.replicas = c.connect(shared.locations)
 		if c.locations.get(run.Volume) == nil {
 			c.locations.set(run.Volume, shared.replicas)

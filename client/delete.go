@@ -58,7 +58,7 @@ type abandonedSet struct {
 
 // abandon deletes an id whose upload of body failed but may still be committed. Nobody
 // knows the id, so its file would otherwise occupy space forever.
-func (c *Client) abandon(id fileid.ID, body *source) {
+func (c *Client) abandon(id fileid.ID, token string, body *source) {
 	isContent := body.newMatcher()
 	set := &c.abandoned
 	set.mutex.Lock()
@@ -68,7 +68,7 @@ func (c *Client) abandon(id fileid.ID, body *source) {
 	}
 	set.count++
 	set.running.Go(func() {
-		c.removeAbandoned(id, isContent)
+		c.removeAbandoned(id, token, isContent)
 		set.mutex.Lock()
 		defer set.mutex.Unlock()
 		set.count--
@@ -76,8 +76,8 @@ func (c *Client) abandon(id fileid.ID, body *source) {
 }
 
 // removeAbandoned outlasts the outage that failed the upload, unless the client closes. A failure costs only space, and has no caller to report to.
-func (c *Client) removeAbandoned(id fileid.ID, isContent func(FileInfo) bool) {
-	_, err := c.remove(c.ctx, id)
+func (c *Client) removeAbandoned(id fileid.ID, token string, isContent func(FileInfo) bool) {
+	err := c.removeAssigned(id, token)
 	for isTransient(err) && !c.abandoned.isClosing() {
 		select {
 		case <-time.After(rand.N(max(c.config.RetryTimeout, maxRetryDelay))):
@@ -86,9 +86,21 @@ func (c *Client) removeAbandoned(id fileid.ID, isContent func(FileInfo) bool) {
 		// The outage may have ended with a rebuild of restored metadata, which can give the id to another upload.
 		var info FileInfo
 		if info, err = c.Stat(c.ctx, id.String()); errors.Is(err, ErrNotFound) || err == nil && isContent(info) {
-			_, err = c.remove(c.ctx, id)
+			err = c.removeAssigned(id, token)
 		}
 	}
+}
+
+// removeAssigned deletes an id that this client has assigned, with abandonToken if its own token may not delete.
+func (c *Client) removeAssigned(id fileid.ID, abandonToken string) error {
+	if _, err := c.remove(c.ctx, id); rpc.CodeOf(err) != rpc.PermissionDenied || abandonToken == "" {
+		return err
+	}
+	request := &protocol.AbandonRequest{FileId: id.String(), Token: abandonToken}
+	return c.callReplicas(c.ctx, id, func(replicas []*rpc.Client) error {
+		_, err := protocol.Abandon.CallHedged(c.ctx, &c.removeHedger, replicas, request)
+		return err
+	})
 }
 
 func (s *abandonedSet) isClosing() bool {

@@ -118,7 +118,7 @@ func TestAbandonedIDIsDeletedAfterALongOutageUnlessItHasOtherContent(t *testing.
 		})
 		store, err := New(Config{Addresses: []string{address}, RetryTimeout: time.Millisecond})
 		require.NoError(t, err)
-		store.abandon(fileid.ID{Volume: 1, BatchCount: 1}, &source{size: size})
+		store.abandon(fileid.ID{Volume: 1, BatchCount: 1}, "", &source{size: size})
 		require.Eventually(t, isOutageOver.Load, 20*time.Second, time.Millisecond)
 		require.NoError(t, store.Close())
 		require.Equal(t, expected, isDeleted.Load())

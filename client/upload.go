@@ -76,13 +76,13 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 		if attemptsLeft == 0 || needsNewID(err) || body.sends.failureCount > 0 {
 			attemptsLeft, assign = 0, c.assign
 			c.prefetcher.discardVolume(current.id.Volume)
-			c.abandon(current.id, body)
+			c.abandon(current.id, current.getAbandonToken(), body)
 		}
 		return err
 	}
 	err = c.retryTransfer(ctx, &body.sends, isRetryable, attempt)
 	if err != nil && attemptsLeft > 0 && isSent {
-		c.abandon(current.id, body)
+		c.abandon(current.id, current.getAbandonToken(), body)
 	}
 	if code := rpc.CodeOf(err); code == rpc.Sealed || code == rpc.Gone {
 		err = rpc.Errorf(rpc.Unavailable, "no assigned id was usable: %w", err)

@@ -27,6 +27,7 @@ const (
 	ScopeAdmin   Scope = 4 // admin calls and pprof
 	ScopeAssign  Scope = 5 // assign and submit
 	scopeDelete  Scope = 6 // DELETE of one file
+	scopeAbandon Scope = 7 // protocol.Abandon of the file ids of one call
 )
 
 // TokenParameter is SeaweedFS's query parameter for a token.
@@ -34,10 +35,11 @@ const TokenParameter = "jwt"
 
 var scopeNames = map[Scope]string{
 	scopeUpload: "upload", ScopeMonitor: "monitor", ScopeAPI: "api", ScopeAdmin: "admin", ScopeAssign: "assign", scopeDelete: "delete",
+	scopeAbandon: "abandon",
 }
 
-// isForFiles reports whether tokens of the scope name their files, and expire within minutes.
-func (s Scope) isForFiles() bool { return s == scopeUpload || s == scopeDelete }
+// isForFiles reports whether tokens of the scope name their files, and are issued by a node for a short time.
+func (s Scope) isForFiles() bool { return s == scopeUpload || s == scopeDelete || s == scopeAbandon }
 
 func (s Scope) includes(other Scope) bool {
 	return s == other || other != scopeUpload && (s == ScopeAdmin || s == ScopeAPI && other != ScopeAdmin)
@@ -89,6 +91,18 @@ func (a *Authority) IssueUploadToken(volumeID, firstKey uint32, expiresAt time.T
 // IssueBatchToken is IssueUploadToken for the ids whose hex digits have one of keyCount consecutive keys.
 func (a *Authority) IssueBatchToken(volumeID, firstKey uint32, keyCount uint8, expiresAt time.Time) string {
 	return a.sign(claims{scope: scopeUpload, expiresAt: expiresAt.Unix(), volumeID: volumeID, firstKey: firstKey, extraKeyCount: keyCount - 1})
+}
+
+// IssueAbandonToken returns a token with which the client that has assigned keyCount consecutive keys
+// deletes those whose upload has failed. No HTTP request accepts it.
+func (a *Authority) IssueAbandonToken(volumeID, firstKey uint32, keyCount uint8, expiresAt time.Time) string {
+	return a.sign(claims{scope: scopeAbandon, expiresAt: expiresAt.Unix(), volumeID: volumeID, firstKey: firstKey, extraKeyCount: keyCount - 1})
+}
+
+// VerifyAbandonToken returns nil if token is a result of IssueAbandonToken for the key.
+func (a *Authority) VerifyAbandonToken(token string, volumeID, key uint32) error {
+	_, err := a.verifyForFile(token, scopeAbandon, volumeID, key)
+	return err
 }
 
 // Authorize returns nil if the request's token includes the required scope.

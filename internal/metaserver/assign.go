@@ -139,6 +139,9 @@ func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignReques
 				assigned.Tokens = append(assigned.Tokens, s.issueBatchToken(run.Volume, key, batchCount, expiresAt))
 			}
 		}
+		if batchCount == 1 && s.environment.Auth.Enabled() {
+			assigned.AbandonTokens = s.issueAbandonTokens(run.Volume, run.FirstKey, run.IDCount)
+		}
 		response.Runs[index] = assigned
 	}
 	return response, nil

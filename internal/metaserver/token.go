@@ -40,3 +40,14 @@ func (s *Server) issueBatchToken(volume, firstKey, batchCount uint32, expiresAt 
 	}
 	return s.environment.Auth.IssueBatchToken(volume, firstKey, uint8(batchCount), expiresAt)
 }
+
+// abandonTokenLifetime outlasts a long upload, and the outage that fails it.
+const abandonTokenLifetime = 24 * time.Hour
+
+func (s *Server) issueAbandonTokens(volume, firstKey, keyCount uint32) (tokens []string) {
+	for offset := uint32(0); offset < keyCount; offset += protocol.IDsPerAbandonToken {
+		count := uint8(min(keyCount-offset, protocol.IDsPerAbandonToken))
+		tokens = append(tokens, s.environment.Auth.IssueAbandonToken(volume, firstKey+offset, count, time.Now().Add(abandonTokenLifetime)))
+	}
+	return tokens
+}

@@ -368,7 +368,9 @@ type AssignedRun struct {
 	// One upload token per id; empty in a cluster without credentials.
 	Tokens []string `protobuf:"bytes,5,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// If batch_count is above 1: for each key, the MAC of its separately signed id.
-	KeyMacs       []uint64 `protobuf:"fixed64,6,rep,packed,name=key_macs,json=keyMacs,proto3" json:"key_macs,omitempty"`
+	KeyMacs []uint64 `protobuf:"fixed64,6,rep,packed,name=key_macs,json=keyMacs,proto3" json:"key_macs,omitempty"`
+	// If batch_count is 1: for each 255 ids, the token of Abandon. The caller does not pass it on.
+	AbandonTokens []string `protobuf:"bytes,7,rep,name=abandon_tokens,json=abandonTokens,proto3" json:"abandon_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +443,13 @@ func (x *AssignedRun) GetTokens() []string {
 func (x *AssignedRun) GetKeyMacs() []uint64 {
 	if x != nil {
 		return x.KeyMacs
+	}
+	return nil
+}
+
+func (x *AssignedRun) GetAbandonTokens() []string {
+	if x != nil {
+		return x.AbandonTokens
 	}
 	return nil
 }
@@ -2755,14 +2764,15 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\"j\n" +
 	"\x0eAssignResponse\x120\n" +
 	"\x04runs\x18\x01 \x03(\v2\x1c.smalti.protocol.AssignedRunR\x04runs\x12&\n" +
-	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\"\xc2\x01\n" +
+	"\x0fexpires_at_unix\x18\x02 \x01(\x03R\rexpiresAtUnix\"\xe9\x01\n" +
 	"\vAssignedRun\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x1b\n" +
 	"\tfirst_key\x18\x02 \x01(\rR\bfirstKey\x12\x12\n" +
 	"\x04macs\x18\x03 \x03(\x06R\x04macs\x127\n" +
 	"\tlocations\x18\x04 \x03(\v2\x19.smalti.protocol.LocationR\tlocations\x12\x16\n" +
 	"\x06tokens\x18\x05 \x03(\tR\x06tokens\x12\x19\n" +
-	"\bkey_macs\x18\x06 \x03(\x06R\akeyMacs\"@\n" +
+	"\bkey_macs\x18\x06 \x03(\x06R\akeyMacs\x12%\n" +
+	"\x0eabandon_tokens\x18\a \x03(\tR\rabandonTokens\"@\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\tR\x06fileId\"\xd2\x01\n" +

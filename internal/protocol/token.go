@@ -7,3 +7,9 @@ var (
 	VerifyToken      = rpc.Declare[VerifyTokenRequest, VerifyTokenResponse](140, "VerifyToken", rpc.RoleAnonymous)
 	IssueUploadToken = rpc.Declare[UploadTarget, IssueUploadTokenResponse](141, "IssueUploadToken", rpc.RoleClient)
 )
+
+// Abandon is Remove for a caller that may not delete other files. Volume servers serve it.
+var Abandon = rpc.Declare[AbandonRequest, RemoveResponse](63, "Abandon", rpc.RoleAssigner)
+
+// IDsPerAbandonToken is the number of consecutive ids that one of AssignedRun.AbandonTokens covers.
+const IDsPerAbandonToken = 255

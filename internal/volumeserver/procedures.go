@@ -24,6 +24,7 @@ func (s *Server) registerProcedures(server *rpc.Server) {
 	protocol.Put.HandleInline(server, s.handlePut)
 	protocol.Get.HandleInline(server, s.handleGet)
 	protocol.Remove.Handle(server, s.handleRemove)
+	protocol.Abandon.Handle(server, s.handleAbandon)
 }
 
 func decodeID(encoded *protocol.FileID) (fileid.ID, error) {
@@ -166,6 +167,17 @@ func (s *Server) replyWithRange(
 	}
 	reply(response, nil)
 	return nil
+}
+
+func (s *Server) handleAbandon(ctx context.Context, request *protocol.AbandonRequest) (*protocol.RemoveResponse, error) {
+	id, err := fileid.Parse(request.FileId)
+	if err != nil || id.BatchCount != 1 {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "%.64q is not the id of a single assigned file", request.FileId)
+	}
+	if err := s.auth.VerifyAbandonToken(request.Token, id.Volume, id.Key()); err != nil {
+		return nil, err
+	}
+	return s.handleRemove(ctx, protocol.EncodeFileID(id))
 }
 
 func (s *Server) handleRemove(ctx context.Context, request *protocol.FileID) (*protocol.RemoveResponse, error) {

@@ -127,6 +127,7 @@ func TestSecuredCluster(t *testing.T) {
 	t.Run("procedures check roles", c.testProcedures)
 	t.Run("unsupported parameters are refused", c.testParameters)
 	t.Run("the client and the commands work", c.testClients)
+	t.Run("a client with an assign token deletes the id of a failed upload", c.testAbandonedIDs)
 }
 
 func (c *securedCluster) testEndpoints(t *testing.T) {
@@ -223,8 +224,8 @@ func (c *securedCluster) testProcedures(t *testing.T) {
 	require.Equal(t, 26, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAdmin)), "also the admin procedures")
 	require.Equal(t, 2, countAdmitted(c.volumes[2], expired), "as without a token")
 	require.Equal(t, 2, countAdmitted(c.volumes[2], ""), "Get, and Put, which checks an upload token")
-	require.Equal(t, 2, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAssign)))
-	require.Equal(t, 4, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAdmin)), "also Remove and GetNodeVersion")
+	require.Equal(t, 3, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAssign)), "also Abandon, which checks an abandon token")
+	require.Equal(t, 5, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAdmin)), "also Remove and GetNodeVersion")
 }
 
 func (c *securedCluster) testParameters(t *testing.T) {
