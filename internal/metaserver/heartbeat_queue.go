@@ -51,6 +51,7 @@ func (q *heartbeatQueue) add(call heartbeatCall) (superseded heartbeatCall, foun
 
 // takeBatch removes the oldest heartbeat, and then the smallest ones up to statusLimit statuses in
 // all. The others stay queued until maxHeartbeatWait, and are then taken without their statuses.
+// Those beyond maxReportSize bytes stay queued in any case.
 func (q *heartbeatQueue) takeBatch(now time.Time, statusLimit int) (batch []heartbeatCall, hasBacklog bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -59,7 +60,7 @@ func (q *heartbeatQueue) takeBatch(now time.Time, statusLimit int) (batch []hear
 	}
 	calls := slices.SortedFunc(maps.Values(q.calls), func(a, b heartbeatCall) int { return a.arrivalTime.Compare(b.arrivalTime) })
 	slices.SortStableFunc(calls[1:], func(a, b heartbeatCall) int { return len(a.request.Replicas) - len(b.request.Replicas) })
-	totalCount := 0
+	totalCount, totalBytes := 0, 0
 	for index, call := range calls {
 		statusCount := len(call.request.Replicas)
 		totalCount += statusCount
@@ -68,6 +69,10 @@ func (q *heartbeatQueue) takeBatch(now time.Time, statusLimit int) (batch []hear
 				continue
 			}
 			call.request.Replicas, call.deferredCount = nil, statusCount
+		}
+		if totalBytes += call.request.SizeVT(); totalBytes > maxReportSize && index > 0 {
+			q.calls[call.request.Server] = call // Keeps its deferredCount.
+			break
 		}
 		batch = append(batch, call)
 		delete(q.calls, call.request.Server)
