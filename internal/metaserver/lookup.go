@@ -116,7 +116,7 @@ func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol
 // It omits replicas whose disk is gone.
 func (s *Server) listLocations(volume *metadata.Volume) (*protocol.LookupResponse, error) {
 	locations := make([]*protocol.Location, 0, len(volume.Replicas))
-	var unreachable []*protocol.Location
+	var unreachable []*metadata.Server
 	// The order depends on the volume, which spreads the clients that take the first location.
 	start := int(volume.ID)
 	for offset := range volume.Replicas {
@@ -126,10 +126,10 @@ func (s *Server) listLocations(volume *metadata.Volume) (*protocol.LookupRespons
 		case s.liveness.IsReachable(server.ID):
 			locations = append(locations, server.Location)
 		default:
-			unreachable = append(unreachable, server.Location)
+			unreachable = append(unreachable, server)
 		}
 	}
-	if locations = append(locations, unreachable...); len(locations) == 0 {
+	if locations = append(locations, s.state.ListLocationsByRecency(unreachable)...); len(locations) == 0 {
 		return nil, rpc.Errorf(rpc.Unavailable, "the disks of all replicas of volume %d are missing", volume.ID)
 	}
 	return &protocol.LookupResponse{Locations: locations}, nil
