@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -115,4 +116,23 @@ func TestCompactionDoesNotFailAnUploadThatFits(t *testing.T) {
 	_, err = w.Commit(Upload{Key: 3})
 	require.NoError(t, err)
 	requireFiles(t, r, files)
+}
+
+func TestLostSegmentOfAnUnfinishedCompactionPutsItsKeysAtRisk(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	r := openReplica(t, memory)
+	storeFiles(t, r, 2, 1000)
+	require.Error(t, r.Compact(t.Context(), func(context.Context, int) error { return context.Canceled }))
+	mustStore(t, r, 2, 1000)
+	require.NoError(t, r.Disk().Close())
+	requireKeysAtRisk := func(expected ...uint32) {
+		keys, err := openReplica(t, memory.Clone()).ListKeysAtRisk()
+		require.NoError(t, err)
+		require.Equal(t, expected, slices.Collect(keys.Keys()))
+	}
+	requireKeysAtRisk()
+	editFile(t, memory, testSegmentPath, func(log []byte) []byte { return log[:1500] })
+	requireKeysAtRisk(1)
+	require.NoError(t, memory.Remove(testSegmentPath))
+	requireKeysAtRisk(0, 1)
 }

@@ -57,13 +57,29 @@ func (r *ReplicaStore) Scrub(ctx context.Context, keys Bitmap, throttle Throttle
 	return s.verifyBatch(ctx, files, report)
 }
 
-// ListKeysAtRisk returns the keys that have chunks if the chunk files are too short for all of
-// them, and otherwise none. Recovery reads no chunk, so it does not notice that such a file is lost.
+// ListKeysAtRisk returns the keys whose record is in a missing or short segment and, if the chunk files are too short for all
+// keys that have chunks, those. Recovery reads neither chunks nor old segments, so it does not notice that such a file is lost.
 func (r *ReplicaStore) ListKeysAtRisk() (keys Bitmap, err error) {
+	r.filesMutex.Lock()
+	defer r.filesMutex.Unlock()
+	if err := r.checkOpen(); err != nil {
+		return nil, err
+	}
+	last := len(r.segments) - 1
+	sizes := map[uint32]int64{r.segments[last].number: maxSegmentSize}
+	for _, s := range r.segments[:last] {
+		if sizes[s.number], err = s.records.getSize(); err != nil {
+			return nil, err
+		}
+	}
+	var chunkedKeys Bitmap
 	var missingBytes int64
-	err = r.scanEntries(func(key uint32, e entry) {
-		if e.state == stateStored && e.chunkPageCount > 0 {
+	err = r.scanEntriesLocked(func(key uint32, e entry) {
+		if e.state == stateStored && e.location.offset()+int64(e.recordLength) > sizes[e.location.segment()] {
 			keys.Add(key)
+		}
+		if e.state == stateStored && e.chunkPageCount > 0 {
+			chunkedKeys.Add(key)
 			missingBytes += int64(e.chunkPageCount) * vfs.PageSize
 		}
 	})
@@ -72,8 +88,8 @@ func (r *ReplicaStore) ListKeysAtRisk() (keys Bitmap, err error) {
 	for _, s := range r.segments {
 		missingBytes -= s.chunksEnd
 	}
-	if missingBytes <= 0 {
-		return nil, err
+	if missingBytes > 0 {
+		keys.AddAll(chunkedKeys)
 	}
 	return keys, err
 }
