@@ -129,7 +129,10 @@ func TestProxiesUseTheRemainingMajority(t *testing.T) {
 				callers.Go(func() {
 					for range 20 {
 						if index == 0 {
-							d.connect(t, "http://"+address).send("GET", "/dir/assign?rack=full", "")
+							// Every node fails this request. After its last retry, HAProxy may close the connection instead of answering.
+							if response, err := d.http.Get("http://" + address + "/dir/assign?rack=full"); err == nil {
+								_ = response.Body.Close()
+							}
 						} else if d.connect(t, "http://"+address).send("GET", "/dir/assign", "").StatusCode != http.StatusOK {
 							failureCount.Add(1)
 						}
