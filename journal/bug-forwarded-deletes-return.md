@@ -16,3 +16,4 @@ An archive reuses the snapshots, catalogs and recovery of volumes, and keeps eve
 **Tests.** `TestMisleadingAnswersOfTheOldCluster`, `TestBulkDeleteSurvivesRecoveryAndSwitch`, `TestRecordedDeletesAreArchivedFromClusterVersion3`, `TestRecordedDeleteNeedsTwoCatalogs`, `TestDeleteAtHangingServersIsUnanswered`.
 
 **Cost.** An ordered command, a shared sync of two catalogs so that a rebuild keeps it, and 12 bytes of metadata for each forwarded delete, and an empty part for a volume that has one before its import. At cluster version 2, the limit now counts all deletes.
+Records are never released. 24,000 deletes took 8 and 17 s in two runs on four busy cores.

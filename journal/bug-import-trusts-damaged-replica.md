@@ -14,6 +14,7 @@ A replica whose counts equalled the map's was never read, although nothing but t
 - `isRemovable` needs all replicas, also without forwarding. A replica with other files under the map's keys, or a vacuumed one with none of its files, is refused as another cluster's.
 
 **Failed attempts.** Verifying in the volume server does not work, since the client resumes a failed read at its offset and keeps the bad bytes; that was seen by reading.
+At first a vacuumed replica still deleted the file, and the others voted it back. The tester's variants showed that its next pass deleted it again, so the delete itself now needs two replicas.
 Refusing every difference in content failed `FuzzMerge`: vacuums at different times give two versions equal counts. Content is now disputed only if the compression flag explains the difference.
 
 **Not covered.** Types and times, which differ between intact replicas. The cookie of a volume with one replica. Forwarded reads, which return what SeaweedFS sends.

@@ -154,7 +154,8 @@ func (p *pass) listUnreadKeys() []uint64 {
 	return keys
 }
 
-// removeVacuumedFiles deletes the files that were imported before the replica's last vacuum, and that it lacks.
+// removeVacuumedFiles deletes the files that were imported before the replica's last vacuum, and that it and
+// a second replica lack, if the volume has one.
 // The replicas of earlier revisions then need another pass, in which judgeVacuumedFile may restore the files.
 func (p *pass) removeVacuumedFiles(r replica) {
 	inferred := stamp{Revision: r.Revision, Time: r.ModifiedAt.UnixNano(), IsInferred: true}
@@ -162,7 +163,9 @@ func (p *pass) removeVacuumedFiles(r replica) {
 		if _, isListed := r.FindEntry(held.Key); isListed || held.State != importclient.Live {
 			continue
 		}
-		if version := decodeStamp(held.Stamp); version.Revision < inferred.Revision && version.Time <= inferred.Time {
+		version := decodeStamp(held.Stamp)
+		lackingCount := 1 + p.history.countLaterRevisions(version.Revision, p.getReplicaName(r))
+		if version.Revision < inferred.Revision && version.Time <= inferred.Time && lackingCount >= min(quorum, p.copyCount, len(p.history.Replicas)) {
 			p.session.Delete(held.Key, inferred.encode())
 			p.history.FinalReplicas = slices.DeleteFunc(p.history.FinalReplicas, func(name string) bool { return p.history.Replicas[name].Revision < r.Revision })
 			p.job.result.DeletedCount++

@@ -127,7 +127,21 @@ func TestOneVacuumedReplicaDoesNotDeleteAFileOfTwoOthers(t *testing.T) {
 	for firstIndex := range v.replicas {
 		v.clearMap()
 		require.Len(t, v.runUntilComplete(firstIndex), 2, "first replica %d", firstIndex)
+		v.runPass(2)
+		require.Len(t, v.describeFiles(), 2, "first replica %d, after another pass", firstIndex)
 	}
+	v.clearMap()
+	for index := range v.replicas {
+		v.runPass(index)
+	}
+	require.Len(t, v.describeFiles(), 2)
+
+	for index, replica := range v.replicas[:2] {
+		replica.Delete(1)
+		replica.Vacuum()
+		v.runPass(index)
+	}
+	require.Len(t, v.describeFiles(), 1)
 }
 
 func TestVolumeOfAnotherClusterIsRefused(t *testing.T) {
