@@ -114,10 +114,13 @@ func (s *Server) attemptConfirmation(ctx context.Context) error {
 		if s.state.ClusterVersion() >= version.Cluster3 && counts.silentHolderCount > 0 {
 			command.ExpectedNextVolume, command.SkippedVolumeCount = s.state.NextVolumeID(), minSkippedVolumeCount+rand.Uint32N(skippedVolumeSpread)
 		}
-		if _, err := s.log.Propose(ctx, metadata.NewProposal(command)); err != nil {
-			return err
+		volumeCount := len(command.Volumes)
+		for _, part := range splitRestart(command) {
+			if _, err := s.log.Propose(ctx, metadata.NewProposal(part)); err != nil {
+				return err
+			}
 		}
-		s.environment.Logger.Info("volume servers confirmed the history", "server_count", counts.heardCount, "drained_volume_count", len(command.Volumes))
+		s.environment.Logger.Info("volume servers confirmed the history", "server_count", counts.heardCount, "drained_volume_count", volumeCount)
 	}
 	return s.log.Confirm()
 }
