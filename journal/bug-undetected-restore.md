@@ -13,7 +13,8 @@ Found by a model tester of the documented limits.
 - Replicas repeat the tombstones that the metadata lacks. After an outage of all nodes, they also repeat the uploads of which two have equal content.
 
 **Open.** If every witness is down, and enough other servers confirm, the answers are wrong until a witness returns. The present disks then equal those after a plain outage.
-The remedy is 503 for each volume until two of its replicas have confirmed. It was not built: after a power loss that destroys two servers, it would deny the last copy of their files.
+An attempt withheld the confirmation until two replicas of every volume had given it. The restored cluster then served nothing. But neither did one that had lost two of six servers in a plain
+outage, for the 2 minutes watched, and no repair could start, so it was reverted. The same rule for each volume alone is untried. It would deny the last copy of the files on both servers.
 A lost upload also gets 404 until its repeat, and is not repeated if the grant of its key was lost too.
 
 **Tests.** `TestUndetectedRestoreRepeatsNoVolumeID`, `TestSecondBootstrapOfAMajorityDeniesNoFile`, `TestReplicasRepeatTheUploadsThatAnUndetectedRestoreLost`.
