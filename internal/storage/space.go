@@ -21,6 +21,8 @@ const (
 type Space struct {
 	CapacityBytes int64
 	FreeBytes     int64
+	// FileSystemFreeBytes is FreeBytes without the disk's own limit. The disks on one file system share it.
+	FileSystemFreeBytes int64
 }
 
 // spaceClass says whether a write may use the headroom.
@@ -63,6 +65,7 @@ func (a *spaceAccount) computeSpaceLocked(system vfs.Space, class spaceClass) Sp
 		CapacityBytes: a.usedBytes + system.AvailableBytes,
 		FreeBytes:     system.AvailableBytes - computeHeadroom(system.TotalBytes, class),
 	}
+	space.FileSystemFreeBytes = max(space.FreeBytes, 0)
 	if a.capacityBytes > 0 {
 		space.CapacityBytes = a.capacityBytes
 		space.FreeBytes = min(space.FreeBytes, a.capacityBytes-a.usedBytes-computeHeadroom(a.capacityBytes, class))

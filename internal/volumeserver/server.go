@@ -89,6 +89,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		OpenDownload: s.openDownload, Manager: s.manager, Session: s.session, Peers: environment.Peers, Buffers: s.readBuffers,
 	}, s.readBuffers)
 	s.registerProcedures(environment.RPC)
+	protocol.Echo.Handle(environment.RPC, protocol.ServeEcho)
 	protocol.ProbeUpload.Handle(environment.RPC, uploadProber{s.manager, environment.Peers}.probeUpload)
 	s.manager.RegisterRecovery()
 	protocol.GetNodeVersion.Handle(environment.RPC, protocol.ServeNodeVersion)
