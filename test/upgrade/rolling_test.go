@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,6 +24,9 @@ import (
 )
 
 const waitTimeout = 3 * time.Minute
+
+// clusterVersions has the cluster version of each earlier release.
+var clusterVersions = map[string]version.Cluster{"0.1.0": version.Cluster1, "0.2.0": version.Cluster2}
 
 // upgrade is a cluster under the load of testdata/load.
 type upgrade struct {
@@ -122,6 +126,8 @@ func (u *upgrade) requireRegistrationRefused(binary string, server *cluster.Node
 	for lines := bufio.NewScanner(output); !isRefused && lines.Scan(); {
 		isRefused = refusal.Match(lines.Bytes())
 	}
+	status, _ := cluster.SendRequest(http.MethodGet, server.URL("/readyz"), nil, "")
+	require.NotEqual(u.t, http.StatusOK, status)
 	cancel()
 	require.Error(u.t, command.Wait())
 	require.True(u.t, isRefused, "the previous release runs as %s after finalize", server.Name())
@@ -132,7 +138,7 @@ func TestRollingUpgrade(t *testing.T) {
 	if directory == "" {
 		t.Skip(`needs the binaries of the earlier releases: run "make test-upgrade"`)
 	}
-	for release, clusterVersion := range map[string]version.Cluster{"0.1.0": version.Cluster1, "0.2.0": version.Cluster2} {
+	for release, clusterVersion := range clusterVersions {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			testRollingUpgrade(t, filepath.Join(directory, release), clusterVersion)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
@@ -62,7 +63,8 @@ func TestOpensTheDataOfEachRelease(t *testing.T) {
 			require.NoError(t, err, "%s", output)
 			c := cluster.Start(t, cluster.Options{Directory: directory, MetadataNodeCount: 3, VolumeServerCount: 3})
 			requireStoredFiles(t, c)
-			require.Contains(t, string(c.RunCommand("admin", "finalize")), " to 3.")
+			storedVersion := clusterVersions[strings.TrimSuffix(filepath.Base(archive), ".tar.gz")]
+			require.Contains(t, string(c.RunCommand("admin", "finalize")), fmt.Sprintf("from %d to %d", storedVersion, version.MaxCluster))
 			cluster.Restart(c.Nodes()...)
 			requireStoredFiles(t, c)
 			c.RunCommand("put", archive)
