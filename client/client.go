@@ -145,6 +145,7 @@ func New(config Config) (*Client, error) {
 	}
 	config.Token = strings.TrimSpace(config.Token)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
+	hasQueueTimeout := config.QueueTimeout != 0
 	config.QueueTimeout = cmp.Or(config.QueueTimeout, config.RetryTimeout)
 
 	c := &Client{config: config, pool: rpc.NewPool(rpc.Dialer{Seeds: config.Addresses, Token: config.Token, TLS: config.TLS, LocalAddress: config.LocalAddress})}
@@ -152,6 +153,7 @@ func New(config Config) (*Client, error) {
 	c.connections.localAddress = config.LocalAddress
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
 	c.assigns.initialize(c)
+	c.window.hasFixedTimeout = hasQueueTimeout
 	c.abandoned.closing = make(chan struct{})
 	c.putLimiter.competitor, c.getLimiter.competitor = &c.getLimiter, &c.putLimiter
 	c.putHedger.MinDelay, c.putHedger.BudgetLatency = minPutHedgeDelay, 2*minPutHedgeDelay

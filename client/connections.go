@@ -24,6 +24,8 @@ const (
 	pingInterval = 100 * time.Millisecond
 	pingTimeout  = 600 * time.Millisecond
 
+	stallLifetime = 5 * time.Minute
+
 	// maxPooledConnections bounds the connections that no transfer needs, over all servers.
 	maxPooledConnections = 2048
 	maxSpareDials        = 32
@@ -52,6 +54,7 @@ type watchedSocket struct {
 	// timeout, if not zero, bounds each read in place of the monitor.
 	timeout time.Duration
 	monitor *progressMonitor
+	pool    *connectionPool
 }
 
 func (s *watchedSocket) Read(buffer []byte) (int, error) {
@@ -69,6 +72,9 @@ func (s *watchedSocket) Read(buffer []byte) (int, error) {
 		ctx := s.ctx // The ping may outlive the transfer.
 		ping := func(timeout time.Duration) error { return s.replica.Probe(ctx, timeout) }
 		if err := s.monitor.check(dial.GetSendState(s.Conn.(syscall.Conn)), ping); err != nil {
+			if errors.Is(err, errDeadConnection) {
+				s.pool.stallTimes.Store(s.replica, time.Now())
+			}
 			return 0, err
 		}
 	}
@@ -85,6 +91,8 @@ type connectionPool struct {
 	localAddress              net.Addr
 	tls                       *tls.Config
 	openCount, spareDialCount atomic.Int32
+	// stallTimes maps an *rpc.Client to the time.Time at which its last transfer stalled although it answered pings.
+	stallTimes sync.Map
 
 	mutex     sync.Mutex
 	idle      map[*rpc.Client][]*connection // Least recently used first.
@@ -108,6 +116,25 @@ func (p *connectionPool) use(ctx context.Context, replica *rpc.Client, exchange 
 		return rpc.Errorf(rpc.Unavailable, "connect to %s: %w", replica.Address(), cmp.Or(ctx.Err(), err))
 	}
 	return exchange(c)
+}
+
+// hasStalled reports whether other replicas should be tried before this one.
+func (p *connectionPool) hasStalled(replica *rpc.Client) bool {
+	stallTime, found := p.stallTimes.Load(replica)
+	return found && time.Since(stallTime.(time.Time)) < stallLifetime
+}
+
+// orderReplicas puts the unresponsive replicas last, and before them those that have stalled.
+func (p *connectionPool) orderReplicas(replicas []*rpc.Client) []*rpc.Client {
+	var preferred, stalled []*rpc.Client
+	for _, replica := range replicas {
+		if p.hasStalled(replica) {
+			stalled = append(stalled, replica)
+		} else {
+			preferred = append(preferred, replica)
+		}
+	}
+	return rpc.OrderByResponsiveness(append(preferred, stalled...))
 }
 
 func isClosedByServer(err error) bool {
@@ -136,7 +163,7 @@ func (p *connectionPool) dial(ctx context.Context, replica *rpc.Client) (*connec
 		return nil, err
 	}
 	p.openCount.Add(1)
-	c := &connection{replica: replica, socket: &watchedSocket{Conn: socket, replica: replica}}
+	c := &connection{replica: replica, socket: &watchedSocket{Conn: socket, replica: replica, pool: p}}
 	c.bind(ctx)
 	if c.stream = c.socket; p.tls != nil {
 		secured := rpc.NewTLSClient(c.socket, p.tls, replica.Address())

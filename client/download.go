@@ -84,8 +84,8 @@ func (c *Client) tryStreaming(stream *rangeReader) (*File, error) {
 		return nil, nil
 	}
 	replica := replicas[stream.offset/stripeLength%int64(len(replicas))]
-	if !replica.IsResponsive() {
-		replica = rpc.OrderByResponsiveness(replicas)[0]
+	if !replica.IsResponsive() || c.connections.hasStalled(replica) {
+		replica = c.connections.orderReplicas(replicas)[0]
 	}
 	idle := c.connections.takeIdle(stream.ctx, replica)
 	if idle == nil {
@@ -110,7 +110,9 @@ func (c *Client) getInline(stream *rangeReader) (*File, error) {
 	var response *protocol.GetResponse
 	err := c.callReplicas(stream.ctx, stream.id, func(replicas []*rpc.Client) error {
 		return c.getLimiter.run(stream.ctx, c.config.QueueTimeout, func() (err error) {
-			response, err = protocol.Get.CallHedged(stream.ctx, &c.getHedger, replicas, request)
+			ctx, stop := c.watchLocations(stream.ctx, stream.id.Volume, replicas)
+			defer stop()
+			response, err = protocol.Get.CallHedged(ctx, &c.getHedger, replicas, request)
 			return err
 		})
 	})

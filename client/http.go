@@ -13,9 +13,9 @@ var errNoReplica = rpc.Errorf(rpc.Unavailable, "the volume has no replica")
 
 // tryEach calls attempt with one replica after another, the responsive ones
 // first, while the error is transient.
-func tryEach(replicas []*rpc.Client, attempt func(*rpc.Client) error) error {
+func (c *Client) tryEach(replicas []*rpc.Client, attempt func(*rpc.Client) error) error {
 	err := errNoReplica
-	for _, replica := range rpc.OrderByResponsiveness(replicas) {
+	for _, replica := range c.connections.orderReplicas(replicas) {
 		if err = attempt(replica); !isTransient(err) {
 			break
 		}
@@ -24,7 +24,7 @@ func tryEach(replicas []*rpc.Client, attempt func(*rpc.Client) error) error {
 }
 
 func (c *Client) callOverHTTP(ctx context.Context, id fileid.ID, attempt func(*rpc.Client) error) error {
-	return c.callReplicas(ctx, id, func(replicas []*rpc.Client) error { return tryEach(replicas, attempt) })
+	return c.callReplicas(ctx, id, func(replicas []*rpc.Client) error { return c.tryEach(replicas, attempt) })
 }
 
 // parseLastModified returns the zero time if the response has none.

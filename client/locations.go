@@ -72,6 +72,9 @@ func (c *Client) lookUp(ctx context.Context, request *protocol.LookupRequest) (*
 // unresponsiveEntryLifetime is how long a cached list is used while one of its servers is unresponsive.
 const unresponsiveEntryLifetime = 5 * time.Second
 
+// slowCallDelay leaves time for a lookup and another call within the promised second.
+const slowCallDelay = 600 * time.Millisecond
+
 // locationCache maps volume ids to replicas. A server without the volume answers Misdirected,
 // but one that was drained and stopped does not answer, so its entries expire.
 type locationCache struct {
@@ -94,6 +97,13 @@ func (l *locationCache) get(volume uint32) []*rpc.Client {
 		return nil
 	}
 	return entry.repeated
+}
+
+func (l *locationCache) getRecent(volume uint32) (repeated []*rpc.Client, isRecent bool) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	entry := l.volumes[volume]
+	return entry.repeated, time.Since(entry.storedAt) < slowCallDelay
 }
 
 func (l *locationCache) set(volume uint32, replicas []*rpc.Client) []*rpc.Client {
@@ -127,6 +137,27 @@ func (c *Client) connect(locations []Location) []*rpc.Client {
 func orderReplicas(repeated []*rpc.Client, id fileid.ID) []*rpc.Client {
 	count := len(repeated) / 2
 	return repeated[int(id.Key())%max(count, 1):][:count]
+}
+
+// watchLocations returns a context that ends if a call is slow, and a lookup then shows replicas that it does not
+// know. The others may have been replaced while nothing used the volume. The caller calls stop.
+func (c *Client) watchLocations(ctx context.Context, volume uint32, replicas []*rpc.Client) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(slowCallDelay, func() {
+		current, isRecent := c.locations.getRecent(volume)
+		if !isRecent {
+			if response, err := c.lookUp(ctx, &protocol.LookupRequest{Volume: volume}); err == nil {
+				current = c.locations.set(volume, c.connect(newLocations(response.Locations)))
+			}
+		}
+		if slices.ContainsFunc(current, func(replica *rpc.Client) bool { return !slices.Contains(replicas, replica) }) {
+			cancel()
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // callReplicas retries attempt with the replicas of a file, and looks them up again after each failure.

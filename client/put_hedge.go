@@ -45,7 +45,7 @@ func (h *photoHedger) send(ctx context.Context, replicas []*rpc.Client, request 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	untried, runningCount := rpc.OrderByResponsiveness(replicas), 0
+	untried, runningCount := request.pool.orderReplicas(replicas), 0
 	outcomes, last := make(chan outcome, len(replicas)), outcome{err: errNoReplica}
 	for len(untried) > 0 || runningCount > 0 {
 		hedge := async.NewSignal()

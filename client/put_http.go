@@ -47,7 +47,7 @@ func (c *Client) putOverHTTP(ctx context.Context, to target, body *source, attri
 		return c.photoHedger.send(ctx, to.replicas, request)
 	}
 	err = errNoReplica
-	for _, replica := range rpc.OrderByResponsiveness(body.sends.sortReplicas(to.replicas)) {
+	for _, replica := range c.connections.orderReplicas(body.sends.sortReplicas(to.replicas)) {
 		previousErr := err
 		info, err = request.sendTo(ctx, replica)
 		err = selectFailure(previousErr, body.describeFailure(err))

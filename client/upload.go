@@ -93,20 +93,17 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 
 // limitUpload exempts streamed content, whose latency depends on its size and its source.
 func (c *Client) limitUpload(ctx context.Context, body *source, attempt func() error) error {
-	if body.isHedgeable() && body.size > maxFramedLength {
-		return c.window.run(ctx, body.size, c.config.RetryTimeout, func() error { return c.limitUploadCount(ctx, body, attempt) })
+	if !body.isHedgeable() {
+		return attempt()
 	}
-	return c.limitUploadCount(ctx, body, attempt)
-}
-
-func (c *Client) limitUploadCount(ctx context.Context, body *source, attempt func() error) error {
-	switch {
-	case body.isInline():
-		return c.putLimiter.run(ctx, c.config.QueueTimeout, attempt)
-	case body.isHedgeable():
-		return c.photoLimiter.run(ctx, c.config.RetryTimeout, attempt)
+	countLimiter, timeout := &c.photoLimiter, c.config.RetryTimeout
+	if body.isInline() {
+		countLimiter, timeout = &c.putLimiter, c.config.QueueTimeout
 	}
-	return attempt()
+	if body.size <= maxUnwindowedSize {
+		return countLimiter.run(ctx, timeout, attempt)
+	}
+	return c.window.run(ctx, body.size, timeout, func() error { return countLimiter.run(ctx, timeout, attempt) })
 }
 
 func needsNewID(err error) bool {

@@ -14,27 +14,36 @@ import (
 // minWindowBytes is the initial size of the window. minWindowCount uploads run whatever their size.
 const minWindowBytes, minWindowCount = 2 << 20, 8
 
+// maxUnwindowedSize is the size up to which the limit on the count of uploads also bounds their bytes.
+const maxUnwindowedSize = 4 << 10
+
 const windowLatency = 2 * timeouts.Promised
 
 // sendWindow bounds the bytes of the uploads in progress, as TCP's congestion window does. More than the client's link
 // carries in a few seconds would starve each other and the pings, and fail on a healthy cluster.
 // The zero value is ready to use.
 type sendWindow struct {
+	// hasFixedTimeout makes a waiter time out although other uploads succeed.
+	hasFixedTimeout bool
+
 	mutex sync.Mutex
 	// extraBytes is the size of the window beyond minWindowBytes.
 	extraBytes, runningBytes int64
 	runningCount             int
 	waiters                  list.List // Of *windowWaiter, oldest first.
+	// congestedUntil follows the last waiter that left. Until then the newest goes first, as in a limiter.
+	congestedUntil time.Time
 	// lastPromptSuccess is that of an upload that took less than timeouts.Promised.
 	lastSuccess, lastPromptSuccess time.Time
 }
 
 type windowWaiter struct {
-	size     int64
-	admitted chan struct{}
+	size       int64
+	admitted   chan struct{}
+	isAdmitted bool
 }
 
-// run calls attempt once the window has room for size bytes. It waits until no upload has succeeded for timeout.
+// run calls attempt once the window has room for size bytes. It waits for timeout, which each success starts anew unless it is fixed.
 func (w *sendWindow) run(ctx context.Context, size int64, timeout time.Duration, attempt func() error) error {
 	if err := w.acquire(ctx, size, timeout); err != nil {
 		return err
@@ -63,27 +72,30 @@ func (w *sendWindow) run(ctx context.Context, size int64, timeout time.Duration,
 }
 
 func (w *sendWindow) acquire(ctx context.Context, size int64, timeout time.Duration) error {
-	queued := &windowWaiter{size, make(chan struct{}, 1)}
+	queued := &windowWaiter{size: size, admitted: make(chan struct{})}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	element := w.waiters.PushBack(queued)
 	w.admitWaiters()
-	for remaining := timeout; len(queued.admitted) == 0; remaining = timeout - time.Since(w.lastSuccess) {
+	for remaining := timeout; !queued.isAdmitted; {
 		if remaining <= 0 || ctx.Err() != nil {
 			w.waiters.Remove(element)
+			w.congestedUntil = time.Now().Add(windowLatency)
 			if ctx.Err() != nil {
 				return rpc.Errorf(rpc.Overloaded, "%w: %w", errOverloaded, ctx.Err())
 			}
-			return rpc.Errorf(rpc.Unavailable, "no upload has succeeded for %v: %w", timeout, errOverloaded)
+			return errRefused
 		}
 		w.mutex.Unlock()
 		select {
 		case <-queued.admitted:
-			queued.admitted <- struct{}{}
 		case <-ctx.Done():
 		case <-time.After(remaining):
 		}
 		w.mutex.Lock()
+		if remaining = 0; !w.hasFixedTimeout {
+			remaining = timeout - time.Since(w.lastSuccess)
+		}
 	}
 	return nil
 }
@@ -97,8 +109,13 @@ func (w *sendWindow) release(size int64) {
 
 func (w *sendWindow) admitWaiters() {
 	for w.waiters.Len() > 0 && (w.runningCount < minWindowCount || w.runningBytes < minWindowBytes+w.extraBytes) {
-		next := w.waiters.Remove(w.waiters.Front()).(*windowWaiter)
+		element := w.waiters.Front()
+		if time.Until(w.congestedUntil) > 0 {
+			element = w.waiters.Back()
+		}
+		next := w.waiters.Remove(element).(*windowWaiter)
 		w.runningBytes, w.runningCount = w.runningBytes+next.size, w.runningCount+1
-		next.admitted <- struct{}{}
+		next.isAdmitted = true
+		close(next.admitted)
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,4 +35,30 @@ func TestUploadsDoNotOverfillASlowLink(t *testing.T) {
 			require.Less(t, time.Since(startTime), count*transmissionTime+100*time.Millisecond, "the link was idle")
 		})
 	}
+}
+
+func TestWindowKeepsItsThroughputInAnOverload(t *testing.T) {
+	const size, count, transmissionTime, callerTimeout = 100_000, 6000, 20 * time.Millisecond, 5 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		window, link := sendWindow{hasFixedTimeout: true}, make(chan struct{}, 1)
+		var uploads sync.WaitGroup
+		var confirmedCount atomic.Int64
+		for range count {
+			uploads.Go(func() {
+				startTime := time.Now()
+				err := window.run(t.Context(), size, time.Second, func() error {
+					link <- struct{}{}
+					time.Sleep(transmissionTime)
+					<-link
+					return nil
+				})
+				if err == nil && time.Since(startTime) < callerTimeout {
+					confirmedCount.Add(1)
+				}
+			})
+			time.Sleep(transmissionTime / 2)
+		}
+		uploads.Wait()
+		require.GreaterOrEqual(t, confirmedCount.Load(), int64(count/2))
+	})
 }

@@ -11,8 +11,11 @@ transfers whatever the link carried. It took the server's 400 for a stalled body
 systems than Linux those written. Uploads share a window of bytes that settles where one takes 2 s. A 400 that arrives after the server's stall timeout is retried.
 Both cases then saved every file: 901 in 25 s, and 300 in 52 s, where the link needs 48 s.
 
+**Failed attempt.** The first window served the oldest waiter first and ignored `QueueTimeout`. A model tester offered a gateway twice what its link carried, and
+none of 2,000 uploads was confirmed in time. It also exempted files of up to 32 KiB, which then failed as before.
+
 **Rejected.** Shrinking the window at every slow failure: one volume with two dead replicas would throttle the uploads to all others.
 
-**Tests.** `TestTransferIsBoundedByItsOwnProgress`, `TestUploadsDoNotOverfillASlowLink`.
+**Tests.** `TestTransferIsBoundedByItsOwnProgress`, `TestUploadsDoNotOverfillASlowLink`, `TestWindowKeepsItsThroughputInAnOverload`.
 
 **Cost.** A new client starts with 8 photos or 2 MiB in flight, and doubles that each round. A long upload leaves a paused server only after that server's socket buffer is full.

@@ -6,8 +6,8 @@
 
 **Cause.** A cached list was dropped only when a whole call failed.
 
-**Fix.** A list that has an unresponsive server expires after 5 s. A lifetime for every list would add a lookup to nearly each read of a cold volume.
+**Fix.** A list that has an unresponsive server expires after 5 s. That missed a client that was idle during the drains, so a read that takes 600 ms also looks the volume up, and starts again if it finds new replicas. A lifetime for every list would add a lookup to nearly each read of a cold volume.
 
-**Test.** `TestCachedLocationsWithAStoppedServerExpire`.
+**Tests.** `TestCachedLocationsWithAStoppedServerExpire`, `TestSlowReadFindsNewReplicas`.
 
 **Cost.** While a server is down, one lookup in 5 s for each of its volumes that a client uses.
