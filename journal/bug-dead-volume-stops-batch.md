@@ -6,7 +6,7 @@
 
 **Cause.** Every `ErrUnavailable` counted as a failure of the cluster.
 
-**Fix.** It stops the batch only if the metadata nodes do not answer either. Further files of that volume wait for 1 s in place of 10 s. Failures are printed as they occur, and no longer kept in memory.
+**Fix.** It stops the batch only if the metadata nodes do not answer either. After 64 such files in a row, further ones of that volume wait for 1 s in place of 10 s. Doing that after one skipped healthy files on a full link. Failures are printed as they occur, and no longer kept in memory.
 
 **Test.** `TestGetContinuesPastAnUnavailableVolume`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The id was parsed as one of SeaweedFS, printed without its leading zeros, and parsed again as another key.
 
-**Fix.** It is parsed once. Some truncated ids are valid spellings of other keys all the same, so a list's last id is looked up if it has fewer than 24 digits,
+**Fix.** It is parsed once, and an id with leading zeros and too few digits is refused in any column. Some truncated ids are valid spellings of other keys all the same, so a list's last id is looked up if it has fewer than 24 digits,
 and the cookies of imported ids are compared with the map before anything is printed. The command has no volume secrets, so it cannot verify each signature.
 
 **Tests.** `TestListsOfIDsLoseNoFile`, `TestListRefusesAnImportedIDWithAWrongCookie`.

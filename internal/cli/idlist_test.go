@@ -88,6 +88,7 @@ func TestExceptOmitsEveryIDOrRefusesTheList(t *testing.T) {
 	}
 	for list, expected := range map[string]string{
 		"\uFEFF\r\n":                      "has no file id",
+		firstID + "\t" + secondID[:20]:    "truncated file id",
 		firstID + "\nfid":                 "line 2: the first column",
 		firstID + ";" + origin + secondID: "line 1: the file ids",
 	} {

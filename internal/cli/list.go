@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,7 +119,7 @@ func (s *fileSet) addList(path string, settings *protocol.ImportSettings) (err e
 		if err == nil && id.IsNeedle && !settings.IsReserved(id.Volume) {
 			err = id.NewNeedleError()
 		}
-		if err != nil {
+		if err = cmp.Or(err, checkTruncatedIDs(row.text, settings)); err != nil {
 			return row.annotateError(err)
 		}
 		addID(id)

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"errors"
+	"regexp"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +15,18 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
+
+// truncatedIDPattern matches, at the end of a column, an id that has its leading zeros but not 24 digits.
+var truncatedIDPattern = regexp.MustCompile(`((\d+)[,/]00[[:xdigit:]]{6,21})(?:\t|$)`)
+
+func checkTruncatedIDs(line string, settings *protocol.ImportSettings) error {
+	for _, match := range truncatedIDPattern.FindAllStringSubmatch(line, -1) {
+		if volume, err := strconv.ParseUint(match[2], 10, 32); err == nil && !settings.IsReserved(uint32(volume)) {
+			return rpc.Errorf(rpc.InvalidArgument, "%s is a truncated file id: expected 24 hex digits", match[1])
+		}
+	}
+	return nil
+}
 
 // verifyIDs refuses truncated ids. An id may lack its leading zeros, so a truncated one can be the valid spelling of another key.
 func (s *fileSet) verifyIDs(ctx context.Context, connection *config.Connection, imports []*protocol.ImportSummary) error {
