@@ -53,8 +53,8 @@ type volumePlanner struct {
 func (p *Planner) PlanVolume(status metadata.VolumeStatus, ages Ages) VolumePlan {
 	v := &volumePlanner{Planner: p, VolumeStatus: status, ages: ages}
 	if v.State == metadata.Sealed && v.LiveCount == 0 && !v.KeepsImportState() && !v.mayHaveUncommittedFiles() && !p.settings.CompactionPaused {
-		if v.isUploading() || v.hasDetachedUpload(v.ID) {
-			// After a drop, the upload would find its id deleted.
+		if v.isUploading() || v.hasDetachedUpload(v.ID) || !v.canRecordDrop() {
+			// After a drop, an upload would find its id deleted.
 			v.revisitAfter(retryDelay)
 			return v.VolumePlan
 		}

@@ -1,0 +1,17 @@
+package scheduler
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestVolumeIsNotDroppedWhileTwoReplicasMissItsDeletes(t *testing.T) {
+	f := newFixture(t, 3)
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	f.health[2], f.health[3] = Unreachable, Unreachable
+	f.Delete(volume, 0, 1)
+	require.Empty(t, f.settle(volume))
+	f.health[2] = Reachable
+	require.Equal(t, []string{"DROP"}, f.settle(volume))
+}
