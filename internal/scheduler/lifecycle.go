@@ -56,6 +56,9 @@ func (p *Planner) PlanVolume(status metadata.VolumeStatus, ages Ages) VolumePlan
 		if v.isUploading() || v.hasDetachedUpload(v.ID) || !v.canRecordDrop() {
 			// After a drop, an upload would find its id deleted.
 			v.revisitAfter(retryDelay)
+			if !v.canRecordDrop() {
+				v.planMoves() // Dead servers would otherwise keep the volume forever.
+			}
 			return v.VolumePlan
 		}
 		v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_DROP})
