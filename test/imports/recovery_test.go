@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/importclient"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/test/cluster"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func (s *site) rebuildMetadata(arguments ...string) {
@@ -73,6 +74,7 @@ func TestPartThatARecoveryLacksIsNotTakenForDropped(t *testing.T) {
 			s.movePart(s.lookUpImport(volume).Parts[index].Volume, servers)
 		}
 	}
+	require.NoError(t, s.store.Delete(t.Context(), newNeedle(3, 1).String()))
 	cluster.Stop(absent...)
 	s.rebuildMetadata("--accept-loss")
 	s.requireContent(newNeedle(1, 2), "content")
@@ -83,6 +85,17 @@ func TestPartThatARecoveryLacksIsNotTakenForDropped(t *testing.T) {
 	}
 	_, err := s.importer.Open(t.Context(), 2, importclient.Options{})
 	require.ErrorIs(t, err, importclient.ErrPartUnavailable)
+
+	old := startOldCluster(t)
+	old.putFile(newNeedle(3, 1), "content")
+	s.RunCommand("admin", "forward", old.URL)
+	status, _ := s.waitForAnswer(http.MethodGet, present[0].URL("/"+newNeedle(3, 1).String()))
+	t.Run("forwarded volume", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "a forwarded volume whose parts are all absent serves its deleted files", func(t require.TestingT) {
+			require.NotEqual(t, http.StatusOK, status)
+		})
+	})
+	s.RunCommand("admin", "forward", "--stop", "--force")
 
 	s.RunCommand("admin", "recover", "--declare-loss")
 	s.requireAbsent(newNeedle(1, 1))
