@@ -28,6 +28,8 @@ var (
 type progressMonitor struct {
 	// upload is nil for a download.
 	upload *source
+	// failedRoundCount is how often a download has just failed at every replica.
+	failedRoundCount int
 	// sourceEventCount rises before and after each read of the upload's content. It alone is safe for concurrent use.
 	sourceEventCount atomic.Uint64
 
@@ -70,11 +72,11 @@ func (m *progressMonitor) check(state dial.SendState, ping func(timeout time.Dur
 	return nil
 }
 
-// getSilenceTimeout doubles with each time that the content was sent in vain, because a full link delays pings as a pause of the server does.
+// getSilenceTimeout grows with the failures of a call, because a full link delays pings as a pause of the server does.
 func (m *progressMonitor) getSilenceTimeout() time.Duration {
 	switch {
 	case m.upload == nil:
-		return pingTimeout
+		return pingTimeout << min(2*m.failedRoundCount, 3)
 	case !m.upload.isRepeatable():
 		return serverStallTimeout
 	}

@@ -20,6 +20,7 @@ func TestTransferIsBoundedByItsOwnProgress(t *testing.T) {
 		upload                           *source
 		sourceEventCount                 uint64
 		isAcknowledged, isRetransmitting bool
+		failedRoundCount                 int
 		pingErr                          error
 		expected                         time.Duration
 	}{
@@ -27,12 +28,13 @@ func TestTransferIsBoundedByItsOwnProgress(t *testing.T) {
 		"slow source":              {upload: &source{}, sourceEventCount: 3, expected: never},
 		"paused server":            {pingErr: errPing, expected: 700 * time.Millisecond},
 		"paused server, no spool":  {upload: unrepeatable, sourceEventCount: 2, pingErr: errPing, expected: 30200 * time.Millisecond},
+		"all replicas were silent": {failedRoundCount: 1, pingErr: errPing, expected: 2500 * time.Millisecond},
 		"dropped connection":       {isRetransmitting: true, expected: 2 * time.Second},
 		"connection is not served": {expected: 10 * time.Second},
 		"no reply to an upload":    {upload: &source{}, sourceEventCount: 2, expected: 40100 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			monitor, state := progressMonitor{upload: test.upload}, dial.SendState{AcknowledgedBytes: 1, IsRetransmitting: test.isRetransmitting}
+			monitor, state := progressMonitor{upload: test.upload, failedRoundCount: test.failedRoundCount}, dial.SendState{AcknowledgedBytes: 1, IsRetransmitting: test.isRetransmitting}
 			monitor.sourceEventCount.Store(test.sourceEventCount)
 			elapsed := pingInterval
 			for ; elapsed < never && monitor.check(state, func(time.Duration) error { return test.pingErr }) == nil; elapsed += pingInterval {

@@ -36,6 +36,8 @@ type rangeReader struct {
 	// connection is at offset in a response that ends at end, or nil. Whoever swaps it out releases or discards it.
 	connection atomic.Pointer[connection]
 	isClosed   atomic.Bool
+	// failureCount counts the failed transfers since the last byte.
+	failureCount int
 }
 
 func (r *rangeReader) isWholeFile() bool { return r.offset == 0 && r.end == math.MaxInt64 }
@@ -80,7 +82,7 @@ func (r *rangeReader) readBody(buffer []byte) (int, error) {
 		r.discardConnection()
 		return 0, r.describeFailure(c.replica, err)
 	}
-	r.offset += int64(count)
+	r.offset, r.failureCount = r.offset+int64(count), 0
 	r.releaseIfComplete()
 	return count, nil
 }
@@ -101,7 +103,7 @@ func (r *rangeReader) discardConnection() {
 }
 
 func (r *rangeReader) describeFailure(replica *rpc.Client, err error) error {
-	if r.ctx.Err() != nil {
+	if r.failureCount++; r.ctx.Err() != nil {
 		err = r.ctx.Err()
 	}
 	return rpc.Errorf(rpc.Unavailable, "GET at %s, offset %d: %w", replica.Address(), r.offset, err)
@@ -126,7 +128,7 @@ func (r *rangeReader) open(replica *rpc.Client) (info FileInfo, err error) {
 // If timeout is not zero, it bounds the wait for the response.
 func (r *rangeReader) request(c *connection, timeout time.Duration) (FileInfo, error) {
 	pool := &r.client.connections
-	c.socket.timeout = timeout
+	c.socket.timeout, c.socket.monitor.failedRoundCount = timeout, r.failureCount/minSendCount
 	response, err := r.exchange(c)
 	c.socket.timeout = 0
 	if err != nil {

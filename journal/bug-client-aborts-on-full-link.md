@@ -14,8 +14,11 @@ Both cases then saved every file: 901 in 25 s, and 300 in 52 s, where the link n
 **Failed attempt.** The first window served the oldest waiter first and ignored `QueueTimeout`. A model tester offered a gateway twice what its link carried, and
 none of 2,000 uploads was confirmed in time. It also exempted files of up to 32 KiB, which then failed as before.
 
+**Elsewhere.** `get -` failed up to 2 of 400 files behind 10 Mbit/s. A longer timeout after each round of the replicas alone left 6 failures, since TCP starved
+some of the 128 connections for over 10 s. The command now also adapts their count, from 8.
+
 **Rejected.** Shrinking the window at every slow failure: one volume with two dead replicas would throttle the uploads to all others.
 
-**Tests.** `TestTransferIsBoundedByItsOwnProgress`, `TestUploadsDoNotOverfillASlowLink`, `TestWindowKeepsItsThroughputInAnOverload`.
+**Tests.** `TestTransferIsBoundedByItsOwnProgress`, `TestUploadsDoNotOverfillASlowLink`, `TestWindowKeepsItsThroughputInAnOverload`, `TestDownloadsDoNotOverfillASlowLink`.
 
 **Cost.** A new client starts with 8 photos or 2 MiB in flight, and doubles that each round. A long upload leaves a paused server only after that server's socket buffer is full.

@@ -29,7 +29,7 @@ func downloadFiles(ctx context.Context, store *client.Client, listing io.Reader,
 	bar := newProgressBar(-1, withBytes)
 	defer bar.Close()
 	input := newLineReader(listing)
-	outages := &outageTracker{store: store}
+	outages, limiter := &outageTracker{store: store}, newTransferLimiter()
 	downloadFile := func(ctx context.Context, id fileid.ID, line string) error {
 		file, err := store.Get(ctx, id.String())
 		if err != nil {
@@ -40,7 +40,9 @@ func downloadFiles(ctx context.Context, store *client.Client, listing io.Reader,
 		if err != nil {
 			return err
 		}
-		return output.createFile(name, id.String(), io.TeeReader(file, progressWriter{bar}), file.Size)
+		return limiter.run(func() error {
+			return output.createFile(name, id.String(), io.TeeReader(file, progressWriter{bar}), file.Size)
+		})
 	}
 	err = runBatch(ctx, input.listRows, parallelDownloadCount, func(ctx context.Context, row listRow) error {
 		id, err := parseRowID(row.text)

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	minTransferCount = 8
+	// transferLatency is the time for one file at which a transferLimiter settles.
+	transferLatency = 2 * time.Second
+)
+
+// transferLimiter adapts the count of concurrent downloads to the link. On a full one, TCP starves some of them until they time out.
+type transferLimiter struct {
+	changed             *sync.Cond
+	limit, runningCount int
+}
+
+func newTransferLimiter() *transferLimiter {
+	return &transferLimiter{changed: sync.NewCond(new(sync.Mutex)), limit: minTransferCount}
+}
+
+func (l *transferLimiter) run(transfer func() error) error {
+	l.changed.L.Lock()
+	for l.runningCount >= l.limit {
+		l.changed.Wait()
+	}
+	l.runningCount++
+	l.changed.L.Unlock()
+
+	startTime := time.Now()
+	err := transfer()
+	l.changed.L.Lock()
+	defer l.changed.L.Unlock()
+	if l.runningCount--; time.Since(startTime) < transferLatency {
+		l.limit = min(l.limit+1, parallelDownloadCount)
+	} else {
+		l.limit = max(l.limit-1, minTransferCount)
+	}
+	l.changed.Broadcast()
+	return err
+}
