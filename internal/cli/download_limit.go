@@ -33,9 +33,11 @@ func (l *transferLimiter) run(transfer func() error) error {
 	err := transfer()
 	l.changed.L.Lock()
 	defer l.changed.L.Unlock()
-	if l.runningCount--; time.Since(startTime) < transferLatency {
+	l.runningCount--
+	// The limit doubles in each round, so it grows only while twice the latency is acceptable.
+	if latency := time.Since(startTime); latency < transferLatency/2 {
 		l.limit = min(l.limit+1, parallelDownloadCount)
-	} else {
+	} else if latency > transferLatency {
 		l.limit = max(l.limit-1, minTransferCount)
 	}
 	l.changed.Broadcast()
