@@ -15,9 +15,12 @@ Deletes used to work on a disk without a free byte, so the catalog now ends in 6
 
 **Rejected.** Syncing the tombstone in the replica's log takes one sync for each volume, and a compaction drops it. Waiting for the periodic sync adds up to 0.4 s to each delete.
 
-**Elsewhere.** Deletes of imported files use the same call. A delete in a volume that is already dropped gets 202 at once.
+**Elsewhere.** Deletes of imported files use the same call. A delete in a volume that is already dropped gets 202 at once, so the scheduler now drops a volume only
+while two of its replicas are reachable, drained or missing (`TestVolumeIsNotDroppedWhileTwoReplicasMissItsDeletes`).
 
 **Tests.** `TestRecoveryUndoesNoAcknowledgedDelete`, `TestDeleteNeedsTwoReplicasAndDoesNotWaitForTheThird` and `TestDeletesAreDurableOnDisksWithoutAFreeByte` in `test/fencing`.
 
-**Cost.** A delete takes one more round trip, a lookup and an fsync. With two replicas down it gets 503, although it takes effect.
+**Cost.** A delete takes one more round trip, a lookup and an fsync. In one run each, with eight nodes on 4 cores of a shared machine, its median rose from 1.0 ms in 0.2.0 to 2.5 ms, and
+`rm` of 102,000 ids from 5.9 s to 11.2 s, with no failed upload meanwhile. With one server or one metadata node paused, the slowest delete took 7.5 ms.
+With two replicas down it gets 503, although it takes effect.
 A server of 0.2.0 lacks the procedure and counts as synced, so the promise starts once all volume servers are upgraded.

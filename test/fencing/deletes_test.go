@@ -70,3 +70,23 @@ func TestDeletesAreDurableOnDisksWithoutAFreeByte(t *testing.T) {
 		}
 	})
 }
+
+func TestFileWhoseHoldersAreLostCanBeDeleted(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		id := c.assign()
+		c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+		c.expect(http.StatusCreated, http.MethodPut, servers[1], id, "saved")
+		for _, s := range servers[1:] {
+			c.powerOff(s)
+		}
+		for _, s := range servers[1:] {
+			c.startReady(s.address, newDisk())
+		}
+		time.Sleep(repairTime)
+		c.expect(http.StatusServiceUnavailable, http.MethodGet, servers[0], id, "")
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		time.Sleep(time.Minute) // A move ends after the seal, which waits until the assigned ids have expired.
+		require.Empty(c.t, c.getStatus().Moves)
+	})
+}
