@@ -8,7 +8,8 @@ Found by a model tester of the documented limits.
 
 **Fix.** It is partial.
 
-- While a metadata node is absent, more than half of the servers with replicas must confirm.
+- While a metadata node is absent, half of the servers with replicas must confirm, or two replicas of every volume. Drained servers are not awaited.
+  The first rule required more than half, with no exception. A model tester showed that one lost rack then kept a cluster at 503, and no command ended that.
 - Until every node has run since the bootstrap, an unknown id gets 503. Founding a cluster only with all nodes would have made a first start need all five.
 - Replicas repeat the tombstones that the metadata lacks. After an outage of all nodes, they also repeat the uploads of which two have equal content.
 
@@ -17,7 +18,8 @@ An attempt withheld the confirmation until two replicas of every volume had give
 outage, for the 2 minutes watched, and no repair could start, so it was reverted. The same rule for each volume alone is untried. It would deny the last copy of the files on both servers.
 A lost upload also gets 404 until its repeat, and is not repeated if the grant of its key was lost too.
 
-**Tests.** `TestUndetectedRestoreRepeatsNoVolumeID`, `TestSecondBootstrapOfAMajorityDeniesNoFile`, `TestReplicasRepeatTheUploadsThatAnUndetectedRestoreLost`.
+**Tests.** `TestUndetectedRestoreRepeatsNoVolumeID`, `TestSecondBootstrapOfAMajorityDeniesNoFile`, `TestReplicasRepeatTheUploadsThatAnUndetectedRestoreLost`,
+`TestClusterResumesWithHalfOfItsServers`, `TestDrainedServersAreNotAwaitedAsWitnesses`.
 `TestRestoreOfAllMetadataDeniesNoFileWhileItsWitnessesAreDown` is expected to fail.
 
-**Cost.** With a metadata node and half of the servers down, a restarted majority answers 503. Uploads that an outage interrupted can become live files that no caller knows.
+**Cost.** With a metadata node and most servers down, a restarted majority answers 503 until they return or are drained. Uploads that an outage interrupted can become live files that no caller knows.

@@ -30,7 +30,7 @@ const (
 	skippedVolumeSpread   = 1 << 15
 )
 
-var errUnconfirmed = rpc.Errorf(rpc.Unavailable, "too few volume servers have confirmed the history of the metadata nodes since those last had no majority")
+var errUnconfirmed = rpc.Errorf(rpc.Unavailable, "too few volume servers have confirmed the history of the metadata nodes since those last had no majority; start the absent nodes, or drain the lost servers")
 
 func (s *Server) isConfirmed() bool {
 	select {
@@ -128,35 +128,59 @@ func (s *Server) attemptConfirmation(ctx context.Context) error {
 // witnessCounts are numbers of volume servers. A holder is one with a replica.
 type witnessCounts struct {
 	heardCount, silentCount, heardHolderCount, silentHolderCount int
+	// awaitedHolderCount omits the silent holders that an operator has drained.
+	awaitedHolderCount int
+	heardServers       map[uint32]bool
 }
 
 // countWitnesses counts a server as heard if this process has checked its history, or if it has been in contact since markerSlot.
 // Any other heartbeat may have been accepted before a copy of the disks was taken, and chosen after their restore.
 func (s *Server) countWitnesses(markerSlot uint64) (counts witnessCounts) {
+	counts.heardServers = map[uint32]bool{}
 	for _, server := range s.state.Servers() {
 		holderCount := min(server.CountReplicas(), 1)
 		if s.witnesses.contains(server.ID) || s.state.LastHeartbeat(server.ID).GetCursor() >= markerSlot {
 			counts.heardCount, counts.heardHolderCount = counts.heardCount+1, counts.heardHolderCount+holderCount
+			counts.heardServers[server.ID] = true
 		} else {
 			counts.silentCount, counts.silentHolderCount = counts.silentCount+1, counts.silentHolderCount+holderCount
+			if !server.Draining {
+				counts.awaitedHolderCount += holderCount
+			}
 		}
 	}
 	return counts
 }
 
 // waitForWitnesses returns once all servers are heard, or enough have been for witnessTimeout. One is enough while every metadata node
-// agrees. Otherwise most holders are needed, since the absent nodes may have served the others. It also returns when a peer confirms the history.
+// agrees. Otherwise it takes half of the holders, or two replicas of every volume, since the absent nodes may have served the others. It also returns when a peer confirms the history.
 func (s *Server) waitForWitnesses(ctx context.Context, markerSlot uint64) (counts witnessCounts) {
 	for startTime := time.Now(); !s.isConfirmed() && async.Sleep(ctx, confirmationPollInterval); {
 		counts = s.countWitnesses(markerSlot)
-		hasMostHolders := counts.silentHolderCount == 0 || counts.heardHolderCount > counts.silentHolderCount
-		if counts.heardCount == 0 || !hasMostHolders && !s.log.DoAllPeersAgree() {
+		isSufficient := counts.heardHolderCount >= counts.awaitedHolderCount || s.log.DoAllPeersAgree() || s.haveTwoReplicasOfEachVolume(counts.heardServers)
+		if counts.heardCount == 0 || !isSufficient {
 			startTime = time.Now()
 		} else if counts.silentCount == 0 || time.Since(startTime) >= witnessTimeout {
 			break
 		}
 	}
 	return counts
+}
+
+// haveTwoReplicasOfEachVolume reports whether servers include a witness of every saved upload and acknowledged delete.
+func (s *Server) haveTwoReplicasOfEachVolume(servers map[uint32]bool) bool {
+	for _, volume := range s.state.ListVolumes(0, math.MaxInt) {
+		count := 0
+		for _, replica := range volume.Replicas {
+			if replica.Replaces == 0 && servers[replica.Server] {
+				count++
+			}
+		}
+		if count < 2 {
+			return false
+		}
+	}
+	return true
 }
 
 // listRecentlyOpenVolumes returns the volumes that may have taken commits when the nodes stopped.
