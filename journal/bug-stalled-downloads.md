@@ -11,10 +11,14 @@ A download at a steady 2 KiB/s was cut. A handler that waited for a hung depende
 acknowledged byte, it resets a connection that is in a write, and cancels the request of one whose client has closed. Extending a deadline after each partial write would not do:
 with `TCP_NOTSENT_LOWAT`, the kernel wakes a writer only after tens of KiB. A refusal for lack of memory now has the code `overloaded`.
 
+**A regression**, found by a model tester of this fix: behind the packaged proxies, 15 of 24 steady downloads at 2 to 12 KiB/s were cut. A proxy reads in bursts, and its TCP window stays closed
+between them, so it looks like a stalled client. A blocked write now gets 150 checks. That limit halves at each check, down to 15, while reads hold 70% of their memory, half of the connections
+are open, or the node shuts down. It recovers by one in two checks. A fixed 15 under pressure would have cut the steady downloads together with much older stalls.
+
 **Elsewhere.** Discarding an unread body of up to 256 KiB accepted one byte in each 30 s, or else kept the handler's last deadline, which broke the pipe of a refused form. It now needs 16 KiB in each 30 s, like longer bodies.
 
-**Tests.** `TestDownloadThatStallsAfterAFastStartIsClosed` (internal/blobapi); `TestSlowReaderOutlastsStallTimeoutInOneWrite`, `TestContextEndsOnlyAfterTheClientDisconnects` and
+**Tests.** `TestDownloadThatStallsAfterAFastStartIsClosed` (internal/blobapi); `TestSlowReaderOutlastsStallTimeoutInOneWrite`, `TestReaderMayPauseUntilMemoryIsLow`, `TestContextEndsOnlyAfterTheClientDisconnects` and
 `TestDiscardingABodyIgnoresTheDeadlineOfTheHandler` (internal/httpserver).
 
-**Cost.** A proxy that fills a large buffer and then stops reading for 30 s loses the download, as nginx does past `proxy_max_temp_file_size`. The checks' CPU is unmeasured.
+**Cost.** A stalled download keeps resources that nothing else needs for 5 minutes. A proxy that stops reading for that long, or for 30 s at a node that stays low on resources, loses the download, as nginx does past `proxy_max_temp_file_size`. The checks' CPU is unmeasured.
 Outside Linux, only completed writes count as progress.

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
@@ -53,7 +54,8 @@ type Controller struct {
 
 	requests   *requestLimiter
 	handshakes *handshakeLimiter
-	uploads    atomic.Pointer[UploadLimiter] // Only a volume server has one.
+	uploads    atomic.Pointer[UploadLimiter]     // Only a volume server has one.
+	readMemory atomic.Pointer[bufferpool.Budget] // A metadata node has none.
 	// acceptDelay is the time.Duration for which the first data of the latest connection waited in the kernel.
 	acceptDelay atomic.Int64
 }
@@ -96,6 +98,16 @@ func (c *Controller) Accept(socket *net.TCPConn, isTLS bool) *Conn {
 func (c *Controller) LimitIdleTimeout(timeout time.Duration) time.Duration {
 	freeCount := c.maxConnectionCount - c.connectionCount.Load()
 	return min(timeout, max(minIdleTimeout, 2*timeout/time.Duration(c.maxConnectionCount)*time.Duration(freeCount)))
+}
+
+// WatchReadMemory makes IsLowOnResources consider the budget of downloads.
+func (c *Controller) WatchReadMemory(budget *bufferpool.Budget) { c.readMemory.Store(budget) }
+
+// IsLowOnResources reports whether stalled downloads may soon cause the refusal of other requests.
+func (c *Controller) IsLowOnResources() bool {
+	const lowMemoryShare = 70 // Optional buffers alone reach ShareOptional, and refusals begin at ShareStream.
+	budget := c.readMemory.Load()
+	return 2*c.connectionCount.Load() > c.maxConnectionCount || budget != nil && !budget.HasRoom(lowMemoryShare)
 }
 
 // takeArrivalDelay returns how long a request now waits before its handler starts. Handshakes

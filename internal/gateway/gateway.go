@@ -82,6 +82,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	promauto.With(environment.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "smalti_gateway_request_memory_bytes", Help: "Memory of the requests in progress, which the memory limit bounds.",
 	}, func() float64 { return float64(s.uploader.buffers.GetUsedBytes() + s.readBuffers.GetUsedBytes()) })
+	environment.Admission.WatchReadMemory(s.readBuffers)
 	addOperation := s.files.Metrics.AddOperation
 	s.assignMetrics, s.lookupMetrics, s.submitMetrics = addOperation("assign"), addOperation("lookup"), addOperation("submit")
 	return s, nil

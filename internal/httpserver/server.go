@@ -49,8 +49,8 @@ type Config struct {
 	HeaderTimeout time.Duration
 	// IdleTimeout bounds the wait for a request.
 	IdleTimeout time.Duration
-	// StallTimeout bounds the time in which a client acknowledges no byte of a write, and each read
-	// of a body until the handler sets a deadline of its own.
+	// StallTimeout bounds each read of a body until the handler sets a deadline of its own. It is also the least
+	// time for which a client may acknowledge no byte of a write; see maxWriteCheckCount.
 	StallTimeout time.Duration
 }
 
@@ -62,6 +62,7 @@ type Server struct {
 	isClosing         atomic.Bool
 	handshakeWarnings rate.Sometimes
 	acceptWarnings    rate.Sometimes
+	writeCheckLimit   float64 // Only checkConnections uses it.
 
 	mutex       sync.Mutex
 	listener    net.Listener
@@ -72,7 +73,7 @@ type Server struct {
 func New(config Config) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Server{
-		config: config, ctx: ctx, cancel: cancel, connections: make(map[*connection]struct{}),
+		config: config, ctx: ctx, cancel: cancel, connections: make(map[*connection]struct{}), writeCheckLimit: maxWriteCheckCount,
 		handshakeWarnings: rate.Sometimes{Interval: time.Second}, acceptWarnings: rate.Sometimes{Interval: time.Second},
 	}
 }
@@ -86,7 +87,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	go s.watchConnections()
 	var spare spareDescriptor
 	spare.acquire()
-	defer spare.release()
+	defer spare.releaseAll()
 	for !s.isClosing.Load() {
 		socket, err := listener.Accept()
 		switch {
@@ -103,7 +104,7 @@ func (s *Server) Serve(listener net.Listener) error {
 			return err
 		default: // The process is out of file descriptors or memory.
 			s.acceptWarnings.Do(func() { s.config.Logger.Warn("accept failed", "error", err) })
-			if !isOutOfDescriptors(err) || !spare.release() {
+			if !isOutOfDescriptors(err) || !spare.releaseForConnection(listener.(*net.TCPListener)) {
 				time.Sleep(acceptRetryDelay)
 			}
 		}

@@ -61,20 +61,27 @@ func TestConnectionIsResetWithoutFreeDescriptors(t *testing.T) {
 	}
 	requireResponse()
 	t.Run("at the limit", func(t *testing.T) {
-		descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK, 0)
-		require.NoError(t, err)
-		socket := os.NewFile(uintptr(descriptor), "socket")
-		defer socket.Close()
-		target, err := net.ResolveTCPAddr("tcp", address)
-		require.NoError(t, err)
+		requireReset := prepareResetCheck(t, address)
 		exhaustDescriptors(t)
+		requireReset()
+	})
+	requireResponse()
+}
 
+// prepareResetCheck allocates a socket, which requireReset connects to address.
+func prepareResetCheck(t *testing.T, address string) (requireReset func()) {
+	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK, 0)
+	require.NoError(t, err)
+	socket := os.NewFile(uintptr(descriptor), "socket")
+	t.Cleanup(func() { _ = socket.Close() })
+	target, err := net.ResolveTCPAddr("tcp", address)
+	require.NoError(t, err)
+	return func() {
 		_ = syscall.Connect(descriptor, &syscall.SockaddrInet4{Port: target.Port, Addr: [4]byte(target.IP.To4())}) // The read reports the outcome.
 		require.NoError(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
 		_, err = socket.Read(make([]byte, 1))
 		require.ErrorIs(t, err, syscall.ECONNRESET)
-	})
-	requireResponse()
+	}
 }
 
 // exhaustDescriptors leaves the process without a free descriptor until the test ends.

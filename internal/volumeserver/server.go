@@ -64,6 +64,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		config: config, disks: disks, auth: environment.Auth, readCache: readcache.New(config.ReadCacheSize),
 		uploadBuffers: uploadBuffers, readBuffers: bufferpool.NewBudget(config.getReadMemory()),
 	}
+	environment.Admission.WatchReadMemory(s.readBuffers)
 	registerMemoryMetrics(environment.Metrics, s.uploadBuffers, s.readBuffers, s.readCache)
 	s.metrics = blobapi.NewMetrics(environment.Metrics, "volume")
 	s.redirector = httpapi.Redirector{Auth: environment.Auth, Version: environment.Version}
