@@ -11,6 +11,13 @@
 | `/submit?contentType=` restricted nothing | Unknown parameters pass | 400 |
 | A range that ended beyond 2^63 got 416 | net/http parses 63 bits | The position is limited first |
 
+A model tester of these fixes found two faults in them:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A form of 24 MiB of negative numbers took 80 s instead of 0.7 s through a gateway | Each line that began with `-` ended a read, and became an HTTP chunk | Only a line that begins with the delimiter does |
+| A conditional `DELETE` erased a file that failed its condition, in 53 of 2,400 races with its upload | An absent file met every condition, and the upload committed before the delete | Only a deleted file does. An id without a file gets 404, and stays usable |
+
 The broken pipe of a refused form is in [bug-stalled-downloads](bug-stalled-downloads.md).
 
 **Tests.** internal/blobapi/form_test.go, whose 5,000 seeded forms check that content is never altered; `TestRequests` (test/frontdoor).

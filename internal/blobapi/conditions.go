@@ -9,13 +9,14 @@ import (
 )
 
 // checkConditions evaluates the conditional headers of a delete (RFC 9110, section 13.1).
-// An absent file meets them, so that a delete can be repeated.
+// A deleted file meets them, so that a delete can be repeated. Any other absent file is an error,
+// because its upload could commit between this check and the delete.
 func (h *Handler) checkConditions(r fileRequest) (isMet bool, err error) {
 	if len(r.Header["If-Match"])+len(r.Header["If-None-Match"])+len(r.Header["If-Unmodified-Since"]) == 0 {
 		return true, nil
 	}
 	file, err := h.Backend.OpenFile(r.Context(), r.id, Range{})
-	if rpc.CodeOf(err) == rpc.NotFound {
+	if rpc.CodeOf(err) == rpc.NotFound && strings.HasSuffix(err.Error(), rpc.DeletedMarker) {
 		return true, nil
 	} else if err != nil {
 		return false, err

@@ -49,7 +49,9 @@ func newFormReader(body io.Reader, contentType string, memory *reservation) (*fo
 	if err != nil || boundary == "" {
 		return nil, rpc.Errorf(rpc.InvalidArgument, "Content-Type %q has no multipart boundary", contentType)
 	}
-	f := &formReader{body: formBody{source: bufio.NewReader(body), closingDelimiter: "--" + boundary + "--", memory: memory}}
+	f := &formReader{body: formBody{
+		source: bufio.NewReader(body), delimiter: []byte("\n--" + boundary), closingDelimiter: "--" + boundary + "--", memory: memory,
+	}}
 	f.parts = multipart.NewReader(&f.body, boundary)
 	return f, memory.grow(formMemory)
 }
@@ -152,6 +154,7 @@ func (f *formReader) checkEnd() error {
 type formBody struct {
 	source           *bufio.Reader
 	memory           *reservation
+	delimiter        []byte // It begins with the preceding line feed.
 	closingDelimiter string
 	// tail has the last bytes that were read: enough for closingDelimiter and padding after it.
 	tail []byte
@@ -194,9 +197,8 @@ func (b *formBody) Read(buffer []byte) (int, error) {
 // thus cannot read ahead, and isInHeaders is set for all headers and for no content.
 func (b *formBody) getReadLength(available []byte) int {
 	lineStart := 0
-	startsDashedLine := bytes.HasSuffix(b.tail, []byte("\n")) && bytes.HasPrefix(available, []byte("-"))
-	if !b.isInHeaders && !b.isLinePending && !startsDashedLine {
-		if lineStart = bytes.Index(available, []byte("\n-")) + 1; lineStart == 0 {
+	if !b.isInHeaders && !b.isLinePending && !b.continuesDelimiter(available) {
+		if lineStart = bytes.Index(available, b.delimiter) + 1; lineStart == 0 {
 			return len(available)
 		}
 	}
@@ -205,6 +207,16 @@ func (b *formBody) getReadLength(available []byte) int {
 		return len(available)
 	}
 	return lineStart + lineLength
+}
+
+// continuesDelimiter reports whether a delimiter begins in tail and ends in available.
+func (b *formBody) continuesDelimiter(available []byte) bool {
+	index := bytes.LastIndexByte(b.tail, '\n')
+	if index < 0 {
+		return false
+	}
+	rest, isPrefix := bytes.CutPrefix(b.delimiter, b.tail[index:])
+	return isPrefix && bytes.HasPrefix(available, rest)
 }
 
 // replaceControlCharacters takes the bytes that were read last, and keeps their line break.

@@ -81,3 +81,21 @@ func TestControlCharactersAreReplacedInNamesAndNeverInContent(t *testing.T) {
 		}))
 	}
 }
+
+// A gateway sends each read as one HTTP chunk.
+func TestLinesThatAreNoDelimiterDoNotEndReads(t *testing.T) {
+	for _, line := range []string{"-1\n", "--\r\n", "--a\n", "\n"} {
+		expected := strings.Repeat(line, 100_000)
+		memory := &reservation{budget: bufferpool.NewBudget(bufferpool.Unlimited)}
+		form, err := newFormReader(strings.NewReader(formatPart("filename=a", expected)+"--b--"), "multipart/form-data; boundary=b", memory)
+		require.NoError(t, err)
+		part, err := form.findFile()
+		require.NoError(t, err)
+		readCount, buffer := 0, make([]byte, 64<<10)
+		for ; err == nil; readCount++ {
+			_, err = part.content.Read(buffer)
+		}
+		require.ErrorIs(t, err, io.EOF)
+		require.Less(t, readCount, len(expected)/1000, "line %q", line)
+	}
+}

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	errDeleted = rpc.Errorf(rpc.NotFound, "the file is deleted")
+	errDeleted = rpc.Errorf(rpc.NotFound, rpc.DeletedMarker)
 	// errNotInMap is also the error for a wrong cookie, so that a read reveals nothing about the key.
 	errNotInMap = rpc.Errorf(rpc.NotFound, "the file is deleted, was never imported, or has another cookie")
 	// errMapDeleted says nothing about the file: an importer deletes a map when it has published the next.

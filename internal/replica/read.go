@@ -119,7 +119,7 @@ func (r *Replica) isLive(key uint32, digest storage.Digest) bool {
 
 func newNotFoundError(state protocol.FileState) error {
 	if state == protocol.FileState_FILE_STATE_DELETED {
-		return rpc.Errorf(rpc.NotFound, "the file is deleted")
+		return rpc.Errorf(rpc.NotFound, rpc.DeletedMarker)
 	}
 	return rpc.Errorf(rpc.NotFound, "the file was never saved")
 }

@@ -40,6 +40,9 @@ const (
 // SealedMarker is in the text of every Sealed error. Over HTTP, only it tells Sealed from Unavailable.
 const SealedMarker = "assign a new file id"
 
+// DeletedMarker ends the text of a NotFound error only if a committed delete is its cause.
+const DeletedMarker = "the file is deleted"
+
 const overloadedPrefix = "overloaded: "
 
 // HTTPStatus returns the status that reports c.

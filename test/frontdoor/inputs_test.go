@@ -271,6 +271,13 @@ func testConditionalDelete(c caller) {
 		c.send("DELETE", f.getURL(), "", bearer(c.Token, "If-Match", etag)...).expect(202, "")
 		f.get().expect(404, "")
 	}
+	// A delete of an unused id could commit after its upload, whose file no condition was checked against.
+	unused := c.assign("")
+	for _, condition := range [][]string{{"If-Match", `"other"`}, {"If-None-Match", "*"}} {
+		c.send("DELETE", unused.getURL(), "", bearer(c.Token, condition...)...).expect(404, "never saved")
+	}
+	unused.put("x").expect(201, "")
+	unused.get().expectContent(200, "x")
 }
 
 func testRangeBeyond63Bits(c caller) {
