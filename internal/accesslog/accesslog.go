@@ -21,6 +21,9 @@ import (
 // queueLength is about half a second of a busy node's requests.
 const queueLength = 16384
 
+// closeTimeout keeps a blocked file from delaying the exit of the process.
+const closeTimeout = 2 * time.Second
+
 // Record is one line. It has neither the query nor Authorization, which may hold a token.
 type Record struct {
 	Time   time.Time `json:"time"`
@@ -124,9 +127,18 @@ func (l *Log) writeBatch(batch []byte) error {
 	return err
 }
 
-// Close writes the queued records.
+// Close writes the queued records, and waits for that up to closeTimeout.
 func (l *Log) Close() error {
 	l.stop()
-	l.writer.Wait()
-	return l.file.Load().Close()
+	closeErr := make(chan error, 1)
+	go func() {
+		l.writer.Wait()
+		closeErr <- l.file.Load().Close()
+	}()
+	select {
+	case err := <-closeErr:
+		return err
+	case <-time.After(closeTimeout):
+		return fmt.Errorf("access log: the queued records were not written to %s within %s", l.path, closeTimeout)
+	}
 }
