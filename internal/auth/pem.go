@@ -27,6 +27,8 @@ func readPEM(path string) ([]byte, error) {
 			markerCount++
 		}
 	}
+	// A block whose first line is damaged still has its last.
+	markerCount = max(markerCount, bytes.Count(text, []byte("\n-----END")))
 	if blockCount < markerCount {
 		return nil, fmt.Errorf("%s is truncated or damaged: %d of its %d PEM blocks are complete", path, blockCount, markerCount)
 	}

@@ -23,3 +23,16 @@ func TestKeyFileIsReadWholeOrRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, keys, 2)
 }
+
+func TestKeyFileWithADamagedBeginLineIsRefused(t *testing.T) {
+	path, text := filepath.Join(t.TempDir(), "token.key"), EncodeKeys([]*Key{GenerateKey(), GenerateKey()})
+	for _, blockOffset := range []int{0, len(text) / 2} {
+		for index := range bytes.IndexByte(text, '\n') + 1 {
+			damaged := bytes.Clone(text)
+			damaged[blockOffset+index] = '#'
+			require.NoError(t, os.WriteFile(path, damaged, 0o600))
+			_, err := ReadKeys(path)
+			require.ErrorContains(t, err, "truncated or damaged", "offset %d", blockOffset+index)
+		}
+	}
+}
