@@ -44,18 +44,32 @@ func openSession(ctx context.Context, flags *config.Connection) (*session, error
 	return s, nil
 }
 
-// tryNodes calls attempt for one node after another, while the error is specific to the node.
-func (s *session) tryNodes(ctx context.Context, attempt func(ctx context.Context, address string) error) (err error) {
+// tryNodes calls attempt for one node after another, while the error is specific to the node. A node that missed
+// a key rotation refuses valid tokens, so Unauthenticated is the result only if half of the nodes report it.
+func (s *session) tryNodes(ctx context.Context, attempt func(ctx context.Context, address string) error) error {
+	var refusal, failure error
+	refusedAddresses, failedAddresses := make(map[string]bool), make(map[string]bool)
 	for range s.addresses {
+		address := s.addresses[s.current]
 		attemptCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		err = attempt(attemptCtx, s.addresses[s.current])
+		err := attempt(attemptCtx, address)
 		cancel()
-		if !rpc.CodeOf(err).IsNodeSpecific() || ctx.Err() != nil {
-			break
+		switch code := rpc.CodeOf(err); {
+		case ctx.Err() != nil:
+			return err
+		case code == rpc.Unauthenticated:
+			refusal, refusedAddresses[address] = err, true
+		case code.IsNodeSpecific():
+			failure, failedAddresses[address] = err, true
+		default:
+			return err
 		}
 		s.current = (s.current + 1) % len(s.addresses)
 	}
-	return err
+	if len(refusedAddresses) >= len(failedAddresses) {
+		return refusal
+	}
+	return failure
 }
 
 func callProcedure[Request, Response any](
