@@ -16,3 +16,7 @@ test-media: ## Open stored media and pages in a browser (Linux, root, npm, chrom
 .PHONY: test-differences
 test-differences: ## Check the documented differences from SeaweedFS (Linux, root, weed on PATH)
 	SMALTI_TEST_PRIVILEGED=1 $(FRONT_DOOR_TEST) -run TestDifferences
+
+.PHONY: test-long-uploads
+test-long-uploads: ## Send uploads of over two minutes through each single fault and a rolling restart (3 minutes; Linux, root, nft, ip)
+	SMALTI_TEST_PRIVILEGED=1 go test -count=1 -parallel=9 -v -run TestLongUploads ./test/frontdoor

@@ -21,11 +21,17 @@ const deployedMetadataNodeCount = 5
 // fixed addresses, so the test needs a network namespace; see RunInNamespaces.
 func Deploy(t testing.TB, binary string, racks []string) *Cluster {
 	t.Helper()
+	return DeployInSubnet(t, binary, racks, 0)
+}
+
+// DeployInSubnet is Deploy with the addresses 127.*.subnet.*, so that several clusters can share a network namespace.
+func DeployInSubnet(t testing.TB, binary string, racks []string, subnet int) *Cluster {
+	t.Helper()
 	return deploy(t, binary, racks, func(role string, index int) string {
 		if role == RoleMetadata {
-			return fmt.Sprintf("127.1.0.%d:9333", index+1)
+			return fmt.Sprintf("127.1.%d.%d:9333", subnet, index+1)
 		}
-		return fmt.Sprintf("127.2.0.%d:9400", index+1)
+		return fmt.Sprintf("127.2.%d.%d:9400", subnet, index+1)
 	})
 }
 

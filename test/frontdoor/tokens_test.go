@@ -130,8 +130,11 @@ func (d *deployment) testLending(t *testing.T) {
 	}
 	strict := d.NewGateway(1)
 	strict.Environment = nil // It has only the settings that "smalti init" writes.
-	cluster.Restart(strict)
+	overridden := d.NewGateway(2)
+	addFlags(overridden, "--lend-token", "--require-token")
+	cluster.Restart(strict, overridden)
 	for _, request := range requests {
+		c.send(request[0], overridden.URL(request[1]), "").expect(401, "with --require-token")
 		c.send(request[0], strict.URL(request[1]), "").expect(401, "without --lend-token")
 	}
 	d.connect(t, strict.URL("")).save(makeContent(photoSize)).get().expect(200, "")
