@@ -11,6 +11,8 @@ continues in a new segment. The journal and the catalog are read page by page, a
 Rejected: overwriting the bad page, which destroys its records if the fault is transient; and skipping it, since a file system may zero the rest of the last block when a file grows.
 
 **Also examined.** A bad sector under the header of an index now causes a rewrite of the index.
+A model tester of this fix found two more cases. A new segment under a running compaction gave `sync_file_range` a negative length, which failed the disk. And an unreadable
+record stopped all hole punching, so a full disk had no space for its repair; the chunks of deleted files are now freed regardless. `readfault_test.go` has both.
 
 **Tests.** `TestBadSectorAtTheEndOfALogStartsASegment`, `TestBadSectorInAReplayCostsOnlyItsFiles` and `TestJournalIsKeptUntilItsFilesAreInTheLog`.
 

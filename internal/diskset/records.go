@@ -74,7 +74,12 @@ func (d *directory) storeRecords(disk *storage.Disk, file *recordsFile) {
 	}
 	disk.Guard().Probe()                // A directory that was emptied must stay empty.
 	encoded, _ := json.Marshal(records) // Strings and booleans always encode.
-	if vfs.WriteFileAtomic(disk.Guard(), filepath.Join(d.path, recordsFileName), append(encoded, '\n')) != nil {
+	path := filepath.Join(d.path, recordsFileName)
+	err := vfs.WriteFileAtomic(disk.Guard(), path, append(encoded, '\n'))
+	if vfs.ClassifyError(err) == vfs.ClassNoSpace {
+		err = vfs.OverwriteJSON(disk.Guard(), path, encoded)
+	}
+	if err != nil {
 		file.retryTime = time.Now().Add(minRetryDelay) // Any error but a shortage has failed the disk.
 		return
 	}

@@ -153,7 +153,7 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 			break
 		}
 	}
-	if err == nil && reportedCount == 0 {
+	if err == nil && reportedCount == 0 && !t.replica.Volume().MayLackFiles {
 		err = t.replica.Store().ReleaseUnscannedRanges()
 	}
 	return plan.interval, err

@@ -167,7 +167,9 @@ func (m *Manager) loadDisk(d *disk) {
 	opened, stores := m.openCatalog(d.Disk), map[storage.ReplicaID]*storage.ReplicaStore{}
 	loadErr := d.lineage.load(d.Disk)
 	generation := d.lineage.truncateAfter(opened.GetGeneration())
-	if err := errors.Join(loadErr, d.lineage.store(d.Disk), opened.StartGeneration(generation)); err != nil {
+	storeErr := d.lineage.store(d.Disk)
+	startErr := opened.StartGeneration(generation)
+	if err := errors.Join(loadErr, storeErr, startErr, d.lineage.recordCatalogResult(d.Disk, opened.GetGeneration(), startErr)); err != nil {
 		m.config.Logger.Warn("start a generation of the disk", "disk", d.Directory(), "error", err)
 	}
 	for _, store := range d.ListReplicas() {

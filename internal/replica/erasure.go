@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -83,7 +84,13 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 	var stored, uncommitted storage.Bitmap
 	// A volume is dropped only once no replica has such files.
 	if isDropped := len(states.Volume.GetReplicas()) == 0; !isDropped {
-		if stored, _, err = store.ListKeys(); err != nil {
+		listKeys := store.ListKeys
+		if states.Volume.IsRebuilt() { // No move has shown that other replicas have the files that a read fault hides.
+			listKeys = store.ListAllKeys
+		}
+		if stored, _, err = listKeys(); errors.Is(err, storage.ErrClosed) && !slices.Contains(d.ListReplicas(), store) {
+			return nil // It was retired twice, or its disk is closed.
+		} else if err != nil {
 			return err
 		}
 		uncommitted = stored.Subtract(states.Committed).Subtract(states.Deleted)

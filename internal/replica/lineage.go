@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
@@ -46,6 +45,8 @@ type lineageRecord struct {
 	DivergenceSlot uint64 `json:"divergence_slot"`
 	// DivergedVolumes have held bits that prove nothing about this copy, until their files are compared.
 	DivergedVolumes []uint32 `json:"diverged_volumes"`
+	// FullCatalogGeneration is the generation of a catalog that had no space for a later one, or 0.
+	FullCatalogGeneration uint64 `json:"full_catalog_generation,omitempty"`
 }
 
 type lineageFile struct {
@@ -72,11 +73,23 @@ func (l *lineage) load(disk *storage.Disk) error {
 func (l *lineage) truncateAfter(catalogGeneration uint64) (generation uint64) {
 	l.update(func(r *lineageRecord) {
 		generation = r.Generations[len(r.Generations)-1]
-		if keptCount := slices.Index(r.Generations, catalogGeneration) + 1; catalogGeneration != 0 {
+		if keptCount := slices.Index(r.Generations, catalogGeneration) + 1; catalogGeneration != 0 && catalogGeneration != r.FullCatalogGeneration {
 			r.Generations = append(r.Generations[:keptCount], generation)
 		}
 	})
 	return generation
+}
+
+// recordCatalogResult stores whether the catalog, which has catalogGeneration, has missed the new one because startErr is a lack of space.
+func (l *lineage) recordCatalogResult(disk *storage.Disk, catalogGeneration uint64, startErr error) error {
+	if vfs.ClassifyError(startErr) != vfs.ClassNoSpace {
+		catalogGeneration = 0
+	}
+	l.mutex.Lock()
+	l.isDirty = l.isDirty || l.record.FullCatalogGeneration != catalogGeneration
+	l.record.FullCatalogGeneration = catalogGeneration
+	l.mutex.Unlock()
+	return l.store(disk)
 }
 
 // isReplaced reports whether the disk has the intact record of another generation.
@@ -112,7 +125,7 @@ func (l *lineage) store(disk *storage.Disk) error {
 	path := filepath.Join(disk.Directory(), lineageFileName)
 	err := vfs.WriteFileAtomic(disk.Guard(), path, append(encoded, '\n'))
 	if vfs.ClassifyError(err) == vfs.ClassNoSpace {
-		err = overwriteJSON(disk.Guard(), path, encoded)
+		err = vfs.OverwriteJSON(disk.Guard(), path, encoded)
 	}
 	if err != nil {
 		l.update(func(*lineageRecord) {})
@@ -120,30 +133,6 @@ func (l *lineage) store(disk *storage.Disk) error {
 		l.wasStored.Store(true)
 	}
 	return err
-}
-
-// overwriteJSON durably replaces the JSON text in an existing file, within its allocated blocks. A text of
-// over one sector may be torn by a power loss, which the checksum of a lineage detects.
-func overwriteJSON(system vfs.FS, path string, encoded []byte) error {
-	file, err := system.OpenFile(path, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	size, err := file.Size()
-	if err != nil {
-		return err
-	}
-	padded := bytes.Repeat([]byte{' '}, max(int(size), len(encoded)))
-	// If the file cannot grow, it keeps its previous text.
-	if _, err := file.WriteAt(padded[size:], size); err != nil {
-		return err
-	}
-	copy(padded, encoded)
-	if _, err := file.WriteAt(padded, 0); err != nil {
-		return err
-	}
-	return file.Sync()
 }
 
 func (l *lineage) update(change func(*lineageRecord)) {

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,5 +41,17 @@ func TestFullDiskStoresItsGeneration(t *testing.T) {
 		require.Len(t, generations, expectedCount)
 		memory.SetCapacity(0)
 		memory.Crash(vfs.DropUnsynced)
+	}
+}
+
+func TestFullCatalogIsNotTakenForAnOlderBackup(t *testing.T) {
+	opened := openMemoryDisk(t, vfs.NewMemory(1))
+	var catalogGeneration uint64
+	for expectedCount := 1; expectedCount <= 4; expectedCount++ {
+		var l lineage
+		require.NoError(t, l.load(opened))
+		catalogGeneration = cmp.Or(catalogGeneration, l.truncateAfter(catalogGeneration))
+		require.NoError(t, l.recordCatalogResult(opened, catalogGeneration, syscall.ENOSPC))
+		require.Len(t, l.listGenerations(), expectedCount)
 	}
 }

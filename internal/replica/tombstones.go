@@ -13,6 +13,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/session"
 	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // A delete is acknowledged only once two catalogs have synced its tombstone. So
@@ -134,7 +135,14 @@ func (m *Manager) persistTombstone(ctx context.Context, file uint64) error {
 		return fmt.Errorf("the metadata nodes have not confirmed the delete of key %d of volume %d", key, volume)
 	}
 	r.disk.catalog.AddTombstones(volume, []uint32{key}) // A concurrent markDeleted may not have done so yet.
-	return r.disk.tombstoneSyncs.waitForSync(ctx)
+	if err := r.disk.tombstoneSyncs.waitForSync(ctx); vfs.ClassifyError(err) != vfs.ClassNoSpace {
+		return err
+	}
+	// A rebuild also reads the tombstones of the store.
+	_, err = async.Await(ctx, func(done func(struct{}, error)) {
+		r.disk.Tasks().Go(func() { done(struct{}{}, r.store.PersistDelete(key)) })
+	})
+	return err
 }
 
 func (m *Manager) persistDrop(ctx context.Context, volume uint32) error {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
@@ -52,4 +53,15 @@ func (s *readFaultSet) recordFault(id copyID) time.Duration {
 	}
 	s.faults[id] = readFault{fault.firstTime, now}
 	return now.Sub(fault.firstTime)
+}
+
+// listEvidenceKeys returns the keys of store for a recovery, which takes any other key for one that the replica never had.
+func listEvidenceKeys(store *storage.ReplicaStore) (stored, tombstones storage.Bitmap, err error) {
+	if err = store.Disk().CheckJournalsReplayed(); err == nil {
+		if stored, tombstones, err = store.ListAllKeys(); !errors.Is(err, storage.ErrUnscanned) {
+			return stored, tombstones, err
+		}
+	}
+	return nil, nil, rpc.Errorf(rpc.Unavailable, "the files of replica %v in %s cannot all be listed: %v; try again, or stop this server until the recovery is done",
+		store.ID(), store.Disk().Directory(), err)
 }

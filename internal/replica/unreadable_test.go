@@ -69,3 +69,22 @@ func TestDisplacedCopyHasTheBlocksAfterACorruptOne(t *testing.T) {
 	clear(content[16<<10 : 32<<10])
 	require.Equal(t, content, kept.Bytes())
 }
+
+func TestRecoveryGetsNoListingThatAReadFaultHasShortened(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	createStoreWithFile(t, memory, []byte("saved"))
+	killed := memory.Clone()
+	killed.SetHook(func(operation vfs.Operation, name string) error {
+		if name != "/disk/7-1.1.data" {
+			return nil
+		}
+		return failReads(operation, name)
+	})
+	store := openMemoryDisk(t, killed).ListReplicas()[0]
+	_, _, err := listEvidenceKeys(store)
+	require.ErrorContains(t, err, "cannot all be listed")
+	killed.SetHook(nil)
+	stored, _, err := listEvidenceKeys(store)
+	require.NoError(t, err)
+	require.True(t, stored.Contains(1))
+}

@@ -17,6 +17,13 @@ func (p *Planner) PlanPart(sizeBytes uint64) (*metadata.NewVolume, error) {
 				return d.getPlacementHealth() == Unreachable && d.getBytesAvailableForMove() > sizeBytes
 			}, (*disk).getUtilization)
 		}
+		if chosen == nil && sizeBytes == 0 {
+			// An empty part only records deletes, which must work on full disks.
+			if chosen = p.chooseDisk(p.disks, disks, func(d *disk) bool { return d.getPlacementHealth() == Reachable }, (*disk).getUtilization); chosen != nil {
+				disks, part.Replicas = append(disks, chosen), append(part.Replicas, chosen.reserve(0, chosen.ReservedBytes+chosen.headroomBytes))
+				continue
+			}
+		}
 		if chosen == nil {
 			return nil, ErrNoTarget
 		}

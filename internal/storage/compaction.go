@@ -358,7 +358,7 @@ func (c *compaction) startWriteback() error {
 	segments, end := r.segments, alignDown(r.tail.offset())
 	r.mutex.RUnlock()
 	start := c.writebackEnd
-	if c.writebackEnd = end; start == end || len(segments) == 0 {
+	if c.writebackEnd = end; start >= end || len(segments) == 0 {
 		return nil
 	}
 	return segments[len(segments)-1].records.startWriteback(start, end-start)

@@ -82,6 +82,7 @@ type Disk struct {
 	disposer disposer
 	// retainedJournals are the names that load has found or made; see retainedjournal.go.
 	retainedJournals []string
+	salvagedCount    atomic.Int64
 	// tasks has the timers and the background goroutines of the replicas and the journal.
 	tasks async.Tracker
 

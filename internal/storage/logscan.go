@@ -81,8 +81,8 @@ func (r *ReplicaStore) findMarker(s *segmentFile, from, end location, skip func(
 	return end, nil
 }
 
-// visitRecord visits the keys of a record unless its payload is torn or unreadable. A file
-// with a corrupt block is visited: it was acknowledged, and its other blocks may be their last copy.
+// visitRecord visits the keys of a record unless its payload is torn. A file with a corrupt
+// or unreadable block is visited: it may have been acknowledged, and its other blocks may be their last copy.
 func (r *ReplicaStore) visitRecord(rec *record, visit logVisitor, skip func(byteRange)) (isComplete bool, err error) {
 	h := rec.header
 	if !h.kind().isFile() && h.kind() != kindTombstones {
@@ -96,6 +96,8 @@ func (r *ReplicaStore) visitRecord(rec *record, visit logVisitor, skip func(byte
 		err = r.readPayload(rec, 0, payload)
 	}
 	switch {
+	case errors.Is(err, ErrUnreadable) && h.kind().isFile() && r.canIndexUnverified(rec):
+		return true, visit(rec.location, h.key(), r.disk.makeStoredEntry(h, rec.location))
 	case errors.Is(err, ErrUnreadable):
 		skip(byteRange{rec.location, int64(h.recordLength())})
 		return false, nil
@@ -112,6 +114,13 @@ func (r *ReplicaStore) visitRecord(rec *record, visit logVisitor, skip func(byte
 		err = visit(rec.location, binary.LittleEndian.Uint32(payload)&MaxKey, entry{state: stateDeleted})
 	}
 	return true, err
+}
+
+// canIndexUnverified reports whether the log has the whole length of rec, and rec cannot be a compaction's torn copy of an intact record.
+func (r *ReplicaStore) canIndexUnverified(rec *record) bool {
+	first := r.segments[0]
+	size, err := first.records.getSize()
+	return err == nil && rec.location+location(rec.header.recordLength()) <= makeLocation(first.number, size)
 }
 
 // hasUnwrittenSector reports whether an invalid block of payload overlaps a sector of zeros, which is what a torn append leaves.

@@ -37,16 +37,43 @@ func (r *ReplicaStore) punchAllGarbage() error {
 		writerChunks = append(writerChunks, w.listChunkPagesLocked()...)
 		w.mutex.Unlock()
 	}
-	var files []keyedEntry
+	var files, deletedFiles []keyedEntry
 	err := r.scanAllEntries(func(key uint32, e entry) {
 		if e.state == stateStored {
 			files = append(files, keyedEntry{key, e})
+		} else if e.state == stateDeleted && e.chunkPageCount > 0 {
+			deletedFiles = append(deletedFiles, keyedEntry{key, e})
 		}
 	})
 	if err != nil {
 		return err
 	}
-	return r.punchAround(files, writerChunks, recordsEnd, chunksEnd)
+	if err := r.punchAround(files, writerChunks, recordsEnd, chunksEnd); !errors.Is(err, ErrUnreadable) {
+		return err
+	}
+	// An unreadable record may list any chunk that no other does, and its repair needs space.
+	return r.punchChunksOf(deletedFiles)
+}
+
+// punchChunksOf frees the chunks of those deleted files whose record is readable.
+func (r *ReplicaStore) punchChunksOf(deletedFiles []keyedEntry) error {
+	r.filesMutex.Lock()
+	defer r.filesMutex.Unlock()
+	for index := range deletedFiles {
+		_, chunks, err := r.listRanges(deletedFiles[index : index+1])
+		if err != nil && !errors.Is(err, ErrUnreadable) {
+			return err
+		}
+		for _, pages := range chunks {
+			_ = r.freeChunkPages(pages) // After an error, the pages remain as garbage.
+		}
+	}
+	for _, s := range r.segments { // An earlier call may have freed the same pages.
+		if _, err := r.measureFile(&s.chunks); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // punchAround frees the ranges before recordsEnd and chunksEnd that belong to neither files nor writerChunks.

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"math"
 	"strings"
 	"sync/atomic"
@@ -242,4 +243,54 @@ func TestFileStaysOpenUntilItsWritesAreSynced(t *testing.T) {
 	require.NoError(t, written.sync())
 	require.NoError(t, disk.newCachedFile("third").create())
 	require.Nil(t, written.file)
+}
+
+func TestReplayIndexesAFileWithAnUnreadableBlock(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	content := mustStore(t, openReplica(t, memory), 1, 100_000)
+	r := openReplica(t, newBadRangeFS(crashClone(memory, vfs.KeepUnsynced), &badRange{testSegmentPath, 12 * vfs.PageSize, 13 * vfs.PageSize}))
+	reader, err := r.Open(1)
+	require.NoError(t, err)
+	defer reader.Close()
+	block, err := reader.NextBlock(0, 100)
+	require.NoError(t, err)
+	require.Equal(t, content[:100], block)
+	mustStore(t, r, 2, 100)
+}
+
+func (f badRangeFile) StartWriteback(_, length int64) error {
+	if length < 0 {
+		return syscall.EINVAL
+	}
+	return nil
+}
+
+func TestCompactionContinuesAfterABadSectorHasStartedASegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := openReplica(t, newBadRangeFS(vfs.NewMemory(1), nil))
+		files, stepCount := storeFiles(t, r, 10, 200_000), 0
+		require.NoError(t, r.Compact(t.Context(), func(context.Context, int) error {
+			if stepCount++; stepCount == 4 {
+				r.abandonLastSegment()
+				synctest.Wait()
+			}
+			return nil
+		}))
+		requireFiles(t, r, files)
+	})
+}
+
+func TestUnreadableRecordDoesNotKeepAFullDiskFull(t *testing.T) {
+	system := newBadRangeFS(vfs.NewMemory(1), nil)
+	system.SetCapacity(8 << 20)
+	r := openReplica(t, system)
+	files := fillDisk(t, r, 1<<20)
+	require.NoError(t, r.Delete([]uint32{1, 2}))
+	system.fault.Store(&badRange{testSegmentPath, 0, 1})
+	require.ErrorIs(t, r.Compact(t.Context(), nil), ErrUnreadable)
+	_, err := storeFile(r, Upload{Key: 0, Mode: Replace}, files[0])
+	require.NoError(t, err)
+	delete(files, 1)
+	delete(files, 2)
+	requireFiles(t, r, files)
 }

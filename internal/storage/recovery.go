@@ -72,7 +72,7 @@ func (r *ReplicaStore) removeIndex(cause error) error {
 func (r *ReplicaStore) redoWrites(entries []journalEntry, start location, retainJournal func()) error {
 	for _, e := range entries {
 		if s, err := r.findSegment(e.location); err == nil && e.location >= start {
-			if err := s.records.writeAt(e.location.offset(), e.records); errors.Is(err, ErrUnreadable) {
+			if err := s.records.writeAt(e.location.offset(), e.records); errors.Is(err, ErrUnreadable) || errors.Is(err, ErrNoSpace) {
 				retainJournal()
 			} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err

@@ -114,8 +114,10 @@ func (r *ReplicaStore) countKeptTombstonesLocked() int {
 }
 
 // ListKeys returns the keys that hold a file, and those that have a tombstone.
-func (r *ReplicaStore) ListKeys() (stored, deleted Bitmap, err error) {
-	err = r.scanEntries(func(key uint32, e entry) {
+func (r *ReplicaStore) ListKeys() (stored, deleted Bitmap, err error) { return listKeys(r.scanEntries) }
+
+func listKeys(scan func(visit func(key uint32, e entry)) error) (stored, deleted Bitmap, err error) {
+	err = scan(func(key uint32, e entry) {
 		switch e.state {
 		case stateStored:
 			stored.Add(key)

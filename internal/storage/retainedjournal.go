@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -12,7 +13,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
-// A journal is retained if a read fault, in it or in a log, has kept recovery from repeating all its writes. The logs
+// A journal is retained if a read fault or a full disk has kept recovery from repeating all its writes. The logs
 // may then reuse its locations. So its files are appended anew, once all of it is readable, and only then is it removed.
 const (
 	retainedJournalPrefix = journalFileName + "-retained-"
@@ -27,10 +28,22 @@ func (d *Disk) retainJournal() error {
 	return d.options.FS.Rename(filepath.Join(d.options.Directory, journalFileName), filepath.Join(d.options.Directory, name))
 }
 
+// CheckJournalsReplayed fails while a retained journal may have files that the replicas lack.
+func (d *Disk) CheckJournalsReplayed() error {
+	if int(d.salvagedCount.Load()) < len(d.retainedJournals) {
+		return fmt.Errorf("%s* cannot be replayed", filepath.Join(d.options.Directory, retainedJournalPrefix))
+	}
+	return nil
+}
+
 // salvageJournal calls appendRetainedFiles now, and with a growing delay until that succeeds.
 func (d *Disk) salvageJournal(name string, retryDelay time.Duration) {
 	err := d.appendRetainedFiles(filepath.Join(d.options.Directory, name))
-	if err == nil || errors.Is(err, fs.ErrNotExist) || d.Err() != nil {
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		d.salvagedCount.Add(1)
+		return
+	}
+	if d.Err() != nil {
 		return
 	}
 	d.options.Logger.Warn("keeping a journal that cannot be replayed", "name", name, "retry_delay", retryDelay, "error", err)

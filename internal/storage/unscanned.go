@@ -30,6 +30,11 @@ func (r *ReplicaStore) checkFullyScanned() error {
 	return nil
 }
 
+// ListAllKeys is ListKeys for a caller that takes the absence of a key as evidence. It fails with ErrUnscanned if a read fault may hide one.
+func (r *ReplicaStore) ListAllKeys() (stored, deleted Bitmap, err error) {
+	return listKeys(r.scanAllEntries)
+}
+
 // rescanRanges adds the records that have become readable to the entries. It requires filesMutex.
 func (r *ReplicaStore) rescanRanges() error {
 	if len(r.unscannedRanges) == 0 {

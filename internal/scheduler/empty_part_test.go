@@ -1,0 +1,19 @@
+package scheduler
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEmptyPartIsPlacedOnFullDisks(t *testing.T) {
+	f := newFixture(t, 3)
+	for server := range uint32(3) {
+		f.reportFreeBytes(server+1, 0)
+	}
+	_, err := f.newPlanner().PlanPart(1)
+	require.ErrorIs(t, err, ErrNoTarget)
+	part, err := f.newPlanner().PlanPart(0)
+	require.NoError(t, err)
+	require.Len(t, part.Replicas, 3)
+}
