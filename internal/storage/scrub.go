@@ -74,21 +74,25 @@ func (r *ReplicaStore) ListKeysAtRisk() (keys Bitmap, err error) {
 	}
 	var chunkedKeys Bitmap
 	var missingBytes int64
+	var chunkedFiles []keyedEntry
 	err = r.scanEntriesLocked(func(key uint32, e entry) {
 		if e.state == stateStored && e.location.offset()+int64(e.recordLength) > sizes[e.location.segment()] {
 			keys.Add(key)
 		}
 		if e.state == stateStored && e.chunkPageCount > 0 {
 			chunkedKeys.Add(key)
+			chunkedFiles = append(chunkedFiles, keyedEntry{key, e})
 			missingBytes += int64(e.chunkPageCount) * vfs.PageSize
 		}
 	})
+	chunkFileSizes := map[uint32]int64{}
 	r.mutex.RLock()
-	defer r.mutex.RUnlock()
 	for _, s := range r.segments {
-		missingBytes -= s.chunksEnd
+		missingBytes, chunkFileSizes[s.number] = missingBytes-s.chunksEnd, s.chunksEnd
 	}
-	if missingBytes > 0 {
+	r.mutex.RUnlock()
+	// Garbage can hide a loss from the sum.
+	if missingBytes > 0 || r.mayLackLastChunks(chunkedFiles, chunkFileSizes) {
 		keys.AddAll(chunkedKeys)
 	}
 	return keys, err
