@@ -26,6 +26,9 @@ type history struct {
 	Servers []string `json:"servers,omitempty"`
 	// Votes has, for each key about which replicas disagree, what each of them has.
 	Votes map[uint64]map[string]vote `json:"votes,omitempty"`
+	// Absences has, for each vacuumed replica, the live keys of the map that it lacked in its last pass.
+	// The value is true if the replica is known to have had a vacuum since the key was imported.
+	Absences map[string]map[uint64]bool `json:"absences,omitempty"`
 	// IsVerified is set once all replicas were final, or the operator has switched the volume without the others.
 	IsVerified bool `json:"isVerified,omitempty"`
 }
@@ -48,7 +51,7 @@ type vacuum struct {
 }
 
 func decodeHistory(encoded []byte, collection string) (history, error) {
-	h := history{Collection: collection, Replicas: map[string]replicaRecord{}, Votes: map[uint64]map[string]vote{}}
+	h := history{Collection: collection, Replicas: map[string]replicaRecord{}, Votes: map[uint64]map[string]vote{}, Absences: map[string]map[uint64]bool{}}
 	if len(encoded) > 0 {
 		if err := json.Unmarshal(encoded, &h); err != nil {
 			return h, fmt.Errorf("decode the history of the import: %w", err)

@@ -118,6 +118,7 @@ func closeReplicas(replicas []replica) {
 func (p *pass) run(ctx context.Context, replicas []replica, failures []error) (outcome, error) {
 	for _, r := range replicas {
 		p.removeVacuumedFiles(r)
+		p.removeFilesWithoutReplica(r)
 		p.updateOnlySource(r)
 		p.session.SetProgress(p.history.encode())
 		if err := p.copyReplica(ctx, r); err != nil {

@@ -33,6 +33,7 @@ func (p *pass) identifyReplicas(ctx context.Context, replicas []replica) error {
 			if slices.ContainsFunc(h.Servers, func(server string) bool { return !slices.Contains(servers, server) }) {
 				h.FinalReplicas = nil
 				clear(h.Votes)
+				clear(h.Absences)
 			}
 			h.Servers, p.copyCount = servers, len(servers)
 		}
@@ -67,6 +68,7 @@ func (p *pass) isRemovedLocally(replicaName string) bool {
 func (h *history) removeReplica(name string) {
 	h.setFinal(name, false)
 	delete(h.Replicas, name)
+	delete(h.Absences, name)
 	for _, votes := range h.Votes {
 		delete(votes, name)
 	}
