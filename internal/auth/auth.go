@@ -7,6 +7,7 @@ package auth
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -91,6 +92,21 @@ func (a *Authority) IssueUploadToken(volumeID, firstKey uint32, expiresAt time.T
 // IssueBatchToken is IssueUploadToken for the ids whose hex digits have one of keyCount consecutive keys.
 func (a *Authority) IssueBatchToken(volumeID, firstKey uint32, keyCount uint8, expiresAt time.Time) string {
 	return a.sign(claims{scope: scopeUpload, expiresAt: expiresAt.Unix(), volumeID: volumeID, firstKey: firstKey, extraKeyCount: keyCount - 1})
+}
+
+// RenewUploadToken returns an upload token with the limits of token, which must be valid for the key except for its expiry.
+func (a *Authority) RenewUploadToken(token string, volumeID, baseKey uint32, expiresAt time.Time) (string, error) {
+	if !a.Enabled() {
+		return token, nil
+	}
+	verified, err := a.verify(token, scopeUpload)
+	if err != nil && !errors.Is(err, ErrExpired) {
+		return "", err
+	}
+	if verified.scope != scopeUpload || !verified.coversKey(volumeID, baseKey) {
+		return "", rpc.Errorf(rpc.PermissionDenied, "token is not an upload token for key %d of volume %d", baseKey, volumeID)
+	}
+	return GetLimits(token).Restrict(a.IssueUploadToken(volumeID, baseKey, expiresAt)), nil
 }
 
 // IssueAbandonToken returns a token with which the client that has assigned keyCount consecutive keys

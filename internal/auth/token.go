@@ -73,7 +73,7 @@ func (a *Authority) sign(c claims) string {
 	return string(text[:])
 }
 
-// verify checks a token's format, signature and expiry. It uses required only in error messages.
+// verify checks a token's format, signature and expiry. It uses required only in error messages, and returns the claims also with ErrExpired.
 func (a *Authority) verify(token string, required Scope) (claims, error) {
 	if token == "" {
 		return claims{}, rpc.Errorf(rpc.Unauthenticated, "missing token: send \"Authorization: Bearer <token>\" with scope %q", required)
@@ -107,7 +107,7 @@ func (a *Authority) verify(token string, required Scope) (claims, error) {
 		a.expiries.recordUse(c.scope, c.expiresAt, now)
 	}
 	if overdue := now.Sub(expiry); overdue > 0 && (!c.scope.isForFiles() || overdue > MaxClockSkew) {
-		return claims{}, rpc.Errorf(rpc.Unauthenticated, "%w at %s; this node's clock reads %s", ErrExpired, expiry.Format(time.RFC3339), now.Format(time.RFC3339))
+		return c, rpc.Errorf(rpc.Unauthenticated, "%w at %s; this node's clock reads %s", ErrExpired, expiry.Format(time.RFC3339), now.Format(time.RFC3339))
 	}
 	return c, nil
 }

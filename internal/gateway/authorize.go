@@ -121,8 +121,11 @@ func callMetadata[Request, Response any](
 
 // hasShortContent is false for a compressed body, and for a form, whose part may be compressed.
 func hasShortContent(r *http.Request) bool {
-	return 0 <= r.ContentLength && r.ContentLength <= maxUnverifiedLength &&
-		r.Header.Get("Content-Encoding") == "" && !strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "multipart/")
+	return 0 <= r.ContentLength && r.ContentLength <= maxUnverifiedLength && !hasEncodedBody(r)
+}
+
+func hasEncodedBody(r *http.Request) bool {
+	return r.Header.Get("Content-Encoding") != "" || strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "multipart/")
 }
 
 // uploadToken is the token that the replicas will verify.
@@ -139,12 +142,18 @@ func (a *authorizer) getUploadToken(ctx context.Context, upload *blobapi.Upload)
 		return token, nil
 	}
 	target := &protocol.UploadTarget{Volume: upload.ID.Volume, BaseKey: upload.ID.BaseKey}
+	presented := &protocol.VerifyTokenRequest{Token: upload.Token, Upload: target}
 	issueToken := func(ctx context.Context) (string, error) {
 		response, err := callMetadata(ctx, a, protocol.IssueUploadToken, target)
+		if rpc.CodeOf(err) == rpc.PermissionDenied && presented.Token != "" {
+			if renewed, err := callMetadata(ctx, a, protocol.RenewUploadToken, presented); rpc.CodeOf(err) != rpc.Unimplemented {
+				return renewed.GetToken(), err
+			}
+		}
 		return response.GetToken(), attributeRefusal(err)
 	}
 	if upload.Token != "" {
-		_, err = callMetadata(ctx, a, protocol.VerifyToken, &protocol.VerifyTokenRequest{Token: upload.Token, Upload: target})
+		_, err = callMetadata(ctx, a, protocol.VerifyToken, presented)
 		if rpc.CodeOf(err) == rpc.Unimplemented { // A metadata node of release 0.1.0.
 			return token, nil
 		}

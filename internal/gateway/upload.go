@@ -44,6 +44,11 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 	}
 	// A routine seal waits only for the uploads that a replica knows of, so a slow one must reach it before its id expires.
 	bufferingTime := max(time.Until(auth.GetExpiry(upload.Token))-httpapi.StallTimeout, minBufferingTime)
+	if hasEncodedBody(upload.Request) {
+		defer s.startAnnouncements(upload.ID, token, bufferingTime)()
+		// A replica would take the pauses of the decoded content for a stall. The stream must still start while the token is accepted.
+		bufferingTime += auth.MaxClockSkew / 2
+	}
 	return s.uploader.forwardContent(upload, bufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
 		return s.client.PutWithRenewal(ctx, client.Assignment{ID: upload.ID.String(), Token: token.text}, content, attributes, token.renew)
 	})

@@ -105,6 +105,7 @@ func (s *Server) registerProcedures() {
 	protocol.Lookup.HandleInline(server, s.serveLookup)
 	protocol.VerifyToken.Handle(server, s.serveVerifyToken)
 	protocol.IssueUploadToken.Handle(server, s.serveIssueUploadToken)
+	protocol.RenewUploadToken.Handle(server, s.serveRenewUploadToken)
 	protocol.Members.Handle(server, s.serveMembers)
 	protocol.GetNodeVersion.Handle(server, protocol.ServeNodeVersion)
 	protocol.CheckInbound.Handle(server, s.serveCheckInbound)

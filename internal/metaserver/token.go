@@ -27,6 +27,12 @@ func (s *Server) serveIssueUploadToken(_ context.Context, target *protocol.Uploa
 	return &protocol.IssueUploadTokenResponse{Token: s.environment.Auth.IssueUploadToken(target.Volume, target.BaseKey, expiresAt)}, nil
 }
 
+func (s *Server) serveRenewUploadToken(_ context.Context, request *protocol.VerifyTokenRequest) (*protocol.IssueUploadTokenResponse, error) {
+	expiresAt := time.Now().Add(s.policy.AssignLifetime)
+	token, err := s.environment.Auth.RenewUploadToken(request.Token, request.Upload.GetVolume(), request.Upload.GetBaseKey(), expiresAt)
+	return &protocol.IssueUploadTokenResponse{Token: token}, err
+}
+
 // canSignSeparately reports whether the upload token of a batch covers its separately signed ids.
 // Release 0.1.0 knows only tokens for one base key, which fid, fid_1, ... share.
 func (s *Server) canSignSeparately() bool {

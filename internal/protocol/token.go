@@ -6,6 +6,8 @@ import "github.com/mosaic-lens/smalti/internal/rpc"
 var (
 	VerifyToken      = rpc.Declare[VerifyTokenRequest, VerifyTokenResponse](140, "VerifyToken", rpc.RoleAnonymous)
 	IssueUploadToken = rpc.Declare[UploadTarget, IssueUploadTokenResponse](141, "IssueUploadToken", rpc.RoleClient)
+	// RenewUploadToken replaces an upload token that has expired since its request started.
+	RenewUploadToken = rpc.Declare[VerifyTokenRequest, IssueUploadTokenResponse](142, "RenewUploadToken", rpc.RoleAssigner)
 )
 
 // Abandon is Remove for a caller that may not delete other files. Volume servers serve it.

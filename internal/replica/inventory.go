@@ -33,7 +33,10 @@ func (m *Manager) DescribeReplicas() []session.ReplicaStatus {
 	replicas, now := m.ListReplicas(), time.Now()
 	statuses := make([]session.ReplicaStatus, len(replicas))
 	for index, r := range replicas {
-		if r.sawUpload.Swap(false) || r.uploadCount.Load() > 0 {
+		if r.sawAnnouncement.Swap(false) {
+			r.announcedUntil = now.Add(protocol.UploadAnnouncementLifetime)
+		}
+		if r.sawUpload.Swap(false) || r.uploadCount.Load() > 0 || now.Before(r.announcedUntil) {
 			r.uploadingUntil = now.Add(uploadLinger)
 		}
 		stats := r.store.GetStats()

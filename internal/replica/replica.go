@@ -32,14 +32,16 @@ type Replica struct {
 	isOriginal          atomic.Bool
 	pendingCommitCount  atomic.Int32
 
-	uploadCount    atomic.Int32
-	sawUpload      atomic.Bool
-	hasRepairHint  atomic.Bool
-	missingCount   atomic.Uint32
-	missed         missedKeys
-	finishedGrant  atomic.Uint64
-	unreported     []uint32  // Guarded by the mutex of Manager.reports.
-	uploadingUntil time.Time // Only DescribeReplicas uses it.
+	uploadCount     atomic.Int32
+	sawUpload       atomic.Bool
+	sawAnnouncement atomic.Bool
+	hasRepairHint   atomic.Bool
+	missingCount    atomic.Uint32
+	missed          missedKeys
+	finishedGrant   atomic.Uint64
+	unreported      []uint32 // Guarded by the mutex of Manager.reports.
+	// Only DescribeReplicas uses these.
+	uploadingUntil, announcedUntil time.Time
 
 	// The sets hold facts that never change, so they only grow.
 	mutex   sync.RWMutex
@@ -117,6 +119,9 @@ func (r *Replica) EndUpload() {
 	r.sawUpload.Store(true)
 	r.uploadCount.Add(-1)
 }
+
+// AnnounceUpload delays a routine seal of the volume by protocol.UploadAnnouncementLifetime.
+func (r *Replica) AnnounceUpload() { r.sawAnnouncement.Store(true) }
 
 // IsDeleted reports whether the replica knows of a tombstone for key.
 func (r *Replica) IsDeleted(key uint32) bool {

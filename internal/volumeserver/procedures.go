@@ -25,6 +25,20 @@ func (s *Server) registerProcedures(server *rpc.Server) {
 	protocol.Get.HandleInline(server, s.handleGet)
 	protocol.Remove.Handle(server, s.handleRemove)
 	protocol.Abandon.Handle(server, s.handleAbandon)
+	protocol.AnnounceUpload.Handle(server, s.handleAnnounceUpload)
+}
+
+func (s *Server) handleAnnounceUpload(ctx context.Context, request *protocol.PutRequest) (*protocol.Empty, error) {
+	id, err := decodeID(request.Id)
+	if err != nil {
+		return nil, err
+	}
+	local, err := s.admitUpload(ctx, id, request.Token)
+	if err != nil {
+		return nil, err
+	}
+	local.AnnounceUpload()
+	return new(protocol.Empty), nil
 }
 
 func decodeID(encoded *protocol.FileID) (fileid.ID, error) {
