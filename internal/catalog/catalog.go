@@ -44,6 +44,8 @@ type Catalog struct {
 	// unsyncedTombstones has the next Update.DeletedFiles.
 	unsyncedTombstones []uint64
 
+	importSettings, unsyncedImportSettings *protocol.ImportSettings
+
 	marks markSet
 
 	// fileMutex is taken before mutex.
@@ -94,7 +96,7 @@ func (c *Catalog) loadVolumes() (position *history.Position, err error) {
 			continue
 		}
 		for _, entry := range update.Entries {
-			if id := entry.Volume.GetId(); entry.VerifiedReplica != 0 || entry.Volume.IsDropped() || c.entries[id].isOfOtherVolume(entry.Volume) {
+			if id := entry.Volume.GetId(); entry.VerifiedReplica != 0 && !entry.KeepsMarks || entry.Volume.IsDropped() || c.entries[id].isOfOtherVolume(entry.Volume) {
 				c.DropMarks(id)
 			}
 			c.entries[entry.Volume.GetId()] = entry
@@ -103,6 +105,7 @@ func (c *Catalog) loadVolumes() (position *history.Position, err error) {
 			c.loadMarks(update.Marks)
 		}
 		c.syncedGeneration = cmp.Or(update.Generation, c.syncedGeneration)
+		c.importSettings = c.importSettings.SelectNewer(update.ImportSettings)
 		for _, file := range update.DeletedFiles {
 			volume, key := protocol.UnpackFile(file)
 			if c.entries[volume] == nil {
@@ -166,12 +169,29 @@ func (c *Catalog) HasVolume(id uint32) bool {
 }
 
 // MarkVerified sets Entry.VerifiedReplica of a volume that the catalog has, which replaces its commit marks.
-func (c *Catalog) MarkVerified(volume, replica uint32) {
+func (c *Catalog) MarkVerified(volume, replica uint32) { c.markVerified(volume, replica, false) }
+
+// MarkVerifiedWithMarks is MarkVerified, but sets Entry.KeepsMarks.
+func (c *Catalog) MarkVerifiedWithMarks(volume, replica uint32) {
+	c.markVerified(volume, replica, true)
+}
+
+// AreMarksObsolete reports whether MarkVerified has replaced the marks of replica.
+func (c *Catalog) AreMarksObsolete(volume, replica uint32) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.entries[volume]
+	return entry.GetVerifiedReplica() == replica && !entry.GetKeepsMarks()
+}
+
+func (c *Catalog) markVerified(volume, replica uint32, keepsMarks bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if entry := c.entries[volume]; entry != nil && entry.VerifiedReplica != replica {
-		entry.VerifiedReplica, c.unsynced[volume] = replica, true
-		c.DropMarks(volume)
+		entry.VerifiedReplica, entry.KeepsMarks, c.unsynced[volume] = replica, keepsMarks, true
+		if !keepsMarks {
+			c.DropMarks(volume)
+		}
 	}
 }
 
@@ -232,5 +252,6 @@ func (c *Catalog) ListEntries() (entries []*Entry) {
 func (e *Entry) clone() *Entry {
 	return &Entry{
 		Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted), UncommittedKeys: e.UncommittedKeys, RecoveryCount: e.RecoveryCount,
+		KeepsMarks: e.KeepsMarks,
 	}
 }

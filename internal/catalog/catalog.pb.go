@@ -37,6 +37,8 @@ type Entry struct {
 	UncommittedKeys []uint32 `protobuf:"varint,4,rep,packed,name=uncommitted_keys,json=uncommittedKeys,proto3" json:"uncommitted_keys,omitempty"`
 	// Position.recovery_count of the last log that was seen to have this volume under its id. It is stored from cluster version 3 on.
 	RecoveryCount uint32 `protobuf:"varint,5,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	// The commit marks outlast verified_replica. It is set only in volumes of cluster version 3.
+	KeepsMarks    bool `protobuf:"varint,6,opt,name=keeps_marks,json=keepsMarks,proto3" json:"keeps_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,13 @@ func (x *Entry) GetRecoveryCount() uint32 {
 	return 0
 }
 
+func (x *Entry) GetKeepsMarks() bool {
+	if x != nil {
+		return x.KeepsMarks
+	}
+	return false
+}
+
 // Update is one record of the file "volumes". Its entries replace earlier ones of the same volumes.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -114,12 +123,14 @@ type Update struct {
 	Entries  []*Entry          `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Additions to Entry.deleted, each as volume<<32 | key.
 	DeletedFiles []uint64 `protobuf:"fixed64,3,rep,packed,name=deleted_files,json=deletedFiles,proto3" json:"deleted_files,omitempty"`
-	// These two are written from cluster version 3 on.
+	// The remaining fields are written from cluster version 3 on.
 	Marks *MarkList `protobuf:"bytes,4,opt,name=marks,proto3" json:"marks,omitempty"`
 	// The disk's generation, as in its lineage, or 0.
-	Generation    uint64 `protobuf:"fixed64,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint64 `protobuf:"fixed64,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The highest revision in the file holds.
+	ImportSettings *protocol.ImportSettings `protobuf:"bytes,6,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -187,6 +198,13 @@ func (x *Update) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Update) GetImportSettings() *protocol.ImportSettings {
+	if x != nil {
+		return x.ImportSettings
+	}
+	return nil
+}
+
 // MarkList has commit marks, in parallel arrays. A mark is the first 4 bytes of the committed content's digest, or 1 if those are 0.
 type MarkList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -252,13 +270,15 @@ var File_internal_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\x1einternal/history/history.proto\x1a internal/protocol/metadata.proto\"\xcf\x01\n" +
+	"\x1einternal/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\x1einternal/history/history.proto\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\xf0\x01\n" +
 	"\x05Entry\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12)\n" +
 	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\x12\x18\n" +
 	"\adeleted\x18\x03 \x03(\x06R\adeleted\x12)\n" +
 	"\x10uncommitted_keys\x18\x04 \x03(\rR\x0funcommittedKeys\x12%\n" +
-	"\x0erecovery_count\x18\x05 \x01(\rR\rrecoveryCount\"\xe4\x01\n" +
+	"\x0erecovery_count\x18\x05 \x01(\rR\rrecoveryCount\x12\x1f\n" +
+	"\vkeeps_marks\x18\x06 \x01(\bR\n" +
+	"keepsMarks\"\xae\x02\n" +
 	"\x06Update\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12/\n" +
 	"\aentries\x18\x02 \x03(\v2\x15.smalti.catalog.EntryR\aentries\x12#\n" +
@@ -266,7 +286,8 @@ const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\x05marks\x18\x04 \x01(\v2\x18.smalti.catalog.MarkListR\x05marks\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x06R\n" +
-	"generation\"L\n" +
+	"generation\x12H\n" +
+	"\x0fimport_settings\x18\x06 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\"L\n" +
 	"\bMarkList\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\rR\x04keys\x12\x14\n" +
@@ -286,22 +307,24 @@ func file_internal_catalog_catalog_proto_rawDescGZIP() []byte {
 
 var file_internal_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_catalog_catalog_proto_goTypes = []any{
-	(*Entry)(nil),            // 0: smalti.catalog.Entry
-	(*Update)(nil),           // 1: smalti.catalog.Update
-	(*MarkList)(nil),         // 2: smalti.catalog.MarkList
-	(*protocol.Volume)(nil),  // 3: smalti.protocol.Volume
-	(*history.Position)(nil), // 4: smalti.history.Position
+	(*Entry)(nil),                   // 0: smalti.catalog.Entry
+	(*Update)(nil),                  // 1: smalti.catalog.Update
+	(*MarkList)(nil),                // 2: smalti.catalog.MarkList
+	(*protocol.Volume)(nil),         // 3: smalti.protocol.Volume
+	(*history.Position)(nil),        // 4: smalti.history.Position
+	(*protocol.ImportSettings)(nil), // 5: smalti.protocol.ImportSettings
 }
 var file_internal_catalog_catalog_proto_depIdxs = []int32{
 	3, // 0: smalti.catalog.Entry.volume:type_name -> smalti.protocol.Volume
 	4, // 1: smalti.catalog.Update.position:type_name -> smalti.history.Position
 	0, // 2: smalti.catalog.Update.entries:type_name -> smalti.catalog.Entry
 	2, // 3: smalti.catalog.Update.marks:type_name -> smalti.catalog.MarkList
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: smalti.catalog.Update.import_settings:type_name -> smalti.protocol.ImportSettings
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalog_proto_init() }

@@ -78,6 +78,9 @@ func (c *Catalog) rewrite(getPosition func() *history.Position) error {
 	for volume := range c.entries {
 		updates = append(updates, &Update{Entries: []*Entry{c.encodeEntryLocked(volume)}})
 	}
+	if c.importSettings != nil {
+		updates = append(updates, &Update{ImportSettings: c.importSettings})
+	}
 	c.mutex.Unlock()
 	var content []byte
 	position, entryCount := getPosition(), 0
@@ -124,7 +127,8 @@ func (c *Catalog) takeUnsynced(isDue bool) *Update {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	generation := c.encodeGeneration()
-	if len(c.unsynced) == 0 && (generation == 0 || generation == c.syncedGeneration) && (!isDue || len(c.unsyncedTombstones) == 0 && !c.hasUnsyncedFrames) {
+	if len(c.unsynced) == 0 && c.unsyncedImportSettings == nil && (generation == 0 || generation == c.syncedGeneration) &&
+		(!isDue || len(c.unsyncedTombstones) == 0 && !c.hasUnsyncedFrames) {
 		return nil
 	}
 	// An entry has its own tombstones, and may have voided earlier ones.
@@ -137,6 +141,7 @@ func (c *Catalog) takeUnsynced(isDue bool) *Update {
 	}
 	clear(c.unsynced)
 	c.unsyncedTombstones = nil
+	update.ImportSettings, c.unsyncedImportSettings = c.unsyncedImportSettings, nil
 	return update
 }
 
@@ -148,6 +153,7 @@ func (c *Catalog) restoreUnsynced(update *Update) {
 		c.unsynced[entry.Volume.Id] = true
 	}
 	c.unsyncedTombstones = append(update.DeletedFiles, c.unsyncedTombstones...)
+	c.unsyncedImportSettings = cmp.Or(c.unsyncedImportSettings, update.ImportSettings)
 }
 
 func (c *Catalog) encodeEntryLocked(volume uint32) *Entry {

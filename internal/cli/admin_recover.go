@@ -97,6 +97,10 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 		missing = append(missing, fmt.Sprintf("Volume ids that no source knows: %d. They were dropped or skipped, or all their replicas are absent. They would get 503.",
 			plan.UnknownVolumeCount))
 	}
+	if plan.MayLackParts {
+		missing = append(missing, `Volumes of SeaweedFS that have no part here, whose deletes may be on absent disks. They would get 503, and be neither `+
+			`forwarded nor imported, until you run "smalti admin recover --declare-loss". Do that at once if no volume server is absent.`)
+	}
 	if ids := plan.AmbiguousVolumes; len(ids) > 0 {
 		missing = append(missing, fmt.Sprintf("Volumes that have files, and a drop that may be that of another volume with their id: %d, such as %v. "+
 			"Their files would get 503, and stay on the disks.", len(ids), ids[:min(len(ids), maxListedVolumeCount)]))

@@ -202,6 +202,19 @@ func TestServerThatIsShuttingDownIsNotDead(t *testing.T) {
 	require.Zero(t, s.countAddedReplicas())
 }
 
+func TestServerThatCannotBeCalledIsReplaced(t *testing.T) {
+	s := newSimulation(t, 6)
+	s.addSealedVolumes(10)
+	s.unreachable[1] = true
+	for elapsed := time.Second; elapsed < 2*gracePeriod; elapsed += time.Second {
+		s.Heartbeat(&protocol.HeartbeatRequest{Server: 1, Leaving: true, IsBlocked: true})
+		if s.runFor(time.Second); elapsed < gracePeriod {
+			require.Zero(t, s.countAddedReplicas())
+		}
+	}
+	require.NotZero(t, s.countAddedReplicas())
+}
+
 // partitionedLog fails read rounds, but applies proposals, as a node does once its partition heals.
 type partitionedLog struct{ Log }
 

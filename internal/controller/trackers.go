@@ -26,6 +26,7 @@ type healthTracker struct {
 }
 
 // silence is the observed time since lastHeartbeat. A server that is shutting down is unreachable, but not silent.
+// The heartbeats of a server that cannot be called do not end its silence, since nothing can read its replicas.
 type silence struct {
 	lastHeartbeat metadata.Version
 	duration      time.Duration
@@ -46,8 +47,9 @@ func (h *healthTracker) update(state *metadata.State, now time.Time) {
 	replacedCount := 0
 	for _, server := range servers {
 		if !h.isReachable(server.ID) {
-			current := silence{lastHeartbeat: metadata.GetVersion(state.LastHeartbeat(server.ID))}
-			if previous, found := h.silences[server.ID]; found && previous.lastHeartbeat == current.lastHeartbeat {
+			heartbeat := state.LastHeartbeat(server.ID)
+			current := silence{lastHeartbeat: metadata.GetVersion(heartbeat)}
+			if previous, found := h.silences[server.ID]; found && (previous.lastHeartbeat == current.lastHeartbeat || heartbeat.GetIsBlocked()) {
 				current.duration = previous.duration + min(now.Sub(h.now), maxObservedGap)
 			}
 			silences[server.ID] = current

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // A reserved volume id never belongs to a Volume. The files of the SeaweedFS volume with that id
@@ -29,6 +30,14 @@ func (s *State) HasCreatedVolumes() bool {
 // HasUnseenVolumes reports whether any id gets ErrUnseenVolume.
 func (s *State) HasUnseenVolumes() bool {
 	return slices.ContainsFunc(s.current.Load().listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost })
+}
+
+// MayHaveAbsentParts reports whether a reserved volume has no part, but a recovery may have missed some.
+// It is false before cluster version 3, without which an operator cannot declare their loss.
+func (s *State) MayHaveAbsentParts(source uint32) bool {
+	state, _ := s.GetImport(source)
+	return state == nil && s.ClusterVersion() >= version.Cluster3 &&
+		slices.ContainsFunc(s.current.Load().listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost && !ids.HasNoParts })
 }
 
 // GetImport returns the state of a reserved volume and its parts in id order, or nil if it has none. It omits the archives.

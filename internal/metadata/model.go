@@ -156,6 +156,9 @@ type Disk struct {
 	// DivergenceSlot, unless 0, is the last slot at which a copy of the disk that lacked the
 	// previous Generation got the grant. Held bits from before then may describe another copy.
 	DivergenceSlot uint64
+	// RecoveredPath and RecoveredMountPointLength are those of the last protocol.DiskStatus that a recovery found.
+	RecoveredPath             string
+	RecoveredMountPointLength uint32
 	DiskUsage
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // Index returns the slot up to which every command is applied.
@@ -143,6 +144,10 @@ func (s *State) EncodeVolume(volume *Volume) *protocol.Volume {
 		encoded.Replicas[index] = s.encodeReplica(replica)
 		if disk := s.Server(replica.Server).FindDisk(replica.Disk); disk != nil {
 			encoded.Replicas[index].Token, encoded.Replicas[index].DivergenceSlot = disk.Token, disk.DivergenceSlot
+			if s.ClusterVersion() >= version.Cluster3 {
+				status := findDiskStatus(s.ListLastDisks(replica.Server), replica.Disk)
+				encoded.Replicas[index].Path, encoded.Replicas[index].MountPointLength = status.GetPath(), status.GetMountPointLength()
+			}
 		}
 	}
 	return encoded

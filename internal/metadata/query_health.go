@@ -55,6 +55,21 @@ func (s *State) GetDiskHealth(server uint32, disk uint64) protocol.DiskHealth {
 	return findDiskStatus(s.LastHeartbeat(server).GetDisks(), disk).GetHealth()
 }
 
+// ListLastDisks returns the disks in the newest heartbeat of a server or, without one, the directories that a recovery found.
+func (s *State) ListLastDisks(serverID uint32) []*protocol.DiskStatus {
+	server, statuses := s.Server(serverID), s.LastHeartbeat(serverID).GetDisks()
+	if server == nil || len(statuses) > 0 {
+		return statuses
+	}
+	var recovered []*protocol.DiskStatus
+	for _, disk := range server.Disks {
+		if disk.RecoveredPath != "" {
+			recovered = append(recovered, &protocol.DiskStatus{Disk: disk.ID, Path: disk.RecoveredPath, MountPointLength: disk.RecoveredMountPointLength})
+		}
+	}
+	return recovered
+}
+
 func findDiskStatus(statuses []*protocol.DiskStatus, disk uint64) *protocol.DiskStatus {
 	if index := slices.IndexFunc(statuses, func(status *protocol.DiskStatus) bool { return status.Disk == disk }); index >= 0 {
 		return statuses[index]

@@ -125,6 +125,7 @@ func (r *restorer) putServer(id uint32, value []byte) error {
 			server.Disks = append(server.Disks, Disk{
 				ID: disk.Id, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining,
 				Generation: disk.Generation, Token: disk.Token, DivergenceSlot: disk.DivergenceSlot,
+				RecoveredPath: disk.RecoveredPath, RecoveredMountPointLength: disk.RecoveredMountPointLength,
 			})
 		}
 		entry.ordered.Store(server)

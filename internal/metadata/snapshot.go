@@ -135,6 +135,7 @@ func encodeOrderedServer(server *Server) *OrderedServerRecord {
 		record.Disks = append(record.Disks, &DiskRecord{
 			Id: disk.ID, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining,
 			Generation: disk.Generation, Token: disk.Token, DivergenceSlot: disk.DivergenceSlot,
+			RecoveredPath: disk.RecoveredPath, RecoveredMountPointLength: disk.RecoveredMountPointLength,
 		})
 	}
 	return record

@@ -200,7 +200,9 @@ type VolumeRange struct {
 	First uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	Last  uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// An operator has declared that no volume with these ids will return. From cluster version 3 on.
-	IsLost        bool `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	IsLost bool `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	// A restart has skipped the ids, or a recovery that found no sign of an absent volume. From cluster version 3 on.
+	HasNoParts    bool `protobuf:"varint,4,opt,name=has_no_parts,json=hasNoParts,proto3" json:"has_no_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +254,13 @@ func (x *VolumeRange) GetLast() uint32 {
 func (x *VolumeRange) GetIsLost() bool {
 	if x != nil {
 		return x.IsLost
+	}
+	return false
+}
+
+func (x *VolumeRange) GetHasNoParts() bool {
+	if x != nil {
+		return x.HasNoParts
 	}
 	return false
 }
@@ -503,8 +512,11 @@ type DiskRecord struct {
 	Generation     uint64                 `protobuf:"fixed64,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	Token          uint64                 `protobuf:"varint,6,opt,name=token,proto3" json:"token,omitempty"`
 	DivergenceSlot uint64                 `protobuf:"varint,7,opt,name=divergence_slot,json=divergenceSlot,proto3" json:"divergence_slot,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 3 on.
+	RecoveredPath             string `protobuf:"bytes,8,opt,name=recovered_path,json=recoveredPath,proto3" json:"recovered_path,omitempty"`
+	RecoveredMountPointLength uint32 `protobuf:"varint,9,opt,name=recovered_mount_point_length,json=recoveredMountPointLength,proto3" json:"recovered_mount_point_length,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *DiskRecord) Reset() {
@@ -582,6 +594,20 @@ func (x *DiskRecord) GetToken() uint64 {
 func (x *DiskRecord) GetDivergenceSlot() uint64 {
 	if x != nil {
 		return x.DivergenceSlot
+	}
+	return 0
+}
+
+func (x *DiskRecord) GetRecoveredPath() string {
+	if x != nil {
+		return x.RecoveredPath
+	}
+	return ""
+}
+
+func (x *DiskRecord) GetRecoveredMountPointLength() uint32 {
+	if x != nil {
+		return x.RecoveredMountPointLength
 	}
 	return 0
 }
@@ -1190,11 +1216,13 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\vwithdrawals\x18\a \x03(\v2\x1b.smalti.metadata.WithdrawalR\vwithdrawals\x12,\n" +
 	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\x12H\n" +
 	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12E\n" +
-	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\"P\n" +
+	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\"r\n" +
 	"\vVolumeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x17\n" +
-	"\ais_lost\x18\x03 \x01(\bR\x06isLost\"\xcf\x01\n" +
+	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12 \n" +
+	"\fhas_no_parts\x18\x04 \x01(\bR\n" +
+	"hasNoParts\"\xcf\x01\n" +
 	"\n" +
 	"Withdrawal\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .smalti.metadata.Withdrawal.KindR\x04kind\x12\x1d\n" +
@@ -1223,7 +1251,7 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\aremoved\x18\b \x01(\bR\aremoved\x121\n" +
 	"\x05disks\x18\t \x03(\v2\x1b.smalti.metadata.DiskRecordR\x05disks\x12'\n" +
 	"\x0frevocation_slot\x18\n" +
-	" \x01(\x04R\x0erevocationSlot\"\xd8\x01\n" +
+	" \x01(\x04R\x0erevocationSlot\"\xc0\x02\n" +
 	"\n" +
 	"DiskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
@@ -1234,7 +1262,9 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x06R\n" +
 	"generation\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\x04R\x05token\x12'\n" +
-	"\x0fdivergence_slot\x18\a \x01(\x04R\x0edivergenceSlot\"\x87\x01\n" +
+	"\x0fdivergence_slot\x18\a \x01(\x04R\x0edivergenceSlot\x12%\n" +
+	"\x0erecovered_path\x18\b \x01(\tR\rrecoveredPath\x12?\n" +
+	"\x1crecovered_mount_point_length\x18\t \x01(\rR\x19recoveredMountPointLength\"\x87\x01\n" +
 	"\fVolumeRecord\x12>\n" +
 	"\aordered\x18\x01 \x01(\v2$.smalti.metadata.OrderedVolumeRecordR\aordered\x127\n" +
 	"\areports\x18\x02 \x03(\v2\x1d.smalti.metadata.ReportRecordR\areports\"\xbc\x01\n" +

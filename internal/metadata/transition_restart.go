@@ -19,7 +19,7 @@ func (t transition) recordRestart(command *RecordRestart) {
 	first, count := t.nextVolume.Load(), command.SkippedVolumeCount
 	if count > 0 && first == command.ExpectedNextVolume && count < math.MaxUint32-first {
 		// A reader that saw only the counter would take the skipped ids for dropped ones.
-		t.unknownVolumes.Store(new(append(slices.Clip(t.listUnknownVolumes()), &VolumeRange{First: first, Last: first + count - 1})))
+		t.unknownVolumes.Store(new(append(slices.Clip(t.listUnknownVolumes()), &VolumeRange{First: first, Last: first + count - 1, HasNoParts: true})))
 		t.nextVolume.Store(first + count)
 	}
 }

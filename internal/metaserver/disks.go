@@ -18,7 +18,7 @@ func (s *Server) serveGetLastDisks(ctx context.Context, request *protocol.GetLas
 		hasDisk, hasAddress := slices.ContainsFunc(request.Disks, server.HasDisk), server.Location.Address == request.Address
 		switch {
 		case hasDisk && hasAddress:
-			return &protocol.GetLastDisksResponse{Disks: s.state.LastHeartbeat(server.ID).GetDisks()}, nil
+			return &protocol.GetLastDisksResponse{Disks: s.state.ListLastDisks(server.ID)}, nil
 		case hasDisk && byDisk.ID == 0:
 			byDisk = server
 		case hasAddress && server.Registration > byAddress.Registration:
@@ -26,6 +26,6 @@ func (s *Server) serveGetLastDisks(ctx context.Context, request *protocol.GetLas
 		}
 	}
 	// Either the server has a new address, or it has received the disk of another.
-	disks := slices.Concat(s.state.LastHeartbeat(byDisk.ID).GetDisks(), s.state.LastHeartbeat(byAddress.ID).GetDisks())
+	disks := slices.Concat(s.state.ListLastDisks(byDisk.ID), s.state.ListLastDisks(byAddress.ID))
 	return &protocol.GetLastDisksResponse{Disks: disks}, nil
 }

@@ -122,7 +122,7 @@ func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
 		s.witnesses.add(call.request.Server)
 		changes := s.readChanges(call.request.Server, call.request.Cursor, nil)
 		call.responder.Reply(&protocol.HeartbeatResponse{
-			Changes: changes, Members: members, CompactionPaused: settings.CompactionPaused,
+			Changes: changes, Members: members, CompactionPaused: settings.CompactionPaused, ImportSettings: s.state.ImportSettings(),
 			ReportAll: s.requestsFullReport(call, changes), StatusesDeferred: call.deferredCount > 0,
 		}, nil)
 	}

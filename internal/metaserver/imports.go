@@ -111,6 +111,9 @@ func (s *Server) buildImportCommand(ctx context.Context, request *protocol.Chang
 	switch state, _ := s.state.GetImport(request.Source); {
 	case !s.state.ImportSettings().IsReserved(request.Source):
 		return nil, rpc.Errorf(rpc.InvalidArgument, "volume id %d is not reserved for imports", request.Source)
+	case s.state.MayHaveAbsentParts(request.Source):
+		// A new part would hide that the deletes of the volume are unknown.
+		return nil, rpc.Errorf(rpc.InvalidArgument, "volume %d may have deletes in a part that %w", request.Source, protocol.ErrPartAbsent)
 	case state == nil || request.Action == protocol.ChangeImportRequest_ADD_PART:
 		if command.NewPart, err = s.controller.PlanPart(request.PartSizeBytes); err != nil {
 			return nil, rpc.Errorf(rpc.NoSpace, "place %d bytes of volume %d: %w", request.PartSizeBytes, request.Source, err)

@@ -63,7 +63,9 @@ func (r linearizableRead) getImport(ctx context.Context, source uint32) (*protoc
 	state, parts := r.server.state.GetImport(source)
 	response := &protocol.LookupImportResponse{Settings: r.server.state.ImportSettings(), State: state}
 	// An ordinary restart leaves unseen ids too, and must not turn the 404 of a volume into a lasting 503.
-	response.MayHaveAbsentParts = state == nil && !response.IsForwarded() && r.server.log.History().GetPosition().GetRecoveryCount() > 0 && r.server.state.HasUnseenVolumes()
+	isAbsenceUnproven := state == nil && !response.IsForwarded() && r.server.log.History().GetPosition().GetRecoveryCount() > 0 && r.server.state.HasUnseenVolumes()
+	// The old cluster may have files whose deletes only the absent parts record.
+	response.MayHaveAbsentParts = isAbsenceUnproven || state == nil && r.server.state.MayHaveAbsentParts(source)
 	var mainFileCount uint32
 	for _, part := range parts {
 		response.Parts = append(response.Parts, &protocol.ImportPart{Volume: part.ID, Secret: part.Secret[:], NextKey: part.NextKey})

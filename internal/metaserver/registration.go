@@ -47,7 +47,7 @@ func (s *Server) areOwnersKnown(request *protocol.RegisterRequest) bool {
 // copy of a disk from displacing the original.
 func (s *Server) removeDisksInUse(request *protocol.RegisterRequest) (disksInUse []*protocol.DiskInUse) {
 	for _, server := range s.state.Servers() {
-		if !s.liveness.IsReachable(server.ID) {
+		if !s.liveness.IsRunning(server.ID) {
 			continue
 		}
 		request.Disks = slices.DeleteFunc(request.Disks, func(status *protocol.DiskStatus) bool {

@@ -23,6 +23,14 @@ func (x *ImportSettings) IsReserved(volume uint32) bool {
 	return x.GetFirstReserved() <= volume && volume < x.GetEndReserved()
 }
 
+// SelectNewer returns the settings with the higher revision, or x if those are equal. Either may be nil.
+func (x *ImportSettings) SelectNewer(other *ImportSettings) *ImportSettings {
+	if other.GetRevision() > x.GetRevision() {
+		return other
+	}
+	return x
+}
+
 // HasDeleted reports whether the delete of a file is recorded. The receiver may be nil.
 func (x *ImportState) HasDeleted(needleKey uint64, cookie uint32) bool {
 	for index, key := range x.GetDeletedKeys() {
@@ -64,7 +72,7 @@ func CheckPartDropped(part uint32, response *LookupResponse, err error) error {
 
 // IsForwarded reports whether the old cluster serves the volume.
 func (x *LookupImportResponse) IsForwarded() bool {
-	return !x.GetState().GetIsSwitched() && len(x.GetSettings().GetOldMasters()) > 0
+	return !x.GetState().GetIsSwitched() && !x.GetMayHaveAbsentParts() && len(x.GetSettings().GetOldMasters()) > 0
 }
 
 // AwaitsImport reports whether the volume has no files, but an import may still bring some.

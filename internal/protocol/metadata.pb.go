@@ -1130,6 +1130,9 @@ type VolumeMember struct {
 	KeyFloor uint32 `protobuf:"varint,5,opt,name=key_floor,json=keyFloor,proto3" json:"key_floor,omitempty"`
 	// Only in a FileRecord: the replica's disk is missing, or an operator drains it.
 	OutOfService bool `protobuf:"varint,6,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
+	// Only in Volume.replicas, from cluster version 3 on: as in the disk's last DiskStatus. A recovery keeps them, since its server may have no disk mounted.
+	Path             string `protobuf:"bytes,7,opt,name=path,proto3" json:"path,omitempty"`
+	MountPointLength uint32 `protobuf:"varint,8,opt,name=mount_point_length,json=mountPointLength,proto3" json:"mount_point_length,omitempty"`
 	// Only in Volume.replicas: as in the disk's last DiskGrant. From the catalogs, a recovery learns which copies of a disk are outdated.
 	Token          uint64 `protobuf:"varint,13,opt,name=token,proto3" json:"token,omitempty"`
 	DivergenceSlot uint64 `protobuf:"varint,14,opt,name=divergence_slot,json=divergenceSlot,proto3" json:"divergence_slot,omitempty"`
@@ -1209,6 +1212,20 @@ func (x *VolumeMember) GetOutOfService() bool {
 		return x.OutOfService
 	}
 	return false
+}
+
+func (x *VolumeMember) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *VolumeMember) GetMountPointLength() uint32 {
+	if x != nil {
+		return x.MountPointLength
+	}
+	return 0
 }
 
 func (x *VolumeMember) GetToken() uint64 {
@@ -1590,6 +1607,8 @@ type HeartbeatRequest struct {
 	// The volumes in which the server coordinates an upload although its own replica has closed.
 	// Delays a routine seal. From cluster version 3 on.
 	DetachedUploadVolumes []uint32 `protobuf:"varint,10,rep,packed,name=detached_upload_volumes,json=detachedUploadVolumes,proto3" json:"detached_upload_volumes,omitempty"`
+	// leaving is set only because the server cannot be called. From cluster version 3 on.
+	IsBlocked bool `protobuf:"varint,11,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
 	// See WitnessRequest.
 	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1694,6 +1713,13 @@ func (x *HeartbeatRequest) GetDetachedUploadVolumes() []uint32 {
 		return x.DetachedUploadVolumes
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetIsBlocked() bool {
+	if x != nil {
+		return x.IsBlocked
+	}
+	return false
 }
 
 func (x *HeartbeatRequest) GetSeenHistory() []*history.Position {
@@ -1829,8 +1855,10 @@ type HeartbeatResponse struct {
 	// The node was over its budget, and committed the heartbeat without its replica
 	// statuses. The server sends them again.
 	StatusesDeferred bool `protobuf:"varint,5,opt,name=statuses_deferred,json=statusesDeferred,proto3" json:"statuses_deferred,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For the catalogs, from which a recovery reads them.
+	ImportSettings *ImportSettings `protobuf:"bytes,6,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1896,6 +1924,13 @@ func (x *HeartbeatResponse) GetStatusesDeferred() bool {
 		return x.StatusesDeferred
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetImportSettings() *ImportSettings {
+	if x != nil {
+		return x.ImportSettings
+	}
+	return nil
 }
 
 // ReportDelayRequest goes to every metadata node, many times a second, from a volume server with a queue.
@@ -2836,14 +2871,16 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\x12$\n" +
 	"\x0emay_lack_files\x18\n" +
 	" \x01(\bR\fmayLackFiles\x12#\n" +
-	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\"\x9f\x02\n" +
+	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\"\xe1\x02\n" +
 	"\fVolumeMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x125\n" +
 	"\blocation\x18\x04 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x1b\n" +
 	"\tkey_floor\x18\x05 \x01(\rR\bkeyFloor\x12$\n" +
-	"\x0eout_of_service\x18\x06 \x01(\bR\foutOfService\x12\x14\n" +
+	"\x0eout_of_service\x18\x06 \x01(\bR\foutOfService\x12\x12\n" +
+	"\x04path\x18\a \x01(\tR\x04path\x12,\n" +
+	"\x12mount_point_length\x18\b \x01(\rR\x10mountPointLength\x12\x14\n" +
 	"\x05token\x18\r \x01(\x04R\x05token\x12'\n" +
 	"\x0fdivergence_slot\x18\x0e \x01(\x04R\x0edivergenceSlot\x12\x1a\n" +
 	"\breplaces\x18\x0f \x01(\rR\breplaces\"\xbd\x01\n" +
@@ -2874,7 +2911,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\avolumes\x18\x01 \x03(\v2\x17.smalti.protocol.VolumeR\avolumes\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xdf\x03\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xfe\x03\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -2886,7 +2923,9 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\aleaving\x18\b \x01(\bR\aleaving\x126\n" +
 	"\x17certificate_expiry_unix\x18\t \x01(\x03R\x15certificateExpiryUnix\x126\n" +
 	"\x17detached_upload_volumes\x18\n" +
-	" \x03(\rR\x15detachedUploadVolumes\x12;\n" +
+	" \x03(\rR\x15detachedUploadVolumes\x12\x1d\n" +
+	"\n" +
+	"is_blocked\x18\v \x01(\bR\tisBlocked\x12;\n" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xd5\x02\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
@@ -2899,14 +2938,15 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\tuploading\x18\x06 \x01(\bR\tuploading\x12:\n" +
 	"\x19finished_compaction_grant\x18\a \x01(\x04R\x17finishedCompactionGrant\x12#\n" +
 	"\rmissing_count\x18\b \x01(\rR\fmissingCount\x120\n" +
-	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommitted\"\xdf\x01\n" +
+	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommitted\"\xa9\x02\n" +
 	"\x11HeartbeatResponse\x127\n" +
 	"\achanges\x18\x01 \x01(\v2\x1d.smalti.protocol.SyncResponseR\achanges\x12\x1d\n" +
 	"\n" +
 	"report_all\x18\x02 \x01(\bR\treportAll\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\tR\amembers\x12+\n" +
 	"\x11compaction_paused\x18\x04 \x01(\bR\x10compactionPaused\x12+\n" +
-	"\x11statuses_deferred\x18\x05 \x01(\bR\x10statusesDeferred\"]\n" +
+	"\x11statuses_deferred\x18\x05 \x01(\bR\x10statusesDeferred\x12H\n" +
+	"\x0fimport_settings\x18\x06 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\"]\n" +
 	"\x12ReportDelayRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
 	"\x12delay_microseconds\x18\x02 \x01(\x04R\x11delayMicroseconds\"\x8c\x02\n" +
@@ -3064,26 +3104,27 @@ var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	19, // 23: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
 	36, // 24: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
 	15, // 25: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	36, // 26: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
-	2,  // 27: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	36, // 28: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	36, // 29: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
-	26, // 30: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	36, // 31: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
-	27, // 32: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	36, // 33: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
-	30, // 34: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	2,  // 35: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 36: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
-	13, // 37: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
-	36, // 38: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 39: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	27, // 40: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	40, // 26: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
+	36, // 27: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	2,  // 28: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
+	36, // 29: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	36, // 30: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
+	26, // 31: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	36, // 32: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
+	27, // 33: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	36, // 34: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
+	30, // 35: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 36: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 37: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
+	13, // 38: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
+	36, // 39: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 40: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	27, // 41: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_metadata_proto_init() }

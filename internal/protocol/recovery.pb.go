@@ -82,6 +82,8 @@ type RecoverySource struct {
 	Positions []*history.Position    `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
 	// The highest cluster version that it knows to be in force. Release 0.2.0 sends 0.
 	ClusterVersion uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The newest that it knows.
+	ImportSettings *ImportSettings `protobuf:"bytes,12,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
 	// Of a volume server.
 	Location *Location     `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
 	Rack     string        `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
@@ -141,6 +143,13 @@ func (x *RecoverySource) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *RecoverySource) GetImportSettings() *ImportSettings {
+	if x != nil {
+		return x.ImportSettings
+	}
+	return nil
 }
 
 func (x *RecoverySource) GetLocation() *Location {
@@ -819,8 +828,10 @@ type RecoveryPlan struct {
 	DisputedIds []string `protobuf:"bytes,16,rep,name=disputed_ids,json=disputedIds,proto3" json:"disputed_ids,omitempty"`
 	// That of the rebuilt metadata. Version 2 can record neither disputed files, which it deletes, nor incomplete volumes.
 	ClusterVersion uint32 `protobuf:"varint,17,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An import has not finished, and all replicas of a part may be absent.
+	MayLackParts  bool `protobuf:"varint,18,opt,name=may_lack_parts,json=mayLackParts,proto3" json:"may_lack_parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
@@ -970,6 +981,13 @@ func (x *RecoveryPlan) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *RecoveryPlan) GetMayLackParts() bool {
+	if x != nil {
+		return x.MayLackParts
+	}
+	return false
 }
 
 type CheckPositionsRequest struct {
@@ -1300,11 +1318,12 @@ var File_internal_protocol_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\x1a internal/protocol/metadata.proto\"\xd3\x03\n" +
+	" internal/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\x9d\x04\n" +
 	"\x0eRecoverySource\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12'\n" +
 	"\x0fcluster_version\x18\n" +
-	" \x01(\rR\x0eclusterVersion\x125\n" +
+	" \x01(\rR\x0eclusterVersion\x12H\n" +
+	"\x0fimport_settings\x18\f \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x121\n" +
@@ -1365,7 +1384,7 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x06secret\x18\x06 \x01(\fR\x06secret\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
-	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xb6\x05\n" +
+	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xdc\x05\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1385,7 +1404,8 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x11ambiguous_volumes\x18\x0e \x03(\rR\x10ambiguousVolumes\x12.\n" +
 	"\x13disputed_file_count\x18\x0f \x01(\x04R\x11disputedFileCount\x12!\n" +
 	"\fdisputed_ids\x18\x10 \x03(\tR\vdisputedIds\x12'\n" +
-	"\x0fcluster_version\x18\x11 \x01(\rR\x0eclusterVersion\"O\n" +
+	"\x0fcluster_version\x18\x11 \x01(\rR\x0eclusterVersion\x12$\n" +
+	"\x0emay_lack_parts\x18\x12 \x01(\bR\fmayLackParts\"O\n" +
 	"\x15CheckPositionsRequest\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\"7\n" +
 	"\x16CheckPositionsResponse\x12\x1d\n" +
@@ -1445,28 +1465,30 @@ var file_internal_protocol_recovery_proto_goTypes = []any{
 	(*ReadRecoveryPageRequest)(nil),   // 15: smalti.protocol.ReadRecoveryPageRequest
 	(*RecoveryPage)(nil),              // 16: smalti.protocol.RecoveryPage
 	(*history.Position)(nil),          // 17: smalti.history.Position
-	(*Location)(nil),                  // 18: smalti.protocol.Location
-	(*DiskStatus)(nil),                // 19: smalti.protocol.DiskStatus
-	(*Volume)(nil),                    // 20: smalti.protocol.Volume
-	(*PinnedDigest)(nil),              // 21: smalti.protocol.PinnedDigest
+	(*ImportSettings)(nil),            // 18: smalti.protocol.ImportSettings
+	(*Location)(nil),                  // 19: smalti.protocol.Location
+	(*DiskStatus)(nil),                // 20: smalti.protocol.DiskStatus
+	(*Volume)(nil),                    // 21: smalti.protocol.Volume
+	(*PinnedDigest)(nil),              // 22: smalti.protocol.PinnedDigest
 }
 var file_internal_protocol_recovery_proto_depIdxs = []int32{
 	17, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
-	18, // 1: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
-	19, // 2: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
-	2,  // 3: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
-	5,  // 4: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
-	20, // 5: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
-	6,  // 6: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
-	7,  // 7: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
-	21, // 8: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	0,  // 9: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
-	17, // 10: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 1: smalti.protocol.RecoverySource.import_settings:type_name -> smalti.protocol.ImportSettings
+	19, // 2: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
+	20, // 3: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
+	2,  // 4: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
+	5,  // 5: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
+	21, // 6: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
+	6,  // 7: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
+	7,  // 8: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
+	22, // 9: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	0,  // 10: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
+	17, // 11: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_recovery_proto_init() }
@@ -1474,6 +1496,7 @@ func file_internal_protocol_recovery_proto_init() {
 	if File_internal_protocol_recovery_proto != nil {
 		return
 	}
+	file_internal_protocol_import_state_proto_init()
 	file_internal_protocol_metadata_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

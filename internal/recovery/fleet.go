@@ -79,6 +79,7 @@ func (f *fleet) addDisk(server *metadata.Server, disk metadata.Disk) {
 // findServerID returns the server of a replica. It adds an absent disk to the server at its last known address.
 func (f *fleet) findServerID(replica *protocol.VolumeMember) uint32 {
 	if server := f.byDisk[replica.Disk]; server != nil {
+		recordDirectory(server, replica)
 		return server.ID
 	}
 	server := f.byAddress[replica.Location.GetAddress()]
@@ -93,7 +94,16 @@ func (f *fleet) findServerID(replica *protocol.VolumeMember) uint32 {
 		Generation: grant.GetGeneration(), DivergenceSlot: grant.GetDivergenceSlot(),
 	})
 	f.absent = append(f.absent, server.Location.Address)
+	recordDirectory(server, replica)
 	return server.ID
+}
+
+// recordDirectory keeps where the disk of replica was mounted, so that server does not take the empty mount point for a new disk.
+func recordDirectory(server *metadata.Server, replica *protocol.VolumeMember) {
+	if replica.Path != "" && replica.Location.GetAddress() == server.Location.Address {
+		disk := server.FindDisk(replica.Disk)
+		disk.RecoveredPath, disk.RecoveredMountPointLength = strings.Clone(replica.Path), replica.MountPointLength
+	}
 }
 
 func (f *fleet) summarize(summary *protocol.RecoveryPlan) {

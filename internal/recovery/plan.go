@@ -100,7 +100,21 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.GetEndReserved()-reserved.GetFirstReserved())
 	p.cluster.Servers, p.summary.ClusterVersion = p.fleet.servers, uint32(p.cluster.Version)
 	p.fleet.summarize(p.summary)
+	p.assessAbsentParts()
 	return p.plan, p.cluster.WriteTo(p.plan)
+}
+
+// assessAbsentParts decides whether the unknown ids may hide a part. One whose replicas are all absent
+// leaves a gap in the ids or, if it is newer than every position, needs as many absent disks.
+func (p *planner) assessAbsentParts() {
+	if p.cluster.Version < version.Cluster3 {
+		return
+	}
+	mayLackVolumes := p.summary.UnknownVolumeCount > 0 || p.summary.AbsentDiskCount >= metadata.ReplicaCount
+	for _, ids := range p.cluster.UnknownVolumes {
+		ids.HasNoParts = !mayLackVolumes
+	}
+	p.summary.MayLackParts = mayLackVolumes && p.cluster.ImportSettings != nil && !p.cluster.ImportSettings.IsFinished
 }
 
 // drawSkippedVolumeCount returns the gap above the highest known id. An earlier recovery may have started from the same
@@ -124,6 +138,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 	}
 	for _, described := range slices.Concat(servers, nodes) {
 		p.cluster.Version = max(p.cluster.Version, version.DecodeCluster(described.ClusterVersion))
+		p.cluster.ImportSettings = p.cluster.ImportSettings.SelectNewer(described.ImportSettings)
 		for _, position := range described.Positions {
 			if position.NextVolume != 0 {
 				p.cluster.Version, p.highestVolume = max(p.cluster.Version, version.Cluster3), max(p.highestVolume, position.NextVolume-1)
@@ -196,9 +211,7 @@ func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protoco
 	group, ctx := errgroup.WithContext(ctx)
 	for index, id := range ids {
 		for _, described := range evidence[id] {
-			if settings := described.Volume.GetImportSettings(); settings.GetRevision() > p.cluster.ImportSettings.GetRevision() {
-				p.cluster.ImportSettings = settings
-			}
+			p.cluster.ImportSettings = p.cluster.ImportSettings.SelectNewer(described.Volume.GetImportSettings())
 			p.cluster.Version = max(p.cluster.Version, version.DecodeCluster(described.Volume.GetFormat()))
 		}
 		all, disputes := evidence[id], findDisputes(evidence[id], p.origins)

@@ -117,7 +117,7 @@ func (s *Service) listAnnouncedServers() []string {
 func (s *Service) describeSource(ctx context.Context, _ *protocol.Empty) (*protocol.RecoverySource, error) {
 	keys, err := s.log.ListPendingKeys(ctx)
 	source := &protocol.RecoverySource{
-		IsIntact: s.log.Status().Intact, Process: s.process,
+		IsIntact: s.log.Status().Intact, Process: s.process, ImportSettings: s.state.ImportSettings(),
 		ClusterVersion: uint32(s.state.ClusterVersion()), AnnouncedServers: s.listAnnouncedServers(),
 		PendingDeletes: slices.DeleteFunc(keys, func(key uint64) bool { return !metadata.IsDeleteConflictKey(key) }),
 	}

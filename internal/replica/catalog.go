@@ -59,6 +59,9 @@ func (m *Manager) syncCatalog(d *disk) error {
 		return nil
 	}
 	d.catalog.Version.Raise(m.config.Version.Get())
+	if m.config.Version.Get() >= version.Cluster3 {
+		d.catalog.PutImportSettings(m.session.GetImportSettings())
+	}
 	return d.catalog.Sync(m.witness.GetNewest)
 }
 

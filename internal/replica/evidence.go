@@ -46,7 +46,9 @@ func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.Re
 		return nil, rpc.Errorf(rpc.Unavailable, "a disk is still being loaded; try again")
 	}
 	source := m.session.DescribeSource()
+	source.ImportSettings = m.session.GetImportSettings()
 	for _, d := range m.listLoadedDisks() {
+		source.ImportSettings = source.ImportSettings.SelectNewer(d.catalog.GetImportSettings())
 		source.Disks = append(source.Disks, &protocol.DiskStatus{Disk: d.ID(), CapacityBytes: uint64(d.GetSpace().CapacityBytes)})
 	}
 	return source, nil

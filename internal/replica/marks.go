@@ -25,9 +25,9 @@ const (
 // hasMarks reports whether the replicas of the volume have recorded marks since its creation.
 func (r *Replica) hasMarks() bool { return r.Volume().FormatVersion() >= version.Cluster3 }
 
-// needsMarks is false for a replica that can have only committed content: one that a move added, or that was verified after the seal.
+// needsMarks is false for a replica that can have only committed content: one that a move added, or that was original until its verification.
 func (r *Replica) needsMarks() bool {
-	return r.hasMarks() && r.id <= originalCount && (r.takesCommits() || !r.disk.catalog.IsVerified(r.volumeID, r.id))
+	return r.hasMarks() && r.id <= originalCount && (r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
 }
 
 // recordVote spares the mark of an upload a read of the disk.
@@ -82,23 +82,33 @@ func (r *Replica) queueMissingMarksLocked(held storage.Bitmap) {
 	}
 }
 
-// recordVerification records that the replica is verified, which replaces its marks. It first compares
+// recordVerification records that the replica is verified, which may replace its marks. It first compares
 // them with the copies that an earlier process stored, since those may be from another backup than the catalog.
 func (r *Replica) recordVerification() {
 	r.mutex.RLock()
 	keys := r.unchecked.Subtract(r.deleted)
 	r.mutex.RUnlock()
-	if keys.Count() == 0 || !r.needsMarks() {
-		r.disk.catalog.MarkVerified(r.volumeID, r.id)
+	if keys.Count() == 0 || !r.needsMarks() || r.disk.catalog.IsVerified(r.volumeID, r.id) {
+		r.storeVerification()
 	} else if r.isCheckingMarks.CompareAndSwap(false, true) {
 		r.manager.workers.Go(func() {
 			defer r.isCheckingMarks.Store(false)
 			if err := r.repairContradictedCopies(r.manager.ctx, keys); err == nil {
-				r.disk.catalog.MarkVerified(r.volumeID, r.id)
+				r.storeVerification()
 			} else if async.Sleep(r.manager.ctx, erasureRetryInterval) {
 				r.SetRepairHint()
 			}
 		})
+	}
+}
+
+// storeVerification keeps the marks of a replica that is not original. Another copy of its disk may have taken a
+// failed upload, and only the marks can refute the data files of that copy if they are restored beside this catalog.
+func (r *Replica) storeVerification() {
+	if r.needsMarks() && !r.IsOriginal() {
+		r.disk.catalog.MarkVerifiedWithMarks(r.volumeID, r.id)
+	} else {
+		r.disk.catalog.MarkVerified(r.volumeID, r.id)
 	}
 }
 
@@ -186,7 +196,7 @@ func (m *Manager) runMarkReads(ctx context.Context, d *disk) {
 			volumes, stores := d.catalog.ListMarkedVolumes(), d.ListReplicas()
 			for _, volume := range volumes {
 				if !slices.ContainsFunc(stores, func(store *storage.ReplicaStore) bool {
-					return store.ID().Volume == volume && !d.catalog.IsVerified(volume, store.ID().Replica)
+					return store.ID().Volume == volume && !d.catalog.AreMarksObsolete(volume, store.ID().Replica)
 				}) {
 					d.catalog.DropMarks(volume)
 				}

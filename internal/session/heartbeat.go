@@ -30,6 +30,8 @@ type heartbeatState struct {
 	// isBlocked is set while the metadata nodes cannot call the server.
 	isBlocked atomic.Bool
 	uploads   uploadTable
+	// importSettings are the newest in any response.
+	importSettings atomic.Pointer[protocol.ImportSettings]
 
 	// registration is that of the last heartbeat.
 	registration uint64
@@ -110,6 +112,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 	}
 	if s.config.Version.Get() >= version.Cluster3 {
 		request.DetachedUploadVolumes = state.uploads.listDetached(statuses)
+		request.IsBlocked = request.Leaving && !state.isLeaving.Load()
 	}
 	for _, status := range statuses {
 		request.ReplicaDigest ^= protocol.HashReplica(status.Volume, status.Replica)
@@ -138,6 +141,9 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 	}
 	s.metadata.group.SetAddresses(response.Members)
 	s.inventory.SetCompactionPaused(response.CompactionPaused)
+	if settings := response.ImportSettings; settings.GetRevision() > s.GetImportSettings().GetRevision() {
+		state.importSettings.Store(settings)
+	}
 	if response.Changes != nil {
 		_, err = s.applyChanges(request.Cursor, response.Changes)
 	}

@@ -15,3 +15,8 @@ func (s *Session) LookupImport(ctx context.Context, request *protocol.LookupImpo
 func (s *Session) ChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error) {
 	return s.metadata.changeImport.callOnce(ctx, request)
 }
+
+// GetImportSettings returns the newest settings that a heartbeat has received, or nil. They must not be modified.
+func (s *Session) GetImportSettings() *protocol.ImportSettings {
+	return s.heartbeats.importSettings.Load()
+}

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestRecoveryChoosesTheContentWithACommitMark(t *testing.T) {
@@ -158,9 +157,7 @@ func TestVerifiedReplicaIsNotTrustedWithOlderDataFiles(t *testing.T) {
 		c.sealAndCompact(id)
 		c.overwriteFiles(backup, c.powerOff(holder)[0], "lineage.json", "volumes")
 		content := c.expect(http.StatusOK, http.MethodGet, c.startReady(holder.address, backup), id, "")
-		knownbug.ExpectFailure(c.t, "A verified replica is trusted with older data files", func(t require.TestingT) {
-			require.Equal(t, "saved", content)
-		})
+		require.Equal(c.t, "saved", content)
 	})
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/importclient"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/test/cluster"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func (s *site) rebuildMetadata(arguments ...string) {
@@ -89,12 +88,11 @@ func TestPartThatARecoveryLacksIsNotTakenForDropped(t *testing.T) {
 	old := startOldCluster(t)
 	old.putFile(newNeedle(3, 1), "content")
 	s.RunCommand("admin", "forward", old.URL)
-	status, _ := s.waitForAnswer(http.MethodGet, present[0].URL("/"+newNeedle(3, 1).String()))
-	t.Run("forwarded volume", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "a forwarded volume whose parts are all absent serves its deleted files", func(t require.TestingT) {
-			require.NotEqual(t, http.StatusOK, status)
-		})
-	})
+	status, body := cluster.SendRequest(http.MethodGet, present[0].URL("/"+newNeedle(3, 1).String()), nil, "")
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Contains(t, body, "--declare-loss")
+	_, err = s.importer.Open(t.Context(), 3, importclient.Options{})
+	require.ErrorContains(t, err, "--declare-loss")
 	s.RunCommand("admin", "forward", "--stop", "--force")
 
 	s.RunCommand("admin", "recover", "--declare-loss")

@@ -162,6 +162,14 @@ func (t *Tracker) IsReachable(server uint32) bool {
 	return isReachable
 }
 
+// IsRunning is IsReachable, or reports a recent heartbeat of a server that cannot be called.
+func (t *Tracker) IsRunning(server uint32) bool {
+	t.mutex.RLock()
+	isRecent := time.Since(t.contacts[server].time) < Timeout
+	t.mutex.RUnlock()
+	return isRecent && t.state.LastHeartbeat(server).GetIsBlocked() || t.IsReachable(server)
+}
+
 // IsKnown reports whether this node has observed a recent heartbeat of the server, or a silence of Timeout.
 func (t *Tracker) IsKnown(server uint32) bool {
 	_, isKnown := t.assessServer(server)

@@ -1,0 +1,91 @@
+package fencing
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/node"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+	"github.com/mosaic-lens/smalti/internal/volumeserver"
+)
+
+func TestRecoveryKeepsImportSettingsThatChangedNoVolume(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		ctx := c.t.Context()
+		c.startReady(c.newAddress(), newDisk())
+		// The new server is the only one at the recovery, and gets no replica.
+		for _, s := range servers {
+			c.powerOff(s)
+		}
+		time.Sleep(2 * time.Second)
+		request := &protocol.ConfigureImportsRequest{EndReserved: new(uint32(1000)), SetsOldMasters: true, OldMasters: []string{"http://old"}}
+		expected, err := protocol.ConfigureImports.Call(ctx, c.admin, request)
+		require.NoError(c.t, err)
+		time.Sleep(time.Second)
+		present, disks := c.powerOffAll()
+		c.wipeMetadataNodes(0, 1, 2)
+		c.restartAll(present, disks)
+		require.True(c.t, c.recoverMetadata().MayLackParts)
+		for _, isLossDeclared := range []bool{false, true} {
+			response, err := protocol.LookupImport.Call(ctx, c.admin, &protocol.LookupImportRequest{Source: 999})
+			require.NoError(c.t, err)
+			require.EqualExportedValues(c.t, expected, response.Settings)
+			require.Equal(c.t, isLossDeclared, response.IsForwarded())
+			require.Equal(c.t, !isLossDeclared, rpc.CodeOf(response.CheckServed(999)) == rpc.Unavailable)
+			_, err = protocol.DeclareLoss.Call(ctx, c.admin, new(protocol.Empty))
+			require.NoError(c.t, err)
+		}
+	})
+}
+
+type mountsAtPoint struct {
+	mounts
+	point string
+}
+
+func (m mountsAtPoint) GetMount(string) (vfs.Mount, error) { return vfs.Mount{Point: m.point}, nil }
+
+// exitRecorder is a service whose exit does not fail the test.
+type exitRecorder struct {
+	node.Service
+	exited chan error
+}
+
+func (r exitRecorder) Run(ctx context.Context) error {
+	r.exited <- r.Service.Run(ctx)
+	return node.ErrRestart
+}
+
+func TestRecoveryKeepsTheMountPointsOfAServerWithoutAMountedDisk(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		startAt := func(point string, device disk) (*process, chan error) {
+			system, directories := mountDisks([]disk{device})
+			exited := make(chan error, 1)
+			return c.startProcess(servers[0].address, func(environment node.Environment) (node.Service, error) {
+				service, err := volumeserver.New(volumeserver.Config{
+					ClusterID: clusterID, Address: servers[0].address, MetadataAddresses: c.metadataAddresses,
+					FileSystem: mountsAtPoint{system, point}, Directories: directories, DiskCapacity: 60 << 20,
+				}, environment)
+				return exitRecorder{service, exited}, err
+			}), exited
+		}
+		id := c.saveFiles(1)[0]
+		mounted, _ := startAt("/0", c.powerOff(servers[0])[0])
+		time.Sleep(2 * time.Second)
+		c.sealAndCompact(id)
+		mounted.stop()
+		for range 2 {
+			c.wipeMetadataNodes(0, 1, 2)
+			c.recoverMetadata()
+			_, exited := startAt("/", newDisk())
+			time.Sleep(5 * time.Second)
+			require.Len(c.t, exited, 1)
+			require.ErrorContains(c.t, <-exited, "no file system is mounted at /0;")
+		}
+	})
+}
