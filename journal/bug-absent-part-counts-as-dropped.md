@@ -11,7 +11,7 @@ An importer took those files for deleted, and deleted their guards, which delete
 A volume server reloads a cached volume when a later rebuild adds a part. A volume without any part gets 503 too after a rebuild, unless it is forwarded.
 `admin recover --declare-loss` ends all of these, but importers still refuse a switched volume, whose lost part had its tombstones.
 
-**Open.** A forwarded volume whose parts are all absent looks like one whose import has not begun. Refusing those would stop every forwarded read.
+**Also examined.** A forwarded volume whose parts are all absent [had the same fault](bug-rebuild-forwards-deleted-files.md).
 
 **Tests.** `TestPartThatARecoveryLacksIsNotTakenForDropped`, `TestFileOfAMissingPartIsDeletedOnlyIfThePartWasDropped`.
 

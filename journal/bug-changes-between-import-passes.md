@@ -9,9 +9,6 @@
 
 **Refuted.** `ec.encode` and `ec.decode` between passes: 4.18 vacuums a decoded volume, and the import found an overwrite and two deletes.
 
-**Not changed.** A file that a vacuumed replica lacks is kept if its append time is after that replica's last change. A wrong clock can so keep a file that was deleted directly at SeaweedFS.
-It cannot delete one, since that takes a second replica.
-
 **Tests.** `TestRebuiltIndexHidesNoChange`, and the deletes of `TestSwitchedVolumes`.
 
 **Cost.** 12 bytes of metadata for each id without a file that is deleted before `finish-import`.

@@ -14,4 +14,4 @@ The gap also grows with the recovery count, for version 2, and has a random part
 
 **Cost.** Up to 6 bytes in each position. The ids last for about 250 recoveries, after which the command refuses.
 
-**What remains.** A rebuild forgets the reservation itself if no present disk has had a volume change since. The reserved ids then get 503.
+**Also examined.** A rebuild could [forget the reservation itself](bug-rebuild-forgets-import-settings.md).

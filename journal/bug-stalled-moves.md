@@ -14,4 +14,4 @@ Probes by every metadata node were rejected: they need 3,000 connections, and th
 
 **Tests.** `TestStalledMovesAreReportedAndRedirected`, `TestReplicaThatIsNeverCreatedIsReplaced`, `TestInboundCheckFailsOnlyIfAnotherServerAnswers`.
 
-**Cost.** 2.4 MB/s of probes at 600 servers, by calculation. The replicas of a server that cannot be called are not replaced by themselves.
+**Cost.** 2.4 MB/s of probes at 600 servers, by calculation. The replicas of a server that cannot be called are [replaced after the grace period](bug-blocked-server-stays.md).

@@ -1,0 +1,16 @@
+# Garbage hid a truncated chunk file
+
+**Found by** a model tester of request histories.
+
+**Symptom.** A stopped server lost the last 8 MiB of a `.chunks` file that had 12 MiB of garbage. The file was not fetched again, and `status --check` exited with 0.
+
+**Cause.** A start compared only the sum of the live chunks with the file's length.
+
+**Fix.** It also reads the headers of the last 16 chunked files of each segment. If a chunk is beyond the end, all chunked files are verified.
+Reading every header was rejected: that is up to 2 million seeks at each start of a 16 TB disk.
+
+**What remains.** If 16 uploads had all their chunks before the lost range, and ended after every file in that range, only a read or the scrub finds the loss.
+
+**Test.** `TestGarbageDoesNotHideATruncatedChunkFile`.
+
+**Cost.** Up to 16 small reads for each segment with chunks, in the background after a start. Unmeasured.

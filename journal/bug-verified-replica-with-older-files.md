@@ -1,0 +1,14 @@
+# A verified replica was trusted with the data files of another copy
+
+**Found by** a model, from the documented limits.
+
+**Symptom.** A directory had its catalog and lineage from after the verification of a replica, and data files from a copy with a failed upload. It served that content with 200.
+
+**Cause.** The verification replaced the commit marks, and nothing tied it to the data files.
+
+**Fix.** Only a replica that was open in one process from the creation of its volume drops its marks. No other copy of its disk can have taken an upload, and its own replacements are pinned.
+Every other replica keeps them, so each read compares the copy with its mark. Recording the length of the log was rejected: two copies can have one length and different contents.
+
+**Test.** `TestVerifiedReplicaIsNotTrustedWithOlderDataFiles` in `test/fencing`.
+
+**Cost.** About 4 bytes of memory and 7 of catalog for each file in a volume that was open during a restart of one of its servers, for the life of the replica. By calculation, at most about 90 MB of memory for 20 million files.
