@@ -114,7 +114,7 @@ func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error)
 	var deleted storage.Bitmap
 	deleted.AddAll(volume.entry.GetDeleted())
 	for _, store := range volume.stores {
-		stored, tombstones, err := store.ListKeys()
+		stored, tombstones, err := listEvidenceKeys(store)
 		if err != nil {
 			return nil, err
 		}
