@@ -107,3 +107,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [review-design](review-design.md) | Package boundaries, duplicated logic and unsafe defaults |
 | [review-durability](review-durability.md) | Durability and progress in storage, metadata and the log |
 | [review-interfaces](review-interfaces.md) | The HTTP API, the command line and the volume server |
+
+## Bugs
+
+Each file `bug-*.md` has one bug: who found it, how it showed, its cause, the fix, failed attempts, its test and the fix's cost.
