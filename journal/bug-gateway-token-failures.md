@@ -10,8 +10,8 @@
 | Requests got 503 at once during a restart of the metadata nodes | Verifying and issuing tokens was not retried | They use the client's retries |
 | An upload that stalled near its id's expiry got 503 `sealed` | The buffering deadline was checked only between reads, so no replica knew of the upload | A timer starts the stream while the read waits |
 
-Renewal needs an `api` token at the gateway. Letting an upload token renew itself was rejected, because any holder could then keep it valid forever.
-A form that stalls before its file's first byte still reaches no replica, because the name and type are not known yet.
+Letting an upload token renew itself was rejected, because any holder could then keep it valid forever.
+Forms, and gateways with an `assign` token, needed [more](bug-slow-forms-at-gateway.md).
 
 **Tests.** `TestGatewayCredentials` (test/frontdoor), `TestSessionReportsARefusedTokenOnlyFromHalfOfTheNodes` (internal/cli) and `TestTokenIsRefusedOnlyByHalfOfTheNodes` (internal/rpc).
 
