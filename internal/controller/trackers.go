@@ -30,6 +30,8 @@ type healthTracker struct {
 type silence struct {
 	lastHeartbeat metadata.Version
 	duration      time.Duration
+	// graceStart is the duration at which the grace period last restarted.
+	graceStart time.Duration
 }
 
 func newHealthTracker(isReachable func(server uint32) bool, gracePeriod time.Duration) *healthTracker {
@@ -51,6 +53,7 @@ func (h *healthTracker) update(state *metadata.State, now time.Time) {
 			current := silence{lastHeartbeat: metadata.GetVersion(heartbeat)}
 			if previous, found := h.silences[server.ID]; found && (previous.lastHeartbeat == current.lastHeartbeat || heartbeat.GetIsBlocked()) {
 				current.duration = previous.duration + min(now.Sub(h.now), maxObservedGap)
+				current.graceStart = previous.graceStart
 			}
 			silences[server.ID] = current
 			if server.CountReplicas() == 0 {
@@ -59,7 +62,10 @@ func (h *healthTracker) update(state *metadata.State, now time.Time) {
 		}
 	}
 	if len(silences)-replacedCount > (len(servers)-replacedCount)/2 {
-		clear(silences)
+		for server, current := range silences {
+			current.graceStart = current.duration
+			silences[server] = current
+		}
 	}
 	h.now, h.silences = now, silences
 }
@@ -70,11 +76,17 @@ func (h *healthTracker) getSilence(server uint32) time.Duration {
 	return h.silences[server].duration
 }
 
+func (h *healthTracker) hasGracePeriodExpired(server uint32) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.silences[server].duration-h.silences[server].graceStart >= h.gracePeriod
+}
+
 func (h *healthTracker) getHealth(server uint32) scheduler.Health {
 	switch {
 	case h.isReachable(server):
 		return scheduler.Reachable
-	case h.getSilence(server) >= h.gracePeriod:
+	case h.hasGracePeriodExpired(server):
 		return scheduler.Dead
 	}
 	return scheduler.Unreachable
