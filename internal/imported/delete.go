@@ -11,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/session"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 var (
@@ -58,12 +59,15 @@ func (s *Service) deleteSwitched(ctx context.Context, volume *switchedVolume, ne
 	if hasFile || err != nil && !errors.Is(err, errNotInMap) {
 		return size, chunkList, err
 	}
+	if isRecorded, versionErr := s.needsRecord(ctx, !volume.state.IsComplete); !isRecorded {
+		return 0, 0, cmp.Or(versionErr, err)
+	}
 	// The old cluster may have the file, for the next pass to find. Even a read-only volume can be made writable again.
 	return 0, 0, cmp.Or(s.recordDelete(ctx, needle, volume.state), err)
 }
 
-// deleteForwarded records the delete whatever the old servers answer, unless the cookie is wrong. They answer
-// 404 for a file that they cannot read, sync no tombstone, and lose some when a volume is decoded.
+// deleteForwarded records the delete whatever the old servers answer, unless the cookie is wrong or needsRecord is false.
+// They answer 404 for a file that they cannot read, sync no tombstone, and lose some when a volume is decoded.
 func (s *Service) deleteForwarded(ctx context.Context, volume *protocol.LookupImportResponse, needle fileid.Needle) (size int64, err error) {
 	masters := volume.Settings.OldMasters
 	forwarded, err := s.old.ReplaceUncheckedCookie(ctx, masters, needle)
@@ -71,10 +75,24 @@ func (s *Service) deleteForwarded(ctx context.Context, volume *protocol.LookupIm
 		return 0, err
 	}
 	size, err = s.old.Delete(ctx, masters, forwarded)
-	if err == nil || errors.Is(err, oldcluster.ErrRefused) || errors.Is(err, oldcluster.ErrUnanswered) {
-		err = s.recordDelete(ctx, needle, volume.State)
+	isRefused := errors.Is(err, oldcluster.ErrRefused)
+	if err != nil && !isRefused && !errors.Is(err, oldcluster.ErrUnanswered) {
+		return size, err
 	}
-	return size, err
+	if isRecorded, versionErr := s.needsRecord(ctx, isRefused || err == nil && volume.State.GetSwitchesEarly()); !isRecorded {
+		return size, cmp.Or(versionErr, err)
+	}
+	return size, s.recordDelete(ctx, needle, volume.State)
+}
+
+// needsRecord is true from cluster version 3 on, and otherwise isNeededAtVersion2. Version 2 has room for few records,
+// and a metadata node of release 0.2.0 sends the whole list for each, until a reply to Sync exceeds its size limit.
+func (s *Service) needsRecord(ctx context.Context, isNeededAtVersion2 bool) (bool, error) {
+	if isNeededAtVersion2 || s.metadata.GetClusterVersion() >= version.Cluster3 {
+		return true, nil
+	}
+	_, err := s.files.WaitForBarrier(ctx) // Its Sync call reports the cluster version.
+	return s.metadata.GetClusterVersion() >= version.Cluster3, err
 }
 
 // recordDelete fails if the volume is switched, and no longer has the map of observed, which may be nil.

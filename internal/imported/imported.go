@@ -15,6 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/session"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // maxAttemptCount bounds how often a request follows a change of its volume.
@@ -27,6 +28,7 @@ var errAwaitsImport = errors.New("its import has not begun")
 type Metadata interface {
 	LookupImport(ctx context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error)
 	ChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error)
+	GetClusterVersion() version.Cluster
 }
 
 // Files reaches the files of parts by their ordinary ids.

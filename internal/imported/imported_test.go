@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/session"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 const testPart = 100
@@ -31,6 +32,7 @@ type fakeCluster struct {
 	absenceErr   error
 	records      []*protocol.ChangeImportRequest
 	barrierCount int
+	version      version.Cluster
 }
 
 func startService(t *testing.T, entries ...needlemap.Entry) (*Service, *fakeCluster) {
@@ -55,6 +57,8 @@ func (c *fakeCluster) ChangeImport(_ context.Context, request *protocol.ChangeIm
 	c.records = append(c.records, request)
 	return nil, c.recordErr
 }
+
+func (c *fakeCluster) GetClusterVersion() version.Cluster { return c.version }
 
 func (c *fakeCluster) WaitForBarrier(context.Context) (*session.Barrier, error) {
 	c.barrierCount++
