@@ -278,9 +278,10 @@ func (c *Controller) planVolumes(planner *scheduler.Planner, now time.Time) (cha
 	for _, statuses := range byAvailableCount {
 		for _, status := range statuses {
 			ages := c.ages.observe(status.Volume, now)
-			ages.Stalls = c.stalls.getStalls(status.ID)
-			plan := planner.PlanVolume(status, ages)
+			// Before the plan, because progress or the return of a source restarts the stall time.
 			c.stalls.recordCopies(status.ID, planner.ListPendingCopies(status))
+			ages.Stalls, ages.AccountedReports = c.stalls.getStalls(status.ID), c.stalls.getAccountedReports(status.ID)
+			plan := planner.PlanVolume(status, ages)
 			changes, complete = append(changes, plan.Changes...), append(complete, plan.CompleteReplicas...)
 			if plan.RevisitAfter > 0 {
 				c.queue.addAt(status.ID, now.Add(plan.RevisitAfter))

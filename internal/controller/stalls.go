@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/scheduler"
 )
 
@@ -51,6 +53,7 @@ func (t *stallTracker) recordCopies(volume uint32, pendingCopies []scheduler.Pen
 	}
 	copies := make(map[uint32]trackedCopy, len(pendingCopies))
 	for _, pending := range pendingCopies {
+		pending.AccountedReport = cmp.Or(pending.AccountedReport, t.copies[volume][pending.Replica].AccountedReport)
 		tracked, server := trackedCopy{pending, t.now}, t.servers[pending.Server]
 		if previous, found := t.copies[volume][pending.Replica]; found && previous.HasSource == pending.HasSource {
 			tracked.startTime = previous.startTime
@@ -89,6 +92,19 @@ func (t *stallTracker) getStalls(volume uint32) (stalls map[uint32]time.Duration
 		}
 	}
 	return stalls
+}
+
+// getAccountedReports returns scheduler.Ages.AccountedReports.
+func (t *stallTracker) getAccountedReports(volume uint32) (reports map[uint32]metadata.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if copies := t.copies[volume]; copies != nil {
+		reports = make(map[uint32]metadata.Version, len(copies))
+		for replica, tracked := range copies {
+			reports[replica] = tracked.AccountedReport
+		}
+	}
+	return reports
 }
 
 func (t *stallTracker) isCopyStalled(volume, replica uint32) bool {

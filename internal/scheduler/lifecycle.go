@@ -27,6 +27,9 @@ type Ages struct {
 	CompactionGrant time.Duration
 	// Stalls has, for each replica of ListPendingCopies, the time without progress.
 	Stalls map[uint32]time.Duration
+	// AccountedReports has the last nonzero PendingCopy.AccountedReport of each. Later deletes shrink the
+	// held set of a silent replica, but not the file count in its report.
+	AccountedReports map[uint32]metadata.Version
 }
 
 // VolumePlan is the next step for a volume.

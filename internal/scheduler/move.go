@@ -24,8 +24,13 @@ var ErrNoServer = errors.New("every server in service has a replica of the volum
 // planMoves ends or starts one move. A move adds its target first, and removes
 // its source only when the target holds every live file of the sealed volume.
 func (v *volumePlanner) planMoves() {
+	// expectedCount counts the replicas that work, or that an ordinary move will replace.
+	expectedCount, hasFailedTarget := 0, false
 	for index, replica := range v.Replicas {
 		if replica.Replaces == 0 {
+			if !v.getDisk(replica).needsReplacement || !v.isMoving(replica) {
+				expectedCount++
+			}
 			continue
 		}
 		// The end of a move also depends on reachability, which changes no state.
@@ -34,12 +39,18 @@ func (v *volumePlanner) planMoves() {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: replica.Replaces, KeepsUncommitted: v.mayHaveUncommittedCopy(replica.Replaces)})
 			return
 		}
-		if (v.isTargetUnusable(replica) || v.hasStalled(index)) && v.isRedundant(replica.ID) ||
-			v.getDisk(replica).needsReplacement && v.isTargetCovered(replica.ID) {
+		if !v.isTargetUnusable(replica) && !v.hasStalled(index) {
+			expectedCount++
+			continue
+		}
+		if v.canRollBack(index) {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: replica.ID})
 			return
 		}
+		hasFailedTarget = true
 	}
+	// A target cannot be moved. While a failed one has to stay, the move of a working replica adds the missing copy.
+	needsCopy := hasFailedTarget && expectedCount < metadata.ReplicaCount
 	if v.settings.RepairPaused || v.CountAvailableReplicas(v.Volume) == 0 {
 		return
 	}
@@ -51,7 +62,7 @@ func (v *volumePlanner) planMoves() {
 		// After a start, every replica is incomplete until it is compared. That must not empty a full disk.
 		cannotCatchUp := isIncomplete && v.lacksFiles(index) &&
 			(v.Statuses[index].MissingCount != protocol.UnknownMissingCount && d.isNearlyFull() || v.hasStalled(index))
-		if !d.needsReplacement && !v.isMisplaced(replica) && !cannotCatchUp {
+		if !d.needsReplacement && !v.isMisplaced(replica) && !cannotCatchUp && !needsCopy {
 			if isIncomplete {
 				// A disk that fills up changes no state of the volume.
 				v.revisitAfter(retryDelay)
@@ -77,11 +88,15 @@ func (v *volumePlanner) isIncomplete(replicaIndex int) bool {
 // failure domain that the target would leave unused. A returned or moved disk may also shadow the target.
 func (v *volumePlanner) isTargetUnusable(target metadata.ReplicaPlacement) bool {
 	source, d := *v.FindReplica(target.Replaces), v.getDisk(target)
-	isOutOfSpace := d.isAvailable() && d.freeBytes < min(d.headroomBytes/2, d.pendingCopyBytes) && v.state.CountUnheldFiles(v.ID, target.ID) > 0
 	sourceDisk, peers := v.getDisk(source), v.listPeerDisks(target)
 	isSourceBetter := !sourceDisk.isEvacuated() && d.sharesDomain(peers, v.level) && !sourceDisk.sharesDomain(peers, v.level) ||
 		!sourceDisk.needsReplacement && v.isConfined(d, peers) && !v.isConfined(sourceDisk, peers)
-	return d.needsReplacement || isOutOfSpace || d.server.IsShadowed(v.Volume, target.ID) || sourceDisk.isAvailable() && isSourceBetter
+	return d.needsReplacement || v.isOutOfSpace(target) || d.server.IsShadowed(v.Volume, target.ID) || sourceDisk.isAvailable() && isSourceBetter
+}
+
+func (v *volumePlanner) isOutOfSpace(target metadata.ReplicaPlacement) bool {
+	d := v.getDisk(target)
+	return d.isAvailable() && d.freeBytes < min(d.headroomBytes/2, d.pendingCopyBytes) && v.state.CountUnheldFiles(v.ID, target.ID) > 0
 }
 
 // isKnownAvailable is isAvailable for the decisions that erase a replica.
@@ -107,14 +122,17 @@ func (v *volumePlanner) countIntactReplicas(excludedReplica uint32) (replicaCoun
 
 // isRedundant reports whether another available replica holds every live file.
 // Otherwise replica id may have copied the last surviving copy of one.
-func (v *volumePlanner) isRedundant(id uint32) bool {
+func (v *volumePlanner) isRedundant(id uint32) bool { return v.countCompleteReplicas(id) > 0 }
+
+// countCompleteReplicas is countIntactReplicas for a volume that need not be sealed.
+func (v *volumePlanner) countCompleteReplicas(excludedReplica uint32) (replicaCount int) {
 	for index, replica := range v.Replicas {
-		if replica.ID != id && v.isKnownAvailable(index) && v.Statuses[index].ConfirmsAllFiles(v.getDisk(replica).server) &&
+		if replica.ID != excludedReplica && v.isKnownAvailable(index) && v.Statuses[index].ConfirmsAllFiles(v.getDisk(replica).server) &&
 			v.state.CountUnheldFiles(v.ID, replica.ID) == 0 {
-			return true
+			replicaCount++
 		}
 	}
-	return false
+	return replicaCount
 }
 
 func (v *volumePlanner) isMoving(replica metadata.ReplicaPlacement) bool {

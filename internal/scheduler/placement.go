@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // domainLevel is a kind of failure domain, from the widest to the narrowest.
@@ -17,10 +18,10 @@ const (
 )
 
 // GetFailureDomain returns the name of the level at which replicas on servers are separated.
-func GetFailureDomain(servers []*metadata.Server) string {
+func GetFailureDomain(servers []*metadata.Server, clusterVersion version.Cluster) string {
 	disks := listDisks(servers)
 	numberDomains(disks)
-	level := findWidestLevel(disks, metadata.ReplicaCount, (*disk).isInService)
+	level := findWidestLevel(disks, clusterVersion, metadata.ReplicaCount, (*disk).isInService)
 	return [domainLevelCount]string{"rack", "host", "server"}[level]
 }
 
@@ -48,11 +49,13 @@ func numberDomains(disks []*disk) {
 
 // findWidestLevel returns the widest level at which the included disks have domainCount domains.
 // A server without a rack adds none: it would get a replica of every volume. The absent servers of a recovery have no host either.
-func findWidestLevel(disks []*disk, domainCount int, isIncluded func(*disk) bool) domainLevel {
+func findWidestLevel(disks []*disk, clusterVersion version.Cluster, domainCount int, isIncluded func(*disk) bool) domainLevel {
+	// Earlier releases count the host of such a server as a rack, and would move every volume that was placed otherwise.
+	countsHostAsRack := clusterVersion < version.Cluster3 && slices.ContainsFunc(disks, func(d *disk) bool { return isIncluded(d) && d.server.Rack != "" })
 	for level := range serverLevel {
 		var domains []int
 		for _, d := range disks {
-			isNamed := level == rackLevel && d.server.Rack != "" || level == hostLevel && d.server.Host != ""
+			isNamed := level == rackLevel && d.server.Rack != "" || (level == hostLevel || countsHostAsRack) && d.server.Host != ""
 			if isNamed && isIncluded(d) && !slices.Contains(domains, d.domains[level]) {
 				if domains = append(domains, d.domains[level]); len(domains) == domainCount {
 					return level
@@ -66,9 +69,10 @@ func findWidestLevel(disks []*disk, domainCount int, isIncluded func(*disk) bool
 // chooseLevels counts unreachable servers, so a short outage never weakens
 // placement. It excludes dead ones: three copies in two racks are safer than two.
 func (p *Planner) chooseLevels() {
-	p.fullLevel = findWidestLevel(p.disks, metadata.ReplicaCount, (*disk).isInService)
+	clusterVersion := p.state.ClusterVersion()
+	p.fullLevel = findWidestLevel(p.disks, clusterVersion, metadata.ReplicaCount, (*disk).isInService)
 	isWorking := func(d *disk) bool { return !d.isEvacuated() }
-	p.level, p.spreadLevel = findWidestLevel(p.disks, metadata.ReplicaCount, isWorking), findWidestLevel(p.disks, 2, isWorking)
+	p.level, p.spreadLevel = findWidestLevel(p.disks, clusterVersion, metadata.ReplicaCount, isWorking), findWidestLevel(p.disks, clusterVersion, 2, isWorking)
 }
 
 // isConfined reports whether d would complete a replica set that lies in one domain, although another works.
@@ -78,11 +82,12 @@ func (p *Planner) isConfined(d *disk, peers []*disk) bool {
 }
 
 // mustSpread reports whether peers lie in one domain, and a disk that hasRoom lies in another. The last
-// replica then waits for that disk, even if it is unreachable or busy now.
+// replica then waits for that disk, even if it is unreachable or busy now, but not beyond a silence of the grace period:
+// no server is Dead while most are unreachable.
 func (p *Planner) mustSpread(peers []*disk, hasRoom func(*disk) bool) bool {
 	return len(peers) > 0 && p.isConfined(peers[0], peers) &&
 		slices.ContainsFunc(p.disks, func(d *disk) bool {
-			return !d.isEvacuated() && !d.needsReplacement && !p.isConfined(d, peers) && hasRoom(d)
+			return !d.isEvacuated() && !d.needsReplacement && d.Silence < p.config.RepairGracePeriod && !p.isConfined(d, peers) && hasRoom(d)
 		})
 }
 

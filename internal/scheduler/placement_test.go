@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // newRackFixture returns a server, on a host of its own, for each of racks.
@@ -67,7 +68,8 @@ func TestNewVolumesUseAnUnreachableSecondRack(t *testing.T) {
 
 func TestServerWithoutARackIsNoThirdRack(t *testing.T) {
 	f := newRackFixture(t, "a", "a", "b", "b", "")
-	require.Equal(t, "host", GetFailureDomain(f.Servers()))
+	require.Nil(t, f.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3), CheckedIndex: f.Index()}))
+	require.Equal(t, "host", GetFailureDomain(f.Servers(), f.ClusterVersion()))
 	f.reportFreeBytes(5, 0)
 	require.NotEmpty(t, f.createVolumes(0))
 }
@@ -93,4 +95,17 @@ func TestAbsentServersOfARecoveryAreNoHosts(t *testing.T) {
 		f.health[f.AddServer("", "", 0)] = Unreachable
 	}
 	require.NotEmpty(t, f.createVolumes(0))
+}
+
+func TestServerWithoutARackIsARackForEarlierReleases(t *testing.T) {
+	f := newRackFixture(t, "a", "a", "b", "b", "")
+	require.Len(t, f.createVolumes(0), minWritableCount)
+	require.Equal(t, minWritableCount, f.countReplicas(5))
+}
+
+func TestNewVolumesLeaveARackThatWasSilentForTheGracePeriod(t *testing.T) {
+	f := newRackFixture(t, "a", "a", "a", "b")
+	f.health[4], f.observations[4] = Unreachable, Observation{Silence: DefaultRepairGracePeriod}
+	require.Len(t, f.createVolumes(0), minWritableCount)
+	require.Zero(t, f.countReplicas(4))
 }

@@ -15,8 +15,10 @@ type PendingCopy struct {
 	Replica, Server uint32
 	// Progress grows while the replica receives data.
 	Progress uint64
-	// HasSource is set if another available replica has every file, so that a stall is the fault of this one.
+	// HasSource is set if the replica is available and another one can supply the files that it lacks, so that a stall is its own fault.
 	HasSource bool
+	// AccountedReport is the version of the replica's report if its held set accounts for every file in that report, and otherwise zero.
+	AccountedReport metadata.Version
 }
 
 // ListPendingCopies returns those of a volume. While there are any, PlanVolume asks to be called again.
@@ -25,10 +27,14 @@ func (p *Planner) ListPendingCopies(status metadata.VolumeStatus) (copies []Pend
 	for index, replica := range v.Replicas {
 		isSealed, isTarget, report := v.State == metadata.Sealed, replica.Replaces != 0, &v.Statuses[index]
 		if isTarget && (isSealed || v.lacksFiles(index)) || v.isIncomplete(index) && v.lacksFiles(index) {
-			copies = append(copies, PendingCopy{
+			pending := PendingCopy{
 				Replica: replica.ID, Server: replica.Server, Progress: report.SizeBytes + uint64(report.FileCount),
-				HasSource: !v.isIntact(index) && v.isRedundant(replica.ID),
-			})
+				HasSource: v.isAvailable(index) && v.lacksFiles(index) && v.isRedundant(replica.ID),
+			}
+			if !v.mayHaveUnreportedFiles(index) {
+				pending.AccountedReport = report.Version
+			}
+			copies = append(copies, pending)
 		}
 	}
 	return copies
@@ -43,29 +49,12 @@ func (v *volumePlanner) lacksFiles(replicaIndex int) bool {
 
 // hasStalled reports whether a replica has failed to copy its files for so long that another disk should.
 func (v *volumePlanner) hasStalled(replicaIndex int) bool {
-	return v.ages.Stalls[v.Replicas[replicaIndex].ID] >= max(v.config.RepairGracePeriod, minStallTimeout) && !v.isIntact(replicaIndex)
+	return v.ages.Stalls[v.Replicas[replicaIndex].ID] >= max(v.config.RepairGracePeriod, minStallTimeout) &&
+		v.isKnownAvailable(replicaIndex) && v.lacksFiles(replicaIndex)
 }
 
-// isTargetCovered is isRedundant for the target of a move in a volume with a file that no replica can supply.
-// Such a move never ends, so a target that fails can only be replaced by a rollback.
-//
-// It holds if an available replica is known to lack only files that the target lacks. A replica does not name
-// its corrupt files, so it also holds if two, which repair each other, lack exactly as many as the target.
-func (v *volumePlanner) isTargetCovered(target uint32) bool {
-	unheld, equalCount := v.state.ListUnheldFiles(v.ID, target), 0
-	for index, replica := range v.Replicas {
-		report := &v.Statuses[index]
-		if replica.ID == target || !v.isKnownAvailable(index) || !report.IsMissingCountKnown(v.getDisk(replica).server) {
-			continue
-		}
-		other := v.state.ListUnheldFiles(v.ID, replica.ID)
-		switch missingCount := int(report.MissingCount); {
-		case other.Intersect(unheld).Count() < other.Count():
-		case missingCount == other.Count():
-			return true
-		case missingCount == unheld.Count():
-			equalCount++
-		}
-	}
-	return equalCount >= metadata.ReplicaCount-1
+// mayHaveUnreportedFiles reports whether a replica stores more files than its held set has: it reports keys only after a page of copies.
+func (v *volumePlanner) mayHaveUnreportedFiles(replicaIndex int) bool {
+	id, report := v.Replicas[replicaIndex].ID, &v.Statuses[replicaIndex]
+	return report.Version != v.ages.AccountedReports[id] && int(report.FileCount)+v.state.CountUnheldFiles(v.ID, id) > int(v.LiveCount)
 }

@@ -1,0 +1,46 @@
+package scheduler
+
+import "github.com/mosaic-lens/smalti/internal/metadata"
+
+// canRollBack reports whether enough other replicas have every file that the target of a move may have.
+// One suffices if the target is empty, lost or full, since only its rollback lets another disk take a copy.
+func (v *volumePlanner) canRollBack(targetIndex int) bool {
+	target := v.Replicas[targetIndex]
+	d := v.getDisk(target)
+	isEmpty := v.Statuses[targetIndex].FileCount == 0 && v.state.CountUnheldFiles(v.ID, target.ID) >= int(v.LiveCount)
+	isLost := d.health == Dead || d.Missing && d.needsReplacement
+	requiredCount := metadata.ReplicaCount - 1
+	if isEmpty || isLost || v.isOutOfSpace(target) || d.server.IsShadowed(v.Volume, target.ID) {
+		requiredCount = 1
+	}
+	if v.countCompleteReplicas(target.ID) >= requiredCount {
+		return true
+	}
+	// A move never ends in a volume with a file that no replica can supply. The other files still need their copies.
+	if !d.needsReplacement || v.mayHaveUnreportedFiles(targetIndex) {
+		return false
+	}
+	provenCount, possibleCount := v.countCoveringReplicas(target.ID)
+	return provenCount >= requiredCount && (isLost || possibleCount >= metadata.ReplicaCount)
+}
+
+// countCoveringReplicas counts the available replicas that have every file in the held set of target. A replica reports
+// the number of its corrupt files but not their keys, so one that has any is only part of possibleCount.
+func (v *volumePlanner) countCoveringReplicas(target uint32) (provenCount, possibleCount int) {
+	unheld := v.state.ListUnheldFiles(v.ID, target)
+	for index, replica := range v.Replicas {
+		report := &v.Statuses[index]
+		if replica.ID == target || !v.isKnownAvailable(index) || !report.IsMissingCountKnown(v.getDisk(replica).server) {
+			continue
+		}
+		other, missingCount := v.state.ListUnheldFiles(v.ID, replica.ID), int(report.MissingCount)
+		if other.Intersect(unheld).Count() < other.Count() || missingCount > unheld.Count() || report.MissingCount >= v.LiveCount {
+			continue
+		}
+		possibleCount++
+		if missingCount == other.Count() {
+			provenCount++
+		}
+	}
+	return provenCount, possibleCount
+}
