@@ -8,7 +8,7 @@
 
 **Fix.** The first comparison also verifies, and has fetched again, each file whose record is beyond the end of its segment.
 
-**Also examined.** A `.chunks` file that has lost fewer bytes than it has garbage is still found only by a read or the scrub: the index does not have the locations of chunks.
+**Also examined.** A `.chunks` file that has lost fewer bytes than it has garbage had [the same fault](bug-garbage-hides-truncated-chunks.md).
 
 **Test.** `TestLostSegmentOfAnUnfinishedCompactionPutsItsKeysAtRisk`.
 

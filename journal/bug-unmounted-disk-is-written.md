@@ -10,8 +10,7 @@ lost that, and a moved disk selected the other server's.
 **Fix.** An open disk resolves its names from a descriptor of its directory, and the probe checks that the path still leads there. Each disk records the mount points of its server's other
 directories in `directories.json`. The metadata nodes return the last disks both of the server with the disk and of the server with the address.
 
-**Also examined.** The catalog, the lineage and displaced copies use the same guard. If the metadata is rebuilt while *all* disks of a server are unmounted, no record is left; a data directory below
-a mount point that the server cannot write to is safe then too.
+**Also examined.** The catalog, the lineage and displaced copies use the same guard. A rebuild while *all* disks of a server are unmounted needed [another record](bug-rebuild-forgets-mount-points.md).
 
 **Tests.** `TestOpenDiskCreatesNoFileInAReplacedDirectory` and `TestOtherDisksRememberAMountPointThatTheMetadataHasLost`.
 
