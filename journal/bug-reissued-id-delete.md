@@ -10,12 +10,15 @@ Found by a model tester of the documented limits.
 
 1. A confirmation holds only while the processes that have had one are a majority in contact. Any other majority asks the volume servers, and drains the open volumes.
    Dropping it at every loss of the majority would drain all volumes after a mere stall, so a node also tells its peers whether it ever had one.
+   A model tester of this fix paused the two nodes instead. They then read positions that had waited in their sockets, and confirmed the restored node in 11 of 13 runs.
+   So a position now counts only if it echoes a nonce from after the silence. Buffered messages could also pass for the agreement of all nodes, or for a volume server's confirmation, and no longer do.
 2. A rebuild asks each node which sources it lacks. A key that those saved, and that only the node's side deleted without its commit, is kept and listed. The volume
    records the key, so that no disk repeats the void tombstone, and a replica that stored one is copied anew.
 
-**What remains.** Nodes that resume from a snapshot of their memory can still issue an id again.
+**What remains.** Nodes that resume from a snapshot of their memory can still issue an id again. A peer of release 0.2.0 echoes no nonce, so its buffered positions count.
 
-**Tests.** `TestConfirmationLapsesWhenTheMajorityNeedsARestartedNode`, `TestLapseEndsOnlyWithPeersThatHaveNotRestarted`, `TestRecoveryKeepsAFileThatOnlyADivergedHistoryDeleted`.
+**Tests.** `TestConfirmationLapsesWhenTheMajorityNeedsARestartedNode`, `TestLapseEndsOnlyWithPeersThatHaveNotRestarted`, `TestPositionsBufferedDuringAPauseRenewNoConfirmation`,
+`TestRecoveryKeepsAFileThatOnlyADivergedHistoryDeleted`.
 
-**Cost.** A node that was cut off for 1.5 s waits for one exchange of positions. Restarting a third node while two are down now drains the open volumes. A listed key whose delete was
+**Cost.** A node that was cut off for 1.5 s waits for up to two exchanges of positions. Restarting a third node while two are down now drains the open volumes. A listed key whose delete was
 meant for the saved file is served until the operator repeats it. The delays are unmeasured.

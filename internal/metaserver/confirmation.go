@@ -41,6 +41,9 @@ func (s *Server) isConfirmed() bool {
 	}
 }
 
+// IsHistoryConfirmed reports whether this node serves requests as far as its history is concerned.
+func (s *Server) IsHistoryConfirmed() bool { return s.isConfirmed() }
+
 func (s *Server) waitUntilConfirmed(ctx context.Context, deadline time.Time) error {
 	if s.isConfirmed() {
 		return nil
@@ -82,14 +85,7 @@ func (s *Server) runConfirmations(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		s.recentSeals.setStopped(false)
-		s.witnesses.clear()
 	}
-}
-
-func (w *witnessSet) clear() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	clear(w.servers)
 }
 
 func (s *Server) attemptConfirmation(ctx context.Context) error {
@@ -135,11 +131,12 @@ type witnessCounts struct {
 
 // countWitnesses counts a server as heard if this process has checked its history, or if it has been in contact since markerSlot.
 // Any other heartbeat may have been accepted before a copy of the disks was taken, and chosen after their restore.
+// After a lapse only markerSlot counts, since a heartbeat may have waited in a buffer during a pause.
 func (s *Server) countWitnesses(markerSlot uint64) (counts witnessCounts) {
 	counts.heardServers = map[uint32]bool{}
 	for _, server := range s.state.Servers() {
 		holderCount := min(server.CountReplicas(), 1)
-		if s.witnesses.contains(server.ID) || s.state.LastHeartbeat(server.ID).GetCursor() >= markerSlot {
+		if s.witnesses.contains(server.ID) && !s.log.HasEverLapsed() || s.state.LastHeartbeat(server.ID).GetCursor() >= markerSlot {
 			counts.heardCount, counts.heardHolderCount = counts.heardCount+1, counts.heardHolderCount+holderCount
 			counts.heardServers[server.ID] = true
 		} else {

@@ -1,6 +1,9 @@
 package replog
 
-import "time"
+import (
+	"encoding/binary"
+	"time"
+)
 
 // A confirmation holds while a majority consists of processes that have had one. Their memory has every chosen batch,
 // whatever happens to disks. Any other majority has a restarted node, whose disk may be a copy that lacks what
@@ -23,7 +26,22 @@ func (n *Node) isSilent(peer peerComparison) bool {
 
 func (n *Node) recordContact(index int) {
 	peer := &n.comparisons.peers[index]
-	peer.wasConfirmed, peer.contactTime = peer.wasConfirmed && !n.isSilent(*peer), n.now
+	if n.isSilent(*peer) {
+		peer.wasConfirmed, peer.hasCurrentAgreement, peer.silenceEndTime = false, false, n.now
+		n.comparisons.nextAnnouncementTime = n.now
+	}
+	peer.contactTime = n.now
+}
+
+// getNonce returns TransferMessage.Nonce for peer, which is never 0.
+func (n *Node) getNonce(peer peerComparison) uint64 {
+	return (binary.LittleEndian.Uint64(n.config.Process[:]) + uint64(peer.silenceEndTime)) | 1
+}
+
+// isCurrent reports whether peer sent message after its last silence. Any other message may have waited
+// in a buffer during a pause or a partition, and its sender may have stopped since.
+func (n *Node) isCurrent(peer peerComparison, message *TransferMessage) bool {
+	return !n.isSilent(peer) && (message.Nonce == 0 || message.EchoedNonce == n.getNonce(peer))
 }
 
 func (n *Node) updateConfirmation() {
@@ -41,7 +59,7 @@ func (n *Node) updateConfirmation() {
 // doAllPeersAgree reports whether every peer is in contact, and has presented a position that the history contains.
 func (n *Node) doAllPeersAgree() bool {
 	return n.comparisons.countPeers(func(peer peerComparison) bool {
-		return (peer.agrees || !n.keepsHistory()) && peer.contactTime > 0 && !n.isSilent(peer)
+		return (peer.hasCurrentAgreement || !n.keepsHistory()) && peer.contactTime > 0 && !n.isSilent(peer)
 	}) == n.config.NodeCount-1
 }
 

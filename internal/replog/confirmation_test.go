@@ -52,3 +52,35 @@ func TestLapseEndsOnlyWithPeersThatHaveNotRestarted(t *testing.T) {
 		require.Equal(t, wasConfirmed, n.comparisons.isConfirmed)
 	}
 }
+
+// nonceRecorder keeps the last nonce that was sent to each peer.
+type nonceRecorder struct {
+	Driver
+	nonces map[int]uint64
+}
+
+func (r nonceRecorder) SendTransfer(peer int, message *TransferMessage) {
+	r.nonces[peer] = message.Nonce
+}
+
+func TestPositionsBufferedDuringAPauseRenewNoConfirmation(t *testing.T) {
+	recorder := nonceRecorder{nonces: map[int]uint64{}}
+	n := &Node{config: NodeConfig{NodeCount: 3, KeepsHistory: func() bool { return true }}, driver: recorder, hasFlushed: true, now: 1}
+	n.comparisons.peers = make([]peerComparison, 3)
+	receivePositions := func(isExpectedCurrent bool) {
+		t.Helper()
+		for peer := 1; peer < 3; peer++ {
+			n.receivePosition(peer, &TransferMessage{Kind: TransferMessage_POSITION, IsConfirmed: true, Nonce: 1, EchoedNonce: recorder.nonces[peer]})
+		}
+		n.advanceComparisons()
+		require.Equal(t, isExpectedCurrent, n.comparisons.isConfirmed)
+		require.Equal(t, isExpectedCurrent, n.doAllPeersAgree())
+	}
+	n.announceHistory()
+	receivePositions(true)
+	n.now += 2 * confirmationTimeout
+	receivePositions(false)
+	receivePositions(false)
+	n.announceHistory()
+	receivePositions(true)
+}

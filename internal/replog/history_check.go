@@ -49,7 +49,10 @@ type peerComparison struct {
 	isPending, agrees, isHalted bool
 	// wasConfirmed is that of the peer, unless it has been silent for confirmationTimeout since it said so.
 	wasConfirmed bool
-	contactTime  time.Duration
+	// hasCurrentAgreement is agrees for a position that the peer sent after silenceEndTime.
+	hasCurrentAgreement         bool
+	contactTime, silenceEndTime time.Duration
+	receivedNonce               uint64
 }
 
 func (c *comparisons) countPeers(matches func(peerComparison) bool) (peerCount int) {
@@ -141,6 +144,7 @@ func (n *Node) sendPosition(peer int, kind TransferMessage_Kind) {
 	n.driver.SendTransfer(peer, &TransferMessage{
 		Kind: kind, Position: n.chain.GetPosition(), IsConfirmed: n.comparisons.isConfirmed && n.haltReason == nil, IsHalted: n.haltReason != nil,
 		WasConfirmed: n.comparisons.wasConfirmed && n.haltReason == nil,
+		Nonce:        n.getNonce(n.comparisons.peers[peer]), EchoedNonce: n.comparisons.peers[peer].receivedNonce,
 	})
 }
 
@@ -150,7 +154,7 @@ func (n *Node) receivePosition(peer int, message *TransferMessage) {
 	}
 	n.recordContact(peer)
 	comparison, wasConfirmed := &n.comparisons.peers[peer], message.WasConfirmed || message.IsConfirmed
-	comparison.wasConfirmed = comparison.wasConfirmed && wasConfirmed
+	comparison.wasConfirmed, comparison.receivedNonce = comparison.wasConfirmed && wasConfirmed, message.Nonce
 	n.updateConfirmation()
 	if message.Kind == TransferMessage_POSITION_EXCHANGE {
 		n.sendPosition(peer, TransferMessage_POSITION)
@@ -166,8 +170,8 @@ func (n *Node) receivePosition(peer int, message *TransferMessage) {
 		comparison.isPending, comparison.agrees = false, comparison.agrees || err == nil
 		if errors.Is(err, ErrForeignHistory) {
 			n.Halt(witness + " has the log of another bootstrap of the cluster")
-		} else if err == nil {
-			comparison.wasConfirmed = wasConfirmed
+		} else if err == nil && n.isCurrent(*comparison, message) {
+			comparison.wasConfirmed, comparison.hasCurrentAgreement = wasConfirmed, true
 			if message.IsConfirmed && !n.comparisons.wasConfirmed {
 				n.Confirm()
 			}

@@ -286,7 +286,11 @@ type TransferMessage struct {
 	IsConfirmed bool              `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	IsHalted    bool              `protobuf:"varint,7,opt,name=is_halted,json=isHalted,proto3" json:"is_halted,omitempty"`
 	// The sender's process has had a confirmation, which may have lapsed.
-	WasConfirmed  bool `protobuf:"varint,8,opt,name=was_confirmed,json=wasConfirmed,proto3" json:"was_confirmed,omitempty"`
+	WasConfirmed bool `protobuf:"varint,8,opt,name=was_confirmed,json=wasConfirmed,proto3" json:"was_confirmed,omitempty"`
+	// nonce changes when the sender starts, and when it hears the receiver after a silence. Release 0.2.0 sends 0.
+	Nonce uint64 `protobuf:"fixed64,9,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The last nonce that the sender got from the receiver.
+	EchoedNonce   uint64 `protobuf:"fixed64,10,opt,name=echoed_nonce,json=echoedNonce,proto3" json:"echoed_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +381,20 @@ func (x *TransferMessage) GetWasConfirmed() bool {
 	return false
 }
 
+func (x *TransferMessage) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *TransferMessage) GetEchoedNonce() uint64 {
+	if x != nil {
+		return x.EchoedNonce
+	}
+	return 0
+}
+
 var File_internal_replog_replog_proto protoreflect.FileDescriptor
 
 const file_internal_replog_replog_proto_rawDesc = "" +
@@ -396,7 +414,7 @@ const file_internal_replog_replog_proto_rawDesc = "" +
 	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\"W\n" +
 	"\x06Sender\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.smalti.replog.IdentityR\bidentity\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xc0\x03\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf9\x03\n" +
 	"\x0fTransferMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.smalti.replog.TransferMessage.KindR\x04kind\x12\x19\n" +
 	"\blayer_id\x18\x02 \x01(\x06R\alayerId\x12\x16\n" +
@@ -405,7 +423,10 @@ const file_internal_replog_replog_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\v2\x18.smalti.history.PositionR\bposition\x12!\n" +
 	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\x12\x1b\n" +
 	"\tis_halted\x18\a \x01(\bR\bisHalted\x12#\n" +
-	"\rwas_confirmed\x18\b \x01(\bR\fwasConfirmed\"\x91\x01\n" +
+	"\rwas_confirmed\x18\b \x01(\bR\fwasConfirmed\x12\x14\n" +
+	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12!\n" +
+	"\fechoed_nonce\x18\n" +
+	" \x01(\x06R\vechoedNonce\"\x91\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10MANIFEST_REQUEST\x10\x01\x12\f\n" +

@@ -210,6 +210,18 @@ func (m *TransferMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EchoedNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EchoedNonce))
+		i--
+		dAtA[i] = 0x51
+	}
+	if m.Nonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.WasConfirmed {
 		i--
 		if m.WasConfirmed {
@@ -386,6 +398,12 @@ func (m *TransferMessage) SizeVT() (n int) {
 	}
 	if m.WasConfirmed {
 		n += 2
+	}
+	if m.Nonce != 0 {
+		n += 9
+	}
+	if m.EchoedNonce != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -990,6 +1008,26 @@ func (m *TransferMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasConfirmed = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedNonce", wireType)
+			}
+			m.EchoedNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EchoedNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1616,6 +1654,26 @@ func (m *TransferMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WasConfirmed = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedNonce", wireType)
+			}
+			m.EchoedNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EchoedNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
