@@ -10,6 +10,7 @@ Found by a model tester of the documented limits.
 
 - While a metadata node is absent, half of the servers with replicas must confirm, or two replicas of every volume. Drained servers are not awaited.
   The first rule required more than half, with no exception. A model tester showed that one lost rack then kept a cluster at 503, and no command ended that.
+  The status said "Reads working" meanwhile; it now names the cause and the remedy.
 - Until every node has run since the bootstrap, an unknown id gets 503. Founding a cluster only with all nodes would have made a first start need all five.
 - Replicas repeat the tombstones that the metadata lacks. After an outage of all nodes, they also repeat the uploads of which two have equal content.
 
@@ -19,7 +20,7 @@ outage, for the 2 minutes watched, and no repair could start, so it was reverted
 A lost upload also gets 404 until its repeat, and is not repeated if the grant of its key was lost too.
 
 **Tests.** `TestUndetectedRestoreRepeatsNoVolumeID`, `TestSecondBootstrapOfAMajorityDeniesNoFile`, `TestReplicasRepeatTheUploadsThatAnUndetectedRestoreLost`,
-`TestClusterResumesWithHalfOfItsServers`, `TestDrainedServersAreNotAwaitedAsWitnesses`.
+`TestClusterResumesWithHalfOfItsServers`, `TestDrainedServersAreNotAwaitedAsWitnesses`, `TestUnconfirmedHistoryFailsReadsAndIsNamed`.
 `TestRestoreOfAllMetadataDeniesNoFileWhileItsWitnessesAreDown` is expected to fail.
 
 **Cost.** With a metadata node and most servers down, a restarted majority answers 503 until they return or are drained. Uploads that an outage interrupted can become live files that no caller knows.

@@ -36,7 +36,7 @@ func newVerdict(level Level, format string, arguments ...any) Verdict {
 // assess sets the verdicts and the problems from the other fields, and from the results of ProbeUploads.
 func (o *Overview) assess(probeResults []error) {
 	isReady := slices.ContainsFunc(o.Metadata, func(node MetadataNode) bool { return node.Address == o.Address && node.isReady() })
-	o.IsCurrent = isReady && !o.isEvidenceStale
+	o.IsCurrent, o.isUnconfirmed = isReady && !o.isEvidenceStale, isReady && o.isUnconfirmed
 	switch {
 	case o.IsCurrent:
 		storage := o.Storage.ClusterStatus
@@ -50,6 +50,10 @@ func (o *Overview) assess(probeResults []error) {
 	default:
 		unknown := newVerdict(LevelUnknown, "unknown: %s is not ready, so ask another metadata node", o.Address)
 		o.Uploads, o.Reads, o.Data = unknown, unknown, unknown
+	}
+	if o.isUnconfirmed {
+		o.Uploads = newVerdict(LevelFailing, "refused with 503 until the history is confirmed")
+		o.Reads = o.Uploads
 	}
 	o.ServerStates = make(map[uint32]Verdict, len(o.Storage.Servers))
 	for _, server := range o.Storage.Servers {

@@ -98,3 +98,14 @@ func TestNodeWithStaleEvidenceSaysUnknown(t *testing.T) {
 		}
 	}
 }
+
+func TestUnconfirmedHistoryFailsReadsAndIsNamed(t *testing.T) {
+	for _, isEvidenceStale := range []bool{false, true} {
+		overview := newHealthyOverview()
+		overview.isUnconfirmed, overview.isEvidenceStale = true, isEvidenceStale
+		overview.assess([]error{nil})
+		require.Equal(t, LevelFailing, overview.Reads.Level)
+		require.Equal(t, LevelFailing, overview.Uploads.Level)
+		require.Contains(t, strings.Join(overview.Problems, "\n"), "Unconfirmed history")
+	}
+}

@@ -32,6 +32,8 @@ type Overview struct {
 
 	// isEvidenceStale is set if the node was behind the log while it collected Storage and the probes, or just before.
 	isEvidenceStale bool
+	// isUnconfirmed is set while the node waits for registered volume servers to confirm its history.
+	isUnconfirmed bool
 }
 
 // Question is a Verdict with its subject.

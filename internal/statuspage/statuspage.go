@@ -41,6 +41,7 @@ type MetadataService interface {
 	GetLogStatus() replog.Status
 	GetClusterStatus() *protocol.ClusterStatus
 	ListRefusedServers() map[string]string
+	IsHistoryConfirmed() bool
 	IsReachabilityKnown() bool
 	WaitForReachability(ctx context.Context) (isKnown bool)
 	// ProbeUploads returns the results of dry runs of uploads to some writable volumes.
@@ -113,6 +114,7 @@ func (s *service) buildOverview(r *http.Request) Overview {
 	overview.Storage = Storage{s.GetClusterStatus()}
 	overview.RefusedServers = s.ListRefusedServers()
 	overview.isEvidenceStale = !wasReachabilityKnown || !s.IsReachabilityKnown() || time.Since(probeStartTime) > maxProbeAge
+	overview.isUnconfirmed = !s.IsHistoryConfirmed() && len(overview.Storage.Servers) > 0
 	overview.assess(probeResults)
 	return overview
 }
