@@ -17,6 +17,11 @@ A replica whose counts equalled the map's was never read, although nothing but t
 At first a vacuumed replica still deleted the file, and the others voted it back. The tester's variants showed that its next pass deleted it again, so the delete itself now needs two replicas.
 Refusing every difference in content failed `FuzzMerge`: vacuums at different times give two versions equal counts. Content is now disputed only if the compression flag explains the difference.
 
+**Remaining cases,** found by a second model tester, and tested in `internal/importer/ambiguity_test.go`:
+- With two replicas, a vacuumed delete was undone if the outdated replica came first. The vacuumed one now refuses an imported file that it lacks, until two others have it.
+- `rm` of a damaged id left a tombstone that deleted the intact copy by its key. A tombstone now applies to its cookie, unless its replica has had the other one. A key also stays disputed while an old server is stopped.
+- A second cluster with other keys deleted the first one's files if it had the same path, and lost its own if the first had a vacuum. Both are refused. So a switched volume whose files were all deleted and vacuumed needs `--switch`.
+
 **Not covered.** Types and times, which differ between intact replicas. The cookie of a volume with one replica. Forwarded reads, which return what SeaweedFS sends.
 
 **Tests.** `TestOneFlippedBitChangesNoFile` damages each byte of a replica's two files in turn. The others are in `internal/importer/verify_test.go`, and `TestChunksOfTheOldClusterAreVerified`.

@@ -3,6 +3,7 @@
 **Found by** a model tester of the operator's tools.
 
 **Symptom.** A file was imported, deleted directly at SeaweedFS, and vacuumed. If a clock had stepped back, or the replica with the highest revision was replaced, it got 200 after the switch.
+A second model tester saw the same whenever the replicas had unequal revisions in the first pass.
 
 **Cause.** A pass inferred a delete only from a higher revision than the file's, and a modification time after its append time.
 

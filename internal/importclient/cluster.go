@@ -86,7 +86,7 @@ func (c *Cluster) IsSwitched(ctx context.Context, volume uint32) (bool, error) {
 }
 
 func (c *Cluster) lookUp(ctx context.Context, volume uint32, includesBitmaps bool) (*protocol.LookupImportResponse, error) {
-	response, err := callMetadata(ctx, c, protocol.LookupImport, &protocol.LookupImportRequest{Source: volume, IncludesBitmaps: includesBitmaps})
+	response, err := callMetadata(ctx, c, protocol.LookupImport, &protocol.LookupImportRequest{Source: volume, IncludesBitmaps: includesBitmaps, ReadsArchives: true})
 	switch settings := response.GetSettings(); {
 	case err != nil:
 		return nil, fmt.Errorf("look up volume %d: %w", volume, err)

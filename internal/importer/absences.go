@@ -1,6 +1,11 @@
 package importer
 
-import "github.com/mosaic-lens/smalti/internal/importclient"
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/importclient"
+)
 
 // removeFilesWithoutReplica deletes the files that every replica lacks, if all have had a vacuum, and one has since the file was imported.
 // Unlike removeVacuumedFiles it needs no clock, and no order between the revisions of different replicas, which a replacement breaks.
@@ -22,6 +27,7 @@ func (p *pass) removeFilesWithoutReplica(r replica) {
 		if h.isVacuumedEverywhere(held.Key, replicaCount) {
 			p.session.Delete(held.Key, inferred.encode())
 			p.job.result.DeletedCount++
+			delete(h.Votes, held.Key)
 			for _, keys := range h.Absences {
 				delete(keys, held.Key)
 			}
@@ -40,4 +46,35 @@ func (h *history) isVacuumedEverywhere(key uint64, replicaCount int) bool {
 		}
 	}
 	return hasLaterVacuum && lackingCount >= replicaCount
+}
+
+// mayHaveVacuumed reports whether the replica may have had a vacuum after a delete of that version.
+func (r replica) mayHaveVacuumed(version stamp) bool {
+	return version.Revision < r.Revision && version.Time <= r.ModifiedAt.UnixNano()
+}
+
+// refuseAmbiguousAbsences is judgeVacuumedFile for the order in which the vacuumed replica is read last.
+// It refuses the imported files that such a replica lacks, until two other replicas have them.
+func (p *pass) refuseAmbiguousAbsences(replicas []replica) {
+	unreadKeys := p.listUnreadKeys()
+	for held := range p.session.Entries() {
+		if _, isUnread := slices.BinarySearch(unreadKeys, held.Key); isUnread || held.State != importclient.Live {
+			continue
+		}
+		for _, r := range replicas {
+			if _, isListed := r.FindEntry(held.Key); isListed || !r.mayHaveVacuumed(decodeStamp(held.Stamp)) {
+				continue
+			}
+			votes := p.history.openVotes(held.Key)
+			if delete(votes, p.getReplicaName(r)); len(votes) >= quorum {
+				continue
+			}
+			p.refusals[held.Key] = refusal{isDisputed: true, event: Refusal{
+				Volume: p.job.volumeID, Path: r.BasePath, Key: formatKey(held.Key),
+				ID: fileid.Needle{Volume: p.job.volumeID, Key: held.Key, Cookie: held.Cookie}.String(),
+				Cause: `this replica has had a later vacuum and lacks the imported file, so it has either seen its delete or missed its upload: ` +
+					`import the other replicas, and then this one again; or vacuum the one that has the file to keep it, or delete it with "smalti rm"`,
+			}}
+		}
+	}
 }

@@ -48,12 +48,18 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *seaweedfs.Run, e
 	if f.Needle, err = run.ReadNeedle(entry); f.Needle != nil {
 		f.version.Time, f.subject.ID = f.AppendedAt, fileid.Needle{Volume: p.job.volumeID, Key: f.Key, Cookie: f.Cookie}.String()
 	}
+	if entry.IsDeleted() && f.Needle != nil {
+		f.version.Checksum = f.Cookie
+	}
 	isDelete := entry.IsDeleted() || err == nil && f.isExpired()
 	switch conflict := seaweedfs.FindKeyConflict(err); {
 	case conflict != nil:
 		p.addKeyConflict(keyConflict{entry: entry, header: conflict, version: f.version, subject: f.subject})
 		return nil
 	case entry.IsSuperseded:
+		return nil
+	case f.deletesOtherID(r):
+		p.warn(f, "its delete is ignored, because another replica has the file with another cookie")
 		return nil
 	case isDelete:
 		if p.isChange(r, entry) {
@@ -62,6 +68,8 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *seaweedfs.Run, e
 		return nil
 	case f.Needle != nil && p.session.IsDeleted(f.Key, f.Cookie):
 		return nil
+	case err == nil && isDeleteOfOtherID(f.held.stamp, f.version, f.Cookie):
+		err = p.saveUndeletedID(ctx, f)
 	case err == nil && p.isChange(r, entry):
 		err = p.importFile(ctx, f)
 	case err == nil:
@@ -96,6 +104,7 @@ func (p *pass) deleteFile(key uint64, f *file) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.job.result.DeletedCount++
+		delete(p.history.Votes, key)
 	}
 }
 
@@ -118,6 +127,7 @@ func (p *pass) importFile(ctx context.Context, f *file) error {
 		if f.version.Revision >= held.Revision {
 			p.session.SetStamp(f.Key, f.version.encode())
 		}
+		p.confirmHeldVersion(f)
 		return nil
 	case held.isLive && !f.isOverwrite() && f.isCopyOfHeld():
 		return p.resolveDisagreement(ctx, f, size)

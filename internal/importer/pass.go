@@ -130,6 +130,7 @@ func (p *pass) run(ctx context.Context, replicas []replica, failures []error) (o
 		p.history.recordRevision(p.getReplicaName(r), r.Revision)
 		p.history.recordVacuum(r.Replica, p.listUnreadKeys())
 	}
+	p.refuseAmbiguousAbsences(replicas)
 	warnings := append(p.resolveRefusals(), p.resolveKeyConflicts()...)
 	result := p.chooseOutcome(replicas)
 	isFinal, options := p.updateFinalReplicas(replicas)
@@ -166,10 +167,11 @@ func (p *pass) removeVacuumedFiles(r replica) {
 		}
 		version := decodeStamp(held.Stamp)
 		lackingCount := 1 + p.history.countLaterRevisions(version.Revision, p.getReplicaName(r))
-		if version.Revision < inferred.Revision && version.Time <= inferred.Time && lackingCount >= min(quorum, p.copyCount, len(p.history.Replicas)) {
+		if r.mayHaveVacuumed(version) && lackingCount >= min(quorum, p.copyCount, len(p.history.Replicas)) {
 			p.session.Delete(held.Key, inferred.encode())
 			p.history.FinalReplicas = slices.DeleteFunc(p.history.FinalReplicas, func(name string) bool { return p.history.Replicas[name].Revision < r.Revision })
 			p.job.result.DeletedCount++
+			delete(p.history.Votes, held.Key)
 		}
 	}
 }

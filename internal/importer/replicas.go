@@ -32,7 +32,9 @@ func (p *pass) identifyReplicas(ctx context.Context, replicas []replica) error {
 		if slices.Sort(servers); len(servers) > 0 {
 			if slices.ContainsFunc(h.Servers, func(server string) bool { return !slices.Contains(servers, server) }) {
 				h.FinalReplicas = nil
-				clear(h.Votes)
+				for _, votes := range h.Votes {
+					clear(votes) // The key stays disputed.
+				}
 				clear(h.Absences)
 			}
 			h.Servers, p.copyCount = servers, len(servers)
@@ -110,7 +112,10 @@ func (p *pass) checkOrigin(r replica) error {
 	}
 	var sample []seaweedfs.Entry
 	for _, entry := range r.Entries() {
-		if len(sample) < sampleSize && entry.DeleteCount == 0 && p.findHeldVersion(entry.Key).isLive {
+		if len(sample) == sampleSize {
+			break
+		}
+		if held := p.findHeldVersion(entry.Key); entry.DeleteCount == 0 && (held.isLive || held.isDeleted) {
 			sample = append(sample, entry)
 		}
 	}
@@ -133,14 +138,22 @@ func (p *pass) checkOrigin(r replica) error {
 	return fmt.Errorf("%s: %d of %d sampled keys were imported with another cookie and content: expected the volumes of one cluster", r.BasePath, mismatchCount, len(sample))
 }
 
-// checkUnrelatedReplica fails if a new replica that shares no file with the map would delete served files by its vacuum.
+// checkUnrelatedReplica fails if a vacuum of a replica that shares no file with the map would delete served files, or
+// one of the map's would delete the replica's. Its host and path prove nothing: another cluster's disk may be mounted there.
 func (p *pass) checkUnrelatedReplica(r replica) error {
-	if _, isKnown := p.history.Replicas[p.getReplicaName(r)]; isKnown || !p.session.IsSwitched() || p.options.ForcesSwitch {
+	if !p.session.IsSwitched() || p.options.ForcesSwitch {
 		return nil
 	}
 	for held := range p.session.Entries() {
 		if _, isListed := r.FindEntry(held.Key); !isListed && held.State == importclient.Live && decodeStamp(held.Stamp).Revision < r.Revision {
 			return fmt.Errorf("%s: it has none of the imported files: expected the volumes of one cluster; --switch deletes those files", r.BasePath)
+		}
+	}
+	for _, entry := range r.Entries() {
+		if _, isMapped := p.session.Find(entry.Key); !isMapped && !entry.IsDeleted() {
+			if inferred, isKnown := p.history.Vacuum.infer(entry.Key); isKnown && r.Revision < inferred.Revision {
+				return fmt.Errorf("%s: it has none of the imported files: expected the volumes of one cluster; --switch takes its files for deleted", r.BasePath)
+			}
 		}
 	}
 	return nil

@@ -22,6 +22,7 @@ type stamp struct {
 	// Time is the append time in Unix nanoseconds, or 0 if that is unknown.
 	Time int64
 	// Checksum is the CRC-32C of the content, and NameChecksum that of the name.
+	// For a delete, Checksum is the cookie of its tombstone, or 0 if that is unknown.
 	Checksum, NameChecksum uint32
 }
 

@@ -123,12 +123,7 @@ func (f *file) isOtherUpload() bool {
 func (p *pass) castVote(f *file) (agreeingCount, opposingCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	votes := p.history.Votes[f.Key]
-	if votes == nil {
-		if votes = map[string]vote{}; len(p.history.Votes) < maxVotedKeyCount {
-			p.history.Votes[f.Key] = votes
-		}
-	}
+	votes := p.history.openVotes(f.Key)
 	votes[f.replicaName] = f.getVote()
 	for _, cast := range votes {
 		switch cast {
@@ -139,6 +134,17 @@ func (p *pass) castVote(f *file) (agreeingCount, opposingCount int) {
 		}
 	}
 	return agreeingCount, opposingCount
+}
+
+// openVotes returns the votes on a key. Every later pass then votes on it, unless the history is full.
+func (h *history) openVotes(key uint64) map[string]vote {
+	votes := h.Votes[key]
+	if votes == nil {
+		if votes = map[string]vote{}; len(h.Votes) < maxVotedKeyCount {
+			h.Votes[key] = votes
+		}
+	}
+	return votes
 }
 
 // confirmHeldVersion votes for the held version, if another replica has disagreed with it.

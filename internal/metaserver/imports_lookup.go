@@ -33,10 +33,15 @@ func (s *Server) serveLookupImport(ctx context.Context, request *protocol.Lookup
 			part.Committed, part.Deleted = states.GetCommitted(), states.GetDeleted()
 		}
 	}
-	if request.NeedleKey != nil || request.ArchiveIndex != nil {
+	if request.NeedleKey != nil || request.ArchiveIndex != nil || needsInlineArchives(request) {
 		err = s.addRecordedDeletes(request, response)
 	}
 	return response, err
+}
+
+// needsInlineArchives reports whether the importer or the "ls" of release 0.2.0 asks for the deletes of a volume.
+func needsInlineArchives(request *protocol.LookupImportRequest) bool {
+	return request.IncludesBitmaps && !request.ReadsArchives
 }
 
 func (s *Server) addRecordedDeletes(request *protocol.LookupImportRequest, response *protocol.LookupImportResponse) error {
@@ -52,6 +57,13 @@ func (s *Server) addRecordedDeletes(request *protocol.LookupImportRequest, respo
 	}
 	if index := request.ArchiveIndex; index != nil && int(*index) < len(archives) {
 		response.Archive = archives[*index]
+	}
+	if needsInlineArchives(request) && state != nil && len(archives) > 0 {
+		response.State = state.CloneWithoutDeletes()
+		for _, list := range append(metadata.DeleteArchives{state}, archives...) {
+			response.State.DeletedKeys = append(response.State.DeletedKeys, list.DeletedKeys...)
+			response.State.DeletedCookies = append(response.State.DeletedCookies, list.DeletedCookies...)
+		}
 	}
 	return nil
 }

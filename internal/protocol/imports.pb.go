@@ -174,7 +174,9 @@ type LookupImportRequest struct {
 	Cookie          uint32  `protobuf:"fixed32,4,opt,name=cookie,proto3" json:"cookie,omitempty"`
 	KnownMapVersion uint64  `protobuf:"varint,5,opt,name=known_map_version,json=knownMapVersion,proto3" json:"known_map_version,omitempty"`
 	// Asks for an archive, in the order of their creation.
-	ArchiveIndex  *uint32 `protobuf:"varint,6,opt,name=archive_index,json=archiveIndex,proto3,oneof" json:"archive_index,omitempty"`
+	ArchiveIndex *uint32 `protobuf:"varint,6,opt,name=archive_index,json=archiveIndex,proto3,oneof" json:"archive_index,omitempty"`
+	// Without it, as from release 0.2.0, the state of a response with bitmaps has the deletes of all archives too.
+	ReadsArchives bool `protobuf:"varint,7,opt,name=reads_archives,json=readsArchives,proto3" json:"reads_archives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *LookupImportRequest) GetArchiveIndex() uint32 {
 		return *x.ArchiveIndex
 	}
 	return 0
+}
+
+func (x *LookupImportRequest) GetReadsArchives() bool {
+	if x != nil {
+		return x.ReadsArchives
+	}
+	return false
 }
 
 type LookupImportResponse struct {
@@ -890,7 +899,7 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"\vis_finished\x18\x04 \x01(\bH\x01R\n" +
 	"isFinished\x88\x01\x01B\x0f\n" +
 	"\r_end_reservedB\x0e\n" +
-	"\f_is_finished\"\x8b\x02\n" +
+	"\f_is_finished\"\xb2\x02\n" +
 	"\x13LookupImportRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12)\n" +
 	"\x10includes_bitmaps\x18\x02 \x01(\bR\x0fincludesBitmaps\x12\"\n" +
@@ -898,7 +907,8 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"needle_key\x18\x03 \x01(\x06H\x00R\tneedleKey\x88\x01\x01\x12\x16\n" +
 	"\x06cookie\x18\x04 \x01(\aR\x06cookie\x12*\n" +
 	"\x11known_map_version\x18\x05 \x01(\x04R\x0fknownMapVersion\x12(\n" +
-	"\rarchive_index\x18\x06 \x01(\rH\x01R\farchiveIndex\x88\x01\x01B\r\n" +
+	"\rarchive_index\x18\x06 \x01(\rH\x01R\farchiveIndex\x88\x01\x01\x12%\n" +
+	"\x0ereads_archives\x18\a \x01(\bR\rreadsArchivesB\r\n" +
 	"\v_needle_keyB\x10\n" +
 	"\x0e_archive_index\"\xe1\x02\n" +
 	"\x14LookupImportResponse\x12;\n" +

@@ -117,6 +117,16 @@ func (m *LookupImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadsArchives {
+		i--
+		if m.ReadsArchives {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ArchiveIndex != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ArchiveIndex))
 		i--
@@ -772,6 +782,9 @@ func (m *LookupImportRequest) SizeVT() (n int) {
 	if m.ArchiveIndex != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ArchiveIndex))
 	}
+	if m.ReadsArchives {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1268,6 +1281,26 @@ func (m *LookupImportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ArchiveIndex = &v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsArchives", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsArchives = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2999,6 +3032,26 @@ func (m *LookupImportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ArchiveIndex = &v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsArchives", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsArchives = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

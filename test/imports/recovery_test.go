@@ -47,6 +47,7 @@ func TestBulkDeleteSurvivesRecoveryAndSwitch(t *testing.T) {
 	s.commit(session, false)
 	require.Equal(t, 2, s.countStoredFiles(1), "the map and one file")
 	require.EqualValues(t, 1, s.lookUpImport(1).State.ArchiveCount)
+	require.Len(t, s.lookUpImport(1).State.DeletedKeys, deleteCount, "a request without ReadsArchives")
 
 	s.rebuildMetadata()
 	s.requireAbsent(uncopied)

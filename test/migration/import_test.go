@@ -193,6 +193,30 @@ func testUnequalRevisions(t *testing.T, s *site) {
 		expected[put(5, "after the vacuum", b)] = "after the vacuum"
 		return expected
 	})
+	// With two replicas, a vacuumed delete cannot be told from a lost upload. Every order refuses the file, and "rm" ends that.
+	for _, passes := range [][][]int{{{0, 1}}, {{0}, {1}}, {{1}, {0}}} {
+		replicas := s.createReplicas(t, 2)
+		id, keptID := put(1, "vacuumed", replicas...), put(2, "kept", replicas...)
+		replicas[0].Delete(1)
+		replicas[0].Vacuum()
+		var directories []string
+		for _, index := range passes[len(passes)-1] {
+			directories = append(directories, replicas[index].directory)
+		}
+		for _, replica := range replicas {
+			replica.MarkReadOnly()
+		}
+		if len(passes) > 1 {
+			require.False(t, s.runImport(t, 0, replicas[passes[0][0]].directory).volumes[0].IsRemovable)
+		}
+		for range 2 {
+			require.Equal(t, id, s.runImport(t, cli.ExitRefused, directories...).refusals[0].ID)
+		}
+		_ = s.NewCommand("rm", id).Run() // It exits with 3 for a file that is not imported.
+		require.True(t, s.runImport(t, 0, directories...).volumes[0].IsRemovable)
+		s.requireFiles(t, map[string]string{id: notFound, keptID: "kept"})
+	}
+
 	// One replica has lost either the upload or the delete, and a second that lacks the file decides.
 	replicas := s.createReplicas(t, 3)
 	a, b, stale := replicas[0], replicas[1], replicas[2]
