@@ -79,8 +79,10 @@ func TestDamagedFileIsRewritten(t *testing.T) {
 	require.NoError(t, c.volumesFile.writeAt([]byte("damage"), 2, true))
 	c, _ = openCatalog(t, disk)
 	require.Len(t, c.ListEntries(), 2)
+	require.True(t, c.hasDamagedTail)
 	putVolumes()
 	c, _ = openCatalog(t, disk)
+	require.False(t, c.hasDamagedTail, "the file still has the damaged frame")
 	require.Len(t, c.ListEntries(), 3)
 }
 

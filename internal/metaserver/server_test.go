@@ -109,9 +109,14 @@ func TestSealedVolumeConfirmsOnlySavedFiles(t *testing.T) {
 	for method, expected := range map[string]int{http.MethodGet: 404, http.MethodDelete: 202} {
 		require.Equal(t, expected, c.send(1, method, "/"+saved.String()).Status, method)
 	}
-	c.waitUntil("an upload is told to assign again", func() bool {
-		return strings.Contains(c.sendOnce(1, http.MethodPut, "/"+saved.String()).Error, rpc.SealedMarker)
+	// As in send, only a transient 503 is repeated.
+	var reply testReply
+	c.waitUntil("the upload is answered", func() bool {
+		reply = c.sendOnce(1, http.MethodPut, "/"+saved.String())
+		return reply.Status != http.StatusServiceUnavailable || strings.Contains(reply.Error, rpc.SealedMarker)
 	})
+	require.Equal(t, http.StatusServiceUnavailable, reply.Status)
+	require.Contains(t, reply.Error, "was dropped: "+rpc.SealedMarker)
 	require.Equal(t, metadata.Deleted, c.commitFile(0, saved))
 }
 

@@ -181,6 +181,10 @@ func TestOneSourceIsEnoughForADeleteOrADrop(t *testing.T) {
 	all[1].Deleted = keyZero
 	require.True(t, disks.merge(t, all...).deleted.Contains(0))
 	all[1] = &protocol.Evidence{Volume: metadata.EncodeDroppedVolume(7)}
+	// Without a secret, the drop may be another volume's. It erases nothing, but no file is served either.
+	volume, err := mergeVolume(t.Context(), disks, all)
+	require.ErrorIs(t, err, errAmbiguousDrop)
+	require.Nil(t, volume)
 	all[1].Volume.Secret = all[0].Volume.Secret
 	require.True(t, disks.merge(t, all...).isDropped())
 }
