@@ -1282,9 +1282,11 @@ type ConfigureCluster struct {
 	RepairPaused     *bool                  `protobuf:"varint,2,opt,name=repair_paused,json=repairPaused,proto3,oneof" json:"repair_paused,omitempty"`
 	Rebalancing      *bool                  `protobuf:"varint,3,opt,name=rebalancing,proto3,oneof" json:"rebalancing,omitempty"`
 	// From cluster version 3 on: sets is_lost of all unknown ids, and clears may_lack_files of all volumes.
-	DeclaresLoss  bool `protobuf:"varint,4,opt,name=declares_loss,json=declaresLoss,proto3" json:"declares_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeclaresLoss bool `protobuf:"varint,4,opt,name=declares_loss,json=declaresLoss,proto3" json:"declares_loss,omitempty"`
+	// From cluster version 3 on: sets is_unused of the unknown range that starts at this id.
+	FirstUnusedVolume uint32 `protobuf:"varint,5,opt,name=first_unused_volume,json=firstUnusedVolume,proto3" json:"first_unused_volume,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ConfigureCluster) Reset() {
@@ -1343,6 +1345,13 @@ func (x *ConfigureCluster) GetDeclaresLoss() bool {
 		return x.DeclaresLoss
 	}
 	return false
+}
+
+func (x *ConfigureCluster) GetFirstUnusedVolume() uint32 {
+	if x != nil {
+		return x.FirstUnusedVolume
+	}
+	return 0
 }
 
 // RaiseVersion ends a rolling upgrade. Its result is nil or an error.
@@ -1662,12 +1671,13 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x10START_COMPACTION\x10\x05\x12\x15\n" +
 	"\x11FINISH_COMPACTION\x10\x06\x12\v\n" +
 	"\aRESERVE\x10\a\x12\b\n" +
-	"\x04DROP\x10\b\"\xf2\x01\n" +
+	"\x04DROP\x10\b\"\xa2\x02\n" +
 	"\x10ConfigureCluster\x120\n" +
 	"\x11compaction_paused\x18\x01 \x01(\bH\x00R\x10compactionPaused\x88\x01\x01\x12(\n" +
 	"\rrepair_paused\x18\x02 \x01(\bH\x01R\frepairPaused\x88\x01\x01\x12%\n" +
 	"\vrebalancing\x18\x03 \x01(\bH\x02R\vrebalancing\x88\x01\x01\x12#\n" +
-	"\rdeclares_loss\x18\x04 \x01(\bR\fdeclaresLossB\x14\n" +
+	"\rdeclares_loss\x18\x04 \x01(\bR\fdeclaresLoss\x12.\n" +
+	"\x13first_unused_volume\x18\x05 \x01(\rR\x11firstUnusedVolumeB\x14\n" +
 	"\x12_compaction_pausedB\x10\n" +
 	"\x0e_repair_pausedB\x0e\n" +
 	"\f_rebalancing\"\\\n" +

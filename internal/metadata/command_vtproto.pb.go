@@ -1218,6 +1218,11 @@ func (m *ConfigureCluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstUnusedVolume != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUnusedVolume))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.DeclaresLoss {
 		i--
 		if m.DeclaresLoss {
@@ -2008,6 +2013,9 @@ func (m *ConfigureCluster) SizeVT() (n int) {
 	}
 	if m.DeclaresLoss {
 		n += 2
+	}
+	if m.FirstUnusedVolume != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUnusedVolume))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4858,6 +4866,25 @@ func (m *ConfigureCluster) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DeclaresLoss = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnusedVolume", wireType)
+			}
+			m.FirstUnusedVolume = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnusedVolume |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8119,6 +8146,25 @@ func (m *ConfigureCluster) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DeclaresLoss = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnusedVolume", wireType)
+			}
+			m.FirstUnusedVolume = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnusedVolume |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

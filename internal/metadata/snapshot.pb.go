@@ -202,7 +202,9 @@ type VolumeRange struct {
 	// An operator has declared that no volume with these ids will return. From cluster version 3 on.
 	IsLost bool `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// A restart has skipped the ids, or a recovery that found no sign of an absent volume. From cluster version 3 on.
-	HasNoParts    bool `protobuf:"varint,4,opt,name=has_no_parts,json=hasNoParts,proto3" json:"has_no_parts,omitempty"`
+	HasNoParts bool `protobuf:"varint,4,opt,name=has_no_parts,json=hasNoParts,proto3" json:"has_no_parts,omitempty"`
+	// A restart skipped these ids, and every disk has since shown that it has none. It implies is_lost.
+	IsUnused      bool `protobuf:"varint,5,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *VolumeRange) GetIsLost() bool {
 func (x *VolumeRange) GetHasNoParts() bool {
 	if x != nil {
 		return x.HasNoParts
+	}
+	return false
+}
+
+func (x *VolumeRange) GetIsUnused() bool {
+	if x != nil {
+		return x.IsUnused
 	}
 	return false
 }
@@ -1216,13 +1225,14 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\vwithdrawals\x18\a \x03(\v2\x1b.smalti.metadata.WithdrawalR\vwithdrawals\x12,\n" +
 	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\x12H\n" +
 	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12E\n" +
-	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\"r\n" +
+	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\"\x8f\x01\n" +
 	"\vVolumeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x17\n" +
 	"\ais_lost\x18\x03 \x01(\bR\x06isLost\x12 \n" +
 	"\fhas_no_parts\x18\x04 \x01(\bR\n" +
-	"hasNoParts\"\xcf\x01\n" +
+	"hasNoParts\x12\x1b\n" +
+	"\tis_unused\x18\x05 \x01(\bR\bisUnused\"\xcf\x01\n" +
 	"\n" +
 	"Withdrawal\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .smalti.metadata.Withdrawal.KindR\x04kind\x12\x1d\n" +

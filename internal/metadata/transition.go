@@ -117,6 +117,9 @@ func (t transition) configureCluster(command *ConfigureCluster) {
 	if command.DeclaresLoss {
 		t.declareLoss()
 	}
+	if command.FirstUnusedVolume != 0 {
+		t.releaseSkippedVolumes(command.FirstUnusedVolume)
+	}
 }
 
 // withdraw schedules the completion of a change, for when no command that was

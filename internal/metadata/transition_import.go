@@ -35,12 +35,12 @@ type ImportResult struct {
 	Err   error
 }
 
-// reserveVolumeIDs makes end the id of the next volume, and reserves those that it skips.
+// reserveVolumeIDs reserves the unused ids just below end, and raises the id of the next volume to end.
 func (c *contents) reserveVolumeIDs(settings *protocol.ImportSettings, end uint32) {
-	settings.FirstReserved, settings.EndReserved = c.nextVolume.Load(), end
+	settings.FirstReserved, settings.EndReserved = c.findFirstReservableID(end), end
 	// A reader that saw only the counter would take the reserved ids for dropped ones.
 	c.importSettings.Store(settings)
-	c.nextVolume.Store(end)
+	c.nextVolume.Store(max(end, c.nextVolume.Load()))
 }
 
 func (t transition) configureImports(request *protocol.ConfigureImportsRequest) error {
@@ -63,7 +63,7 @@ func (t transition) configureImports(request *protocol.ConfigureImportsRequest) 
 		t.importSettings.Store(settings)
 	case previous != nil:
 		return newInvalidError("the ids from %d to %d are already reserved, and a cluster has one such range", previous.FirstReserved, previous.EndReserved-1)
-	case end <= t.nextVolume.Load() || end > MaxFirstVolumeID:
+	case end <= t.findFirstReservableID(end) || end > MaxFirstVolumeID:
 		return newInvalidError("the first volume id is %d, expected above the next volume's %d and up to %d", end, t.nextVolume.Load(), MaxFirstVolumeID)
 	default:
 		t.reserveVolumeIDs(settings, end)

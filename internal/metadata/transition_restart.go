@@ -28,7 +28,7 @@ func (t transition) recordRestart(command *RecordRestart) {
 func (t transition) declareLoss() {
 	var lost []*VolumeRange
 	for _, ids := range t.listUnknownVolumes() {
-		lost = append(lost, &VolumeRange{First: ids.First, Last: ids.Last, IsLost: true})
+		lost = append(lost, &VolumeRange{First: ids.First, Last: ids.Last, IsLost: true, IsUnused: ids.IsUnused})
 	}
 	t.unknownVolumes.Store(&lost)
 	for _, entry := range t.volumes.all() {

@@ -97,6 +97,7 @@ func (s *Server) attemptConfirmation(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	servers := s.state.Servers()
 	if s.log.HasEverLapsed() {
 		// Unless a node has restarted, an exchange of positions ends the lapse, and no volume is drained.
 		_ = s.waitUntilConfirmed(ctx, time.Now().Add(witnessTimeout))
@@ -115,6 +116,9 @@ func (s *Server) attemptConfirmation(ctx context.Context) error {
 			if _, err := s.log.Propose(ctx, metadata.NewProposal(part)); err != nil {
 				return err
 			}
+		}
+		if command.SkippedVolumeCount > 0 {
+			go s.releaseSkippedVolumes(ctx, command.ExpectedNextVolume, marker.Slot, servers)
 		}
 		s.environment.Logger.Info("volume servers confirmed the history", "server_count", counts.heardCount, "drained_volume_count", volumeCount)
 	}

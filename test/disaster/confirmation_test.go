@@ -3,6 +3,9 @@ package disaster
 import (
 	"net/http"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
@@ -31,4 +34,18 @@ func TestDrainedServersAreNotAwaitedAsWitnesses(t *testing.T) {
 		})
 	}
 	s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?fileId="+id), http.StatusOK)
+}
+
+func TestSkippedVolumeIDsAreReleasedWhenTheLastServerReturns(t *testing.T) {
+	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3})
+	s.saveFiles(1)
+	s.restartWithout(1)
+	const path = "/dir/lookup?volumeId=3000"
+	s.waitForRefusal(s.MetadataNodes[0], path, "may have missed it")
+	time.Sleep(time.Second) // Two checks for a release.
+	require.Error(t, s.NewCommand("admin", "reserve", "2000").Run())
+	s.launchNodes(s.VolumeServers[0])
+	s.waitForStatus(s.MetadataNodes[0].URL(path), http.StatusNotFound)
+	s.RunCommand("admin", "reserve", "2000")
+	s.saveFiles(1)
 }
