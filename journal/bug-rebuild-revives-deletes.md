@@ -11,8 +11,11 @@ The catalog's reader stopped at the first bad frame.
 **Fix.** A disk repeats a drop with the volume's secret as deletes of all its files, and checks every volume of its catalog after a start. A volume that may lack files skips 256
 replica ids, and a later rebuild adopts an unlisted replica that has files of its own. The reader continues at the next intact frame, and a rewrite has one frame for each entry.
 
-**What remains.** A drop that 0.2.0 recorded has no secret, and is not repeated.
+A model tester of this fix had over 90 of 100 deleted files served after a drop that 0.2.0 recorded, which has no secret. It now gets that of the preceding entry in the file.
 
-**Tests.** `TestReturningReplicaRepeatsTheDropOfItsVolume`, `TestRecoveryFromAnOutdatedReplicaListDeniesNoFileAndIsCompletedLater`, `TestDamagedByteTakesOnlyItsFrame`.
+**What remains.** Once 0.2.0 has rewritten the file, that entry is gone, and the drop is not repeated. It may be another history's, so repeating it could delete saved files.
+
+**Tests.** `TestReturningReplicaRepeatsTheDropOfItsVolume`, `TestRecoveryFromAnOutdatedReplicaListDeniesNoFileAndIsCompletedLater`, `TestDamagedByteTakesOnlyItsFrame`,
+`TestVersion2DropGetsTheSecretOnlyWithinOneLog`.
 
 **Cost.** At a start, one call for each rebuilt volume that the disk no longer has. It is unmeasured.

@@ -14,11 +14,13 @@ Found by a model tester of the documented limits.
    So a position now counts only if it echoes a nonce from after the silence. Buffered messages could also pass for the agreement of all nodes, or for a volume server's confirmation, and no longer do.
 2. A rebuild asks each node which sources it lacks. A key that those saved, and that only the node's side deleted without its commit, is kept and listed. The volume
    records the key, so that no disk repeats the void tombstone, and a replica that stored one is copied anew.
+   The same tester saw such files stay at two copies if that replica missed the rebuild, so a single absent replica is copied anew too.
+   The comparison also took an emptied node for a halted one, and so refused a cluster with a node of 0.2.0. A node now says which it is.
 
 **What remains.** Nodes that resume from a snapshot of their memory can still issue an id again. A peer of release 0.2.0 echoes no nonce, so its buffered positions count.
 
 **Tests.** `TestConfirmationLapsesWhenTheMajorityNeedsARestartedNode`, `TestLapseEndsOnlyWithPeersThatHaveNotRestarted`, `TestPositionsBufferedDuringAPauseRenewNoConfirmation`,
-`TestRecoveryKeepsAFileThatOnlyADivergedHistoryDeleted`.
+`TestRecoveryKeepsAFileThatOnlyADivergedHistoryDeleted`, `TestAbsentReplicaOfADisputedFileIsCopiedAgain`, `TestEmptiedNodeStartsNoSearchForDisputes`.
 
 **Cost.** A node that was cut off for 1.5 s waits for up to two exchanges of positions. Restarting a third node while two are down now drains the open volumes. A listed key whose delete was
 meant for the saved file is served until the operator repeats it. The delays are unmeasured.

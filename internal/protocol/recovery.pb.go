@@ -97,8 +97,10 @@ type RecoverySource struct {
 	GrantedDisks   []*GrantedDisk `protobuf:"bytes,9,rep,name=granted_disks,json=grantedDisks,proto3" json:"granted_disks,omitempty"`
 	// The addresses of the volume servers that are announcing themselves to it.
 	AnnouncedServers []string `protobuf:"bytes,11,rep,name=announced_servers,json=announcedServers,proto3" json:"announced_servers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Of a metadata node that is not intact, although it has not halted.
+	IsRecovering  bool `protobuf:"varint,13,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverySource) Reset() {
@@ -213,6 +215,13 @@ func (x *RecoverySource) GetAnnouncedServers() []string {
 		return x.AnnouncedServers
 	}
 	return nil
+}
+
+func (x *RecoverySource) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
+	}
+	return false
 }
 
 // GrantedDisk is the last grant of a disk, by which an outdated copy of it is recognized.
@@ -1318,7 +1327,7 @@ var File_internal_protocol_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\x9d\x04\n" +
+	" internal/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\x1einternal/history/history.proto\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\xc2\x04\n" +
 	"\x0eRecoverySource\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12'\n" +
 	"\x0fcluster_version\x18\n" +
@@ -1332,7 +1341,8 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\aprocess\x18\a \x01(\x06R\aprocess\x12'\n" +
 	"\x0fpending_deletes\x18\b \x03(\x06R\x0ependingDeletes\x12A\n" +
 	"\rgranted_disks\x18\t \x03(\v2\x1c.smalti.protocol.GrantedDiskR\fgrantedDisks\x12+\n" +
-	"\x11announced_servers\x18\v \x03(\tR\x10announcedServers\"\x80\x01\n" +
+	"\x11announced_servers\x18\v \x03(\tR\x10announcedServers\x12#\n" +
+	"\ris_recovering\x18\r \x01(\bR\fisRecovering\"\x80\x01\n" +
 	"\vGrantedDisk\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x1e\n" +

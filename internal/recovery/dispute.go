@@ -25,7 +25,7 @@ func (s *Service) checkPositions(_ context.Context, request *protocol.CheckPosit
 // findDivergedSources sets divergedSources of each node. Unless a node has halted, one that lacks a position only lags.
 func findDivergedSources(ctx context.Context, nodes, servers []*source) error {
 	survivors := slices.DeleteFunc(slices.Clone(nodes), func(member *source) bool { return len(member.Positions) == 0 })
-	if !slices.ContainsFunc(survivors, func(member *source) bool { return !member.IsIntact }) {
+	if !slices.ContainsFunc(survivors, func(member *source) bool { return !member.IsIntact && !member.IsRecovering }) {
 		return nil
 	}
 	request, owners := new(protocol.CheckPositionsRequest), []*source(nil)
@@ -85,7 +85,9 @@ func (v *mergedVolume) listVoidTombstones(evidence *protocol.Evidence) storage.B
 // Its disk then copies all files again, so a member that alone holds one is left as it is.
 func (v *mergedVolume) renewMembers() {
 	for _, renewed := range v.members {
-		if !renewed.hasVoidTombstone {
+		// An absent member may have one too. It is left as it is if its return may decide a file.
+		mayHaveVoidTombstone := v.hasVoidTombstone && !renewed.isPresent && v.absentCount == 1 && len(v.undecidedKeys) == 0 && !v.mayLackFiles()
+		if !renewed.hasVoidTombstone && !mayHaveVoidTombstone {
 			continue
 		}
 		unique, isInMove := renewed.held.Subtract(v.deleted), renewed.Replaces != 0

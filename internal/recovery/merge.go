@@ -39,6 +39,8 @@ type mergedVolume struct {
 	hasFinalFiles bool
 	// disputed has Volume.DisputedKeys of all evidence.
 	disputed storage.Bitmap
+	// hasVoidTombstone is set if any source has one.
+	hasVoidTombstone bool
 }
 
 // member is a replica.
@@ -111,6 +113,7 @@ func (v *mergedVolume) findMember(id uint32, disk uint64) *member {
 
 func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 	void := v.listVoidTombstones(evidence)
+	v.hasVoidTombstone = v.hasVoidTombstone || void.Count() > 0
 	v.deleted.AddAll(storage.Bitmap(evidence.Deleted).Subtract(void))
 	v.committed.AddAll(evidence.Committed)
 	v.pinnedDigests = append(v.pinnedDigests, evidence.PinnedDigests...)

@@ -121,6 +121,7 @@ func (s *Service) describeSource(ctx context.Context, _ *protocol.Empty) (*proto
 		ClusterVersion: uint32(s.state.ClusterVersion()), AnnouncedServers: s.listAnnouncedServers(),
 		PendingDeletes: slices.DeleteFunc(keys, func(key uint64) bool { return !metadata.IsDeleteConflictKey(key) }),
 	}
+	source.IsRecovering = !source.IsIntact && !s.log.IsHalted()
 	for _, server := range s.state.Servers() {
 		for _, disk := range server.Disks {
 			source.GrantedDisks = append(source.GrantedDisks,

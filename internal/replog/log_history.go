@@ -15,6 +15,9 @@ func (l *Log) StartHistoryCheck(check HistoryCheck, done func(error)) {
 // Halt is Node.Halt. It does not wait for the effect.
 func (l *Log) Halt(cause string) error { return l.startTask(func() { l.node.Halt(cause) }) }
 
+// IsHalted reports whether the node has halted.
+func (l *Log) IsHalted() bool { return l.status.Load().HaltReason != nil }
+
 // Confirm is Node.Confirm. It does not wait for the effect.
 func (l *Log) Confirm() error { return l.startTask(l.node.Confirm) }
 
