@@ -19,6 +19,8 @@ returned planned before it had caught up, when all looked so. The compare-and-sw
 | Removal of a replica | The replicas that stay are known, not estimated, to be reachable |
 | Smaller reservation | Unchanged. It is reversible, and to wait for a dead server would leave a small cluster without space for new volumes |
 
+**Failed attempt.** The first fix restarted every silence while most servers were unreachable. A model tester showed that the drain of a lost majority then never sealed a volume. Only the grace period restarts now (`TestDrainOfALostMajorityEnds`).
+
 **Tests.** `TestSealWaitsFor*`, `TestDeadReplicaLosesItsCompactionGrant` and `TestEstimatedHealthErasesNoReplica` in `internal/scheduler`; `TestNodeThatHasNotCaughtUpPlansNothing`,
 `TestOutageOfTheMetadataNodesIsNoPartOfTheGracePeriod` and `TestServerThatIsShuttingDownIsNotDead` in `internal/controller`. Two existing tests had asserted the bug.
 

@@ -10,6 +10,9 @@
 
 To displace on every registration was rejected: two servers that swap addresses would have their replicas replaced at once.
 
-**Tests.** `TestServerOfOneStartWithoutTheDiskIsRemoved`.
+A model tester of the fix started three or more servers that way. Their empty volumes had no replica to move from, so the status stayed degraded, and their ids counted as an unreachable majority, which stopped all repair.
+Replaced servers no longer count, and a volume on them that never had a file is dropped, given each server's final report or an operator's drain.
+
+**Tests.** `TestIdsOfStartsWithoutDisksDoNotStopRepair`, `TestUnusedVolumeOfReplacedServersIsDropped`, `TestServerOfOneStartWithoutTheDiskIsRemoved`.
 
 **Cost.** If that start got replicas, the status is degraded until they are replaced, after the grace period.

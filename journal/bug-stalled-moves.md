@@ -12,6 +12,8 @@ a minute, a move is rolled back and a repair becomes a move, if another replica 
 Every 5 s a volume server has a metadata node call it with 10 KiB each way. A failure counts only if that node reaches another server. After three, at successive nodes, the server's heartbeats say that it is leaving.
 Probes by every metadata node were rejected: they need 3,000 connections, and the nodes would disagree.
 
-**Tests.** `TestStalledMovesAreReportedAndRedirected`, `TestReplicaThatIsNeverCreatedIsReplaced`, `TestInboundCheckFailsOnlyIfAnotherServerAnswers`.
+**Failed attempts.** A model tester of the fix showed that [a pause erased a complete target](bug-lost-file-stops-repair.md), and that each rollback and new move restarted the timeout of `admin drain`. Only a minute of activity, or a finished move, restarts it now.
+
+**Tests.** `TestRestartOfAStalledMoveIsNoProgress`, `TestStalledMovesAreReportedAndRedirected`, `TestReplicaThatIsNeverCreatedIsReplaced`, `TestInboundCheckFailsOnlyIfAnotherServerAnswers`.
 
 **Cost.** 2.4 MB/s of probes at 600 servers, by calculation. The replicas of a server that cannot be called are [replaced after the grace period](bug-blocked-server-stays.md).

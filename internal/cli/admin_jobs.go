@@ -65,19 +65,16 @@ func describeMissingTargets(plan *protocol.Plan) string {
 
 func (s *adminSession) waitForCompletion(ctx context.Context, getProgress func() (progress, error)) error {
 	var bar *progressbar.ProgressBar
-	previous := progress{}
-	for lastAnswer, lastActivity := time.Now(), time.Now(); ; {
+	var timer idleTimer
+	for lastAnswer := time.Now(); ; {
 		current, err := getProgress()
-		if !current.isIdle || current.remainingCount != previous.remainingCount {
-			previous, lastActivity = current, time.Now()
-		}
 		switch {
 		case err != nil && (!rpc.CodeOf(err).IsNodeSpecific() || time.Since(lastAnswer) > outageTimeout):
 			return err
 		case err != nil:
 		case current.remainingCount == 0:
 			return s.printCompletion(bar)
-		case time.Since(lastActivity) > idleTimeout:
+		case timer.measureIdleTime(current, time.Now()) > idleTimeout:
 			return fmt.Errorf("%d replicas have not moved for %s, because repair is paused, no disk can take them, or their files cannot be copied; the operation stays in effect",
 				current.remainingCount, idleTimeout)
 		default:

@@ -183,6 +183,7 @@ func (c *Controller) newPlanner() *scheduler.Planner {
 	planner.SetObservations(func(server uint32) scheduler.Observation {
 		return scheduler.Observation{
 			Silence: c.health.getSilence(server), IsHealthEstimated: !c.config.IsReachabilityKnown(server), IsStalled: c.stalls.isServerStalled(server),
+			IsReplaced: c.health.isReplaced(server),
 		}
 	})
 	return planner

@@ -11,11 +11,11 @@ import (
 const replacedServerSilence = 2 * time.Second
 
 // findSuccessors returns, for each unreachable server whose address a reachable one has registered since, the id of that one.
-func (c *Controller) findSuccessors(servers []*metadata.Server) map[uint32]uint32 {
+func (h *healthTracker) findSuccessors(servers []*metadata.Server) map[uint32]uint32 {
 	reachable, successors := make(map[string]*metadata.Server, len(servers)), make(map[uint32]uint32)
 	var unreachable []*metadata.Server
 	for _, server := range servers {
-		if c.health.isReachable(server.ID) {
+		if h.isReachable(server.ID) {
 			reachable[server.Location.Address] = server
 		} else {
 			unreachable = append(unreachable, server)
@@ -32,7 +32,7 @@ func (c *Controller) findSuccessors(servers []*metadata.Server) map[uint32]uint3
 // removeReplacedServers removes the servers that have lost their address and their replicas, such as the id of one
 // start without the disks. A removed server may register again. A drained one stays, because a removal ends its drain.
 func (c *Controller) removeReplacedServers(ctx context.Context) {
-	for id := range c.findSuccessors(c.state.Servers()) {
+	for id := range c.health.findSuccessors(c.state.Servers()) {
 		if server := c.state.Server(id); server != nil && server.CountReplicas() == 0 && !server.Draining && c.health.getSilence(id) >= replacedServerSilence {
 			// After a failure, the next round tries again.
 			_ = c.configure(ctx, &metadata.ConfigureServer{Action: metadata.ConfigureServer_REMOVE, Server: id})

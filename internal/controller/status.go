@@ -38,7 +38,7 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 			c.addJobs(status, busy, departureCounts)
 		}
 	}
-	successors := c.findSuccessors(servers)
+	successors := c.health.findSuccessors(servers)
 	for _, server := range servers {
 		described := c.describeServer(server)
 		described.ReplacedBy = successors[server.ID]

@@ -32,6 +32,8 @@ type silence struct {
 	duration      time.Duration
 	// graceStart is the duration at which the grace period last restarted.
 	graceStart time.Duration
+	// isReplaced is set if another server has taken the address.
+	isReplaced bool
 }
 
 func newHealthTracker(isReachable func(server uint32) bool, gracePeriod time.Duration) *healthTracker {
@@ -40,23 +42,23 @@ func newHealthTracker(isReachable func(server uint32) bool, gracePeriod time.Dur
 
 // update advances the grace periods. They restart while most servers look
 // unreachable: the cause is then a partition or this node, and copying would
-// only add load when it ends. An unreachable server without replicas does not
+// only add load when it ends. An unreachable server without replicas or without its address does not
 // count, or the servers that were replaced over the years would stop all repair.
 func (h *healthTracker) update(state *metadata.State, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	servers, silences := state.Servers(), make(map[uint32]silence)
-	replacedCount := 0
+	replacedCount, successors := 0, h.findSuccessors(servers)
 	for _, server := range servers {
 		if !h.isReachable(server.ID) {
 			heartbeat := state.LastHeartbeat(server.ID)
-			current := silence{lastHeartbeat: metadata.GetVersion(heartbeat)}
+			current := silence{lastHeartbeat: metadata.GetVersion(heartbeat), isReplaced: successors[server.ID] != 0}
 			if previous, found := h.silences[server.ID]; found && (previous.lastHeartbeat == current.lastHeartbeat || heartbeat.GetIsBlocked()) {
 				current.duration = previous.duration + min(now.Sub(h.now), maxObservedGap)
 				current.graceStart = previous.graceStart
 			}
 			silences[server.ID] = current
-			if server.CountReplicas() == 0 {
+			if server.CountReplicas() == 0 || current.isReplaced {
 				replacedCount++
 			}
 		}
@@ -74,6 +76,12 @@ func (h *healthTracker) getSilence(server uint32) time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.silences[server].duration
+}
+
+func (h *healthTracker) isReplaced(server uint32) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.silences[server].isReplaced
 }
 
 func (h *healthTracker) hasGracePeriodExpired(server uint32) bool {

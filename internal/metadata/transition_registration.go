@@ -56,9 +56,7 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 	t.nextServer = max(t.nextServer, server.ID+1)
 	for _, other := range displaced {
 		// It is not at its address. If it still runs, it renews its registration, and has its disks again.
-		other = other.clone()
-		t.replaceDisks(other, nil)
-		t.revokeServer(other)
+		t.displaceServer(other.clone())
 	}
 	var sources idSet
 	for _, status := range acquired {

@@ -22,6 +22,21 @@ func (t transition) replaceDisks(s *Server, working []*protocol.DiskStatus) {
 	t.forgetUnusedDisks(s)
 }
 
+// displaceServer revokes a server whose address a new one has taken.
+func (t transition) displaceServer(s *Server) {
+	if !s.Draining || s.CountReplicas() > 0 || t.version.Get() < version.Cluster3 {
+		t.replaceDisks(s, nil)
+		t.revokeServer(s)
+		return
+	}
+	// A drained server keeps its disks, which identify it if it returns.
+	for index := range s.Disks {
+		s.Disks[index].Missing = true
+	}
+	s.RevocationSlot, s.Removed = t.slot, true
+	t.publishServer(s)
+}
+
 // forgetUnusedDisks is forgetEmptyMissingDisks, but from cluster version 3 on it ends no drain: the disk or the server may return.
 func (t transition) forgetUnusedDisks(s *Server) {
 	var drainedDisks []Disk

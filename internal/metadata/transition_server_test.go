@@ -33,6 +33,10 @@ func TestDrainOfADiskOutlastsItsAbsence(t *testing.T) {
 	require.True(t, register("v1", 1, 2, 3).FindDisk(3).Draining)
 	require.True(t, register("v2", 3, 4).FindDisk(3).Draining)
 	require.Nil(t, c.Server(1).FindDisk(3))
+
+	require.Nil(t, c.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 1}))
+	require.False(t, register("v1", 5).Draining)
+	require.True(t, register("v1", 1, 2).Draining)
 }
 
 // No earlier release reads a log with the command, so it must not fail.

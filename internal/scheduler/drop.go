@@ -13,3 +13,15 @@ func (v *volumePlanner) canRecordDrop() bool {
 	}
 	return v.CommittedCount == 0 || len(v.Replicas)-silentCount >= metadata.ReplicaCount-1
 }
+
+// isAbandoned reports whether a volume never had a file, and lies on servers whose addresses others have taken, as
+// after a start of several servers without their disks. Each must have sent a final report, or be drained.
+func (v *volumePlanner) isAbandoned() bool {
+	for index, replica := range v.Replicas {
+		d := v.getDisk(replica)
+		if !d.IsReplaced || d.Silence < v.config.RepairGracePeriod || !d.isLeaving && !d.Draining || v.Statuses[index].FileCount > 0 {
+			return false
+		}
+	}
+	return v.CommittedCount == 0 && !v.MayLackFiles && !v.KeepsUncommitted
+}

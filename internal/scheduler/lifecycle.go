@@ -55,7 +55,7 @@ type volumePlanner struct {
 // when one of its disks appears in ListEvacuatedDisks.
 func (p *Planner) PlanVolume(status metadata.VolumeStatus, ages Ages) VolumePlan {
 	v := &volumePlanner{Planner: p, VolumeStatus: status, ages: ages}
-	if v.State == metadata.Sealed && v.LiveCount == 0 && !v.KeepsImportState() && !v.mayHaveUncommittedFiles() && !p.settings.CompactionPaused {
+	if v.State == metadata.Sealed && v.LiveCount == 0 && !v.KeepsImportState() && (!v.mayHaveUncommittedFiles() || v.isAbandoned()) && !p.settings.CompactionPaused {
 		if v.isUploading() || v.hasDetachedUpload(v.ID) || !v.canRecordDrop() {
 			// After a drop, an upload would find its id deleted.
 			v.revisitAfter(retryDelay)
@@ -93,7 +93,7 @@ func (v *volumePlanner) isAvailable(replicaIndex int) bool {
 func (v *volumePlanner) planLifecycle() {
 	switch v.State {
 	case metadata.Writable:
-		if v.isFull(v.VolumeStatus) || v.ages.State >= maxWritableAge && v.hasFiles() {
+		if v.isFull(v.VolumeStatus) || v.ages.State >= maxWritableAge && v.hasFiles() || v.isAbandoned() {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_DRAIN})
 		}
 	case metadata.Draining:

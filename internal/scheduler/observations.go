@@ -13,6 +13,8 @@ type Observation struct {
 	IsHealthEstimated bool
 	// IsStalled is set if a copy to the server has stalled recently, and none has advanced since.
 	IsStalled bool
+	// IsReplaced is set if the server is unreachable, and a reachable one has registered its address since.
+	IsReplaced bool
 }
 
 // SetObservations must precede the planning.
