@@ -64,6 +64,7 @@ type Catalog struct {
 	syncTime, rewriteRetryTime   time.Time
 	generation, syncedGeneration uint64
 	loadedPosition               *history.Position
+	pendingRewrite               *rewriteState // nil unless a rewrite is in progress.
 }
 
 // Open reads the catalog in directory, and returns the positions that it has. Damage is not an error,
@@ -71,7 +72,7 @@ type Catalog struct {
 func Open(system *diskguard.Guard, directory string) (*Catalog, []*history.Position, error) {
 	c := &Catalog{
 		entries: map[uint32]*Entry{}, unsynced: map[uint32]bool{},
-		marks:        markSet{pages: map[uint32]map[uint32]*markPage{}, unwritten: map[uint32][]uint32{}},
+		marks:        markSet{pages: map[uint32]map[uint32]*markPage{}, countByVolume: map[uint32]int{}, unwritten: map[uint32][]uint32{}},
 		positionFile: positionFile{file: file{system: system, path: filepath.Join(directory, positionFileName)}},
 		volumesFile:  file{system: system, path: filepath.Join(directory, volumesFileName)},
 	}

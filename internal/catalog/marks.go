@@ -15,6 +15,8 @@ const (
 	frameOverheadMarkCount = 2
 	// minRewriteMarkCount is the number of obsolete marks below which the file is not rewritten.
 	minRewriteMarkCount = 32 << 10
+	// marksPerEntry take about as much space as the frame of an entry, or of a few tombstones.
+	marksPerEntry = 16
 )
 
 // Mark is a commit mark: it says that a key was committed, and with which content. That stays true in every
@@ -28,10 +30,11 @@ type markPage [marksPerPage]Mark
 
 // markSet has its own mutex, since every read of a file takes it. It is taken after those of Catalog.
 type markSet struct {
-	mutex     sync.RWMutex
-	pages     map[uint32]map[uint32]*markPage // By volume, and by key/marksPerPage.
-	count     int
-	unwritten map[uint32][]uint32 // Keys by volume.
+	mutex         sync.RWMutex
+	pages         map[uint32]map[uint32]*markPage // By volume, and by key/marksPerPage.
+	count         int
+	countByVolume map[uint32]int
+	unwritten     map[uint32][]uint32 // Keys by volume.
 }
 
 // GetMark returns the mark of a key, or 0.
@@ -69,6 +72,7 @@ func (s *markSet) setLocked(volume, key uint32, mark Mark) {
 	}
 	if page[key%marksPerPage] == 0 {
 		s.count++
+		s.countByVolume[volume]++
 	}
 	page[key%marksPerPage] = mark
 }
@@ -84,20 +88,10 @@ func (c *Catalog) ListMarkedVolumes() []uint32 {
 func (c *Catalog) DropMarks(volume uint32) {
 	c.marks.mutex.Lock()
 	defer c.marks.mutex.Unlock()
-	c.marks.count -= len(c.marks.listKeysLocked(volume))
+	c.marks.count -= c.marks.countByVolume[volume]
+	delete(c.marks.countByVolume, volume)
 	delete(c.marks.pages, volume)
 	delete(c.marks.unwritten, volume)
-}
-
-func (s *markSet) listKeysLocked(volume uint32) (keys []uint32) {
-	for pageIndex, page := range s.pages[volume] {
-		for index, mark := range page {
-			if mark != 0 {
-				keys = append(keys, pageIndex*marksPerPage+uint32(index))
-			}
-		}
-	}
-	return keys
 }
 
 // loadMarks runs in Open.
@@ -114,14 +108,22 @@ func (s *markSet) getCount() int {
 	return s.count
 }
 
-func (s *markSet) listAllKeys() map[uint32][]uint32 {
+// listKeys holds the mutex only briefly, since reads of files would queue behind a waiting SetMark.
+func (s *markSet) listKeys(volume uint32) (keys []uint32) {
 	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	keysByVolume := map[uint32][]uint32{}
-	for volume := range s.pages {
-		keysByVolume[volume] = s.listKeysLocked(volume)
+	pages := maps.Clone(s.pages[volume])
+	s.mutex.RUnlock()
+	for pageIndex, page := range pages {
+		s.mutex.RLock()
+		marks := *page
+		s.mutex.RUnlock()
+		for index, mark := range marks {
+			if mark != 0 {
+				keys = append(keys, pageIndex*marksPerPage+uint32(index))
+			}
+		}
 	}
-	return keysByVolume
+	return keys
 }
 
 // encodeFrames also returns the frames' share of Catalog.fileMarkCount.
@@ -157,10 +159,9 @@ func (c *Catalog) WriteMarks() error {
 	}
 	err := c.extendReserve(len(frames))
 	if err == nil {
-		err = c.appendFrame(frames, 0, false)
+		err = c.appendFrame(frames, 0, markCount, false)
 	}
 	if err == nil {
-		c.fileMarkCount += markCount
 		return nil
 	}
 	c.recordFailure(err)

@@ -32,7 +32,7 @@ func (c *Catalog) SyncNow(getPosition func() *history.Position) error {
 func (c *Catalog) syncAfterGap(getPosition func() *history.Position, minGap time.Duration) error {
 	c.fileMutex.Lock()
 	defer c.fileMutex.Unlock()
-	isRewrite := c.needsRewrite()
+	isRewrite := c.needsRewrite() && (c.hasDamagedTail || c.marks.getCount() <= maxBlockingRewriteMarkCount)
 	update := c.takeUnsynced(isRewrite || time.Since(c.syncTime) >= minGap)
 	if update == nil && !isRewrite {
 		return nil
@@ -48,7 +48,7 @@ func (c *Catalog) syncAfterGap(getPosition func() *history.Position, minGap time
 		update.Position = getPosition()
 		frame := encodeFrame(update)
 		if err = c.extendReserve(len(frame)); err == nil || vfs.ClassifyError(err) == vfs.ClassNoSpace {
-			err = c.appendFrame(frame, update.countEntries(), true)
+			err = c.appendFrame(frame, update.countEntries(), 0, true)
 		}
 	}
 	if err != nil {
@@ -67,12 +67,13 @@ func (c *Catalog) recordFailure(err error) {
 func (c *Catalog) needsRewrite() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.entries) > 0 && !time.Now().Before(c.rewriteRetryTime) &&
-		(c.hasDamagedTail || c.fileEntryCount > 2*len(c.entries)+minRewriteCount || c.fileMarkCount > 2*c.marks.getCount()+minRewriteMarkCount)
+	markCount := c.marks.getCount()
+	return len(c.entries) > 0 && c.pendingRewrite == nil && !time.Now().Before(c.rewriteRetryTime) &&
+		(c.hasDamagedTail || c.fileEntryCount > 2*len(c.entries)+markCount/marksPerEntry+minRewriteCount || c.fileMarkCount > 2*markCount+minRewriteMarkCount)
 }
 
-// rewrite gives each entry its own frame, so damage takes only the entries that it touches.
-func (c *Catalog) rewrite(getPosition func() *history.Position) error {
+// startRewrite gives each entry its own frame, so damage takes only the entries that it touches.
+func (c *Catalog) startRewrite(getPosition func() *history.Position) *rewriteState {
 	var updates []*Update
 	c.mutex.Lock()
 	for volume := range c.entries {
@@ -88,15 +89,8 @@ func (c *Catalog) rewrite(getPosition func() *history.Position) error {
 		update.Position, update.Generation = position, c.encodeGeneration()
 		content, entryCount = append(content, encodeFrame(update)...), entryCount+update.countEntries()
 	}
-	markFrames, markCount := c.marks.encodeFrames(c.marks.listAllKeys())
-	content = append(content, markFrames...)
-	padded := slices.Concat(content, make([]byte, reserveSize))
-	if err := vfs.WriteFileAtomic(c.volumesFile.system, c.volumesFile.path, padded); err != nil {
-		return err
-	}
-	c.fileSize, c.paddedSize, c.fileEntryCount, c.hasDamagedTail = int64(len(content)), int64(len(padded)), entryCount, false
-	c.fileMarkCount = markCount
-	return nil
+	c.pendingRewrite = &rewriteState{content: content, entryCount: entryCount}
+	return c.pendingRewrite
 }
 
 // extendReserve makes room for a frame of frameSize bytes and for reserveSize more.
@@ -113,11 +107,15 @@ func (c *Catalog) extendReserve(frameSize int) error {
 	return err
 }
 
-func (c *Catalog) appendFrame(frame []byte, entryCount int, shouldSync bool) error {
+func (c *Catalog) appendFrame(frame []byte, entryCount, markCount int, shouldSync bool) error {
 	err := c.volumesFile.writeAt(frame, c.fileSize, shouldSync)
 	if err == nil {
 		c.fileSize, c.fileEntryCount = c.fileSize+int64(len(frame)), c.fileEntryCount+entryCount
 		c.paddedSize, c.hasUnsyncedFrames = max(c.paddedSize, c.fileSize), !shouldSync
+		c.fileMarkCount += markCount
+		if state := c.pendingRewrite; state != nil {
+			state.tail, state.tailEntryCount, state.tailMarkCount = append(state.tail, frame...), state.tailEntryCount+entryCount, state.tailMarkCount+markCount
+		}
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // catalogInterval bounds how far the history position on a disk lags after a crash of the process.
@@ -74,6 +75,7 @@ func (m *Manager) createReplica(d *disk, id storage.ReplicaID) (*storage.Replica
 
 // runCatalog writes the changes of the disk's catalog, and the newest position.
 func (m *Manager) runCatalog(ctx context.Context, d *disk) {
+	m.workers.Go(func() { m.runCatalogCompactions(ctx, d) })
 	var lastErr error
 	for isRunning := true; isRunning && d.Err() == nil; {
 		isRunning = async.SleepUntilTick(ctx, catalogInterval)
@@ -86,6 +88,18 @@ func (m *Manager) runCatalog(ctx context.Context, d *disk) {
 			m.config.Logger.Warn("write the catalog", "disk", d.Directory(), "error", err)
 		}
 		lastErr = err
+	}
+}
+
+func (m *Manager) runCatalogCompactions(ctx context.Context, d *disk) {
+	for async.SleepUntilTick(ctx, catalogInterval) && d.Err() == nil {
+		// Until a sync has raised the catalog's version, a rewrite would omit fields.
+		if m.witness.GetNewest() == nil || d.catalog.Version.Get() < version.Cluster3 {
+			continue
+		}
+		if err := d.catalog.Compact(m.witness.GetNewest); err != nil && vfs.ClassifyError(err) != vfs.ClassNoSpace {
+			m.config.Logger.Warn("compact the catalog", "disk", d.Directory(), "error", err)
+		}
 	}
 }
 
