@@ -97,6 +97,7 @@ func (c *Catalog) loadVolumes() (position *history.Position, err error) {
 			continue
 		}
 		for _, entry := range update.Entries {
+			upgradeEntry(entry, c.entries[entry.Volume.GetId()], update.Position)
 			if id := entry.Volume.GetId(); entry.VerifiedReplica != 0 && !entry.KeepsMarks || entry.Volume.IsDropped() || c.entries[id].isOfOtherVolume(entry.Volume) {
 				c.DropMarks(id)
 			}

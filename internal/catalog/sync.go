@@ -77,16 +77,17 @@ func (c *Catalog) startRewrite(getPosition func() *history.Position) *rewriteSta
 	var updates []*Update
 	c.mutex.Lock()
 	for volume := range c.entries {
-		updates = append(updates, &Update{Entries: []*Entry{c.encodeEntryLocked(volume)}})
+		updates = append(updates, &Update{Entries: []*Entry{c.entries[volume].clone()}})
 	}
 	if c.importSettings != nil {
 		updates = append(updates, &Update{ImportSettings: c.importSettings})
 	}
 	c.mutex.Unlock()
 	var content []byte
-	position, entryCount := getPosition(), 0
-	for _, update := range updates {
-		update.Position, update.Generation = position, c.encodeGeneration()
+	entryCount := 0
+	for _, update := range setRewritePosition(updates, getPosition()) {
+		update.Generation = c.encodeGeneration()
+		c.omitRecoveryCounts(update)
 		content, entryCount = append(content, encodeFrame(update)...), entryCount+update.countEntries()
 	}
 	c.pendingRewrite = &rewriteState{content: content, entryCount: entryCount}
@@ -135,8 +136,9 @@ func (c *Catalog) takeUnsynced(isDue bool) *Update {
 		return c.unsynced[volume]
 	})}
 	for _, volume := range slices.Sorted(maps.Keys(c.unsynced)) {
-		update.Entries = append(update.Entries, c.encodeEntryLocked(volume))
+		update.Entries = append(update.Entries, c.entries[volume].clone())
 	}
+	c.omitRecoveryCounts(update)
 	clear(c.unsynced)
 	c.unsyncedTombstones = nil
 	update.ImportSettings, c.unsyncedImportSettings = c.unsyncedImportSettings, nil
@@ -154,10 +156,11 @@ func (c *Catalog) restoreUnsynced(update *Update) {
 	c.unsyncedImportSettings = cmp.Or(c.unsyncedImportSettings, update.ImportSettings)
 }
 
-func (c *Catalog) encodeEntryLocked(volume uint32) *Entry {
-	entry := c.entries[volume].clone()
+// omitRecoveryCounts clears Entry.RecoveryCount unless the cluster version stores it.
+func (c *Catalog) omitRecoveryCounts(update *Update) {
 	if c.Version.Get() < version.Cluster3 {
-		entry.RecoveryCount = 0
+		for _, entry := range update.Entries {
+			entry.RecoveryCount = 0
+		}
 	}
-	return entry
 }
