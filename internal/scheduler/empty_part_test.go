@@ -17,3 +17,14 @@ func TestEmptyPartIsPlacedOnFullDisks(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, part.Replicas, 3)
 }
+
+func TestEmptyPartIsPlacedWithADeadServer(t *testing.T) {
+	f := newFixture(t, 3)
+	f.health[1] = Dead
+	part, err := f.newPlanner().PlanPart(0)
+	require.NoError(t, err)
+	require.Len(t, part.Replicas, 3)
+	f.health[2] = Dead
+	_, err = f.newPlanner().PlanPart(0)
+	require.ErrorIs(t, err, ErrNoTarget)
+}

@@ -18,8 +18,11 @@ func (p *Planner) PlanPart(sizeBytes uint64) (*metadata.NewVolume, error) {
 			}, (*disk).getUtilization)
 		}
 		if chosen == nil && sizeBytes == 0 {
-			// An empty part only records deletes, which must work on full disks.
-			if chosen = p.chooseDisk(p.disks, disks, func(d *disk) bool { return d.getPlacementHealth() == Reachable }, (*disk).getUtilization); chosen != nil {
+			// An empty part only records deletes, which must work on full disks, and with one dead server.
+			isEligible := func(d *disk) bool {
+				return d.getPlacementHealth() == Reachable || len(disks) == metadata.ReplicaCount-1
+			}
+			if chosen = p.chooseDisk(p.disks, disks, isEligible, (*disk).getUtilization); chosen != nil {
 				disks, part.Replicas = append(disks, chosen), append(part.Replicas, chosen.reserve(0, chosen.ReservedBytes+chosen.headroomBytes))
 				continue
 			}
