@@ -13,7 +13,9 @@ import (
 
 // startAnnouncements keeps the volume of id from a routine seal, from delay on until stop is called.
 // No replica has a request for an upload while the gateway reads the fields before or after its file.
-func (s *Server) startAnnouncements(id fileid.ID, token uploadToken, delay time.Duration) (stop func()) {
+// supported ends if the replica is of release 0.2.0, which takes no announcements.
+func (s *Server) startAnnouncements(id fileid.ID, token uploadToken, delay time.Duration) (supported context.Context, stop func()) {
+	supported, endSupport := context.WithCancel(context.Background())
 	ctx, cancel := context.WithCancel(context.Background())
 	timer := time.AfterFunc(delay, func() {
 		assignment := client.Assignment{ID: id.String(), Token: token.text}
@@ -21,11 +23,14 @@ func (s *Server) startAnnouncements(id fileid.ID, token uploadToken, delay time.
 			// The upload itself reports any lasting failure.
 			if err := s.client.AnnounceUpload(ctx, assignment); rpc.CodeOf(err) == rpc.Unauthenticated && token.renew != nil {
 				assignment.Token, _ = token.renew(ctx) // The next round tries again.
+			} else if rpc.CodeOf(err) == rpc.Unimplemented {
+				endSupport()
 			}
 			async.Sleep(ctx, protocol.UploadAnnouncementLifetime/3)
 		}
 	})
-	return func() {
+	return supported, func() {
+		endSupport()
 		timer.Stop()
 		cancel()
 	}

@@ -66,7 +66,7 @@ func (s *submitService) SubmitFile(ctx context.Context, upload *blobapi.Upload) 
 	if err != nil {
 		return info, "", err
 	}
-	info, err = uploader{s.handler.Buffers}.forwardContent(upload, submitBufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
+	info, err = uploader{s.handler.Buffers}.forwardContent(context.Background(), upload, submitBufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
 		return uploadUnlessInMinority(ctx, store, content, attributes)
 	})
 	if err != nil {

@@ -44,12 +44,14 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 	}
 	// A routine seal waits only for the uploads that a replica knows of, so a slow one must reach it before its id expires.
 	bufferingTime := max(time.Until(auth.GetExpiry(upload.Token))-httpapi.StallTimeout, minBufferingTime)
+	buffering := context.Background()
 	if hasEncodedBody(upload.Request) {
-		defer s.startAnnouncements(upload.ID, token, bufferingTime)()
+		supported, stop := s.startAnnouncements(upload.ID, token, bufferingTime)
+		defer stop()
 		// A replica would take the pauses of the decoded content for a stall. The stream must still start while the token is accepted.
-		bufferingTime += auth.MaxClockSkew / 2
+		buffering, bufferingTime = supported, bufferingTime+auth.MaxClockSkew/2
 	}
-	return s.uploader.forwardContent(upload, bufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
+	return s.uploader.forwardContent(buffering, upload, bufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
 		return s.client.PutWithRenewal(ctx, client.Assignment{ID: upload.ID.String(), Token: token.text}, content, attributes, token.renew)
 	})
 }
@@ -57,7 +59,7 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 // SubmitFile implements blobapi.Submitter.
 func (s *Server) SubmitFile(ctx context.Context, upload *blobapi.Upload) (info blobapi.FileInfo, publicAddress string, err error) {
 	if err = s.Authorize(upload.Request, auth.ScopeAssign); err == nil {
-		info, err = s.uploader.forwardContent(upload, submitBufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
+		info, err = s.uploader.forwardContent(context.Background(), upload, submitBufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
 			return s.client.Upload(ctx, content, attributes)
 		})
 	}
@@ -67,7 +69,7 @@ func (s *Server) SubmitFile(ctx context.Context, upload *blobapi.Upload) (info b
 type saveFunc func(io.Reader, client.Attributes) (client.FileInfo, error)
 
 // forwardContent buffers the content if it can, which lets the client hedge it, and streams it otherwise.
-func (u uploader) forwardContent(upload *blobapi.Upload, bufferingTime time.Duration, save saveFunc) (info blobapi.FileInfo, err error) {
+func (u uploader) forwardContent(buffering context.Context, upload *blobapi.Upload, bufferingTime time.Duration, save saveFunc) (info blobapi.FileInfo, err error) {
 	if err := u.buffers.Reserve(requestMemory, bufferpool.ShareRequest); err != nil {
 		return info, err
 	}
@@ -80,7 +82,7 @@ func (u uploader) forwardContent(upload *blobapi.Upload, bufferingTime time.Dura
 	if content.HasTimestamp {
 		attributes.Timestamp = time.Unix(content.Attributes.ModifiedAt, 0)
 	}
-	saved, err := u.bufferOrStream(content, bufferingTime, func(source io.Reader) (client.FileInfo, error) { return save(source, attributes) })
+	saved, err := u.bufferOrStream(buffering, content, bufferingTime, func(source io.Reader) (client.FileInfo, error) { return save(source, attributes) })
 	if err != nil {
 		return info, err
 	}
@@ -89,8 +91,8 @@ func (u uploader) forwardContent(upload *blobapi.Upload, bufferingTime time.Dura
 	return info, err
 }
 
-// bufferOrStream calls save once, at the latest after bufferingTime.
-func (u uploader) bufferOrStream(content *blobapi.Content, bufferingTime time.Duration, save func(io.Reader) (client.FileInfo, error)) (client.FileInfo, error) {
+// bufferOrStream calls save once, at the latest after bufferingTime, or when buffering ends.
+func (u uploader) bufferOrStream(buffering context.Context, content *blobapi.Content, bufferingTime time.Duration, save func(io.Reader) (client.FileInfo, error)) (client.FileInfo, error) {
 	prefix := u.buffers.NewContent(content.SizeHint)
 	defer prefix.Release()
 	var (
@@ -110,7 +112,14 @@ func (u uploader) bufferOrStream(content *blobapi.Content, bufferingTime time.Du
 	streaming.Add(1)
 	// A read of the request can block past the deadline, so the stream starts on the timer's goroutine.
 	timer := time.AfterFunc(bufferingTime, saveStream)
-	err := u.fillPrefix(prefix, content, time.Now().Add(bufferingTime))
+	if buffering.Done() != nil {
+		defer context.AfterFunc(buffering, func() {
+			if timer.Stop() {
+				saveStream()
+			}
+		})()
+	}
+	err := u.fillPrefix(buffering, prefix, content, time.Now().Add(bufferingTime))
 	buffered := io.NewSectionReader(prefix, 0, int64(prefix.Size()))
 	isStreaming := !timer.Stop()
 	if !isStreaming && errors.Is(err, io.EOF) {
@@ -139,11 +148,11 @@ func (r *pendingReader) Read(buffer []byte) (int, error) {
 }
 
 // fillPrefix returns io.EOF if prefix has the whole content, and nil if that is too long or too slow, or if memory is short.
-func (u uploader) fillPrefix(prefix *bufferpool.Content, content *blobapi.Content, deadline time.Time) error {
+func (u uploader) fillPrefix(buffering context.Context, prefix *bufferpool.Content, content *blobapi.Content, deadline time.Time) error {
 	if content.SizeHint > maxBufferedSize {
 		return nil
 	}
-	source := &deadlineReader{content, deadline}
+	source := &deadlineReader{content, deadline, buffering}
 	for {
 		err := prefix.Fill(source, prefix.Size()+bufferpool.SegmentSize)
 		if errors.Is(err, errPastDeadline) {
@@ -161,10 +170,12 @@ var errPastDeadline = errors.New("the deadline has passed")
 type deadlineReader struct {
 	source   io.Reader
 	deadline time.Time
+	// buffering has the effect of the deadline when it ends.
+	buffering context.Context
 }
 
 func (r *deadlineReader) Read(buffer []byte) (int, error) {
-	if time.Until(r.deadline) < 0 {
+	if time.Until(r.deadline) < 0 || r.buffering.Err() != nil {
 		return 0, errPastDeadline
 	}
 	return r.source.Read(buffer)
