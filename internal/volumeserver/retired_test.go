@@ -1,6 +1,8 @@
 package volumeserver
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +24,18 @@ func TestRepeatedOldEpochDoesNotReopenARetiredReplica(t *testing.T) {
 		return rpc.CodeOf(err) != rpc.Unavailable
 	})
 	require.Equal(t, rpc.Misdirected, rpc.CodeOf(err))
+}
+
+func TestRetiredTargetKeepsAFileThatNoOtherReplicaStores(t *testing.T) {
+	f := startMove(t)
+	id, directory := f.assign(), f.destination.getStore().Disk().Directory()
+	f.destination.plant(id, makeContent(1, smallSize))
+	f.metadata.update(func() {
+		f.metadata.committed[id.Key()], f.metadata.showsCommitted = true, true
+		f.metadata.removeReplica(f.destination.address)
+	})
+	f.waitUntil("the only copy is kept", func() bool {
+		names, err := f.destination.disk.ReadDir(directory)
+		return err == nil && slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "displaced-") })
+	})
 }
