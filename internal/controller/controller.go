@@ -50,6 +50,8 @@ type Config struct {
 	ListRequestedRacks func() []string
 	// IsReachabilityKnown, unless nil, is false of a server whose reachability is only an estimate.
 	IsReachabilityKnown func(server uint32) bool
+	// PersistAllTombstones, unless nil, calls that procedure of a volume server before a drop.
+	PersistAllTombstones func(ctx context.Context, address string, request *protocol.GetFileStatesRequest) error
 }
 
 // Log is the part of *replog.Log that a controller uses.
@@ -83,6 +85,7 @@ type Controller struct {
 	// Only Run's goroutine uses the remaining fields.
 	roundCount     int
 	ages           ageTracker
+	drops          dropChecks
 	settings       metadata.Settings
 	evacuatedDisks map[uint64]uint32
 }
@@ -148,6 +151,7 @@ func (c *Controller) observeState() {
 func (c *Controller) Run(ctx context.Context) error {
 	var sampling sync.WaitGroup
 	defer sampling.Wait()
+	defer c.drops.calls.Wait()
 	sampling.Go(func() { c.lag.run(ctx, c.catchUp) })
 	phase := roundPeriod * time.Duration(c.config.NodeIndex) / time.Duration(max(c.config.NodeCount, 1))
 	for {
@@ -210,7 +214,7 @@ func (c *Controller) runRound(ctx context.Context, now time.Time) {
 	}
 	creations := planner.PlanCreations(c.demand.predictFills(now, c.lag.getCatchUpTime()), racks...)
 	c.enqueueEvacuations(planner)
-	changes, completeReplicas := c.planVolumes(planner, now)
+	changes, completeReplicas := c.planVolumes(ctx, planner, now)
 	balanced := false
 	if settings.Rebalancing && !settings.RepairPaused && c.roundCount%rebalanceRoundCount == 0 {
 		var moves []*metadata.VolumeChange
@@ -259,7 +263,7 @@ func (c *Controller) enqueueEvacuations(planner *scheduler.Planner) {
 }
 
 // planVolumes plans the writable volumes, those in the queue, and the next part of the sweep.
-func (c *Controller) planVolumes(planner *scheduler.Planner, now time.Time) (changes []*metadata.VolumeChange, complete []*metadata.ReplicaName) {
+func (c *Controller) planVolumes(ctx context.Context, planner *scheduler.Planner, now time.Time) (changes []*metadata.VolumeChange, complete []*metadata.ReplicaName) {
 	ids := append(c.queue.take(now, maxVolumesPerRound), c.sweep.advance()...)
 	for _, volume := range c.state.WritableVolumes() {
 		ids = append(ids, volume.ID)
@@ -283,6 +287,7 @@ func (c *Controller) planVolumes(planner *scheduler.Planner, now time.Time) (cha
 			c.stalls.recordCopies(status.ID, planner.ListPendingCopies(status))
 			ages.Stalls, ages.AccountedReports = c.stalls.getStalls(status.ID), c.stalls.getAccountedReports(status.ID)
 			plan := planner.PlanVolume(status, ages)
+			plan.Changes = c.withholdUnsyncedDrop(ctx, status, plan.Changes, now)
 			changes, complete = append(changes, plan.Changes...), append(complete, plan.CompleteReplicas...)
 			if plan.RevisitAfter > 0 {
 				c.queue.addAt(status.ID, now.Add(plan.RevisitAfter))
