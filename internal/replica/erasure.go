@@ -64,7 +64,7 @@ func (m *Manager) runErasure(ctx context.Context, d *disk) {
 			}
 			if err != nil {
 				failed = append(failed, store)
-			} else if m.uncommitted.subtract(store, nil) {
+			} else if m.uncommitted.subtract(store, nil) || slices.Contains(d.ListReplicas(), store) {
 				kept = append(kept, store)
 			}
 		}
@@ -102,7 +102,9 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 			return err
 		}
 	}
-	if m.uncommitted.put(store, uncommitted); uncommitted.Count() == 0 {
+	// The emptied store shows the next recovery that this replica had no further file.
+	isEvidence := states.Volume.GetMayLackFiles() && store.ID().Replica <= originalCount
+	if m.uncommitted.put(store, uncommitted); uncommitted.Count() == 0 && !isEvidence {
 		return store.Erase()
 	}
 	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED {
