@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,5 +89,24 @@ func TestFileWhoseHoldersAreLostCanBeDeleted(t *testing.T) {
 		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
 		time.Sleep(time.Minute) // A move ends after the seal, which waits until the assigned ids have expired.
 		require.Empty(c.t, c.getStatus().Moves)
+	})
+}
+
+func TestDropDoesNotAcknowledgeADeleteThatOneReplicaHas(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.saveFiles(1)[0]
+		c.sealAndCompact(id)
+		disks := c.powerOff(servers[1])
+		c.powerOff(servers[2])
+		for range 8 {
+			c.expect(http.StatusServiceUnavailable, http.MethodDelete, servers[0], id, "")
+			time.Sleep(250 * time.Millisecond)
+		}
+		c.startReady(servers[1].address, disks...)
+		c.waitUntil("the volume is dropped", func() bool {
+			_, reply := c.send(http.MethodGet, servers[0].address, id, "")
+			return strings.Contains(reply, "was dropped")
+		})
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
 	})
 }
