@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,7 +36,7 @@ const (
 )
 
 // testCluster is three metadata nodes in this process, and volume servers that
-// only register and send heartbeats.
+// only register, send heartbeats and confirm tombstones.
 type testCluster struct {
 	t       *testing.T
 	nodes   []*testNode
@@ -86,13 +88,30 @@ func startTestCluster(t *testing.T, serverCount int) *testCluster {
 	return c
 }
 
+// newPeerDialer connects the addresses of all fake volume servers to one that serves PersistAllTombstones.
+func newPeerDialer(t *testing.T) rpc.Dialer {
+	procedures := rpc.NewServer(testClusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil })
+	protocol.PersistAllTombstones.Handle(procedures, func(context.Context, *protocol.GetFileStatesRequest) (*protocol.Empty, error) {
+		return new(protocol.Empty), nil
+	})
+	server := httptest.NewServer(procedures)
+	t.Cleanup(server.Close)
+	t.Cleanup(procedures.Close)
+	return rpc.Dialer{ClusterID: testClusterID, Connect: func(ctx context.Context, address string) (net.Conn, error) {
+		if strings.Contains(address, ".invalid:") {
+			address = server.Listener.Addr().String()
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}}
+}
+
 func startTestNode(t *testing.T, config Config, listener net.Listener) (server *Server, stop func()) {
 	environment := node.Environment{
 		Admission: admission.NewController(admission.Config{MaxConnections: 1000, ThreadCount: 1}),
 		Version:   new(version.Active),
 		Logger:    slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(), Auth: new(auth.Authority),
 		RPC:   rpc.NewServer(testClusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil }),
-		Peers: rpc.NewPool(rpc.Dialer{ClusterID: testClusterID}), HTTP: http.DefaultClient,
+		Peers: rpc.NewPool(newPeerDialer(t)), HTTP: http.DefaultClient,
 	}
 	server, err := New(config, environment)
 	require.NoError(t, err)
