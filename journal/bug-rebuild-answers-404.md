@@ -8,7 +8,9 @@ Found by a model tester of the documented limits.
 
 **Fix.** Both get 503. A server reports the bytes that the metadata lacks, which fails `status --check`, and `ls --uncommitted` omits them. A second rebuild, or
 `admin recover --declare-loss`, ends the doubt.
+A model tester of this fix saw a second rebuild with every disk demand `--accept-loss`: the absent replicas had been replaced, and were erased on their return with no record.
+They now stay, emptied, until the doubt ends.
 
-**Tests.** `TestRecoveryFromAnOutdatedReplicaListDeniesNoFileAndIsCompletedLater`.
+**Tests.** `TestRecoveryFromAnOutdatedReplicaListDeniesNoFileAndIsCompletedLater`, `TestRecoveryAfterTheReturnOfReplacedReplicasLacksNoFile`.
 
 **Cost.** Never-issued and long-dropped ids in those ranges get 503 too, until the declaration. The volume's flag needs cluster version 3.

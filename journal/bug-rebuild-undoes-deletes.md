@@ -17,6 +17,8 @@ Deletes used to work on a disk without a free byte, so the catalog now ends in 6
 
 **Elsewhere.** Deletes of imported files use the same call. A delete in a volume that is already dropped gets 202 at once, so the scheduler now drops a volume only
 while two of its replicas are reachable, drained or missing (`TestVolumeIsNotDroppedWhileTwoReplicasMissItsDeletes`).
+A second tester showed that reachability lags a failure, so the controller also calls `PersistAllTombstones`, and drops only after two replicas have synced every tombstone
+(`TestDropDoesNotAcknowledgeADeleteThatOneReplicaHas`). That delays a drop by a round of 250 ms. A missing, full, or drained and unreachable disk counts as synced, or the volume would never free its space.
 
 **Tests.** `TestRecoveryUndoesNoAcknowledgedDelete`, `TestDeleteNeedsTwoReplicasAndDoesNotWaitForTheThird` and `TestDeletesAreDurableOnDisksWithoutAFreeByte` in `test/fencing`.
 

@@ -2,6 +2,7 @@ package disaster
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,6 +29,7 @@ func TestDrainedServersAreNotAwaitedAsWitnesses(t *testing.T) {
 	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 7})
 	id := s.saveFiles(1)[0]
 	s.restartWithout(4)
+	s.waitForProblem("Unconfirmed history")
 	for _, server := range s.VolumeServers[:4] {
 		cluster.WaitUntil(t, waitTimeout, "the drain is accepted", func() bool {
 			return s.NewCommand("admin", "drain", server.Address, "--no-wait").Run() == nil
@@ -48,4 +50,25 @@ func TestSkippedVolumeIDsAreReleasedWhenTheLastServerReturns(t *testing.T) {
 	s.waitForStatus(s.MetadataNodes[0].URL(path), http.StatusNotFound)
 	s.RunCommand("admin", "reserve", "2000")
 	s.saveFiles(1)
+}
+
+func TestRecoveryAfterTheReturnOfReplacedReplicasLacksNoFile(t *testing.T) {
+	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 5})
+	absent, added := s.VolumeServers[1:3], s.VolumeServers[3:]
+	s.bootstrapAgain(s.VolumeServers...)
+	cluster.Restart(s.VolumeServers[:3]...)
+	volume, _, _ := strings.Cut(s.saveFiles(1)[0], ",")
+	cluster.Stop(absent...)
+	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
+	s.RunCommand("admin", "recover", "--yes", "--accept-loss")
+	cluster.Restart(absent...)
+	cluster.Restart(added...)
+	s.requireFiles()
+	for _, source := range absent {
+		s.RunCommand("admin", "move", volume, source.Address, "--immediate")
+	}
+	time.Sleep(time.Second) // The sources erase their copies.
+	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
+	s.RunCommand("admin", "recover", "--yes")
+	s.requireFiles()
 }
