@@ -116,7 +116,8 @@ type Client struct {
 	readSizes   sizePredictor
 	spoolBudget spoolBudget
 	photoHedger photoHedger
-	window      sendWindow
+	// One photo fills a new window, and small uploads cannot wait as long.
+	putWindow, photoWindow sendWindow
 
 	putHedger, getHedger, removeHedger   rpc.Hedger
 	putLimiter, photoLimiter, getLimiter limiter
@@ -153,7 +154,7 @@ func New(config Config) (*Client, error) {
 	c.connections.localAddress = config.LocalAddress
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
 	c.assigns.initialize(c)
-	c.window.hasFixedTimeout = hasQueueTimeout
+	c.putWindow.hasFixedTimeout, c.photoWindow.hasFixedTimeout = hasQueueTimeout, hasQueueTimeout
 	c.abandoned.closing = make(chan struct{})
 	c.putLimiter.competitor, c.getLimiter.competitor = &c.getLimiter, &c.putLimiter
 	c.putHedger.MinDelay, c.putHedger.BudgetLatency = minPutHedgeDelay, 2*minPutHedgeDelay

@@ -96,14 +96,14 @@ func (c *Client) limitUpload(ctx context.Context, body *source, attempt func() e
 	if !body.isHedgeable() {
 		return attempt()
 	}
-	countLimiter, timeout := &c.photoLimiter, c.config.RetryTimeout
+	window, countLimiter, timeout := &c.photoWindow, &c.photoLimiter, c.config.RetryTimeout
 	if body.isInline() {
-		countLimiter, timeout = &c.putLimiter, c.config.QueueTimeout
+		window, countLimiter, timeout = &c.putWindow, &c.putLimiter, c.config.QueueTimeout
 	}
 	if body.size <= maxUnwindowedSize {
 		return countLimiter.run(ctx, timeout, attempt)
 	}
-	return c.window.run(ctx, body.size, timeout, func() error { return countLimiter.run(ctx, timeout, attempt) })
+	return window.run(ctx, body.size, timeout, func() error { return countLimiter.run(ctx, timeout, attempt) })
 }
 
 func needsNewID(err error) bool {

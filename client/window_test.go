@@ -62,3 +62,21 @@ func TestWindowKeepsItsThroughputInAnOverload(t *testing.T) {
 		require.GreaterOrEqual(t, confirmedCount.Load(), int64(count/2))
 	})
 }
+
+func TestPhotosDoNotFillTheWindowOfSmallUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &Client{config: Config{RetryTimeout: time.Minute, QueueTimeout: time.Second}}
+		var photos sync.WaitGroup
+		defer photos.Wait()
+		for range minWindowCount {
+			photos.Go(func() {
+				assert.NoError(t, store.limitUpload(t.Context(), &source{size: 6 << 20}, func() error {
+					time.Sleep(4 * time.Second)
+					return nil
+				}))
+			})
+		}
+		synctest.Wait()
+		require.NoError(t, store.limitUpload(t.Context(), &source{size: 20_000}, func() error { return nil }))
+	})
+}

@@ -12,7 +12,7 @@ systems than Linux those written. Uploads share a window of bytes that settles w
 Both cases then saved every file: 901 in 25 s, and 300 in 52 s, where the link needs 48 s.
 
 **Failed attempt.** The first window served the oldest waiter first and ignored `QueueTimeout`. A model tester offered a gateway twice what its link carried, and
-none of 2,000 uploads was confirmed in time. It also exempted files of up to 32 KiB, which then failed as before.
+none of 2,000 uploads was confirmed in time. It also exempted files of up to 32 KiB, which then failed as before. With one window for all sizes, a burst of photos made a third of the small uploads time out, so each kind has its own.
 
 **Elsewhere.** `get -` failed up to 2 of 400 files behind 10 Mbit/s. A longer timeout after each round of the replicas alone left 6 failures, since TCP starved
 some of the 128 connections for over 10 s. The command now also adapts their count, from 8.

@@ -40,14 +40,14 @@ func downloadFiles(ctx context.Context, store *client.Client, listing io.Reader,
 		if err != nil {
 			return err
 		}
-		return limiter.run(func() error {
-			return output.createFile(name, id.String(), io.TeeReader(file, progressWriter{bar}), file.Size)
-		})
+		return output.createFile(name, id.String(), io.TeeReader(file, progressWriter{bar}), file.Size)
 	}
 	err = runBatch(ctx, input.listRows, parallelDownloadCount, func(ctx context.Context, row listRow) error {
 		id, err := parseRowID(row.text)
 		if err == nil {
-			err = outages.processFile(ctx, id, func() error { return downloadFile(ctx, id, row.text) })
+			err = limiter.run(func() error {
+				return outages.processFile(ctx, id, func() error { return downloadFile(ctx, id, row.text) })
+			})
 		}
 		return row.annotateError(err)
 	})

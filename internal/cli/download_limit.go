@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"sync"
 	"time"
 )
@@ -34,10 +35,12 @@ func (l *transferLimiter) run(transfer func() error) error {
 	l.changed.L.Lock()
 	defer l.changed.L.Unlock()
 	l.runningCount--
-	// The limit doubles in each round, so it grows only while twice the latency is acceptable.
-	if latency := time.Since(startTime); latency < transferLatency/2 {
+	switch latency := time.Since(startTime); {
+	case errors.Is(err, errFileUnavailable): // It has waited without using the link.
+		l.limit = min(l.limit+minTransferCount, parallelDownloadCount)
+	case latency < transferLatency/2: // The limit doubles in each round, and so may the latency.
 		l.limit = min(l.limit+1, parallelDownloadCount)
-	} else if latency > transferLatency {
+	case latency > transferLatency:
 		l.limit = max(l.limit-1, minTransferCount)
 	}
 	l.changed.Broadcast()

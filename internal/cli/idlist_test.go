@@ -76,6 +76,7 @@ func readLists(t *testing.T, lists ...string) (*fileSet, error) {
 
 func TestExceptOmitsEveryIDOrRefusesTheList(t *testing.T) {
 	for _, lists := range [][]string{
+		{firstID + "\tscans/2024/00000001", secondID + "\t2024/00000001"},
 		{firstID, secondID}, {firstID + "\t" + secondID}, {firstID + "\ta.jpg\t" + `{"thumbnail":"https:\/\/host\/18\/00002b01c4f1e9a07b3d5528.jpg"}`},
 	} {
 		omitted, err := readLists(t, lists...)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,12 +17,13 @@ import (
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
-// truncatedIDPattern matches, at the end of a column, an id that has its leading zeros but not 24 digits.
-var truncatedIDPattern = regexp.MustCompile(`((\d+)[,/]00[[:xdigit:]]{6,21})(?:\t|$)`)
+// truncatedIDPattern matches a column with an id or a URL that has its leading zeros but not 24 digits.
+var truncatedIDPattern = regexp.MustCompile(`(?:(?:^|\t)|://[^/\s]+/)((\d+)[,/]00[[:xdigit:]]{6,21})(?:\t|$)`)
 
 func checkTruncatedIDs(line string, settings *protocol.ImportSettings) error {
 	for _, match := range truncatedIDPattern.FindAllStringSubmatch(line, -1) {
-		if volume, err := strconv.ParseUint(match[2], 10, 32); err == nil && !settings.IsReserved(uint32(volume)) {
+		isPath := !strings.ContainsAny(match[0], ",:")
+		if volume, err := strconv.ParseUint(match[2], 10, 32); err == nil && !isPath && !settings.IsReserved(uint32(volume)) {
 			return rpc.Errorf(rpc.InvalidArgument, "%s is a truncated file id: expected 24 hex digits", match[1])
 		}
 	}
