@@ -11,8 +11,9 @@ Every other replica keeps them, so each read compares the copy with its mark. Re
 
 **Test.** `TestVerifiedReplicaIsNotTrustedWithOlderDataFiles` in `test/fencing`.
 
-**Cost.** About 4 bytes of memory and 7 of catalog for each file in a volume that was open during a restart of one of its servers, for the life of the replica. By calculation, at most about 90 MB of memory for 20 million files.
+**Cost.** About 4 bytes of memory and 7 of catalog for each file in a replica that was unverified during a restart of its server, for the life of the replica. By calculation, at most about 90 MB of memory for 20 million files.
 
-**What remains.** A model tester found that this breaks the planned memory of under 4 bytes for each file: a catalog kept 2.19 MB for 300,000 files, against 84 KB. A replica with an uncommitted file keeps
+**What remains.** A model tester found that this breaks the planned memory of under 4 bytes for each file: a catalog kept 2.19 MB for 300,000 files, against 84 KB.
+The peers of a restarted coordinator kept theirs as well, without need, and now drop them (`TestPeerOfARestartedCoordinatorDropsItsMarksAfterTheSeal`). A replica with an uncommitted file keeps
 its marks too. `TestRestartedReplicaDropsItsMarksAfterTheSeal` is expected to fail. Keeping only the marks of keys from before the restart was rejected, since a superseded process that
 is cut off can still store an upload of a later key. Not tried: a record of the verification in the data files, which changes their format.

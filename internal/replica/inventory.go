@@ -168,6 +168,7 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 	case hasStorage:
 		replica := newReplica(m, volume, d, d.stores[id])
 		replica.isOriginal.Store(isOriginal)
+		replica.isOpenSinceCreation.Store(isOriginal)
 		if mayLackFiles {
 			// This precedes the replica's publication, or it could overwrite the result of a comparison.
 			replica.SetMissingCount(protocol.UnknownMissingCount)

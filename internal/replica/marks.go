@@ -25,7 +25,7 @@ const (
 // hasMarks reports whether the replicas of the volume have recorded marks since its creation.
 func (r *Replica) hasMarks() bool { return r.Volume().FormatVersion() >= version.Cluster3 }
 
-// needsMarks is false for a replica that can have only committed content: one that a move added, or that was original until its verification.
+// needsMarks is false for a replica that can have only committed content: one that a move added, or that was not reopened before its verification.
 func (r *Replica) needsMarks() bool {
 	return r.hasMarks() && r.id <= originalCount && (r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
 }
@@ -102,10 +102,10 @@ func (r *Replica) recordVerification() {
 	}
 }
 
-// storeVerification keeps the marks of a replica that is not original. Another copy of its disk may have taken a
+// storeVerification keeps the marks of a replica that was reopened. Another copy of its disk may have taken a
 // failed upload, and only the marks can refute the data files of that copy if they are restored beside this catalog.
 func (r *Replica) storeVerification() {
-	if r.needsMarks() && !r.IsOriginal() {
+	if r.needsMarks() && !r.isOpenSinceCreation.Load() {
 		r.disk.catalog.MarkVerifiedWithMarks(r.volumeID, r.id)
 	} else {
 		r.disk.catalog.MarkVerified(r.volumeID, r.id)

@@ -29,6 +29,8 @@ type Replica struct {
 	isClosed            atomic.Bool
 	isComparedAfterSeal atomic.Bool
 	isCheckingMarks     atomic.Bool
+	// isOpenSinceCreation is the initial isOriginal, which no vote clears.
+	isOpenSinceCreation atomic.Bool
 	isOriginal          atomic.Bool
 	pendingCommitCount  atomic.Int32
 

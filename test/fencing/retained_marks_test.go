@@ -1,6 +1,7 @@
 package fencing
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -17,15 +18,28 @@ func TestRestartedReplicaDropsItsMarksAfterTheSeal(t *testing.T) {
 		time.Sleep(repairTime)
 		restarted := c.startReady(servers[0].address, c.powerOff(servers[0])...)
 		c.sealAndCompact(id)
-		listMarkedVolumes := func(s *server) []uint32 {
-			opened, _, err := catalog.Open(diskguard.New(c.powerOff(s)[0], "/data"), "/data")
-			require.NoError(c.t, err)
-			return opened.ListMarkedVolumes()
-		}
-		require.Empty(c.t, listMarkedVolumes(servers[1]))
-		volumes := listMarkedVolumes(restarted)
+		require.Empty(c.t, c.powerOffAndListMarkedVolumes(servers[1]))
+		volumes := c.powerOffAndListMarkedVolumes(restarted)
 		knownbug.ExpectFailure(c.t, "A restarted server keeps the commit marks of its unsealed volumes", func(t require.TestingT) {
 			require.Empty(t, volumes)
 		})
 	})
+}
+
+func TestPeerOfARestartedCoordinatorDropsItsMarksAfterTheSeal(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.assign()
+		time.Sleep(time.Second)
+		restarted := c.startReady(servers[0].address, c.powerOff(servers[0])...)
+		time.Sleep(time.Second)
+		c.expect(http.StatusCreated, http.MethodPut, restarted, id, "saved")
+		c.sealAndCompact(id)
+		require.Empty(c.t, c.powerOffAndListMarkedVolumes(servers[1]))
+	})
+}
+
+func (c *cluster) powerOffAndListMarkedVolumes(s *server) []uint32 {
+	opened, _, err := catalog.Open(diskguard.New(c.powerOff(s)[0], "/data"), "/data")
+	require.NoError(c.t, err)
+	return opened.ListMarkedVolumes()
 }
