@@ -54,7 +54,7 @@ func TestDeleteOfAnUnreadableOldFileIsRecordedAtClusterVersion2(t *testing.T) {
 	c.version = version.Cluster2
 	_, err := service.deleteForwarded(t.Context(), startForwardedVolume(t, http.StatusNotFound), testNeedle)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "before cluster version 3, an import can undo a forwarded delete", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "Before cluster version 3, an import can undo a forwarded delete", func(t require.TestingT) {
 		require.Len(t, c.records, 1)
 	})
 }
