@@ -65,7 +65,7 @@ func (s *schedule) startMigration(seed uint64) (finish func()) {
 		cancel()
 		running.Wait()
 		m.switchVolume(volume)
-		s.repeatCommand("admin", "forward", "--stop")
+		s.repeatCommand("admin", "forward", "--stop", "--force") // The reserved ids below firstOldVolumeID never existed.
 		s.repeatCommand("admin", "finish-import")
 		s.run.t.Logf("imported %d volumes", volume.ID-firstOldVolumeID+1)
 	}
