@@ -2,7 +2,7 @@
 
 **Found by** a model tester of the commands and the Go client.
 
-**Symptom.** `put current/../shared`, with `current` a link, saved 10 of 10 files from another directory. `put - -` split standard input between two files. Both exited with 0.
+**Symptom.** `put current/../assets`, with `current` a link, saved 10 of 10 files from another directory. `put - -` split standard input between two files. Both exited with 0.
 
 **Cause.** `filepath.WalkDir` lists the real directory, but removes `..` from each child's path as text. Two uploads read standard input at once.
 

@@ -9,14 +9,14 @@ import (
 
 func TestPutResolvesTheParentOfALink(t *testing.T) {
 	t.Chdir(t.TempDir())
-	for _, directory := range []string{"releases/1", "releases/shared", "shared"} {
+	for _, directory := range []string{"releases/1", "releases/assets", "assets"} {
 		require.NoError(t, os.MkdirAll(directory, 0o700))
 		require.NoError(t, os.WriteFile(directory+"/a.jpg", []byte(directory), 0o600))
 	}
 	require.NoError(t, os.Symlink("releases/1", "current"))
-	sources := listSources([]string{"current/../shared"})
+	sources := listSources([]string{"current/../assets"})
 	require.Len(t, sources, 1)
-	requireFileContent(t, "releases/shared", sources[0].path)
+	requireFileContent(t, "releases/assets", sources[0].path)
 }
 
 func TestPutRefusesStandardInputTwice(t *testing.T) {
