@@ -148,18 +148,11 @@ func (s *schedule) stallDisks(f *Fault) func() {
 	return chainCalls(releases...)
 }
 
-// fillDisks restarts the metadata nodes afterwards, since one that cannot write
-// its log may exit. A volume server must keep running.
+// fillDisks restarts no node: each must keep running, and be ready once it has space again.
 func (s *schedule) fillDisks(f *Fault) func() {
 	var releases []func()
 	for _, node := range f.nodes {
 		releases = append(releases, node.Disks[0].Fill())
-		if node.Role == cluster.RoleMetadata {
-			releases = append(releases, func() {
-				cluster.KillIfRunning(node)
-				cluster.Launch(node)
-			})
-		}
 	}
 	return chainCalls(releases...)
 }
