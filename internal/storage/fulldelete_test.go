@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestDeleteIsDurableOnAFullDisk(t *testing.T) {
@@ -29,6 +30,25 @@ func TestDeleteIsDurableOnAFullDisk(t *testing.T) {
 				requireReadError(t, recovered, key, ErrDeleted)
 				requireFiles(t, recovered, files)
 			}
+		})
+	}
+}
+
+// A replica that gets an error from PersistDelete does not count toward the 202 of the delete.
+func TestDeleteWithNoRecordToOverwriteIsDurableOnAFullDisk(t *testing.T) {
+	const fileCount, oneByteKey, unusedKey = 200, 200, 201
+	for _, key := range []uint32{oneByteKey, unusedKey} {
+		synctest.Test(t, func(t *testing.T) {
+			memory := vfs.NewMemory(1)
+			r := openReplica(t, memory)
+			storeFiles(t, r, fileCount, 100)
+			mustStore(t, r, oneByteKey, 1)
+			time.Sleep(3 * journalPeriod) // The journal is removed.
+			memory.SetCapacity(0)
+			require.NoError(t, r.PersistDelete(0))
+			err := r.PersistDelete(key)
+			requireReadError(t, r, key, ErrDeleted)
+			knownbug.ExpectFailure(t, "A delete can get 503 on two completely full disks", func(t require.TestingT) { require.NotErrorIs(t, err, ErrNoSpace) })
 		})
 	}
 }
