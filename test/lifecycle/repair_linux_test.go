@@ -160,6 +160,7 @@ func TestMoveSurvivesTheCrashOfEachParticipant(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.Options{VolumeServerCount: 4, Environment: []string{"SMALTI_REPAIR_RATE=2MiB"}})
 	run := faults.StartRun(t, f.Cluster, workload.Config{Rate: selectSize(100, 1000)})
+	sources := map[string]*cluster.Node{} // By volume.
 	for _, faultyNodeRole := range slices.Repeat([]string{"source", "destination", "metadata"}, selectSize(1, 5)) {
 		run.WaitForUploads(selectSize[int64](50, 2000))
 		var anchor file // keeps its volume from being dropped
@@ -191,6 +192,18 @@ func TestMoveSurvivesTheCrashOfEachParticipant(t *testing.T) {
 		})
 		f.waitUntil("the source has erased its replica", func() bool { return f.hasOnlyUncommittedFiles(source, anchor.getVolume()) })
 		f.requireFiles(destination, []file{anchor}, nil)
+		sources[anchor.getVolume()] = source
 	}
 	run.Finish()
+
+	// The history must not see these deletes, since no client of the run sends them.
+	for volume, source := range sources {
+		f.waitUntil("the source has no file of volume "+volume+" after the delete of its uncommitted uploads", func() bool {
+			if ids := strings.Fields(string(f.RunCommand("ls", "--uncommitted"))); len(ids) > 0 {
+				t.Logf("deleting the uncommitted uploads %v", ids)
+				f.RunCommand(append([]string{"rm"}, ids...)...)
+			}
+			return len(listFiles(source, volume+"-*")) == 0
+		})
+	}
 }

@@ -58,11 +58,11 @@ const (
 )
 
 type file struct {
-	id    string
-	seed  uint64
-	size  int
-	isOld bool
-	state atomic.Int32
+	id               string
+	seed             uint64
+	size             int
+	isOld, isChunked bool
+	state            atomic.Int32
 }
 
 // getContent returns noise, or for every tenth seed a text, which SeaweedFS compresses.
@@ -170,7 +170,7 @@ func (c *clients) uploadToSeaweedFS(random *rand.Rand, collection string, count 
 
 // uploadChunkedFile saves a video as "weed upload" does.
 func (c *clients) uploadChunkedFile(random *rand.Rand, collection string) error {
-	f := &file{seed: random.Uint64() | 1, size: chunkSize + random.IntN(2*chunkSize), isOld: true}
+	f := &file{seed: random.Uint64() | 1, size: chunkSize + random.IntN(2*chunkSize), isOld: true, isChunked: true}
 	var chunks []map[string]any
 	for offset, content := 0, f.getContent(); offset < f.size; offset += chunkSize {
 		chunk := content[offset:min(offset+chunkSize, f.size)]

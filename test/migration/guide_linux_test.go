@@ -140,6 +140,24 @@ func populate(t *testing.T, c *clients, random *rand.Rand, fileCount int) {
 	})
 }
 
+// computeSpaceLimit returns 1.75 times oldSize, except for the files that dominate a small run. A chunked file is in
+// SeaweedFS, and in Smalti both as chunks and joined. A file that is added to SeaweedFS during the run is in both clusters.
+func computeSpaceLimit(oldSize int64, initialFiles, addedFiles []*file) int64 {
+	const copyCount = 3
+	var chunkedSize, addedSize int64
+	for _, f := range initialFiles {
+		if f.isChunked {
+			chunkedSize += copyCount * int64(f.size)
+		}
+	}
+	for _, f := range addedFiles {
+		if addedSize += copyCount * int64(f.size); f.isOld {
+			addedSize += copyCount * int64(f.size)
+		}
+	}
+	return (oldSize-chunkedSize)*7/4 + 3*chunkedSize + addedSize
+}
+
 // TestGuide goes beyond the guide in that some clients keep uploading to SeaweedFS and deleting there.
 func TestGuide(t *testing.T) {
 	fileCount, seed := 20_000, rand.Uint64()
@@ -150,7 +168,7 @@ func TestGuide(t *testing.T) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	old, c, start := startSeaweedFS(t), &clients{t: t}, time.Now()
 	populate(t, c, random, fileCount)
-	oldSize := measureSpace(old.directory, ".dat", ".idx")
+	oldSize, initialCount := measureSpace(old.directory, ".dat", ".idx"), len(c.files)
 	t.Logf("SeaweedFS has %d files, which take %d MiB with their copies, after %v", len(c.files), oldSize>>20, time.Since(start).Round(time.Second))
 
 	t.Setenv("SMALTI_FIRST_VOLUME_ID", "1000000")
@@ -190,6 +208,9 @@ func TestGuide(t *testing.T) {
 		c.readCount.Load(), c.uploadCount.Load(), c.deleteCount.Load(), c.oldUploadCount.Load(), c.oldDeleteCount.Load())
 	t.Logf("%d importers killed; their peak memory: %d MiB; peak space of both clusters: %d MiB", killCount, peakMemory>>20, peakSize>>20)
 	require.Positive(t, killCount)
+	spaceLimit := computeSpaceLimit(oldSize, c.files[:initialCount], c.files[initialCount:])
+	t.Logf("limit of the peak space: %d MiB", spaceLimit>>20)
+	require.Less(t, peakSize, spaceLimit)
 	if fileCount == fullFileCount { // With few volumes, the first batch is a large part of the space.
 		require.Less(t, peakSize, oldSize*7/4)
 	}
