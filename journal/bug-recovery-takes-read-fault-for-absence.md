@@ -11,7 +11,7 @@ With such a sector in all three copies, their intact blocks were unusable, and t
 gives no evidence: the recovery fails, names the directory, and works again once the fault ends or that server is stopped. A volume that may lack files never releases an unscanned range.
 
 **Also examined.** The erasure of a foreign store, and of a retired replica of a rebuilt volume, now need a complete listing. A retired replica that was already erased is no longer retried.
-The search for uploads whose commit was lost in an outage still skips a record whose header is unreadable.
+The search for uploads whose commit was lost in an outage had [the same mistake](bug-read-fault-hides-interrupted-upload.md).
 
 **Tests.** `TestReplayIndexesAFileWithAnUnreadableBlock` and `TestRecoveryGetsNoListingThatAReadFaultHasShortened`.
 

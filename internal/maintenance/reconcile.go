@@ -106,6 +106,11 @@ func isSealed(volume *protocol.Volume) bool {
 	return volume.GetState() == protocol.VolumeState_VOLUME_STATE_SEALED
 }
 
+// mayLackCommits reports whether a recovery, or the repetition of an interrupted upload, may yet commit a file that a replica has stored.
+func mayLackCommits(volume *protocol.Volume) bool {
+	return volume.MayLackFiles || volume.KeepsUncommitted && volume.State == protocol.VolumeState_VOLUME_STATE_DRAINING
+}
+
 // reconcile fetches and reports what the replica lacks. It returns when to run
 // again, or zero if the replica is permanently complete.
 func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
@@ -153,7 +158,7 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 			break
 		}
 	}
-	if err == nil && reportedCount == 0 && !t.replica.Volume().MayLackFiles {
+	if err == nil && reportedCount == 0 && !mayLackCommits(t.replica.Volume()) {
 		err = t.replica.Store().ReleaseUnscannedRanges()
 	}
 	return plan.interval, err

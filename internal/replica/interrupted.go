@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -25,9 +26,12 @@ func (r *Replica) ListInterruptedUploads(ctx context.Context) (interrupted stora
 	if err != nil {
 		return nil, err
 	}
-	stored, _, err := r.store.ListKeys()
-	if err != nil {
-		return nil, err
+	stored, _, err := listEvidenceKeys(r.store)
+	if err != nil { // A read fault may hide keys. The others need not wait for its end.
+		var listErr error
+		if stored, _, listErr = r.store.ListKeys(); listErr != nil {
+			return nil, listErr
+		}
 	}
 	volume, keyFloor, isSkipped := r.Volume(), r.getKeyFloor(), map[uint32]bool{r.id: true}
 	for key := range stored.Subtract(states.Committed).Subtract(states.Deleted).Keys() {
@@ -35,6 +39,9 @@ func (r *Replica) ListInterruptedUploads(ctx context.Context) (interrupted stora
 			break
 		}
 		local, localErr := identifyCopy(r.digestScheme, r.store, key)
+		if errors.Is(localErr, storage.ErrUnreadable) {
+			err = cmp.Or(err, localErr)
+		}
 		hasSameContent := func(member *protocol.VolumeMember) bool {
 			if isSkipped[member.Id] {
 				return false
