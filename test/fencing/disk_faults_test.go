@@ -43,6 +43,7 @@ func TestUploadWhoseCommitWasLostIsRepeatedAfterAReadFault(t *testing.T) {
 			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 				id := c.assign()
 				time.Sleep(10 * time.Second)
+				c.sleepPastTick()
 				var backups []disk
 				for _, n := range c.metadataNodes {
 					backups = append(backups, copyDisks(n.disk)...)

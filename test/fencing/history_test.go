@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
@@ -131,10 +132,18 @@ func TestServerThatReturnsAfterARecoveryRepeatsTheDeletesThatOnlyItHas(t *testin
 	})
 }
 
+// sleepPastTick returns just after the servers' periodic tasks have run, whose phase differs between
+// processes. For the next 100 ms, no disk then records a position of the log.
+func (c *cluster) sleepPastTick() {
+	async.SleepUntilTick(c.t.Context(), time.Second)
+	time.Sleep(async.TickInterval / 4)
+}
+
 // loseCommit saves a file, and restores a node that then joins one which was cut off. No disk has a position that shows it.
 func (c *cluster) loseCommit(content string) (id string) {
 	id = c.assign()
 	time.Sleep(10 * time.Second)
+	c.sleepPastTick()
 	isolated, servers := c.metadataEndpoints[0], c.listServers()
 	c.network.cut(isolated, c.metadataEndpoints[1], c.metadataEndpoints[2], servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
 	backup := copyDisks(c.metadataNodes[1].disk)[0]
@@ -151,6 +160,7 @@ func (c *cluster) loseCommit(content string) (id string) {
 	c.powerOffMetadataNode(2)
 	c.startMetadataNode(1, backup)
 	time.Sleep(2 * time.Second)
+	c.sleepPastTick() // The next tick would repeat the upload, unless the caller seals the volume first.
 	c.restartAll(servers, disks)
 	c.waitUntilReady(c.listServers()...)
 	c.expectEverywhere(http.StatusNotFound, id, "never saved")

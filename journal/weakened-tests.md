@@ -1,0 +1,40 @@
+# A review of the tests that were loosened before 0.2.0
+
+A model that had written none of these changes judged each. "Read" means that the verdict rests on the diff and the code, with no run. All runs were on a busy machine, so none judges a real delay.
+
+## Restored, or replaced by a stricter check
+
+| Change | Verdict | Now |
+|---|---|---|
+| The fault check restarted a metadata node after a full disk | The system was wrong, and [is fixed](bug-full-disk-stops-metadata-node.md) | No restart, and an exit fails the check. Five runs of only that fault passed |
+| `72df503`: the source of a move may keep uncommitted uploads | The old test was wrong: [such a copy may be a saved file](erasure.md). But the replacement never required its erasure | The test also deletes those ids, and then requires that the source has no file of the volume. Five runs passed, three with such ids |
+| `acdb8cd`: `TestGuide` bounds the space only at full size | The old bound of twice the initial size was wrong. It ignored the uploads during the run, and that a chunked file is stored three times for a while. It failed one of two runs, at 311 MiB for 155. But nothing replaced it | 1.75 times at every size, with those two terms added. Five runs peaked at 70 to 85% of that. A guide with one batch for all volumes failed it |
+| `aeb8094`: `go test ./...` does not check the second | A bound in real time is wrong on shared cores. But the replacement is behind a flag that CI does not set | `test/fencing` checks both bounds in simulated time, with three metadata nodes. `/submit` and real processes still need `make test-faults-short` |
+
+## Still weaker than the promise
+
+| Change | Verdict (read) | What is needed |
+|---|---|---|
+| `aeb8094`: the default fault schedule has seed 1 | CI never draws a new schedule on real processes | `make test-faults-short` on an idle machine, before each release |
+| `5b72600`: a cut on separate machines is 50 ms shorter at each end | The old check was wrong, since it compared the clocks of two machines. The margin is in no code here; one machine has none, and neither has the simulated test above. But only the printed ones of the 20 reported assigns were examined | A run in which the recorder's host times the cuts |
+| `fc6ed8b`: a photo gets 0.1 s for each MB past the first | The old check was wrong to count a transfer as a commit's delay. But the allowance is granted also when the transfer was fast, so a photo of 8 MB can hide 0.7 s. For refusals it replaced a measured time. Files of up to 1 MiB get none | Measure from the last byte sent to the first byte received |
+| `f3d8434`: `TestLosingContentIsNeverServed` repeats the read that starts a repair | The old test was wrong: it held a call past its timeout, in a model with no background repair. Every read still checks the content, but a first repair that is dropped would now pass | Simulated time in that package |
+
+## The old test was wrong, and the new one is as strict as the promise
+
+| Change | Reason (read, unless runs are given) |
+|---|---|
+| `fc6ed8b`: a gateway's id may precede a cut by 200 ms | That is the client's `maxPrefetchedAge`. A majority issued the id, and its upload still needs one. The allowance also moves the start of the gateway's uploads and deletes, which do not need it; direct ones have none |
+| `8257717`: 4 MiB of fixed space for each disk | The fixed files are per disk. With one disk for each server the limit is unchanged |
+| A second replica's fault during a repair is an outage | The promises cover the loss of one replica. Wrong answers still fail the check |
+| `898eb34`, `0a78a90`: one test of the key pool waits for a refresh | Its exact bound on the spread depended on the order of two events at one instant. The assertions are unchanged, and the other tests still race |
+| `15b69a6`: a read during a removal bypasses HTTP | A redirect is right once the server knows of the removal. The test now always reads from the removed replica, and still checks the redirect |
+| `f89e30b`, `dcf1160`: the repair of 100 files, not 1,000 | The first version sleeps in a sync under a mutex, which stops simulated time: it hung. The second failed 13 of 30 runs, with 637 to 999 files in its 500 ms, which no promise requires. The present one allows three reads' time for all files of a volume. No test here bounds the rate over several volumes |
+| The overload test is 16 times smaller | The limit and the size shrank alike, with the same 40 uploads and assertions |
+| `b52e605`, `1f7b394`, `9f4b61b`, `894c09e` | Each waits for a precondition or removes a race of the test's own hook. None drops an assertion, and the last injects more faults |
+
+## A flaky test found meanwhile
+
+`TestFileWhoseCommitWasLostIsNotErased` needs a restore that stays undetected, and a seal before the upload is repeated. The phase of the servers' periodic tasks differs between processes, so `-count` never varies it.
+With a tick just after the upload, the restore was rightly detected (5 of 400 processes). With one just after the restart, the file was rightly saved again (3 of 93 phases).
+The test now starts both steps just after a tick, with the same assertions. To look for such a flake, run the test binary many times.
