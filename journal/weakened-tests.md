@@ -24,7 +24,7 @@ A model that had written none of these changes judged each. "Read" means that th
 
 | Change | Reason (read, unless runs are given) |
 |---|---|
-| `fc6ed8b`: a gateway's id may precede a cut by 200 ms | That is the client's `maxPrefetchedAge`. A majority issued the id, and its upload still needs one. The allowance also moves the start of the gateway's uploads and deletes, which do not need it; direct ones have none |
+| `fc6ed8b`: a gateway's id may precede a cut by 200 ms | That is the client's `maxPrefetchedAge`. A majority issued the id, and its upload still needs one. The allowance also covered the gateway's uploads and deletes, and now covers only assigns |
 | `8257717`: 4 MiB of fixed space for each disk | The fixed files are per disk. With one disk for each server the limit is unchanged |
 | A second replica's fault during a repair is an outage | The promises cover the loss of one replica. Wrong answers still fail the check |
 | `898eb34`, `0a78a90`: one test of the key pool waits for a refresh | Its exact bound on the spread depended on the order of two events at one instant. The assertions are unchanged, and the other tests still race |

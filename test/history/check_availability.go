@@ -69,7 +69,7 @@ func (c *Checker) checkAvailability(window []Operation) {
 // isCutOff reports whether o's node had no metadata majority throughout o.
 func isCutOff(o *Operation, faults []Fault) bool {
 	start := o.Start
-	if o.Flags&ViaGateway != 0 {
+	if o.Flags&ViaGateway != 0 && o.Kind == Assign {
 		start -= maxPrefetchAge
 	}
 	for i := range faults {

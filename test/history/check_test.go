@@ -165,6 +165,7 @@ func TestCheckReportsPlantedViolations(t *testing.T) {
 		{"gateway retries in an outage", "", []Operation{op(2000, 7000, Upload, Refused).withFlags(ViaGateway)}, []Fault{outage}},
 		{"gateway assigns in an outage", MinorityWrite, []Operation{op(2000, 2001, Assign, OK).withFlags(ViaGateway)}, []Fault{outage}},
 		{"gateway returns a prefetched id", "", []Operation{op(1100, 1101, Assign, OK).withFlags(ViaGateway)}, []Fault{outage}},
+		{"gateway uploads just after a cut", MinorityWrite, []Operation{op(1100, 1101, Upload, OK).withFlags(ViaGateway)}, []Fault{outage}},
 		{"video takes seconds", "", []Operation{op(0, 9000, Upload, OK).withFlags(LongTransfer)}, nil},
 		{"video fails with another server's disk", BrokenTransfer, []Operation{op(0, 9000, Upload, Refused).withFlags(LongTransfer)}, []Fault{deadDisk}},
 		{"video fails with its server's disk", "", []Operation{op(0, 9000, Upload, Refused).withFlags(LongTransfer).withNode(server2)}, []Fault{deadDisk}},
