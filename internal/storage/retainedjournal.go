@@ -19,6 +19,8 @@ const (
 	retainedJournalPrefix = journalFileName + "-retained-"
 	minSalvageDelay       = time.Second
 	maxSalvageDelay       = time.Hour
+	// maxSalvageResourceDelay applies to a lack of space or descriptors, when a retry reads no bad sector.
+	maxSalvageResourceDelay = 5 * time.Second
 )
 
 // retainJournal renames the journal. The caller syncs the directory.
@@ -46,8 +48,16 @@ func (d *Disk) salvageJournal(name string, retryDelay time.Duration) {
 	if d.Err() != nil {
 		return
 	}
-	d.options.Logger.Warn("keeping a journal that cannot be replayed", "name", name, "retry_delay", retryDelay, "error", err)
+	if isResourceError(err) && retryDelay > maxSalvageResourceDelay {
+		retryDelay = maxSalvageResourceDelay
+	} else {
+		d.options.Logger.Warn("keeping a journal that cannot be replayed", "name", name, "retry_delay", retryDelay, "error", err)
+	}
 	d.tasks.AfterFunc(retryDelay, func() { d.salvageJournal(name, min(2*retryDelay, maxSalvageDelay)) })
+}
+
+func isResourceError(err error) bool {
+	return errors.Is(err, ErrNoSpace) || errors.Is(err, ErrOverloaded)
 }
 
 // appendRetainedFiles stores the files of the journal at path whose keys have no entry, and removes it.
