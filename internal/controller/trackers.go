@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -100,7 +101,7 @@ func (h *healthTracker) getHealth(server uint32) scheduler.Health {
 	return scheduler.Unreachable
 }
 
-// ageTracker has an entry for each volume that is not sealed or has a compaction grant.
+// ageTracker has an entry for each volume that is not sealed, or has a compaction grant or a move.
 type ageTracker map[uint32]observation
 
 type observation struct {
@@ -110,7 +111,8 @@ type observation struct {
 }
 
 func (a ageTracker) observe(volume *metadata.Volume, now time.Time) scheduler.Ages {
-	if volume.State == metadata.Sealed && volume.CompactingReplica == 0 {
+	isMoveTarget := func(replica metadata.ReplicaPlacement) bool { return replica.Replaces != 0 }
+	if volume.State == metadata.Sealed && volume.CompactingReplica == 0 && !slices.ContainsFunc(volume.Replicas, isMoveTarget) {
 		delete(a, volume.ID)
 		return scheduler.Ages{}
 	}

@@ -202,3 +202,29 @@ func TestVolumeIsNotDroppedUnderAnUpload(t *testing.T) {
 	f.ReportSize(volume, volumeSize, 0)
 	require.Equal(t, []string{"DROP"}, f.settle(volume))
 }
+
+func TestMoveWaitsForTheSourceToReportAfterTheSeal(t *testing.T) {
+	for _, hasUncommitted := range []bool{false, true} {
+		f := newFixture(t, 4)
+		f.Apply(&metadata.RaiseVersion{ClusterVersion: 2, CheckedIndex: f.Index()})
+		volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+		f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 1, SizeBytes: volumeSize, MayHaveUncommitted: true})
+		status, _ := f.GetVolumeStatus(volume)
+		move, err := f.newPlanner().PlanMove(status, status.Replicas[0], 4)
+		require.NoError(t, err)
+		f.applyChanges([]*metadata.VolumeChange{move})
+		f.copyFiles(volume, 4)
+		require.Empty(t, f.settle(volume), "the report of the source may precede the seal")
+
+		var ages Ages
+		if hasUncommitted {
+			ages.State = time.Minute
+		} else {
+			f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 1, SizeBytes: volumeSize})
+		}
+		require.Equal(t, []string{"REMOVE_REPLICA"}, f.step(volume, ages))
+		f.Delete(volume, 0, 1)
+		f.settle(volume)
+		require.Equal(t, hasUncommitted, f.Volume(volume) != nil)
+	}
+}

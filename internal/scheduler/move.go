@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -12,6 +13,9 @@ import (
 // maxFallbackUtilization limits the copies that substitute for a dead failure domain.
 // They need half as much space again in the other two, which must still take uploads.
 const maxFallbackUtilization = 0.8
+
+// comparisonTimeout is the time after a seal in which a replica normally compares its files with the commits, and reports.
+const comparisonTimeout = 5 * time.Second
 
 // ErrNoTarget reports that no disk can take a replica.
 var ErrNoTarget = errors.New("no reachable disk in another failure domain has room for the replica")
@@ -36,6 +40,10 @@ func (v *volumePlanner) planMoves() {
 		// The end of a move also depends on reachability, which changes no state.
 		v.revisitAfter(retryDelay)
 		if v.isIntact(index) && v.countIntactReplicas(replica.Replaces) >= metadata.ReplicaCount-1 {
+			if v.isComparisonPending(replica.Replaces) {
+				expectedCount++
+				continue
+			}
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: replica.Replaces, KeepsUncommitted: v.mayHaveUncommittedCopy(replica.Replaces)})
 			return
 		}
@@ -75,6 +83,12 @@ func (v *volumePlanner) planMoves() {
 		// The volumes with the fewest copies ask most often, and so get the next free disk.
 		v.revisitAfter(retryDelay >> (metadata.ReplicaCount - min(v.CountAvailableReplicas(v.Volume), metadata.ReplicaCount)))
 	}
+}
+
+// isComparisonPending reports whether the source of a move may still report that it has no uncommitted
+// files. Its removal before that report sets KeepsUncommitted, which prevents the drop of the volume.
+func (v *volumePlanner) isComparisonPending(sourceID uint32) bool {
+	return v.ages.State < comparisonTimeout && v.mayHaveUncommittedCopy(sourceID) && v.isReplicaAvailable(v.Volume, *v.FindReplica(sourceID))
 }
 
 // isIncomplete reports whether an available replica of a sealed volume may lack files
