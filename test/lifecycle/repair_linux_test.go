@@ -18,19 +18,21 @@ import (
 	"github.com/mosaic-lens/smalti/test/workload"
 )
 
-// corruptCopy alters a stopped server's copy of a file at an offset.
+// corruptCopy alters a stopped server's copy of a file at an offset, in every
+// segment: after an interrupted compaction, the old segment has an unused duplicate.
 func corruptCopy(t *testing.T, node *cluster.Node, target file, offset int) {
 	t.Helper()
+	isFound := false
 	for path := range listFiles(node, segmentPattern) {
 		segment, err := os.ReadFile(path)
 		require.NoError(t, err)
 		if index := bytes.Index(segment, target.makeContent()[offset:][:32]); index >= 0 {
 			segment[index] ^= 0xff
 			require.NoError(t, os.WriteFile(path, segment, 0o600))
-			return
+			isFound = true
 		}
 	}
-	t.Fatalf("%s has no copy of %s", node.Name(), target.id)
+	require.True(t, isFound, "%s has no copy of %s", node.Name(), target.id)
 }
 
 // hasIntactCopy reports whether a segment has the whole content of a small file. The count of
