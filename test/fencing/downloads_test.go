@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestDownloadOutlastsTheDeleteOfItsFile(t *testing.T) {
@@ -48,4 +49,30 @@ func TestDownloadOutlastsTheDeleteOfItsFile(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDownloadOutlastsADeleteOnAFullDisk(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		ids := c.saveFiles(2500)
+		id, content := c.assign(), strings.Repeat("content ", 1<<18)
+		parsed, err := fileid.Parse(id)
+		require.NoError(c.t, err)
+		c.expect(http.StatusCreated, http.MethodPut, servers[0], id, content)
+		time.Sleep(repairTime)
+		for _, s := range servers {
+			s.mounts[0].Load().SetCapacity(1)
+		}
+		file, err := servers[0].service.(blobapi.Backend).OpenFile(c.t.Context(), parsed, blobapi.Range{})
+		require.NoError(c.t, err)
+		defer file.Close()
+		for _, deleted := range append(ids, id) { // The first ones use up the reserve of the catalogs.
+			c.expect(http.StatusAccepted, http.MethodDelete, servers[0], deleted, "")
+		}
+		servers[0].mounts[0].Load().SetCapacity(1 << 40) // A compaction can then finish.
+		time.Sleep(repairTime)
+		var received strings.Builder
+		err = file.WriteRange(c.t.Context(), &received, 0, int64(len(content)))
+		require.True(c.t, strings.HasPrefix(content, received.String()))
+		knownbug.ExpectFailure(c.t, "A delete can end a download early", func(t require.TestingT) { require.NoError(t, err) })
+	})
 }
