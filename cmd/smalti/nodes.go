@@ -103,7 +103,7 @@ func (c *metadataCommand) Run(ctx context.Context) error {
 	c.Flags.GCHeadroom *= 100 / metadataGCPercent
 	return runNode(ctx, &c.Flags.Config, func(environment node.Environment) (node.Service, error) {
 		server, err := metaserver.New(serverConfig, environment)
-		return gateway.WrapSubmit(statuspage.Wrap(server, serverConfig.ClusterID, environment), c.Flags.Metadata, environment), err
+		return gateway.WrapMetadataSubmit(statuspage.Wrap(server, serverConfig.ClusterID, environment), server.CheckMajority, c.Flags.Metadata, environment), err
 	})
 }
 

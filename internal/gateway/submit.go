@@ -31,6 +31,8 @@ type submitService struct {
 	authority *auth.Authority
 	handler   *blobapi.Handler
 	config    client.Config
+	// checkOwnMajority is nil at a volume server.
+	checkOwnMajority func(context.Context) error
 
 	mutex sync.Mutex
 	// client is nil until the first submit, which most nodes never get.
@@ -39,8 +41,14 @@ type submitService struct {
 
 // WrapSubmit returns a service that serves /submit as a gateway does, with the node's own credentials.
 func WrapSubmit(service node.Service, metadataAddresses []string, environment node.Environment) node.Service {
+	return WrapMetadataSubmit(service, nil, metadataAddresses, environment)
+}
+
+// WrapMetadataSubmit is WrapSubmit for a metadata node, which refuses /submit if checkOwnMajority fails.
+// Its client alone would succeed through any peer that has a majority.
+func WrapMetadataSubmit(service node.Service, checkOwnMajority func(context.Context) error, metadataAddresses []string, environment node.Environment) node.Service {
 	return &submitService{
-		Service: service, authority: environment.Auth,
+		Service: service, authority: environment.Auth, checkOwnMajority: checkOwnMajority,
 		handler: &blobapi.Handler{Buffers: bufferpool.NewBudget(submitMemoryLimit), MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout},
 		config: client.Config{
 			Addresses: metadataAddresses, TLS: environment.ClientTLS, LocalAddress: environment.SourceAddress,
@@ -61,6 +69,11 @@ func (s *submitService) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *submitService) SubmitFile(ctx context.Context, upload *blobapi.Upload) (info blobapi.FileInfo, publicAddress string, err error) {
 	if err := s.authority.Authorize(upload.Request, auth.ScopeAssign); err != nil {
 		return info, "", err
+	}
+	if s.checkOwnMajority != nil {
+		if err := s.checkOwnMajority(ctx); err != nil {
+			return info, "", rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes answers: %w", err)
+		}
 	}
 	store, err := s.getClient()
 	if err != nil {

@@ -46,6 +46,12 @@ func (s *Server) catchUp(ctx context.Context) error {
 	return s.log.WaitApplied(ctx, round.HighestSlot)
 }
 
+// CheckMajority returns nil if the node itself reaches a majority of the metadata nodes.
+func (s *Server) CheckMajority(ctx context.Context) error {
+	_, err := s.log.Read(ctx)
+	return err
+}
+
 func (s *Server) runUnconfirmedRound(ctx context.Context) (linearizableRead, error) {
 	deadline := time.Now().Add(requestTimeout)
 	round, err := s.log.Read(ctx)
