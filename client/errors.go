@@ -85,10 +85,19 @@ func isReplicaSpecific(err error) bool {
 	return isTransient(err) || rpc.CodeOf(err) == rpc.Unauthenticated && !errors.Is(err, errNotRepeatable)
 }
 
+var errTokenRefused = errors.New("another replica refused the upload token")
+
+func hasRefusedToken(err error) bool {
+	return rpc.CodeOf(err) == rpc.Unauthenticated || errors.Is(err, errTokenRefused)
+}
+
 // selectFailure returns the failure to report of two replicas. A refused token counts only if no replica may still accept it.
 func selectFailure(previous, current error) error {
-	if rpc.CodeOf(current) == rpc.Unauthenticated && isTransient(previous) && !errors.Is(previous, errNoReplica) {
-		return previous
+	switch {
+	case rpc.CodeOf(current) == rpc.Unauthenticated && isTransient(previous) && !errors.Is(previous, errNoReplica):
+		return fmt.Errorf("%w (%w)", previous, errTokenRefused)
+	case hasRefusedToken(previous) && isTransient(current):
+		return fmt.Errorf("%w (%w)", current, errTokenRefused)
 	}
 	return current
 }

@@ -137,7 +137,7 @@ func (c *Client) PutWithRenewal(
 			info, err = c.put(ctx, target{id, assignment.Token, &destination{replicas: replicas}}, body, attributes)
 			return err
 		})
-		if rpc.CodeOf(err) != rpc.Unauthenticated || renewToken == nil || !body.isRepeatable() {
+		if !hasRefusedToken(err) || renewToken == nil || !body.isRepeatable() {
 			return err
 		}
 		token, renewalErr := renewToken(ctx)
