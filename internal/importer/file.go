@@ -48,7 +48,7 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *seaweedfs.Run, e
 	if f.Needle, err = run.ReadNeedle(entry); f.Needle != nil {
 		f.version.Time, f.subject.ID = f.AppendedAt, fileid.Needle{Volume: p.job.volumeID, Key: f.Key, Cookie: f.Cookie}.String()
 	}
-	if entry.IsDeleted() && f.Needle != nil {
+	if entry.IsDeleted() && f.Needle != nil && f.Cookie != vacuumTombstoneCookie {
 		f.version.Checksum = f.Cookie
 	}
 	isDelete := entry.IsDeleted() || err == nil && f.isExpired()

@@ -11,6 +11,9 @@ import (
 // A replica with a damaged cookie accepts the delete of the damaged id, which the other replicas refuse.
 // So a tombstone deletes an id, and not every copy of its key.
 
+// vacuumTombstoneCookie replaces the file's cookie in the tombstone of a delete that SeaweedFS applied during a vacuum.
+const vacuumTombstoneCookie = 0x12345678
+
 // deletesOtherID reports whether the tombstone f is that of another id than the held file's.
 // A delete without a check of the cookie has the cookie 0.
 func (f *file) deletesOtherID(r replica) bool {
