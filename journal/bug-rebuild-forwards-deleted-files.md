@@ -11,7 +11,7 @@ That ends with a complete rebuild, or with `admin recover --declare-loss`; the p
 
 **Failed attempt.** Doubting after every rebuild stopped an import although all disks were present. The ids that an ordinary restart skips are exempt for the same reason.
 
-**What remains.** A part goes unnoticed if it is newer than the position of every present disk, and one of its disks shares no volume with those. Before cluster version 3 nothing changes, since no command could end the 503.
+**What remains.** A part goes unnoticed if it is newer than the position of every present disk or [next to skipped ids](bug-skipped-ids-stop-forwarding.md), and one of its disks shares no volume with those. Before cluster version 3 nothing changes, since no command could end the 503.
 
 **Tests.** `TestPartThatARecoveryLacksIsNotTakenForDropped` in `test/imports`, and `TestRecoveryKeepsImportSettingsThatChangedNoVolume` for the end of the doubt.
 

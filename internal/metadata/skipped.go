@@ -6,6 +6,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// MinSkippedVolumeCount is the least number of volume ids that a restart or a recovery skips.
+const MinSkippedVolumeCount = 1 << 12
+
 // releaseSkippedVolumes marks the unknown range that starts at firstID as unused.
 func (t transition) releaseSkippedVolumes(firstID uint32) {
 	ranges := slices.Clone(t.listUnknownVolumes())

@@ -39,9 +39,22 @@ func (t transition) raiseVersion(command *RaiseVersion) error {
 			t.revokeServer(server.clone())
 		}
 	}
+	if t.version.Get() < version.Cluster3 && version.Cluster(command.ClusterVersion) >= version.Cluster3 {
+		t.markRangesWithoutParts()
+	}
 	t.version.Raise(version.Cluster(command.ClusterVersion))
 	t.state.notifyVersion()
 	return nil
+}
+
+// markRangesWithoutParts keeps MayHaveAbsentParts false across the change to cluster version 3.
+// Every earlier recovery has left unknown ids without HasNoParts, also one that reached all disks.
+func (t transition) markRangesWithoutParts() {
+	var ranges []*VolumeRange
+	for _, ids := range t.listUnknownVolumes() {
+		ranges = append(ranges, &VolumeRange{First: ids.First, Last: ids.Last, IsLost: ids.IsLost, IsUnused: ids.IsUnused, HasNoParts: true})
+	}
+	t.unknownVolumes.Store(&ranges)
 }
 
 func (s *State) notifyVersion() {

@@ -26,7 +26,7 @@ const (
 	confirmationPollInterval = 10 * time.Millisecond
 	// Silent servers may have volumes whose creation the log has lost, so a restart skips ids. The
 	// count is random, because the lost history may have begun with a restart too.
-	minSkippedVolumeCount = 1 << 12
+	minSkippedVolumeCount = metadata.MinSkippedVolumeCount
 	skippedVolumeSpread   = 1 << 15
 )
 

@@ -100,21 +100,35 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.GetEndReserved()-reserved.GetFirstReserved())
 	p.cluster.Servers, p.summary.ClusterVersion = p.fleet.servers, uint32(p.cluster.Version)
 	p.fleet.summarize(p.summary)
-	p.assessAbsentParts()
+	p.assessAbsentParts(uint32(end))
 	return p.plan, p.cluster.WriteTo(p.plan)
 }
 
 // assessAbsentParts decides whether the unknown ids may hide a part. One whose replicas are all absent
 // leaves a gap in the ids or, if it is newer than every position, needs as many absent disks.
-func (p *planner) assessAbsentParts() {
+// This recovery skips the ids from end on.
+func (p *planner) assessAbsentParts(end uint32) {
 	if p.cluster.Version < version.Cluster3 {
 		return
 	}
-	mayLackVolumes := p.summary.UnknownVolumeCount > 0 || p.summary.AbsentDiskCount >= metadata.ReplicaCount
+	mayLackVolumes := p.hasUnexplainedGap(end) || p.summary.AbsentDiskCount >= metadata.ReplicaCount
 	for _, ids := range p.cluster.UnknownVolumes {
 		ids.HasNoParts = !mayLackVolumes
 	}
 	p.summary.MayLackParts = mayLackVolumes && p.cluster.ImportSettings != nil && !p.cluster.ImportSettings.IsFinished
+}
+
+// hasUnexplainedGap reports whether an unknown id below end is neither reserved, nor in a gap of a length
+// that a restart or an earlier recovery skips. If the sources have no volume, every gap counts.
+func (p *planner) hasUnexplainedGap(end uint32) bool {
+	isUnexplained := func(first, end uint32) bool {
+		return first < end && (end-first < metadata.MinSkippedVolumeCount || p.summary.VolumeCount == 0)
+	}
+	reserved := p.cluster.ImportSettings
+	return slices.ContainsFunc(p.cluster.UnknownVolumes, func(ids *metadata.VolumeRange) bool {
+		gapEnd := min(ids.Last+1, end)
+		return isUnexplained(ids.First, min(gapEnd, reserved.GetFirstReserved())) || isUnexplained(max(ids.First, reserved.GetEndReserved()), gapEnd)
+	})
 }
 
 // drawSkippedVolumeCount returns the gap above the highest known id. An earlier recovery may have started from the same

@@ -1,0 +1,29 @@
+package metadata_test
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/metadata/metadatatest"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+func TestFinalizeDoesNotChangeMayHaveAbsentParts(t *testing.T) {
+	for rebuildVersion, expected := range map[version.Cluster]bool{version.Cluster2: false, version.Cluster3: true} {
+		c := metadatatest.New(t)
+		records := dumpState(t, c.State)
+		recovered := metadata.RecoveredCluster{Version: rebuildVersion, NextVolume: 10, UnknownVolumes: []*metadata.VolumeRange{{First: 2, Last: 9}}}
+		require.NoError(t, recovered.WriteTo(records))
+		records.restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
+		require.Equal(t, expected, c.MayHaveAbsentParts(1))
+
+		require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3), CheckedIndex: c.Index()}))
+		require.Equal(t, expected, c.MayHaveAbsentParts(1))
+		dumpState(t, c.State).restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
+		require.Equal(t, expected, c.MayHaveAbsentParts(1))
+		require.True(t, c.HasUnseenVolumes())
+	}
+}
