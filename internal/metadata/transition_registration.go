@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -96,6 +97,7 @@ func (t transition) identifyServer(request *protocol.RegisterRequest) (*Server, 
 		}
 	}
 	best, bestCount := &Server{ID: t.nextServer}, 0
+	var removed *Server // It ranks below the server that has replaced it at its address.
 	for _, server := range candidates {
 		var offeredCount, workingBalance int
 		for _, disk := range server.Disks {
@@ -110,13 +112,16 @@ func (t transition) identifyServer(request *protocol.RegisterRequest) (*Server, 
 			}
 		}
 		if offeredCount > 0 && server.Location.Address == request.Location.Address {
-			return server, nil
+			if !server.Removed || t.version.Get() < version.Cluster3 {
+				return server, nil
+			}
+			removed = cmp.Or(removed, server)
 		}
 		if offeredCount > bestCount && workingBalance >= 0 {
 			best, bestCount = server, offeredCount
 		}
 	}
-	return best, nil
+	return cmp.Or(removed, best), nil
 }
 
 // classifyDisks returns the disks of request that server has granted to the same generation, and

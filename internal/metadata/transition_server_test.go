@@ -37,6 +37,13 @@ func TestDrainOfADiskOutlastsItsAbsence(t *testing.T) {
 	require.Nil(t, c.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 1}))
 	require.False(t, register("v1", 5).Draining)
 	require.True(t, register("v1", 1, 2).Draining)
+
+	// The disk of a drained server does not drain the server that has replaced it.
+	require.Nil(t, c.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: register("v3", 6).ID}))
+	replacementID := register("v3", 7).ID
+	combined := register("v3", 6, 7)
+	require.Equal(t, replacementID, combined.ID)
+	require.False(t, combined.Draining)
 }
 
 // No earlier release reads a log with the command, so it must not fail.
