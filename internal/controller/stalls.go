@@ -29,6 +29,8 @@ type stallTracker struct {
 type trackedCopy struct {
 	scheduler.PendingCopy
 	startTime time.Duration
+	// suspendedStall is the stall time that an unavailable replica had, and resumes with.
+	suspendedStall time.Duration
 }
 
 type serverProgress struct{ progressTime, stalledUntil time.Duration }
@@ -54,8 +56,18 @@ func (t *stallTracker) recordCopies(volume uint32, pendingCopies []scheduler.Pen
 	copies := make(map[uint32]trackedCopy, len(pendingCopies))
 	for _, pending := range pendingCopies {
 		pending.AccountedReport = cmp.Or(pending.AccountedReport, t.copies[volume][pending.Replica].AccountedReport)
-		tracked, server := trackedCopy{pending, t.now}, t.servers[pending.Server]
-		if previous, found := t.copies[volume][pending.Replica]; found && previous.HasSource == pending.HasSource {
+		tracked, server := trackedCopy{PendingCopy: pending, startTime: t.now}, t.servers[pending.Server]
+		previous, found := t.copies[volume][pending.Replica]
+		switch {
+		case pending.Progress > previous.Progress: // Progress discards the suspended stall time.
+		case pending.IsUnavailable && previous.HasSource:
+			tracked.suspendedStall = t.measureStall(previous)
+		case pending.IsUnavailable:
+			tracked.suspendedStall = previous.suspendedStall
+		case pending.HasSource:
+			tracked.startTime -= previous.suspendedStall
+		}
+		if found && previous.HasSource == pending.HasSource {
 			tracked.startTime = previous.startTime
 			if pending.Progress > previous.Progress {
 				server.progressTime = t.now

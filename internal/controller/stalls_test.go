@@ -8,6 +8,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/scheduler"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
@@ -61,4 +62,24 @@ func TestFreeSpaceOmitsDrainedServersAndCountsAFileSystemOnce(t *testing.T) {
 	}
 	require.Nil(t, s.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 4}))
 	require.EqualValues(t, 130+100, s.getStatus().FreeBytes)
+}
+
+func TestUnavailableTargetSuspendsItsStallTime(t *testing.T) {
+	tracker, now := newStallTracker(), time.Unix(0, 0)
+	runRounds := func(roundCount int, pending scheduler.PendingCopy) time.Duration {
+		for range roundCount {
+			now = now.Add(time.Second)
+			tracker.startRound(now)
+			tracker.recordCopies(1, []scheduler.PendingCopy{pending})
+		}
+		return tracker.getStalls(1)[pending.Replica]
+	}
+	for cycle := range time.Duration(3) {
+		require.Equal(t, (cycle*21+20)*time.Second, runRounds(21, scheduler.PendingCopy{HasSource: true}))
+		runRounds(100, scheduler.PendingCopy{IsUnavailable: true})
+	}
+	require.Zero(t, runRounds(1, scheduler.PendingCopy{HasSource: true, Progress: 1}), "after progress")
+	runRounds(20, scheduler.PendingCopy{HasSource: true, Progress: 1})
+	runRounds(1, scheduler.PendingCopy{Progress: 1})
+	require.Zero(t, runRounds(1, scheduler.PendingCopy{HasSource: true, Progress: 1}), "after a period without a source")
 }
