@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func (f *fixture) reportFiles(volume, replica, fileCount, missingCount uint32) {
@@ -77,4 +78,22 @@ func TestDrainOfTargetsCopiesBeforeItErases(t *testing.T) {
 		require.Equal(t, []string{"REMOVE_REPLICA", "ADD_REPLICA"}, selectMoves(f.settle(volume)))
 	}
 	require.Zero(t, f.countReplicas(4)+f.countReplicas(5))
+}
+
+func TestDeadTargetWithUnreportedFilesDoesNotStopRepair(t *testing.T) {
+	f := newFixture(t, 8)
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	for _, source := range []uint32{1, 2} {
+		f.copySecondFile(volume, f.StartMove(volume, source, source+3)) // File 0 is lost.
+	}
+	f.reportFiles(volume, f.StartMove(volume, 3, 6), 1, 2)
+	for _, server := range []uint32{1, 2, 3, 6} {
+		f.health[server] = Dead
+	}
+	require.Equal(t, 2, f.newPlanner().CountAvailableReplicas(f.Volume(volume)))
+	f.settle(volume)
+	availableCount := f.newPlanner().CountAvailableReplicas(f.Volume(volume))
+	knownbug.ExpectFailure(t, "A volume with a lost file can stay at two copies", func(t require.TestingT) {
+		require.Equal(t, 3, availableCount)
+	})
 }
