@@ -11,7 +11,7 @@ for the file count of its last report. A target that still works needs two such 
 
 **Failed attempt.** The first fix took two replicas that lacked exactly as many files as the target for evidence. A model tester of the fix showed three erasures: of the last intact copy of a file that was corrupt on both, of 64 files that the target
 had copied but not reported, and of a draining target before anything was copied. A fourth came from the rollback of stalled moves: a pause of 2 s erased a complete target. A stall now counts only while the target is available and lacks files, and its rollback needs two complete replicas.
-The evidence can be outdated when a silent target returns, so a retired target now erases a file only after another replica has answered with its digest. That does not detect corrupt content at that replica.
+The evidence can be outdated when a silent target returns, so a retired target now erases a file only after another replica has answered with its digest. That replica [reads its copy first](bug-retired-target-trusts-corrupt-copies.md).
 
 Such moves still do not end. To remove a source was rejected, because it may return with the file's last copy. They are reported as stalled.
 

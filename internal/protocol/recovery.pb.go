@@ -675,10 +675,12 @@ type ListStoredDigestsRequest struct {
 	Replica uint32                 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
 	Keys    []uint32               `protobuf:"varint,4,rep,packed,name=keys,proto3" json:"keys,omitempty"`
 	// The volume's, for its digest scheme.
-	Format        uint32 `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
-	Secret        []byte `protobuf:"bytes,6,opt,name=secret,proto3" json:"secret,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Format uint32 `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
+	Secret []byte `protobuf:"bytes,6,opt,name=secret,proto3" json:"secret,omitempty"`
+	// Read each file, so that a corrupt one gets no digest. Releases before 0.3.0 ignore it.
+	VerifiesContent bool `protobuf:"varint,7,opt,name=verifies_content,json=verifiesContent,proto3" json:"verifies_content,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListStoredDigestsRequest) Reset() {
@@ -751,6 +753,13 @@ func (x *ListStoredDigestsRequest) GetSecret() []byte {
 		return x.Secret
 	}
 	return nil
+}
+
+func (x *ListStoredDigestsRequest) GetVerifiesContent() bool {
+	if x != nil {
+		return x.VerifiesContent
+	}
+	return false
 }
 
 // ListStoredDigestsResponse has one digest for each key, as in PinnedDigest. It is empty if the file cannot be read.
@@ -1384,14 +1393,15 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"HeldBitmap\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\x06R\x04keys\"\xa4\x01\n" +
+	"\x04keys\x18\x03 \x03(\x06R\x04keys\"\xcf\x01\n" +
 	"\x18ListStoredDigestsRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\rR\areplica\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\rR\x04keys\x12\x16\n" +
 	"\x06format\x18\x05 \x01(\rR\x06format\x12\x16\n" +
-	"\x06secret\x18\x06 \x01(\fR\x06secret\"K\n" +
+	"\x06secret\x18\x06 \x01(\fR\x06secret\x12)\n" +
+	"\x10verifies_content\x18\a \x01(\bR\x0fverifiesContent\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
 	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xdc\x05\n" +

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"io"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/digest"
@@ -64,6 +65,17 @@ func identifyCopy(scheme *digest.Scheme, store *storage.ReplicaStore, key uint32
 	defer local.Close()
 	sum, err := computeLocalSum(scheme, local)
 	return slices.Concat(sum.Digest[:], sum.Keyed[:]), err
+}
+
+// isCopyIntact reports whether every block of the copy of key in store can be read and matches its checksum.
+func isCopyIntact(store *storage.ReplicaStore, key uint32) bool {
+	local, err := store.Open(key)
+	if err != nil {
+		return false
+	}
+	defer local.Close()
+	_, err = local.WriteRange(io.Discard, 0, local.Info().Size)
+	return err == nil
 }
 
 // identify reads the file, if the scheme is weak.

@@ -51,11 +51,13 @@ func (m *Manager) keepDisplacedCopy(d *disk, store *storage.ReplicaStore, scheme
 func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, keys []uint32) error {
 	scheme, local := digest.NewScheme(volume.FormatVersion(), volume.Secret), map[uint32]contentID{}
 	timeout := comparisonTimeout
+	// A rolled-back target has no successor that has just read the files, and a corrupt copy keeps its stored digest.
+	verifiesContent := store.ID().Replica > originalCount
 	var failure error
 	for _, key := range keys {
 		if found, err := identifyCopy(scheme, store, key); err == nil {
 			local[key] = found
-			if scheme.IsWeak() {
+			if scheme.IsWeak() || verifiesContent {
 				size, _ := store.GetSize(key) // After an error, the next attempt gets it.
 				timeout += computeReadTime(size)
 			}
@@ -72,6 +74,7 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 		}
 		request := &protocol.ListStoredDigestsRequest{
 			Disk: member.Disk, Volume: volume.Id, Replica: member.Id, Keys: slices.Sorted(maps.Keys(local)), Format: volume.Format, Secret: volume.Secret,
+			VerifiesContent: verifiesContent,
 		}
 		ctx, cancel := context.WithTimeout(m.ctx, timeout)
 		response, err := protocol.ListStoredDigests.Call(ctx, m.config.Peers.BulkClient(member.Location.GetAddress()), request)

@@ -170,11 +170,12 @@ func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListS
 	}
 	response := &protocol.ListStoredDigestsResponse{Digests: make([][]byte, len(request.Keys))}
 	scheme := digest.NewScheme(version.DecodeCluster(request.Format), request.Secret)
+	needsRead := request.VerifiesContent && !scheme.IsWeak() // Under a weak scheme, identifyCopy reads the content.
 	for position, key := range request.Keys {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		if found, err := identifyCopy(scheme, stores[index], key); err == nil {
+		if found, err := identifyCopy(scheme, stores[index], key); err == nil && (!needsRead || isCopyIntact(stores[index], key)) {
 			response.Digests[position] = found
 		}
 		response.Marks = append(response.Marks, uint32(d.catalog.GetMark(request.Volume, key)))

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 func TestRepeatedOldEpochDoesNotReopenARetiredReplica(t *testing.T) {
@@ -37,5 +38,27 @@ func TestRetiredTargetKeepsAFileThatNoOtherReplicaStores(t *testing.T) {
 	f.waitUntil("the only copy is kept", func() bool {
 		names, err := f.destination.disk.ReadDir(directory)
 		return err == nil && slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "displaced-") })
+	})
+}
+
+func TestRetiredTargetKeepsAFileThatIsCorruptOnEveryOtherReplica(t *testing.T) {
+	f := startMove(t)
+	id, directory := f.assign(), f.destination.getStore().Disk().Directory()
+	content := makeContent(99, smallSize)
+	f.destination.plant(id, content)
+	for _, server := range f.replicas {
+		server.plant(id, content)
+		server.corrupt(content, smallSize/2)
+	}
+	f.metadata.update(func() {
+		f.metadata.committed[id.Key()], f.metadata.showsCommitted = true, true
+		f.metadata.removeReplica(f.destination.address)
+	})
+	f.waitUntil("the only intact copy is kept", func() bool {
+		names, err := f.destination.disk.ReadDir(directory)
+		return err == nil && slices.ContainsFunc(names, func(name string) bool {
+			kept, err := vfs.ReadFile(f.destination.disk, directory+"/"+name)
+			return err == nil && strings.HasPrefix(name, "displaced-") && slices.Equal(kept, content)
+		})
 	})
 }
