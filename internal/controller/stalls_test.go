@@ -74,8 +74,8 @@ func TestUnavailableTargetSuspendsItsStallTime(t *testing.T) {
 		}
 		return tracker.getStalls(1)[pending.Replica]
 	}
-	for cycle := range time.Duration(3) {
-		require.Equal(t, (cycle*21+20)*time.Second, runRounds(21, scheduler.PendingCopy{HasSource: true}))
+	for cycle := range 3 {
+		require.Equal(t, time.Duration(cycle*21+20)*time.Second, runRounds(21, scheduler.PendingCopy{HasSource: true}))
 		runRounds(100, scheduler.PendingCopy{IsUnavailable: true})
 	}
 	require.Zero(t, runRounds(1, scheduler.PendingCopy{HasSource: true, Progress: 1}), "after progress")
