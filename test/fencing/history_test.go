@@ -318,7 +318,8 @@ func TestSavedContentThatARecoveryDidNotSeeIsKeptUntilItsDelete(t *testing.T) {
 				})
 				time.Sleep(time.Second)
 				if isReplaced {
-					time.Sleep(2 * repairTime)
+					// Volumes created before the new server registered have a replica on the absent holder, and drain for 62 s.
+					time.Sleep(62*time.Second + repairTime)
 					require.Empty(c.t, c.getStatus().Moves)
 				}
 				holder := c.startReady(c.newAddress(), holderDisks...)
