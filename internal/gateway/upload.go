@@ -49,11 +49,21 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 		supported, stop := s.startAnnouncements(upload.ID, token, bufferingTime)
 		defer stop()
 		// A replica would take the pauses of the decoded content for a stall. The stream must still start while the token is accepted.
-		buffering, bufferingTime = supported, bufferingTime+auth.MaxClockSkew/2
+		buffering, bufferingTime = supported, s.extendBufferingTime(bufferingTime, auth.GetExpiry(upload.Token))
 	}
 	return s.uploader.forwardContent(buffering, upload, bufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
 		return s.client.PutWithRenewal(ctx, client.Assignment{ID: upload.ID.String(), Token: token.text}, content, attributes, token.renew)
 	})
+}
+
+// extendBufferingTime returns the buffering time of an encoded body. A gateway without
+// a token of its own cannot renew the upload token, which ends auth.MaxClockSkew after expiry.
+func (a *authorizer) extendBufferingTime(bufferingTime time.Duration, expiry time.Time) time.Duration {
+	extended := bufferingTime + auth.MaxClockSkew/2
+	if !a.isSecured || *a.ownToken.Load() != "" {
+		return extended
+	}
+	return max(bufferingTime, min(extended, time.Until(expiry.Add(auth.MaxClockSkew-httpapi.StallTimeout))))
 }
 
 // SubmitFile implements blobapi.Submitter.
