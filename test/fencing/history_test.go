@@ -228,6 +228,7 @@ func (c *cluster) outvoteSavedContent(servers []*server) (id string, disks [][]d
 	newer, thirdDisks := c.powerOff(servers[0]), c.powerOff(servers[2])
 	restored := c.startReady(servers[0].address, older...)
 	time.Sleep(600 * time.Millisecond) // The holder's catalog gets the last registration.
+	c.sleepPastTick()                  // The next tick syncs the commit mark.
 	c.expect(http.StatusCreated, http.MethodPut, servers[1], id, "saved")
 	c.powerOff(restored)
 	return id, [][]disk{newer, nil, thirdDisks}
