@@ -11,3 +11,9 @@
 **Tests.** `TestFinalizeDoesNotChangeMayHaveAbsentParts` in `internal/metadata`, and `TestSkippedIDsAreNotTakenForAbsentParts` in `internal/recovery`.
 
 **Cost.** An absent part next to skipped ids is noticed only if present disks name three absent ones. A part that a rebuild at version 2 lacked stays unnoticed after the finalize.
+
+**Open.** The fix did not end the fault check's failure. With the seed 903552439974331911, `-duration=8m -fault-duration=3s -volume-size=64MiB`, the same 503s began after the first rebuild, with every server running.
+The cause is not established. Earlier faults had destroyed a rack's disks, which may still count as absent.
+Before the fix, that run also reported 5,181 lost files, all from the final `ls`. The one that was examined belonged to a volume whose import had been refused.
+
+A run of `make test-faults` for 2 minutes at the peak rate, at `43aebac` on a host that withheld CPU time, failed with late commits, reads and refusals, and no wrong answer.
