@@ -91,7 +91,7 @@ func (f *File) identify(ctx context.Context, throttle storage.Throttle) (content
 func (r *Replica) CompareSaved(ctx context.Context, key uint32, record *protocol.FileRecord, sum digest.Sum) error {
 	switch saved, err := r.findSavedDigest(ctx, key, record); {
 	case err != nil:
-		return err
+		return (&File{replica: r, key: key}).explainMissingCopies(ctx, err)
 	case saved != sum.Digest:
 		return storage.ErrConflict
 	case !r.digestScheme.IsWeak():

@@ -9,9 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/gateway"
 	"github.com/mosaic-lens/smalti/internal/node"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
@@ -24,6 +26,20 @@ func TestUploadIsGoneIfItsFileIsDeletedDuringTheComparison(t *testing.T) {
 	c.c.stop()
 	c.metadata.update(func() { c.metadata.deletesAfterLookup = true })
 	c.a.put(id, content).expect(http.StatusGone, "deleted")
+}
+
+func TestComparisonReportsADeleteAfterItsLookup(t *testing.T) {
+	c := startCluster(t)
+	id := c.save(makeContent(1, smallSize))
+	replica := c.a.manager.Get(testVolume)
+	record, err := replica.LookupFile(t.Context(), id.Key())
+	require.NoError(t, err)
+	c.a.delete(id).expect(http.StatusAccepted, "")
+	c.b.stop()
+	c.c.stop()
+	c.waitUntil("the erasure", func() bool { return !c.a.hasCopy(id, makeContent(1, smallSize)) })
+	err = replica.CompareSaved(t.Context(), id.Key(), record, digest.Sum{})
+	require.Equal(t, rpc.NotFound, rpc.CodeOf(err), "error: %v", err)
 }
 
 func TestSplitVoteWithoutTheThirdReplicaAsksForANewID(t *testing.T) {
