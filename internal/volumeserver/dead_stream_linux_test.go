@@ -11,12 +11,12 @@ import (
 
 // dropPackets makes the server's present connections ignore all packets, as after a firewall has lost its state.
 func (s *testServer) dropPackets() {
-	program := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	const minTTL = 255 // Packets are sent with a lower one. Unlike a socket filter, this option needs no privilege.
 	for socket := range s.sockets.Range {
 		raw, err := socket.(*net.TCPConn).SyscallConn()
 		require.NoError(s.cluster.t, err)
 		_ = raw.Control(func(descriptor uintptr) { // Fails for a closed socket.
-			require.NoError(s.cluster.t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program))
+			require.NoError(s.cluster.t, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MINTTL, minTTL))
 		})
 	}
 }
