@@ -155,7 +155,7 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 	}
 	switch change.Action {
 	case VolumeChange_ADD_REPLICA:
-		if replica.Replaces != 0 || volume.FindSuccessor(replica.ID) != nil {
+		if replica.Replaces != 0 && t.version.Get() < version.Cluster3 || volume.FindSuccessor(replica.ID) != nil {
 			return newInvalidError("replica %d of volume %d is already part of a move", replica.ID, volume.ID)
 		}
 		volume.State = max(volume.State, Draining)
@@ -175,12 +175,13 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 
 // removeReplica ends a move: removing the source completes it, and removing the
 // target rolls it back. No other replica can be removed, so ReplicaCount remain.
+// The successor of a removed target takes over its move.
 func (t transition) removeReplica(volume *Volume, replica ReplicaPlacement) error {
 	if successor := volume.FindSuccessor(replica.ID); successor != nil {
-		if volume.State != Sealed {
+		if volume.State != Sealed && replica.Replaces == 0 {
 			return newInvalidError("replica %d of volume %d cannot be removed before the seal is final", replica.ID, volume.ID)
 		}
-		successor.Replaces = 0
+		successor.Replaces = replica.Replaces
 	} else if replica.Replaces == 0 {
 		return newInvalidError("replica %d of volume %d has no replacement", replica.ID, volume.ID)
 	}

@@ -57,13 +57,13 @@ func (v *volumePlanner) planMoves() {
 		}
 		hasFailedTarget = true
 	}
-	// A target cannot be moved. While a failed one has to stay, the move of a working replica adds the missing copy.
+	// While a failed target has to stay, the move of a working replica adds the missing copy.
 	needsCopy := hasFailedTarget && expectedCount < metadata.ReplicaCount
 	if v.settings.RepairPaused || v.CountAvailableReplicas(v.Volume) == 0 {
 		return
 	}
 	for index, replica := range v.Replicas {
-		if v.isMoving(replica) {
+		if v.isMoving(replica) && (!needsCopy || !v.canMoveTarget(replica)) {
 			continue
 		}
 		d, isIncomplete := v.getDisk(replica), v.isIncomplete(index)

@@ -1,6 +1,11 @@
 package scheduler
 
-import "github.com/mosaic-lens/smalti/internal/metadata"
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
 
 // canRollBack reports whether enough other replicas have every file that the target of a move may have.
 // One suffices if the target is empty, lost or full, since only its rollback lets another disk take a copy.
@@ -22,6 +27,13 @@ func (v *volumePlanner) canRollBack(targetIndex int) bool {
 	}
 	provenCount, possibleCount := v.countCoveringReplicas(target.ID)
 	return provenCount >= requiredCount && (isLost || possibleCount >= metadata.ReplicaCount)
+}
+
+// canMoveTarget reports whether target has failed, and only a move of target itself can add a copy, since every replica is in a move.
+func (v *volumePlanner) canMoveTarget(target metadata.ReplicaPlacement) bool {
+	return v.state.ClusterVersion() >= version.Cluster3 && v.FindSuccessor(target.ID) == nil &&
+		(v.getDisk(target).needsReplacement || v.isOutOfSpace(target)) &&
+		!slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return !v.isMoving(replica) })
 }
 
 // countCoveringReplicas counts the available replicas that have every file in the held set of target. A replica reports

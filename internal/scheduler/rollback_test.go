@@ -9,7 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/test/knownbug"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 func (f *fixture) reportFiles(volume, replica, fileCount, missingCount uint32) {
@@ -82,6 +82,7 @@ func TestDrainOfTargetsCopiesBeforeItErases(t *testing.T) {
 
 func TestDeadTargetWithUnreportedFilesDoesNotStopRepair(t *testing.T) {
 	f := newFixture(t, 8)
+	require.Nil(t, f.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3), CheckedIndex: f.Index()}))
 	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
 	for _, source := range []uint32{1, 2} {
 		f.copySecondFile(volume, f.StartMove(volume, source, source+3)) // File 0 is lost.
@@ -91,9 +92,23 @@ func TestDeadTargetWithUnreportedFilesDoesNotStopRepair(t *testing.T) {
 		f.health[server] = Dead
 	}
 	require.Equal(t, 2, f.newPlanner().CountAvailableReplicas(f.Volume(volume)))
+	require.Equal(t, []string{"ADD_REPLICA"}, selectMoves(f.settle(volume)))
+	require.Equal(t, 3, f.newPlanner().CountAvailableReplicas(f.Volume(volume)))
+
+	// The next target also dies while it copies.
+	f.reportFiles(volume, 7, 1, 2)
+	f.health[f.Volume(volume).FindReplica(7).Server] = Dead
+	require.Equal(t, []string{"ADD_REPLICA"}, selectMoves(f.settle(volume)))
+	f.copySecondFile(volume, 8)
+	require.Empty(t, selectMoves(f.settle(volume)))
+
+	// Once the lost file is supplied, every move ends.
+	for _, replica := range []uint32{4, 5, 8} {
+		f.copyFiles(volume, replica)
+	}
 	f.settle(volume)
-	availableCount := f.newPlanner().CountAvailableReplicas(f.Volume(volume))
-	knownbug.ExpectFailure(t, "A volume with a lost file can stay at two copies", func(t require.TestingT) {
-		require.Equal(t, 3, availableCount)
-	})
+	require.Len(t, f.Volume(volume).Replicas, 3)
+	for _, replica := range []uint32{4, 5, 8} {
+		require.Zero(t, f.Volume(volume).FindReplica(replica).Replaces)
+	}
 }
