@@ -21,13 +21,21 @@ type lineReader struct {
 	scanner *bufio.Scanner
 	// lineNumber is that of the last line read.
 	lineNumber int
-	quoteErr   error
+	// isUnterminated is true if that line had no line break.
+	isUnterminated bool
+	quoteErr       error
 }
 
 func newLineReader(input io.Reader) *lineReader {
 	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
-	scanner.Split(scanLine)
-	return &lineReader{scanner: scanner}
+	reader := &lineReader{scanner: scanner}
+	scanner.Split(func(data []byte, atEOF bool) (advance int, line []byte, err error) {
+		if advance, line, err = scanLine(data, atEOF); advance > 0 {
+			reader.isUnterminated = advance == len(line)
+		}
+		return advance, line, err
+	})
+	return reader
 }
 
 // scanLine is bufio.ScanLines, except that a bare CR ends a line too.

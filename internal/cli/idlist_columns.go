@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// idSyntax matches every spelling of a file id, also with the escapes of URLs, JSON and SQL dumps.
-	idSyntax = `(\d+)(?:\\?[,/]|%2[CcFf])([[:xdigit:]]{9,24}(?:_\d+)?)`
+	// idSeparatorSyntax matches what follows a volume id, also with the escapes of URLs, JSON and SQL dumps.
+	idSeparatorSyntax = `(?:\\?[,/]|%2[CcFf])`
+	// idSyntax matches every spelling of a file id.
+	idSyntax = `(\d+)` + idSeparatorSyntax + `([[:xdigit:]]{9,24}(?:_\d+)?)`
 	// quotedSyntax matches a quoted column of put's output, or of a CSV file.
 	quotedSyntax = `"(?:[^"\\]|\\.|"")*"`
 )

@@ -76,7 +76,7 @@ func readLists(t *testing.T, lists ...string) (*fileSet, error) {
 
 func TestExceptOmitsEveryIDOrRefusesTheList(t *testing.T) {
 	for _, lists := range [][]string{
-		{firstID + "\tscans/2024/00000001", secondID + "\t2024/00000001"},
+		{firstID + "\tscans/2024/00000001\n", secondID + "\t2024/00000001\r"}, {firstID + ",a.jpg,2048,1700000000", secondID + "\t2027/01/08"},
 		{firstID, secondID}, {firstID + "\t" + secondID}, {firstID + "\ta.jpg\t" + `{"thumbnail":"https:\/\/host\/18\/00002b01c4f1e9a07b3d5528.jpg"}`},
 	} {
 		omitted, err := readLists(t, lists...)
@@ -95,5 +95,20 @@ func TestExceptOmitsEveryIDOrRefusesTheList(t *testing.T) {
 	} {
 		_, err := readLists(t, firstID, list)
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestExceptRefusesAListThatEndsInsideAnID(t *testing.T) {
+	digits := strings.TrimPrefix(secondID, "18,")
+	for _, prefix := range []string{"18,", "18/", "/18,", "see 18,", "host:9400/18,", origin + "photos/18/", origin + "18%2C", `host\/18\/`} {
+		for length := 3; length < len(digits); length++ {
+			list := firstID + "\t" + prefix + digits[:length]
+			omitted, err := readLists(t, list)
+			require.True(t, err != nil || len(omitted.shortLastIDs) > 0, "%q is neither refused nor looked up", list)
+		}
+	}
+	for _, prefix := range []string{"/18,", "host:9400/18,", origin + "photos/18/"} {
+		_, err := readLists(t, firstID+"\t"+prefix+digits[:20]+"\n"+firstID+"\n")
+		require.ErrorContains(t, err, "truncated file id", prefix)
 	}
 }

@@ -122,6 +122,11 @@ func (s *fileSet) addList(path string, settings *protocol.ImportSettings) (err e
 		if err = cmp.Or(err, checkTruncatedIDs(row.text, settings)); err != nil {
 			return row.annotateError(err)
 		}
+		if input.isUnterminated {
+			if err := s.checkUnterminatedLine(row.text); err != nil {
+				return row.annotateError(err)
+			}
+		}
 		addID(id)
 		lastRow, lastID = row, id
 		for other := range findIDs(row.text) {

@@ -17,16 +17,35 @@ import (
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
-// truncatedIDPattern matches a column with an id or a URL that has its leading zeros but not 24 digits.
-var truncatedIDPattern = regexp.MustCompile(`(?:(?:^|\t)|://[^/\s]+/)((\d+)[,/]00[[:xdigit:]]{6,21})(?:\t|$)`)
+var (
+	// truncatedIDPattern matches, at the end of a column, an id that has its leading zeros but not 24 digits.
+	// Outside a URL, the spelling with a slash can be a numbered path.
+	truncatedIDPattern = regexp.MustCompile(`(://\S+?)?((\d+)[,/]00[[:xdigit:]]{6,21})(?:\t|$)`)
+	// idPrefixPattern matches the start of an id at the end of a line.
+	idPrefixPattern = regexp.MustCompile(`(\d+)` + idSeparatorSyntax + `([[:xdigit:]]{3,23})$`)
+)
 
 func checkTruncatedIDs(line string, settings *protocol.ImportSettings) error {
 	for _, match := range truncatedIDPattern.FindAllStringSubmatch(line, -1) {
-		isPath := !strings.ContainsAny(match[0], ",:")
-		if volume, err := strconv.ParseUint(match[2], 10, 32); err == nil && !isPath && !settings.IsReserved(uint32(volume)) {
-			return rpc.Errorf(rpc.InvalidArgument, "%s is a truncated file id: expected 24 hex digits", match[1])
+		isPath := match[1] == "" && !strings.Contains(match[2], ",")
+		if volume, err := strconv.ParseUint(match[3], 10, 32); err == nil && !isPath && !settings.IsReserved(uint32(volume)) {
+			return rpc.Errorf(rpc.InvalidArgument, "%s is a truncated file id: expected 24 hex digits", match[2])
 		}
 	}
+	return nil
+}
+
+// checkUnterminatedLine is for a last line without a line break, which may have been cut off inside an id of any column.
+func (s *fileSet) checkUnterminatedLine(line string) error {
+	match := idPrefixPattern.FindStringSubmatch(line)
+	if match == nil || match[2][0] != '0' && strings.Trim(match[2], "0123456789") == "" { // A column of numbers.
+		return nil
+	}
+	id, err := fileid.ParseAny(match[1] + "," + match[2])
+	if err != nil {
+		return rpc.Errorf(rpc.InvalidArgument, "the list ends in %s, which may be a truncated file id; end a complete list with a line break", match[0])
+	}
+	s.shortLastIDs = append(s.shortLastIDs, id)
 	return nil
 }
 
@@ -42,7 +61,7 @@ func (s *fileSet) verifyIDs(ctx context.Context, connection *config.Connection, 
 	for _, id := range s.shortLastIDs {
 		group.Go(func() error {
 			_, err := store.Lookup(ctx, id.String())
-			if errors.Is(err, client.ErrNotFound) {
+			if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
 				return rpc.Errorf(rpc.InvalidArgument, "--except: the last id of a list, %s, names no saved file and may be truncated", id)
 			}
 			return err
