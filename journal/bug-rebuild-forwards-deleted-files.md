@@ -6,12 +6,14 @@
 
 **Cause.** A volume without a part counted as one without recorded deletes.
 
-**Fix.** If the rebuild found a gap in the volume ids, or three absent disks, a volume without a part gets 503. No importer or delete may give it a new part, which would hide the doubt.
+**Fix.** If the rebuild [may lack a part](bug-skipped-ids-stop-forwarding.md), a volume without a part gets 503. No importer or delete may give it a new part, which would hide the doubt.
 That ends with a complete rebuild, or with `admin recover --declare-loss`; the plan says so.
 
 **Failed attempt.** Doubting after every rebuild stopped an import although all disks were present. The ids that an ordinary restart skips are exempt for the same reason.
 
-**What remains.** A part goes unnoticed if it is newer than the position of every present disk or [next to skipped ids](bug-skipped-ids-stop-forwarding.md), and one of its disks shares no volume with those. Before cluster version 3 nothing changes, since no command could end the 503.
+**What remains.** A rebuild cannot notice a part of which no present disk has a trace: neither the count in a position, which is synced within 5 s, nor a volume that it shares with the part's servers.
+That takes the loss of the metadata and of all replicas that have the delete. A part that returns after its loss was declared can also offset an absent one in the count.
+Before cluster version 3 no command could end a 503, so there the rebuild needs `--accept-loss` instead.
 
 **Tests.** `TestPartThatARecoveryLacksIsNotTakenForDropped` in `test/imports`, and `TestRecoveryKeepsImportSettingsThatChangedNoVolume` for the end of the doubt.
 

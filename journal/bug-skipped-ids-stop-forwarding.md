@@ -2,18 +2,21 @@
 
 **Found by** a model tester of the import, and the fault check. No release has the bug.
 
-**Symptom.** Every forwarded volume without a part got 503, and its import was refused, until `admin recover --declare-loss`. No server was absent. It took a finalize after a rebuild at cluster version 2, or a second rebuild.
+**Symptom.** Every forwarded volume without a part got 503, and its import was refused, until `admin recover --declare-loss`. No server was absent.
+It took a finalize after a rebuild at cluster version 2, a second rebuild, or a rebuild after disks had been replaced.
 
-**Cause.** The [check for absent parts](bug-rebuild-forwards-deleted-files.md) took skipped ids for those of absent volumes: a rebuild at version 2 does not mark its range, and a later rebuild counted every gap.
+**Cause.** The [check for absent parts](bug-rebuild-forwards-deleted-files.md) took a gap in the volume ids, or any three absent disks, for an absent part. But restarts and rebuilds skip ids,
+a drop is forgotten once its three disks are replaced, and a failed disk stays in a volume's list until its repair ends.
 
-**Fix.** The change to cluster version 3 marks the existing ranges, so the answers stay as they were. A rebuild ignores gaps of 4,096 or more ids, the least that is ever skipped, unless it has found no volume at all. Reserved ids do not add to a gap's length.
+**Fix.** Gaps are no evidence. Every history position has the number of reserved volumes with a part, so every disk has it, and a rebuild compares that with what it finds.
+The difference stays in the count until its loss is declared, so a later rebuild notices it too. A part that is newer than every position needs absent disks on two servers, other than those already under repair.
+The change to cluster version 3 marks the existing ranges, so the answers stay as they were.
 
-**Tests.** `TestFinalizeDoesNotChangeMayHaveAbsentParts` in `internal/metadata`, and `TestSkippedIDsAreNotTakenForAbsentParts` in `internal/recovery`.
+**Failed attempt.** Ignoring gaps of 4,096 or more ids fixed the second rebuild, but not the fault check, and hid an absent part next to such a gap.
 
-**Cost.** An absent part next to skipped ids is noticed only if present disks name three absent ones. A part that a rebuild at version 2 lacked stays unnoticed after the finalize.
+**Rejected.** The set of those volumes on every disk: it takes 37 KB for 300,000, and changes with each new one.
 
-**Open.** The fix did not end the fault check's failure. With the seed 903552439974331911, `-duration=8m -fault-duration=3s -volume-size=64MiB`, the same 503s began after the first rebuild, with every server running.
-The cause is not established. Earlier faults had destroyed a rack's disks, which may still count as absent.
-Before the fix, that run also reported 5,181 lost files, all from the final `ls`. The one that was examined belonged to a volume whose import had been refused.
+**Tests.** `TestCompleteRebuildsKeepForwardingAfterDisksWereReplaced` and `TestRebuildNoticesAnAbsentPartWhoseServersNoDiskNames` in `test/fencing`, `TestOnlyAbsentImportsAndServersAreTakenForAbsentParts`
+in `internal/recovery`, `TestFinalizeDoesNotChangeMayHaveAbsentParts` and `TestImportCountHasEachReservedVolumeOnce` in `internal/metadata`.
 
-A run of `make test-faults` for 2 minutes at the peak rate, at `43aebac` on a host that withheld CPU time, failed with late commits, reads and refusals, and no wrong answer.
+**Cost.** Two fields of cluster version 3, and up to 4 bytes in each position. Two absent servers now stop the forwarding after a rebuild; one with three disks no longer does.

@@ -49,7 +49,8 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 		fmt.Fprintln(os.Stderr, "Nothing was changed. Add --yes to rebuild the metadata from this.")
 		return nil
 	}
-	if len(plan.IncompleteVolumes) > 0 && !c.AcceptLoss {
+	mayUndoForwardedDeletes := plan.MayLackParts && version.Cluster(plan.ClusterVersion) < version.Cluster3
+	if (len(plan.IncompleteVolumes) > 0 || mayUndoForwardedDeletes) && !c.AcceptLoss {
 		return errors.New("saved files or deletes may be only on absent disks; start their servers, or add --accept-loss if they are permanently lost")
 	}
 	if plan.DisputedFileCount > 0 && version.Cluster(plan.ClusterVersion) < version.Cluster3 && !c.AcceptLoss {
@@ -97,9 +98,11 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 		missing = append(missing, fmt.Sprintf("Volume ids that no source knows: %d. They were dropped or skipped, or all their replicas are absent. They would get 503.",
 			plan.UnknownVolumeCount))
 	}
-	if plan.MayLackParts {
+	if plan.MayLackParts && version.Cluster(plan.ClusterVersion) < version.Cluster3 {
+		missing = append(missing, "Volumes of SeaweedFS that have no part here, whose deletes may be on absent disks. Those that SeaweedFS lacks would be undone.")
+	} else if plan.MayLackParts {
 		missing = append(missing, `Volumes of SeaweedFS that have no part here, whose deletes may be on absent disks. They would get 503, and be neither `+
-			`forwarded nor imported, until you run "smalti admin recover --declare-loss". Do that at once if no volume server is absent.`)
+			`forwarded nor imported, until you rebuild with those disks, or run "smalti admin recover --declare-loss".`)
 	}
 	if ids := plan.AmbiguousVolumes; len(ids) > 0 {
 		missing = append(missing, fmt.Sprintf("Volumes that have files, and a drop that may be that of another volume with their id: %d, such as %v. "+

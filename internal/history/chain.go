@@ -33,6 +33,8 @@ type Chain struct {
 	recentStart uint64
 	// GetNextVolume, unless nil, supplies Position.NextVolume. It must be set before any concurrent use.
 	GetNextVolume func() uint32
+	// GetImportCount is the same for Position.ImportCount.
+	GetImportCount func() uint32
 }
 
 // Append adds the batch at slot, which process proposed in lane. A process uses a slot once, so the two
@@ -72,6 +74,9 @@ func (c *Chain) GetPosition() *Position {
 	position := &Position{Incarnation: r.Incarnation, RecoveryCount: r.RecoveryCount, Length: r.Length, Digest: r.Digest, Era: c.getCurrentEra()}
 	if c.GetNextVolume != nil {
 		position.NextVolume = c.GetNextVolume()
+	}
+	if c.GetImportCount != nil {
+		position.ImportCount = c.GetImportCount()
 	}
 	return position
 }

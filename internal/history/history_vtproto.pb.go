@@ -49,6 +49,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImportCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.NextVolume != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextVolume))
 		i--
@@ -238,6 +243,9 @@ func (m *Position) SizeVT() (n int) {
 	if m.NextVolume != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextVolume))
 	}
+	if m.ImportCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ImportCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -404,6 +412,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextVolume |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportCount", wireType)
+			}
+			m.ImportCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -869,6 +896,25 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextVolume |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportCount", wireType)
+			}
+			m.ImportCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

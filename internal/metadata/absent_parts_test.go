@@ -8,6 +8,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/metadata/metadatatest"
+	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
@@ -26,4 +27,20 @@ func TestFinalizeDoesNotChangeMayHaveAbsentParts(t *testing.T) {
 		require.Equal(t, expected, c.MayHaveAbsentParts(1))
 		require.True(t, c.HasUnseenVolumes())
 	}
+}
+
+func TestImportCountHasEachReservedVolumeOnce(t *testing.T) {
+	c := newCluster(t)
+	c.Reserve(50)
+	part := c.OpenImport(2, 0)
+	require.Zero(t, c.GetImportCount(), "cluster version 2")
+	require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3), CheckedIndex: c.Index()}))
+	require.Greater(t, c.Import(2, &importRequest{Action: protocol.ChangeImportRequest_ADD_PART, Part: part}), part)
+	for key := range uint64(metadata.MaxRecordedDeleteCount + 1) {
+		c.Import(3, &importRequest{Action: protocol.ChangeImportRequest_RECORD_DELETE, NeedleKey: key})
+	}
+	require.Len(t, c.GetDeleteArchives(3), 1)
+	require.EqualValues(t, 2, c.GetImportCount())
+	dumpState(t, c.State).restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
+	require.EqualValues(t, 2, c.GetImportCount())
 }

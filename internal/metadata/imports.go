@@ -78,9 +78,27 @@ func (c *contents) listParts(source uint32) idSet {
 
 // indexPart adds or removes a volume, if it is a part.
 func (c *contents) indexPart(volume *Volume, isMember bool) {
-	if source := volume.Import.GetSource(); source != 0 {
-		c.importParts.set(source, new(slices.Clone(c.listParts(source)).update(volume.ID, isMember)))
+	source := volume.Import.GetSource()
+	if source == 0 {
+		return
 	}
+	previous := c.listParts(source)
+	current := slices.Clone(previous).update(volume.ID, isMember)
+	c.importParts.set(source, &current)
+	// A restore may not have set nextVolume yet, which lookUpVolume needs.
+	isOtherPart := func(id uint32) bool { return id != volume.ID && !c.volumes.get(id).ordered.Load().Import.IsArchive }
+	if change := len(current) - len(previous); change != 0 && !volume.Import.IsArchive && !slices.ContainsFunc(current, isOtherPart) {
+		c.importCount.Add(int32(change))
+	}
+}
+
+// GetImportCount returns history.Position.ImportCount. It includes the volumes that a recovery lacked, until their loss is declared.
+func (s *State) GetImportCount() uint32 {
+	c := s.current.Load()
+	if c.version.Get() < version.Cluster3 {
+		return 0
+	}
+	return uint32(c.importCount.Load()) + c.absentImportCount.Load()
 }
 
 // TakesImportedFiles reports whether an importer may be granted keys of a part.

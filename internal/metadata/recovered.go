@@ -58,6 +58,8 @@ type RecoveredCluster struct {
 	UnknownVolumes []*VolumeRange
 	Settings       Settings
 	ImportSettings *protocol.ImportSettings
+	// AbsentImportCount is that of ClusterRecord.
+	AbsentImportCount uint32
 }
 
 // WriteTo writes the snapshot records of the cluster and its servers.
@@ -67,6 +69,7 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	c.nextVolume.Store(r.NextVolume)
 	c.settings.Store(&r.Settings)
 	c.importSettings.Store(r.ImportSettings)
+	c.absentImportCount.Store(r.AbsentImportCount)
 	c.nextServer = uint32(len(r.Servers) + 1)
 	c.unknownVolumes.Store(&r.UnknownVolumes)
 	captured := &changes{cluster: c.encodeCluster()}

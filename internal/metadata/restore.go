@@ -99,6 +99,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.version.Raise(version.Cluster(record.FormatVersion - recordVersionOffset))
 	r.nextVolume.Store(record.NextVolume)
 	r.importSettings.Store(record.ImportSettings)
+	r.absentImportCount.Store(record.AbsentImportCount)
 	r.startedMoveCount.Store(record.StartedMoveCount)
 	r.nextServer, r.withdrawals = record.NextServer, record.Withdrawals
 	r.unknownVolumes.Store(&record.UnknownVolumes)

@@ -91,8 +91,10 @@ type ClusterRecord struct {
 	ImportSettings   *protocol.ImportSettings `protobuf:"bytes,13,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
 	// The ids that a restart or a recovery skipped, or that a recovery found no evidence of, ascending. They do not count as dropped.
 	UnknownVolumes []*VolumeRange `protobuf:"bytes,15,rep,name=unknown_volumes,json=unknownVolumes,proto3" json:"unknown_volumes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of reserved volumes of which a recovery found no part, although they had one. From cluster version 3 on.
+	AbsentImportCount uint32 `protobuf:"varint,16,opt,name=absent_import_count,json=absentImportCount,proto3" json:"absent_import_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -195,13 +197,20 @@ func (x *ClusterRecord) GetUnknownVolumes() []*VolumeRange {
 	return nil
 }
 
+func (x *ClusterRecord) GetAbsentImportCount() uint32 {
+	if x != nil {
+		return x.AbsentImportCount
+	}
+	return 0
+}
+
 type VolumeRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	First uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	Last  uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// An operator has declared that no volume with these ids will return. From cluster version 3 on.
 	IsLost bool `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
-	// A restart has skipped the ids, or a recovery that found no sign of an absent volume. From cluster version 3 on.
+	// A restart has skipped the ids, or a recovery that found no sign of an absent part. From cluster version 3 on.
 	HasNoParts bool `protobuf:"varint,4,opt,name=has_no_parts,json=hasNoParts,proto3" json:"has_no_parts,omitempty"`
 	// A restart skipped these ids, and every disk has since shown that it has none. It implies is_lost.
 	IsUnused      bool `protobuf:"varint,5,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
@@ -1212,7 +1221,7 @@ var File_internal_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	" internal/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\xea\x03\n" +
+	" internal/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\x9a\x04\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1225,7 +1234,8 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\vwithdrawals\x18\a \x03(\v2\x1b.smalti.metadata.WithdrawalR\vwithdrawals\x12,\n" +
 	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\x12H\n" +
 	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12E\n" +
-	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\"\x8f\x01\n" +
+	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\x12.\n" +
+	"\x13absent_import_count\x18\x10 \x01(\rR\x11absentImportCount\"\x8f\x01\n" +
 	"\vVolumeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x17\n" +

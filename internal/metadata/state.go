@@ -58,6 +58,9 @@ type contents struct {
 	servers          table[serverEntry]
 	importParts      table[idSet] // by reserved id; each set is immutable
 	unknownVolumes   atomic.Pointer[[]*VolumeRange]
+	// importCount is the number of reserved volumes that have a part other than an archive.
+	importCount       atomic.Int32
+	absentImportCount atomic.Uint32
 
 	volumeCounts  [Sealed + 1]atomic.Int64 // by state
 	liveFileCount atomic.Int64

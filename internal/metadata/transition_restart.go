@@ -31,6 +31,7 @@ func (t transition) declareLoss() {
 		lost = append(lost, &VolumeRange{First: ids.First, Last: ids.Last, IsLost: true, IsUnused: ids.IsUnused})
 	}
 	t.unknownVolumes.Store(&lost)
+	t.absentImportCount.Store(0)
 	for _, entry := range t.volumes.all() {
 		if previous := entry.ordered.Load(); previous != nil && previous.MayLackFiles {
 			volume := previous.cloneNextEpoch()

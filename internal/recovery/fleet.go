@@ -26,6 +26,8 @@ type fleet struct {
 	byDisk      map[uint64]*metadata.Server
 	absent      []string
 	answerCount int
+	// moveSources has the disks of which a replica was being moved.
+	moveSources map[uint64]bool
 	// minCapacityBytes stands for the capacity of an absent disk, which a cluster of three servers needs for new volumes.
 	minCapacityBytes uint64
 }
@@ -39,7 +41,7 @@ type presentDisk struct {
 func newFleet(nodes, servers []*source) (*fleet, error) {
 	f := &fleet{
 		present: map[uint64]presentDisk{}, byAddress: map[string]*metadata.Server{}, byDisk: map[uint64]*metadata.Server{},
-		answerCount: len(servers), grants: map[uint64]*protocol.GrantedDisk{},
+		answerCount: len(servers), grants: map[uint64]*protocol.GrantedDisk{}, moveSources: map[uint64]bool{},
 	}
 	for _, member := range nodes {
 		for _, grant := range member.GrantedDisks {
@@ -109,6 +111,20 @@ func recordDirectory(server *metadata.Server, replica *protocol.VolumeMember) {
 func (f *fleet) summarize(summary *protocol.RecoveryPlan) {
 	summary.ServerCount, summary.DiskCount, summary.AbsentDiskCount = uint32(f.answerCount), uint32(len(f.present)), uint32(len(f.absent))
 	summary.AbsentServers = slices.Compact(slices.Sorted(slices.Values(f.absent)))
+}
+
+// countUnseenServers counts the servers with an absent disk that may have worked until the metadata was lost.
+// A disk that its running server lacks, and whose repair had begun, failed before that.
+func (f *fleet) countUnseenServers() (serverCount int) {
+	isUnseen := func(disk metadata.Disk) bool {
+		return !f.isPresent(disk.ID) && (!disk.Missing || !f.moveSources[disk.ID])
+	}
+	for _, server := range f.servers {
+		if slices.ContainsFunc(server.Disks, isUnseen) {
+			serverCount++
+		}
+	}
+	return serverCount
 }
 
 func (f *fleet) isPresent(disk uint64) bool { return f.present[disk].server != nil }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,6 +65,10 @@ type planner struct {
 	highestVolume uint32
 	// origins has the source of each evidence in the current range.
 	origins map[*protocol.Evidence]*source
+	// newestPosition is of the incarnation that continues.
+	newestPosition *history.Position
+	// importSources has the reserved ids of which a part other than an archive was found.
+	importSources map[uint32]bool
 }
 
 func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
@@ -100,35 +105,23 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.GetEndReserved()-reserved.GetFirstReserved())
 	p.cluster.Servers, p.summary.ClusterVersion = p.fleet.servers, uint32(p.cluster.Version)
 	p.fleet.summarize(p.summary)
-	p.assessAbsentParts(uint32(end))
+	p.assessAbsentParts()
 	return p.plan, p.cluster.WriteTo(p.plan)
 }
 
-// assessAbsentParts decides whether the unknown ids may hide a part. One whose replicas are all absent
-// leaves a gap in the ids or, if it is newer than every position, needs as many absent disks.
-// This recovery skips the ids from end on.
-func (p *planner) assessAbsentParts(end uint32) {
-	if p.cluster.Version < version.Cluster3 {
-		return
-	}
-	mayLackVolumes := p.hasUnexplainedGap(end) || p.summary.AbsentDiskCount >= metadata.ReplicaCount
+// assessAbsentParts decides whether the unknown ids may hide all parts of a reserved volume. The ids themselves are no
+// evidence, since those of dropped and skipped volumes are unknown too. The newest position counts the earlier
+// parts. A later one has a delete only if two servers have stored it, and is hidden only if both are absent.
+func (p *planner) assessAbsentParts() {
+	expectedCount := p.newestPosition.GetImportCount()
+	p.cluster.AbsentImportCount = expectedCount - min(expectedCount, uint32(len(p.importSources)))
+	// Only volumes name absent servers.
+	mayLackServers := p.fleet.countUnseenServers() >= metadata.ReplicaCount-1 || p.summary.VolumeCount == 0 && p.summary.UnknownVolumeCount > 0
+	mayLackParts := p.cluster.AbsentImportCount > 0 || mayLackServers && p.cluster.ImportSettings != nil
 	for _, ids := range p.cluster.UnknownVolumes {
-		ids.HasNoParts = !mayLackVolumes
+		ids.HasNoParts = !mayLackParts && p.cluster.Version >= version.Cluster3
 	}
-	p.summary.MayLackParts = mayLackVolumes && p.cluster.ImportSettings != nil && !p.cluster.ImportSettings.IsFinished
-}
-
-// hasUnexplainedGap reports whether an unknown id below end is neither reserved, nor in a gap of a length
-// that a restart or an earlier recovery skips. If the sources have no volume, every gap counts.
-func (p *planner) hasUnexplainedGap(end uint32) bool {
-	isUnexplained := func(first, end uint32) bool {
-		return first < end && (end-first < metadata.MinSkippedVolumeCount || p.summary.VolumeCount == 0)
-	}
-	reserved := p.cluster.ImportSettings
-	return slices.ContainsFunc(p.cluster.UnknownVolumes, func(ids *metadata.VolumeRange) bool {
-		gapEnd := min(ids.Last+1, end)
-		return isUnexplained(ids.First, min(gapEnd, reserved.GetFirstReserved())) || isUnexplained(max(ids.First, reserved.GetEndReserved()), gapEnd)
-	})
+	p.summary.MayLackParts = mayLackParts && !p.cluster.ImportSettings.GetIsFinished()
 }
 
 // drawSkippedVolumeCount returns the gap above the highest known id. An earlier recovery may have started from the same
@@ -145,7 +138,8 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 	p = &planner{
 		plan: &plan{summary: &protocol.RecoveryPlan{Id: rand.Uint64()}, nodes: nodes},
 		// The operator resumes compaction, and with it the drop of volumes, after checking the result.
-		cluster: metadata.RecoveredCluster{NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
+		cluster:       metadata.RecoveredCluster{NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
+		importSources: map[uint32]bool{},
 	}
 	if incarnation != 0 {
 		p.predecessors = []uint64{incarnation}
@@ -156,6 +150,10 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		for _, position := range described.Positions {
 			if position.NextVolume != 0 {
 				p.cluster.Version, p.highestVolume = max(p.cluster.Version, version.Cluster3), max(p.highestVolume, position.NextVolume-1)
+			}
+			order := cmp.Or(cmp.Compare(position.RecoveryCount, p.newestPosition.GetRecoveryCount()), cmp.Compare(position.Length, p.newestPosition.GetLength()))
+			if order > 0 && (incarnation == 0 || position.Incarnation == incarnation) {
+				p.newestPosition = position
 			}
 			p.recoveryCount = max(p.recoveryCount, position.RecoveryCount+1)
 			if !slices.Contains(p.predecessors, position.Incarnation) {
@@ -289,6 +287,9 @@ func (p *planner) addVolume(volume *mergedVolume) error {
 	if volume.isDropped() {
 		return nil
 	}
+	if volume.Import != nil && !volume.Import.IsArchive {
+		p.importSources[volume.Import.Source] = true
+	}
 	p.summary.VolumeCount++
 	p.summary.LiveFileCount += uint64(volume.committed.Subtract(volume.deleted).Count())
 	p.summary.DeletedFileCount += uint64(volume.deleted.Count())
@@ -303,6 +304,11 @@ func (p *planner) addVolume(volume *mergedVolume) error {
 		p.summary.IncompleteVolumes = append(p.summary.IncompleteVolumes, volume.Id)
 	}
 	sealed := volume.seal(uint64(p.recoveryCount)*protocol.EpochsPerRecovery, p.fleet.findServerID)
+	for _, replica := range sealed.Replicas {
+		if sealed.FindSuccessor(replica.ID) != nil {
+			p.fleet.moveSources[replica.Disk] = true
+		}
+	}
 	sealed.MayLackFiles = sealed.MayLackFiles && p.cluster.Version >= version.Cluster3
 	return sealed.WriteTo(p.plan)
 }

@@ -5,41 +5,52 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
-func TestSkippedIDsAreNotTakenForAbsentParts(t *testing.T) {
+func TestOnlyAbsentImportsAndServersAreTakenForAbsentParts(t *testing.T) {
 	const endReserved = 100_000
-	const afterSkip = endReserved + metadata.MinSkippedVolumeCount
+	absent := &metadata.Server{Disks: []metadata.Disk{{ID: 1}, {ID: 2}, {ID: 3}}}
+	repairing := &metadata.Server{Disks: []metadata.Disk{{ID: 1, Missing: true}}}
+	failed := &metadata.Server{Disks: []metadata.Disk{{ID: 2, Missing: true}}}
 	for name, test := range map[string]struct {
-		volumeIDs            []uint32
-		end, absentDiskCount uint32
-		expected             bool
+		volumeIDs                 []uint32
+		importCount               uint32
+		servers                   []*metadata.Server
+		expected                  bool
+		expectedAbsentImportCount uint32
 	}{
-		"no gap":                      {[]uint32{1, endReserved}, endReserved + 1, 0, false},
-		"skipped ids":                 {[]uint32{1, afterSkip}, afterSkip + 1, 0, false},
-		"skipped ids at the end":      {[]uint32{1}, afterSkip, 0, false},
-		"three absent disks":          {[]uint32{1, afterSkip}, afterSkip + 1, 3, true},
-		"gap after the reserved ids":  {[]uint32{1, afterSkip - 1}, afterSkip, 0, true},
-		"gap before the reserved ids": {[]uint32{endReserved}, endReserved + 1, 0, true},
-		"gap at the end":              {[]uint32{1, endReserved}, endReserved + 2, 0, true},
+		"no gap":                  {[]uint32{1, endReserved}, 1, nil, false, 0},
+		"skipped ids":             {[]uint32{1, endReserved + metadata.MinSkippedVolumeCount}, 1, nil, false, 0},
+		"forgotten drops":         {[]uint32{endReserved + 1, endReserved + 3}, 1, nil, false, 0},
+		"part after the position": {[]uint32{1, endReserved}, 0, nil, false, 0},
+		"one absent server":       {[]uint32{1, endReserved}, 1, []*metadata.Server{absent}, false, 0},
+		"two absent servers":      {[]uint32{1, endReserved}, 1, []*metadata.Server{absent, absent}, true, 0},
+		"two disks under repair":  {[]uint32{1, endReserved}, 1, []*metadata.Server{repairing, repairing}, false, 0},
+		"two newly failed disks":  {[]uint32{1, endReserved}, 1, []*metadata.Server{failed, failed}, true, 0},
+		"no volume":               {nil, 1, nil, true, 0},
+		"parts among skipped ids": {[]uint32{1, endReserved + metadata.MinSkippedVolumeCount}, 3, nil, true, 2},
 	} {
 		p := &planner{
-			plan: &plan{summary: &protocol.RecoveryPlan{AbsentDiskCount: test.absentDiskCount}},
+			plan: &plan{summary: new(protocol.RecoveryPlan)}, fleet: &fleet{servers: test.servers, moveSources: map[uint64]bool{1: true}},
 			cluster: metadata.RecoveredCluster{
 				Version: version.Cluster3, NextVolume: 1, ImportSettings: &protocol.ImportSettings{FirstReserved: 2, EndReserved: endReserved},
 			},
+			newestPosition: &history.Position{ImportCount: test.importCount}, importSources: map[uint32]bool{2: true},
 		}
 		for _, id := range test.volumeIDs {
 			p.skipVolumesBelow(id)
 			p.cluster.NextVolume++
 			p.summary.VolumeCount++
 		}
-		p.skipVolumesBelow(test.end + skippedVolumeCount)
+		p.skipVolumesBelow(max(p.cluster.NextVolume, endReserved) + skippedVolumeCount)
 		p.summary.UnknownVolumeCount -= skippedVolumeCount + endReserved - 2
-		p.assessAbsentParts(test.end)
+		p.assessAbsentParts()
 		assert.Equal(t, test.expected, p.summary.MayLackParts, name)
+		assert.Equal(t, test.expected, !p.cluster.UnknownVolumes[0].HasNoParts, name)
+		assert.Equal(t, test.expectedAbsentImportCount, p.cluster.AbsentImportCount, name)
 	}
 }
