@@ -181,8 +181,9 @@ func (m *Manager) runMarkWrites(ctx context.Context, d *disk) {
 	}
 }
 
-// runMarkReads marks the verified copies whose digests only the disk has, and drops the marks of erased replicas.
+// runMarkReads marks the verified copies whose digests only the disk has, and drops the marks of erased replicas and deleted files.
 func (m *Manager) runMarkReads(ctx context.Context, d *disk) {
+	var deletedMarks map[uint32]storage.Bitmap
 	for cleanup := time.Tick(erasureRetryInterval); ; {
 		select {
 		case <-d.wakeMarkReads:
@@ -193,6 +194,9 @@ func (m *Manager) runMarkReads(ctx context.Context, d *disk) {
 			}
 			async.Sleep(ctx, markWriteGap)
 		case <-cleanup:
+			// A mark outlasts its tombstone by one period, for the reads that began before the delete.
+			d.catalog.DropDeletedMarks(deletedMarks)
+			deletedMarks = d.catalog.ListDeletedMarks()
 			volumes, stores := d.catalog.ListMarkedVolumes(), d.ListReplicas()
 			for _, volume := range volumes {
 				if !slices.ContainsFunc(stores, func(store *storage.ReplicaStore) bool {
