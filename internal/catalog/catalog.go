@@ -159,6 +159,7 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 	if void := storage.NewBitmap(volume.DisputedKeys); len(void) > 0 {
 		entry.Deleted = storage.Bitmap(entry.Deleted).Subtract(void.Subtract(storage.NewBitmap(entry.Volume.GetDisputedKeys())))
 	}
+	entry.keepMissedImport(volume)
 	entry.Volume = volume
 	c.entries[volume.Id], c.unsynced[volume.Id] = entry, true
 }
@@ -254,6 +255,6 @@ func (c *Catalog) ListEntries() (entries []*Entry) {
 func (e *Entry) clone() *Entry {
 	return &Entry{
 		Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted), UncommittedKeys: e.UncommittedKeys, RecoveryCount: e.RecoveryCount,
-		KeepsMarks: e.KeepsMarks,
+		KeepsMarks: e.KeepsMarks, MissedImports: e.MissedImports,
 	}
 }

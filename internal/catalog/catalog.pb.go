@@ -38,7 +38,9 @@ type Entry struct {
 	// Position.recovery_count of the last log that was seen to have this volume under its id. It is stored from cluster version 3 on.
 	RecoveryCount uint32 `protobuf:"varint,5,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	// The commit marks outlast verified_replica. It is set only in volumes of cluster version 3.
-	KeepsMarks    bool `protobuf:"varint,6,opt,name=keeps_marks,json=keepsMarks,proto3" json:"keeps_marks,omitempty"`
+	KeepsMarks bool `protobuf:"varint,6,opt,name=keeps_marks,json=keepsMarks,proto3" json:"keeps_marks,omitempty"`
+	// Earlier states of a part, with only the deletes that a rebuilt log lacked, until they are repeated there. They are stored from cluster version 3 on.
+	MissedImports []*protocol.ImportState `protobuf:"bytes,7,rep,name=missed_imports,json=missedImports,proto3" json:"missed_imports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (x *Entry) GetKeepsMarks() bool {
 		return x.KeepsMarks
 	}
 	return false
+}
+
+func (x *Entry) GetMissedImports() []*protocol.ImportState {
+	if x != nil {
+		return x.MissedImports
+	}
+	return nil
 }
 
 // Update is one record of the file "volumes". Its entries replace earlier ones of the same volumes.
@@ -270,7 +279,7 @@ var File_internal_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\x1einternal/history/history.proto\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\xf0\x01\n" +
+	"\x1einternal/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\x1einternal/history/history.proto\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\xb5\x02\n" +
 	"\x05Entry\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12)\n" +
 	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\x12\x18\n" +
@@ -278,7 +287,8 @@ const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\x10uncommitted_keys\x18\x04 \x03(\rR\x0funcommittedKeys\x12%\n" +
 	"\x0erecovery_count\x18\x05 \x01(\rR\rrecoveryCount\x12\x1f\n" +
 	"\vkeeps_marks\x18\x06 \x01(\bR\n" +
-	"keepsMarks\"\xae\x02\n" +
+	"keepsMarks\x12C\n" +
+	"\x0emissed_imports\x18\a \x03(\v2\x1c.smalti.protocol.ImportStateR\rmissedImports\"\xae\x02\n" +
 	"\x06Update\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12/\n" +
 	"\aentries\x18\x02 \x03(\v2\x15.smalti.catalog.EntryR\aentries\x12#\n" +
@@ -311,20 +321,22 @@ var file_internal_catalog_catalog_proto_goTypes = []any{
 	(*Update)(nil),                  // 1: smalti.catalog.Update
 	(*MarkList)(nil),                // 2: smalti.catalog.MarkList
 	(*protocol.Volume)(nil),         // 3: smalti.protocol.Volume
-	(*history.Position)(nil),        // 4: smalti.history.Position
-	(*protocol.ImportSettings)(nil), // 5: smalti.protocol.ImportSettings
+	(*protocol.ImportState)(nil),    // 4: smalti.protocol.ImportState
+	(*history.Position)(nil),        // 5: smalti.history.Position
+	(*protocol.ImportSettings)(nil), // 6: smalti.protocol.ImportSettings
 }
 var file_internal_catalog_catalog_proto_depIdxs = []int32{
 	3, // 0: smalti.catalog.Entry.volume:type_name -> smalti.protocol.Volume
-	4, // 1: smalti.catalog.Update.position:type_name -> smalti.history.Position
-	0, // 2: smalti.catalog.Update.entries:type_name -> smalti.catalog.Entry
-	2, // 3: smalti.catalog.Update.marks:type_name -> smalti.catalog.MarkList
-	5, // 4: smalti.catalog.Update.import_settings:type_name -> smalti.protocol.ImportSettings
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 1: smalti.catalog.Entry.missed_imports:type_name -> smalti.protocol.ImportState
+	5, // 2: smalti.catalog.Update.position:type_name -> smalti.history.Position
+	0, // 3: smalti.catalog.Update.entries:type_name -> smalti.catalog.Entry
+	2, // 4: smalti.catalog.Update.marks:type_name -> smalti.catalog.MarkList
+	6, // 5: smalti.catalog.Update.import_settings:type_name -> smalti.protocol.ImportSettings
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalog_proto_init() }

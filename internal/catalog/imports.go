@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/mosaic-lens/smalti/internal/protocol"
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
 
 // PutImportSettings records settings, which may be nil, unless the catalog has their revision or a later one. It needs cluster version 3.
 func (c *Catalog) PutImportSettings(settings *protocol.ImportSettings) {
@@ -16,4 +20,45 @@ func (c *Catalog) GetImportSettings() *protocol.ImportSettings {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.importSettings
+}
+
+// keepMissedImport adds to e.MissedImports what next lacks of the entry's state, if next is from a later log.
+func (e *Entry) keepMissedImport(next *protocol.Volume) {
+	state := e.Volume.GetImport()
+	if state == nil || next.Epoch/protocol.EpochsPerRecovery == e.Volume.Epoch/protocol.EpochsPerRecovery {
+		return
+	}
+	missed := state.CloneWithoutDeletes()
+	nextKeys, nextCookies := next.Import.GetDeletedKeys(), next.Import.GetDeletedCookies()
+	for index, key := range state.DeletedKeys {
+		// A list only grows until it is archived, so no search is needed. Repeating a known delete is harmless.
+		if cookie := state.DeletedCookies[index]; index >= len(nextKeys) || nextKeys[index] != key || nextCookies[index] != cookie {
+			missed.DeletedKeys, missed.DeletedCookies = append(missed.DeletedKeys, key), append(missed.DeletedCookies, cookie)
+		}
+	}
+	if len(missed.DeletedKeys) > 0 || missed.MapVersion > next.Import.GetMapVersion() || missed.ArchiveCount > next.Import.GetArchiveCount() {
+		e.MissedImports = append(slices.Clip(e.MissedImports), missed)
+	}
+}
+
+// ListMissedImports returns the first of each Entry.MissedImports, by part. The states must not be modified.
+func (c *Catalog) ListMissedImports() map[uint32]*protocol.ImportState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	states := map[uint32]*protocol.ImportState{}
+	for part, entry := range c.entries {
+		if len(entry.MissedImports) > 0 {
+			states[part] = entry.MissedImports[0]
+		}
+	}
+	return states
+}
+
+// RemoveMissedImport removes a result of ListMissedImports.
+func (c *Catalog) RemoveMissedImport(part uint32, state *protocol.ImportState) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry := c.entries[part]; slices.Index(entry.GetMissedImports(), state) == 0 {
+		entry.MissedImports, c.unsynced[part] = entry.MissedImports[1:], true
+	}
 }

@@ -156,11 +156,11 @@ func (c *Catalog) restoreUnsynced(update *Update) {
 	c.unsyncedImportSettings = cmp.Or(c.unsyncedImportSettings, update.ImportSettings)
 }
 
-// omitRecoveryCounts clears Entry.RecoveryCount unless the cluster version stores it.
+// omitRecoveryCounts clears Entry.RecoveryCount and Entry.MissedImports unless the cluster version stores them.
 func (c *Catalog) omitRecoveryCounts(update *Update) {
 	if c.Version.Get() < version.Cluster3 {
 		for _, entry := range update.Entries {
-			entry.RecoveryCount = 0
+			entry.RecoveryCount, entry.MissedImports = 0, nil
 		}
 	}
 }

@@ -44,3 +44,29 @@ func TestImportCountHasEachReservedVolumeOnce(t *testing.T) {
 	dumpState(t, c.State).restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
 	require.EqualValues(t, 2, c.GetImportCount())
 }
+
+func TestRestoreTakesOnlyALaterMap(t *testing.T) {
+	for name, test := range map[string]struct {
+		part               uint32
+		mapVersion         uint64
+		switches, expected bool
+	}{
+		"later map":                   {60, 2, true, true},
+		"later part":                  {61, 2, true, true},
+		"same version":                {60, 1, true, false},
+		"superseded after a recovery": {59, 2, true, false},
+		"not switched":                {60, 2, false, false},
+	} {
+		c := newCluster(t)
+		c.Reserve(50)
+		c.OpenImport(2, 0)
+		c.Import(2, &importRequest{Action: protocol.ChangeImportRequest_PUBLISH, MapFile: protocol.PackFile(60, 1), MapVersion: 1, Switches: true})
+		restored := protocol.PackFile(test.part, 2)
+		c.Import(2, &importRequest{Action: protocol.ChangeImportRequest_RESTORE, MapFile: restored, MapVersion: test.mapVersion, Switches: test.switches, ArchiveCount: 1})
+		state, _ := c.GetImport(2)
+		require.Equal(t, test.expected, state.MapFile == restored, name)
+		require.Equal(t, test.expected, state.Session == 0, name)
+		require.True(t, state.IsSwitched, name)
+		require.EqualValues(t, 1, state.ArchiveCount, name)
+	}
+}

@@ -80,7 +80,7 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 	if !t.importSettings.Load().IsReserved(request.GetSource()) {
 		return ImportResult{Err: newInvalidError("volume id %d is not reserved for imports", request.GetSource())}
 	}
-	if t.importSettings.Load().IsFinished && request.Action != protocol.ChangeImportRequest_CLOSE {
+	if t.importSettings.Load().IsFinished && request.Action != protocol.ChangeImportRequest_CLOSE && request.Action != protocol.ChangeImportRequest_RESTORE {
 		if request.Action == protocol.ChangeImportRequest_RECORD_DELETE {
 			return ImportResult{} // No pass can bring the file.
 		}
@@ -96,7 +96,7 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 		return ImportResult{Err: err}
 	}
 	// A recovery may have found an archive that is newer than the state.
-	state.ArchiveCount = max(previous.GetArchiveCount(), uint32(len(archives)))
+	state.ArchiveCount = max(state.ArchiveCount, uint32(len(archives)))
 	if canArchive && command.NewPart != nil && len(state.DeletedKeys) > max(len(previous.GetDeletedKeys()), MaxRecordedDeleteCount) {
 		t.archiveDeletes(state, command.NewPart)
 	}
@@ -132,6 +132,8 @@ func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeI
 	state.Source, state.Revision, state.DeletedKeys, state.DeletedCookies = request.Source, state.Revision+1, previous.GetDeletedKeys(), previous.GetDeletedCookies()
 	switch action := request.Action; {
 	case action == protocol.ChangeImportRequest_RECORD_DELETE:
+	case action == protocol.ChangeImportRequest_RESTORE:
+		restoreImportState(state, request)
 	case action == protocol.ChangeImportRequest_OPEN && state.Session == request.PreviousSession:
 		state.Session, state.Owner, state.SwitchesEarly = request.Session, request.Owner, request.Switches
 	case request.Session == 0 || state.Session != request.Session:
@@ -147,6 +149,16 @@ func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeI
 		state.Revision, state.RenewalCount = previous.Revision, state.RenewalCount+1
 	}
 	return state, nil
+}
+
+// restoreImportState ends the lease if it changes the map. A map that was published after the recovery is in a higher part, and stays.
+func restoreImportState(state *protocol.ImportState, request *protocol.ChangeImportRequest) {
+	state.ArchiveCount = max(state.ArchiveCount, request.ArchiveCount)
+	currentPart, _ := protocol.UnpackFile(state.MapFile)
+	if part, _ := protocol.UnpackFile(request.MapFile); part >= currentPart && request.MapVersion > state.MapVersion && (request.Switches || !state.IsSwitched) {
+		state.MapFile, state.MapVersion, state.IsSwitched, state.IsComplete = request.MapFile, request.MapVersion, request.Switches, request.Completes
+		state.Session, state.Owner, state.SwitchesEarly = 0, "", false
+	}
 }
 
 // recordDelete appends to slices that it shares with earlier states, which never read beyond their lengths.

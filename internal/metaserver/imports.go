@@ -3,6 +3,7 @@ package metaserver
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -108,12 +109,17 @@ func (s *Server) buildImportCommand(ctx context.Context, request *protocol.Chang
 		return nil, err
 	}
 	command := &metadata.ChangeImport{Request: request}
-	switch state, _ := s.state.GetImport(request.Source); {
+	switch state, parts := s.state.GetImport(request.Source); {
 	case !s.state.ImportSettings().IsReserved(request.Source):
 		return nil, rpc.Errorf(rpc.InvalidArgument, "volume id %d is not reserved for imports", request.Source)
 	case s.state.MayHaveAbsentParts(request.Source):
 		// A new part would hide that the deletes of the volume are unknown.
 		return nil, rpc.Errorf(rpc.InvalidArgument, "volume %d may have deletes in a part that %w", request.Source, protocol.ErrPartAbsent)
+	case request.Action == protocol.ChangeImportRequest_OPEN && slices.ContainsFunc(parts, func(part *metadata.Volume) bool { return part.MayLackFiles }):
+		// The absent replicas may have a later map, and the tombstones of its files.
+		return nil, rpc.Errorf(rpc.InvalidArgument, "volume %d may have a later map on a replica that %w", request.Source, protocol.ErrPartAbsent)
+	case request.Action == protocol.ChangeImportRequest_RESTORE && s.state.ClusterVersion() < version.Cluster3:
+		return nil, rpc.Errorf(rpc.InvalidArgument, `restoring the map of volume %d needs cluster version %d: run "smalti admin finalize"`, request.Source, version.Cluster3)
 	case state == nil || request.Action == protocol.ChangeImportRequest_ADD_PART:
 		if command.NewPart, err = s.controller.PlanPart(request.PartSizeBytes); err != nil {
 			return nil, rpc.Errorf(rpc.NoSpace, "place %d bytes of volume %d: %w", request.PartSizeBytes, request.Source, err)

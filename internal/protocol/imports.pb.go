@@ -40,6 +40,8 @@ const (
 	// Records a forwarded delete or, with switches, one of a key that has no file in map_version.
 	// It fails with Conflict if the volume has been switched, or got another map, since then. Past the limit, it fails with TooLarge.
 	ChangeImportRequest_RECORD_DELETE ChangeImportRequest_Action = 7
+	// Repeats the map and the archive_count of a state that a recovery missed, unless they are superseded. From cluster version 3 on.
+	ChangeImportRequest_RESTORE ChangeImportRequest_Action = 8
 )
 
 // Enum value maps for ChangeImportRequest_Action.
@@ -53,6 +55,7 @@ var (
 		5: "GRANT_KEYS",
 		6: "PUBLISH",
 		7: "RECORD_DELETE",
+		8: "RESTORE",
 	}
 	ChangeImportRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -63,6 +66,7 @@ var (
 		"GRANT_KEYS":         5,
 		"PUBLISH":            6,
 		"RECORD_DELETE":      7,
+		"RESTORE":            8,
 	}
 )
 
@@ -435,7 +439,7 @@ func (x *ImportPart) GetNextKey() uint32 {
 	return 0
 }
 
-// ChangeImportRequest may be repeated. Except for OPEN and RECORD_DELETE, it fails with Conflict unless session has the lease.
+// ChangeImportRequest may be repeated. Except for OPEN, RECORD_DELETE and RESTORE, it fails with Conflict unless session has the lease.
 type ChangeImportRequest struct {
 	state           protoimpl.MessageState     `protogen:"open.v1"`
 	Action          ChangeImportRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=smalti.protocol.ChangeImportRequest_Action" json:"action,omitempty"`
@@ -452,7 +456,8 @@ type ChangeImportRequest struct {
 	NeedleKey     uint64 `protobuf:"fixed64,11,opt,name=needle_key,json=needleKey,proto3" json:"needle_key,omitempty"`
 	Cookie        uint32 `protobuf:"fixed32,12,opt,name=cookie,proto3" json:"cookie,omitempty"`
 	// For PUBLISH: sets ImportState.is_complete.
-	Completes     bool `protobuf:"varint,13,opt,name=completes,proto3" json:"completes,omitempty"`
+	Completes     bool   `protobuf:"varint,13,opt,name=completes,proto3" json:"completes,omitempty"`
+	ArchiveCount  uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +581,13 @@ func (x *ChangeImportRequest) GetCompletes() bool {
 		return x.Completes
 	}
 	return false
+}
+
+func (x *ChangeImportRequest) GetArchiveCount() uint32 {
+	if x != nil {
+		return x.ArchiveCount
+	}
+	return 0
 }
 
 type ChangeImportResponse struct {
@@ -926,7 +938,7 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x03(\x06R\tcommitted\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\x06R\adeleted\x12\x19\n" +
-	"\bnext_key\x18\x05 \x01(\rR\anextKey\"\xb6\x04\n" +
+	"\bnext_key\x18\x05 \x01(\rR\anextKey\"\xe9\x04\n" +
 	"\x13ChangeImportRequest\x12C\n" +
 	"\x06action\x18\x01 \x01(\x0e2+.smalti.protocol.ChangeImportRequest.ActionR\x06action\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x18\n" +
@@ -943,7 +955,8 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"\n" +
 	"needle_key\x18\v \x01(\x06R\tneedleKey\x12\x16\n" +
 	"\x06cookie\x18\f \x01(\aR\x06cookie\x12\x1c\n" +
-	"\tcompletes\x18\r \x01(\bR\tcompletes\"~\n" +
+	"\tcompletes\x18\r \x01(\bR\tcompletes\x12#\n" +
+	"\rarchive_count\x18\x0e \x01(\rR\farchiveCount\"\x8b\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\t\n" +
@@ -953,7 +966,8 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"\n" +
 	"GRANT_KEYS\x10\x05\x12\v\n" +
 	"\aPUBLISH\x10\x06\x12\x11\n" +
-	"\rRECORD_DELETE\x10\a\"\x93\x01\n" +
+	"\rRECORD_DELETE\x10\a\x12\v\n" +
+	"\aRESTORE\x10\b\"\x93\x01\n" +
 	"\x14ChangeImportResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.smalti.protocol.ImportStateR\x05state\x12\x1b\n" +
 	"\tlast_part\x18\x02 \x01(\rR\blastPart\x12\x14\n" +

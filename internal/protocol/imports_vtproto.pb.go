@@ -365,6 +365,11 @@ func (m *ChangeImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchiveCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveCount))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Completes {
 		i--
 		if m.Completes {
@@ -897,6 +902,9 @@ func (m *ChangeImportRequest) SizeVT() (n int) {
 	}
 	if m.Completes {
 		n += 2
+	}
+	if m.ArchiveCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArchiveCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2048,6 +2056,25 @@ func (m *ChangeImportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Completes = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveCount", wireType)
+			}
+			m.ArchiveCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3800,6 +3827,25 @@ func (m *ChangeImportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Completes = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveCount", wireType)
+			}
+			m.ArchiveCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
@@ -33,4 +34,24 @@ func (m *Manager) persistImport(ctx context.Context, request *protocol.PersistIm
 			return nil, rpc.Errorf(rpc.Unavailable, "the server has not learned of map version %d in part %d", request.MapVersion, request.Part)
 		}
 	}
+}
+
+// RepeatMissedImports passes each catalog.Entry.MissedImports to repeat until that succeeds. It returns nil when ctx ends.
+func (m *Manager) RepeatMissedImports(ctx context.Context, repeat func(context.Context, *protocol.ImportState) error) error {
+	for async.SleepUntilTick(ctx, session.HeartbeatInterval) {
+		var lastErr error
+		for _, d := range m.listLoadedDisks() {
+			for part, state := range d.catalog.ListMissedImports() {
+				if err := repeat(ctx, state); err != nil {
+					lastErr = fmt.Errorf("volume %d: %w", state.Source, err)
+				} else {
+					d.catalog.RemoveMissedImport(part, state)
+				}
+			}
+		}
+		if lastErr != nil && async.Sleep(ctx, failedErasureDelay) {
+			m.config.Logger.Warn("repeat the state of an import that a recovery missed", "error", lastErr)
+		}
+	}
+	return nil
 }
