@@ -58,7 +58,7 @@ func (r *uploadReader) Read(buffer []byte) (int, error) {
 		}
 	} else {
 		request := &protocol.ReadUploadRequest{UploadId: t.id, Offset: uint64(r.offset), Length: uint64(len(buffer))}
-		client := t.replicator.clients.BulkClient(r.source.peer.client.Address())
+		client := t.replicator.clients.BulkClient(t.findPeer(r.source.member).client.Address())
 		ctx, cancel := context.WithTimeout(t.ctx, readBackTimeout)
 		defer cancel()
 		content, err := protocol.ReadUpload.WithRecycler(&r.recycler).Call(ctx, client, request)

@@ -76,7 +76,7 @@ func (t *transfer) probeSinks() []silenceDetector {
 	for index, s := range t.sinks {
 		s.retryNow.Notify()
 		if s.peer != nil {
-			s.peer.ping(&detectors[index])
+			t.findPeer(s.member).ping(&detectors[index])
 		}
 	}
 	t.mutex.Lock()

@@ -50,6 +50,16 @@ func (r *Replicator) getPeer(address string) *peer {
 	return found.(*peer)
 }
 
+// findPeer returns the server that has the replica of member now. Its address can change during a long upload.
+func (u *upload) findPeer(member *protocol.VolumeMember) *peer {
+	for _, current := range u.Replica.Volume().Replicas {
+		if current.Id == member.Id {
+			member = current
+		}
+	}
+	return u.replicator.getPeer(member.Location.GetAddress())
+}
+
 func (p *peer) queueSaved(file, incarnation uint64, isNamed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -32,7 +32,7 @@ type copyWriter interface {
 type sink struct {
 	transfer *transfer
 	member   *protocol.VolumeMember
-	peer     *peer // nil for the local replica.
+	peer     *peer // As of the start of the upload; nil for the local replica.
 	quota    quota
 
 	changed, retryNow async.Signal
@@ -147,7 +147,7 @@ func (s *sink) callPeer(isWhole bool, send func(*remoteCopy) vote) vote {
 	request := t.encode(s.member)
 	request.IsWhole, request.UploadId, request.SizeHint = isWhole, t.id, uint64(max(t.sizeHint, t.window.getEnd()))
 	for {
-		remote, err := s.peer.openCopy(t.ctx, t.Replica.DigestScheme(), request)
+		remote, err := t.findPeer(s.member).openCopy(t.ctx, t.Replica.DigestScheme(), request)
 		if err != nil {
 			return vote{err: err}
 		}

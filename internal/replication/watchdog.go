@@ -100,7 +100,7 @@ func (u *upload) listAwaited() (indexes []int) {
 func (u *upload) pingVoters() {
 	for _, index := range u.listAwaited() {
 		if v := &u.voters[index]; v.peer != nil {
-			v.peer.ping(&v.silence)
+			u.findPeer(v.member).ping(&v.silence)
 		}
 	}
 	u.mutex.Lock()
