@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
@@ -24,6 +25,9 @@ func (p *pass) removeFilesWithoutReplica(r replica) {
 			continue
 		}
 		absences[held.Key] = hasNewVacuum || previous[held.Key] || r.Revision > decodeStamp(held.Stamp).Revision
+		if _, wasAbsent := previous[held.Key]; hasNewVacuum && !wasAbsent {
+			h.LostKeys[held.Key] = decodeStamp(held.Stamp).Revision
+		}
 		if h.isVacuumedEverywhere(held.Key, replicaCount) {
 			p.session.Delete(held.Key, inferred.encode())
 			p.job.result.DeletedCount++
@@ -36,6 +40,14 @@ func (p *pass) removeFilesWithoutReplica(r replica) {
 	if len(absences) == 0 {
 		delete(h.Absences, name)
 	}
+	maps.DeleteFunc(h.LostKeys, func(key uint64, _ uint16) bool { return !h.isVacuumedEverywhere(key, 1) })
+}
+
+// hasLostKey reports whether a vacuum of the replica may have removed key, and no replica that has it has had a vacuum since.
+// Unlike mayHaveVacuumed, it holds if the revisions of the replicas were unequal.
+func (h *history) hasLostKey(replicaName string, key uint64, version stamp) bool {
+	revision, isLost := h.LostKeys[key]
+	return isLost && h.Absences[replicaName][key] && version.Revision <= revision
 }
 
 func (h *history) isVacuumedEverywhere(key uint64, replicaCount int) bool {
@@ -62,7 +74,10 @@ func (p *pass) refuseAmbiguousAbsences(replicas []replica) {
 			continue
 		}
 		for _, r := range replicas {
-			if _, isListed := r.FindEntry(held.Key); isListed || !r.mayHaveVacuumed(decodeStamp(held.Stamp)) {
+			if _, isListed := r.FindEntry(held.Key); isListed {
+				continue
+			}
+			if version := decodeStamp(held.Stamp); !r.mayHaveVacuumed(version) && !p.history.hasLostKey(p.getReplicaName(r), held.Key, version) {
 				continue
 			}
 			votes := p.history.openVotes(held.Key)

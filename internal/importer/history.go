@@ -29,6 +29,8 @@ type history struct {
 	// Absences has, for each vacuumed replica, the live keys of the map that it lacked in its last pass.
 	// The value is true if the replica is known to have had a vacuum since the key was imported.
 	Absences map[string]map[uint64]bool `json:"absences,omitempty"`
+	// LostKeys has the keys of Absences that a replica first lacked after a vacuum, with their stamp's revision at that time.
+	LostKeys map[uint64]uint16 `json:"lostKeys,omitempty"`
 	// IsVerified is set once all replicas were final, or the operator has switched the volume without the others.
 	IsVerified bool `json:"isVerified,omitempty"`
 }
@@ -51,7 +53,10 @@ type vacuum struct {
 }
 
 func decodeHistory(encoded []byte, collection string) (history, error) {
-	h := history{Collection: collection, Replicas: map[string]replicaRecord{}, Votes: map[uint64]map[string]vote{}, Absences: map[string]map[uint64]bool{}}
+	h := history{
+		Collection: collection, Replicas: map[string]replicaRecord{}, Votes: map[uint64]map[string]vote{},
+		Absences: map[string]map[uint64]bool{}, LostKeys: map[uint64]uint16{},
+	}
 	if len(encoded) > 0 {
 		if err := json.Unmarshal(encoded, &h); err != nil {
 			return h, fmt.Errorf("decode the history of the import: %w", err)

@@ -161,13 +161,18 @@ func (p *pass) listUnreadKeys() []uint64 {
 // The replicas of earlier revisions then need another pass, in which judgeVacuumedFile may restore the files.
 func (p *pass) removeVacuumedFiles(r replica) {
 	inferred := stamp{Revision: r.Revision, Time: r.ModifiedAt.UnixNano(), IsInferred: true}
+	// The history may name fewer replicas than were imported, since it forgets an unmounted one.
+	requiredCount := min(quorum, p.copyCount)
+	if p.options.ForcesSwitch && !slices.ContainsFunc(r.Entries(), func(entry seaweedfs.Entry) bool { return p.findHeldVersion(entry.Key).isLive }) {
+		requiredCount = min(requiredCount, len(p.history.Replicas)) // The operator has overruled checkUnrelatedReplica.
+	}
 	for held := range p.session.Entries() {
 		if _, isListed := r.FindEntry(held.Key); isListed || held.State != importclient.Live {
 			continue
 		}
 		version := decodeStamp(held.Stamp)
 		lackingCount := 1 + p.history.countLaterRevisions(version.Revision, p.getReplicaName(r))
-		if r.mayHaveVacuumed(version) && lackingCount >= min(quorum, p.copyCount, len(p.history.Replicas)) {
+		if r.mayHaveVacuumed(version) && lackingCount >= requiredCount {
 			p.session.Delete(held.Key, inferred.encode())
 			p.history.FinalReplicas = slices.DeleteFunc(p.history.FinalReplicas, func(name string) bool { return p.history.Replicas[name].Revision < r.Revision })
 			p.job.result.DeletedCount++

@@ -111,15 +111,17 @@ func (p *pass) checkOrigin(r replica) error {
 		return nil
 	}
 	var sample []seaweedfs.Entry
-	for _, entry := range r.Entries() {
-		if len(sample) == sampleSize {
-			break
+	sampledKeys, mismatchedKeys := map[uint64]bool{}, map[uint64]bool{}
+	for entry := range r.ListAllEntries() {
+		if len(sampledKeys) < sampleSize {
+			if held := p.findHeldVersion(entry.Key); held.isLive || held.isDeleted {
+				sampledKeys[entry.Key] = true
+			}
 		}
-		if held := p.findHeldVersion(entry.Key); entry.DeleteCount == 0 && (held.isLive || held.isDeleted) {
+		if sampledKeys[entry.Key] && !entry.IsDeleted() {
 			sample = append(sample, entry)
 		}
 	}
-	mismatchCount := 0
 	for run := range r.SplitIntoRuns(sample) {
 		for _, entry := range run.Entries {
 			needle, err := run.ReadNeedle(entry)
@@ -129,13 +131,16 @@ func (p *pass) checkOrigin(r replica) error {
 			if held := p.findHeldVersion(entry.Key); needle.Cookie == held.cookie || needle.StatesChecksum(held.Checksum) {
 				return nil
 			}
-			mismatchCount++
+			mismatchedKeys[entry.Key] = true
 		}
 	}
-	if mismatchCount < quorum {
+	switch {
+	case len(mismatchedKeys) == 0, len(mismatchedKeys) == 1 && p.options.ForcesSwitch:
 		return p.checkUnrelatedReplica(r)
+	case len(mismatchedKeys) == 1:
+		return fmt.Errorf("%s: its only imported key has another cookie and content: expected the volumes of one cluster; --switch takes the key for used again", r.BasePath)
 	}
-	return fmt.Errorf("%s: %d of %d sampled keys were imported with another cookie and content: expected the volumes of one cluster", r.BasePath, mismatchCount, len(sample))
+	return fmt.Errorf("%s: %d of %d sampled keys were imported with another cookie and content: expected the volumes of one cluster", r.BasePath, len(mismatchedKeys), len(sampledKeys))
 }
 
 // checkUnrelatedReplica fails if a vacuum of a replica that shares no file with the map would delete served files, or

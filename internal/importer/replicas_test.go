@@ -38,6 +38,23 @@ func TestReplicaOnAnotherDiskCountsOnce(t *testing.T) {
 	require.Equal(t, 1, v.runPass(1).FinalCopyCount)
 }
 
+func TestLastOfTheDisksThatAreMountedInTurnDeletesNoFile(t *testing.T) {
+	v := createVolume(t, 2, func(index int, replica *oldvolume.Volume) {
+		if putOneFile(index, replica); index < 2 {
+			putFile(replica, 2, "lost by one replica")
+		} else {
+			replica.Vacuum()
+		}
+	})
+	v.hosts = []string{"a", "a", "a"}
+	for index, replica := range v.replicas[:2] {
+		v.runPass(index)
+		require.NoError(t, os.Remove(replica.BasePath+".dat"))
+	}
+	require.Equal(t, 1, v.runPass(2).RefusedCount)
+	require.Len(t, v.describeFiles(), 2)
+}
+
 func TestReplicaOnAnotherServerCountsOnce(t *testing.T) {
 	var movingServer atomic.Value
 	master := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

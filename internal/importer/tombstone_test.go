@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/test/knownbug"
 	"github.com/mosaic-lens/smalti/test/oldvolume"
 )
 
@@ -34,7 +33,27 @@ func TestVacuumedDeleteOfOneOfTwoReplicasIsRefusedAtEqualRevisions(t *testing.T)
 	v.runPass(0)
 	result := v.runPass(1)
 	require.NotEqual(t, StateRefused, result.State)
-	knownbug.ExpectFailure(t, "An import can undo a delete that one of two old replicas has lost", func(t require.TestingT) {
-		require.Equal(t, 1, result.RefusedCount)
-	})
+	require.Equal(t, 1, result.RefusedCount)
+	require.Equal(t, 1, v.runPass(1).RefusedCount, "in the next pass")
+
+	v.replicas[0].Vacuum()
+	v.runPass(0)
+	require.Zero(t, v.runPass(1).RefusedCount)
+	require.Len(t, v.describeFiles(), 2, "a vacuum of the replica that has the file keeps it")
+}
+
+func TestTombstonesOfAnotherClusterDeleteNoFile(t *testing.T) {
+	for _, fileCount := range []uint64{1, 3} {
+		v := createVolume(t, 0, func(index int, replica *oldvolume.Volume) {
+			for key := range fileCount {
+				replica.Put(oldvolume.File{Key: key + 1, Cookie: uint32(index + 1), Content: []byte{byte(index)}})
+				if index == 1 {
+					replica.Delete(key + 1)
+				}
+			}
+		})
+		v.runPass(0)
+		require.Equal(t, StateRefused, v.runPass(1).State, "%d files", fileCount)
+		require.Len(t, v.describeFiles(), int(fileCount))
+	}
 }
