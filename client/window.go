@@ -29,8 +29,7 @@ type sendWindow struct {
 	mutex sync.Mutex
 	// extraBytes is the size of the window beyond minWindowBytes.
 	extraBytes, runningBytes int64
-	runningCount             int
-	waiters                  list.List // Of *windowWaiter, oldest first.
+	running, waiters         list.List // Of *windowWaiter, oldest first.
 	// congestedUntil follows the last waiter that left. Until then the newest goes first, as in a limiter.
 	congestedUntil time.Time
 	// lastPromptSuccess is that of an upload that took less than timeouts.Promised.
@@ -38,14 +37,18 @@ type sendWindow struct {
 }
 
 type windowWaiter struct {
-	size       int64
-	admitted   chan struct{}
-	isAdmitted bool
+	size     int64
+	admitted chan struct{}
+	// running is its element of the running uploads, or nil until it is admitted.
+	running       *list.Element
+	admissionTime time.Time
 }
 
-// run calls attempt once the window has room for size bytes. It waits for timeout, which each success starts anew unless it is fixed.
+// run calls attempt once the window has room for size bytes. It waits for timeout. Unless that is fixed, each success
+// starts it anew, and it lasts until the uploads that were running at its start have ended: their own progress bounds those.
 func (w *sendWindow) run(ctx context.Context, size int64, timeout time.Duration, attempt func() error) error {
-	if err := w.acquire(ctx, size, timeout); err != nil {
+	queued := &windowWaiter{size: size, admitted: make(chan struct{})}
+	if err := w.acquire(ctx, queued, timeout); err != nil {
 		return err
 	}
 	startTime := time.Now()
@@ -67,17 +70,16 @@ func (w *sendWindow) run(ctx context.Context, size int64, timeout time.Duration,
 	case (errors.Is(err, errSilentServer) || errors.Is(err, errDeadConnection)) && w.lastPromptSuccess.Before(startTime):
 		w.extraBytes = min(w.extraBytes, w.runningBytes/2)
 	}
-	w.release(size)
+	w.release(queued)
 	return err
 }
 
-func (w *sendWindow) acquire(ctx context.Context, size int64, timeout time.Duration) error {
-	queued := &windowWaiter{size: size, admitted: make(chan struct{})}
+func (w *sendWindow) acquire(ctx context.Context, queued *windowWaiter, timeout time.Duration) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	element := w.waiters.PushBack(queued)
 	w.admitWaiters()
-	for remaining := timeout; !queued.isAdmitted; {
+	for remaining, startTime := timeout, time.Now(); queued.running == nil; {
 		if remaining <= 0 || ctx.Err() != nil {
 			w.waiters.Remove(element)
 			w.congestedUntil = time.Now().Add(windowLatency)
@@ -94,7 +96,12 @@ func (w *sendWindow) acquire(ctx context.Context, size int64, timeout time.Durat
 		}
 		w.mutex.Lock()
 		if remaining = 0; !w.hasFixedTimeout {
-			remaining = timeout - time.Since(w.lastSuccess)
+			if w.lastSuccess.After(startTime) {
+				startTime = w.lastSuccess
+			}
+			if remaining = timeout - time.Since(startTime); w.hasUploadSince(startTime) {
+				remaining = max(remaining, timeouts.Promised)
+			}
 		}
 	}
 	return nil
@@ -102,20 +109,26 @@ func (w *sendWindow) acquire(ctx context.Context, size int64, timeout time.Durat
 
 // The other methods need the mutex.
 
-func (w *sendWindow) release(size int64) {
-	w.runningBytes, w.runningCount = w.runningBytes-size, w.runningCount-1
+// hasUploadSince reports whether an upload has been running since startTime or longer.
+func (w *sendWindow) hasUploadSince(startTime time.Time) bool {
+	return w.running.Len() > 0 && !w.running.Front().Value.(*windowWaiter).admissionTime.After(startTime)
+}
+
+func (w *sendWindow) release(finished *windowWaiter) {
+	w.runningBytes -= finished.size
+	w.running.Remove(finished.running)
 	w.admitWaiters()
 }
 
 func (w *sendWindow) admitWaiters() {
-	for w.waiters.Len() > 0 && (w.runningCount < minWindowCount || w.runningBytes < minWindowBytes+w.extraBytes) {
+	for w.waiters.Len() > 0 && (w.running.Len() < minWindowCount || w.runningBytes < minWindowBytes+w.extraBytes) {
 		element := w.waiters.Front()
 		if time.Until(w.congestedUntil) > 0 {
 			element = w.waiters.Back()
 		}
 		next := w.waiters.Remove(element).(*windowWaiter)
-		w.runningBytes, w.runningCount = w.runningBytes+next.size, w.runningCount+1
-		next.isAdmitted = true
+		w.runningBytes += next.size
+		next.running, next.admissionTime = w.running.PushBack(next), time.Now()
 		close(next.admitted)
 	}
 }

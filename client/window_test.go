@@ -80,3 +80,33 @@ func TestPhotosDoNotFillTheWindowOfSmallUploads(t *testing.T) {
 		require.NoError(t, store.limitUpload(t.Context(), &source{size: 20_000}, func() error { return nil }))
 	})
 }
+
+// uploadPhotos returns how many of 40 concurrent uploads succeed, if each attempt takes duration and returns result.
+func uploadPhotos(t *testing.T, duration time.Duration, result error) int64 {
+	store := &Client{config: Config{RetryTimeout: DefaultRetryTimeout}}
+	var uploads sync.WaitGroup
+	var savedCount atomic.Int64
+	for range 40 {
+		uploads.Go(func() {
+			if store.limitUpload(t.Context(), &source{size: 6_000_000}, func() error { time.Sleep(duration); return result }) == nil {
+				savedCount.Add(1)
+			}
+		})
+		time.Sleep(time.Millisecond)
+	}
+	uploads.Wait()
+	return savedCount.Load()
+}
+
+func TestPhotosWaitForUploadsThatOutlastTheRetryTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { require.EqualValues(t, 40, uploadPhotos(t, 2*DefaultRetryTimeout, nil)) })
+}
+
+func TestPhotosDoNotWaitForASeriesOfFailedUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const attemptDuration = 4 * time.Second
+		startTime := time.Now()
+		require.Zero(t, uploadPhotos(t, attemptDuration, errSilentServer))
+		require.Less(t, time.Since(startTime), DefaultRetryTimeout+attemptDuration)
+	})
+}
