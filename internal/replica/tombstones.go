@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -25,11 +28,13 @@ const (
 	maxSyncPause    = 100 * time.Millisecond
 )
 
-// syncQueue lets the deletes of a disk share the syncs of its catalog.
+// syncQueue lets the deletes of a disk share the syncs of its catalog, and the calls to their replicas.
 type syncQueue struct {
 	wake  async.Signal
 	mutex sync.Mutex
 	next  *syncRound // nil if nobody waits.
+	// calls maps a tombstoneTarget to its *async.Coalescer[[]pendingTombstone].
+	calls sync.Map
 }
 
 type syncRound struct {
@@ -82,16 +87,21 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, addresses
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	request, results := &protocol.DeleteRequest{Files: []uint64{file}}, make(chan error, len(addresses))
+	results := make(chan error, len(addresses))
 	for _, address := range addresses {
-		go func() { results <- m.callPersistTombstones(ctx, address, request) }()
+		m.startPersistTombstone(address, pendingTombstone{file, results})
 	}
 	var failures []error
-	for index := range addresses {
-		if err := <-results; err != nil {
-			failures = append(failures, err)
-		} else if index+1-len(failures) == tombstoneQuorum {
-			return nil
+	for index := 0; index < len(addresses) && ctx.Err() == nil; index++ {
+		select {
+		case err := <-results:
+			if err != nil {
+				failures = append(failures, err)
+			} else if index+1-len(failures) == tombstoneQuorum {
+				return nil
+			}
+		case <-ctx.Done():
+			failures = append(failures, fmt.Errorf("%d of the servers %v have not answered", len(addresses)-index, addresses))
 		}
 	}
 	return rpc.Errorf(rpc.Unavailable, "the file is deleted, but fewer than %d replicas have recorded that, so repeat the delete: %v", tombstoneQuorum, failures)
@@ -113,36 +123,99 @@ func (m *Manager) callPersistTombstones(ctx context.Context, address string, req
 func (m *Manager) persistTombstones(ctx context.Context, request *protocol.DeleteRequest) (*protocol.Empty, error) {
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
-	for _, file := range request.Files {
-		if err := m.persistTombstone(ctx, file); err != nil {
-			// With this code, the caller does not count this server as unresponsive.
-			return nil, rpc.Errorf(rpc.Misdirected, "%v", err)
-		}
+	if err := m.persistDeletes(ctx, request.Files); err != nil {
+		// With this code, the caller does not count this server as unresponsive.
+		return nil, rpc.Errorf(rpc.Misdirected, "%v", err)
 	}
 	return new(protocol.Empty), nil
 }
 
-func (m *Manager) persistTombstone(ctx context.Context, file uint64) error {
-	volume, key := protocol.UnpackFile(file)
-	r, err := m.Resolve(ctx, volume)
-	if errors.Is(err, ErrDropped) {
-		return m.persistDrop(ctx, volume)
-	} else if err != nil {
-		return err
+// replicaKeys are keys of one replica.
+type replicaKeys struct {
+	*Replica
+	keys []uint32
+}
+
+func (m *Manager) persistDeletes(ctx context.Context, files []uint64) error {
+	keysByVolume := map[uint32][]uint32{}
+	for _, file := range files {
+		volume, key := protocol.UnpackFile(file)
+		keysByVolume[volume] = append(keysByVolume[volume], key)
 	}
-	// The caller may follow a diverged history, in which the key is that of another file.
-	if !r.isDeletedNow(ctx, key) {
-		return fmt.Errorf("the metadata nodes have not confirmed the delete of key %d of volume %d", key, volume)
+	var deletes []replicaKeys
+	for _, volume := range slices.Sorted(maps.Keys(keysByVolume)) {
+		r, err := m.Resolve(ctx, volume)
+		if errors.Is(err, ErrDropped) {
+			err = m.persistDrop(ctx, volume)
+		} else if err == nil {
+			deletes = append(deletes, replicaKeys{r, keysByVolume[volume]})
+		}
+		if err != nil {
+			return err
+		}
 	}
-	r.disk.catalog.AddTombstones(volume, []uint32{key}) // A concurrent markDeleted may not have done so yet.
-	if err := r.disk.tombstoneSyncs.waitForSync(ctx); vfs.ClassifyError(err) != vfs.ClassNoSpace {
-		return err
+	// The caller may follow a diverged history, in which a key is that of another file.
+	m.lookUpDeletes(ctx, deletes)
+	for _, part := range deletes {
+		for _, key := range part.keys {
+			if !part.IsDeleted(key) {
+				return fmt.Errorf("the metadata nodes have not confirmed the delete of key %d of volume %d", key, part.volumeID)
+			}
+		}
+		part.disk.catalog.AddTombstones(part.volumeID, part.keys) // A concurrent markDeleted may not have done so yet.
 	}
-	// A rebuild also reads the tombstones of the store.
-	_, err = async.Await(ctx, func(done func(struct{}, error)) {
-		r.disk.Tasks().Go(func() { done(struct{}{}, r.store.PersistDelete(key)) })
-	})
-	return err
+	return syncDeletes(ctx, deletes)
+}
+
+// lookUpDeletes applies one lookup of all keys that are not known to be deleted. A failure leaves them so.
+func (m *Manager) lookUpDeletes(ctx context.Context, deletes []replicaKeys) {
+	var files []uint64
+	unknownKeys := make([][]uint32, len(deletes))
+	for index, part := range deletes {
+		unknownKeys[index] = slices.DeleteFunc(slices.Clone(part.keys), part.IsDeleted)
+		for _, key := range unknownKeys[index] {
+			files = append(files, part.packFile(key))
+		}
+	}
+	if len(files) == 0 {
+		return
+	}
+	records, err := m.session.LookupFiles(ctx, files)
+	if err != nil || len(records) != len(files) {
+		return
+	}
+	for index, keys := range unknownKeys {
+		deletes[index].applyRecords(ctx, keys, records[:len(keys)])
+		records = records[len(keys):]
+	}
+}
+
+// syncDeletes makes the tombstones durable that the catalogs have for deletes.
+func syncDeletes(ctx context.Context, deletes []replicaKeys) error {
+	results := map[*disk]error{}
+	var writes errgroup.Group
+	for _, part := range deletes {
+		err, isSynced := results[part.disk]
+		if !isSynced {
+			err = part.disk.tombstoneSyncs.waitForSync(ctx)
+			results[part.disk] = err
+		}
+		if err == nil {
+			continue
+		} else if vfs.ClassifyError(err) != vfs.ClassNoSpace {
+			return err
+		}
+		// A rebuild also reads the tombstones of the store.
+		for _, key := range part.keys {
+			writes.Go(func() error {
+				_, err := async.Await(ctx, func(done func(struct{}, error)) {
+					part.disk.Tasks().Go(func() { done(struct{}{}, part.store.PersistDelete(key)) })
+				})
+				return err
+			})
+		}
+	}
+	return writes.Wait()
 }
 
 func (m *Manager) persistDrop(ctx context.Context, volume uint32) error {

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/session"
+)
+
+// maxTombstoneCallCount bounds the calls in progress to one tombstoneTarget. Further deletes share
+// the next call, so a backlog of deletes does not become three times as many calls and lookups.
+const maxTombstoneCallCount = 2
+
+// tombstoneTarget includes the disk, so that a slow one delays no delete of the server's other disks.
+type tombstoneTarget struct {
+	address string
+	disk    uint64
+}
+
+type pendingTombstone struct {
+	file    uint64
+	results chan<- error // Has room for the result.
+}
+
+// startPersistTombstone does not block.
+func (m *Manager) startPersistTombstone(address string, pending pendingTombstone) {
+	volume, _ := protocol.UnpackFile(pending.file)
+	if r := m.Get(volume); r != nil {
+		for _, member := range r.Volume().Replicas {
+			if member.Location.GetAddress() == address {
+				m.queueTombstone(&r.disk.tombstoneSyncs, tombstoneTarget{address, member.Disk}, pending)
+				return
+			}
+		}
+	}
+	go m.sendTombstones(address, []pendingTombstone{pending})
+}
+
+func (m *Manager) queueTombstone(syncs *syncQueue, target tombstoneTarget, pending pendingTombstone) {
+	queue, found := syncs.calls.Load(target)
+	if !found {
+		queue, _ = syncs.calls.LoadOrStore(target, &async.Coalescer[[]pendingTombstone]{
+			MaxInFlight: maxTombstoneCallCount,
+			Process:     func(batch *[]pendingTombstone) { m.sendTombstones(target.address, *batch) },
+		})
+	}
+	queue.(*async.Coalescer[[]pendingTombstone]).Join(func(batch *[]pendingTombstone) { *batch = append(*batch, pending) })
+}
+
+// sendTombstones repeats a refused batch for each of its files, since the refusal may concern only one.
+func (m *Manager) sendTombstones(address string, batch []pendingTombstone) {
+	ctx, cancel := context.WithTimeout(m.ctx, session.RequestTimeout)
+	defer cancel()
+	request := &protocol.DeleteRequest{Files: make([]uint64, len(batch))}
+	for index, pending := range batch {
+		request.Files[index] = pending.file
+	}
+	err := m.callPersistTombstones(ctx, address, request)
+	isRepeated := rpc.CodeOf(err) == rpc.Misdirected && len(batch) > 1 && ctx.Err() == nil
+	for _, pending := range batch {
+		if isRepeated {
+			go m.sendTombstones(address, []pendingTombstone{pending})
+		} else {
+			pending.results <- err
+		}
+	}
+}

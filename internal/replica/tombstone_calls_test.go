@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/session"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+// sendTombstoneBacklog starts the tombstones of the files below fileCount at a peer that answers only afterwards.
+func sendTombstoneBacklog(t *testing.T, fileCount, refusedFile uint64) (callCount int, failedFiles []uint64) {
+	var calls atomic.Int32
+	started := make(chan struct{})
+	procedures := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil })
+	protocol.PersistTombstones.Handle(procedures, func(_ context.Context, request *protocol.DeleteRequest) (*protocol.Empty, error) {
+		calls.Add(1)
+		<-started
+		if slices.Contains(request.Files, refusedFile) {
+			return nil, rpc.Errorf(rpc.Misdirected, "this server has no replica")
+		}
+		return new(protocol.Empty), nil
+	})
+	peer, pool := httptest.NewServer(procedures), rpc.NewPool(rpc.Dialer{})
+	defer peer.Close()
+	defer pool.Close()
+	m := &Manager{
+		ctx: t.Context(), config: Config{Peers: pool, Version: new(version.Active)},
+		session: session.New(session.Config{Location: new(protocol.Location), Peers: pool, Metrics: prometheus.NewRegistry()}),
+	}
+	syncs, results := new(syncQueue), make([]chan error, fileCount)
+	for file := range fileCount {
+		results[file] = make(chan error, 1)
+		m.queueTombstone(syncs, tombstoneTarget{address: peer.Listener.Addr().String()}, pendingTombstone{file, results[file]})
+	}
+	close(started)
+	for file := range fileCount {
+		if <-results[file] != nil {
+			failedFiles = append(failedFiles, file)
+		}
+	}
+	return int(calls.Load()), failedFiles
+}
+
+func TestBacklogOfDeletesSharesOneCall(t *testing.T) {
+	callCount, failedFiles := sendTombstoneBacklog(t, 100, 100)
+	require.Empty(t, failedFiles)
+	require.LessOrEqual(t, callCount, maxTombstoneCallCount+1)
+}
+
+func TestRefusedTombstoneFailsNoOtherDelete(t *testing.T) {
+	_, failedFiles := sendTombstoneBacklog(t, 100, 50)
+	require.Equal(t, []uint64{50}, failedFiles)
+}
