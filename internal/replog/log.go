@@ -7,6 +7,7 @@ package replog
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -142,8 +143,17 @@ func (l *Log) Propose(ctx context.Context, proposal Proposal) (Result, error) {
 	return async.Await(ctx, func(done func(Result, error)) { l.StartProposal(proposal, done) })
 }
 
-// Read is the blocking form of StartRead.
-func (l *Log) Read(ctx context.Context) (*ReadRound, error) { return async.Await(ctx, l.StartRead) }
+// Read is the blocking form of StartRead. It ends after RequestTimeout even while the log's
+// goroutine is busy, as with a backlog of commands or the installation of a snapshot.
+func (l *Log) Read(parent context.Context) (*ReadRound, error) {
+	ctx, cancel := context.WithTimeout(parent, RequestTimeout)
+	defer cancel()
+	round, err := async.Await(ctx, l.StartRead)
+	if errors.Is(err, context.DeadlineExceeded) && parent.Err() == nil {
+		return nil, ErrUnavailable
+	}
+	return round, err
+}
 
 // WaitApplied returns once all slots up to index are applied, or with ErrUnavailable after
 // RequestTimeout.
