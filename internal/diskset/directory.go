@@ -39,7 +39,7 @@ const (
 var (
 	errNotInitialized = errors.New("the directory is empty, and the metadata nodes have not yet said where it was mounted")
 	errDuplicate      = errors.New("are copies of one disk")
-	errOpenTimeout    = errors.New("the disk is still being opened")
+	errOpenTimeout    = errors.New(protocol.DiskOpeningReason)
 	errRefused        = errors.New("the metadata nodes have refused the disk")
 )
 

@@ -45,12 +45,16 @@ func (p *Planner) getReplacementDelay(d *disk) time.Duration {
 		return 0 // A new server has its address.
 	}
 	directories := p.state.LastHeartbeat(d.server.ID).GetDisks()
-	if !slices.ContainsFunc(directories, func(status *protocol.DiskStatus) bool { return status.Disk == d.ID && status.Path != "" }) {
+	index := slices.IndexFunc(directories, func(status *protocol.DiskStatus) bool { return status.Disk == d.ID && status.Path != "" })
+	if index < 0 {
 		// The disk was wiped, or removed from the configuration.
 		if p.state.ClusterVersion() > version.Cluster1 {
 			return min(failedDiskDelay, p.config.RepairGracePeriod) // It may be moving to another server.
 		}
 		return 0
+	}
+	if status := directories[index]; status.Reason == protocol.DiskOpeningReason || status.Health != metadata.DiskFailed {
+		return p.config.RepairGracePeriod // It is being opened, or is open and awaits its registration.
 	}
 	failedCount := 0
 	for _, status := range directories {

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestDiskThatOpensLateKeepsItsReplicas(t *testing.T) {
@@ -30,9 +29,7 @@ func TestDiskThatOpensLateKeepsItsReplicas(t *testing.T) {
 		c.startReady(servers[0].address, disks...)
 		require.Empty(c.t, c.getStatus().Moves)
 		hasMoves := pollUntil(time.Minute, func() bool { return len(c.getStatus().Moves) > 0 })
-		knownbug.ExpectFailure(c.t, "A disk that opens 20 s after another counts as failed meanwhile", func(t require.TestingT) {
-			require.False(t, hasMoves, "replicas are moved off a disk that has returned no error")
-		})
+		require.False(c.t, hasMoves, "replicas are moved off a disk that has returned no error")
 	})
 }
 
