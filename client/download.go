@@ -131,6 +131,11 @@ func (c *Client) getInline(stream *rangeReader) (*File, error) {
 		})
 	default:
 		stream.end, stream.etag, stream.size = end, file.ETag, file.Size
+		// A request that waited for the first Read would get 404 after a delete.
+		err = c.callOverHTTP(stream.ctx, stream.id, func(replica *rpc.Client) (err error) {
+			_, err = stream.open(replica)
+			return err
+		})
 	}
 	return file, err
 }

@@ -163,13 +163,20 @@ func (r *rangeReader) request(c *connection, timeout time.Duration) (FileInfo, e
 }
 
 func (r *rangeReader) exchange(c *connection) (*http.Response, error) {
+	if r.isWholeFile() {
+		return exchangeGet(c, r.id, "")
+	}
+	return exchangeGet(c, r.id, "bytes="+strconv.FormatInt(r.offset, 10)+"-"+strconv.FormatInt(r.end-1, 10))
+}
+
+// exchangeGet sends no Range header if rangeHeader is empty.
+func exchangeGet(c *connection, id fileid.ID, rangeHeader string) (*http.Response, error) {
 	request := make([]byte, 0, 160)
-	request = append(append(append(request, "GET /"...), r.id.String()...), " HTTP/1.1\r\nHost: "...)
+	request = append(append(append(request, "GET /"...), id.String()...), " HTTP/1.1\r\nHost: "...)
 	request = append(request, c.replica.Address()...)
 	request = append(append(request, "\r\n"+rpc.ClusterHeader+": "...), c.replica.ClusterID()...)
-	if !r.isWholeFile() {
-		request = strconv.AppendInt(append(request, "\r\nRange: bytes="...), r.offset, 10)
-		request = strconv.AppendInt(append(request, '-'), r.end-1, 10)
+	if rangeHeader != "" {
+		request = append(append(request, "\r\nRange: "...), rangeHeader...)
 	}
 	if _, err := c.stream.Write(append(request, "\r\n\r\n"...)); err != nil {
 		return nil, err

@@ -45,3 +45,8 @@ type File interface {
 	WriteRange(ctx context.Context, writer io.Writer, offset, length int64) error
 	Close()
 }
+
+// MultiRangeFile is a File that must learn of a request for several ranges before the first is read.
+type MultiRangeFile interface {
+	OpenRanges(ctx context.Context, rangeHeader string) error
+}

@@ -7,6 +7,7 @@ import (
 	"mime"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -70,6 +71,11 @@ func (h *Handler) serveRead(w http.ResponseWriter, r fileRequest) (int64, error)
 		}
 	} else {
 		normalizeRangeHeader(r.Header, info.Size)
+		if multiRange, isMultiRange := file.(MultiRangeFile); isMultiRange && r.Method == http.MethodGet && strings.Contains(r.Header.Get("Range"), ",") {
+			if reply.err = multiRange.OpenRanges(ctx, r.Header.Get("Range")); reply.err != nil {
+				return reply.finish()
+			}
+		}
 		seeker := &fileSeeker{reply: reply}
 		http.ServeContent(reply, r.Request, "", time.Unix(info.ModifiedAt, 0), seeker)
 		seeker.close()

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"mime/multipart"
 	"net/http"
 
 	"github.com/mosaic-lens/smalti/client"
@@ -31,6 +33,9 @@ type remoteFile struct {
 	// window is the part of buffer that has the bytes before sourceOffset.
 	window []byte
 	buffer *bufferpool.Buffer // nil until the first read.
+	// parts, unless nil, has the remaining ranges of OpenRanges. closeParts is set with it.
+	parts      *multipart.Reader
+	closeParts func()
 }
 
 // OpenFile implements blobapi.Backend.
@@ -65,8 +70,41 @@ func (f *remoteFile) reserveSourceMemory() error {
 	return err
 }
 
-func (f *remoteFile) openRange(ctx context.Context, offset, length int64) error {
+// OpenRanges implements blobapi.MultiRangeFile.
+func (f *remoteFile) OpenRanges(ctx context.Context, rangeHeader string) (err error) {
+	f.closeSource()
+	f.window, f.sourceStart, f.sourceOffset, f.sourceEnd = nil, 0, 0, 0
+	f.parts, f.closeParts, err = f.server.client.OpenRanges(ctx, f.info.ID, f.info.ETag, rangeHeader)
+	return err
+}
+
+// selectPart reports whether the next byte of parts is that at offset, and if so makes its part the source.
+func (f *remoteFile) selectPart(offset int64) bool {
+	if f.sourceOffset < f.sourceEnd {
+		return offset == f.sourceOffset
+	}
+	part, err := f.parts.NextRawPart()
+	if err != nil {
+		return false
+	}
+	var first, last int64
+	if _, err := fmt.Sscanf(part.Header.Get("Content-Range"), "bytes %d-%d", &first, &last); err != nil || first != offset {
+		return false
+	}
+	f.source, f.sourceStart, f.sourceOffset, f.sourceEnd = io.NopCloser(part), first, first, last+1
+	return true
+}
+
+func (f *remoteFile) closeSource() {
 	_ = f.source.Close() // Closing a range does not fail.
+	if f.parts != nil {
+		f.closeParts()
+		f.parts = nil
+	}
+}
+
+func (f *remoteFile) openRange(ctx context.Context, offset, length int64) error {
+	f.closeSource()
 	file, err := f.server.client.GetRange(ctx, f.info.ID, offset, length)
 	if err != nil {
 		return err
@@ -83,6 +121,12 @@ func (f *remoteFile) openRange(ctx context.Context, offset, length int64) error 
 func (f *remoteFile) GetInfo() blobapi.FileInfo { return convertInfo(&f.info) }
 
 func (f *remoteFile) Next(ctx context.Context, offset, length int64) ([]byte, error) {
+	if f.parts != nil && (!f.selectPart(offset) || f.readSource(length) != nil) {
+		// The server has failed, so the remaining ranges are requested one by one.
+		if err := f.openRange(ctx, offset, length); err != nil {
+			return nil, err
+		}
+	}
 	if offset < f.sourceOffset-int64(len(f.window)) || offset >= f.sourceOffset {
 		if err := f.fillWindow(ctx, offset, length); err != nil {
 			return nil, err
@@ -103,6 +147,11 @@ func (f *remoteFile) fillWindow(ctx context.Context, offset, length int64) (err 
 	if err != nil {
 		return err
 	}
+	return f.readSource(largeBufferSize)
+}
+
+// readSource replaces the window by up to maxLength bytes from sourceOffset.
+func (f *remoteFile) readSource(maxLength int64) error {
 	if f.buffer == nil {
 		size := int64(smallBufferSize)
 		if f.server.readBuffers.HasRoom(bufferpool.ShareOptional) {
@@ -110,18 +159,24 @@ func (f *remoteFile) fillWindow(ctx context.Context, offset, length int64) (err 
 		}
 		f.buffer = f.server.readBuffers.Get(int(min(size, f.info.Size)))
 	}
-	free := f.buffer.Bytes[:min(int64(len(f.buffer.Bytes)), f.sourceEnd-offset)]
+	free := f.buffer.Bytes[:min(int64(len(f.buffer.Bytes)), f.sourceEnd-f.sourceOffset, maxLength)]
 	count, err := io.ReadFull(f.source, free)
-	f.window, f.sourceOffset = free[:count], offset+int64(count)
+	f.window, f.sourceOffset = free[:count], f.sourceOffset+int64(count)
 	return err
 }
 
 func (f *remoteFile) WriteRange(ctx context.Context, writer io.Writer, offset, length int64) error {
+	// A further request after the first bytes were sent would get 404 after a delete.
+	if offset+length > f.sourceEnd {
+		if err := f.openRange(ctx, offset, length); err != nil {
+			return err
+		}
+	}
 	return blobapi.CopyRange(ctx, writer, f.Next, offset, length)
 }
 
 func (f *remoteFile) Close() {
-	_ = f.source.Close() // Closing a range does not fail.
+	f.closeSource()
 	f.buffer.Release()
 	f.server.readBuffers.Unreserve(f.reservedBytes)
 }

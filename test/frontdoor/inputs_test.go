@@ -28,6 +28,7 @@ func TestRequests(t *testing.T) {
 	d.runOnBothRoutes(t, "detected types", testDetectedTypes)
 	d.runOnBothRoutes(t, "short ids", testIDWithoutLeadingZeros)
 	d.runOnBothRoutes(t, "ranges", testRanges)
+	d.runOnBothRoutes(t, "ranges outlast a delete", testRangesOutlastADelete)
 	d.runOnBothRoutes(t, "error codes", testErrorCodes)
 	d.runOnBothRoutes(t, "early replies", testEarlyReplies)
 	d.runOnBothRoutes(t, "conditional delete", testConditionalDelete)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/test/cluster"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestOpenedFileOutlastsItsDelete(t *testing.T) {
@@ -25,5 +24,5 @@ func TestOpenedFileOutlastsItsDelete(t *testing.T) {
 	defer file.Close()
 	require.NoError(t, store.Delete(t.Context(), info.ID))
 	_, err = io.ReadAll(file)
-	knownbug.ExpectFailure(t, "A delete can end a download early", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
