@@ -57,6 +57,7 @@ func (r *Replica) updateOpenFile(key uint32, change func(openFile) openFile) {
 		return
 	}
 	if file.isTombstoneQueued {
+		r.store.ReleaseFile(key)
 		r.store.StartDelete([]uint32{key})
 	}
 	if r.isClosed.Load() {
@@ -81,6 +82,16 @@ func (r *Replica) DeferOpenFiles(keys []uint32) []uint32 {
 			return file
 		})
 		return isOpen
+	})
+}
+
+// retainIfOpen precedes a tombstone of key that cannot be deferred.
+func (r *Replica) retainIfOpen(key uint32) {
+	r.updateOpenFile(key, func(file openFile) openFile {
+		if file.isTombstoneQueued = file.openCount > 0; file.isTombstoneQueued {
+			r.store.RetainFile(key)
+		}
+		return file
 	})
 }
 

@@ -72,7 +72,7 @@ func (r *ReplicaStore) CompactDownTo(ctx context.Context, throttle Throttle, max
 		c = &compaction{replica: r, throttle: throttle}
 		err = c.run(ctx)
 	}
-	if errors.Is(err, ErrNoSpace) || errors.Is(err, ErrUnreadable) {
+	if errors.Is(err, ErrNoSpace) || errors.Is(err, ErrUnreadable) || errors.Is(err, errRetained) {
 		// Holes need no new file, which a full XFS refuses, and no measurement, which misses a quota.
 		err = errors.Join(err, r.punchAllGarbage())
 	}
@@ -207,8 +207,11 @@ func (c *compaction) isOld(at location) bool { return at != 0 && at.segment() < 
 // listOldFiles returns the files that may depend on an old segment, in log order, and the tombstones to keep.
 func (c *compaction) listOldFiles() (files []keyedEntry, tombstones []uint32, err error) {
 	keepsTombstones := !c.replica.releasesTombstones.Load()
+	var retentionErr error
 	err = c.replica.scanAllEntries(func(key uint32, e entry) {
-		if e.state == stateDeleted {
+		if c.replica.findRetainedFile(key, e) != nil {
+			retentionErr = errRetained
+		} else if e.state == stateDeleted {
 			if keepsTombstones {
 				tombstones = append(tombstones, key)
 			}
@@ -217,7 +220,7 @@ func (c *compaction) listOldFiles() (files []keyedEntry, tombstones []uint32, er
 		}
 	})
 	slices.SortFunc(files, func(a, b keyedEntry) int { return cmp.Compare(a.location, b.location) })
-	return files, tombstones, err
+	return files, tombstones, cmp.Or(err, retentionErr)
 }
 
 // moveWhatFits tries to move at least one file that is not known to be unreadable, or fails. It stops when the

@@ -1,9 +1,19 @@
 package storage
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+// ErrNoRecord is the result of PersistDelete for a key that has no durable tombstone, and no file that a recovery could restore.
+var ErrNoRecord = errors.New("the disk has neither the file nor space for its tombstone")
+
+// headerTombstoneID is the upload id of a tombstone record that deletes the key in its header.
+const headerTombstoneID = 1
 
 // PersistDelete is Delete for a full disk: it makes the tombstone of key durable within the blocks that are allocated.
-// It fails with ErrNoSpace only if the index cannot take a checkpoint, and key has neither a block entry nor a record to overwrite.
+// It fails with ErrNoRecord if the index cannot take a checkpoint, and key has neither a block entry nor a record to overwrite.
 func (r *ReplicaStore) PersistDelete(key uint32) error {
 	if err := r.Delete([]uint32{key}); err != nil {
 		return err
@@ -33,7 +43,13 @@ func (r *ReplicaStore) overwriteWithTombstone(key uint32) error {
 	if err != nil {
 		return err
 	}
+	if e.state == stateDeleted && e.recordLength == 0 && r.checkFullyScanned() == nil && r.disk.CheckJournalsReplayed() == nil {
+		return ErrNoRecord
+	}
 	h, payload := encodeTombstones([]uint32{key})
+	if int(e.recordLength) < h.recordLength() && r.disk.options.ClusterVersion.Get() >= version.Cluster3 {
+		h, payload[0] = encodeHeader(&headerFields{kind: kindTombstones, key: key, uploadID: headerTombstoneID}), nil
+	}
 	if e.state != stateDeleted || int(e.recordLength) < h.recordLength() || r.disk.journal.mayHaveEntries() {
 		return ErrNoSpace
 	}
@@ -41,6 +57,7 @@ func (r *ReplicaStore) overwriteWithTombstone(key uint32) error {
 	if err != nil {
 		return err
 	}
+	r.saveRetainedHeader(key, e)
 	h.bind(r.salt, e.location)
 	if err := s.records.writeAt(e.location.offset(), h, payload[0]); err != nil {
 		return err

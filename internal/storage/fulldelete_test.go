@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestDeleteIsDurableOnAFullDisk(t *testing.T) {
@@ -34,13 +34,13 @@ func TestDeleteIsDurableOnAFullDisk(t *testing.T) {
 	}
 }
 
-// A replica that gets an error from PersistDelete does not count toward the 202 of the delete.
 func TestDeleteWithNoRecordToOverwriteIsDurableOnAFullDisk(t *testing.T) {
 	const fileCount, oneByteKey, unusedKey = 200, 200, 201
 	for _, key := range []uint32{oneByteKey, unusedKey} {
 		synctest.Test(t, func(t *testing.T) {
 			memory := vfs.NewMemory(1)
 			r := openReplica(t, memory)
+			r.disk.options.ClusterVersion.Raise(version.Cluster3)
 			storeFiles(t, r, fileCount, 100)
 			mustStore(t, r, oneByteKey, 1)
 			time.Sleep(3 * journalPeriod) // The journal is removed.
@@ -48,7 +48,40 @@ func TestDeleteWithNoRecordToOverwriteIsDurableOnAFullDisk(t *testing.T) {
 			require.NoError(t, r.PersistDelete(0))
 			err := r.PersistDelete(key)
 			requireReadError(t, r, key, ErrDeleted)
-			knownbug.ExpectFailure(t, "A delete can get 503 on two completely full disks", func(t require.TestingT) { require.NotErrorIs(t, err, ErrNoSpace) })
+			recovered := openReplica(t, crashClone(memory, vfs.DropUnsynced))
+			if key == unusedKey {
+				require.ErrorIs(t, err, ErrNoRecord)
+				requireReadError(t, recovered, key, ErrNotFound)
+			} else {
+				require.NoError(t, err)
+				requireReadError(t, recovered, key, ErrDeleted)
+			}
+		})
+	}
+}
+
+func TestRetainedFileOutlastsItsDurableTombstone(t *testing.T) {
+	for _, size := range []int{100 << 10, MaxAppendSize + 100} {
+		synctest.Test(t, func(t *testing.T) {
+			const key = 200
+			memory := vfs.NewMemory(1)
+			r := openReplica(t, memory)
+			storeFiles(t, r, key, 100)
+			content := mustStore(t, r, key, size)
+			time.Sleep(3 * journalPeriod) // The journal is removed.
+			memory.SetCapacity(0)
+			r.RetainFile(key)
+			require.NoError(t, r.PersistDelete(key))
+			requireReadError(t, openReplica(t, crashClone(memory, vfs.DropUnsynced)), key, ErrDeleted)
+			for _, capacity := range []int64{0, 1 << 30} {
+				memory.SetCapacity(capacity)
+				require.Error(t, r.Compact(t.Context(), nil))
+				require.NoError(t, checkFile(r, key, content))
+			}
+			r.ReleaseFile(key)
+			requireReadError(t, r, key, ErrDeleted)
+			require.NoError(t, r.Compact(t.Context(), nil))
+			require.Less(t, r.GetStats().SizeBytes, int64(size))
 		})
 	}
 }

@@ -109,6 +109,8 @@ func (r *ReplicaStore) visitRecord(rec *record, visit logVisitor, skip func(byte
 		return false, nil
 	case h.kind().isFile():
 		return true, visit(rec.location, h.key(), r.disk.makeStoredEntry(h, rec.location))
+	case h.uploadID() == headerTombstoneID:
+		return true, visit(rec.location, h.key(), entry{state: stateDeleted})
 	}
 	for ; len(payload) >= keySize && err == nil; payload = payload[keySize:] {
 		err = visit(rec.location, binary.LittleEndian.Uint32(payload)&MaxKey, entry{state: stateDeleted})

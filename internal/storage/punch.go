@@ -39,7 +39,7 @@ func (r *ReplicaStore) punchAllGarbage() error {
 	}
 	var files, deletedFiles []keyedEntry
 	err := r.scanAllEntries(func(key uint32, e entry) {
-		if e.state == stateStored {
+		if e.state == stateStored || r.findRetainedFile(key, e) != nil {
 			files = append(files, keyedEntry{key, e})
 		} else if e.state == stateDeleted && e.chunkPageCount > 0 {
 			deletedFiles = append(deletedFiles, keyedEntry{key, e})

@@ -68,6 +68,9 @@ func (r *ReplicaStore) readPayload(rec *record, offset int, output []byte) error
 
 // readFileRecord reads the file record of key at the location in e.
 func (r *ReplicaStore) readFileRecord(key uint32, e entry, prefetchLength int) (record, error) {
+	if retained := r.findRetainedFile(key, e); retained != nil && retained.header != nil {
+		return *retained, nil
+	}
 	s, err := r.findSegment(e.location)
 	if err != nil {
 		return record{}, err
@@ -153,7 +156,7 @@ func (r *ReplicaStore) openRecord(key uint32, wholeLength int) (record, error) {
 	var readErr error
 	for {
 		e, err := r.findEntry(key)
-		if err == nil {
+		if err == nil && r.findRetainedFile(key, e) == nil {
 			err = e.checkStored()
 		}
 		if err != nil {

@@ -30,6 +30,7 @@ type ReplicaStore struct {
 	isAppendingSegment atomic.Bool
 	releasesTombstones atomic.Bool
 	freeKeys           atomic.Pointer[freeKeys]
+	retainedFiles      sync.Map // From key to *record; see retention.go.
 
 	mutex  sync.RWMutex
 	closed bool
