@@ -10,8 +10,8 @@
 | A disk that was filled after a power loss did not open | The journal's writes found no space | The journal is retained until they do |
 | A full disk could not record that another was hung | `directories.json` was replaced by a new file | It is overwritten in place |
 
-**Also examined.** While a full disk has unindexed uploads in a volume, it still cannot record the delete of an id that it never stored, or of an unindexed file of under 4 bytes.
+**Also examined.** Ids that a full disk never stored, and unindexed files of under 4 bytes, needed [a later fix](bug-delete-without-a-record-on-full-disks.md).
 
 **Tests.** `TestDeleteIsDurableOnAFullDisk`, `TestFullCatalogIsNotTakenForAnOlderBackup`, `TestEmptyPartIsPlacedOnFullDisks`, `TestFullDiskOpensWithAJournal` and `TestFullDiskRecordsThatAnotherIsHung`.
 
-**Cost.** On a full disk, each delete syncs an index, and ends the downloads of its file.
+**Cost.** On a full disk, each delete syncs an index. At first it also [ended the downloads](bug-delete-ends-later-requests.md) of its file.

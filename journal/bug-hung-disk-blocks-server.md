@@ -15,4 +15,4 @@ in `directories.json` which one is hung.
 
 **Tests.** `internal/diskset/hang_test.go` and `TestServerStopsWhileAWorkerHangsOnItsDisk`.
 
-**Cost.** A disk that needs 20 s longer to open than another counts as failed meanwhile, so moves of its replicas may start.
+**Cost.** A disk that needs 20 s longer to open than another is out of service meanwhile. At first [its replicas were moved](bug-late-disk-loses-replicas.md).

@@ -10,7 +10,7 @@ and the two other replicas reported first, the move removed the source with `Kee
 **Fix.** A move waits up to 5 s for an available source to clear the flag. The controller now tracks the age of a sealed volume during a move;
 without that, the wait for a source that does have uncommitted files would not end. The conditions of a drop are unchanged.
 
-**Still open.** A source that is unavailable, or takes over 5 s, sets `KeepsUncommitted` as before, and nothing clears it.
+A source that is unavailable, or takes over 5 s, sets `KeepsUncommitted` as before. [A later fix](bug-empty-volume-never-dropped.md) drops those volumes.
 
 **Tests.** `TestMoveWaitsForTheSourceToReportAfterTheSeal` and `TestSealedVolumeAgesDuringAMove`.
 

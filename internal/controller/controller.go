@@ -86,6 +86,7 @@ type Controller struct {
 	roundCount     int
 	ages           ageTracker
 	drops          dropChecks
+	retired        *retiredChecks
 	settings       metadata.Settings
 	evacuatedDisks map[uint64]uint32
 }
@@ -105,10 +106,12 @@ func New(config Config, state *metadata.State, log Log, isReachable func(server 
 		config: config, state: state, log: log, logger: environment.Logger,
 		health: newHealthTracker(isReachable, config.Policy.RepairGracePeriod),
 		queue:  newQueue(), sweep: newSweep(state), lag: lagTracker{state: state}, ages: make(ageTracker), stalls: newStallTracker(),
+		retired: newRetiredChecks(environment.Peers),
 	}
 	c.metrics = newMetrics(environment.Metrics, c)
 	c.observeState()
 	c.registerProcedures(environment.RPC)
+	protocol.ReportSyncedTombstones.Handle(environment.RPC, c.drops.recordReports)
 	return c, nil
 }
 
@@ -277,6 +280,7 @@ func (c *Controller) planVolumes(ctx context.Context, planner *scheduler.Planner
 			byAvailableCount[count] = append(byAvailableCount[count], status)
 		} else {
 			delete(c.ages, id)
+			delete(c.retired.emptyTimes, id)
 			c.stalls.recordCopies(id, nil)
 		}
 	}
@@ -286,6 +290,7 @@ func (c *Controller) planVolumes(ctx context.Context, planner *scheduler.Planner
 			// Before the plan, because progress or the return of a source restarts the stall time.
 			c.stalls.recordCopies(status.ID, planner.ListPendingCopies(status))
 			ages.Stalls, ages.AccountedReports = c.stalls.getStalls(status.ID), c.stalls.getAccountedReports(status.ID)
+			status.Volume = c.excludeRetiredReplicas(ctx, status, now)
 			plan := planner.PlanVolume(status, ages)
 			plan.Changes = c.withholdUnsyncedDrop(ctx, status, plan.Changes, now)
 			changes, complete = append(changes, plan.Changes...), append(complete, plan.CompleteReplicas...)

@@ -21,8 +21,9 @@ const (
 	maxDropCallCount = 768
 )
 
-// dropChecks belongs to Run's goroutine, except for its atomic values.
 type dropChecks struct {
+	// mutex guards byVolume, its values and pruneTime.
+	mutex     sync.Mutex
 	byVolume  map[uint32]*dropCheck
 	pruneTime time.Time
 	callCount atomic.Int32
@@ -30,9 +31,30 @@ type dropChecks struct {
 }
 
 type dropCheck struct {
-	epoch       uint64
-	deadline    time.Time
-	syncedCount atomic.Int32
+	epoch    uint64
+	deadline time.Time
+	synced   map[uint32]bool // By replica.
+}
+
+// recordReports takes the results that servers send by themselves, in case this node cannot call them.
+func (d *dropChecks) recordReports(_ context.Context, request *protocol.VolumeReplicas) (*protocol.Empty, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, name := range request.Replicas {
+		if check := d.byVolume[name.Volume]; check != nil {
+			check.synced[name.Replica] = true
+		}
+	}
+	return new(protocol.Empty), nil
+}
+
+func (c *Controller) countSyncedReplicas(check *dropCheck, volume *metadata.Volume) (replicaCount int) {
+	for _, replica := range volume.Replicas {
+		if check.synced[replica.ID] || c.isDecommissioned(replica) {
+			replicaCount++
+		}
+	}
+	return replicaCount
 }
 
 // withholdUnsyncedDrop returns changes, or nil if they drop a volume whose tombstones are not known to be synced. It does not block.
@@ -41,12 +63,14 @@ func (c *Controller) withholdUnsyncedDrop(ctx context.Context, status metadata.V
 	if c.config.PersistAllTombstones == nil || status.CommittedCount == 0 || !slices.ContainsFunc(changes, isDrop) {
 		return changes
 	}
+	c.drops.mutex.Lock()
+	defer c.drops.mutex.Unlock()
 	if now.After(c.drops.pruneTime) {
 		c.drops.pruneTime = now
 		maps.DeleteFunc(c.drops.byVolume, func(_ uint32, check *dropCheck) bool { return now.Sub(check.deadline) > time.Minute })
 	}
 	check := c.drops.byVolume[status.ID]
-	if check != nil && check.epoch == status.Epoch && check.syncedCount.Load() >= dropQuorum {
+	if check != nil && check.epoch == status.Epoch && c.countSyncedReplicas(check, status.Volume) >= dropQuorum {
 		return changes
 	}
 	if (check == nil || now.After(check.deadline)) && c.drops.callCount.Load() < maxDropCallCount {
@@ -60,11 +84,14 @@ func (c *Controller) startDropCheck(ctx context.Context, volume *metadata.Volume
 	if c.drops.byVolume == nil {
 		c.drops.byVolume = map[uint32]*dropCheck{}
 	}
-	check := &dropCheck{epoch: volume.Epoch, deadline: now.Add(dropCheckTimeout)}
-	c.drops.byVolume[volume.ID] = check
+	check := c.drops.byVolume[volume.ID]
+	if check == nil || check.epoch != volume.Epoch {
+		check = &dropCheck{epoch: volume.Epoch, synced: map[uint32]bool{}}
+		c.drops.byVolume[volume.ID] = check
+	}
+	check.deadline = now.Add(dropCheckTimeout)
 	for _, replica := range volume.Replicas {
-		if c.isDecommissioned(replica) {
-			check.syncedCount.Add(1)
+		if check.synced[replica.ID] || c.isDecommissioned(replica) {
 			continue
 		}
 		address, request := c.getAddress(replica.Server), &protocol.GetFileStatesRequest{Volume: volume.ID, Replica: replica.ID}
@@ -74,7 +101,9 @@ func (c *Controller) startDropCheck(ctx context.Context, volume *metadata.Volume
 			ctx, cancel := context.WithTimeout(ctx, dropCheckTimeout)
 			defer cancel()
 			if c.config.PersistAllTombstones(ctx, address, request) == nil {
-				check.syncedCount.Add(1)
+				c.drops.mutex.Lock()
+				defer c.drops.mutex.Unlock()
+				check.synced[replica.ID] = true
 			}
 		})
 	}

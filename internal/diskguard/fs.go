@@ -32,9 +32,18 @@ func (g *Guard) OpenFile(name string, flags int) (vfs.File, error) {
 }
 
 func (g *Guard) openFile(reads, writes *threadPool, name string, flags int) (vfs.File, error) {
-	f := &file{guard: g, reads: reads, writes: writes, nameEntry: g.names.getEntry(name)}
+	return g.openEntry(reads, writes, g.names.getEntry(name), flags)
+}
+
+// OpenRemovableFile opens for reading a file whose removal by another program is no fault of the disk.
+func (g *Guard) OpenRemovableFile(name string) (vfs.File, error) {
+	return g.openEntry(&g.reads, &g.writes, &nameEntry{path: name}, 0)
+}
+
+func (g *Guard) openEntry(reads, writes *threadPool, entry *nameEntry, flags int) (vfs.File, error) {
+	f := &file{guard: g, reads: reads, writes: writes, nameEntry: entry}
 	err := f.run(writes, call{operation: "open", referenceTime: syncTime}, func() (err error) {
-		f.file, err = g.system.OpenFile(name, flags)
+		f.file, err = g.system.OpenFile(entry.path, flags)
 		return err
 	})
 	if err != nil {

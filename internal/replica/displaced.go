@@ -87,6 +87,9 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 		failure = cmp.Or(failure, err)
 	}
 	if len(local) > 0 && failure != nil {
+		for key, found := range local {
+			m.sendOffer(volume, &protocol.DisplacedCopyOffer{Volume: volume.Id, Key: key, Digest: found, Address: m.session.Address()})
+		}
 		return failure
 	}
 	for key := range local {
@@ -137,17 +140,20 @@ func (d *disk) writeDisplacedCopy(volume, key uint32, hasher *digest.Hasher, wri
 	return path, system.SyncDir(d.Directory())
 }
 
-// eraseDisplacedCopies removes those of deleted files.
+// eraseDisplacedCopies removes those of deleted files, and offers the others for repairs.
 func (m *Manager) eraseDisplacedCopies(ctx context.Context, d *disk) error {
 	names, err := d.Guard().ReadDir(d.Directory())
 	for _, name := range names {
 		var volume, key uint32
-		if _, err := fmt.Sscanf(name, displacedNameFormat, &volume, &key, new([]byte)); err != nil {
+		var keyedDigest []byte
+		if _, err := fmt.Sscanf(name, displacedNameFormat, &volume, &key, &keyedDigest); err != nil {
 			continue
 		}
 		isDeleted, err := m.isDeletedFromOwnVolume(ctx, d, volume, key)
 		if err == nil && isDeleted {
 			err = d.Guard().Remove(filepath.Join(d.Directory(), name))
+		} else if err == nil {
+			err = m.offerDisplacedCopy(ctx, &protocol.DisplacedCopyOffer{Volume: volume, Key: key, Digest: keyedDigest, Address: m.session.Address()})
 		}
 		if err != nil {
 			return err

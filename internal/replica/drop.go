@@ -4,12 +4,39 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
+
+const dropReportInterval = 15 * time.Second
+
+// runDropReports reports the disk's emptied replicas, whose drop would otherwise need a call from a metadata node to this server.
+func (m *Manager) runDropReports(ctx context.Context, d *disk) {
+	for async.SleepUntilTick(ctx, dropReportInterval) {
+		if m.config.Version.Get() < version.Cluster2 {
+			continue // There is no catalog.
+		}
+		synced := new(protocol.VolumeReplicas)
+		for _, store := range d.ListReplicas() {
+			r := m.Get(store.ID().Volume)
+			if r == nil || r.store != store || r.Volume().State != protocol.VolumeState_VOLUME_STATE_SEALED || store.GetStats().FileCount > 0 {
+				continue
+			}
+			if _, err := m.persistAllTombstones(ctx, &protocol.GetFileStatesRequest{Volume: r.volumeID, Replica: r.id}); err == nil {
+				synced.Replicas = append(synced.Replicas, &protocol.VolumeReplica{Volume: r.volumeID, Replica: r.id})
+			}
+		}
+		if len(synced.Replicas) > 0 {
+			m.session.ReportSyncedTombstones(synced)
+		}
+	}
+}
 
 // persistAllTombstones needs only the disk's catalog, so it also serves a replica without storage.
 // With the code Misdirected, the caller does not count this server as unresponsive.

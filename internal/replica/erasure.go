@@ -32,6 +32,7 @@ const (
 // runErasure erases the disk's retired replicas and displaced copies.
 func (m *Manager) runErasure(ctx context.Context, d *disk) {
 	m.workers.Go(func() { m.runCatalogChecks(ctx, d) })
+	m.workers.Go(func() { m.runDropReports(ctx, d) })
 	var kept, failed []*storage.ReplicaStore
 	for retry := time.Tick(erasureRetryInterval); ; {
 		var retired []*storage.ReplicaStore

@@ -114,10 +114,16 @@ func (f *File) fetch(ctx context.Context, offset, length int64) error {
 	}
 	f.fetched = nil
 	f.recycler.Recycle()
-	response, err := f.replica.readCopy(ctx, f.replica.Volume().Replicas, &protocol.ReadCopyRequest{
+	request := &protocol.ReadCopyRequest{
 		Volume: f.replica.volumeID, Key: f.key, Offset: uint64(offset), Length: uint64(length), Digest: f.Info.Digest[:],
 		Background: f.isBackground,
-	}, copyTimeout, f.recycler)
+	}
+	response, err := f.replica.readCopy(ctx, f.replica.Volume().Replicas, request, copyTimeout, f.recycler)
+	if err != nil && f.isBackground { // Only a repair verifies the checksum of the whole file.
+		if content := f.replica.manager.readOfferedCopy(ctx, request); len(content) > 0 {
+			response, err = &protocol.ReadCopyResponse{Content: content}, nil
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -241,6 +241,9 @@ type repairSet struct {
 	retryTimes map[uint64]time.Time
 	// corrupt has the copies whose repair failed or did not start, by volume.
 	corrupt map[uint32]storage.Bitmap
+	// offers has the displaced copies of other servers.
+	offers         map[offeredContent]copyOffer
+	offerPruneTime time.Time
 }
 
 // deferRepairLocked leaves a corrupt copy to maintenance, which reports it as missing until it is repaired.

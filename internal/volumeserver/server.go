@@ -93,6 +93,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	protocol.Echo.Handle(environment.RPC, protocol.ServeEcho)
 	protocol.ProbeUpload.Handle(environment.RPC, uploadProber{s.manager, environment.Peers}.probeUpload)
 	s.manager.RegisterRecovery()
+	s.manager.RegisterRetiredProcedures()
 	protocol.GetNodeVersion.Handle(environment.RPC, protocol.ServeNodeVersion)
 	return s, nil
 }

@@ -21,6 +21,8 @@ type network struct {
 	listeners map[string]*endpoint
 	conns     []*conn
 	cutLinks  map[[2]*endpoint]bool
+	// blockedCalls has the pairs whose first endpoint cannot connect to the second.
+	blockedCalls [][2]*endpoint
 }
 
 func newNetwork(seed uint64) *network {
@@ -33,6 +35,18 @@ func (n *network) cut(a *endpoint, others ...*endpoint) {
 	defer n.mutex.Unlock()
 	for _, b := range others {
 		n.cutLinks[[2]*endpoint{a, b}], n.cutLinks[[2]*endpoint{b, a}] = true, true
+	}
+}
+
+// blockCalls makes caller unable to connect to target, and closes their connections.
+func (n *network) blockCalls(caller, target *endpoint) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.blockedCalls = append(n.blockedCalls, [2]*endpoint{caller, target})
+	for _, c := range n.conns {
+		if c.owner == caller && c.peer.owner == target {
+			c.closeLocked()
+		}
 	}
 }
 
@@ -80,7 +94,7 @@ func (e *endpoint) tryConnect(address string) (net.Conn, error) {
 	if target == nil || target.isClosed || e.isClosed {
 		return nil, syscall.ECONNREFUSED
 	}
-	if n.cutLinks[[2]*endpoint{e, target}] {
+	if link := [2]*endpoint{e, target}; n.cutLinks[link] || slices.Contains(n.blockedCalls, link) {
 		return nil, nil
 	}
 	local, remote := &conn{owner: e, changed: sync.NewCond(&n.mutex)}, &conn{owner: target, changed: sync.NewCond(&n.mutex)}
