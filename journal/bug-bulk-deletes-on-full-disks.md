@@ -1,11 +1,15 @@
-# Forwarded deletes can use up nearly full disks, and then get 503
+# Forwarded deletes used up nearly full disks, and then got 503
 
-**Found by** a model tester of the import. The bug is open. 0.2.0 does not have it, since it records few deletes.
+**Found by** a model tester of the import. 0.2.0 does not have the bug, since it records few deletes.
 
 **Symptom.** Another program had left 8 MiB free on every disk. After 3,045 deletes in one forwarded volume, the disks were full, and the others got 503.
 
-**Cause.** Each sync of a catalog appends the part's whole list of up to 4,096 recorded deletes, and the file is rewritten only after 256 obsolete entries, whatever their size.
+**Cause.** Each sync of a catalog appends the part's whole list of up to 4,096 recorded deletes, and the file was rewritten only after 256 obsolete entries, whatever their size.
 
-**Why it is open.** A fix has to count bytes for the rewrite, or append only the new records. None was tried.
+**Fix.** Every 128 records count as one more entry, both in the file and in what is live. So the file takes at most about 400 KB more than twice its live content.
 
-**Test.** `TestFileSizeIsProportionalToTheRecordedDeletes` in `internal/catalog`, an expected failure.
+**Rejected.** Appending only the new records needs a format that cluster version 2 lacks, and one damaged frame would take all later records of the list.
+
+**Test.** `TestFileSizeIsProportionalToTheRecordedDeletes` in `internal/catalog`.
+
+**Cost.** With a long list, a small catalog is rewritten at about every ninth sync. Unmeasured.

@@ -29,6 +29,8 @@ const (
 	minRewriteCount = 256
 	// tombstonesPerEntry take about as much space as an entry.
 	tombstonesPerEntry = 64
+	// recordedDeletesPerEntry take about as much space as the entry of a volume of 13,000 files.
+	recordedDeletesPerEntry = 128
 	// minTombstoneSyncGap bounds the syncs that deletes alone cause, whatever their rate and the number of their volumes.
 	minTombstoneSyncGap = 300 * time.Millisecond
 )
@@ -133,8 +135,20 @@ func findNextUpdate(data []byte) int {
 	return len(data)
 }
 
-func (u *Update) countEntries() int {
-	return len(u.Entries) + (len(u.DeletedFiles)+tombstonesPerEntry-1)/tombstonesPerEntry
+func (u *Update) countEntries() (entryCount int) {
+	for _, entry := range u.Entries {
+		entryCount += entry.getWeight()
+	}
+	return entryCount + (len(u.DeletedFiles)+tombstonesPerEntry-1)/tombstonesPerEntry
+}
+
+// getWeight returns the number of ordinary entries that take as much space as e.
+func (e *Entry) getWeight() int {
+	deleteCount := len(e.Volume.GetImport().GetDeletedKeys())
+	for _, missed := range e.MissedImports {
+		deleteCount += len(missed.DeletedKeys)
+	}
+	return 1 + deleteCount/recordedDeletesPerEntry
 }
 
 // PutVolume records volume, which must not be modified afterwards, unless the catalog has its epoch or a later one.

@@ -8,7 +8,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/vfs"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestFileSizeIsProportionalToTheRecordedDeletes(t *testing.T) {
@@ -22,8 +21,6 @@ func TestFileSizeIsProportionalToTheRecordedDeletes(t *testing.T) {
 		state := &protocol.ImportState{Source: 1, DeletedKeys: keys[:count], DeletedCookies: cookies[:count]}
 		c.PutVolume(&protocol.Volume{Id: 7, Epoch: uint64(count), Import: state})
 		require.NoError(t, c.Sync(func() *history.Position { return nil }))
-	}
-	knownbug.ExpectFailure(t, "Forwarded deletes can use up nearly full disks, and then get 503", func(t require.TestingT) {
 		require.Less(t, c.fileSize, int64(maxFileSize))
-	})
+	}
 }

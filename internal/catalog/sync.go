@@ -67,9 +67,12 @@ func (c *Catalog) recordFailure(err error) {
 func (c *Catalog) needsRewrite() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	markCount := c.marks.getCount()
+	markCount, entryCount := c.marks.getCount(), 0
+	for _, entry := range c.entries {
+		entryCount += entry.getWeight()
+	}
 	return len(c.entries) > 0 && c.pendingRewrite == nil && !time.Now().Before(c.rewriteRetryTime) &&
-		(c.hasDamagedTail || c.fileEntryCount > 2*len(c.entries)+markCount/marksPerEntry+minRewriteCount || c.fileMarkCount > 2*markCount+minRewriteMarkCount)
+		(c.hasDamagedTail || c.fileEntryCount > 2*entryCount+markCount/marksPerEntry+minRewriteCount || c.fileMarkCount > 2*markCount+minRewriteMarkCount)
 }
 
 // startRewrite gives each entry its own frame, so damage takes only the entries that it touches.
