@@ -17,11 +17,11 @@ An archive reuses the snapshots, catalogs and recovery of volumes, and keeps eve
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| During an upgrade, 24,000 deletes stopped 3 of 3 volume servers, and a writable volume took only 4,096 | Version 2 has no archives, and a metadata node of 0.2.0 sends the whole list for each record | Version 2 records what 0.2.0 does. So the bug is fixed only from `admin finalize` on: any further record could make a delete fail that 0.2.0 accepts |
+| During an upgrade, 24,000 deletes stopped 3 of 3 volume servers, and a writable volume took only 4,096 | Version 2 has no archives, and a metadata node of 0.2.0 sends the whole list for each record | At first, version 2 recorded only what 0.2.0 does. That [left the bug there](bug-unrecorded-deletes-before-finalize.md) |
 | Deletes got 503 on full disks, and with 1 of 3 servers dead | The empty part could not be placed | It needs no space, and its third replica may be on a dead server |
 | `import` and `ls` of 0.2.0 took archived deletes for live files | They read no archives | Their lookups get the archives in the state |
 
-**Tests.** `TestClusterVersion2RecordsOnlyRefusedDeletes`, `TestCompleteVolumeRecordsDeletesFromClusterVersion3`, `TestEmptyPartIsPlacedOnFullDisks`, `TestEmptyPartIsPlacedWithADeadServer`,
+**Tests.** `TestForwardedDeleteSucceedsOnlyWithARecord`, `TestCompleteVolumeRecordsDeletesUnlessAMetadataNodeIsOlder`, `TestEmptyPartIsPlacedOnFullDisks`, `TestEmptyPartIsPlacedWithADeadServer`,
 `TestMisleadingAnswersOfTheOldCluster`, `TestBulkDeleteSurvivesRecoveryAndSwitch`, `TestRecordedDeletesAreArchivedFromClusterVersion3`, `TestRecordedDeleteNeedsTwoCatalogs`, `TestDeleteAtHangingServersIsUnanswered`.
 
 **Cost.** An ordered command, a shared sync of two catalogs so that a rebuild keeps it, and 12 bytes of metadata for each forwarded delete, and an empty part for a volume that has one before its import.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/oldcluster"
@@ -14,7 +15,10 @@ import (
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
+const versionCheckInterval, versionCheckTimeout = time.Second, 200 * time.Millisecond
+
 var (
+	errOlderNode      = rpc.Errorf(rpc.Unavailable, "an import may still bring the file, and its delete cannot be recorded while a metadata node runs release 0.2.0: upgrade those nodes")
 	errNotRecorded    = rpc.Errorf(rpc.Unavailable, "the old cluster may still have the file, and the delete could not be recorded")
 	errTooManyRecords = rpc.Errorf(rpc.Unavailable, `an import may still bring the file, and no more deletes can be recorded for its volume: `+
 		`cluster version 2 has a limit, which "smalti admin finalize" removes`)
@@ -59,14 +63,14 @@ func (s *Service) deleteSwitched(ctx context.Context, volume *switchedVolume, ne
 	if hasFile || err != nil && !errors.Is(err, errNotInMap) {
 		return size, chunkList, err
 	}
-	if isRecorded, versionErr := s.needsRecord(ctx, !volume.state.IsComplete); !isRecorded {
-		return 0, 0, cmp.Or(versionErr, err)
+	if volume.state.IsComplete && !s.canRecordAllDeletes(ctx) {
+		return 0, 0, err
 	}
 	// The old cluster may have the file, for the next pass to find. Even a read-only volume can be made writable again.
 	return 0, 0, cmp.Or(s.recordDelete(ctx, needle, volume.state), err)
 }
 
-// deleteForwarded records the delete whatever the old servers answer, unless the cookie is wrong or needsRecord is false.
+// deleteForwarded records the delete whatever the old servers answer, unless the cookie is wrong.
 // They answer 404 for a file that they cannot read, sync no tombstone, and lose some when a volume is decoded.
 func (s *Service) deleteForwarded(ctx context.Context, volume *protocol.LookupImportResponse, needle fileid.Needle) (size int64, err error) {
 	masters := volume.Settings.OldMasters
@@ -79,20 +83,26 @@ func (s *Service) deleteForwarded(ctx context.Context, volume *protocol.LookupIm
 	if err != nil && !isRefused && !errors.Is(err, oldcluster.ErrUnanswered) {
 		return size, err
 	}
-	if isRecorded, versionErr := s.needsRecord(ctx, isRefused || err == nil && volume.State.GetSwitchesEarly()); !isRecorded {
-		return size, cmp.Or(versionErr, err)
+	if !isRefused && !volume.State.GetSwitchesEarly() && !s.canRecordAllDeletes(ctx) {
+		return size, errOlderNode
 	}
 	return size, s.recordDelete(ctx, needle, volume.State)
 }
 
-// needsRecord is true from cluster version 3 on, and otherwise isNeededAtVersion2. Version 2 has room for few records,
-// and a metadata node of release 0.2.0 sends the whole list for each, until a reply to Sync exceeds its size limit.
-func (s *Service) needsRecord(ctx context.Context, isNeededAtVersion2 bool) (bool, error) {
-	if isNeededAtVersion2 || s.metadata.GetClusterVersion() >= version.Cluster3 {
-		return true, nil
+// canRecordAllDeletes is false while a metadata node runs release 0.2.0. That sends the whole list for each record,
+// until a reply to Sync exceeds its size limit, so it gets only the records that its own release would make.
+func (s *Service) canRecordAllDeletes(ctx context.Context) bool {
+	if s.metadata.GetClusterVersion() >= version.Cluster3 {
+		return true
 	}
-	_, err := s.files.WaitForBarrier(ctx) // Its Sync call reports the cluster version.
-	return s.metadata.GetClusterVersion() >= version.Cluster3, err
+	s.versionMutex.Lock()
+	defer s.versionMutex.Unlock()
+	if time.Since(s.versionCheckTime) >= versionCheckInterval {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), versionCheckTimeout)
+		defer cancel()
+		s.hasOlderNode, s.versionCheckTime = s.metadata.HasMetadataNodeBelow(ctx, version.Cluster3), time.Now()
+	}
+	return !s.hasOlderNode
 }
 
 // recordDelete fails if the volume is switched, and no longer has the map of observed, which may be nil.

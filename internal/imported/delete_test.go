@@ -11,7 +11,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/version"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // startForwardedVolume returns a volume whose old server answers every delete with status.
@@ -26,35 +25,33 @@ func startForwardedVolume(t *testing.T, status int) *protocol.LookupImportRespon
 	return &protocol.LookupImportResponse{Settings: &protocol.ImportSettings{OldMasters: []string{old.URL}}}
 }
 
-func TestClusterVersion2RecordsOnlyRefusedDeletes(t *testing.T) {
+func TestForwardedDeleteSucceedsOnlyWithARecord(t *testing.T) {
 	for _, status := range []int{http.StatusAccepted, http.StatusNotFound, http.StatusInternalServerError} {
 		volume := startForwardedVolume(t, status)
-		for clusterVersion, isRecorded := range map[version.Cluster]bool{version.Cluster2: status == http.StatusInternalServerError, version.Cluster3: true} {
+		for _, test := range []fakeCluster{{version: version.Cluster2, hasOlderNode: true}, {version: version.Cluster2}, {version: version.Cluster3}} {
 			service, c := startService(t)
-			c.version = clusterVersion
+			c.version, c.hasOlderNode = test.version, test.hasOlderNode
 			_, err := service.deleteForwarded(t.Context(), volume, testNeedle)
+			if test.hasOlderNode && status != http.StatusInternalServerError {
+				require.ErrorIs(t, err, errOlderNode)
+				require.Empty(t, c.records)
+				continue
+			}
 			require.NoError(t, err)
-			require.Equal(t, isRecorded, len(c.records) > 0, "status %d at cluster version %d", status, clusterVersion)
+			require.Len(t, c.records, 1, "status %d at cluster version %d", status, test.version)
+			c.recordErr = rpc.Errorf(rpc.TooLarge, "the list is full")
+			_, err = service.deleteForwarded(t.Context(), volume, testNeedle)
+			require.ErrorIs(t, err, errTooManyRecords)
 		}
 	}
 }
 
-func TestCompleteVolumeRecordsDeletesFromClusterVersion3(t *testing.T) {
-	for clusterVersion, recordCount := range map[version.Cluster]int{version.Cluster2: 0, version.Cluster3: 1} {
+func TestCompleteVolumeRecordsDeletesUnlessAMetadataNodeIsOlder(t *testing.T) {
+	for _, test := range []fakeCluster{{version: version.Cluster2, hasOlderNode: true}, {version: version.Cluster2}, {version: version.Cluster3}} {
 		service, c := startService(t)
-		c.version, c.state.IsComplete = clusterVersion, true
+		c.version, c.hasOlderNode, c.state.IsComplete = test.version, test.hasOlderNode, true
 		_, err := service.Delete(t.Context(), testNeedle)
 		require.Equal(t, rpc.NotFound, rpc.CodeOf(err))
-		require.Len(t, c.records, recordCount)
+		require.Equal(t, !test.hasOlderNode, len(c.records) == 1)
 	}
-}
-
-func TestDeleteOfAnUnreadableOldFileIsRecordedAtClusterVersion2(t *testing.T) {
-	service, c := startService(t)
-	c.version = version.Cluster2
-	_, err := service.deleteForwarded(t.Context(), startForwardedVolume(t, http.StatusNotFound), testNeedle)
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "Before cluster version 3, an import can undo a forwarded delete", func(t require.TestingT) {
-		require.Len(t, c.records, 1)
-	})
 }

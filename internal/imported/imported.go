@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
@@ -29,6 +30,7 @@ type Metadata interface {
 	LookupImport(ctx context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error)
 	ChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error)
 	GetClusterVersion() version.Cluster
+	HasMetadataNodeBelow(ctx context.Context, expected version.Cluster) bool
 }
 
 // Files reaches the files of parts by their ordinary ids.
@@ -55,6 +57,11 @@ type Service struct {
 	old      *oldcluster.Client
 	// volumes has a *switchedVolume by reserved id, for those of which this server had a part.
 	volumes sync.Map
+
+	// versionMutex guards the last result of Metadata.HasMetadataNodeBelow.
+	versionMutex     sync.Mutex
+	versionCheckTime time.Time
+	hasOlderNode     bool
 }
 
 // New returns a service that charges the reads from the old cluster to buffers. The caller closes it.

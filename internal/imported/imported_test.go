@@ -33,6 +33,7 @@ type fakeCluster struct {
 	records      []*protocol.ChangeImportRequest
 	barrierCount int
 	version      version.Cluster
+	hasOlderNode bool
 }
 
 func startService(t *testing.T, entries ...needlemap.Entry) (*Service, *fakeCluster) {
@@ -59,6 +60,10 @@ func (c *fakeCluster) ChangeImport(_ context.Context, request *protocol.ChangeIm
 }
 
 func (c *fakeCluster) GetClusterVersion() version.Cluster { return c.version }
+
+func (c *fakeCluster) HasMetadataNodeBelow(context.Context, version.Cluster) bool {
+	return c.hasOlderNode
+}
 
 func (c *fakeCluster) WaitForBarrier(context.Context) (*session.Barrier, error) {
 	c.barrierCount++
