@@ -18,6 +18,9 @@ func (h *Handler) checkConditions(r fileRequest) (isMet bool, err error) {
 	file, err := h.Backend.OpenFile(r.Context(), r.id, Range{})
 	if rpc.CodeOf(err) == rpc.NotFound && strings.HasSuffix(err.Error(), rpc.DeletedMarker) {
 		return true, nil
+	} else if rpc.CodeOf(err) == rpc.NotFound && strings.Contains(err.Error(), rpc.ImportableMarker) {
+		// Applications take NotFound for success, and a recorded delete would also take a file that fails the condition.
+		return false, rpc.Errorf(rpc.Unavailable, "the condition cannot be evaluated; delete the file without one, or after the import: %v", err)
 	} else if err != nil {
 		return false, err
 	}

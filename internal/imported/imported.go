@@ -6,6 +6,8 @@ package imported
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +32,7 @@ type Metadata interface {
 	LookupImport(ctx context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error)
 	ChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error)
 	GetClusterVersion() version.Cluster
+	GetImportSettings() *protocol.ImportSettings
 	HasMetadataNodeBelow(ctx context.Context, expected version.Cluster) bool
 }
 
@@ -194,7 +197,7 @@ func (r router) followRoute(ctx context.Context, needle fileid.Needle, attempt f
 func (s *Service) Open(ctx context.Context, needle fileid.Needle, expected blobapi.Range) (file blobapi.File, err error) {
 	err = s.getLocalRouter().followRoute(ctx, needle, func(r route) (isFinal bool, err error) {
 		if r.isDeleted {
-			return true, errNotInMap
+			return true, errDeleted
 		}
 		if r.switched != nil {
 			file, err = r.switched.open(ctx, needle, expected)
@@ -205,6 +208,9 @@ func (s *Service) Open(ctx context.Context, needle fileid.Needle, expected bloba
 		file, err = s.openForwarded(ctx, r.forwarded, needle, expected)
 		return err == nil, err
 	})
+	if rpc.CodeOf(err) == rpc.NotFound && !strings.HasSuffix(err.Error(), rpc.DeletedMarker) && !s.metadata.GetImportSettings().GetIsFinished() {
+		err = fmt.Errorf("%w; %s", err, rpc.ImportableMarker)
+	}
 	return file, err
 }
 

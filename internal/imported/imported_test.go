@@ -61,6 +61,8 @@ func (c *fakeCluster) ChangeImport(_ context.Context, request *protocol.ChangeIm
 
 func (c *fakeCluster) GetClusterVersion() version.Cluster { return c.version }
 
+func (*fakeCluster) GetImportSettings() *protocol.ImportSettings { return nil }
+
 func (c *fakeCluster) HasMetadataNodeBelow(context.Context, version.Cluster) bool {
 	return c.hasOlderNode
 }

@@ -43,6 +43,9 @@ const SealedMarker = "assign a new file id"
 // DeletedMarker ends the text of a NotFound error only if a committed delete is its cause.
 const DeletedMarker = "the file is deleted"
 
+// ImportableMarker is in the text of a NotFound error if the file is not known to be deleted, and the import of its volume is not finished.
+const ImportableMarker = "an import may still bring the file"
+
 const overloadedPrefix = "overloaded: "
 
 // HTTPStatus returns the status that reports c.

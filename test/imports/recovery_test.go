@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -15,7 +16,9 @@ import (
 )
 
 func (s *site) rebuildMetadata(arguments ...string) {
-	cluster.Kill(s.MetadataNodes...)
+	for _, node := range s.MetadataNodes {
+		cluster.KillIfRunning(node)
+	}
 	for _, node := range s.MetadataNodes {
 		node.WipeDisk()
 	}
@@ -128,4 +131,41 @@ func TestRecordedDeleteNeedsTwoCatalogs(t *testing.T) {
 	}
 	cluster.Restart(replicas[1])
 	s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+needle.String())
+}
+
+func TestReturningReplicasRestoreTheSwitchAndTheRecordedDeletes(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, cluster.Start(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3, ExtraArguments: []string{fmt.Sprint("--first-volume-id=", firstVolumeID)}}))
+	old := startOldCluster(t)
+	s.RunCommand("admin", "forward", old.URL)
+	switched, deleted := newNeedle(1, 1), newNeedle(2, 1)
+	old.putFile(deleted, "content")
+	old.markReadOnly(2)
+	for volume := range uint32(2) {
+		require.NoError(t, s.open(volume+1).Close())
+	}
+	absent, outdated := s.VolumeServers[:2], s.VolumeServers[2]
+	s.requireContent(deleted, "content")
+	s.importFiles(3, map[fileid.Needle]string{newNeedle(3, 1): "content"})
+	s.requireContent(newNeedle(3, 1), "content") // Every server has learned of the parts.
+	cluster.Stop(outdated)
+	s.importFiles(1, map[fileid.Needle]string{switched: "content"})
+	require.NoError(t, s.store.Delete(t.Context(), deleted.String()))
+	cluster.Stop(absent...)
+	cluster.Kill(s.MetadataNodes...)
+	cluster.Launch(outdated)
+	s.waitForAnswer(http.MethodGet, outdated.URL("/healthz"))
+	s.rebuildMetadata("--accept-loss")
+	_, err := s.importer.Open(t.Context(), 1, importclient.Options{})
+	require.ErrorContains(t, err, "may have a later map")
+
+	cluster.Restart(absent...)
+	cluster.WaitUntil(t, 30*time.Second, "the state of both volumes is restored", func() bool {
+		return s.lookUpImport(1).State.IsSwitched && s.lookUpImport(2).State.HasDeleted(deleted.Key, deleted.Cookie)
+	})
+	s.requireAbsent(deleted)
+	s.rebuildMetadata()
+	s.requireContent(switched, "content")
+	s.requireAbsent(deleted)
+	require.ErrorIs(t, s.trySave(s.open(2), deleted, "content"), importclient.ErrDeleted)
 }
