@@ -10,7 +10,10 @@
 A merge does not wait, since its own file may hold the last space: it removes the file, and is tried again after a minute. A start removes temporary layers before it writes.
 A node whose snapshot is blocked drops its peers' messages after 512 MiB, as during a slow download, so its memory stays bounded.
 
-**Unchanged.** A failed sync still stops the node, because the kernel may have dropped its pages. A start that cannot write fails with that error.
+**Unchanged.** A failed sync still stops the node, because the kernel may have dropped its pages.
+
+**A restart on a full disk** was suspected to exit. In 8 restarts on ext4 and XFS that another program kept full, the node waited, named the cause, and became ready once space was freed.
+By reading, one case did exit: the sync mark after a last frame that ends near a block boundary needs a new block. A start now omits that mark (`TestLogOpensWithoutSpaceForItsSyncMark`).
 
 **Tests.** `TestNodeVotesAgainAfterAShortage`, `TestNodeWithFullDiskBoundsItsMemoryAndStops`, `TestMergeWithoutSpaceIsPostponed`, `TestStartRemovesTheFileOfAnInterruptedMerge`.
 

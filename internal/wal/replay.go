@@ -122,5 +122,9 @@ func (w *Writer) rewriteTail(lastFrame []byte, offset int64) error {
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	return writeSyncMark(file, w.segment, w.offset)
+	// The truncation may have freed the block of the mark, which need not be durable.
+	if err := writeSyncMark(file, w.segment, w.offset); vfs.ClassifyError(err) != vfs.ClassNoSpace {
+		return err
+	}
+	return nil
 }

@@ -225,3 +225,19 @@ func BenchmarkCommit(b *testing.B) {
 		require.NoError(b, writer.Commit(batch))
 	}
 }
+
+func TestLogOpensWithoutSpaceForItsSyncMark(t *testing.T) {
+	disk, writeCount := writeTwoSegments(t), 0
+	disk.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationWrite {
+			if writeCount++; writeCount > 1 { // The first overwrites the last frame.
+				return syscall.ENOSPC
+			}
+		}
+		return nil
+	})
+	_, records, err := openLog(disk)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "b", "c", "d", "e"}, records)
+	require.Equal(t, 2, writeCount)
+}
