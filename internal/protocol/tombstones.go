@@ -4,7 +4,7 @@ import "github.com/mosaic-lens/smalti/internal/rpc"
 
 // PersistTombstones is a procedure of a volume server. It succeeds once the metadata nodes have told that server of
 // the deletes, and the catalogs of its replicas have synced them. Releases before 0.3.0 lack it.
-// It fails with NotFound if the request has one file, which a full disk has never stored.
+// It fails with NotFound if the only tombstones that it lacks are of files that a full disk has never stored.
 var PersistTombstones = rpc.Declare[DeleteRequest, Empty](175, "PersistTombstones", rpc.RoleNode)
 
 // PersistAllTombstones is PersistTombstones for every file of a sealed volume, and precedes its drop.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/session"
+	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/version"
 	"github.com/mosaic-lens/smalti/internal/vfs"
 )
@@ -79,13 +81,15 @@ func (m *Manager) runTombstoneSyncs(ctx context.Context, d *disk) {
 }
 
 // ReplicateTombstone follows the commit of a delete of file. It returns nil
-// once two of the servers at addresses, which are those of its volume, have synced the tombstone.
+// once two of the servers at addresses, which are those of its volume, have synced the tombstone. It also does
+// if each has either synced it or never stored the file, since a rebuild then finds no copy.
 func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, addresses []string) error {
 	if m.config.Version.Get() < version.Cluster2 {
 		return nil // There is no catalog, and no rebuild.
 	}
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
+	replicaCount, safeCount := max(len(addresses), originalCount), 0
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
 	results := make(chan error, len(addresses))
 	for _, address := range addresses {
@@ -95,6 +99,9 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, addresses
 	for index := 0; index < len(addresses) && ctx.Err() == nil; index++ {
 		select {
 		case err := <-results:
+			if err == nil || rpc.CodeOf(err) == rpc.NotFound {
+				safeCount++
+			}
 			if err != nil {
 				failures = append(failures, err)
 			} else if index+1-len(failures) == tombstoneQuorum {
@@ -103,6 +110,9 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, addresses
 		case <-ctx.Done():
 			failures = append(failures, fmt.Errorf("%d of the servers %v have not answered", len(addresses)-index, addresses))
 		}
+	}
+	if safeCount == replicaCount {
+		return nil
 	}
 	return rpc.Errorf(rpc.Unavailable, "the file is deleted, but fewer than %d replicas have recorded that, so repeat the delete: %v", tombstoneQuorum, failures)
 }
@@ -123,7 +133,9 @@ func (m *Manager) callPersistTombstones(ctx context.Context, address string, req
 func (m *Manager) persistTombstones(ctx context.Context, request *protocol.DeleteRequest) (*protocol.Empty, error) {
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
-	if err := m.persistDeletes(ctx, request.Files); err != nil {
+	if err := m.persistDeletes(ctx, request.Files); errors.Is(err, storage.ErrNoRecord) {
+		return nil, rpc.Errorf(rpc.NotFound, "%v", err)
+	} else if err != nil {
 		// With this code, the caller does not count this server as unresponsive.
 		return nil, rpc.Errorf(rpc.Misdirected, "%v", err)
 	}
@@ -190,10 +202,11 @@ func (m *Manager) lookUpDeletes(ctx context.Context, deletes []replicaKeys) {
 	}
 }
 
-// syncDeletes makes the tombstones durable that the catalogs have for deletes.
+// syncDeletes makes the tombstones durable that the catalogs have for deletes. It returns storage.ErrNoRecord only if no key has another error.
 func syncDeletes(ctx context.Context, deletes []replicaKeys) error {
 	results := map[*disk]error{}
 	var writes errgroup.Group
+	var lacksRecord atomic.Bool
 	for _, part := range deletes {
 		err, isSynced := results[part.disk]
 		if !isSynced {
@@ -207,15 +220,23 @@ func syncDeletes(ctx context.Context, deletes []replicaKeys) error {
 		}
 		// A rebuild also reads the tombstones of the store.
 		for _, key := range part.keys {
+			part.retainIfOpen(key)
 			writes.Go(func() error {
 				_, err := async.Await(ctx, func(done func(struct{}, error)) {
 					part.disk.Tasks().Go(func() { done(struct{}{}, part.store.PersistDelete(key)) })
 				})
+				if errors.Is(err, storage.ErrNoRecord) {
+					lacksRecord.Store(true)
+					return nil
+				}
 				return err
 			})
 		}
 	}
-	return writes.Wait()
+	if err := writes.Wait(); err != nil || !lacksRecord.Load() {
+		return err
+	}
+	return storage.ErrNoRecord
 }
 
 func (m *Manager) persistDrop(ctx context.Context, volume uint32) error {

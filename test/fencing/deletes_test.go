@@ -52,11 +52,17 @@ func TestDeleteNeedsTwoReplicasAndDoesNotWaitForTheThird(t *testing.T) {
 
 func TestDeletesAreDurableOnDisksWithoutAFreeByte(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-		ids := c.saveFiles(150)
+		var unusedIDs []string // Their deletes use up the reserve of the catalogs.
+		for range 10 {
+			unusedIDs = append(unusedIDs, c.assignBatch(250)...)
+		}
+		tinyID := c.assign()
+		c.expect(http.StatusCreated, http.MethodPut, servers[0], tinyID, "x")
+		ids := append(c.saveFiles(150), tinyID, c.assign())
 		for _, s := range servers {
 			s.mounts[0].Load().SetCapacity(1)
 		}
-		for _, id := range ids {
+		for _, id := range append(unusedIDs, ids...) {
 			c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
 		}
 		servers, disks := c.powerOffAll()

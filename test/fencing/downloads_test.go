@@ -12,7 +12,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestDownloadOutlastsTheDeleteOfItsFile(t *testing.T) {
@@ -73,6 +72,6 @@ func TestDownloadOutlastsADeleteOnAFullDisk(t *testing.T) {
 		var received strings.Builder
 		err = file.WriteRange(c.t.Context(), &received, 0, int64(len(content)))
 		require.True(c.t, strings.HasPrefix(content, received.String()))
-		knownbug.ExpectFailure(c.t, "A delete can end a download early", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(c.t, err)
 	})
 }
