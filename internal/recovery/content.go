@@ -8,6 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/catalog"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
@@ -51,9 +52,45 @@ func (v *mergedVolume) listContents(ctx context.Context, disks diskSet, keys []u
 	return contents, marks, nil
 }
 
+func listReadable(contents []*content) []*content {
+	return slices.DeleteFunc(slices.Clone(contents), func(candidate *content) bool { return len(candidate.digest) == 0 })
+}
+
+// findKeysWithOneHolder returns the keys that a member stores without holding them, unless two present members hold them.
+func (v *mergedVolume) findKeysWithOneHolder() storage.Bitmap {
+	var unheld, heldOnce, heldTwice storage.Bitmap
+	for _, holder := range v.members {
+		if holder.isPresent {
+			unheld.AddAll(holder.stored.Subtract(holder.held))
+			heldTwice.AddAll(holder.held.Intersect(heldOnce))
+			heldOnce.AddAll(holder.held)
+		}
+	}
+	return unheld.Subtract(heldTwice)
+}
+
+// addFurtherHolders is for a key that one verified replica holds. Without them, no other copy could be served once that replica fails.
+func (v *mergedVolume) addFurtherHolders(key uint32, contents []*content, marks []catalog.Mark) {
+	readable := listReadable(contents)
+	holders, isProofKnown := selectOnly(readable, func(candidate *content) bool {
+		return slices.ContainsFunc(candidate.holders, func(holder *member) bool { return holder.held.Contains(key) })
+	})
+	if !isProofKnown {
+		holders, isProofKnown = v.findProvenHolders(key, readable, marks)
+	}
+	if !isProofKnown {
+		if holders, _ = v.findHolders(key, readable, true); len(holders) < 2 {
+			return
+		}
+	}
+	for _, holder := range holders {
+		holder.held.Add(key)
+	}
+}
+
 // decideFile commits key if an upload of it may have been acknowledged.
 func (v *mergedVolume) decideFile(key uint32, contents []*content, marks []catalog.Mark) {
-	readable := slices.DeleteFunc(slices.Clone(contents), func(candidate *content) bool { return len(candidate.digest) == 0 })
+	readable := listReadable(contents)
 	holders, isProofKnown := v.findProvenHolders(key, readable, marks)
 	mayBeSaved := true
 	if !isProofKnown {

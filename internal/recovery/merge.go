@@ -180,13 +180,18 @@ func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
 		holder.held.AddAll(proven)
 		v.committed.AddAll(proven)
 	}
-	for keys := range slices.Chunk(slices.Collect(unproven.Subtract(verified).Subtract(v.deleted).Keys()), digestsPerCall) {
+	decided := verified.Subtract(v.findKeysWithOneHolder())
+	for keys := range slices.Chunk(slices.Collect(unproven.Subtract(decided).Subtract(v.deleted).Keys()), digestsPerCall) {
 		contents, marks, err := v.listContents(ctx, disks, keys)
 		if err != nil {
 			return err
 		}
 		for _, key := range keys {
-			v.decideFile(key, contents[key], marks[key])
+			if verified.Contains(key) {
+				v.addFurtherHolders(key, contents[key], marks[key])
+			} else {
+				v.decideFile(key, contents[key], marks[key])
+			}
 		}
 	}
 	v.renewMembers()

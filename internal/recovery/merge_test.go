@@ -144,6 +144,14 @@ func TestSurvivingNodeDecidesBetweenCopies(t *testing.T) {
 	require.Equal(t, "X--", disks.describeOutcome(disks.merge(t, append(disks.listEvidence(), pinned)...)))
 }
 
+func TestOnlyVerifiedReplicaIsNotTheOnlyHolder(t *testing.T) {
+	for disks, expected := range map[testDisks]string{"XXX": "XXX", "XYX": "X-X", "XYY": "X--", "XX?": "XX-", "!XX": "!XX", "!X-": "!--", "!XY": "!--"} {
+		all := disks.listEvidence()
+		all[0].Replicas[0].IsVerified = true
+		require.Equal(t, expected, disks.describeOutcome(disks.merge(t, all...)), disks)
+	}
+}
+
 func TestVerifiedReplicaNeedsNoOther(t *testing.T) {
 	for disks, mayLackFiles := range map[testDisks]bool{"X??": true, "XYY": false} {
 		all := disks.listEvidence()
