@@ -10,6 +10,7 @@ A model that had written none of these changes judged each. "Read" means that th
 | `72df503`: the source of a move may keep uncommitted uploads | The old test was wrong: [such a copy may be a saved file](erasure.md). But the replacement never required its erasure | The test also deletes those ids, and then requires that the source has no file of the volume. Five runs passed, three with such ids |
 | `acdb8cd`: `TestGuide` bounds the space only at full size | The old bound of twice the initial size was wrong. It ignored the uploads during the run, and that a chunked file is stored three times for a while. It failed one of two runs, at 311 MiB for 155. But nothing replaced it | 1.75 times at every size, with those two terms added. Five runs peaked at 70 to 85% of that. A guide with one batch for all volumes failed it |
 | `aeb8094`: `go test ./...` does not check the second | A bound in real time is wrong on shared cores. But the replacement is behind a flag that CI does not set | `test/fencing` checks both bounds in simulated time, with three metadata nodes. `/submit` and real processes still need `make test-faults-short` |
+| `fc6ed8b`: a photo gets 0.1 s for each MB past the first | The old check was wrong to count a transfer as a commit's delay. But the allowance was granted also when the transfer was fast | Over HTTP, and for the Go client's reads, the allowance is at most the measured time of the transfer |
 
 ## Still weaker than the promise
 
@@ -17,7 +18,7 @@ A model that had written none of these changes judged each. "Read" means that th
 |---|---|---|
 | `aeb8094`: the default fault schedule has seed 1 | CI never draws a new schedule on real processes | `make test-faults-short` on an idle machine, before each release |
 | `5b72600`: a cut on separate machines is 50 ms shorter at each end | The old check was wrong, since it compared the clocks of two machines. The margin is in no code here; one machine has none, and neither has the simulated test above. But only the printed ones of the 20 reported assigns were examined | A run in which the recorder's host times the cuts |
-| `fc6ed8b`: a photo gets 0.1 s for each MB past the first | The old check was wrong to count a transfer as a commit's delay. But the allowance is granted also when the transfer was fast, so a photo of 8 MB can hide 0.7 s. For refusals it replaced a measured time. Files of up to 1 MiB get none | Measure from the last byte sent to the first byte received |
+| `fc6ed8b`: a photo that the Go client uploads gets 0.1 s for each MB past the first | The call does not show when its last byte was sent, so a photo of 8 MB can hide 0.7 s. The same upload through a gateway is measured | A hook in the client, which only this check would use |
 | `f3d8434`: `TestLosingContentIsNeverServed` repeats the read that starts a repair | The old test was wrong: it held a call past its timeout, in a model with no background repair. Every read still checks the content, but a first repair that is dropped would now pass | Simulated time in that package |
 
 ## The old test was wrong, and the new one is as strict as the promise

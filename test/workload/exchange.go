@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -214,7 +215,17 @@ func (d *httpDriver) roundTrip(ctx context.Context, address string, e *exchange)
 			request.Body = io.NopCloser(d.newSlowReader(request.Body, request.ContentLength))
 		}
 	}
+	// The transport may still write the body after an early answer.
+	var headerTime, sendDuration atomic.Int64
+	if e.operation.TransferTime > 0 {
+		request = request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			WroteHeaders: func() { headerTime.Store(int64(d.recorder.Now())) },
+			WroteRequest: func(httptrace.WroteRequestInfo) { sendDuration.Store(int64(d.recorder.Now()) - headerTime.Load()) },
+		}))
+	}
 	response, err := client.Do(request)
+	answerTime := time.Now()
+	defer func() { limitTransferTime(&e.operation, time.Duration(sendDuration.Load())+time.Since(answerTime)) }()
 	if err != nil {
 		return nil, nil, errors.Unwrap(err) // drops the URL
 	}

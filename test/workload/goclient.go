@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/test/history"
@@ -84,6 +85,8 @@ func (d *goClientDriver) read(f *file, part byteRange) history.Outcome {
 		} else {
 			body, err = d.client.GetRange(ctx, f.id, int64(part.offset), int64(part.length))
 		}
+		answerTime := time.Now()
+		defer func() { limitTransferTime(operation, time.Since(answerTime)) }()
 		if err != nil {
 			return err
 		}

@@ -196,6 +196,11 @@ func newRequestContext(operation *history.Operation, transferSize int, isSlow bo
 	return context.WithTimeout(context.Background(), longRequestTimeout)
 }
 
+// limitTransferTime keeps the allowance for a fast transfer from hiding a late answer.
+func limitTransferTime(operation *history.Operation, measured time.Duration) {
+	operation.TransferTime = min(operation.TransferTime, measured)
+}
+
 // ShareRequests sends half of the HTTP requests for address to otherAddress, as a
 // load balancer or a name with two records would, until stop is called.
 func (w *Workload) ShareRequests(address, otherAddress string) (stop func()) {
