@@ -45,7 +45,8 @@ type Core struct {
 	rejoin        rejoinState
 	recovery      recoveryState
 	reads         []readRound
-	readPeers     nodeSet       // the first majority to answer the last read round
+	readPeers     nodeSet // the first majority to answer the last read round
+	readBacklog   readBacklog
 	idleAt        time.Duration // see countRequest
 	lastRequestID uint64        // starts at random, so that replies to an earlier process match nothing
 
@@ -68,6 +69,7 @@ type lane struct {
 	lastCommit  commit        // kept for entries that arrive after it
 	fetchStart  Slot          // of the last fetch, until its reply
 	nextFetchAt time.Duration // no new fetch starts earlier
+	fetches     sentRequest   // until their replies
 	busyUntil   time.Duration // shortly after the lane's last batch
 	stall       stallTimer
 	leader      *leader // nil unless this node holds or seeks the lane
@@ -264,6 +266,7 @@ func (c *Core) TakeOutput() *Output {
 				c.finishProxySkips(lane)
 			}
 		}
+		c.markOverdueReads()
 		c.runProbes()
 		if len(c.outboxes[c.self].payloads) == 0 {
 			break

@@ -34,6 +34,7 @@ type leader struct {
 
 	retryAt       time.Duration
 	retryInterval time.Duration
+	request       sentRequest // the Prepare, or the oldest entry in flight
 }
 
 type inflightEntry struct {
@@ -203,27 +204,31 @@ func (c *Core) runLeader(lane *lane) {
 	}
 
 	if (!l.isPrepared || len(l.inflight) > 0) && c.isDue(l.retryAt) {
-		c.retransmit(l)
+		c.markOverdue(&l.request)
 		l.retryInterval = min(2*l.retryInterval, c.timing.maxRetry)
 		l.retryAt = c.now + l.retryInterval
 		c.wakeAt(l.retryAt)
+	}
+	if nodes := c.takeLost(&l.request); nodes != 0 {
+		c.retransmit(l, nodes)
 	}
 }
 
 func (c *Core) resetRetry(l *leader) {
 	l.retryInterval, l.retryAt = c.timing.timeout, c.now+c.timing.timeout
+	c.recordBroadcast(&l.request, 0)
 }
 
-// retransmit repeats the oldest requests to the nodes that have not voted.
-func (c *Core) retransmit(l *leader) {
+// retransmit repeats the oldest requests to those of nodes that have not voted.
+func (c *Core) retransmit(l *leader, nodes nodeSet) {
 	c.counters.Retransmissions++
 	if !l.isPrepared {
-		c.broadcast(prepare{l.ballot, l.start}, l.promisers)
+		c.broadcast(prepare{l.ballot, l.start}, l.promisers|^nodes)
 	}
 	size := 0
 	for _, inflight := range l.inflight {
 		if inflight.voters.count() < c.majority && size <= c.limits.transferBytes {
-			c.broadcast(accept{inflight.entry}, inflight.voters)
+			c.broadcast(accept{inflight.entry}, inflight.voters|^nodes)
 			size += inflight.entry.size()
 		}
 	}

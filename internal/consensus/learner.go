@@ -36,15 +36,16 @@ func (c *Core) learnCommitted(lane *lane) {
 }
 
 // fetchIfBehind asks peer for the chosen entries that it has below end, unless a
-// fetch is under way. A lost fetch is repeated after the next such hint.
+// fetch is under way. A lost fetch is repeated after the next such hint of another peer, or a probe.
 func (c *Core) fetchIfBehind(lane *lane, peer NodeID, end Slot) {
-	if end > lane.firstUnchosen && peer != c.self && c.now >= lane.nextFetchAt && !c.isBacklogged() {
+	if end > lane.firstUnchosen && peer != c.self && c.now >= lane.nextFetchAt && !c.mayBeInTransit(&lane.fetches, peer) && !c.isBacklogged() {
 		c.startFetch(lane, peer, c.timing.step)
 	}
 }
 
 func (c *Core) startFetch(lane *lane, peer NodeID, timeout time.Duration) {
 	lane.fetchStart, lane.nextFetchAt = lane.firstUnchosen, c.now+timeout
+	c.recordSend(&lane.fetches, peer)
 	c.send(peer, fetch{lane.firstUnchosen})
 }
 
@@ -59,6 +60,7 @@ func (c *Core) handleFetch(from NodeID, request fetch) {
 
 func (c *Core) handleFetchReply(from NodeID, reply fetchReply) {
 	lane := c.getLane(reply.firstUnchosen)
+	lane.fetches.recipients.remove(from)
 	if lane.firstUnchosen <= reply.truncated {
 		c.snapshotRequest = &SnapshotRequest{Peer: from, MinIndex: reply.truncated}
 		return

@@ -4,10 +4,11 @@ import "time"
 
 // probeState holds the peers' answers to probes. One kind of round trip serves
 // as the restart check, as the source of catch-up hints, as the vote on a
-// revocation, and as the heartbeat of an idle cluster.
+// revocation, as the proof that a request was lost, and as the heartbeat of an idle cluster.
 type probeState struct {
-	nonce  uint64
-	sentAt time.Duration
+	nonce       uint64
+	sentAt      time.Duration
+	isRequested bool // by markOverdue, since sentAt
 
 	reports []report // the last one from each node
 	fresh   nodeSet  // voting nodes that have replied since sentAt
@@ -15,7 +16,7 @@ type probeState struct {
 }
 
 type report struct {
-	receivedAt time.Duration
+	probeSentAt, receivedAt time.Duration
 	// commitCost estimates how long the node takes to vote for this one: a round
 	// trip, the write in progress, and the write with the vote.
 	commitCost time.Duration
@@ -42,10 +43,13 @@ func (c *Core) runProbes() {
 			}
 		}
 	}
+	if c.probes.isRequested {
+		deadline = min(deadline, c.probes.sentAt+c.timing.step)
+	}
 	if !c.isDue(deadline) {
 		return
 	}
-	c.probes.sentAt, c.probes.fresh = c.now, 0
+	c.probes.sentAt, c.probes.fresh, c.probes.isRequested = c.now, 0, false
 	c.broadcast(probe{c.probes.nonce, c.now}, 0)
 	c.sendRecoveryRequests()
 }
@@ -71,10 +75,15 @@ func (c *Core) handleProbeReply(from NodeID, reply probeReply) {
 	if reply.phase != PhaseVoting {
 		return
 	}
+	// A node that runs in bursts answers its newest probe at once, and still delays every
+	// vote. So a high cost decays, or the lanes that need its vote would be revoked in turn.
+	previous := c.probes.reports[from]
+	decayedCost := min(previous.commitCost, c.timing.maxRetry) - (c.now-previous.receivedAt)/2
 	c.probes.reports[from] = report{
-		receivedAt: c.now,
-		commitCost: c.now - reply.probe.sentAt + 2*reply.writeLatency,
-		lanes:      reply.lanes,
+		probeSentAt: reply.probe.sentAt,
+		receivedAt:  c.now,
+		commitCost:  max(c.now-reply.probe.sentAt+2*reply.writeLatency, decayedCost),
+		lanes:       reply.lanes,
 	}
 	c.probes.fresh.add(from)
 	c.probes.isNew = true

@@ -15,6 +15,16 @@ type readRound struct {
 	repliers  nodeSet
 	isThrifty bool // whether only Core.readPeers were asked
 	retryAt   time.Duration
+	request   sentRequest
+}
+
+// maxObsoleteReadCount bounds the requests of finished rounds that a peer may still have to answer.
+const maxObsoleteReadCount = 8
+
+// readBacklog describes the unanswered requests of all rounds.
+type readBacklog struct {
+	counts [MaxNodeCount]int
+	last   sentRequest
 }
 
 // StartRead starts a read round, which is retried until it appears in
@@ -43,8 +53,12 @@ func (c *Core) runReads() {
 			c.output.Reads = append(c.output.Reads, c.finishRead(round.result))
 			continue
 		}
-		if c.isDue(round.retryAt) {
+		if !round.isBroadcast() && c.isDue(round.retryAt) {
 			c.sendReadRequests(&round)
+		}
+		if nodes := c.takeLost(&round.request) &^ round.repliers; nodes != 0 {
+			c.counters.Retransmissions++
+			c.broadcastRead(&round, ^nodes)
 		}
 		remaining = append(remaining, round)
 	}
@@ -52,22 +66,56 @@ func (c *Core) runReads() {
 	c.reads = remaining
 }
 
-// sendReadRequests starts or repeats round. A busy node first asks only the majority
-// that answered last, which halves the messages.
+// isBroadcast reports whether all nodes were asked.
+func (r *readRound) isBroadcast() bool { return r.retryAt != 0 && !r.isThrifty }
+
+// sendReadRequests asks the nodes that round has not asked yet. A busy node first asks only
+// the majority that answered last, which halves the messages.
 func (c *Core) sendReadRequests(round *readRound) {
-	switch {
-	case round.isThrifty:
+	if round.isThrifty {
 		c.counters.HedgedReads++
-	case round.retryAt != 0:
-		c.counters.Retransmissions++
 	}
-	excluded, delay := round.repliers, c.timing.timeout
+	excluded, delay := round.repliers|round.request.recipients, c.timing.timeout
 	if round.isThrifty = round.retryAt == 0 && c.readPeers != 0 && c.isBusy(); round.isThrifty {
 		excluded, delay = excluded|^c.readPeers, c.timing.hedgeDelay
 	}
-	c.broadcast(readRequest{round.result.ID, c.listFirstUnchosen()}, excluded)
+	// A lagging peer is treated as if it had lost the request, so it gets it only if the round needs it.
+	c.broadcastRead(round, excluded|c.listLaggingReaders())
+	c.recordBroadcast(&round.request, excluded)
 	round.retryAt = c.now + delay
 	c.wakeAt(round.retryAt)
+}
+
+func (c *Core) broadcastRead(round *readRound, excluded nodeSet) {
+	c.broadcast(readRequest{round.result.ID, c.listFirstUnchosen()}, excluded)
+	for node := range NodeID(c.stride) {
+		if backlog := &c.readBacklog; !excluded.contains(node) {
+			if !c.mayBeInTransit(&backlog.last, node) {
+				backlog.counts[node] = 0
+			}
+			backlog.counts[node]++
+			c.recordSend(&backlog.last, node)
+		}
+	}
+}
+
+func (c *Core) listLaggingReaders() (nodes nodeSet) {
+	for node := range NodeID(c.stride) {
+		if c.readBacklog.counts[node] >= len(c.reads)+maxObsoleteReadCount && c.mayBeInTransit(&c.readBacklog.last, node) {
+			nodes.add(node)
+		}
+	}
+	return nodes
+}
+
+func (c *Core) markOverdueReads() {
+	for index := range c.reads {
+		if round := &c.reads[index]; round.isBroadcast() && round.repliers.count() < c.majority && c.isDue(round.retryAt) {
+			c.markOverdue(&round.request)
+			round.retryAt = c.now + c.timing.timeout
+			c.wakeAt(round.retryAt)
+		}
+	}
 }
 
 func (c *Core) handleReadRequest(from NodeID, request readRequest) {
@@ -105,6 +153,7 @@ func (c *Core) buildReadReply(request readRequest) readReply {
 }
 
 func (c *Core) handleReadReply(from NodeID, reply readReply) {
+	c.readBacklog.counts[from] = max(c.readBacklog.counts[from]-1, 0)
 	for index := range c.reads {
 		if round := &c.reads[index]; round.result.ID == reply.id && !round.repliers.contains(from) {
 			round.repliers.add(from)

@@ -55,7 +55,8 @@ func (c *Core) trackStalls() {
 		}
 		// A proxy's messages may have missed this node, or the leader, which then learns the frontier.
 		leader := lane.promised.Node
-		if timer.isRunning && !timer.hasFetched && leader != c.self && c.isDue(max(timer.since+c.timing.step, lane.nextFetchAt)) {
+		if timer.isRunning && !timer.hasFetched && leader != c.self && !c.mayBeInTransit(&lane.fetches, leader) &&
+			c.isDue(max(timer.since+c.timing.step, lane.nextFetchAt)) {
 			timer.hasFetched = true
 			c.startFetch(lane, leader, 0)
 		}

@@ -20,6 +20,9 @@ type host struct {
 	index   int
 	process *process // nil while the node is down
 
+	// cpuTimePerByte is the cost of the consensus messages.
+	cpuTimePerByte time.Duration
+
 	disk           *vfs.Memory
 	extraDiskDelay time.Duration
 	// isDiskDamaged holds from a wipe, corruption or rollback until the node votes again.

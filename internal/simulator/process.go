@@ -25,6 +25,11 @@ type process struct {
 	isPaused     bool
 	pausedInputs []func()
 
+	// The process takes no input from a Flush until the CPU time of its messages has passed.
+	cpuTime      time.Duration
+	isBusy       bool
+	queuedInputs []func()
+
 	isFlushScheduled bool
 	wakeTime         time.Duration // of the earliest pending timer event
 	takeoverCount    uint64
@@ -41,6 +46,8 @@ func (p *process) handleInput(input func()) {
 	case !p.isAlive():
 	case p.isPaused:
 		p.pausedInputs = append(p.pausedInputs, input)
+	case p.isBusy:
+		p.queuedInputs = append(p.queuedInputs, input)
 	default:
 		p.node.SetTime(p.now - p.startTime)
 		input()
@@ -76,6 +83,23 @@ func (p *process) flush() {
 	if p.isDiskDamaged || p.onTakeover != nil {
 		p.observeStatus(p.node.Status().Consensus)
 	}
+	if p.cpuTime > 0 {
+		p.isBusy = true
+		p.schedule(p.cpuTime, p.handleQueuedInputs)
+	}
+}
+
+func (p *process) handleQueuedInputs() {
+	inputs := p.queuedInputs
+	p.cpuTime, p.isBusy, p.queuedInputs = 0, false, nil
+	for _, input := range inputs {
+		p.handleInput(input)
+	}
+}
+
+// chargeMessage adds the CPU time of a message that the process sends or receives.
+func (p *process) chargeMessage(data []byte) {
+	p.cpuTime += time.Duration(len(data)) * p.cpuTimePerByte
 }
 
 // observeStatus informs the fault injector.
@@ -94,7 +118,9 @@ func (p *process) observeStatus(status consensus.Status) {
 // Send implements replog.Driver.
 func (p *process) Send(message *consensus.Message) {
 	data := message.AppendTo(make([]byte, 0, 256))
+	p.chargeMessage(data)
 	p.network.transmit(p.index, int(message.To), func(receiver *process) {
+		receiver.chargeMessage(data)
 		message, err := consensus.DecodeMessage(data)
 		if err == nil {
 			err = receiver.node.Receive(message)
