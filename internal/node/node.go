@@ -47,11 +47,15 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.waitForPredecessor(ctx)
 	defer n.releaseSuccessors()
+	// The address is checked before the disks are touched. While they load, which can take many seconds, the
+	// port is closed: the kernel would otherwise accept connections, and their clients would wait for that long.
 	listener, err := listen(n.Config)
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
+	if err := listener.Close(); err != nil {
+		return err
+	}
 
 	registry := n.newRegistry()
 	if n.Config.AccessLog != "" {
@@ -93,6 +97,10 @@ func (n *Node) Run(ctx context.Context) error {
 	if n.Config.isMember() {
 		h.upgrade = n.credentials.trackConnections(environment.RPC)
 	}
+	if listener, err = listen(n.Config); err != nil {
+		return err
+	}
+	defer listener.Close()
 	return n.serve(ctx, listener, environment, h)
 }
 

@@ -120,6 +120,7 @@ func startNode(t *testing.T, config *Config) *testNode {
 	case err := <-result:
 		t.Fatal(err)
 	}
+	waitUntilListening(t, config.Address)
 	t.Cleanup(func() {
 		transport.CloseIdleConnections()
 		close(n.service.drainAllowed)
