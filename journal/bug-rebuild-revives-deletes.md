@@ -13,7 +13,7 @@ replica ids, and a later rebuild adopts an unlisted replica that has files of it
 
 A model tester of this fix had over 90 of 100 deleted files served after a drop that 0.2.0 recorded, which has no secret. It now gets that of the preceding entry in the file.
 
-**What remains.** Once 0.2.0 has rewritten the file, that entry is gone, and the drop is not repeated. It may be another history's, so repeating it could delete saved files.
+**What remains.** Once 0.2.0 has rewritten the file, that entry is gone, and [the drop is not repeated](bug-drop-without-secret.md).
 
 **Tests.** `TestReturningReplicaRepeatsTheDropOfItsVolume`, `TestRecoveryFromAnOutdatedReplicaListDeniesNoFileAndIsCompletedLater`, `TestDamagedByteTakesOnlyItsFrame`,
 `TestVersion2DropGetsTheSecretOnlyWithinOneLog`.

@@ -17,5 +17,6 @@ Importers refuse a volume with a part that may lack files, so no second map comp
 **What remains.** Cluster version 2 has neither the catalog field nor the action. Deletes are repeated from memory there, and the map waits in memory for the finalize.
 
 **Tests.** `TestReturningReplicasRestoreTheSwitchAndTheRecordedDeletes` in `test/imports`, and `TestRestoreTakesOnlyALaterMap` in `internal/metadata`.
+`TestMissedImportOutlastsARestart` in `internal/catalog` is an expected failure at version 2.
 
 **Cost.** A catalog field and an action of cluster version 3, and a scan of each catalog's entries in each heartbeat interval, unmeasured.
