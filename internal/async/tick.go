@@ -12,6 +12,9 @@ const TickInterval = 200 * time.Millisecond
 // tickOrigin differs between processes, so that the servers of a cluster do not all wake together.
 var tickOrigin = time.Now()
 
+// SetTickOrigin gives a simulation a phase that its seed decides. No periodic task may be running.
+func SetTickOrigin(origin time.Time) { tickOrigin = origin }
+
 // GetNextTick returns the first time after now that is a multiple of interval from this process's origin.
 func GetNextTick(interval time.Duration) time.Time {
 	now := time.Now()

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -24,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/admission"
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/metaserver"
 	"github.com/mosaic-lens/smalti/internal/node"
@@ -76,6 +78,7 @@ func simulate(t *testing.T, seed uint64, diskCounts []int, test func(c *cluster,
 	synctest.Test(t, func(t *testing.T) {
 		// Package variables hold the real time at which the process started.
 		time.Sleep(time.Until(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)))
+		async.SetTickOrigin(time.Now().Add(time.Duration(rand.New(rand.NewPCG(seed, seed)).Int64N(int64(time.Minute)))))
 		c := &cluster{t: t, network: newNetwork(seed), metadataAddresses: []string{"m0:1", "m1:1", "m2:1"}}
 		clientEndpoint := c.network.listen("client:1")
 		c.client = newHTTPClient(clientEndpoint)

@@ -132,8 +132,8 @@ func TestServerThatReturnsAfterARecoveryRepeatsTheDeletesThatOnlyItHas(t *testin
 	})
 }
 
-// sleepPastTick returns just after the servers' periodic tasks have run, whose phase differs between
-// processes. For the next 100 ms, no disk then records a position of the log.
+// sleepPastTick returns just after the servers' periodic tasks have run, whose phase depends on the
+// seed. For the next 100 ms, no disk then records a position of the log.
 func (c *cluster) sleepPastTick() {
 	async.SleepUntilTick(c.t.Context(), time.Second)
 	time.Sleep(async.TickInterval / 4)

@@ -56,15 +56,12 @@ func newEdit(path, original, replacement string) overlay.Edit {
 	return overlay.Edit{Path: path, Original: original, Replacement: replacement}
 }
 
-// clockEdit removes the real time at which the process started from the phase of its periodic tasks.
-var clockEdit = newEdit("async/tick.go", "var tickOrigin = time.Now()", "var tickOrigin = time.Unix(4e9, 0)")
-
 // buildRepeatable returns the path of a test binary with bugs, whose paths are below internal/.
 func buildRepeatable(t *testing.T, bugs ...overlay.Edit) string {
 	root, err := exec.Command("go", "env", "GOROOT").Output()
 	require.NoError(t, err)
 	var edits []overlay.Edit
-	for directory, group := range map[string][]overlay.Edit{strings.TrimSpace(string(root)) + "/src": runtimeEdits, "../../internal": append(bugs, clockEdit)} {
+	for directory, group := range map[string][]overlay.Edit{strings.TrimSpace(string(root)) + "/src": runtimeEdits, "../../internal": bugs} {
 		for _, edit := range group {
 			edits = append(edits, newEdit(filepath.Join(directory, edit.Path), edit.Original, edit.Replacement))
 		}
