@@ -2,25 +2,26 @@
 
 Found by a model tester of the documented limits.
 
-**Symptom.** Saved files got 404 and deleted ones 200: beside a restored node and two that were cut off, and permanently if all processes stopped just after the copy. A second bootstrap gave 404.
+**Symptom.** Saved files got 404 and deleted ones 200: while the servers that saw the lost commands were down, and if all processes stopped just after the copy. A second bootstrap gave 404.
 
-**Cause.** Any one volume server confirmed the history of all volumes, and a 201 or 202 did not wait until its position was stored.
+**Cause.** Any one volume server confirmed the history of all volumes, and a 201 or 202 does not wait until its position is stored.
 
-**Fix.** It is partial.
+**Fix.**
+- Each volume is [confirmed by two of its replicas](../docs/recovery.md#confirmation-of-a-volume), which first repeat the deletes that the log lacks. A key without a commit gets 404 only if they have no copy that may be saved.
+  They repeat such uploads, also from one copy, and also if the grant of the key was lost.
+- While a metadata node is absent, half of the servers with replicas must confirm. The first rule required more than half, and one lost rack then kept a cluster at 503.
+- Until every node has run since the bootstrap, an unknown id gets 503.
 
-- While a metadata node is absent, half of the servers with replicas must confirm, or two replicas of every volume. Drained servers are not awaited.
-  The first rule required more than half, with no exception. A model tester showed that one lost rack then kept a cluster at 503, and no command ended that.
-  The status said "Reads working" meanwhile; it now names the cause and the remedy.
-- Until every node has run since the bootstrap, an unknown id gets 503. Founding a cluster only with all nodes would have made a first start need all five.
-- Replicas repeat the tombstones that the metadata lacks. After an outage of all nodes, they also repeat the uploads of which two have equal content.
+**Failed attempt.** Withholding the whole cluster's confirmation until two replicas of every volume had given it. After a plain outage with two of six servers lost, nothing was served and no repair could start.
 
-**Open.** If every witness is down, and enough other servers confirm, the answers are wrong until a witness returns. The present disks then equal those after a plain outage.
-An attempt withheld the confirmation until two replicas of every volume had given it. The restored cluster then served nothing. But neither did one that had lost two of six servers in a plain
-outage, for the 2 minutes watched, and no repair could start, so it was reverted. The same rule for each volume alone is untried. It would deny the last copy of the files on both servers.
-A lost upload also gets 404 until its repeat, and is not repeated if the grant of its key was lost too.
+**What remains.**
+- One witness is restored too, and the other is down. Every running node then has exactly the disks of a power loss at the time of the copy, with one server still down, in which reads are promised. No rule can answer the two differently.
+  The same holds if the lost time replaced two replicas, and only those return.
+- The witnesses are given up, so that the last copy can be served. Likewise, `admin seal --immediate` ends the repeats, and a copy without a mark then equals that of a failed upload, which must not get 503 forever.
+- Before cluster version 3 the log cannot record confirmations, since 0.2.0 must still be able to open it.
 
-**Tests.** `TestUndetectedRestoreRepeatsNoVolumeID`, `TestSecondBootstrapOfAMajorityDeniesNoFile`, `TestReplicasRepeatTheUploadsThatAnUndetectedRestoreLost`,
-`TestClusterResumesWithHalfOfItsServers`, `TestDrainedServersAreNotAwaitedAsWitnesses`, `TestUnconfirmedHistoryFailsReadsAndIsNamed`.
-`TestRestoreOfAllMetadataDeniesNoFileWhileItsWitnessesAreDown` is expected to fail.
+**Tests.** `test/fencing/restore_test.go`, `test/disaster/restore_test.go` and `test/disaster/confirmation_test.go`. The three remaining cases are expected failures in
+`TestRestoreOfTheMetadataAndOfAWitnessServesNoDeletedFile`, `TestFileWhoseCommitWasLostIsNotErased` and `TestRestoreBeforeTheFinalizeDeniesNoFileWhileItsWitnessesAreDown`.
 
-**Cost.** With a metadata node and most servers down, a restarted majority answers 503 until they return or are drained. Uploads that an outage interrupted can become live files that no caller knows.
+**Cost.** After a restart of a majority, a volume with two absent replicas gets 503 until one returns or both are given up. Every replica loads its file states once more, and a read that precedes their reports
+takes a few more calls; neither is measured. Uploads that an outage interrupted can become live files that no caller knows. Cluster version 3 has two more counters.

@@ -68,6 +68,8 @@ type ReplicaReport struct {
 	FinishedCompactionGrant       uint64
 	FileCount, MissingCount       uint32
 	Uploading, MayHaveUncommitted bool
+	// RestartCount is the highest of any status.
+	RestartCount uint32
 }
 
 // ConfirmsAllFiles reports whether the current process of server has reported
@@ -166,13 +168,16 @@ func (c *contents) joinHeartbeat(heartbeat *protocol.HeartbeatRequest) {
 	for _, status := range heartbeat.Replicas {
 		entry := c.touchVolume(status.Volume, volumePart)
 		entry.mutex.Lock()
-		if replica := entry.ensureReplica(status.Replica); version.IsAfter(replica.report.Version) {
+		replica := entry.ensureReplica(status.Replica)
+		restartCount := max(replica.report.RestartCount, status.RestartCount)
+		if version.IsAfter(replica.report.Version) {
 			replica.report = ReplicaReport{
 				Version: version, SizeBytes: status.SizeBytes, GarbageBytes: status.GarbageBytes,
 				FinishedCompactionGrant: status.FinishedCompactionGrant, MayHaveUncommitted: status.MayHaveUncommitted,
 				FileCount: status.FileCount, MissingCount: status.MissingCount, Uploading: status.Uploading,
 			}
 		}
+		replica.report.RestartCount = restartCount
 		entry.mutex.Unlock()
 	}
 }
@@ -207,7 +212,7 @@ func copyHeartbeat(heartbeat *protocol.HeartbeatRequest, replicas []*protocol.Re
 		Server: heartbeat.Server, Registration: heartbeat.Registration, Sequence: heartbeat.Sequence,
 		Disks: heartbeat.Disks, Replicas: replicas, ReplicaDigest: heartbeat.ReplicaDigest,
 		Cursor: heartbeat.Cursor, Leaving: heartbeat.Leaving, CertificateExpiryUnix: heartbeat.CertificateExpiryUnix,
-		DetachedUploadVolumes: heartbeat.DetachedUploadVolumes, IsBlocked: heartbeat.IsBlocked,
+		DetachedUploadVolumes: heartbeat.DetachedUploadVolumes, IsBlocked: heartbeat.IsBlocked, Nonce: heartbeat.Nonce,
 	}
 }
 

@@ -71,10 +71,15 @@ func (s *State) LookUpFile(volumeID, key uint32) *protocol.FileRecord {
 }
 
 func (s *State) encodeHolder(volume *Volume, replica ReplicaPlacement) *protocol.VolumeMember {
-	holder, server := s.encodeReplica(replica), s.Server(replica.Server)
-	holder.OutOfService = !server.HasDisk(replica.Disk) || server.IsShadowed(volume, replica.ID) ||
-		server.Draining || server.FindDisk(replica.Disk).Draining
+	holder := s.encodeReplica(replica)
+	holder.OutOfService = s.isOutOfService(volume, replica)
 	return holder
+}
+
+func (s *State) isOutOfService(volume *Volume, replica ReplicaPlacement) bool {
+	server := s.Server(replica.Server)
+	return !server.HasDisk(replica.Disk) || server.IsShadowed(volume, replica.ID) ||
+		server.Draining || server.FindDisk(replica.Disk).Draining
 }
 
 // GetFileStates returns copies of the bitmaps of a volume and one of its

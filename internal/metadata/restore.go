@@ -100,6 +100,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.nextVolume.Store(record.NextVolume)
 	r.importSettings.Store(record.ImportSettings)
 	r.absentImportCount.Store(record.AbsentImportCount)
+	r.lastRestart.Store(record.LastRestart)
 	r.startedMoveCount.Store(record.StartedMoveCount)
 	r.nextServer, r.withdrawals = record.NextServer, record.Withdrawals
 	r.unknownVolumes.Store(&record.UnknownVolumes)
@@ -145,7 +146,7 @@ func (r *restorer) putVolume(id uint32, value []byte) error {
 	for _, report := range record.Reports {
 		entry.ensureReplica(report.Replica).report = ReplicaReport{
 			Version: Version{report.Registration, report.Sequence}, SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
-			FinishedCompactionGrant: report.FinishedCompactionGrant, MayHaveUncommitted: report.MayHaveUncommitted,
+			FinishedCompactionGrant: report.FinishedCompactionGrant, MayHaveUncommitted: report.MayHaveUncommitted, RestartCount: report.RestartCount,
 			FileCount: report.FileCount, MissingCount: report.MissingCount, Uploading: report.Uploading,
 		}
 	}

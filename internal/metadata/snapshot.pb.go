@@ -74,7 +74,7 @@ func (x Withdrawal_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Withdrawal_Kind.Descriptor instead.
 func (Withdrawal_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type ClusterRecord struct {
@@ -93,8 +93,10 @@ type ClusterRecord struct {
 	UnknownVolumes []*VolumeRange `protobuf:"bytes,15,rep,name=unknown_volumes,json=unknownVolumes,proto3" json:"unknown_volumes,omitempty"`
 	// The number of reserved volumes of which a recovery found no part, although they had one. From cluster version 3 on.
 	AbsentImportCount uint32 `protobuf:"varint,16,opt,name=absent_import_count,json=absentImportCount,proto3" json:"absent_import_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From cluster version 3 on.
+	LastRestart   *RestartRecord `protobuf:"bytes,20,opt,name=last_restart,json=lastRestart,proto3" json:"last_restart,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -204,6 +206,75 @@ func (x *ClusterRecord) GetAbsentImportCount() uint32 {
 	return 0
 }
 
+func (x *ClusterRecord) GetLastRestart() *RestartRecord {
+	if x != nil {
+		return x.LastRestart
+	}
+	return nil
+}
+
+// RestartRecord describes a RecordRestart command.
+type RestartRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The volumes with lower ids need a confirmation by their replicas.
+	NextVolume        uint32 `protobuf:"varint,2,opt,name=next_volume,json=nextVolume,proto3" json:"next_volume,omitempty"`
+	HasSkippedVolumes bool   `protobuf:"varint,3,opt,name=has_skipped_volumes,json=hasSkippedVolumes,proto3" json:"has_skipped_volumes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RestartRecord) Reset() {
+	*x = RestartRecord{}
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartRecord) ProtoMessage() {}
+
+func (x *RestartRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
+func (*RestartRecord) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RestartRecord) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *RestartRecord) GetNextVolume() uint32 {
+	if x != nil {
+		return x.NextVolume
+	}
+	return 0
+}
+
+func (x *RestartRecord) GetHasSkippedVolumes() bool {
+	if x != nil {
+		return x.HasSkippedVolumes
+	}
+	return false
+}
+
 type VolumeRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	First uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
@@ -220,7 +291,7 @@ type VolumeRange struct {
 
 func (x *VolumeRange) Reset() {
 	*x = VolumeRange{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[1]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +303,7 @@ func (x *VolumeRange) String() string {
 func (*VolumeRange) ProtoMessage() {}
 
 func (x *VolumeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[1]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +316,7 @@ func (x *VolumeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRange.ProtoReflect.Descriptor instead.
 func (*VolumeRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *VolumeRange) GetFirst() uint32 {
@@ -296,7 +367,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[2]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +379,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[2]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +392,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Withdrawal) GetKind() Withdrawal_Kind {
@@ -363,7 +434,7 @@ type ServerRecord struct {
 
 func (x *ServerRecord) Reset() {
 	*x = ServerRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[3]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +446,7 @@ func (x *ServerRecord) String() string {
 func (*ServerRecord) ProtoMessage() {}
 
 func (x *ServerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[3]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +459,7 @@ func (x *ServerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerRecord.ProtoReflect.Descriptor instead.
 func (*ServerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ServerRecord) GetOrdered() *OrderedServerRecord {
@@ -423,7 +494,7 @@ type OrderedServerRecord struct {
 
 func (x *OrderedServerRecord) Reset() {
 	*x = OrderedServerRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[4]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +506,7 @@ func (x *OrderedServerRecord) String() string {
 func (*OrderedServerRecord) ProtoMessage() {}
 
 func (x *OrderedServerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[4]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +519,7 @@ func (x *OrderedServerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedServerRecord.ProtoReflect.Descriptor instead.
 func (*OrderedServerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OrderedServerRecord) GetAddress() string {
@@ -539,7 +610,7 @@ type DiskRecord struct {
 
 func (x *DiskRecord) Reset() {
 	*x = DiskRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[5]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +622,7 @@ func (x *DiskRecord) String() string {
 func (*DiskRecord) ProtoMessage() {}
 
 func (x *DiskRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[5]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +635,7 @@ func (x *DiskRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRecord.ProtoReflect.Descriptor instead.
 func (*DiskRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DiskRecord) GetId() uint64 {
@@ -642,7 +713,7 @@ type VolumeRecord struct {
 
 func (x *VolumeRecord) Reset() {
 	*x = VolumeRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +725,7 @@ func (x *VolumeRecord) String() string {
 func (*VolumeRecord) ProtoMessage() {}
 
 func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +738,7 @@ func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRecord.ProtoReflect.Descriptor instead.
 func (*VolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VolumeRecord) GetOrdered() *OrderedVolumeRecord {
@@ -698,7 +769,7 @@ type FilesRecord struct {
 
 func (x *FilesRecord) Reset() {
 	*x = FilesRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +781,7 @@ func (x *FilesRecord) String() string {
 func (*FilesRecord) ProtoMessage() {}
 
 func (x *FilesRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +794,7 @@ func (x *FilesRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilesRecord.ProtoReflect.Descriptor instead.
 func (*FilesRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FilesRecord) GetCommitted() []byte {
@@ -765,7 +836,7 @@ type TombstonesRecord struct {
 
 func (x *TombstonesRecord) Reset() {
 	*x = TombstonesRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +848,7 @@ func (x *TombstonesRecord) String() string {
 func (*TombstonesRecord) ProtoMessage() {}
 
 func (x *TombstonesRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +861,7 @@ func (x *TombstonesRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRecord.ProtoReflect.Descriptor instead.
 func (*TombstonesRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TombstonesRecord) GetKeys() []uint32 {
@@ -824,7 +895,7 @@ type OrderedVolumeRecord struct {
 
 func (x *OrderedVolumeRecord) Reset() {
 	*x = OrderedVolumeRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +907,7 @@ func (x *OrderedVolumeRecord) String() string {
 func (*OrderedVolumeRecord) ProtoMessage() {}
 
 func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +920,7 @@ func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedVolumeRecord.ProtoReflect.Descriptor instead.
 func (*OrderedVolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OrderedVolumeRecord) GetEpoch() uint64 {
@@ -971,7 +1042,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1054,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1067,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaRecord) GetId() uint32 {
@@ -1052,7 +1123,7 @@ type HeldRecord struct {
 
 func (x *HeldRecord) Reset() {
 	*x = HeldRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1135,7 @@ func (x *HeldRecord) String() string {
 func (*HeldRecord) ProtoMessage() {}
 
 func (x *HeldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1148,7 @@ func (x *HeldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRecord.ProtoReflect.Descriptor instead.
 func (*HeldRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeldRecord) GetReplica() uint32 {
@@ -1112,6 +1183,7 @@ type ReportRecord struct {
 	MissingCount            uint32                 `protobuf:"varint,7,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	Uploading               bool                   `protobuf:"varint,8,opt,name=uploading,proto3" json:"uploading,omitempty"`
 	FinishedCompactionGrant uint64                 `protobuf:"varint,9,opt,name=finished_compaction_grant,json=finishedCompactionGrant,proto3" json:"finished_compaction_grant,omitempty"`
+	RestartCount            uint32                 `protobuf:"varint,11,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	MayHaveUncommitted      bool                   `protobuf:"varint,13,opt,name=may_have_uncommitted,json=mayHaveUncommitted,proto3" json:"may_have_uncommitted,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
@@ -1119,7 +1191,7 @@ type ReportRecord struct {
 
 func (x *ReportRecord) Reset() {
 	*x = ReportRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[12]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1203,7 @@ func (x *ReportRecord) String() string {
 func (*ReportRecord) ProtoMessage() {}
 
 func (x *ReportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[12]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1216,7 @@ func (x *ReportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRecord.ProtoReflect.Descriptor instead.
 func (*ReportRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportRecord) GetReplica() uint32 {
@@ -1210,6 +1282,13 @@ func (x *ReportRecord) GetFinishedCompactionGrant() uint64 {
 	return 0
 }
 
+func (x *ReportRecord) GetRestartCount() uint32 {
+	if x != nil {
+		return x.RestartCount
+	}
+	return 0
+}
+
 func (x *ReportRecord) GetMayHaveUncommitted() bool {
 	if x != nil {
 		return x.MayHaveUncommitted
@@ -1221,7 +1300,7 @@ var File_internal_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	" internal/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\x9a\x04\n" +
+	" internal/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\xdd\x04\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1235,7 +1314,13 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\x12H\n" +
 	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12E\n" +
 	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\x12.\n" +
-	"\x13absent_import_count\x18\x10 \x01(\rR\x11absentImportCount\"\x8f\x01\n" +
+	"\x13absent_import_count\x18\x10 \x01(\rR\x11absentImportCount\x12A\n" +
+	"\flast_restart\x18\x14 \x01(\v2\x1e.smalti.metadata.RestartRecordR\vlastRestart\"v\n" +
+	"\rRestartRecord\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1f\n" +
+	"\vnext_volume\x18\x02 \x01(\rR\n" +
+	"nextVolume\x12.\n" +
+	"\x13has_skipped_volumes\x18\x03 \x01(\bR\x11hasSkippedVolumes\"\x8f\x01\n" +
 	"\vVolumeRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x17\n" +
@@ -1323,7 +1408,7 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"HeldRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xfc\x02\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xa1\x03\n" +
 	"\fReportRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -1335,7 +1420,8 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"file_count\x18\x06 \x01(\rR\tfileCount\x12#\n" +
 	"\rmissing_count\x18\a \x01(\rR\fmissingCount\x12\x1c\n" +
 	"\tuploading\x18\b \x01(\bR\tuploading\x12:\n" +
-	"\x19finished_compaction_grant\x18\t \x01(\x04R\x17finishedCompactionGrant\x120\n" +
+	"\x19finished_compaction_grant\x18\t \x01(\x04R\x17finishedCompactionGrant\x12#\n" +
+	"\rrestart_count\x18\v \x01(\rR\frestartCount\x120\n" +
 	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommittedB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
 
 var (
@@ -1351,48 +1437,50 @@ func file_internal_metadata_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_metadata_snapshot_proto_goTypes = []any{
 	(Withdrawal_Kind)(0),              // 0: smalti.metadata.Withdrawal.Kind
 	(*ClusterRecord)(nil),             // 1: smalti.metadata.ClusterRecord
-	(*VolumeRange)(nil),               // 2: smalti.metadata.VolumeRange
-	(*Withdrawal)(nil),                // 3: smalti.metadata.Withdrawal
-	(*ServerRecord)(nil),              // 4: smalti.metadata.ServerRecord
-	(*OrderedServerRecord)(nil),       // 5: smalti.metadata.OrderedServerRecord
-	(*DiskRecord)(nil),                // 6: smalti.metadata.DiskRecord
-	(*VolumeRecord)(nil),              // 7: smalti.metadata.VolumeRecord
-	(*FilesRecord)(nil),               // 8: smalti.metadata.FilesRecord
-	(*TombstonesRecord)(nil),          // 9: smalti.metadata.TombstonesRecord
-	(*OrderedVolumeRecord)(nil),       // 10: smalti.metadata.OrderedVolumeRecord
-	(*ReplicaRecord)(nil),             // 11: smalti.metadata.ReplicaRecord
-	(*HeldRecord)(nil),                // 12: smalti.metadata.HeldRecord
-	(*ReportRecord)(nil),              // 13: smalti.metadata.ReportRecord
-	(*protocol.ImportSettings)(nil),   // 14: smalti.protocol.ImportSettings
-	(*protocol.HeartbeatRequest)(nil), // 15: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 16: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 17: smalti.protocol.VolumeState
-	(*protocol.ImportState)(nil),      // 18: smalti.protocol.ImportState
+	(*RestartRecord)(nil),             // 2: smalti.metadata.RestartRecord
+	(*VolumeRange)(nil),               // 3: smalti.metadata.VolumeRange
+	(*Withdrawal)(nil),                // 4: smalti.metadata.Withdrawal
+	(*ServerRecord)(nil),              // 5: smalti.metadata.ServerRecord
+	(*OrderedServerRecord)(nil),       // 6: smalti.metadata.OrderedServerRecord
+	(*DiskRecord)(nil),                // 7: smalti.metadata.DiskRecord
+	(*VolumeRecord)(nil),              // 8: smalti.metadata.VolumeRecord
+	(*FilesRecord)(nil),               // 9: smalti.metadata.FilesRecord
+	(*TombstonesRecord)(nil),          // 10: smalti.metadata.TombstonesRecord
+	(*OrderedVolumeRecord)(nil),       // 11: smalti.metadata.OrderedVolumeRecord
+	(*ReplicaRecord)(nil),             // 12: smalti.metadata.ReplicaRecord
+	(*HeldRecord)(nil),                // 13: smalti.metadata.HeldRecord
+	(*ReportRecord)(nil),              // 14: smalti.metadata.ReportRecord
+	(*protocol.ImportSettings)(nil),   // 15: smalti.protocol.ImportSettings
+	(*protocol.HeartbeatRequest)(nil), // 16: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 17: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 18: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 19: smalti.protocol.ImportState
 }
 var file_internal_metadata_snapshot_proto_depIdxs = []int32{
-	3,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
-	14, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
-	2,  // 2: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
-	0,  // 3: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
-	5,  // 4: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	15, // 5: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
-	6,  // 6: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	10, // 7: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	13, // 8: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	12, // 9: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	16, // 10: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	17, // 11: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	11, // 12: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	18, // 13: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
+	15, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
+	3,  // 2: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
+	2,  // 3: smalti.metadata.ClusterRecord.last_restart:type_name -> smalti.metadata.RestartRecord
+	0,  // 4: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
+	6,  // 5: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
+	16, // 6: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	7,  // 7: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
+	11, // 8: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	14, // 9: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	13, // 10: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	17, // 11: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	18, // 12: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	12, // 13: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	19, // 14: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_snapshot_proto_init() }
@@ -1406,7 +1494,7 @@ func file_internal_metadata_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_snapshot_proto_rawDesc), len(file_internal_metadata_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

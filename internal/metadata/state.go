@@ -61,6 +61,7 @@ type contents struct {
 	// importCount is the number of reserved volumes that have a part other than an archive.
 	importCount       atomic.Int32
 	absentImportCount atomic.Uint32
+	lastRestart       atomic.Pointer[RestartRecord]
 
 	volumeCounts  [Sealed + 1]atomic.Int64 // by state
 	liveFileCount atomic.Int64
@@ -154,6 +155,7 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 		return apply.changeImport(kind.ChangeImport)
 	case *Command_RecordRestart:
 		apply.recordRestart(kind.RecordRestart)
+		apply.requireConfirmations(kind.RecordRestart)
 	default:
 		c.join(command)
 		s.notifyJoined(slot, command)

@@ -32,6 +32,9 @@ func (t transition) declareLoss() {
 	}
 	t.unknownVolumes.Store(&lost)
 	t.absentImportCount.Store(0)
+	if restart := t.lastRestart.Load(); restart != nil {
+		t.lastRestart.Store(&RestartRecord{Count: restart.Count})
+	}
 	for _, entry := range t.volumes.all() {
 		if previous := entry.ordered.Load(); previous != nil && previous.MayLackFiles {
 			volume := previous.cloneNextEpoch()

@@ -17,12 +17,12 @@ type lookup struct {
 	fileid.ID
 	isFile bool
 	// These were true before the read round started.
-	wasVerified, wasSaved bool
+	wasVerified, wasSaved, wasConfirmed bool
 }
 
 func (s *Server) parseLookup(request *protocol.LookupRequest) (lookup, error) {
 	if request.FileId == "" {
-		return lookup{ID: fileid.ID{Volume: request.Volume}}, nil
+		return lookup{ID: fileid.ID{Volume: request.Volume}, wasConfirmed: s.isConfirmed() && s.isVolumeConfirmed(request.Volume)}, nil
 	}
 	id, err := fileid.ParseAny(request.FileId)
 	if err != nil {
@@ -30,7 +30,7 @@ func (s *Server) parseLookup(request *protocol.LookupRequest) (lookup, error) {
 	}
 	return lookup{
 		ID: id, isFile: true, wasVerified: verifyID(s.state.Volume(id.Volume), id),
-		wasSaved: s.state.FileState(id.Volume, id.Key()) == metadata.Saved,
+		wasSaved: s.state.FileState(id.Volume, id.Key()) == metadata.Saved, wasConfirmed: s.isConfirmed() && s.isVolumeConfirmed(id.Volume),
 	}, nil
 }
 
@@ -50,7 +50,7 @@ func (s *Server) serveLookup(request *protocol.LookupRequest, responder rpc.Resp
 		switch read := (linearizableRead{s, round, deadline}); {
 		case err != nil:
 			responder.Reply(nil, err)
-		case s.isConfirmed() && read.isVolumeSettled(l.Volume) && !s.state.ImportSettings().IsReserved(l.Volume) &&
+		case s.isConfirmed() && l.wasConfirmed && read.isVolumeSettled(l.Volume) && !s.state.ImportSettings().IsReserved(l.Volume) &&
 			(!l.isFile || l.wasVerified && l.wasSaved && read.isSavedAndSettled(l.Volume, l.Key())):
 			responder.Reply(read.finishLookup(responder.Context(), l))
 		default:
@@ -77,6 +77,10 @@ func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol
 	if err := r.server.waitUntilConfirmed(ctx, r.deadline); err != nil {
 		return nil, err
 	}
+	r, mayBeSaved, err := r.confirmLookup(ctx, l)
+	if err != nil {
+		return nil, err
+	}
 	volume, err := r.getVolume(ctx, l.Volume)
 	switch {
 	case rpc.CodeOf(err) == rpc.NotFound && r.server.state.ImportSettings().IsReserved(l.Volume):
@@ -98,6 +102,8 @@ func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol
 			}
 			if state == metadata.NotSaved && volume.MayLackFiles {
 				return nil, protocol.NewUnseenFileError(volume.ID)
+			} else if state == metadata.NotSaved && mayBeSaved {
+				return nil, protocol.ErrCommitMayBeLost
 			}
 		} else if volume != nil && !r.server.log.HaveAllNodesJoined() {
 			return nil, errNodeNeverJoined
@@ -168,6 +174,10 @@ func (s *Server) serveLookupFiles(ctx context.Context, request *protocol.LookupF
 }
 
 func (s *Server) serveGetFileStates(ctx context.Context, request *protocol.GetFileStatesRequest) (*protocol.GetFileStatesResponse, error) {
+	confirmedRestartCount := s.state.GetLastRestart().GetCount()
+	if !s.isVolumeConfirmed(request.Volume) {
+		confirmedRestartCount = 0
+	}
 	read, err := s.runReadRound(ctx)
 	if err != nil {
 		return nil, err
@@ -186,5 +196,6 @@ func (s *Server) serveGetFileStates(ctx context.Context, request *protocol.GetFi
 	} else if err != nil {
 		return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found", request.Volume)
 	}
+	response.RestartCount, response.ConfirmedRestartCount = s.state.GetLastRestart().GetCount(), confirmedRestartCount
 	return response, nil
 }

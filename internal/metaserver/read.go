@@ -104,6 +104,8 @@ func (r linearizableRead) getVolume(ctx context.Context, id uint32) (*metadata.V
 	switch {
 	case errors.Is(err, metadata.ErrUnseenVolume):
 		return nil, rpc.Errorf(rpc.Unavailable, "volume id %d: %w", id, err)
+	case err != nil && id >= r.server.state.NextVolumeID() && r.server.state.MayLackVolumes():
+		return nil, rpc.Errorf(rpc.Unavailable, "volume id %d: %w", id, metadata.ErrUnseenVolume)
 	case err != nil && id >= r.server.state.NextVolumeID() && !r.server.log.HaveAllNodesJoined():
 		return nil, errNodeNeverJoined
 	case errors.Is(err, metadata.ErrUnknownVolume):

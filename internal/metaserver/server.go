@@ -103,6 +103,7 @@ func (s *Server) registerProcedures() {
 	s.registerImportProcedures(server)
 	protocol.Assign.Handle(server, s.serveAssign)
 	protocol.Lookup.HandleInline(server, s.serveLookup)
+	protocol.ConfirmVolume.Handle(server, s.serveConfirmVolume)
 	protocol.VerifyToken.Handle(server, s.serveVerifyToken)
 	protocol.IssueUploadToken.Handle(server, s.serveIssueUploadToken)
 	protocol.RenewUploadToken.Handle(server, s.serveRenewUploadToken)

@@ -115,9 +115,9 @@ func (s *Server) describeWitness(request protocol.WitnessRequest) string {
 	return "a volume server"
 }
 
-// readChanges is changefeed.Feed.Read with the node's position.
+// readChanges is changefeed.Feed.Read with the node's position and restart count.
 func (s *Server) readChanges(server uint32, cursor uint64, conflicts []replog.Conflict) *protocol.SyncResponse {
 	changes := s.feed.Read(server, cursor, conflicts)
-	changes.History = s.log.History().GetPosition()
+	changes.History, changes.RestartCount = s.log.History().GetPosition(), s.state.GetLastRestart().GetCount()
 	return changes
 }

@@ -1345,6 +1345,12 @@ type SyncResponse struct {
 	Tombstones []uint64 `protobuf:"fixed64,4,rep,packed,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// Deletes that may have been acknowledged. A read of one needs LookupFiles.
 	PendingDeletes []uint64 `protobuf:"fixed64,5,rep,packed,name=pending_deletes,json=pendingDeletes,proto3" json:"pending_deletes,omitempty"`
+	// The number of RecordRestart commands under cluster version 3 or later.
+	RestartCount uint32 `protobuf:"varint,6,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
+	// Those of the server's newest heartbeat in the log. In a HeartbeatResponse, they are from before the request.
+	HeartbeatRegistration uint64 `protobuf:"varint,7,opt,name=heartbeat_registration,json=heartbeatRegistration,proto3" json:"heartbeat_registration,omitempty"`
+	HeartbeatSequence     uint64 `protobuf:"varint,8,opt,name=heartbeat_sequence,json=heartbeatSequence,proto3" json:"heartbeat_sequence,omitempty"`
+	HeartbeatNonce        uint64 `protobuf:"fixed64,9,opt,name=heartbeat_nonce,json=heartbeatNonce,proto3" json:"heartbeat_nonce,omitempty"`
 	// The cluster version, which is at least the format of every listed volume; 0 means 1.
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// See WitnessResponse.
@@ -1416,6 +1422,34 @@ func (x *SyncResponse) GetPendingDeletes() []uint64 {
 		return x.PendingDeletes
 	}
 	return nil
+}
+
+func (x *SyncResponse) GetRestartCount() uint32 {
+	if x != nil {
+		return x.RestartCount
+	}
+	return 0
+}
+
+func (x *SyncResponse) GetHeartbeatRegistration() uint64 {
+	if x != nil {
+		return x.HeartbeatRegistration
+	}
+	return 0
+}
+
+func (x *SyncResponse) GetHeartbeatSequence() uint64 {
+	if x != nil {
+		return x.HeartbeatSequence
+	}
+	return 0
+}
+
+func (x *SyncResponse) GetHeartbeatNonce() uint64 {
+	if x != nil {
+		return x.HeartbeatNonce
+	}
+	return 0
 }
 
 func (x *SyncResponse) GetClusterVersion() uint32 {
@@ -1609,6 +1643,8 @@ type HeartbeatRequest struct {
 	DetachedUploadVolumes []uint32 `protobuf:"varint,10,rep,packed,name=detached_upload_volumes,json=detachedUploadVolumes,proto3" json:"detached_upload_volumes,omitempty"`
 	// leaving is set only because the server cannot be called. From cluster version 3 on.
 	IsBlocked bool `protobuf:"varint,11,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
+	// From the kernel's random generator, so it differs between two copies of one process. From cluster version 3 on.
+	Nonce uint64 `protobuf:"fixed64,12,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// See WitnessRequest.
 	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1722,6 +1758,13 @@ func (x *HeartbeatRequest) GetIsBlocked() bool {
 	return false
 }
 
+func (x *HeartbeatRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 func (x *HeartbeatRequest) GetSeenHistory() []*history.Position {
 	if x != nil {
 		return x.SeenHistory
@@ -1743,6 +1786,8 @@ type ReplicaStatus struct {
 	FinishedCompactionGrant uint64 `protobuf:"varint,7,opt,name=finished_compaction_grant,json=finishedCompactionGrant,proto3" json:"finished_compaction_grant,omitempty"`
 	// Committed files that are not deleted and have no intact copy here, or UnknownMissingCount.
 	MissingCount uint32 `protobuf:"varint,8,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	// The last SyncResponse.restart_count after which the replica has presented its history, and repeated the deletes that the log lacked.
+	RestartCount uint32 `protobuf:"varint,9,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	// Cleared once the volume is sealed, and every stored file is found to be committed or deleted.
 	MayHaveUncommitted bool `protobuf:"varint,13,opt,name=may_have_uncommitted,json=mayHaveUncommitted,proto3" json:"may_have_uncommitted,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -1831,6 +1876,13 @@ func (x *ReplicaStatus) GetFinishedCompactionGrant() uint64 {
 func (x *ReplicaStatus) GetMissingCount() uint32 {
 	if x != nil {
 		return x.MissingCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetRestartCount() uint32 {
+	if x != nil {
+		return x.RestartCount
 	}
 	return 0
 }
@@ -2634,8 +2686,12 @@ type GetFileStatesResponse struct {
 	// The keys that the request's replica holds.
 	Held          []uint64        `protobuf:"fixed64,4,rep,packed,name=held,proto3" json:"held,omitempty"`
 	PinnedDigests []*PinnedDigest `protobuf:"bytes,5,rep,name=pinned_digests,json=pinnedDigests,proto3" json:"pinned_digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in SyncResponse.
+	RestartCount uint32 `protobuf:"varint,6,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
+	// The restart count for which the volume was confirmed before the call, or 0.
+	ConfirmedRestartCount uint32 `protobuf:"varint,7,opt,name=confirmed_restart_count,json=confirmedRestartCount,proto3" json:"confirmed_restart_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetFileStatesResponse) Reset() {
@@ -2703,6 +2759,136 @@ func (x *GetFileStatesResponse) GetPinnedDigests() []*PinnedDigest {
 	return nil
 }
 
+func (x *GetFileStatesResponse) GetRestartCount() uint32 {
+	if x != nil {
+		return x.RestartCount
+	}
+	return 0
+}
+
+func (x *GetFileStatesResponse) GetConfirmedRestartCount() uint32 {
+	if x != nil {
+		return x.ConfirmedRestartCount
+	}
+	return 0
+}
+
+// ConfirmRequest asks whether the log has all deletes of a volume after a restart of a majority.
+type ConfirmRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	// A key that has no commit.
+	Key *uint32 `protobuf:"varint,2,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	// Only for ConfirmReplica.
+	Replica       uint32 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	RestartCount  uint32 `protobuf:"varint,4,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmRequest) Reset() {
+	*x = ConfirmRequest{}
+	mi := &file_internal_protocol_metadata_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRequest) ProtoMessage() {}
+
+func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_metadata_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ConfirmRequest) GetVolume() uint32 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *ConfirmRequest) GetKey() uint32 {
+	if x != nil && x.Key != nil {
+		return *x.Key
+	}
+	return 0
+}
+
+func (x *ConfirmRequest) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *ConfirmRequest) GetRestartCount() uint32 {
+	if x != nil {
+		return x.RestartCount
+	}
+	return 0
+}
+
+type ConfirmResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A replica has a copy of the key whose commit the log may have lost.
+	MayBeSaved    bool `protobuf:"varint,1,opt,name=may_be_saved,json=mayBeSaved,proto3" json:"may_be_saved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmResponse) Reset() {
+	*x = ConfirmResponse{}
+	mi := &file_internal_protocol_metadata_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmResponse) ProtoMessage() {}
+
+func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_metadata_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmResponse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ConfirmResponse) GetMayBeSaved() bool {
+	if x != nil {
+		return x.MayBeSaved
+	}
+	return false
+}
+
 // MembersResponse has the current addresses of the metadata nodes.
 type MembersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2713,7 +2899,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[30]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2911,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[30]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2924,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MembersResponse) GetMembers() []string {
@@ -2756,7 +2942,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_protocol_metadata_proto_msgTypes[31]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2954,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_metadata_proto_msgTypes[31]
+	mi := &file_internal_protocol_metadata_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2967,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_metadata_proto_rawDescGZIP(), []int{33}
 }
 
 var File_internal_protocol_metadata_proto protoreflect.FileDescriptor
@@ -2890,7 +3076,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\fregistration\x18\x03 \x01(\x04R\fregistration\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x04 \x01(\fR\tprocessId\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\x95\x02\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xc9\x03\n" +
 	"\fSyncResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
 	"\x05reset\x18\x02 \x01(\bR\x05reset\x121\n" +
@@ -2898,7 +3084,11 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x04 \x03(\x06R\n" +
 	"tombstones\x12'\n" +
-	"\x0fpending_deletes\x18\x05 \x03(\x06R\x0ependingDeletes\x12'\n" +
+	"\x0fpending_deletes\x18\x05 \x03(\x06R\x0ependingDeletes\x12#\n" +
+	"\rrestart_count\x18\x06 \x01(\rR\frestartCount\x125\n" +
+	"\x16heartbeat_registration\x18\a \x01(\x04R\x15heartbeatRegistration\x12-\n" +
+	"\x12heartbeat_sequence\x18\b \x01(\x04R\x11heartbeatSequence\x12'\n" +
+	"\x0fheartbeat_nonce\x18\t \x01(\x06R\x0eheartbeatNonce\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
 	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xc3\x01\n" +
 	"\x12ListVolumesRequest\x12\x16\n" +
@@ -2911,7 +3101,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\avolumes\x18\x01 \x03(\v2\x17.smalti.protocol.VolumeR\avolumes\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xfe\x03\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\x94\x04\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -2925,8 +3115,9 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x17detached_upload_volumes\x18\n" +
 	" \x03(\rR\x15detachedUploadVolumes\x12\x1d\n" +
 	"\n" +
-	"is_blocked\x18\v \x01(\bR\tisBlocked\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xd5\x02\n" +
+	"is_blocked\x18\v \x01(\bR\tisBlocked\x12\x14\n" +
+	"\x05nonce\x18\f \x01(\x06R\x05nonce\x12;\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xfa\x02\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x1d\n" +
@@ -2937,7 +3128,8 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"file_count\x18\x05 \x01(\rR\tfileCount\x12\x1c\n" +
 	"\tuploading\x18\x06 \x01(\bR\tuploading\x12:\n" +
 	"\x19finished_compaction_grant\x18\a \x01(\x04R\x17finishedCompactionGrant\x12#\n" +
-	"\rmissing_count\x18\b \x01(\rR\fmissingCount\x120\n" +
+	"\rmissing_count\x18\b \x01(\rR\fmissingCount\x12#\n" +
+	"\rrestart_count\x18\t \x01(\rR\frestartCount\x120\n" +
 	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommitted\"\xa9\x02\n" +
 	"\x11HeartbeatResponse\x127\n" +
 	"\achanges\x18\x01 \x01(\v2\x1d.smalti.protocol.SyncResponseR\achanges\x12\x1d\n" +
@@ -2993,13 +3185,24 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x1b\n" +
 	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xda\x01\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xb7\x02\n" +
 	"\x15GetFileStatesResponse\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x03(\x06R\tcommitted\x12\x18\n" +
 	"\adeleted\x18\x03 \x03(\x06R\adeleted\x12\x12\n" +
 	"\x04held\x18\x04 \x03(\x06R\x04held\x12D\n" +
-	"\x0epinned_digests\x18\x05 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"+\n" +
+	"\x0epinned_digests\x18\x05 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\x12#\n" +
+	"\rrestart_count\x18\x06 \x01(\rR\frestartCount\x126\n" +
+	"\x17confirmed_restart_count\x18\a \x01(\rR\x15confirmedRestartCount\"\x86\x01\n" +
+	"\x0eConfirmRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x15\n" +
+	"\x03key\x18\x02 \x01(\rH\x00R\x03key\x88\x01\x01\x12\x18\n" +
+	"\areplica\x18\x03 \x01(\rR\areplica\x12#\n" +
+	"\rrestart_count\x18\x04 \x01(\rR\frestartCountB\x06\n" +
+	"\x04_key\"3\n" +
+	"\x0fConfirmResponse\x12 \n" +
+	"\fmay_be_saved\x18\x01 \x01(\bR\n" +
+	"mayBeSaved\"+\n" +
 	"\x0fMembersResponse\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\"\a\n" +
 	"\x05Empty*S\n" +
@@ -3033,7 +3236,7 @@ func file_internal_protocol_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_protocol_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_protocol_metadata_proto_goTypes = []any{
 	(DiskHealth)(0),               // 0: smalti.protocol.DiskHealth
 	(VolumeState)(0),              // 1: smalti.protocol.VolumeState
@@ -3068,14 +3271,16 @@ var file_internal_protocol_metadata_proto_goTypes = []any{
 	(*FileRecord)(nil),            // 30: smalti.protocol.FileRecord
 	(*GetFileStatesRequest)(nil),  // 31: smalti.protocol.GetFileStatesRequest
 	(*GetFileStatesResponse)(nil), // 32: smalti.protocol.GetFileStatesResponse
-	(*MembersResponse)(nil),       // 33: smalti.protocol.MembersResponse
-	(*Empty)(nil),                 // 34: smalti.protocol.Empty
-	(*DiskOffer)(nil),             // 35: smalti.protocol.DiskOffer
-	(*history.Position)(nil),      // 36: smalti.history.Position
-	(*DiskGrant)(nil),             // 37: smalti.protocol.DiskGrant
-	(*DiskInUse)(nil),             // 38: smalti.protocol.DiskInUse
-	(*ImportState)(nil),           // 39: smalti.protocol.ImportState
-	(*ImportSettings)(nil),        // 40: smalti.protocol.ImportSettings
+	(*ConfirmRequest)(nil),        // 33: smalti.protocol.ConfirmRequest
+	(*ConfirmResponse)(nil),       // 34: smalti.protocol.ConfirmResponse
+	(*MembersResponse)(nil),       // 35: smalti.protocol.MembersResponse
+	(*Empty)(nil),                 // 36: smalti.protocol.Empty
+	(*DiskOffer)(nil),             // 37: smalti.protocol.DiskOffer
+	(*history.Position)(nil),      // 38: smalti.history.Position
+	(*DiskGrant)(nil),             // 39: smalti.protocol.DiskGrant
+	(*DiskInUse)(nil),             // 40: smalti.protocol.DiskInUse
+	(*ImportState)(nil),           // 41: smalti.protocol.ImportState
+	(*ImportSettings)(nil),        // 42: smalti.protocol.ImportSettings
 }
 var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
@@ -3083,41 +3288,41 @@ var file_internal_protocol_metadata_proto_depIdxs = []int32{
 	3,  // 2: smalti.protocol.LookupResponse.locations:type_name -> smalti.protocol.Location
 	3,  // 3: smalti.protocol.RegisterRequest.location:type_name -> smalti.protocol.Location
 	11, // 4: smalti.protocol.RegisterRequest.disks:type_name -> smalti.protocol.DiskStatus
-	35, // 5: smalti.protocol.RegisterRequest.offers:type_name -> smalti.protocol.DiskOffer
-	36, // 6: smalti.protocol.RegisterRequest.seen_history:type_name -> smalti.history.Position
-	37, // 7: smalti.protocol.RegisterResponse.grants:type_name -> smalti.protocol.DiskGrant
-	38, // 8: smalti.protocol.RegisterResponse.disks_in_use:type_name -> smalti.protocol.DiskInUse
-	36, // 9: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
+	37, // 5: smalti.protocol.RegisterRequest.offers:type_name -> smalti.protocol.DiskOffer
+	38, // 6: smalti.protocol.RegisterRequest.seen_history:type_name -> smalti.history.Position
+	39, // 7: smalti.protocol.RegisterResponse.grants:type_name -> smalti.protocol.DiskGrant
+	40, // 8: smalti.protocol.RegisterResponse.disks_in_use:type_name -> smalti.protocol.DiskInUse
+	38, // 9: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
 	0,  // 10: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
 	1,  // 11: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
 	13, // 12: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
-	39, // 13: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
-	40, // 14: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
+	41, // 13: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
+	42, // 14: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
 	3,  // 15: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
-	36, // 16: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
+	38, // 16: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
 	12, // 17: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	36, // 18: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
-	36, // 19: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
+	38, // 18: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
+	38, // 19: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
 	12, // 20: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	36, // 21: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
+	38, // 21: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
 	11, // 22: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
 	19, // 23: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	36, // 24: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
+	38, // 24: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
 	15, // 25: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	40, // 26: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
-	36, // 27: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	42, // 26: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
+	38, // 27: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
 	2,  // 28: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	36, // 29: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	36, // 30: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
+	38, // 29: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	38, // 30: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
 	26, // 31: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	36, // 32: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
+	38, // 32: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
 	27, // 33: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	36, // 34: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
+	38, // 34: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
 	30, // 35: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
 	2,  // 36: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
 	13, // 37: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
 	13, // 38: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
-	36, // 39: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	38, // 39: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
 	12, // 40: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
 	27, // 41: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
 	42, // [42:42] is the sub-list for method output_type
@@ -3134,13 +3339,14 @@ func file_internal_protocol_metadata_proto_init() {
 	}
 	file_internal_protocol_import_state_proto_init()
 	file_internal_protocol_registration_proto_init()
+	file_internal_protocol_metadata_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_metadata_proto_rawDesc), len(file_internal_protocol_metadata_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

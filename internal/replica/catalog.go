@@ -129,7 +129,9 @@ func (m *Manager) loadFileStates(ctx context.Context, d *disk, id storage.Replic
 	}
 	missed := d.catalog.ListTombstonesExcept(id.Volume, states.Deleted)
 	if !states.Volume.IsRebuilt() {
-		missed = missed.Intersect(states.Committed) // The log may lack the grant of any other key.
+		if states.RestartCount == 0 || !acceptsRepeats(states.Volume) {
+			missed = missed.Intersect(states.Committed) // The log may lack the grant of any other key.
+		}
 	} else if recorded := d.catalog.GetVolume(id.Volume); recorded.IsDropped() && bytes.Equal(recorded.Secret, states.Volume.Secret) {
 		missed = storage.Bitmap(states.Committed).Subtract(states.Deleted)
 	}

@@ -33,6 +33,11 @@ func (m *Manager) DescribeReplicas() []session.ReplicaStatus {
 	replicas, now := m.ListReplicas(), time.Now()
 	statuses := make([]session.ReplicaStatus, len(replicas))
 	for index, r := range replicas {
+		restartCount := r.restartCount.Load() // Before the announcement that precedes its change.
+		if current := m.session.GetRestartCount(); max(restartCount, r.hintedRestartCount) < current {
+			r.hintedRestartCount = current
+			r.SetRepairHint() // The comparison loads the states.
+		}
 		if r.sawAnnouncement.Swap(false) {
 			r.announcedUntil = now.Add(protocol.UploadAnnouncementLifetime)
 		}
@@ -44,7 +49,7 @@ func (m *Manager) DescribeReplicas() []session.ReplicaStatus {
 			Volume: r.volumeID, Replica: r.id,
 			SizeBytes: uint64(stats.SizeBytes), GarbageBytes: uint64(stats.GarbageBytes), FileCount: uint32(stats.FileCount),
 			IsUploading: now.Before(r.uploadingUntil), FinishedCompactionGrant: r.finishedGrant.Load(), MissingCount: r.getMissingCount(),
-			MayHaveUncommitted: r.mayHaveUncommitted(),
+			MayHaveUncommitted: r.mayHaveUncommitted(), RestartCount: restartCount,
 		}
 	}
 	return statuses

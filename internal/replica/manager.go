@@ -103,6 +103,7 @@ func NewManager(config Config) *Manager {
 	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
 	protocol.ListUncommittedCopies.Handle(config.RPC, m.uncommitted.servePage)
 	protocol.ListAcknowledgedKeys.Handle(config.RPC, m.listAcknowledgedKeys)
+	protocol.ConfirmReplica.Handle(config.RPC, m.confirmReplica)
 	return m
 }
 

@@ -88,6 +88,9 @@ func (r *Replica) openOnce(ctx context.Context, key uint32, barrier *session.Bar
 		r.waitUntilLoaded(loadCtx) // If this fails, the lookup decides.
 		cancel()
 	}
+	if err := r.WaitUntilConfirmed(ctx, deadline); err != nil {
+		return nil, err
+	}
 	file := &File{replica: r, key: key}
 	hasPendingDelete := barrier.HasPendingDelete(r.packFile(key))
 	if !hasPendingDelete && file.openCached() {
@@ -167,6 +170,9 @@ func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) 
 
 func (r *Replica) lookupSaved(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
 	record, err := r.LookupFile(ctx, key)
+	if err == nil && record.State == protocol.FileState_FILE_STATE_NOT_SAVED && r.mayLackCommits() {
+		record, err = r.lookUpConfirmedFile(ctx, key)
+	}
 	if err == nil && record.State != protocol.FileState_FILE_STATE_SAVED {
 		err = r.explainUnsaved(record.State)
 	}

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/mosaic-lens/smalti/internal/catalog"
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/fileid"
@@ -34,6 +36,11 @@ type Replica struct {
 	isOriginal          atomic.Bool
 	pendingCommitCount  atomic.Int32
 
+	// restartCount is that of protocol.ReplicaStatus. deleted has the tombstones that the other
+	// replicas repeated after the restart with confirmedRestartCount. Both are written under mutex.
+	restartCount, confirmedRestartCount atomic.Uint32
+	confirmations                       singleflight.Group
+
 	uploadCount     atomic.Int32
 	sawUpload       atomic.Bool
 	sawAnnouncement atomic.Bool
@@ -44,6 +51,7 @@ type Replica struct {
 	unreported      []uint32 // Guarded by the mutex of Manager.reports.
 	// Only DescribeReplicas uses these.
 	uploadingUntil, announcedUntil time.Time
+	hintedRestartCount             uint32
 
 	// The sets hold facts that never change, so they only grow.
 	mutex   sync.RWMutex
@@ -73,6 +81,9 @@ type Replica struct {
 	unmarked storage.Bitmap
 	// unchecked has the held keys whose marks an earlier process recorded.
 	unchecked storage.Bitmap
+	// interrupted is the last result of ListInterruptedUploads, which followed the restart with interruptedRestartCount.
+	interrupted             storage.Bitmap
+	interruptedRestartCount uint32
 }
 
 func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *storage.ReplicaStore) *Replica {

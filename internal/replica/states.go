@@ -126,6 +126,7 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 		r.votes = nil
 	}
 	r.updateDivergenceLocked()
+	r.recordRestartCountsLocked(states)
 	return states, nil
 }
 
@@ -166,7 +167,7 @@ func (r *Replica) startLoading() <-chan struct{} {
 	r.mutex.RLock()
 	isLoaded := r.isLoaded
 	r.mutex.RUnlock()
-	if isLoaded {
+	if isLoaded && r.restartCount.Load() >= r.manager.session.GetRestartCount() {
 		return nil
 	}
 	r.mutex.Lock()

@@ -259,6 +259,11 @@ func (u *upload) explainFailure(ctx context.Context, getSum func() (digest.Sum, 
 	case record.State != protocol.FileState_FILE_STATE_SAVED:
 		return u.describeVotes()
 	}
+	if err := u.Replica.WaitUntilConfirmed(ctx, time.Now().Add(u.getRemainingTime())); err != nil {
+		return err
+	} else if u.Replica.IsDeleted(u.Key) {
+		return errDeleted
+	}
 	sum, err := getSum()
 	if err != nil {
 		return err

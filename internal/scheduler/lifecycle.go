@@ -101,7 +101,7 @@ func (v *volumePlanner) planLifecycle() {
 			v.revisitAfter(remaining)
 		} else if v.awaitsImportedFiles() {
 			v.revisitAfter(maxWritableAge - v.ages.State)
-		} else if v.mayHaveUploads() {
+		} else if v.mayHaveUploads() || !v.state.IsVolumeConfirmed(v.VolumeStatus) {
 			v.revisitAfter(retryDelay)
 		} else {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_SEAL})

@@ -40,7 +40,8 @@ func (v *volumePlanner) planMoves() {
 		// The end of a move also depends on reachability, which changes no state.
 		v.revisitAfter(retryDelay)
 		if v.isIntact(index) && v.countIntactReplicas(replica.Replaces) >= metadata.ReplicaCount-1 {
-			if v.isComparisonPending(replica.Replaces) {
+			// The source may be a witness of commands that the log has lost.
+			if v.isComparisonPending(replica.Replaces) || !v.state.IsVolumeConfirmed(v.VolumeStatus) {
 				expectedCount++
 				continue
 			}

@@ -172,8 +172,8 @@ func (p *Planner) addJobs(status metadata.VolumeStatus) {
 		}
 		p.moveCount++
 		p.getDisk(*status.FindReplica(replica.Replaces)).departures.add(replica.ReservedBytes)
-		// A move that has copied everything only waits for the seal.
-		if status.State == metadata.Sealed || p.state.CountUnheldFiles(status.ID, replica.ID) > 0 {
+		// A move that has copied everything only waits for the seal, or for the volume's confirmation.
+		if status.State == metadata.Sealed && p.state.IsVolumeConfirmed(status) || p.state.CountUnheldFiles(status.ID, replica.ID) > 0 {
 			d.arrivals.add(replica.ReservedBytes)
 			d.pendingCopyBytes += subtractOrZero(replica.ReservedBytes, sizeBytes)
 		}

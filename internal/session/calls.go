@@ -96,6 +96,7 @@ type metadataClient struct {
 	lookup        *metadataCall[protocol.LookupRequest, protocol.LookupResponse]
 	lookupFiles   *metadataCall[protocol.LookupFilesRequest, protocol.LookupFilesResponse]
 	getFileStates *metadataCall[protocol.GetFileStatesRequest, protocol.GetFileStatesResponse]
+	confirmVolume *metadataCall[protocol.ConfirmRequest, protocol.ConfirmResponse]
 	reportHeld    *metadataCall[protocol.ReportHeldRequest, protocol.Empty]
 	heartbeat     *metadataCall[protocol.HeartbeatRequest, protocol.HeartbeatResponse]
 	register      *metadataCall[protocol.RegisterRequest, protocol.RegisterResponse]
@@ -116,6 +117,7 @@ func newMetadataClient(group *rpc.Group, witness *history.Witness) metadataClien
 		lookup:        newCall(group, witness, protocol.Lookup, 0),
 		lookupFiles:   newCall(group, witness, protocol.LookupFiles, 0),
 		getFileStates: newCall(group, witness, protocol.GetFileStates, 50*time.Millisecond),
+		confirmVolume: newCall(group, witness, protocol.ConfirmVolume, 150*time.Millisecond),
 		reportHeld:    newCall(group, witness, protocol.ReportHeld, 120*time.Millisecond),
 		heartbeat:     newCall(group, witness, protocol.Heartbeat, 120*time.Millisecond), // Nodes collect them for 50 ms.
 		register:      newCall(group, witness, protocol.Register, 250*time.Millisecond),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -28,6 +29,8 @@ type feed struct {
 	listedIndex uint64
 	// reloadSlot is held while the volumes are listed, and is taken before mutex.
 	reloadSlot chan struct{}
+	// restartCount is the highest of any response. It is written under mutex.
+	restartCount atomic.Uint32
 }
 
 func (f *feed) lockReload() (unlock func()) {
@@ -55,6 +58,7 @@ func (s *Session) applyChanges(requestCursor uint64, changes *protocol.SyncRespo
 	}
 	s.feed.mutex.Lock()
 	defer s.feed.mutex.Unlock()
+	s.feed.restartCount.Store(max(s.feed.restartCount.Load(), changes.RestartCount))
 	if requestCursor > s.feed.cursor {
 		return false, nil // A listing has moved the cursor back.
 	}

@@ -16,6 +16,7 @@ type ReplicaStatus struct {
 	Volume, Replica                 uint32
 	SizeBytes, GarbageBytes         uint64
 	FileCount, MissingCount         uint32
+	RestartCount                    uint32
 	IsUploading, MayHaveUncommitted bool
 	FinishedCompactionGrant         uint64
 }
@@ -24,7 +25,7 @@ func (s *ReplicaStatus) encode() *protocol.ReplicaStatus {
 	return &protocol.ReplicaStatus{
 		Volume: s.Volume, Replica: s.Replica, SizeBytes: s.SizeBytes, GarbageBytes: s.GarbageBytes, FileCount: s.FileCount,
 		Uploading: s.IsUploading, FinishedCompactionGrant: s.FinishedCompactionGrant, MissingCount: s.MissingCount,
-		MayHaveUncommitted: s.MayHaveUncommitted,
+		MayHaveUncommitted: s.MayHaveUncommitted, RestartCount: s.RestartCount,
 	}
 }
 

@@ -13,34 +13,58 @@ import (
 	"github.com/mosaic-lens/smalti/internal/replication"
 )
 
-// interruptedUploadInterval is the time between attempts, which end with the volume's seal.
-const interruptedUploadInterval = time.Second
+const (
+	// interruptedUploadInterval is the time between attempts, which end with the volume's seal.
+	interruptedUploadInterval = time.Second
+	// maxSealDelayCount is the number of failed attempts that delay the seal. An upload may never get a second vote.
+	maxSealDelayCount = 10
+)
 
-// runInterruptedUploads repeats the uploads that an outage of all nodes left on two replicas without a commit, until ctx ends.
+// repetition is the state of a replica's attempts. The other fields belong to the goroutine that has set isRunning.
+type repetition struct {
+	isRunning    atomic.Bool
+	isComplete   bool
+	failureCount int
+}
+
+// runInterruptedUploads repeats the uploads that an outage of all nodes left without a commit, until ctx ends.
 // Each either failed with an open outcome, or got 201 for a commit that the metadata disks have lost.
 func (s *Server) runInterruptedUploads(ctx context.Context) error {
-	isStarted := map[*replica.Replica]*atomic.Bool{}
+	repetitions := map[*replica.Replica]*repetition{}
 	for async.SleepUntilTick(ctx, interruptedUploadInterval) {
-		maps.DeleteFunc(isStarted, func(local *replica.Replica, _ *atomic.Bool) bool { return s.manager.Get(local.Volume().Id) != local })
+		maps.DeleteFunc(repetitions, func(local *replica.Replica, _ *repetition) bool { return s.manager.Get(local.Volume().Id) != local })
 		for _, local := range s.manager.ListReplicas() {
 			if !local.MayHaveLostCommits() {
 				continue
 			}
-			started := cmp.Or(isStarted[local], new(atomic.Bool))
-			if isStarted[local] = started; !started.Swap(true) {
-				local.Store().Disk().Tasks().Go(func() { started.Store(s.repeatInterruptedUploads(ctx, local) == nil) })
+			state := cmp.Or(repetitions[local], new(repetition))
+			if repetitions[local] = state; state.isRunning.Load() || state.isComplete && local.HasListedInterruptedUploads() {
+				continue
 			}
+			state.isRunning.Store(true)
+			local.Store().Disk().Tasks().Go(func() { s.repeatInterruptedUploads(ctx, local, state) })
 		}
 	}
 	return nil
 }
 
-func (s *Server) repeatInterruptedUploads(ctx context.Context, local *replica.Replica) error {
-	keys, err := local.ListInterruptedUploads(ctx)
+func (s *Server) repeatInterruptedUploads(ctx context.Context, local *replica.Replica, state *repetition) {
+	defer state.isRunning.Store(false)
+	keys, listErr := local.ListInterruptedUploads(ctx)
+	if keys.Count() > 0 && state.failureCount < maxSealDelayCount {
+		local.BeginUpload()
+		defer local.EndUpload()
+	}
+	var err error
 	for key := range keys.Keys() {
 		err = cmp.Or(err, s.repeatUpload(ctx, local, key))
 	}
-	return err
+	// No seal precedes the confirmation, and no upload succeeds with one replica.
+	if state.isComplete = listErr == nil && err == nil; err != nil && local.IsConfirmed() {
+		if state.failureCount++; state.failureCount == maxSealDelayCount {
+			local.LogRepeatFailure(err)
+		}
+	}
 }
 
 func (s *Server) repeatUpload(ctx context.Context, local *replica.Replica, key uint32) error {
@@ -49,8 +73,6 @@ func (s *Server) repeatUpload(ctx context.Context, local *replica.Replica, key u
 		return err
 	}
 	defer stored.Close()
-	local.BeginUpload()
-	defer local.EndUpload()
 	info := stored.Info()
 	reader, writer := io.Pipe()
 	result := make(chan error, 1)

@@ -2,6 +2,7 @@ package disaster
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +22,10 @@ func (s *site) restartWithout(absentCount int) {
 func TestClusterResumesWithHalfOfItsServers(t *testing.T) {
 	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 4})
 	id := s.saveFiles(1)[0]
+	// The file's volume needs two of its own replicas.
+	_, locations := s.waitForAnswer(http.MethodGet, s.MetadataNodes[0].URL("/dir/lookup?fileId="+id))
+	index := slices.IndexFunc(s.VolumeServers, func(server *cluster.Node) bool { return !strings.Contains(locations, server.Address) })
+	s.VolumeServers[0], s.VolumeServers[index] = s.VolumeServers[index], s.VolumeServers[0]
 	s.restartWithout(2)
 	s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?fileId="+id), http.StatusOK)
 }

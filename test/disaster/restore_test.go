@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/test/cluster"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 const lostHistory = "has seen commands that this node's log lacks"
@@ -123,10 +122,7 @@ func TestRestoreOfAllMetadataDeniesNoFileWhileItsWitnessesAreDown(t *testing.T) 
 	cluster.Stop(witnesses...)
 	s.changeDisks((*cluster.Node).RollBackDisk, s.MetadataNodes...)
 	cluster.Restart(other)
-	status, body := s.waitForAnswer(http.MethodGet, other.URL("/"+id))
-	knownbug.ExpectFailure(t, "An undetected restore of the metadata answers wrongly", func(t require.TestingT) {
-		require.NotEqual(t, http.StatusNotFound, status, body)
-	})
+	s.waitForRefusal(other, "/"+id, "fewer than 2 replicas have confirmed")
 }
 
 func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {

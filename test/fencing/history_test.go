@@ -163,7 +163,7 @@ func (c *cluster) loseCommit(content string) (id string) {
 	c.sleepPastTick() // The next tick would repeat the upload, unless the caller seals the volume first.
 	c.restartAll(servers, disks)
 	c.waitUntilReady(c.listServers()...)
-	c.expectEverywhere(http.StatusNotFound, id, "never saved")
+	c.expectEverywhere(http.StatusServiceUnavailable, id, "may have lost its commit")
 	return id
 }
 
@@ -172,6 +172,7 @@ func TestFileWhoseCommitWasLostIsNotErased(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		id := c.loseCommit(content)
 		c.sealAndCompact(id)
+		require.EqualValues(c.t, 3*len(content), c.getStatus().UncommittedBytes)
 		require.Equal(c.t, 3, c.countCopies(content))
 		c.wipeMetadataNodes(0, 1, 2)
 		c.recoverMetadata()

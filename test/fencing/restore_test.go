@@ -1,0 +1,196 @@
+package fencing
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/test/knownbug"
+)
+
+func (c *cluster) backUpMetadata() (backups []disk) {
+	for _, n := range c.metadataNodes {
+		backups = append(backups, copyDisks(n.disk)...)
+	}
+	return backups
+}
+
+func (c *cluster) restoreMetadata(backups []disk) {
+	for index := range backups {
+		c.powerOffMetadataNode(index)
+	}
+	for index, backup := range backups {
+		c.startMetadataNode(index, backup)
+	}
+}
+
+// listStatuses returns the distinct statuses of a lookup of id, and of its reads at servers.
+func (c *cluster) listStatuses(id string, servers ...*server) []int {
+	status, _ := c.send(http.MethodGet, c.metadataAddresses[0], "dir/lookup?fileId="+id, "")
+	statuses := []int{status}
+	for _, s := range servers {
+		status, _ = c.send(http.MethodGet, s.address, id, "")
+		statuses = append(statuses, status)
+	}
+	slices.Sort(statuses)
+	return slices.Compact(statuses)
+}
+
+// waitForOnlyStatus accepts only 503 until every node answers expectedStatus.
+func (c *cluster) waitForOnlyStatus(expectedStatus int, id string) {
+	c.t.Helper()
+	require.True(c.t, pollUntil(5*time.Second, func() bool {
+		servers := c.listServers()
+		slices.Reverse(servers) // A read at a witness would make it repeat its deletes.
+		statuses := c.listStatuses(id, servers...)
+		require.Subset(c.t, []int{expectedStatus, http.StatusServiceUnavailable}, statuses)
+		return slices.Equal(statuses, []int{expectedStatus})
+	}))
+}
+
+func TestRestoredMetadataAnswersNothingForAVolumeWhoseWitnessesAreDown(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		deletedID, savedID := c.saveFiles(1)[0], c.assign()
+		otherDisks, backups := c.powerOff(servers[2]), c.backUpMetadata()
+		c.expect(http.StatusCreated, http.MethodPut, servers[0], savedID, "saved")
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], deletedID, "")
+		c.powerOffAll()
+		c.restoreMetadata(backups)
+		other := c.startReady(servers[2].address, otherDisks...)
+		requireRefusals := func() {
+			for _, id := range []string{savedID, deletedID} {
+				require.Equal(c.t, []int{http.StatusServiceUnavailable}, c.listStatuses(id, other))
+			}
+		}
+		requireRefusals()
+		c.expect(http.StatusServiceUnavailable, http.MethodPut, other, deletedID, deletedID)
+		status, _ := c.send(http.MethodGet, c.metadataAddresses[0], "dir/lookup?volumeId=900000", "")
+		require.Equal(c.t, http.StatusServiceUnavailable, status)
+
+		// Copies of the remaining replica are no witnesses.
+		parsed, err := fileid.Parse(deletedID)
+		require.NoError(c.t, err)
+		_, err = protocol.SealVolume.Call(c.t.Context(), c.admin, &protocol.SealVolumeRequest{Volume: parsed.Volume, Immediate: true})
+		require.NoError(c.t, err)
+		for _, source := range servers[:2] {
+			target := c.startReady(c.newAddress(), newDisk())
+			time.Sleep(time.Second)
+			_, err = protocol.MoveReplica.Call(c.t.Context(), c.admin, &protocol.MoveReplicaRequest{Volume: parsed.Volume, Source: source.address, Target: target.address})
+			require.NoError(c.t, err)
+		}
+		time.Sleep(repairTime)
+		require.Equal(c.t, 3, c.countCopies(deletedID))
+		requireRefusals()
+	})
+}
+
+func TestLastReplicaIsServedAfterAnOutageOnceTheOthersAreGivenUp(t *testing.T) {
+	for _, isDeclared := range []bool{false, true} {
+		simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+			id := c.saveFiles(1)[0]
+			servers, disks := c.powerOffAll()
+			c.restoreMetadata(c.backUpMetadata())
+			last := c.startReady(servers[2].address, disks[2]...)
+			require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodGet, last, id, ""), "--declare-loss")
+			var err error
+			if isDeclared {
+				_, err = protocol.DeclareLoss.Call(c.t.Context(), c.admin, new(protocol.Empty))
+			} else {
+				c.waitUntilReady(c.start(servers[0].address, newDisk()), c.start(c.newAddress(), newDisk()))
+				_, err = protocol.DrainServer.Call(c.t.Context(), c.admin, &protocol.DrainServerRequest{Server: servers[1].address})
+			}
+			require.NoError(c.t, err)
+			time.Sleep(100 * time.Millisecond)
+			require.Equal(c.t, []int{http.StatusOK}, c.listStatuses(id, last))
+		})
+	}
+}
+
+func TestConfirmationOutlastsTheServersThatGaveIt(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		id := c.saveFiles(1)[0]
+		c.restoreMetadata(c.backUpMetadata())
+		time.Sleep(4 * time.Second)
+		servers, disks := c.powerOffAll()
+		require.Equal(c.t, []int{http.StatusOK}, c.listStatuses(id, c.startReady(servers[2].address, disks[2]...)))
+	})
+}
+
+// loseLastCommands takes from the metadata what sendRequests did, while the last server is cut off. No disk has
+// a position that shows the loss. It then starts the other servers than the first.
+func (c *cluster) loseLastCommands(sendRequests func()) {
+	servers := c.listServers()
+	c.network.cut(servers[2].endpoint, append(slices.Clone(c.metadataEndpoints), servers[0].endpoint, servers[1].endpoint)...)
+	c.sleepPastTick()
+	backups := c.backUpMetadata()
+	sendRequests()
+	servers, disks := c.powerOffAll()
+	c.restoreMetadata(backups)
+	c.restartAll(servers[1:], disks[1:])
+}
+
+func TestDeleteThatAnUndetectedRestoreLostIsNeverUndone(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.saveFiles(1)[0]
+		c.loseLastCommands(func() { c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "") })
+		c.waitForOnlyStatus(http.StatusNotFound, id)
+	})
+}
+
+func TestUploadThatAnUndetectedRestoreLostIsNeverDenied(t *testing.T) {
+	for name, assignCount := range map[string]int{"its key was granted earlier": 0, "the grant is lost too": 16} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+				c.saveFiles(1)
+				unusedID, id := c.assign(), ""
+				c.loseLastCommands(func() {
+					for range assignCount {
+						c.send(http.MethodGet, c.metadataAddresses[0], "dir/assign?count=255", "")
+					}
+					id = c.assign()
+					c.expect(http.StatusCreated, http.MethodPut, servers[0], id, "saved")
+				})
+				c.waitForOnlyStatus(http.StatusOK, id)
+				c.waitForOnlyStatus(http.StatusNotFound, unusedID)
+			})
+		})
+	}
+}
+
+func TestUploadThatCannotBeRepeatedDoesNotPreventTheSeal(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		id := c.assign()
+		c.powerOff(servers[2])
+		c.network.cut(servers[0].endpoint, servers[1].endpoint)
+		for _, s := range servers[:2] {
+			c.expect(http.StatusServiceUnavailable, http.MethodPut, s, id, s.address)
+		}
+		c.network.restoreLinks()
+		c.restoreMetadata(c.backUpMetadata())
+		time.Sleep(70 * time.Second)
+		c.expectEverywhere(http.StatusNotFound, id, "never saved")
+	})
+}
+
+// Every running node is as after a power loss at the time of the backups, with one server still down.
+func TestRestoreOfTheMetadataAndOfAWitnessServesNoDeletedFile(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.saveFiles(1)[0]
+		disks, backups := [][]disk{servers[1].copyDisks(), c.powerOff(servers[2])}, c.backUpMetadata()
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		c.powerOffAll()
+		c.restoreMetadata(backups)
+		c.restartAll(servers[1:], disks)
+		c.waitUntilReady(c.listServers()...)
+		statuses := c.listStatuses(id, c.listServers()...)
+		knownbug.ExpectFailure(c.t, "An undetected restore of the metadata answers wrongly", func(t require.TestingT) {
+			require.NotContains(t, statuses, http.StatusOK)
+		})
+	})
+}
