@@ -97,3 +97,6 @@ func (c *Core) Status() Status {
 	status.HasQuorum = c.phase == PhaseVoting && reachableCount >= c.majority
 	return status
 }
+
+// CountRollbacks returns Counters.RollbacksDetected. It does not allocate.
+func (c *Core) CountRollbacks() uint64 { return c.counters.RollbacksDetected }

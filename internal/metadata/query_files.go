@@ -70,6 +70,20 @@ func (s *State) LookUpFile(volumeID, key uint32) *protocol.FileRecord {
 	return record
 }
 
+// AreHolders reports whether all of replicas hold a file.
+func (s *State) AreHolders(volumeID, key uint32, replicas ...uint32) bool {
+	entry := s.current.Load().volumes.get(volumeID)
+	if entry == nil {
+		return false
+	}
+	entry.mutex.Lock()
+	defer entry.mutex.Unlock()
+	return !slices.ContainsFunc(replicas, func(id uint32) bool {
+		data := entry.getReplica(id)
+		return !data.complete && !data.held.contains(key)
+	})
+}
+
 func (s *State) encodeHolder(volume *Volume, replica ReplicaPlacement) *protocol.VolumeMember {
 	holder := s.encodeReplica(replica)
 	holder.OutOfService = s.isOutOfService(volume, replica)

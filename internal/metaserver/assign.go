@@ -8,6 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/metaserver/keypool"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -32,8 +33,8 @@ type assignRequest struct {
 
 // assign appends to runs between 1 and request.idCount new ids, and returns when they expire.
 //
-// The keys were granted long before, so uniqueness does not need the read round.
-// The round makes a node without a majority refuse, and keeps the locations current.
+// The keys were granted long before, so uniqueness needs the read round only in a copy of a process.
+// The round also makes a node without a majority refuse, and keeps the locations current.
 func (s *Server) assign(ctx context.Context, runs []keypool.Run, request assignRequest) ([]keypool.Run, time.Time, error) {
 	if request.batchCount > fileid.MaxBatchCount {
 		return nil, time.Time{}, rpc.Errorf(rpc.InvalidArgument, "count %d exceeds the limit of %d", request.batchCount, fileid.MaxBatchCount)
@@ -41,6 +42,9 @@ func (s *Server) assign(ctx context.Context, runs []keypool.Run, request assignR
 	read, err := s.runReadRound(ctx)
 	if err != nil {
 		return nil, time.Time{}, err
+	}
+	if s.log.WasRolledBack() {
+		return nil, time.Time{}, rpc.Errorf(rpc.Unavailable, "%v", replog.ErrRolledBack)
 	}
 	excessLag, err := read.limitLag(ctx, time.Since(s.liveness.GetCatchUpTime()))
 	if err != nil {

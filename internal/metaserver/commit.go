@@ -11,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replog"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // commitCall is one Commit in progress. Its proposal runs in parallel with a read
@@ -24,7 +25,7 @@ type commitCall struct {
 	pendingCount         atomic.Int32
 	readErr, proposalErr error
 	isBehind             bool
-	// supersededIndexes has the positions of the files that name a holder without its current token.
+	// supersededIndexes has the positions of the files that name a holder without its current token, or that other holders have saved.
 	supersededIndexes []int
 }
 
@@ -65,13 +66,15 @@ func (c *commitCall) buildCommand() (body metadata.Body, isBehind bool) {
 	c.supersededIndexes = nil
 	for index, file := range c.request.Files {
 		volume, key := protocol.UnpackFile(file)
-		if state.FileState(volume, key) == metadata.Deleted {
+		fileState := state.FileState(volume, key)
+		if fileState == metadata.Deleted {
 			continue
 		}
 		firstHolder, secondHolder := c.request.FirstHolders[index], c.request.SecondHolders[index]
 		firstToken, secondToken := c.request.GetTokens(index)
 		err := cmp.Or(state.CheckToken(volume, firstHolder, firstToken), state.CheckToken(volume, secondHolder, secondToken))
-		if err != nil {
+		// A second pair of votes for a saved file is for the same content, unless one is from a duplicate of a process.
+		if err != nil || fileState == metadata.Saved && state.ClusterVersion() >= version.Cluster3 && !state.AreHolders(volume, key, firstHolder, secondHolder) {
 			c.supersededIndexes = append(c.supersededIndexes, index)
 		} else if err = state.CheckCommit(volume, key, firstHolder, secondHolder); err == nil {
 			files.Add(volume, key, firstHolder, secondHolder)

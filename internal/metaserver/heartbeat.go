@@ -110,6 +110,11 @@ func newHeartbeatProposal(state *metadata.State, calls []heartbeatCall) replog.P
 }
 
 func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
+	// The command replaces these, which may be the only trace of another copy of a caller's process.
+	previous := make([]*protocol.HeartbeatRequest, len(calls))
+	for index, call := range calls {
+		previous[index] = s.state.LastHeartbeat(call.request.Server)
+	}
 	if _, err := s.log.Propose(ctx, newHeartbeatProposal(s.state, calls)); err != nil {
 		for _, call := range calls {
 			call.responder.Reply(nil, err)
@@ -118,9 +123,10 @@ func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
 	}
 	s.metrics.heartbeats.Add(float64(len(calls)))
 	members, settings := s.listMembers(), s.state.Settings()
-	for _, call := range calls {
+	for index, call := range calls {
 		s.witnesses.add(call.request.Server)
 		changes := s.readChanges(call.request.Server, call.request.Cursor, nil)
+		changes.SetLoggedHeartbeat(previous[index])
 		call.responder.Reply(&protocol.HeartbeatResponse{
 			Changes: changes, Members: members, CompactionPaused: settings.CompactionPaused, ImportSettings: s.state.ImportSettings(),
 			ReportAll: s.requestsFullReport(call, changes), StatusesDeferred: call.deferredCount > 0,

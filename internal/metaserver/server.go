@@ -9,6 +9,7 @@ package metaserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -129,7 +130,7 @@ func (s *Server) registerProcedures() {
 // Run serves the log and the background work until ctx ends or the disk fails.
 func (s *Server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.recovery.RunLog(ctx) })
+	group.Go(func() error { return s.runLog(ctx) })
 	group.Go(func() error { return s.runHeartbeats(ctx) })
 	group.Go(func() error { return s.liveness.Run(ctx, s.catchUp) })
 	if s.confirmHistory(ctx) {
@@ -137,6 +138,16 @@ func (s *Server) Run(ctx context.Context) error {
 		group.Go(func() error { return s.controller.Run(ctx) })
 	}
 	return group.Wait()
+}
+
+// runLog restarts a node whose keys another copy of its process may have issued.
+func (s *Server) runLog(ctx context.Context) error {
+	err := s.recovery.RunLog(ctx)
+	if errors.Is(err, replog.ErrRolledBack) {
+		s.environment.Logger.Warn("discarding the state in memory", "reason", err)
+		return node.ErrRestart
+	}
+	return err
 }
 
 // CheckReady returns nil if the node reaches a majority and has caught up with it. It needs no
@@ -165,7 +176,7 @@ func (s *Server) serveReportDelay(request *protocol.ReportDelayRequest, responde
 }
 
 func (s *Server) serveMembers(context.Context, *protocol.Empty) (*protocol.MembersResponse, error) {
-	return &protocol.MembersResponse{Members: s.listMembers()}, nil
+	return &protocol.MembersResponse{Members: s.listMembers(), ClusterVersion: uint32(s.state.ClusterVersion())}, nil
 }
 
 func (s *Server) listMembers() []string {

@@ -41,7 +41,9 @@ func (s *Server) buildSyncResponse(request *protocol.SyncRequest, round *replog.
 	if err := s.checkProcess(request.Server, request.Registration, request.ProcessId); err != nil {
 		return nil, err
 	}
-	return s.readChanges(request.Server, request.Cursor, round.Conflicts), nil
+	changes := s.readChanges(request.Server, request.Cursor, round.Conflicts)
+	changes.SetLoggedHeartbeat(s.state.LastHeartbeat(request.Server))
+	return changes, nil
 }
 
 func (s *Server) serveListVolumes(ctx context.Context, request *protocol.ListVolumesRequest) (*protocol.ListVolumesResponse, error) {

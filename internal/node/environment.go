@@ -42,7 +42,7 @@ type Environment struct {
 }
 
 // ErrRestart is the result of Service.Run that asks for a new Node in the same process.
-var ErrRestart = errors.New("the metadata was rebuilt")
+var ErrRestart = errors.New("the metadata was rebuilt, or this node was rolled back")
 
 // Service is the role of a node: a metadata node, a volume server or a gateway.
 type Service interface {

@@ -138,8 +138,8 @@ const (
 	FileState_FILE_STATE_DELETED   FileState = 2
 	// Not saved, in a volume that refuses commits. Only Commit returns it.
 	FileState_FILE_STATE_SEALED FileState = 3
-	// Not deleted, and a holder has lost its fencing token or was removed since it voted. The
-	// file may be saved, with any content. Only Commit returns it.
+	// Not deleted, and a holder has lost its fencing token or was removed since it voted, or other
+	// holders have saved the file. It may be saved, with any content. Only Commit returns it.
 	FileState_FILE_STATE_SUPERSEDED FileState = 4
 )
 
@@ -2891,10 +2891,12 @@ func (x *ConfirmResponse) GetMayBeSaved() bool {
 
 // MembersResponse has the current addresses of the metadata nodes.
 type MembersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Members       []string               `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Members []string               `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	// As in SyncResponse. Releases before 0.3.0 omit it.
+	ClusterVersion uint32 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MembersResponse) Reset() {
@@ -2932,6 +2934,13 @@ func (x *MembersResponse) GetMembers() []string {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *MembersResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type Empty struct {
@@ -3202,9 +3211,10 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x04_key\"3\n" +
 	"\x0fConfirmResponse\x12 \n" +
 	"\fmay_be_saved\x18\x01 \x01(\bR\n" +
-	"mayBeSaved\"+\n" +
+	"mayBeSaved\"T\n" +
 	"\x0fMembersResponse\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\tR\amembers\"\a\n" +
+	"\amembers\x18\x01 \x03(\tR\amembers\x12'\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"\a\n" +
 	"\x05Empty*S\n" +
 	"\n" +
 	"DiskHealth\x12\x17\n" +

@@ -88,6 +88,14 @@ func (m *Manager) DescribeDisks() []*protocol.DiskStatus {
 // RefuseDisk implements session.Inventory.
 func (m *Manager) RefuseDisk(id uint64, reason error) { m.config.Disks.RefuseDisk(id, reason) }
 
+// MarkDisksOutdated implements session.Inventory.
+func (m *Manager) MarkDisksOutdated() {
+	for _, d := range m.listLoadedDisks() {
+		d.lineage.update(func(record *lineageRecord) { record.IsOutdated = true })
+		d.stopWorkers() // runLineage writes the record before it returns.
+	}
+}
+
 // OfferDisks implements session.Inventory.
 func (m *Manager) OfferDisks() (offers []*protocol.DiskOffer, isComplete bool) {
 	m.refreshDisks()

@@ -47,6 +47,8 @@ type lineageRecord struct {
 	DivergedVolumes []uint32 `json:"diverged_volumes"`
 	// FullCatalogGeneration is the generation of a catalog that had no space for a later one, or 0.
 	FullCatalogGeneration uint64 `json:"full_catalog_generation,omitempty"`
+	// IsOutdated is set if another copy of the disk has been in use under the last of Generations.
+	IsOutdated bool `json:"is_outdated,omitempty"`
 }
 
 type lineageFile struct {
@@ -58,6 +60,9 @@ type lineageFile struct {
 // has no earlier generation, so the disk counts as an outdated copy.
 func (l *lineage) load(disk *storage.Disk) error {
 	record, err := readLineage(disk)
+	if record.IsOutdated {
+		record.Generations, record.IsOutdated = nil, false
+	}
 	var random [8]byte
 	rand.Read(random[:])
 	record.Generations = append(record.Generations, max(1, binary.LittleEndian.Uint64(random[:])))

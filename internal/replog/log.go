@@ -86,6 +86,7 @@ type Log struct {
 
 	appliedIndex atomic.Uint64
 	status       atomic.Pointer[publishedStatus]
+	rollback     rollbackState
 	confirmation atomic.Pointer[confirmation]
 }
 

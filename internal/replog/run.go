@@ -128,6 +128,9 @@ func (l *Log) runLoop(ctx context.Context) error {
 			l.deliverMessage(l.node, &pending.messages[i], now)
 		}
 		l.submitRequests(&pending)
+		if err := l.checkRollback(); err != nil {
+			return err
+		}
 		deadline, err := l.node.Flush()
 		if err != nil {
 			return err

@@ -47,6 +47,9 @@ func (f *feed) getCursor() uint64 {
 // applyChanges applies the response to a request with requestCursor. It reports
 // whether the response covered all of the server's replicas.
 func (s *Session) applyChanges(requestCursor uint64, changes *protocol.SyncResponse) (isComplete bool, err error) {
+	if err := s.checkDuplicate(changes); err != nil {
+		return false, err
+	}
 	s.config.Version.Raise(version.DecodeCluster(changes.ClusterVersion))
 	if changes.Reset_ {
 		defer s.feed.lockReload()()

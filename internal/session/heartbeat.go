@@ -28,8 +28,10 @@ type heartbeatState struct {
 	wake      async.Signal
 	isLeaving atomic.Bool
 	// isBlocked is set while the metadata nodes cannot call the server.
-	isBlocked atomic.Bool
-	uploads   uploadTable
+	isBlocked   atomic.Bool
+	uploads     uploadTable
+	nonces      nonceLog
+	isDuplicate atomic.Bool
 	// importSettings are the newest in any response.
 	importSettings atomic.Pointer[protocol.ImportSettings]
 
@@ -110,7 +112,8 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 		Disks: s.inventory.DescribeDisks(), Cursor: s.feed.getCursor(), Leaving: state.isLeaving.Load() || state.isBlocked.Load(),
 		CertificateExpiryUnix: s.config.GetCertificateExpiry(),
 	}
-	if s.config.Version.Get() >= version.Cluster3 {
+	if nonce := state.nonces.drawNonce(); s.config.Version.Get() >= version.Cluster3 {
+		request.Nonce = nonce
 		request.DetachedUploadVolumes = state.uploads.listDetached(statuses)
 		request.IsBlocked = request.Leaving && !state.isLeaving.Load()
 	}

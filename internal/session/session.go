@@ -50,6 +50,8 @@ type Inventory interface {
 	// ApplyGrants closes the replicas on the disks whose generation is not in grants. Those
 	// of a new grant may be opened once ApplyListing has got an index of at least listingIndex.
 	ApplyGrants(grants map[uint64]*protocol.DiskGrant, listingIndex uint64)
+	// MarkDisksOutdated makes every disk an outdated copy for the next process that opens it.
+	MarkDisksOutdated()
 
 	// DescribeReplicas returns the open replicas.
 	DescribeReplicas() []ReplicaStatus

@@ -42,13 +42,16 @@ var mutations = []struct {
 	}},
 }
 
+// holderCheckEdit removes a second defense against two contents, which would hide most effects of these bugs.
+var holderCheckEdit = newEdit("metaserver/commit.go", "fileState == metadata.Saved &&", "false &&")
+
 func TestMutations(t *testing.T) {
 	if !*isRepeatable {
 		t.Skip("run with: make simulate-disk-mutations")
 	}
 	for _, mutation := range mutations {
 		t.Run(mutation.name, func(t *testing.T) {
-			binary, isFound := buildRepeatable(t, mutation.edits...), false
+			binary, isFound := buildRepeatable(t, append(mutation.edits, holderCheckEdit)...), false
 			runSeeds(binary, func(result seedResult) bool {
 				isFound = strings.Contains(result.output, "wrong answer: "+mutation.wrongAnswer)
 				if isFound {

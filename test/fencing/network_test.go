@@ -75,6 +75,25 @@ func (n *network) listen(address string) *endpoint {
 	return n.listeners[address]
 }
 
+// restoreListener gives e its address back.
+func (n *network) restoreListener(e *endpoint) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.listeners[e.address] = e
+}
+
+// closeConnections closes both ends of the connections of e, also over a cut link.
+func (n *network) closeConnections(e *endpoint) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, c := range n.conns {
+		if c.owner == e || c.peer.owner == e {
+			c.incoming = nil
+			c.closeLocked()
+		}
+	}
+}
+
 func (e *endpoint) connect(ctx context.Context, address string) (net.Conn, error) {
 	for {
 		if local, err := e.tryConnect(address); local != nil || err != nil {
