@@ -25,6 +25,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 const (
@@ -190,6 +191,9 @@ func (c *Client) followMembers() {
 			addresses := slices.Concat(c.config.Addresses, response.Members)
 			slices.Sort(addresses)
 			c.metadata.SetAddresses(slices.Compact(addresses))
+			if version.DecodeCluster(response.ClusterVersion) >= version.Cluster3 {
+				c.pool.RefuseEarlierReleases() // Release 0.1.0 does not detect its restore.
+			}
 		}
 		select {
 		case <-time.After(memberRefreshInterval):

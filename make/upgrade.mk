@@ -11,4 +11,4 @@ bin/releases/%/smalti: test/upgrade/testdata/load/main.go
 
 .PHONY: test-upgrade
 test-upgrade: bin/releases/0.1.0/smalti bin/releases/0.2.0/smalti ## Upgrade a cluster of each earlier release under load, and roll it back (needs git)
-	SMALTI_TEST_RELEASES="$(CURDIR)/bin/releases" go test -count=1 -timeout=20m -v -run TestRollingUpgrade ./test/upgrade
+	SMALTI_TEST_RELEASES="$(CURDIR)/bin/releases" go test -count=1 -timeout=20m -v -run 'TestRollingUpgrade|TestRestoreWith' ./test/upgrade

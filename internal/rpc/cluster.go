@@ -13,6 +13,8 @@ const seedTimeout = 500 * time.Millisecond
 // learnedCluster is the cluster of a Pool. Its successive dialers share it.
 type learnedCluster struct {
 	id atomic.Pointer[string]
+	// isIDRequired is set by Pool.RefuseEarlierReleases.
+	isIDRequired atomic.Bool
 
 	selection    sync.Once
 	selectionErr error
@@ -89,10 +91,15 @@ func (d *Dialer) getClusterID() string {
 	return d.ClusterID
 }
 
+// RefuseEarlierReleases makes later connections to nodes of a release before 0.3.0 fail.
+func (p *Pool) RefuseEarlierReleases() { p.dialer.Load().learned.isIDRequired.Store(true) }
+
 // learnClusterID takes the id in a node's reply, which is empty before release 0.3.0. It
 // fails if a concurrent handshake has reached another cluster first.
 func (d *Dialer) learnClusterID(id string) error {
-	if id == "" {
+	if id == "" && d.learned.isIDRequired.Load() {
+		return Errorf(Unavailable, "the node runs a release before 0.3.0, although the cluster has finalized that upgrade; it was probably restored from a backup")
+	} else if id == "" {
 		return nil
 	}
 	d.learned.id.CompareAndSwap(nil, &id)
