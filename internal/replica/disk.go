@@ -161,7 +161,7 @@ func (m *Manager) startDisk(opened *storage.Disk) *disk {
 	m.workers.Go(func() {
 		m.loadDisk(d)
 		for _, run := range []func(context.Context, *disk){
-			m.runCreation, m.runErasure, m.runCatalog, m.runLineage, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads,
+			m.runCreation, m.runErasure, m.runCatalog, m.runLineage, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads, m.runLateMarks,
 		} {
 			m.workers.Go(func() { run(ctx, d) })
 		}

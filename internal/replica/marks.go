@@ -27,7 +27,8 @@ func (r *Replica) hasMarks() bool { return r.Volume().FormatVersion() >= version
 
 // needsMarks is false for a replica that can have only committed content: one that a move added, or that was not reopened before its verification.
 func (r *Replica) needsMarks() bool {
-	return r.hasMarks() && r.id <= originalCount && (r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
+	return (r.hasMarks() || r.manager.config.Version.Get() >= version.Cluster3) && r.id <= originalCount &&
+		(r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
 }
 
 // recordVote spares the mark of an upload a read of the disk.
@@ -62,7 +63,7 @@ func (r *Replica) setMark(key uint32, mark catalog.Mark) {
 
 // queueMarkLocked has runMarkReads mark the copy of a verified key.
 func (r *Replica) queueMarkLocked(key uint32) {
-	if r.needsMarks() {
+	if r.needsMarks() || r.needsLateMarks() {
 		r.unmarked.Add(key)
 		r.disk.wakeMarkReads.Notify()
 	}
@@ -70,7 +71,7 @@ func (r *Replica) queueMarkLocked(key uint32) {
 
 // queueMissingMarksLocked precedes the addition of held to the verified keys. A crash may have taken their marks.
 func (r *Replica) queueMissingMarksLocked(held storage.Bitmap) {
-	if !r.needsMarks() {
+	if !r.needsMarks() && !r.needsLateMarks() {
 		return
 	}
 	for key := range held.Subtract(r.verified).Subtract(r.deleted).Keys() {
@@ -105,7 +106,7 @@ func (r *Replica) recordVerification() {
 // storeVerification keeps the marks of a replica that was reopened. Another copy of its disk may have taken a
 // failed upload, and only the marks can refute the data files of that copy if they are restored beside this catalog.
 func (r *Replica) storeVerification() {
-	if r.needsMarks() && !r.isOpenSinceCreation.Load() {
+	if r.needsMarks() && (!r.isOpenSinceCreation.Load() || r.needsLateMarks()) {
 		r.disk.catalog.MarkVerifiedWithMarks(r.volumeID, r.id)
 	} else {
 		r.disk.catalog.MarkVerified(r.volumeID, r.id)
@@ -188,7 +189,7 @@ func (m *Manager) runMarkReads(ctx context.Context, d *disk) {
 		select {
 		case <-d.wakeMarkReads:
 			for _, r := range m.ListReplicas() {
-				if r.disk == d {
+				if r.disk == d && r.hasMarks() {
 					r.markQueuedCopies(ctx)
 				}
 			}

@@ -74,6 +74,10 @@ type server struct {
 
 // simulate runs test against three metadata nodes, and volume servers with diskCounts disks.
 func simulate(t *testing.T, seed uint64, diskCounts []int, test func(c *cluster, servers []*server)) {
+	simulateBootstrap(t, seed, diskCounts, metaserver.Bootstrap, test)
+}
+
+func simulateBootstrap(t *testing.T, seed uint64, diskCounts []int, bootstrap func(metaserver.Config) error, test func(c *cluster, servers []*server)) {
 	cryptotest.SetGlobalRandom(t, seed)
 	synctest.Test(t, func(t *testing.T) {
 		// Package variables hold the real time at which the process started.
@@ -93,7 +97,7 @@ func simulate(t *testing.T, seed uint64, diskCounts []int, test func(c *cluster,
 		c.metadata, c.metadataEndpoints, c.metadataNodes = make([]*metaserver.Server, nodeCount), make([]*endpoint, nodeCount), make([]*metadataNode, nodeCount)
 		for index := range nodeCount {
 			device := newDisk()
-			require.NoError(t, metaserver.Bootstrap(c.configureMetadataNode(index, device)))
+			require.NoError(t, bootstrap(c.configureMetadataNode(index, device)))
 			c.startMetadataNode(index, device)
 		}
 		for _, diskCount := range diskCounts {

@@ -88,21 +88,27 @@ func TestOnlyCopyIsServedFromAnOutdatedDisk(t *testing.T) {
 	})
 }
 
+// restoreFailedUploadOfTwoHolders leaves both holders of "saved" on copies of their disks that have "failed" under its id.
+func (c *cluster) restoreFailedUploadOfTwoHolders(servers []*server) string {
+	c.saveFiles(1)
+	id := c.assign()
+	c.powerOff(servers[2])
+	older := [][]disk{servers[0].copyDisks(), servers[1].copyDisks()}
+	c.network.cut(servers[0].endpoint, c.metadataEndpoints...)
+	c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "failed")
+	holders, newer := c.powerOffAll()
+	c.restartAll(holders, older)
+	c.waitUntilReady(c.listServers()...)
+	c.sendToAny(http.StatusCreated, http.MethodPut, id, "saved")
+	c.powerOffAll()
+	c.restartAll(holders, newer)
+	time.Sleep(repairTime)
+	return id
+}
+
 func TestTwoRestoredHoldersDoNotServeTheirFailedUpload(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-		c.saveFiles(1)
-		id := c.assign()
-		c.powerOff(servers[2])
-		older := [][]disk{servers[0].copyDisks(), servers[1].copyDisks()}
-		c.network.cut(servers[0].endpoint, c.metadataEndpoints...)
-		c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "failed")
-		holders, newer := c.powerOffAll()
-		c.restartAll(holders, older)
-		c.waitUntilReady(c.listServers()...)
-		c.sendToAny(http.StatusCreated, http.MethodPut, id, "saved")
-		c.powerOffAll()
-		c.restartAll(holders, newer)
-		time.Sleep(repairTime)
+		id := c.restoreFailedUploadOfTwoHolders(servers)
 		c.expectEverywhere(http.StatusServiceUnavailable, id, "")
 	})
 }

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+const lateMarkInterval = 5 * time.Second
+
+// needsLateMarks reports whether the replica took uploads in a volume from before cluster version 3. No
+// record says whether another copy of its disk took some too, so it gets marks after the finalize, and keeps them.
+func (r *Replica) needsLateMarks() bool { return !r.hasMarks() && r.id <= originalCount }
+
+// runLateMarks is runMarkReads for those replicas. Its first pass can take hours, which the marks of new files must not wait for.
+func (m *Manager) runLateMarks(ctx context.Context, d *disk) {
+	for async.SleepUntilTick(ctx, lateMarkInterval) {
+		if d.catalog.Version.Get() < version.Cluster3 {
+			continue
+		}
+		for _, r := range m.ListReplicas() {
+			if r.disk == d && r.needsLateMarks() {
+				d.catalog.KeepMarks(r.volumeID)
+				r.markQueuedCopies(ctx)
+			}
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package fencing
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/metaserver"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/test/knownbug"
+)
+
+func bootstrapClusterVersion2(config metaserver.Config) error {
+	state := metadata.New(1)
+	state.ApplyOrdered(1, replog.ProcessID{}, metadata.Encode(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster2)}))
+	return replog.Bootstrap(replog.Config{
+		ClusterID: config.ClusterID, FS: config.FileSystem, Directory: config.Directory, Addresses: config.Addresses, NodeIndex: config.NodeIndex,
+		InitialState: replog.SeedHistory(state.CaptureChanges(), 0),
+	})
+}
+
+func (c *cluster) finalizeUpgrade() {
+	_, err := protocol.Finalize.Call(c.t.Context(), c.admin, new(protocol.Empty))
+	require.NoError(c.t, err)
+	time.Sleep(7 * time.Second) // The replicas mark their files.
+}
+
+func TestEarlierVolumeRefutesOlderDataFilesAfterTheFinalize(t *testing.T) {
+	for name, isRunning := range map[string]bool{"under a running process": true, "beside a later catalog": false} {
+		t.Run(name, func(t *testing.T) {
+			simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
+				holder, id, backup := c.repairAfterFailedUpload(servers)
+				c.sealAndCompact(id)
+				c.finalizeUpgrade()
+				if isRunning {
+					names, err := backup.ReadDir("/data")
+					require.NoError(c.t, err)
+					c.overwriteFiles(holder.mounts[0].Load(), backup, names...)
+				} else {
+					c.overwriteFiles(backup, c.powerOff(holder)[0], "lineage.json", "volumes")
+					c.startReady(holder.address, backup)
+				}
+				c.expectEverywhere(http.StatusOK, id, "saved")
+			})
+		})
+	}
+}
+
+func TestTwoHoldersRestoredFromBeforeTheFinalizeDoNotServeTheirFailedUpload(t *testing.T) {
+	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
+		id := c.restoreFailedUploadOfTwoHolders(servers)
+		_, content := c.send(http.MethodGet, servers[0].address, id, "")
+		knownbug.ExpectFailure(c.t, "Backups without commit marks can bring back a failed upload", func(t require.TestingT) {
+			require.NotEqual(t, "failed", content)
+		})
+	})
+}
