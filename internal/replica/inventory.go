@@ -174,6 +174,7 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 		replica := newReplica(m, volume, d, d.stores[id])
 		replica.isOriginal.Store(isOriginal)
 		replica.isOpenSinceCreation.Store(isOriginal)
+		replica.hasLinearHistory = d.lineage.takeClosedVolume(volume.Id) && !replica.isDiverged || isOriginal
 		if mayLackFiles {
 			// This precedes the replica's publication, or it could overwrite the result of a comparison.
 			replica.SetMissingCount(protocol.UnknownMissingCount)

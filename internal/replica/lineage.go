@@ -34,6 +34,8 @@ type lineage struct {
 	isDirty bool
 	// wasStored is set once the file has had this generation.
 	wasStored atomic.Bool
+	// closedVolumes is lineageRecord.ClosedVolumes of the previous generation, without those that were opened since.
+	closedVolumes []uint32
 }
 
 var errRolledBack = errors.New("the directory was restored from a copy while it was in use")
@@ -49,6 +51,8 @@ type lineageRecord struct {
 	FullCatalogGeneration uint64 `json:"full_catalog_generation,omitempty"`
 	// IsOutdated is set if another copy of the disk has been in use under the last of Generations.
 	IsOutdated bool `json:"is_outdated,omitempty"`
+	// ClosedVolumes are those with Replica.hasLinearHistory when the last of Generations shut down.
+	ClosedVolumes []uint32 `json:"closed_volumes,omitempty"`
 }
 
 type lineageFile struct {
@@ -66,7 +70,10 @@ func (l *lineage) load(disk *storage.Disk) error {
 	var random [8]byte
 	rand.Read(random[:])
 	record.Generations = append(record.Generations, max(1, binary.LittleEndian.Uint64(random[:])))
-	l.update(func(current *lineageRecord) { *current = record })
+	l.update(func(current *lineageRecord) {
+		*current = record
+		l.closedVolumes, current.ClosedVolumes = record.ClosedVolumes, nil
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -185,6 +192,15 @@ func (l *lineage) clearDiverged(volume uint32) {
 	l.update(func(r *lineageRecord) {
 		r.DivergedVolumes = slices.DeleteFunc(r.DivergedVolumes, func(diverged uint32) bool { return diverged == volume })
 	})
+}
+
+// takeClosedVolume removes volume from closedVolumes, and reports whether it was there.
+func (l *lineage) takeClosedVolume(volume uint32) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previousCount := len(l.closedVolumes)
+	l.closedVolumes = slices.DeleteFunc(l.closedVolumes, func(closed uint32) bool { return closed == volume })
+	return len(l.closedVolumes) < previousCount
 }
 
 func containsVolume(sorted []uint32, volume uint32) bool {

@@ -25,7 +25,7 @@ const (
 // hasMarks reports whether the replicas of the volume have recorded marks since its creation.
 func (r *Replica) hasMarks() bool { return r.Volume().FormatVersion() >= version.Cluster3 }
 
-// needsMarks is false for a replica that can have only committed content: one that a move added, or that was not reopened before its verification.
+// needsMarks is false for a replica that can have only committed content: one that a move added, or that was verified with a linear history.
 func (r *Replica) needsMarks() bool {
 	return (r.hasMarks() || r.manager.config.Version.Get() >= version.Cluster3) && r.id <= originalCount &&
 		(r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
@@ -103,13 +103,29 @@ func (r *Replica) recordVerification() {
 	}
 }
 
-// storeVerification keeps the marks of a replica that was reopened. Another copy of its disk may have taken a
+// storeVerification keeps the marks of a replica without a linear history. Another copy of its disk may have taken a
 // failed upload, and only the marks can refute the data files of that copy if they are restored beside this catalog.
 func (r *Replica) storeVerification() {
-	if r.needsMarks() && (!r.isOpenSinceCreation.Load() || r.needsLateMarks()) {
+	if r.needsMarks() && (!r.hasLinearHistory || r.needsLateMarks()) {
 		r.disk.catalog.MarkVerifiedWithMarks(r.volumeID, r.id)
 	} else {
 		r.disk.catalog.MarkVerified(r.volumeID, r.id)
+	}
+}
+
+// RecordShutdown follows the last upload of the process. It lets the next one continue the linear histories.
+func (m *Manager) RecordShutdown() {
+	for _, d := range m.listLoadedDisks() {
+		var volumes []uint32
+		for _, r := range m.ListReplicas() {
+			if r.disk == d && r.hasLinearHistory && r.hasMarks() && r.needsMarks() {
+				volumes = append(volumes, r.volumeID)
+			}
+		}
+		if len(volumes) > 0 && !d.lineage.isReplaced(d.Disk) {
+			d.lineage.update(func(record *lineageRecord) { record.ClosedVolumes = volumes })
+			_ = d.lineage.store(d.Disk) // After a failure, the replicas keep their marks.
+		}
 	}
 }
 

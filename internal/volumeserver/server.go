@@ -132,6 +132,7 @@ func (s *Server) Run(parent context.Context) error {
 		runErr = group.Wait()
 		s.tasks.Stop()
 		s.replicator.Close()
+		s.manager.RecordShutdown()
 		s.imported.Close()
 		s.readCache.Clear()
 	}()

@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // erasureTime is enough for a server to erase what it keeps outside its open replicas.
@@ -174,6 +175,10 @@ func TestFileWhoseCommitWasLostIsNotErased(t *testing.T) {
 		c.sealAndCompact(id)
 		require.EqualValues(c.t, 3*len(content), c.getStatus().UncommittedBytes)
 		require.Equal(c.t, 3, c.countCopies(content))
+		statuses := c.listStatuses(id, c.listServers()...)
+		knownbug.ExpectFailure(c.t, "An undetected restore of the metadata answers wrongly", func(t require.TestingT) {
+			require.NotContains(t, statuses, http.StatusNotFound)
+		})
 		c.wipeMetadataNodes(0, 1, 2)
 		c.recoverMetadata()
 		c.expectEverywhere(http.StatusOK, id, content)
@@ -314,9 +319,14 @@ func TestSavedContentThatARecoveryDidNotSeeIsKeptUntilItsDelete(t *testing.T) {
 				c.start(servers[2].address, disks[2]...)
 				c.recoverMetadata()
 				c.startReady(servers[1].address, newDisk()) // The holder's disk counts as lost, so the other copies decide.
+				var content string
 				c.waitUntil("a decision", func() bool {
-					status, _ := c.send(http.MethodGet, servers[0].address, id, "")
+					var status int
+					status, content = c.send(http.MethodGet, servers[0].address, id, "")
 					return status == http.StatusOK
+				})
+				knownbug.ExpectFailure(c.t, "Backups without commit marks can bring back a failed upload", func(t require.TestingT) {
+					require.Equal(t, "saved", content)
 				})
 				time.Sleep(time.Second)
 				if isReplaced {

@@ -51,6 +51,19 @@ func TestEarlierVolumeRefutesOlderDataFilesAfterTheFinalize(t *testing.T) {
 	}
 }
 
+func TestRestoreBeforeTheFinalizeDeniesNoFileWhileItsWitnessesAreDown(t *testing.T) {
+	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
+		id, otherDisks, backups := c.assign(), c.powerOff(servers[2]), c.backUpMetadata()
+		c.sendToAny(http.StatusCreated, http.MethodPut, id, "saved")
+		c.powerOffAll()
+		c.restoreMetadata(backups)
+		statuses := c.listStatuses(id, c.startReady(servers[2].address, otherDisks...))
+		knownbug.ExpectFailure(c.t, "An undetected restore of the metadata answers wrongly", func(t require.TestingT) {
+			require.NotContains(t, statuses, http.StatusNotFound)
+		})
+	})
+}
+
 func TestTwoHoldersRestoredFromBeforeTheFinalizeDoNotServeTheirFailedUpload(t *testing.T) {
 	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
 		id := c.restoreFailedUploadOfTwoHolders(servers)

@@ -20,9 +20,31 @@ func TestRestartedReplicaDropsItsMarksAfterTheSeal(t *testing.T) {
 		c.sealAndCompact(id)
 		require.Empty(c.t, c.powerOffAndListMarkedVolumes(servers[1]))
 		volumes := c.powerOffAndListMarkedVolumes(restarted)
-		knownbug.ExpectFailure(c.t, "A restarted server keeps the commit marks of its unsealed volumes", func(t require.TestingT) {
+		knownbug.ExpectFailure(c.t, "A server that crashes keeps the commit marks of its unsealed volumes", func(t require.TestingT) {
 			require.Empty(t, volumes)
 		})
+	})
+}
+
+func (c *cluster) shutDown(s *server) []disk {
+	s.stop()
+	return c.powerOff(s)
+}
+
+func TestReplicaDropsItsMarksAfterCleanRestartsUnlessItsDiskWasRestored(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.saveFiles(1)[0]
+		restarted := servers[0]
+		for range 2 {
+			restarted = c.startReady(restarted.address, c.shutDown(restarted)...)
+		}
+		disks := c.shutDown(servers[1])
+		backup := copyDisks(disks...)
+		c.shutDown(c.startReady(servers[1].address, disks...))
+		restored := c.startReady(servers[1].address, backup...)
+		c.sealAndCompact(id)
+		require.Empty(c.t, c.powerOffAndListMarkedVolumes(restarted))
+		require.NotEmpty(c.t, c.powerOffAndListMarkedVolumes(restored))
 	})
 }
 
