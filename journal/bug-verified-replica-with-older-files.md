@@ -15,5 +15,8 @@ Every other replica keeps them, so each read compares the copy with its mark. Re
 
 **What remains.** A model tester found that this breaks the planned memory of under 4 bytes for each file: a catalog kept 2.19 MB for 300,000 files, against 84 KB.
 The peers of a restarted coordinator kept theirs as well, without need, and now drop them (`TestPeerOfARestartedCoordinatorDropsItsMarksAfterTheSeal`). A replica with an uncommitted file keeps
-its marks too. `TestRestartedReplicaDropsItsMarksAfterTheSeal` is expected to fail. Keeping only the marks of keys from before the restart was rejected, since a superseded process that
-is cut off can still store an upload of a later key. Not tried: a record of the verification in the data files, which changes their format.
+its marks too.
+
+A clean shutdown now records the replicas that no other copy can have served, and the next process drops their marks unless its disk is outdated (`TestReplicaDropsItsMarksAfterCleanRestartsUnlessItsDiskWasRestored`).
+After a crash they stay, so `TestRestartedReplicaDropsItsMarksAfterTheSeal` is expected to fail. That disk equals a copy of a running one, whose original may have a failed upload under any key, also a later one.
+A record of the verification in the data files would not replace the marks, since only they check a read after a rollback under the running process.

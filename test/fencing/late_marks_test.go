@@ -18,9 +18,13 @@ import (
 func bootstrapClusterVersion2(config metaserver.Config) error {
 	state := metadata.New(1)
 	state.ApplyOrdered(1, replog.ProcessID{}, metadata.Encode(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster2)}))
+	return bootstrapLog(config, replog.SeedHistory(state.CaptureChanges(), 0))
+}
+
+func bootstrapLog(config metaserver.Config, initialState replog.Changes) error {
 	return replog.Bootstrap(replog.Config{
 		ClusterID: config.ClusterID, FS: config.FileSystem, Directory: config.Directory, Addresses: config.Addresses, NodeIndex: config.NodeIndex,
-		InitialState: replog.SeedHistory(state.CaptureChanges(), 0),
+		InitialState: initialState,
 	})
 }
 
@@ -60,6 +64,18 @@ func TestRestoreBeforeTheFinalizeDeniesNoFileWhileItsWitnessesAreDown(t *testing
 		statuses := c.listStatuses(id, c.startReady(servers[2].address, otherDisks...))
 		knownbug.ExpectFailure(c.t, "An undetected restore of the metadata answers wrongly", func(t require.TestingT) {
 			require.NotContains(t, statuses, http.StatusNotFound)
+		})
+	})
+}
+
+func TestRestoredDiskServesNoFailedUploadUnderClusterVersion1(t *testing.T) {
+	bootstrap := func(config metaserver.Config) error { return bootstrapLog(config, nil) }
+	simulateBootstrap(t, 1, threeServers, bootstrap, func(c *cluster, servers []*server) {
+		holder, id, backup := c.repairAfterFailedUpload(servers)
+		c.powerOff(holder)
+		content := c.expect(http.StatusOK, http.MethodGet, c.startReady(holder.address, backup), id, "")
+		knownbug.ExpectFailure(c.t, "Backups without commit marks can bring back a failed upload", func(t require.TestingT) {
+			require.Equal(t, "saved", content)
 		})
 	})
 }
