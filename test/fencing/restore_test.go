@@ -29,6 +29,14 @@ func (c *cluster) restoreMetadata(backups []disk) {
 	}
 }
 
+func (c *cluster) restartMetadata() {
+	var disks []disk
+	for index := range c.metadataNodes {
+		disks = append(disks, c.powerOffMetadataNode(index))
+	}
+	c.restoreMetadata(disks)
+}
+
 // listStatuses returns the distinct statuses of a lookup of id, and of its reads at servers.
 func (c *cluster) listStatuses(id string, servers ...*server) []int {
 	status, _ := c.send(http.MethodGet, c.metadataAddresses[0], "dir/lookup?fileId="+id, "")
@@ -94,7 +102,7 @@ func TestLastReplicaIsServedAfterAnOutageOnceTheOthersAreGivenUp(t *testing.T) {
 		simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 			id := c.saveFiles(1)[0]
 			servers, disks := c.powerOffAll()
-			c.restoreMetadata(c.backUpMetadata())
+			c.restartMetadata()
 			last := c.startReady(servers[2].address, disks[2]...)
 			require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodGet, last, id, ""), "--declare-loss")
 			var err error
@@ -114,7 +122,7 @@ func TestLastReplicaIsServedAfterAnOutageOnceTheOthersAreGivenUp(t *testing.T) {
 func TestConfirmationOutlastsTheServersThatGaveIt(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		id := c.saveFiles(1)[0]
-		c.restoreMetadata(c.backUpMetadata())
+		c.restartMetadata()
 		time.Sleep(4 * time.Second)
 		servers, disks := c.powerOffAll()
 		require.Equal(c.t, []int{http.StatusOK}, c.listStatuses(id, c.startReady(servers[2].address, disks[2]...)))
@@ -172,7 +180,7 @@ func TestUploadThatCannotBeRepeatedDoesNotPreventTheSeal(t *testing.T) {
 			c.expect(http.StatusServiceUnavailable, http.MethodPut, s, id, s.address)
 		}
 		c.network.restoreLinks()
-		c.restoreMetadata(c.backUpMetadata())
+		c.restartMetadata()
 		time.Sleep(70 * time.Second)
 		c.expectEverywhere(http.StatusNotFound, id, "never saved")
 	})
