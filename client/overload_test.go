@@ -30,26 +30,41 @@ func (l pipeListener) Accept() (net.Conn, error) {
 func (pipeListener) Close() error   { return nil }
 func (pipeListener) Addr() net.Addr { return new(net.TCPAddr) }
 
-func TestPausedServerDelaysNoUploadPastOneSecondInAnOverload(t *testing.T) {
+// pausableConn is a server's side of a connection. It sends nothing from pauseTime on, for a minute.
+type pausableConn struct {
+	net.Conn
+	pauseTime *atomic.Pointer[time.Time]
+}
+
+func (c pausableConn) Write(data []byte) (int, error) {
+	if pauseTime := c.pauseTime.Load(); pauseTime != nil && time.Since(*pauseTime) >= 0 {
+		time.Sleep(time.Minute - time.Since(*pauseTime))
+	}
+	return c.Conn.Write(data)
+}
+
+// measurePausedUpload returns the latency of an upload in an overload, whose server pauses pauseDelay after its start.
+func measurePausedUpload(t *testing.T, pauseDelay time.Duration) (latency time.Duration) {
 	_, store := startMockCluster(t) // Only its hedger is used.
-	var latency time.Duration
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))) // Package rpc holds the real time at which the process started.
 		listener := make(pipeListener)
 		defer close(listener)
 		server := rpc.NewServer("", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
 		defer server.Close()
-		var pausesNextCall atomic.Bool
+		var callCount atomic.Int32
 		protocol.Put.Handle(server, func(ctx context.Context, _ *protocol.PutRequest) (*protocol.FileInfo, error) {
-			if pausesNextCall.Swap(false) {
-				async.Sleep(ctx, time.Minute)
-			}
+			callCount.Add(1)
 			async.Sleep(ctx, targetLatency) // The limiter holds an overloaded cluster at this latency.
 			return new(protocol.FileInfo), nil
 		})
 		go func() { _ = http.Serve(listener, server) }()
-		pool := rpc.NewPool(rpc.Dialer{Connect: func(context.Context, string) (net.Conn, error) {
+		var pauseTime atomic.Pointer[time.Time]
+		pool := rpc.NewPool(rpc.Dialer{Connect: func(_ context.Context, address string) (net.Conn, error) {
 			local, remote := net.Pipe()
+			if address == "a:1" {
+				remote = pausableConn{remote, &pauseTime}
+			}
 			listener <- remote
 			return local, nil
 		}})
@@ -64,11 +79,26 @@ func TestPausedServerDelaysNoUploadPastOneSecondInAnOverload(t *testing.T) {
 		for range 100 {
 			require.Less(t, measureUpload(), time.Second)
 		}
-		pausesNextCall.Store(true)
+		callCount.Store(0)
+		for range 100 {
+			measureUpload()
+		}
+		require.EqualValues(t, 100, callCount.Load(), "uploads were hedged without a pause")
+		pauseTime.Store(new(time.Now().Add(pauseDelay)))
 		latency = measureUpload()
+		require.Greater(t, latency, targetLatency, "the upload did not go to the paused server")
 		require.Less(t, latency, 2*time.Second, "the upload was not hedged")
-		time.Sleep(2 * time.Minute) // The paused handler returns.
+		time.Sleep(2 * time.Minute) // The paused write returns.
 	})
+	return latency
+}
+
+func TestPausedServerDelaysNoUploadPastOneSecondInAnOverload(t *testing.T) {
+	require.Less(t, measurePausedUpload(t, 0), time.Second)
+}
+
+func TestServerThatPausesBeforeItsReplyDelaysNoUploadPastOneSecondInAnOverload(t *testing.T) {
+	latency := measurePausedUpload(t, targetLatency*9/10)
 	knownbug.ExpectFailure(t, "At 40,000 uploads/s, the one-second promise is missed", func(t require.TestingT) {
 		require.Less(t, latency, time.Second)
 	})

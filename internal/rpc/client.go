@@ -72,6 +72,7 @@ type Client struct {
 	answeredAt atomic.Int64
 	// overloadedUntil is the time, since processStart, until which the node's last Overloaded counts.
 	overloadedUntil atomic.Int64
+	pause           pauseDetector
 }
 
 // Address returns the node's address.

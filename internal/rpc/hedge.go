@@ -149,7 +149,7 @@ func (p Procedure[Request, Response]) CallHedged(
 	for range initialCount {
 		startNext()
 	}
-	isHedged := false
+	isHedged, hasPinged := false, false
 	defer func() {
 		if isHedged {
 			hedger.hedgeCount.Add(-1)
@@ -202,11 +202,23 @@ func (p Procedure[Request, Response]) CallHedged(
 				break // These calls are what finds a working node behind two silent ones.
 			}
 			current, waitedTime := clients[startedCount-1], time.Since(lastStartTime)
-			if waitedTime < delay && !current.isSilentFor(waitedTime/2) {
-				timer.Reset(delay - waitedTime)
-				continue
+			isSilentInOverload := hedger.isOverloadDelay(delay) && current.isSilentFor(pauseCheckInterval)
+			if isSilentInOverload && !hasPinged {
+				hasPinged = true
+				current.pause.startPing(current)
 			}
-			if wait := hedger.getPostponement(current, clients[startedCount:], waitedTime); wait > 0 {
+			var wait time.Duration
+			switch {
+			case isSilentInOverload && current.pause.isPingOverdue() && hedger.allowsHedge(current, clients[startedCount:], pauseCheckInterval):
+				current.markUnresponsive()
+			case waitedTime < delay && hedger.isOverloadDelay(delay):
+				wait = min(delay-waitedTime, pauseCheckInterval)
+			case waitedTime < delay && !current.isSilentFor(waitedTime/2):
+				wait = delay - waitedTime
+			default:
+				wait = hedger.getPostponement(current, clients[startedCount:], waitedTime)
+			}
+			if wait > 0 {
 				timer.Reset(wait)
 				continue
 			}

@@ -45,9 +45,16 @@ func (h *Hedger) Delay() time.Duration {
 	return max(min(estimate, maxHedgeDelay), min(twiceMean, h.OverloadDelay), minHedgeDelay, h.MinDelay)
 }
 
+// isOverloadDelay reports whether delay, a result of Delay, has been raised by OverloadDelay.
+func (h *Hedger) isOverloadDelay(delay time.Duration) bool {
+	return delay > max(maxHedgeDelay, h.MinDelay)
+}
+
 // getSilenceDelay returns the shorter delay for a node that answers no other call either.
 func (h *Hedger) getSilenceDelay(delay time.Duration) time.Duration {
-	if delay >= maxHedgeDelay {
+	if h.isOverloadDelay(delay) {
+		return pauseCheckInterval
+	} else if delay >= maxHedgeDelay {
 		return delay
 	}
 	return max(delay-time.Duration(h.mean.Load()), minHedgeDelay, h.MinDelay)
@@ -74,12 +81,16 @@ func (h *Hedger) getPostponement(current *Client, untried []*Client, waitedTime 
 	if time.Duration(h.mean.Load()) >= cmp.Or(h.BudgetLatency, maxHedgeDelay) && h.debt.Load() >= maxHedgeDebt && !current.isSilentFor(min(waitedTime, delay)) {
 		return min(waitedTime, maxHedgeDelay)
 	}
-	hasAnsweredSince := func(other *Client) bool {
-		return time.Duration(other.answeredAt.Load()-current.answeredAt.Load()) >= delay/2
-	}
-	if h.hedgeCount.Load() < maxSpeculativeCount || slices.ContainsFunc(untried, hasAnsweredSince) {
+	if h.allowsHedge(current, untried, delay/2) {
 		return 0
 	}
 	// Doubling the wait bounds the wake-ups of a large backlog.
 	return max(0, min(waitedTime, max(delay, maxHedgeDelay)-waitedTime))
+}
+
+// allowsHedge reports whether few calls are hedged, or one of untried has answered minLead later than current.
+func (h *Hedger) allowsHedge(current *Client, untried []*Client, minLead time.Duration) bool {
+	return h.hedgeCount.Load() < maxSpeculativeCount || slices.ContainsFunc(untried, func(other *Client) bool {
+		return time.Duration(other.answeredAt.Load()-current.answeredAt.Load()) >= minLead
+	})
 }
