@@ -83,6 +83,9 @@ func encodePutHeader(token string, body *source, attributes Attributes) []byte {
 	if attributes.ContentType != "" {
 		header.Set("Content-Type", encodeContentType(attributes.ContentType))
 	}
+	if body.form != nil {
+		body.form.moveAttributes(header)
+	}
 	var encoded bytes.Buffer
 	_ = header.Write(&encoded) // A Buffer does not fail. Write replaces line breaks in values.
 	return append(encoded.Bytes(), "\r\n"...)
@@ -166,7 +169,11 @@ func (r *putRequest) writeRequest(c *connection, accepted async.Signal) error {
 		_, err := io.CopyBuffer(tlsbatch.Writer{Conn: c.stream}, content, buffer.Bytes)
 		return err
 	}
-	if _, err := io.CopyBuffer(httputil.NewChunkedWriter(tlsbatch.Writer{Conn: c.stream}), content, buffer.Bytes); err != nil {
+	copyContent := io.CopyBuffer
+	if r.body.form != nil {
+		copyContent = r.body.form.copyContent
+	}
+	if _, err := copyContent(httputil.NewChunkedWriter(tlsbatch.Writer{Conn: c.stream}), content, buffer.Bytes); err != nil {
 		return err
 	}
 	_, err := io.WriteString(c.stream, "0\r\n\r\n")

@@ -31,6 +31,8 @@ type source struct {
 	buffered *bufferpool.Content
 	// tail is the rest of a long stream.
 	tail *spool
+	// form is set for a formStream that tail has no room for. Any other is sent again if its trailer is slow.
+	form *formEncoder
 	// rewind restores the offset of a stream that can seek, or is nil.
 	rewind func()
 	sends  sendHistory
@@ -66,6 +68,7 @@ func (c *Client) newSource(ctx context.Context, content io.Reader) (*source, err
 	if stream, ok := content.(interface{ ExpectedLength() int64 }); ok {
 		s.sizeHint = stream.ExpectedLength()
 	}
+	form, _ := content.(formStream)
 	if s.rewind == nil { // A read that outlived the call would move the restored offset.
 		content = bindToContext(ctx, content)
 	}
@@ -73,6 +76,9 @@ func (c *Client) newSource(ctx context.Context, content io.Reader) (*source, err
 	switch err := s.buffered.Fill(content, bufferedSize); err {
 	case nil:
 		s.tail = newSpool(content, &c.spoolBudget)
+		if limit := c.spoolBudget.limitBytes; s.size < 0 && limit != 0 && c.spoolBudget.usedBytes.Load()+max(s.sizeHint, 1) > limit {
+			s.form = &formEncoder{stream: form}
+		}
 	case io.EOF: //nolint:errorlint // A wrapped io.EOF is a truncation.
 		s.size = max(s.size, int64(s.buffered.Size())) // sourceReader reports a stream that is shorter than stated.
 	default:

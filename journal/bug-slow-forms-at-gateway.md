@@ -9,7 +9,7 @@
 **Fix.** From 30 s before the expiry, the gateway announces a form or a gzip body to a replica every 5 s, which delays the seal. So it can buffer such a body 150 s longer, unless the replica is of 0.2.0.
 A caller with the `assign` scope can exchange an expired upload token for one with the same key and limits. It could assign new ids anyway.
 
-**What remains.** A gateway without any token cannot renew, since nothing tells it from the token's holder. With `spool-limit = 0`, a form that is streamed still gets 503 if its later fields take 30 s.
+**What remains.** A gateway without any token cannot renew, since nothing tells it from the token's holder. Streamed forms without a spool were [fixed later](bug-slow-fields-without-spool.md).
 
 **Tests.** `TestSlowFormsAtAGateway` in `test/frontdoor`, which waits 75 s, and `TestRenewalKeepsTheKeyAndTheLimitsOfAnUploadToken`.
 

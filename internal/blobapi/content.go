@@ -28,6 +28,8 @@ type Content struct {
 	Size int64
 	// SizeHint is the size of the body, with any form framing and compression, or negative if it is unknown.
 	SizeHint int64
+	// ReadsTrailerInSteps makes Read return 0 and nil after each piece of the trailer, which is the rest of a form after its file.
+	ReadsTrailerInSteps bool
 
 	maxSize     int64
 	memory      reservation
@@ -38,6 +40,8 @@ type Content struct {
 	md5         hash.Hash // nil without Content-MD5.
 	expectedMD5 []byte
 	err         error
+	// trailerOffset is the position of the trailer in the body, or 0 until Read takes steps through it.
+	trailerOffset int64
 }
 
 // OpenContent reads the request up to the first byte of its file. It may be called once.
@@ -151,6 +155,10 @@ func (c *Content) Read(buffer []byte) (count int, err error) {
 	if c.err != nil {
 		return 0, c.err
 	}
+	if c.trailerOffset > 0 {
+		c.err = c.advanceTrailer(buffer)
+		return 0, c.err
+	}
 	count, err = c.source.Read(buffer)
 	c.readBytes += int64(count)
 	if c.md5 != nil {
@@ -159,12 +167,39 @@ func (c *Content) Read(buffer []byte) (count int, err error) {
 	switch sizeErr := CheckSize(c.readBytes, c.maxSize); {
 	case sizeErr != nil:
 		c.err = sizeErr
+	case err == io.EOF && c.ReadsTrailerInSteps && c.IsForm():
+		c.trailerOffset = c.body.readBytes
 	case err == io.EOF:
 		c.err = cmp.Or(c.checkEnd(), io.EOF)
 	case err != nil:
 		c.err = describeBodyError(err)
 	}
 	return count, c.err
+}
+
+// IsForm reports whether the file is a part of a multipart body.
+func (c *Content) IsForm() bool { return c.form != nil }
+
+// GetTrailerSize returns how many bytes the steps of ReadsTrailerInSteps have read.
+func (c *Content) GetTrailerSize() int64 {
+	if c.trailerOffset == 0 {
+		return 0
+	}
+	return c.body.readBytes - c.trailerOffset
+}
+
+// advanceTrailer discards the next piece of the trailer into scratch. It returns io.EOF if the request has passed every check.
+func (c *Content) advanceTrailer(scratch []byte) error {
+	if !c.form.isAtEnd {
+		if _, err := c.form.current.Read(scratch); err == nil {
+			return nil
+		}
+		return c.form.checkNextPart() // It reports a failure to read.
+	}
+	if _, err := c.body.Read(scratch); err != io.EOF {
+		return err
+	}
+	return cmp.Or(c.checkEnd(), io.EOF)
 }
 
 // checkEnd reads the rest of the request, after the content.

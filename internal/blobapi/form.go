@@ -132,20 +132,27 @@ func (f *formReader) bufferField(part *formPart) (mayBeField bool, err error) {
 }
 
 // checkEnd reads the parts after the file.
-func (f *formReader) checkEnd() error {
-	for {
-		part, err := f.readNextPart()
-		switch {
-		case f.isAtEnd:
-			return nil
-		case err != nil:
-			return err
-		case !f.isFileNamed:
-			return errAmbiguousForm
-		case part.name != "":
-			return rpc.Errorf(rpc.InvalidArgument, "the multipart body has a second file, %.64q: a file id holds one", part.name)
-		}
+func (f *formReader) checkEnd() (err error) {
+	for err == nil && !f.isAtEnd {
+		err = f.checkNextPart()
 	}
+	return err
+}
+
+// checkNextPart reads up to the content of the next part after the file.
+func (f *formReader) checkNextPart() error {
+	part, err := f.readNextPart()
+	switch {
+	case f.isAtEnd:
+		return nil
+	case err != nil:
+		return err
+	case !f.isFileNamed:
+		return errAmbiguousForm
+	case part.name != "":
+		return rpc.Errorf(rpc.InvalidArgument, "the multipart body has a second file, %.64q: a file id holds one", part.name)
+	}
+	return nil
 }
 
 // formBody is the input of a multipart.Reader. It bounds the headers of a part, and replaces the control characters

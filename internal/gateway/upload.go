@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -88,6 +89,7 @@ func (u uploader) forwardContent(buffering context.Context, upload *blobapi.Uplo
 	if err != nil {
 		return info, err
 	}
+	content.ReadsTrailerInSteps = true
 	attributes := client.Attributes{Name: content.Attributes.Name, ContentType: content.Attributes.ContentType}
 	if content.HasTimestamp {
 		attributes.Timestamp = time.Unix(content.Attributes.ModifiedAt, 0)
@@ -115,7 +117,7 @@ func (u uploader) bufferOrStream(buffering context.Context, content *blobapi.Con
 		defer streaming.Done()
 		if streamErr = u.buffers.Reserve(streamMemory, bufferpool.ShareStream); streamErr == nil {
 			defer u.buffers.Unreserve(streamMemory)
-			info, streamErr = save(stream{&source, content})
+			info, streamErr = save(newStream(&source, content))
 		}
 	}
 	source.ready.Add(1)
@@ -195,6 +197,19 @@ func (r *deadlineReader) Read(buffer []byte) (int, error) {
 type stream struct {
 	io.Reader
 	content *blobapi.Content
+}
+
+// formStream lets the client pass on the progress of the fields after the file.
+type formStream struct{ stream }
+
+func (s formStream) TrailerSize() int64 { return s.content.GetTrailerSize() }
+
+func newStream(source io.Reader, content *blobapi.Content) io.Reader {
+	// A server would remove the directory from a name in a form. Only a name from the URL can have one.
+	if content.IsForm() && !strings.ContainsAny(content.Attributes.Name, `/\`) {
+		return formStream{stream{source, content}}
+	}
+	return stream{source, content}
 }
 
 func (s stream) ContentLength() int64 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/scheduler"
 )
 
@@ -81,4 +82,52 @@ func (d *deployment) testSlowFieldsDelayTheSeal(t *testing.T) {
 			f.get().expectContent(200, "content")
 		})
 	}
+}
+
+// A node's /submit never has a spool.
+func TestSlowFieldsAfterALongFileWithoutASpool(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond, secondCount = 2 << 10, int(httpapi.StallTimeout/time.Second) + 4
+	d := newDeployment(t)
+	addFlags(d.gateway, "--spool-limit", "0")
+	d.start(t)
+	content := makeContent(videoSize)
+	head := "--BOUNDARY\r\nContent-Disposition: form-data; name=file; filename=\"é 1.bin\"\r\nContent-Type: video/mp4\r\n\r\n" + content +
+		"\r\n--BOUNDARY\r\nContent-Disposition: form-data; name=field\r\n\r\n"
+	const end = "\r\n--BOUNDARY--\r\n"
+	gateway := d.connectToGateway(t)
+	saved, refused := gateway.assign(""), gateway.assign("")
+	uploads := []struct {
+		caller
+		target, token, end string
+		expectedStatus     int
+		conn               net.Conn
+	}{
+		{caller: gateway, target: saved.getURL(), token: saved.Auth, end: end, expectedStatus: 201},
+		{caller: gateway, target: refused.getURL(), token: refused.Auth, end: "\r\n" + formatForm("second", "file"), expectedStatus: 400},
+		{caller: d.connectDirectly(t), target: d.MetadataNodes[0].URL("/submit"), token: d.Token, end: end, expectedStatus: 201},
+	}
+	for index := range uploads {
+		u := &uploads[index]
+		u.conn = u.beginRequest("POST", u.target, fmt.Sprintf("Authorization: Bearer %s\r\nContent-Type: multipart/form-data; boundary=BOUNDARY\r\nContent-Length: %d\r\n",
+			u.token, len(head)+bytesPerSecond*secondCount+len(u.end)))
+		_, _ = io.WriteString(u.conn, head) // The reply has the cause.
+	}
+	for range secondCount {
+		time.Sleep(time.Second)
+		for _, u := range uploads {
+			_, _ = io.WriteString(u.conn, strings.Repeat("#", bytesPerSecond))
+		}
+	}
+	for _, u := range uploads {
+		_, _ = io.WriteString(u.conn, u.end)
+		result := u.receiveReply(u.conn)
+		if result.expect(u.expectedStatus, ""); u.expectedStatus == 201 {
+			require.Contains(t, result.body, "é 1.bin")
+		}
+	}
+	result := saved.get()
+	result.expectContent(200, content)
+	require.Equal(t, "video/mp4", result.Header.Get("Content-Type"))
+	refused.get().expect(404, "")
 }
