@@ -1,11 +1,13 @@
 package admission
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"sync/atomic"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
@@ -37,6 +39,8 @@ type Conn struct {
 
 	// These change only during the TLS handshake, which one goroutine runs.
 	phase            handshakePhase
+	isPeer           bool
+	firstReadTime    time.Time
 	computationStart time.Time
 	finishHandshake  func(hasReplied bool)
 }
@@ -64,6 +68,7 @@ func (c *Conn) BeginRequest(p Priority) error {
 		return controller.errTooManyConnections
 	}
 	if !controller.requests.admit(c, p) {
+		c.checkAbandonment()
 		return errTooManyRequests
 	}
 	c.requestState.Store(requestRunning)
@@ -80,6 +85,9 @@ func (c *Conn) BeginRequest(p Priority) error {
 func (c *Conn) EndRequest() {
 	if c.requestTimer != nil {
 		c.requestTimer.Stop()
+	}
+	if c.requestState.Load() != requestNone {
+		c.checkAbandonment()
 	}
 	c.releaseRequest()
 }
@@ -126,6 +134,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	count, err := c.TCPConn.Read(buffer)
 	c.resumeRequest()
 	if c.phase != phaseEstablished && !c.advanceHandshake(buffer[:count]) {
+		c.checkAbandonment()
 		c.reset()
 		return 0, ErrConnectionRefused
 	}
@@ -136,6 +145,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 func (c *Conn) advanceHandshake(data []byte) bool {
 	switch {
 	case c.phase == phaseAwaitingReply:
+		if len(data) == 0 {
+			c.checkAbandonment()
+		}
 		c.phase = phaseEstablished
 		c.finishHandshake(len(data) > 0)
 		c.finishHandshake = nil
@@ -153,6 +165,8 @@ func (c *Conn) advanceHandshake(data []byte) bool {
 func (c *Conn) admitFirstData(data []byte) bool {
 	isDisconnected, dataAge := inspectSocket(c.TCPConn)
 	c.controller.acceptDelay.Store(int64(dataAge))
+	c.controller.syns.recordAccept(dataAge)
+	c.firstReadTime, c.isPeer = time.Now(), bytes.Contains(data, []byte(rpc.ALPNProtocol)) // The Upgrade header has that name too.
 	// After a stall, a node accepts thousands of connections that their clients have closed. Over plain
 	// TCP, a client may also close its side right after the request, and still expect the response.
 	if isDisconnected && (c.isTLS || dataAge >= requestTimeout) {
@@ -190,6 +204,15 @@ func (c *Conn) reset() {
 func (c *Conn) isDisconnected() bool {
 	isDisconnected, _ := inspectSocket(c.TCPConn)
 	return isDisconnected
+}
+
+// checkAbandonment is called before the client has its answer. It tells the synLimiter if the client has left because of a delay.
+func (c *Conn) checkAbandonment() {
+	isLate := c.controller.syns.isSaturated.Load() || c.phase != phaseEstablished && time.Since(c.firstReadTime) >= minAbandonedHandshakeAge
+	if isLate && !c.isPeer && c.isDisconnected() {
+		address, _ := c.RemoteAddr().(*net.TCPAddr)
+		c.controller.syns.recordAbandonment(address.AddrPort().Addr())
+	}
 }
 
 // getQueueLimit returns how many waiters a congested queue may hold. Holding a request slows its
