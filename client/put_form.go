@@ -54,7 +54,7 @@ func (e *formEncoder) copyContent(output io.Writer, content io.Reader, buffer []
 				_, err = output.Write(epilogue)
 			}
 		}
-		if err == nil && readErr == io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncation.
+		if err == nil && readErr == io.EOF {
 			return size, closeForm()
 		} else if err == nil {
 			err = readErr

@@ -196,7 +196,7 @@ func (c *Content) advanceTrailer(scratch []byte) error {
 		}
 		return c.form.checkNextPart() // It reports a failure to read.
 	}
-	if _, err := c.body.Read(scratch); err != io.EOF {
+	if _, err := c.body.Read(scratch); err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncation.
 		return err
 	}
 	return cmp.Or(c.checkEnd(), io.EOF)
