@@ -45,7 +45,7 @@ func (r *ReplicaStore) startStore(upload *Upload, fields *headerFields, payload 
 		done(FileInfo{}, err)
 		return
 	}
-	r.committer.submit(&request{
+	q := &request{
 		operation:   operationStore,
 		mode:        upload.Mode,
 		header:      h,
@@ -54,7 +54,11 @@ func (r *ReplicaStore) startStore(upload *Upload, fields *headerFields, payload 
 		isCold:      upload.IsCold,
 		info:        FileInfo{upload.Attributes, h.getFileSize(), h.getFinalChecksum(), upload.Digest},
 		done:        done,
-	})
+	}
+	if upload.Mode == Replace {
+		r.invalidateAfterReplacement(q)
+	}
+	r.committer.submit(q)
 }
 
 // admitAppend counts byteCount as queued, unless the disk has failed or its queue is full.

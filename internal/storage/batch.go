@@ -35,6 +35,8 @@ type request struct {
 	source      location // of operationMove
 	queuedBytes int64
 	isCold      bool // See Upload.IsCold.
+	// replaced, if it is not nil, gets the entry that the key had before the record of an operationStore.
+	replaced *entry
 
 	info FileInfo
 	err  error
@@ -257,6 +259,9 @@ func (b *batch) stageStore(q *request) error {
 	if state != stateDeleted && q.mode == Replace || state == stateFree && q.mode != Confirm {
 		if err := b.replica.disk.upgradeFormat(); err != nil {
 			return err
+		}
+		if q.replaced != nil {
+			*q.replaced = staged.previous
 		}
 		return b.stageFile(q, staged, forUpload)
 	}
