@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -31,6 +32,8 @@ const (
 	tombstonesPerEntry = 64
 	// recordedDeletesPerEntry take about as much space as the entry of a volume of 13,000 files.
 	recordedDeletesPerEntry = 128
+	// bitmapWordsPerEntry, listedKeysPerEntry and pinsPerEntry each take about as much space as the frame of one tombstone.
+	bitmapWordsPerEntry, listedKeysPerEntry, pinsPerEntry = 16, 32, 4
 	// minTombstoneSyncGap bounds the syncs that deletes alone cause, whatever their rate and the number of their volumes.
 	minTombstoneSyncGap = 300 * time.Millisecond
 )
@@ -45,6 +48,8 @@ type Catalog struct {
 	unsynced map[uint32]bool
 	// unsyncedTombstones has the next Update.DeletedFiles.
 	unsyncedTombstones []uint64
+	// unsyncedPins has the files of the next Update.PinnedDigests.
+	unsyncedPins []uint64
 
 	importSettings, unsyncedImportSettings *protocol.ImportSettings
 
@@ -117,6 +122,7 @@ func (c *Catalog) loadVolumes() (position *history.Position, err error) {
 			}
 			c.addTombstoneLocked(volume, key)
 		}
+		c.loadPins(update.PinnedDigests)
 		position = cmp.Or(update.Position, position)
 		c.fileSize, c.fileEntryCount = c.fileSize+int64(frameSize), c.fileEntryCount+update.countEntries()
 	}
@@ -139,7 +145,7 @@ func (u *Update) countEntries() (entryCount int) {
 	for _, entry := range u.Entries {
 		entryCount += entry.getWeight()
 	}
-	return entryCount + (len(u.DeletedFiles)+tombstonesPerEntry-1)/tombstonesPerEntry
+	return entryCount + (len(u.DeletedFiles)+tombstonesPerEntry-1)/tombstonesPerEntry + (len(u.PinnedDigests)+pinsPerEntry-1)/pinsPerEntry
 }
 
 // getWeight returns the number of ordinary entries that take as much space as e.
@@ -148,7 +154,7 @@ func (e *Entry) getWeight() int {
 	for _, missed := range e.MissedImports {
 		deleteCount += len(missed.DeletedKeys)
 	}
-	return 1 + deleteCount/recordedDeletesPerEntry
+	return 1 + deleteCount/recordedDeletesPerEntry + len(e.Deleted)/bitmapWordsPerEntry + len(e.UncommittedKeys)/listedKeysPerEntry + len(e.PinnedDigests)/pinsPerEntry
 }
 
 // PutVolume records volume, which must not be modified afterwards, unless the catalog has its epoch or a later one.
@@ -246,6 +252,7 @@ func (c *Catalog) addTombstoneLocked(volume, key uint32) (isNew bool) {
 		return false
 	}
 	(*storage.Bitmap)(&entry.Deleted).Add(key)
+	delete(entry.PinnedDigests, key)
 	return true
 }
 
@@ -269,6 +276,6 @@ func (c *Catalog) ListEntries() (entries []*Entry) {
 func (e *Entry) clone() *Entry {
 	return &Entry{
 		Volume: e.Volume, VerifiedReplica: e.VerifiedReplica, Deleted: slices.Clone(e.Deleted), UncommittedKeys: e.UncommittedKeys, RecoveryCount: e.RecoveryCount,
-		KeepsMarks: e.KeepsMarks, MissedImports: e.MissedImports,
+		KeepsMarks: e.KeepsMarks, MissedImports: e.MissedImports, PinnedDigests: maps.Clone(e.PinnedDigests),
 	}
 }

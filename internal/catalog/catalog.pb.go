@@ -41,6 +41,8 @@ type Entry struct {
 	KeepsMarks bool `protobuf:"varint,6,opt,name=keeps_marks,json=keepsMarks,proto3" json:"keeps_marks,omitempty"`
 	// Earlier states of a part, with only the deletes that a rebuilt log lacked, until they are repeated there. They are stored from cluster version 3 on.
 	MissedImports []*protocol.ImportState `protobuf:"bytes,7,rep,name=missed_imports,json=missedImports,proto3" json:"missed_imports,omitempty"`
+	// By key, the committed digests of files of which some replica had other content. They are stored from cluster version 3 on.
+	PinnedDigests map[uint32][]byte `protobuf:"bytes,8,rep,name=pinned_digests,json=pinnedDigests,proto3" json:"pinned_digests,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +126,13 @@ func (x *Entry) GetMissedImports() []*protocol.ImportState {
 	return nil
 }
 
+func (x *Entry) GetPinnedDigests() map[uint32][]byte {
+	if x != nil {
+		return x.PinnedDigests
+	}
+	return nil
+}
+
 // Update is one record of the file "volumes". Its entries replace earlier ones of the same volumes.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -138,8 +147,10 @@ type Update struct {
 	Generation uint64 `protobuf:"fixed64,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The highest revision in the file holds.
 	ImportSettings *protocol.ImportSettings `protobuf:"bytes,6,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Additions to Entry.pinned_digests, by volume<<32 | key.
+	PinnedDigests map[uint64][]byte `protobuf:"bytes,7,rep,name=pinned_digests,json=pinnedDigests,proto3" json:"pinned_digests,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -214,6 +225,13 @@ func (x *Update) GetImportSettings() *protocol.ImportSettings {
 	return nil
 }
 
+func (x *Update) GetPinnedDigests() map[uint64][]byte {
+	if x != nil {
+		return x.PinnedDigests
+	}
+	return nil
+}
+
 // MarkList has commit marks, in parallel arrays. A mark is the first 4 bytes of the committed content's digest, or 1 if those are 0.
 type MarkList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -279,7 +297,7 @@ var File_internal_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\x1einternal/history/history.proto\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\xb5\x02\n" +
+	"\x1einternal/catalog/catalog.proto\x12\x0esmalti.catalog\x1a\x1einternal/history/history.proto\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\xc8\x03\n" +
 	"\x05Entry\x12/\n" +
 	"\x06volume\x18\x01 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12)\n" +
 	"\x10verified_replica\x18\x02 \x01(\rR\x0fverifiedReplica\x12\x18\n" +
@@ -288,7 +306,11 @@ const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\x0erecovery_count\x18\x05 \x01(\rR\rrecoveryCount\x12\x1f\n" +
 	"\vkeeps_marks\x18\x06 \x01(\bR\n" +
 	"keepsMarks\x12C\n" +
-	"\x0emissed_imports\x18\a \x03(\v2\x1c.smalti.protocol.ImportStateR\rmissedImports\"\xae\x02\n" +
+	"\x0emissed_imports\x18\a \x03(\v2\x1c.smalti.protocol.ImportStateR\rmissedImports\x12O\n" +
+	"\x0epinned_digests\x18\b \x03(\v2(.smalti.catalog.Entry.PinnedDigestsEntryR\rpinnedDigests\x1a@\n" +
+	"\x12PinnedDigestsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc2\x03\n" +
 	"\x06Update\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12/\n" +
 	"\aentries\x18\x02 \x03(\v2\x15.smalti.catalog.EntryR\aentries\x12#\n" +
@@ -297,7 +319,11 @@ const file_internal_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\x06R\n" +
 	"generation\x12H\n" +
-	"\x0fimport_settings\x18\x06 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\"L\n" +
+	"\x0fimport_settings\x18\x06 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12P\n" +
+	"\x0epinned_digests\x18\a \x03(\v2).smalti.catalog.Update.PinnedDigestsEntryR\rpinnedDigests\x1a@\n" +
+	"\x12PinnedDigestsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"L\n" +
 	"\bMarkList\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\rR\x04keys\x12\x14\n" +
@@ -315,28 +341,32 @@ func file_internal_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_catalog_catalog_proto_goTypes = []any{
 	(*Entry)(nil),                   // 0: smalti.catalog.Entry
 	(*Update)(nil),                  // 1: smalti.catalog.Update
 	(*MarkList)(nil),                // 2: smalti.catalog.MarkList
-	(*protocol.Volume)(nil),         // 3: smalti.protocol.Volume
-	(*protocol.ImportState)(nil),    // 4: smalti.protocol.ImportState
-	(*history.Position)(nil),        // 5: smalti.history.Position
-	(*protocol.ImportSettings)(nil), // 6: smalti.protocol.ImportSettings
+	nil,                             // 3: smalti.catalog.Entry.PinnedDigestsEntry
+	nil,                             // 4: smalti.catalog.Update.PinnedDigestsEntry
+	(*protocol.Volume)(nil),         // 5: smalti.protocol.Volume
+	(*protocol.ImportState)(nil),    // 6: smalti.protocol.ImportState
+	(*history.Position)(nil),        // 7: smalti.history.Position
+	(*protocol.ImportSettings)(nil), // 8: smalti.protocol.ImportSettings
 }
 var file_internal_catalog_catalog_proto_depIdxs = []int32{
-	3, // 0: smalti.catalog.Entry.volume:type_name -> smalti.protocol.Volume
-	4, // 1: smalti.catalog.Entry.missed_imports:type_name -> smalti.protocol.ImportState
-	5, // 2: smalti.catalog.Update.position:type_name -> smalti.history.Position
-	0, // 3: smalti.catalog.Update.entries:type_name -> smalti.catalog.Entry
-	2, // 4: smalti.catalog.Update.marks:type_name -> smalti.catalog.MarkList
-	6, // 5: smalti.catalog.Update.import_settings:type_name -> smalti.protocol.ImportSettings
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 0: smalti.catalog.Entry.volume:type_name -> smalti.protocol.Volume
+	6, // 1: smalti.catalog.Entry.missed_imports:type_name -> smalti.protocol.ImportState
+	3, // 2: smalti.catalog.Entry.pinned_digests:type_name -> smalti.catalog.Entry.PinnedDigestsEntry
+	7, // 3: smalti.catalog.Update.position:type_name -> smalti.history.Position
+	0, // 4: smalti.catalog.Update.entries:type_name -> smalti.catalog.Entry
+	2, // 5: smalti.catalog.Update.marks:type_name -> smalti.catalog.MarkList
+	8, // 6: smalti.catalog.Update.import_settings:type_name -> smalti.protocol.ImportSettings
+	4, // 7: smalti.catalog.Update.pinned_digests:type_name -> smalti.catalog.Update.PinnedDigestsEntry
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalog_proto_init() }
@@ -350,7 +380,7 @@ func file_internal_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalog_proto_rawDesc), len(file_internal_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,7 @@ func (c *Catalog) SyncNow(getPosition func() *history.Position) error {
 func (c *Catalog) syncAfterGap(getPosition func() *history.Position, minGap time.Duration) error {
 	c.fileMutex.Lock()
 	defer c.fileMutex.Unlock()
-	isRewrite := c.needsRewrite() && (c.hasDamagedTail || c.marks.getCount() <= maxBlockingRewriteMarkCount)
+	isRewrite := c.needsRewrite() && (c.hasDamagedTail || !c.isRewriteLarge())
 	update := c.takeUnsynced(isRewrite || time.Since(c.syncTime) >= minGap)
 	if update == nil && !isRewrite {
 		return nil
@@ -67,12 +67,27 @@ func (c *Catalog) recordFailure(err error) {
 func (c *Catalog) needsRewrite() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	markCount, entryCount := c.marks.getCount(), 0
+	markCount, entryCount := c.marks.getCount(), c.sumWeightsLocked()
+	return len(c.entries) > 0 && c.pendingRewrite == nil && !time.Now().Before(c.rewriteRetryTime) &&
+		(c.hasDamagedTail || c.fileEntryCount > 2*entryCount+markCount/marksPerEntry+minRewriteCount || c.fileMarkCount > 2*markCount+minRewriteMarkCount)
+}
+
+// isRewriteLarge reports whether a sync leaves the rewrite of an intact file to Compact, which needs cluster version 3.
+func (c *Catalog) isRewriteLarge() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	markCount := c.marks.getCount()
+	if c.Version.Get() >= version.Cluster3 {
+		markCount += c.sumWeightsLocked() * marksPerEntry
+	}
+	return markCount > maxBlockingRewriteMarkCount
+}
+
+func (c *Catalog) sumWeightsLocked() (entryCount int) {
 	for _, entry := range c.entries {
 		entryCount += entry.getWeight()
 	}
-	return len(c.entries) > 0 && c.pendingRewrite == nil && !time.Now().Before(c.rewriteRetryTime) &&
-		(c.hasDamagedTail || c.fileEntryCount > 2*entryCount+markCount/marksPerEntry+minRewriteCount || c.fileMarkCount > 2*markCount+minRewriteMarkCount)
+	return entryCount
 }
 
 // startRewrite gives each entry its own frame, so damage takes only the entries that it touches.
@@ -128,13 +143,13 @@ func (c *Catalog) appendFrame(frame []byte, entryCount, markCount int, shouldSyn
 func (c *Catalog) takeUnsynced(isDue bool) *Update {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	generation := c.encodeGeneration()
-	if len(c.unsynced) == 0 && c.unsyncedImportSettings == nil && (generation == 0 || generation == c.syncedGeneration) &&
+	generation, pins := c.encodeGeneration(), c.takeUnsyncedPinsLocked()
+	if len(c.unsynced) == 0 && len(pins) == 0 && c.unsyncedImportSettings == nil && (generation == 0 || generation == c.syncedGeneration) &&
 		(!isDue || len(c.unsyncedTombstones) == 0 && !c.hasUnsyncedFrames) {
 		return nil
 	}
 	// An entry has its own tombstones, and may have voided earlier ones.
-	update := &Update{Generation: generation, DeletedFiles: slices.DeleteFunc(c.unsyncedTombstones, func(file uint64) bool {
+	update := &Update{Generation: generation, PinnedDigests: pins, DeletedFiles: slices.DeleteFunc(c.unsyncedTombstones, func(file uint64) bool {
 		volume, _ := protocol.UnpackFile(file)
 		return c.unsynced[volume]
 	})}
@@ -156,14 +171,15 @@ func (c *Catalog) restoreUnsynced(update *Update) {
 		c.unsynced[entry.Volume.Id] = true
 	}
 	c.unsyncedTombstones = append(update.DeletedFiles, c.unsyncedTombstones...)
+	c.unsyncedPins = slices.AppendSeq(c.unsyncedPins, maps.Keys(update.PinnedDigests))
 	c.unsyncedImportSettings = cmp.Or(c.unsyncedImportSettings, update.ImportSettings)
 }
 
-// omitRecoveryCounts clears Entry.RecoveryCount and Entry.MissedImports unless the cluster version stores them.
+// omitRecoveryCounts clears Entry.RecoveryCount, Entry.MissedImports and Entry.PinnedDigests unless the cluster version stores them.
 func (c *Catalog) omitRecoveryCounts(update *Update) {
 	if c.Version.Get() < version.Cluster3 {
 		for _, entry := range update.Entries {
-			entry.RecoveryCount, entry.MissedImports = 0, nil
+			entry.RecoveryCount, entry.MissedImports, entry.PinnedDigests = 0, nil, nil
 		}
 	}
 }

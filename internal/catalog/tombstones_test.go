@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/history"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+)
+
+func TestLargeBitmapIsRewrittenRarelyAndInTheBackground(t *testing.T) {
+	c, _ := openCatalog(t, vfs.NewMemory(1))
+	getPosition := func() *history.Position { return nil }
+	c.Version.Raise(version.Cluster3)
+	c.PutVolume(&protocol.Volume{Id: 7, Epoch: 1, Replicas: []*protocol.VolumeMember{{Id: 2}}})
+	c.AddTombstones(7, []uint32{2_400_000})
+	rewriteCount := 0
+	for key := range uint32(3000) {
+		previousSize := c.fileSize
+		c.AddTombstones(7, []uint32{key})
+		require.NoError(t, c.SyncNow(getPosition))
+		require.Greater(t, c.fileSize, previousSize, "the sync of key %d rewrote the file", key)
+		require.NoError(t, c.Compact(getPosition))
+		if c.fileSize < previousSize {
+			rewriteCount++
+		}
+	}
+	require.Equal(t, 1, rewriteCount)
+}
