@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/catalog"
@@ -75,7 +76,10 @@ func (v *mergedVolume) addFurtherHolders(key uint32, contents []*content, marks 
 	holders, isProofKnown := selectOnly(readable, func(candidate *content) bool {
 		return slices.ContainsFunc(candidate.holders, func(holder *member) bool { return holder.held.Contains(key) })
 	})
-	if !isProofKnown {
+	if len(holders) == 1 && v.isContradicted(key, holders[0], readable, marks) {
+		holders[0].held = holders[0].held.Subtract(storage.NewBitmap([]uint32{key}))
+		holders, _ = v.findProvenHolders(key, readable, marks)
+	} else if !isProofKnown {
 		holders, isProofKnown = v.findProvenHolders(key, readable, marks)
 	}
 	if !isProofKnown {
@@ -83,9 +87,41 @@ func (v *mergedVolume) addFurtherHolders(key uint32, contents []*content, marks 
 			return
 		}
 	}
-	for _, holder := range holders {
-		holder.held.Add(key)
+	v.addHolders(key, holders)
+}
+
+// isContradicted reports whether a proof, or else two votes, are for other content than the one that only the verified replica has.
+// A verification describes the log of its time, and damage may have exposed an earlier record since.
+func (v *mergedVolume) isContradicted(key uint32, verified *member, readable []*content, marks []catalog.Mark) bool {
+	if len(marks) > 0 {
+		return !slices.ContainsFunc(readable, func(candidate *content) bool {
+			return candidate.holders[0] == verified && slices.Contains(marks, catalog.ComputeMark(candidate.digest))
+		})
 	}
+	holders, isProofKnown := v.findProvenHolders(key, readable, nil)
+	if !isProofKnown {
+		holders, _ = v.findHolders(key, readable, true)
+	}
+	return len(holders) > 0 && holders[0] != verified
+}
+
+// addPin also commits the key. Under a weak digest scheme, one pin may be a prefix of another.
+func (v *mergedVolume) addPin(pin *protocol.PinnedDigest) {
+	v.committed.Add(pin.Key)
+	if known, isKnown := v.pinnedDigests[pin.Key]; !isKnown || known != nil && bytes.HasPrefix(pin.Digest, known) {
+		v.pinnedDigests[pin.Key] = pin.Digest
+	} else if !bytes.HasPrefix(known, pin.Digest) {
+		v.pinnedDigests[pin.Key] = nil
+	}
+}
+
+func (v *mergedVolume) listPins() (pins []*protocol.PinnedDigest) {
+	for _, key := range slices.Sorted(maps.Keys(v.pinnedDigests)) {
+		if digest := v.pinnedDigests[key]; digest != nil {
+			pins = append(pins, &protocol.PinnedDigest{Key: key, Digest: digest})
+		}
+	}
+	return pins
 }
 
 // decideFile commits key if an upload of it may have been acknowledged.
@@ -112,6 +148,10 @@ func (v *mergedVolume) decideFile(key uint32, contents []*content, marks []catal
 		holders, v.unconfirmedKeys = nil, append(v.unconfirmedKeys, key)
 	}
 	v.committed.Add(key)
+	v.addHolders(key, holders)
+}
+
+func (v *mergedVolume) addHolders(key uint32, holders []*member) {
 	for _, holder := range holders {
 		holder.held.Add(key)
 	}
@@ -152,8 +192,8 @@ func (v *mergedVolume) findHolders(key uint32, readable []*content, hasUnreadabl
 
 // findProvenHolders applies the strongest proof that exists for key. It returns no holders if proofs contradict each other.
 func (v *mergedVolume) findProvenHolders(key uint32, readable []*content, marks []catalog.Mark) (holders []*member, isProofKnown bool) {
-	if index := slices.IndexFunc(v.pinnedDigests, func(pinned *protocol.PinnedDigest) bool { return pinned.Key == key }); index >= 0 {
-		holders, _ = selectOnly(readable, func(candidate *content) bool { return bytes.HasPrefix(candidate.digest, v.pinnedDigests[index].Digest) })
+	if pinned := v.pinnedDigests[key]; pinned != nil {
+		holders, _ = selectOnly(readable, func(candidate *content) bool { return bytes.HasPrefix(candidate.digest, pinned) })
 		return holders, true
 	}
 	if len(marks) > 0 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/fileid"
@@ -28,8 +29,9 @@ type mergedVolume struct {
 	sizeBytes   uint64
 	// stored includes the keys of retired replicas.
 	stored, committed, deleted storage.Bitmap
-	pinnedDigests              []*protocol.PinnedDigest
-	undecidedKeys              []uint32
+	// pinnedDigests has nil for a key whose pins contradict each other.
+	pinnedDigests map[uint32][]byte
+	undecidedKeys []uint32
 	// unconfirmedKeys are those of undecidedKeys that only lack the answer of an absent replica.
 	unconfirmedKeys []uint32
 	// unsaved has keys that a disk saw without a commit after the seal. hasSeal is set if a source saw all such keys.
@@ -66,7 +68,7 @@ func (m *member) isOutdated() bool { return m.provenance == protocol.Provenance_
 
 // newMergedVolume unites the evidence of the volume with secret. Evidence without a secret counts if isOnlySecret is set, or if it is a member's.
 func newMergedVolume(disks diskSet, all []*protocol.Evidence, secret []byte, isOnlySecret bool) *mergedVolume {
-	v := new(mergedVolume)
+	v := &mergedVolume{pinnedDigests: map[uint32][]byte{}}
 	for _, evidence := range all {
 		volume := evidence.Volume
 		if !bytes.Equal(volume.GetSecret(), secret) {
@@ -116,9 +118,8 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 	v.hasVoidTombstone = v.hasVoidTombstone || void.Count() > 0
 	v.deleted.AddAll(storage.Bitmap(evidence.Deleted).Subtract(void))
 	v.committed.AddAll(evidence.Committed)
-	v.pinnedDigests = append(v.pinnedDigests, evidence.PinnedDigests...)
 	for _, pinned := range evidence.PinnedDigests {
-		v.committed.Add(pinned.Key)
+		v.addPin(pinned)
 	}
 	for _, holder := range v.members {
 		holder.lastToken = max(holder.lastToken, evidence.Volume.FindMember(holder.Id).GetToken())
@@ -159,8 +160,11 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 // decideFiles commits the files of verified replicas and those whose copies are all verified. It compares the copies of all others.
 func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
 	v.adoptUnlistedReplicas()
-	var verified storage.Bitmap
+	var verified, unproven storage.Bitmap
+	// Some replica had other content for a pinned key, which may have returned since its verification.
+	pinned := storage.NewBitmap(slices.Collect(maps.Keys(v.pinnedDigests)))
 	for _, holder := range v.members {
+		holder.held = holder.held.Subtract(pinned)
 		verified.AddAll(holder.held)
 		if !holder.isPresent {
 			holder.held = holder.reported
@@ -168,10 +172,6 @@ func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
 	}
 	v.committed.AddAll(verified)
 	v.reinstateRetired()
-	var pinned, unproven storage.Bitmap
-	for _, digest := range v.pinnedDigests {
-		pinned.Add(digest.Key)
-	}
 	for _, holder := range v.members {
 		unproven.AddAll(holder.stored.Subtract(holder.verified.Subtract(pinned)))
 	}
@@ -290,7 +290,7 @@ func (v *mergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 			SizeLimitBytes:   v.SizeLimitBytes, NextKey: fileid.KeyLimit, NextReplica: v.NextReplica, Import: v.Import,
 			MayLackFiles: v.mayLackFiles(), DisputedKeys: slices.Collect(v.disputed.Keys()), UnconfirmedKeys: v.unconfirmedKeys,
 		},
-		Committed: v.committed, Deleted: v.deleted, PinnedDigests: v.pinnedDigests,
+		Committed: v.committed, Deleted: v.deleted, PinnedDigests: v.listPins(),
 	}
 	if sealed.MayLackFiles {
 		sealed.NextReplica += skippedReplicaCount

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/catalog"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -145,15 +146,66 @@ func TestSurvivingNodeDecidesBetweenCopies(t *testing.T) {
 }
 
 func TestOnlyVerifiedReplicaIsNotTheOnlyHolder(t *testing.T) {
-	for disks, expected := range map[testDisks]string{"XXX": "XXX", "XYX": "X-X", "XYY": "X--", "XX?": "XX-", "!XX": "!XX", "!X-": "!--", "!XY": "!--"} {
+	for disks, expected := range map[testDisks]string{"XXX": "XXX", "XYX": "X-X", "XX?": "XX-", "!XX": "!XX", "!X-": "!--", "!XY": "!--"} {
 		all := disks.listEvidence()
 		all[0].Replicas[0].IsVerified = true
 		require.Equal(t, expected, disks.describeOutcome(disks.merge(t, all...)), disks)
 	}
 }
 
+// markedDisks are testDisks whose second disk has the commit mark of 'Y'.
+type markedDisks struct{ testDisks }
+
+func (d markedDisks) listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
+	response, err := d.testDisks.listDigests(ctx, request)
+	if response.Digests[0] = bytes.Repeat(response.Digests[0], 4); request.Disk == 2 {
+		response.Marks = []uint32{uint32(catalog.ComputeMark([]byte("YYYY")))}
+	}
+	return response, err
+}
+
+func TestVerifiedReplicaDoesNotHoldContradictedContent(t *testing.T) {
+	addPin := func(evidence *protocol.Evidence, digest string) {
+		evidence.PinnedDigests = []*protocol.PinnedDigest{{Digest: []byte(digest)}}
+	}
+	for name, test := range map[string]struct {
+		disks    testDisks
+		hasMark  bool
+		addProof func(all []*protocol.Evidence)
+		expected string
+	}{
+		"two votes":                      {disks: "XYY", expected: "---"},
+		"a mark":                         {disks: "XY?", hasMark: true, expected: "-Y-"},
+		"the mark of an unreadable copy": {disks: "X!?", hasMark: true, expected: "---"},
+		"a mark that agrees":             {disks: "Y!X", hasMark: true, expected: "Y--"},
+		"a running server":               {disks: "XYY", expected: "-YY", addProof: func(all []*protocol.Evidence) { all[1].Replicas[0].VerifiedKeys = keyZero }},
+		"a pin beside other verified replicas": {disks: "XYY", expected: "-YY", addProof: func(all []*protocol.Evidence) {
+			all[1].Replicas[0].IsVerified, all[2].Replicas[0].IsVerified = true, true
+			addPin(all[0], "Y")
+		}},
+		"pins that differ": {disks: "XYY", expected: "-YY", addProof: func(all []*protocol.Evidence) {
+			addPin(all[0], "X")
+			addPin(all[1], "Y")
+			addPin(all[2], "X")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			all, disks := test.disks.listEvidence(), diskSet(test.disks)
+			if all[0].Replicas[0].IsVerified = true; test.hasMark {
+				disks = markedDisks{test.disks}
+			} else if test.addProof != nil {
+				test.addProof(all)
+			}
+			volume, err := mergeVolume(t.Context(), disks, all)
+			require.NoError(t, err)
+			require.Equal(t, test.expected, test.disks.describeOutcome(volume))
+			require.Equal(t, test.expected == "---", len(volume.undecidedKeys) == 1)
+		})
+	}
+}
+
 func TestVerifiedReplicaNeedsNoOther(t *testing.T) {
-	for disks, mayLackFiles := range map[testDisks]bool{"X??": true, "XYY": false} {
+	for disks, mayLackFiles := range map[testDisks]bool{"X??": true, "XYZ": false} {
 		all := disks.listEvidence()
 		require.Equal(t, mayLackFiles, disks.merge(t, all...).mayLackFiles())
 		all[0].Replicas[0].IsVerified = true

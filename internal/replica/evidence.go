@@ -129,6 +129,12 @@ func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error)
 		}
 		evidence.Replicas = append(evidence.Replicas, described)
 	}
+	// The entry of an erased replica gets no further pins, so it may contradict a later recovery.
+	if len(volume.stores) > 0 {
+		for key, pinned := range volume.entry.GetPinnedDigests() {
+			evidence.PinnedDigests = append(evidence.PinnedDigests, &protocol.PinnedDigest{Key: key, Digest: pinned})
+		}
+	}
 	evidence.Deleted = deleted
 	return evidence, nil
 }

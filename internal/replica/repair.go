@@ -177,17 +177,18 @@ func (r *Replica) wasVerified(key uint32) bool {
 }
 
 // pinDigest commits the digest of a file before its local copy is replaced. If
-// the disk is later rolled back to that copy, the pin shows that it lost.
+// the disk is later rolled back to that copy, the pin shows that it lost, also after a loss of the metadata.
 func (r *Replica) pinDigest(ctx context.Context, key uint32, saved contentID) error {
 	err := r.manager.session.ReportHeld(ctx, &protocol.HeldKeys{
 		Volume: r.volumeID, Replica: r.id, Token: r.token, PinnedDigests: []*protocol.PinnedDigest{{Key: key, Digest: saved}},
 	})
-	if err == nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.pinLocked(key, saved)
+	if err != nil {
+		return err
 	}
-	return err
+	r.mutex.Lock()
+	r.pinLocked(key, saved)
+	r.mutex.Unlock()
+	return r.manager.syncCatalog(r.disk)
 }
 
 func (r *Replica) copyFile(ctx context.Context, source *File, mode storage.Mode, throttle storage.Throttle) error {
