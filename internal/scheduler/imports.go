@@ -6,8 +6,13 @@ import "github.com/mosaic-lens/smalti/internal/metadata"
 // Like a move, it may take the space that writable volumes have not used yet.
 func (p *Planner) PlanPart(sizeBytes uint64) (*metadata.NewVolume, error) {
 	part, disks := &metadata.NewVolume{SizeLimitBytes: sizeBytes}, []*disk(nil)
+	getLoad := (*disk).getUtilization
+	if sizeBytes == 0 {
+		// An empty part changes no utilization, so all would get the same disks. The random order of p.disks spreads them.
+		getLoad = func(*disk) float64 { return 0 }
+	}
 	for range metadata.ReplicaCount {
-		chosen := p.chooseDisk(p.disks, disks, func(d *disk) bool { return d.canTakeMove(sizeBytes) }, (*disk).getUtilization)
+		chosen := p.chooseDisk(p.disks, disks, func(d *disk) bool { return d.canTakeMove(sizeBytes) }, getLoad)
 		if chosen != nil && p.isConfined(chosen, disks) && p.mustSpread(disks, func(d *disk) bool { return d.getBytesAvailableForMove() > sizeBytes }) {
 			chosen = nil
 		}
@@ -15,14 +20,14 @@ func (p *Planner) PlanPart(sizeBytes uint64) (*metadata.NewVolume, error) {
 			// Two replicas can save files. The third catches up when it returns.
 			chosen = p.chooseDisk(p.disks, disks, func(d *disk) bool {
 				return d.getPlacementHealth() == Unreachable && d.getBytesAvailableForMove() > sizeBytes
-			}, (*disk).getUtilization)
+			}, getLoad)
 		}
 		if chosen == nil && sizeBytes == 0 {
 			// An empty part only records deletes, which must work on full disks, and with one dead server.
 			isEligible := func(d *disk) bool {
 				return d.getPlacementHealth() == Reachable || len(disks) == metadata.ReplicaCount-1
 			}
-			if chosen = p.chooseDisk(p.disks, disks, isEligible, (*disk).getUtilization); chosen != nil {
+			if chosen = p.chooseDisk(p.disks, disks, isEligible, getLoad); chosen != nil {
 				disks, part.Replicas = append(disks, chosen), append(part.Replicas, chosen.reserve(0, chosen.ReservedBytes+chosen.headroomBytes))
 				continue
 			}
