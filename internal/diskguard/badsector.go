@@ -57,7 +57,7 @@ func (f *file) hasUnreadableEdge(start, end int64) bool {
 	size, err := f.file.Size()
 	page := vfs.AllocateAligned(vfs.PageSize)
 	for _, edge := range []int64{min(start, size), end} {
-		if err == nil && edge <= size && edge%vfs.PageSize != 0 {
+		if err == nil && edge-edge%vfs.PageSize < size && edge%vfs.PageSize != 0 {
 			if _, err := f.file.ReadAt(page, edge-edge%vfs.PageSize); vfs.ClassifyError(err) == vfs.ClassFault {
 				return true
 			}
