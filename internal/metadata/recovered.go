@@ -80,7 +80,7 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 }
 
 // ErrUnseenVolume is an ErrUnknownVolume for an id that a volume on absent disks may have.
-var ErrUnseenVolume = fmt.Errorf("%w in the metadata, but a restart or a recovery of that may have missed it", ErrUnknownVolume)
+var ErrUnseenVolume = fmt.Errorf("%w in the metadata, but %s", ErrUnknownVolume, protocol.UnseenVolumeMarker)
 
 // listUnknownVolumes returns ClusterRecord.UnknownVolumes, which must not be modified.
 func (c *contents) listUnknownVolumes() []*VolumeRange {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
@@ -26,7 +27,9 @@ var errNoMajority = rpc.Errorf(rpc.Unavailable, "no majority of the metadata nod
 var errHistoryIgnored = rpc.Errorf(rpc.Unavailable, "a metadata node has the binary and the state from before the upgrade from 0.1.0, "+
 	"which this server saw finalized; upgrade the metadata nodes, and run smalti admin recover")
 
-func isRetryable(err error) bool { return rpc.CodeOf(err).IsNodeSpecific() }
+func isRetryable(err error) bool {
+	return rpc.CodeOf(err).IsNodeSpecific() && !strings.Contains(err.Error(), protocol.UnseenVolumeMarker)
+}
 
 // metadataCall is a procedure of the metadata nodes, with its own estimate of when to try another node.
 type metadataCall[Request, Response any] struct {
