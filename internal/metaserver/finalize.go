@@ -27,7 +27,7 @@ func (s *Server) serveFinalize(ctx context.Context, _ *protocol.Empty) (*protoco
 	command := &metadata.RaiseVersion{ClusterVersion: uint32(version.MaxCluster), CheckedIndex: s.state.Index()}
 	response := &protocol.FinalizeResponse{PreviousClusterVersion: uint32(s.state.ClusterVersion()), ClusterVersion: command.ClusterVersion}
 	if response.PreviousClusterVersion == response.ClusterVersion {
-		return response, nil
+		return response, s.persistClusterVersion(ctx, s.listReachableServers())
 	}
 	if err := s.checkNodeVersions(ctx); err != nil {
 		return nil, err
@@ -42,7 +42,15 @@ func (s *Server) serveFinalize(ctx context.Context, _ *protocol.Empty) (*protoco
 	if _, err := s.log.Propose(ctx, metadata.NewProposal(command)); err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "the upgrade may or may not be finalized; repeat the command, and do not roll back: %w", err)
 	}
-	return response, nil
+	return response, s.persistClusterVersion(ctx, s.state.Servers())
+}
+
+// persistClusterVersion returns once a recovery can use the disks of servers. With the code Conflict, the caller tries no other node.
+func (s *Server) persistClusterVersion(ctx context.Context, servers []*metadata.Server) error {
+	if err := s.persistCatalogs(ctx, servers, len(servers)); err != nil {
+		return rpc.Errorf(rpc.Conflict, "the cluster version is %d, so do not roll back; but repeat the command, since %v", s.state.ClusterVersion(), err)
+	}
+	return nil
 }
 
 // checkNodeVersions returns nil if every metadata node and volume server supports version.MaxCluster.

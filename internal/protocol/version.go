@@ -13,6 +13,9 @@ var (
 	// Finalize raises the cluster version to the highest that the metadata node supports. It fails
 	// with Conflict unless every node answers and supports that version.
 	Finalize = rpc.Declare[Empty, FinalizeResponse](111, "Finalize", rpc.RoleAdmin)
+	// PersistCatalogs is served by volume servers. It succeeds once the catalogs of all their working disks
+	// have synced their volumes under the request's values. Releases before 0.3.0 lack it.
+	PersistCatalogs = rpc.Declare[PersistCatalogsRequest, Empty](177, "PersistCatalogs", rpc.RoleNode)
 )
 
 // ServeNodeVersion is the handler of GetNodeVersion.

@@ -131,6 +131,60 @@ func (x *FinalizeResponse) GetClusterVersion() uint32 {
 	return 0
 }
 
+// PersistCatalogsRequest has the least values that a volume server must store.
+type PersistCatalogsRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Of ImportSettings.
+	ImportRevision uint64 `protobuf:"varint,2,opt,name=import_revision,json=importRevision,proto3" json:"import_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PersistCatalogsRequest) Reset() {
+	*x = PersistCatalogsRequest{}
+	mi := &file_internal_protocol_version_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PersistCatalogsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PersistCatalogsRequest) ProtoMessage() {}
+
+func (x *PersistCatalogsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_version_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PersistCatalogsRequest.ProtoReflect.Descriptor instead.
+func (*PersistCatalogsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_version_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PersistCatalogsRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *PersistCatalogsRequest) GetImportRevision() uint64 {
+	if x != nil {
+		return x.ImportRevision
+	}
+	return 0
+}
+
 var File_internal_protocol_version_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_version_proto_rawDesc = "" +
@@ -141,7 +195,10 @@ const file_internal_protocol_version_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\"u\n" +
 	"\x10FinalizeResponse\x128\n" +
 	"\x18previous_cluster_version\x18\x01 \x01(\rR\x16previousClusterVersion\x12'\n" +
-	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersionB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"j\n" +
+	"\x16PersistCatalogsRequest\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12'\n" +
+	"\x0fimport_revision\x18\x02 \x01(\x04R\x0eimportRevisionB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_version_proto_rawDescOnce sync.Once
@@ -155,10 +212,11 @@ func file_internal_protocol_version_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_version_proto_rawDescData
 }
 
-var file_internal_protocol_version_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_protocol_version_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_protocol_version_proto_goTypes = []any{
-	(*NodeVersion)(nil),      // 0: smalti.protocol.NodeVersion
-	(*FinalizeResponse)(nil), // 1: smalti.protocol.FinalizeResponse
+	(*NodeVersion)(nil),            // 0: smalti.protocol.NodeVersion
+	(*FinalizeResponse)(nil),       // 1: smalti.protocol.FinalizeResponse
+	(*PersistCatalogsRequest)(nil), // 2: smalti.protocol.PersistCatalogsRequest
 }
 var file_internal_protocol_version_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -179,7 +237,7 @@ func file_internal_protocol_version_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_version_proto_rawDesc), len(file_internal_protocol_version_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

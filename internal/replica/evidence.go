@@ -21,6 +21,7 @@ func (m *Manager) RegisterRecovery() {
 	protocol.DescribeSource.Handle(m.config.RPC, m.describeSource)
 	protocol.ListEvidence.Handle(m.config.RPC, m.listEvidence)
 	protocol.ListStoredDigests.Handle(m.config.RPC, m.listStoredDigests)
+	protocol.PersistCatalogs.Handle(m.config.RPC, m.persistCatalogs)
 }
 
 // AwaitRecovery announces the server while its history does not advance, since metadata nodes that have

@@ -1,0 +1,53 @@
+package fencing
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/metaserver"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
+)
+
+func (c *cluster) recoverAfterPowerLoss() *protocol.RecoveryPlan {
+	servers, disks := c.powerOffAll()
+	c.wipeMetadataNodes(0, 1, 2)
+	c.restartAll(servers, disks)
+	return c.recoverMetadata()
+}
+
+func TestRecoveryWorksAsSoonAsTheFinalizeHasReturned(t *testing.T) {
+	bootstrapClusterVersion1 := func(config metaserver.Config) error { return bootstrapLog(config, nil) }
+	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion1, func(c *cluster, _ []*server) {
+		ids := c.saveFiles(5)
+		_, err := protocol.Finalize.Call(c.t.Context(), c.admin, new(protocol.Empty))
+		require.NoError(c.t, err)
+		require.EqualValues(c.t, version.Cluster3, c.recoverAfterPowerLoss().ClusterVersion)
+		time.Sleep(repairTime)
+		require.Equal(c.t, ids, c.listServedFiles(c.listServers()[0], ids))
+	})
+}
+
+func TestUnknownVolumeIsRefusedAtOnceWithItsCause(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		_, suffix, _ := strings.Cut(c.saveFiles(1)[0], ",")
+		time.Sleep(time.Second)
+		c.recoverAfterPowerLoss()
+		time.Sleep(repairTime)
+		server := c.listServers()[0]
+		for _, isNodeCutOff := range []bool{false, true} {
+			if isNodeCutOff {
+				c.network.cut(server.endpoint, c.metadataEndpoints[0])
+			}
+			startTime := time.Now()
+			body := c.expect(http.StatusServiceUnavailable, http.MethodGet, server, "60000,"+suffix, "")
+			require.Contains(c.t, body, protocol.UnseenVolumeMarker)
+			require.NotContains(c.t, body, "no majority")
+			require.True(c.t, isNodeCutOff || time.Since(startTime) < 200*time.Millisecond)
+		}
+	})
+}
