@@ -9,7 +9,9 @@ import (
 	"mime/multipart"
 	"net"
 	"net/http"
+	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/httpapi"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -20,6 +22,8 @@ const (
 	fileFieldName = "file"
 	// maxPartHeaderSize bounds the headers of a part. The limit of multipart.Reader is 10 MiB.
 	maxPartHeaderSize = 16 << 10
+	// maxCheckedFieldSize exceeds every default value of a parameter.
+	maxCheckedFieldSize = 64
 )
 
 var (
@@ -77,7 +81,28 @@ func (f *formReader) readNextPart() (formPart, error) {
 	}
 	header := http.Header(f.current.Header)
 	f.current.Header = nil // The part outlives the use of its headers.
-	return formPart{header: header, name: parseFileName(header.Get("Content-Disposition")), content: f.current}, nil
+	part := formPart{header: header, name: parseFileName(header.Get("Content-Disposition")), content: f.current}
+	if part.name == "" {
+		err = part.checkField()
+	}
+	return part, err
+}
+
+// checkedFieldNames omits the unsupported parameters that an application's form may have for its own use, such as type and width.
+var checkedFieldNames = []string{"ttl", "replication", "dataCenter", "dataNode", "diskType"}
+
+// checkField refuses a field that asks for storage that the file would not get.
+func (p *formPart) checkField() error {
+	_, parameters, _ := mime.ParseMediaType(p.header.Get("Content-Disposition"))
+	if !slices.Contains(checkedFieldNames, parameters["name"]) {
+		return nil
+	}
+	value, err := io.ReadAll(io.LimitReader(p.content, maxCheckedFieldSize))
+	if err != nil {
+		return describeBodyError(err)
+	}
+	p.content = io.MultiReader(bytes.NewReader(value), p.content)
+	return httpapi.CheckParameter(parameters["name"], string(value))
 }
 
 // findFile reads up to the first byte of the file.

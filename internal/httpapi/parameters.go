@@ -98,6 +98,12 @@ func CheckBodyLength(r *http.Request) error {
 	return nil
 }
 
+// CheckParameter refuses one parameter as ParseQuery does.
+func CheckParameter(name, value string) error {
+	_, err := parseParameters(url.Values{name: {value}}.Encode())
+	return err
+}
+
 func parseParameters(encoded string, honoredNames ...string) (url.Values, error) {
 	if encoded == "" {
 		return nil, nil
