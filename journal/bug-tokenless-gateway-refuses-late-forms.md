@@ -7,6 +7,7 @@
 **Cause.** The gateway buffered a form or gzip body for 150 s more, even past the end of a token that it could not renew.
 
 **Fix.** A gateway without a token starts to stream 30 s before the upload token ends, or after 1 s if that time has passed.
+The first fix took a `monitor` token for one that can renew, which another model tester found.
 
 **Test.** `TestBufferingEndsBeforeATokenThatCannotBeRenewed` in `internal/gateway`.
 

@@ -15,6 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/httpapi"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 const (
@@ -58,10 +59,10 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 }
 
 // extendBufferingTime returns the buffering time of an encoded body. A gateway without
-// a token of its own cannot renew the upload token, which ends auth.MaxClockSkew after expiry.
+// an assign token of its own cannot renew the upload token, which ends auth.MaxClockSkew after expiry.
 func (a *authorizer) extendBufferingTime(bufferingTime time.Duration, expiry time.Time) time.Duration {
 	extended := bufferingTime + auth.MaxClockSkew/2
-	if !a.isSecured || *a.ownToken.Load() != "" {
+	if ownToken := *a.ownToken.Load(); !a.isSecured || ownToken != "" && rpc.CodeOf(auth.CheckStatedScope(ownToken, auth.ScopeAssign)) != rpc.PermissionDenied {
 		return extended
 	}
 	return max(bufferingTime, min(extended, time.Until(expiry.Add(auth.MaxClockSkew-httpapi.StallTimeout))))
@@ -69,11 +70,12 @@ func (a *authorizer) extendBufferingTime(bufferingTime time.Duration, expiry tim
 
 // SubmitFile implements blobapi.Submitter.
 func (s *Server) SubmitFile(ctx context.Context, upload *blobapi.Upload) (info blobapi.FileInfo, publicAddress string, err error) {
-	if err = s.Authorize(upload.Request, auth.ScopeAssign); err == nil {
-		info, err = s.uploader.forwardContent(context.Background(), upload, submitBufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
-			return s.client.Upload(ctx, content, attributes)
-		})
+	if err = s.Authorize(upload.Request, auth.ScopeAssign); err != nil {
+		return info, "", err
 	}
+	info, err = s.uploader.forwardContent(context.Background(), upload, submitBufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
+		return s.client.Upload(ctx, content, attributes)
+	})
 	return info, s.getLocation(upload.Request).PublicURL, attributeRefusal(err)
 }
 
