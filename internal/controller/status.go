@@ -59,8 +59,9 @@ func (c *Controller) describeServer(server *metadata.Server) *protocol.ServerSta
 	}
 	for _, disk := range c.state.ListDiskConditions(server) {
 		reported := findDiskStatus(c.state.LastHeartbeat(server.ID), disk.ID)
+		freeBytes := scheduler.GetFreeBytes(c.state, server.ID, disk.Disk) // It can exceed the capacity, which is recorded less often.
 		described.Disks = append(described.Disks, &protocol.DiskDetail{
-			Id: disk.ID, CapacityBytes: disk.CapacityBytes, FreeBytes: scheduler.GetFreeBytes(c.state, server.ID, disk.Disk),
+			Id: disk.ID, CapacityBytes: max(disk.CapacityBytes, freeBytes), FreeBytes: freeBytes,
 			ReservedBytes: disk.ReservedBytes, ReplicaCount: uint32(disk.ReplicaCount), Missing: disk.Missing, Draining: disk.Draining,
 			Path: disk.Path, Health: disk.Health, Reason: disk.Reason, UnknownBytes: reported.GetUnknownBytes(),
 		})

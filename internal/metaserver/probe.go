@@ -7,9 +7,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 const probedVolumeCount = 4
@@ -42,7 +44,11 @@ func (s *Server) ProbeUploads(ctx context.Context) []error {
 }
 
 func (s *Server) probeUpload(ctx context.Context, volume uint32, address string) error {
-	if err := protocol.CallProbeUpload(ctx, s.environment.Peers, address, &protocol.ProbeUploadRequest{Volume: volume}); err != nil {
+	if _, err := rpc.Ping.Call(ctx, s.environment.Peers.Client(address), new(rpc.Bytes)); err != nil {
+		return fmt.Errorf("%w from %s: %w", protocol.ErrCoordinatorSilent, address, err)
+	}
+	request := &protocol.ProbeUploadRequest{Volume: volume, UploadToken: s.environment.Auth.IssueUploadToken(volume, 0, time.Now().Add(s.policy.AssignLifetime))}
+	if err := protocol.CallProbeUpload(ctx, s.environment.Peers, address, request); err != nil {
 		return fmt.Errorf("volume %d at %w", volume, err)
 	}
 	for s.keys.Unconstrained.CountKeys() == 0 {

@@ -2,7 +2,8 @@ package protocol
 
 import (
 	"context"
-	fmt "fmt"
+	"errors"
+	"fmt"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -20,6 +21,9 @@ var Echo = rpc.Declare[Padding, Padding](166, "Echo", rpc.RoleNode)
 func ServeEcho(_ context.Context, request *Padding) (*Padding, error) {
 	return &Padding{Content: make([]byte, len(request.Content))}, nil
 }
+
+// ErrCoordinatorSilent means that a dry run did not reach its coordinator, which other callers may reach.
+var ErrCoordinatorSilent = errors.New("this node gets no answer")
 
 // CallProbeUpload calls ProbeUpload. A server of release 0.1.0 lacks it, and passes if it answers.
 func CallProbeUpload(ctx context.Context, peers *rpc.Pool, address string, request *ProbeUploadRequest) error {

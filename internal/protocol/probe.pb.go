@@ -30,7 +30,9 @@ type ProbeUploadRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	// Set by the coordinator when it asks another replica, which checks only itself.
-	IsForwarded   bool `protobuf:"varint,2,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	IsForwarded bool `protobuf:"varint,2,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	// A token for key 0 of the volume, which the coordinator verifies. It is empty without credentials, and before release 0.3.0.
+	UploadToken   string `protobuf:"bytes,3,opt,name=upload_token,json=uploadToken,proto3" json:"upload_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,6 +79,13 @@ func (x *ProbeUploadRequest) GetIsForwarded() bool {
 		return x.IsForwarded
 	}
 	return false
+}
+
+func (x *ProbeUploadRequest) GetUploadToken() string {
+	if x != nil {
+		return x.UploadToken
+	}
+	return ""
 }
 
 // CheckInboundRequest asks a metadata node to call a volume server at its registered address.
@@ -218,10 +227,11 @@ var File_internal_protocol_probe_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_probe_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/probe.proto\x12\x0fsmalti.protocol\"O\n" +
+	"\x1dinternal/protocol/probe.proto\x12\x0fsmalti.protocol\"r\n" +
 	"\x12ProbeUploadRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12!\n" +
-	"\fis_forwarded\x18\x02 \x01(\bR\visForwarded\"-\n" +
+	"\fis_forwarded\x18\x02 \x01(\bR\visForwarded\x12!\n" +
+	"\fupload_token\x18\x03 \x01(\tR\vuploadToken\"-\n" +
 	"\x13CheckInboundRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\"0\n" +
 	"\x14CheckInboundResponse\x12\x18\n" +

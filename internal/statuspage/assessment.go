@@ -2,6 +2,7 @@ package statuspage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -72,15 +73,20 @@ func (o *Overview) hasMajority() bool {
 
 func assessUploads(storage *protocol.ClusterStatus, probeResults []error) Verdict {
 	failures := slices.DeleteFunc(slices.Clone(probeResults), func(err error) bool { return err == nil })
+	refusals := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return errors.Is(err, protocol.ErrCoordinatorSilent) })
 	switch hasSuccess := len(failures) < len(probeResults); {
 	case !hasSuccess && storage.CreationError != "":
 		return newVerdict(LevelFailing, "failing: %s", storage.CreationError)
 	case len(probeResults) == 0:
 		return newVerdict(LevelFailing, "failing: no writable volume has two available replicas")
+	case !hasSuccess && len(refusals) == 0:
+		return newVerdict(LevelUnknown, "unknown: %v", failures[0])
 	case !hasSuccess:
-		return newVerdict(LevelFailing, "failing: %v", failures[0])
+		return newVerdict(LevelFailing, "failing: %v", refusals[0])
+	case len(refusals) > 0:
+		return newVerdict(LevelWarning, "failing at %d of %d sampled volumes: %v", len(refusals), len(probeResults), refusals[0])
 	case len(failures) > 0:
-		return newVerdict(LevelWarning, "failing at %d of %d sampled volumes: %v", len(failures), len(probeResults), failures[0])
+		return newVerdict(LevelWarning, "unknown at %d of %d sampled volumes: %v", len(failures), len(probeResults), failures[0])
 	case storage.CreationError != "":
 		return newVerdict(LevelWarning, "working until the %d writable volumes are full: %s", storage.WritableVolumeCount, storage.CreationError)
 	}

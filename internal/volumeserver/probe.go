@@ -2,6 +2,7 @@ package volumeserver
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -10,6 +11,17 @@ import (
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
+
+func (s *Server) registerProbe(server *rpc.Server, peers *rpc.Pool) {
+	protocol.ProbeUpload.Handle(server, func(ctx context.Context, request *protocol.ProbeUploadRequest) (*protocol.Empty, error) {
+		if request.UploadToken != "" {
+			if err := s.auth.VerifyUploadToken(request.UploadToken, request.Volume, 0); err != nil {
+				return nil, fmt.Errorf("a new upload token is refused: %w", err)
+			}
+		}
+		return uploadProber{s.manager, peers}.probeUpload(ctx, request)
+	})
+}
 
 // uploadProber serves protocol.ProbeUpload.
 type uploadProber struct {

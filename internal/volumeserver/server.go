@@ -91,7 +91,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	}, s.readBuffers)
 	s.registerProcedures(environment.RPC)
 	protocol.Echo.Handle(environment.RPC, protocol.ServeEcho)
-	protocol.ProbeUpload.Handle(environment.RPC, uploadProber{s.manager, environment.Peers}.probeUpload)
+	s.registerProbe(environment.RPC, environment.Peers)
 	s.manager.RegisterRecovery()
 	s.manager.RegisterRetiredProcedures()
 	protocol.GetNodeVersion.Handle(environment.RPC, protocol.ServeNodeVersion)

@@ -127,4 +127,15 @@ func TestPublicNamesAndReload(t *testing.T) {
 		}
 		c.send("DELETE", "/"+c.send("GET", "/dir/assign", "").decode().FID, "", bearer(d.Token)...).expect(401, "retired")
 	})
+	t.Run("status with a stale key", func(t *testing.T) {
+		for _, step := range []string{"add", "activate"} {
+			d.RunCommand("rotate-key", step, "--setup-dir", d.getSetupPath(""))
+			d.reloadNodes(t, reloadedMessage, d.MetadataNodes...)
+		}
+		token := d.issueToken("monitor")
+		cluster.WaitUntil(t, waitTimeout, "the dry runs fail", func() bool {
+			output, _ := d.NewCommand("status", "--token", token).Output()
+			return strings.Contains(string(output), "a new upload token is refused")
+		})
+	})
 }

@@ -8,11 +8,18 @@ export const getElement = (id) => /** @type {HTMLElement} */ (document.getElemen
 /** @type {(values: (number | string)[]) => number} */
 export const sumValues = (values) => values.map(Number).reduce((total, value) => total + value, 0);
 
+/**
+ * A node of an older release lacks some fields.
+ * @type {(value: number | string) => boolean}
+ */
+const isMissing = (value) => Number.isNaN(Number(value));
+
 /** @type {(value: number | string) => string} */
-export const formatCount = (value) => Math.round(Number(value)).toLocaleString("en-US");
+export const formatCount = (value) => (isMissing(value) ? "?" : Math.round(Number(value)).toLocaleString("en-US"));
 
 /** @type {(value: number | string) => string} */
 export function formatBytes(value) {
+  if (isMissing(value)) return "?";
   const exponent = Math.floor(Math.log2(Math.max(Number(value), 1)) / 10);
   return `${(Number(value) / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][exponent]}`;
 }

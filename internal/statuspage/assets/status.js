@@ -29,10 +29,10 @@ function renderTotals({ storage, isCurrent }) {
     ["Files", formatCount(storage.liveFileCount), `${formatCount(missingCopyCount)} copies to repair`],
     ["Volumes", formatCount(volumeCount), `${formatCount(storage.writableVolumeCount)} writable`],
     ["Stored, all replicas", formatBytes(storage.storedBytes), `${formatBytes(storage.garbageBytes)} garbage`],
-    ["Free", formatBytes(storage.freeBytes), "on disks in service"],
+    ["Free", isCurrent ? formatBytes(storage.freeBytes) : "?", "on disks in service"],
     ["Volume servers", `${isCurrent ? servers.length : "?"} of ${storage.servers.length}`, `failure domain: ${storage.failureDomain}`],
   ];
-  updateChildren("totals", tiles.map(([label, value, detail]) => createTile(label, value, isCurrent ? detail : "last known")));
+  updateChildren("totals", tiles.map(([label, value, detail]) => createTile(label, value, isCurrent || value === "?" ? detail : "last known")));
 }
 
 /** @type {(storage: ClusterStatus) => void} */

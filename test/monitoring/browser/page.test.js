@@ -89,3 +89,16 @@ test("a phone shows address, state and percent full without scrolling sideways",
   assert.ok(box.x + box.width <= 375, `the column ends at ${box.x + box.width}`);
   await page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/status-page-phone.png`, fullPage: true });
 });
+
+test("figures that the node lacks are shown as unknown", async () => {
+  const page = await openPage();
+  const response = page.waitForResponse((candidate) => candidate.url().endsWith("/overview") && candidate.ok());
+  await signIn(page, TOKEN);
+  const overview = await (await response).json();
+  Object.assign(overview.storage, { freeBytes: "0", unavailableCopyCount: undefined });
+  await page.route("**/cluster/overview", (route) => route.fulfill({ json: overview }));
+  await page.getByText("? copies to repair").waitFor();
+  overview.isCurrent = false;
+  await page.getByText("last known").first().waitFor();
+  assert.match(await page.locator("#totals").innerText(), /Free\s+\?/);
+});
