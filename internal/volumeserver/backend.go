@@ -48,5 +48,5 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (info blo
 	saved, err := s.replicator.Upload(ctx, makeTarget(local, upload.ID, content.Attributes), content, content.SizeHint)
 	info = convertInfo(&saved)
 	info.ID = signSeparately(local, upload.ID)
-	return info, err
+	return info, s.confirmDeleted(ctx, upload.ID.Volume, err)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/replication"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
 
 // This file has the rules that the HTTP and RPC forms of the API share.
@@ -52,6 +53,24 @@ func (s *Server) admitUpload(ctx context.Context, id fileid.ID, token string) (*
 		return nil, rpc.Errorf(rpc.Sealed, "%v: %s", err, rpc.SealedMarker)
 	}
 	return local, err
+}
+
+// confirmDeleted replaces the Gone of an upload whose volume was dropped before this server learned of it.
+// The metadata nodes report every id of such a volume as deleted.
+func (s *Server) confirmDeleted(ctx context.Context, volume uint32, uploadErr error) error {
+	if rpc.CodeOf(uploadErr) != rpc.Gone {
+		return uploadErr
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	response, err := s.session.LookupVolume(ctx, volume)
+	switch {
+	case err != nil:
+		return err
+	case response.Dropped:
+		return rpc.Errorf(rpc.Sealed, "volume %d was dropped: %s", volume, rpc.SealedMarker)
+	}
+	return uploadErr
 }
 
 // makeTarget takes normalized attributes.

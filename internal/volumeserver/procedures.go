@@ -82,7 +82,14 @@ func (s *Server) handlePut(request *protocol.PutRequest, responder rpc.Responder
 		if id, _ := request.Id.Decode(); id.BatchCount > 1 { // admitPut has checked the id.
 			separateID = protocol.EncodeFileID(signSeparately(target.Replica, id))
 		}
-		s.replicator.StartUpload(target, request.Content, release, reply)
+		volume := request.Id.GetVolume()
+		s.replicator.StartUpload(target, request.Content, release, func(info storage.FileInfo, err error) {
+			if rpc.CodeOf(err) == rpc.Gone {
+				go func() { reply(info, s.confirmDeleted(responder.Context(), volume, err)) }()
+			} else {
+				reply(info, err)
+			}
+		})
 	}
 	if s.manager.Get(request.Id.GetVolume()) != nil {
 		start()
