@@ -23,6 +23,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/dial"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/version"
@@ -150,7 +151,9 @@ func New(config Config) (*Client, error) {
 	hasQueueTimeout := config.QueueTimeout != 0
 	config.QueueTimeout = cmp.Or(config.QueueTimeout, config.RetryTimeout)
 
-	c := &Client{config: config, pool: rpc.NewPool(rpc.Dialer{Seeds: config.Addresses, Token: config.Token, TLS: config.TLS, LocalAddress: config.LocalAddress})}
+	c := &Client{config: config, pool: rpc.NewPool(rpc.Dialer{
+		Seeds: config.Addresses, Token: config.Token, TLS: config.TLS, LocalAddress: config.LocalAddress, Link: new(dial.Link),
+	})}
 	c.connections.tls, c.spoolBudget.limitBytes = config.TLS, config.SpoolLimit
 	c.connections.localAddress = config.LocalAddress
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)

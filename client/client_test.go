@@ -300,6 +300,6 @@ func TestErrorsHaveAKind(t *testing.T) {
 	_, err = store.Get(t.Context(), dropped)
 	require.ErrorIs(t, err, ErrNotFound)
 	_, err = store.Put(t.Context(), Assignment{ID: dropped}, strings.NewReader(""), Attributes{})
-	require.ErrorIs(t, err, ErrDeleted)
+	require.ErrorIs(t, err, ErrSealed)
 	require.NoError(t, store.Delete(t.Context(), dropped))
 }

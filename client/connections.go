@@ -55,6 +55,15 @@ type watchedSocket struct {
 	timeout time.Duration
 	monitor *progressMonitor
 	pool    *connectionPool
+
+	sampler   dial.Sampler
+	sampledAt time.Time
+}
+
+func (s *watchedSocket) sampleLink() dial.SendState {
+	s.sampledAt = time.Now()
+	state, _ := s.sampler.RecordState()
+	return state
 }
 
 func (s *watchedSocket) Read(buffer []byte) (int, error) {
@@ -66,12 +75,16 @@ func (s *watchedSocket) Read(buffer []byte) (int, error) {
 		_ = s.SetReadDeadline(time.Now().Add(interval)) // On a closed socket, the read fails too.
 		count, err := s.Conn.Read(buffer)
 		if err == nil || s.timeout > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-			s.monitor.recordProgress()
+			if s.monitor.recordProgress(); time.Since(s.sampledAt) >= pingInterval {
+				s.sampleLink()
+			}
 			return count, err
 		}
 		ctx := s.ctx // The ping may outlive the transfer.
 		ping := func(timeout time.Duration) error { return s.replica.Probe(ctx, timeout) }
-		if err := s.monitor.check(dial.GetSendState(s.Conn.(syscall.Conn)), ping); err != nil {
+		state := s.sampleLink()
+		s.monitor.linkDelay = s.sampler.Link.GetDelay(s.sampler.Address)
+		if err := s.monitor.check(state, ping); err != nil {
 			if errors.Is(err, errDeadConnection) {
 				s.pool.stallTimes.Store(s.replica, time.Now())
 			}
@@ -83,6 +96,9 @@ func (s *watchedSocket) Read(buffer []byte) (int, error) {
 // bind makes the end of ctx interrupt the connection, until it is released or closed.
 func (c *connection) bind(ctx context.Context) {
 	c.socket.ctx, c.socket.monitor = ctx, &progressMonitor{}
+	if observer, found := ctx.Value(sendObserverKey{}).(*sendObserver); found {
+		observer.socket.Store(c.socket)
+	}
 	c.stopClosing = context.AfterFunc(ctx, func() { _ = c.socket.Close() })
 }
 
@@ -158,12 +174,14 @@ func (p *connectionPool) takeIdle(ctx context.Context, replica *rpc.Client) *con
 
 // dial returns a new connection that is bound to ctx.
 func (p *connectionPool) dial(ctx context.Context, replica *rpc.Client) (*connection, error) {
-	socket, err := (&dial.Dialer{Timeout: pingInterval + pingTimeout, LocalAddr: p.localAddress}).DialContext(ctx, "tcp", replica.Address())
+	timeout := pingInterval + pingTimeout + replica.GetLink().GetDelay(replica.Address())
+	socket, err := (&dial.Dialer{Timeout: timeout, LocalAddr: p.localAddress}).DialContext(ctx, "tcp", replica.Address())
 	if err != nil {
 		return nil, err
 	}
 	p.openCount.Add(1)
 	c := &connection{replica: replica, socket: &watchedSocket{Conn: socket, replica: replica, pool: p}}
+	c.socket.sampler = dial.Sampler{Link: replica.GetLink(), Address: replica.Address(), Socket: socket}
 	c.bind(ctx)
 	if c.stream = c.socket; p.tls != nil {
 		secured := rpc.NewTLSClient(c.socket, p.tls, replica.Address())

@@ -109,7 +109,7 @@ func (c *Client) getInline(stream *rangeReader) (*File, error) {
 	}
 	var response *protocol.GetResponse
 	err := c.callReplicas(stream.ctx, stream.id, func(replicas []*rpc.Client) error {
-		return c.getLimiter.run(stream.ctx, c.config.QueueTimeout, func() (err error) {
+		return c.runLimited(stream.ctx, &c.getLimiter, c.config.QueueTimeout, func() (err error) {
 			ctx, stop := c.watchLocations(stream.ctx, stream.id.Volume, replicas)
 			defer stop()
 			response, err = protocol.Get.CallHedged(ctx, &c.getHedger, replicas, request)

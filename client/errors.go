@@ -115,6 +115,8 @@ const (
 	maxRetryDelay = 400 * time.Millisecond
 	// minOverloadRetryDelay is the least delay after Overloaded.
 	minOverloadRetryDelay = 200 * time.Millisecond
+	// maxCongestedFailureCount is how many failures on a congested link start the retry timeout anew. One attempt can outlast it there.
+	maxCongestedFailureCount = 8
 )
 
 // RetryCall is for the packages of this module. It retries attempt as the client retries its own calls.
@@ -131,12 +133,17 @@ func (c *Client) retry(ctx context.Context, isRetryable func(error) bool, attemp
 // retryTransfer is retry for an attempt that records its transfers in sends.
 func (c *Client) retryTransfer(ctx context.Context, sends *sendHistory, isRetryable func(error) bool, attempt func() error) error {
 	var deadline time.Time
+	congestedFailureCount := 0
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := attempt()
 		if err == nil || !isRetryable(err) {
 			return err
 		}
-		if sends.renewsRetryTimeout() || deadline.IsZero() {
+		isDueToLink := congestedFailureCount < maxCongestedFailureCount && c.pool.GetLink().IsCongested()
+		if isDueToLink {
+			congestedFailureCount++
+		}
+		if sends.renewsRetryTimeout() || deadline.IsZero() || isDueToLink {
 			deadline = time.Now().Add(c.config.RetryTimeout)
 		} else if time.Now().After(deadline) {
 			return err

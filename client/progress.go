@@ -30,6 +30,8 @@ type progressMonitor struct {
 	upload *source
 	// failedRoundCount is how often a download has just failed at every replica.
 	failedRoundCount int
+	// linkDelay extends every timeout.
+	linkDelay time.Duration
 	// sourceEventCount rises before and after each read of the upload's content. It alone is safe for concurrent use.
 	sourceEventCount atomic.Uint64
 
@@ -56,7 +58,7 @@ func (m *progressMonitor) check(state dial.SendState, ping func(timeout time.Dur
 		m.stalledTime = 0 // A slow caller is no failure of the server.
 	}
 
-	silenceTimeout, stallTimeout := m.getSilenceTimeout(), answerTimeout
+	silenceTimeout, stallTimeout := m.getSilenceTimeout()+m.linkDelay, answerTimeout+m.linkDelay
 	if eventCount > 0 {
 		stallTimeout += serverStallTimeout
 	}
@@ -64,7 +66,7 @@ func (m *progressMonitor) check(state dial.SendState, ping func(timeout time.Dur
 	switch {
 	case m.silentTime > silenceTimeout:
 		return fmt.Errorf("%w: no progress and no ping for %v", errSilentServer, silenceTimeout)
-	case state.IsRetransmitting && m.stalledTime >= max(deadConnectionTimeout, silenceTimeout):
+	case state.IsRetransmitting && m.stalledTime >= max(deadConnectionTimeout+m.linkDelay, silenceTimeout):
 		return fmt.Errorf("%w: no byte was acknowledged for %v", errDeadConnection, m.stalledTime)
 	case m.stalledTime >= stallTimeout:
 		return fmt.Errorf("%w: no progress for %v", errDeadConnection, m.stalledTime)

@@ -7,12 +7,15 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/dial"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
 const (
 	// stallCheckInterval is both the period and the timeout of the pings that detect a stalled coordinator.
 	stallCheckInterval = 30 * time.Millisecond
+	// retransmissionDelay is just above the least retransmission timeout of Linux.
+	retransmissionDelay = 250 * time.Millisecond
 
 	// An upload is late after lateFactor times the mean latency for its size, and at least minLateDelay.
 	lateFactor   = 5
@@ -52,16 +55,17 @@ func (h *photoHedger) send(ctx context.Context, replicas []*rpc.Client, request 
 		if len(untried) > 0 {
 			current, others := untried[0], untried[1:]
 			untried, runningCount = others, runningCount+1
+			observer := new(sendObserver)
 			goroutines.Go(func() {
 				startTime := time.Now()
-				info, err := request.sendTo(ctx, current)
+				info, err := request.sendTo(context.WithValue(ctx, sendObserverKey{}, observer), current)
 				if err == nil {
 					h.recordLatency(request.body.size, time.Since(startTime))
 				}
 				outcomes <- outcome{info, err}
 			})
 			if len(others) > 0 {
-				goroutines.Go(func() { h.watchAttempt(ctx, current, others[0], request.body.size, hedge) })
+				goroutines.Go(func() { h.watchAttempt(ctx, current, others[0], request.body.size, observer, hedge) })
 			}
 		}
 		select {
@@ -77,19 +81,47 @@ func (h *photoHedger) send(ctx context.Context, replicas []*rpc.Client, request 
 }
 
 // watchAttempt notifies hedge if the upload should also go to next. It returns at the latest when ctx ends.
-func (h *photoHedger) watchAttempt(ctx context.Context, current, next *rpc.Client, size int64, hedge async.Signal) {
+func (h *photoHedger) watchAttempt(ctx context.Context, current, next *rpc.Client, size int64, observer *sendObserver, hedge async.Signal) {
 	for startTime := time.Now(); async.Sleep(ctx, stallCheckInterval); {
-		if isStalled(ctx, current, next) {
+		// An attempt whose bytes are acknowledged has not stalled, whatever happens to the pings.
+		if observer.isIdleFor(current.GetLink().GetSharedDelay()) && isStalled(ctx, current, next) &&
+			observer.isIdleFor(stallCheckInterval+current.GetLink().GetSharedDelay()) {
 			hedge.Notify()
 			return
 		}
-		if h.isLate(size, time.Since(startTime)) && h.lateHedgeCount.Load() < maxLateHedges {
+		if h.isLate(size, time.Since(startTime)) && current.GetLink().GetSharedDelay() == 0 && h.lateHedgeCount.Load() < maxLateHedges {
 			h.lateHedgeCount.Add(1)
 			hedge.Notify()
 			<-ctx.Done()
 			h.lateHedgeCount.Add(-1)
 		}
 	}
+}
+
+// sendObserver follows the connection of the attempt whose context has it under sendObserverKey.
+type sendObserver struct {
+	socket atomic.Pointer[watchedSocket]
+
+	deliveredCount uint32
+	advancedAt     time.Time
+}
+
+type sendObserverKey struct{}
+
+// isIdleFor reports whether the calls of the last duration have seen no segment delivered.
+// Behind a backlog it also allows for one retransmission.
+func (o *sendObserver) isIdleFor(duration time.Duration) bool {
+	var state dial.SendState
+	if socket := o.socket.Load(); socket != nil {
+		state = dial.GetConnState(socket.Conn)
+	}
+	if state.DeliveredCount != o.deliveredCount || o.advancedAt.IsZero() {
+		o.deliveredCount, o.advancedAt = state.DeliveredCount, time.Now()
+	}
+	if state.HasBacklog {
+		duration += retransmissionDelay
+	}
+	return time.Since(o.advancedAt) >= duration
 }
 
 // isStalled reports whether current misses a ping before and after next answers

@@ -36,3 +36,17 @@ func TestTokenIsRenewedWhileAReplicaIsDown(t *testing.T) {
 		require.Equal(t, 1, renewalCount)
 	}
 }
+
+func TestFailedRenewalLeavesAnUploadItsRetries(t *testing.T) {
+	cluster, store := startMockCluster(t)
+	assignment, err := store.Assign(t.Context())
+	require.NoError(t, err)
+	staleReplica := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusUnauthorized) }))
+	defer staleReplica.Close()
+	cluster.servers[2].Close()
+	store.locations.set(1, store.connect([]Location{{Address: staleReplica.Listener.Addr().String()}, {Address: cluster.locations[2].Address}}))
+	_, err = store.PutWithRenewal(t.Context(), assignment, bytes.NewReader(newContent(maxHedgedSize+1)), Attributes{}, func(context.Context) (string, error) {
+		return "", ErrUnauthorized
+	})
+	require.NoError(t, err)
+}

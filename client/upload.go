@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -13,6 +14,9 @@ import (
 // attemptsPerID is how often Upload tries the replicas of one id before it
 // treats the failure as specific to the volume, and assigns a new id.
 const attemptsPerID = 2
+
+// maxQueuedIDAge is the age at which Upload replaces an id that it has not sent. An id expires after a minute.
+const maxQueuedIDAge = 20 * time.Second
 
 // Upload saves content under a new id. When it returns without an error, the
 // file is fsynced on two replicas and its metadata is committed.
@@ -55,11 +59,18 @@ func (c *Client) Upload(ctx context.Context, content io.Reader, attributes Attri
 		}
 		// The assign is outside the limit, which would take its latency for a queue at the replicas.
 		err = c.limitUpload(ctx, body, func() (err error) {
+			if !isSent && time.Since(current.assignedAt) > maxQueuedIDAge {
+				fresh, err := c.assign(ctx)
+				if err != nil {
+					return err
+				}
+				current = fresh
+			}
 			isSent = true
 			info, err = c.put(ctx, current, body, attributes)
 			return err
 		})
-		if err == nil || errors.Is(err, errOverloaded) {
+		if err == nil || errors.Is(err, errOverloaded) || !isSent {
 			return err
 		}
 		if rpc.CodeOf(err) == rpc.Unauthenticated {
@@ -101,9 +112,26 @@ func (c *Client) limitUpload(ctx context.Context, body *source, attempt func() e
 		window, countLimiter, timeout = &c.putWindow, &c.putLimiter, c.config.QueueTimeout
 	}
 	if body.size <= maxUnwindowedSize {
-		return countLimiter.run(ctx, timeout, attempt)
+		return c.runLimited(ctx, countLimiter, timeout, attempt)
 	}
-	return window.run(ctx, body.size, timeout, func() error { return countLimiter.run(ctx, timeout, attempt) })
+	return c.requeueWhileCongested(timeout, func() error {
+		return window.run(ctx, body.size, timeout, func() error { return c.runLimited(ctx, countLimiter, timeout, attempt) })
+	})
+}
+
+func (c *Client) runLimited(ctx context.Context, countLimiter *limiter, timeout time.Duration, attempt func() error) error {
+	return c.requeueWhileCongested(timeout, func() error { return countLimiter.run(ctx, timeout, attempt) })
+}
+
+// requeueWhileCongested repeats a call that was refused after timeout in a queue, if the link is
+// congested and delivers: the cluster is then not overloaded. An explicit QueueTimeout is final.
+func (c *Client) requeueWhileCongested(timeout time.Duration, call func() error) error {
+	for {
+		startTime := time.Now()
+		if err := call(); !errors.Is(err, errRefused) || c.putWindow.hasFixedTimeout || time.Since(startTime) < timeout || !c.pool.GetLink().IsCongested() {
+			return err
+		}
+	}
 }
 
 func needsNewID(err error) bool {
@@ -141,14 +169,16 @@ func (c *Client) PutWithRenewal(
 			return err
 		}
 		token, renewalErr := renewToken(ctx)
-		if renewalErr != nil {
+		if renewalErr != nil && isTransient(err) {
+			return err // The replica that failed may still accept the token.
+		} else if renewalErr != nil {
 			return renewalErr
 		}
 		assignment.Token = token
 		return rpc.Errorf(rpc.Unavailable, "the upload token was refused: %s", err.Error())
 	})
 	if errors.Is(err, errVolumeDropped) {
-		err = rpc.Errorf(rpc.Gone, "%s", err.Error())
+		err = rpc.Errorf(rpc.Sealed, "volume %d was dropped: %s", id.Volume, rpc.SealedMarker)
 	}
 	consumeBuffer(content, err)
 	return info, exportError("put "+assignment.ID, err)

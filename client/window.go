@@ -19,11 +19,14 @@ const maxUnwindowedSize = 4 << 10
 
 const windowLatency = 2 * timeouts.Promised
 
+// burstTimeoutFactor is how many fixed timeouts a queue may last before it counts as an overload, and no longer as a burst.
+const burstTimeoutFactor = 5
+
 // sendWindow bounds the bytes of the uploads in progress, as TCP's congestion window does. More than the client's link
 // carries in a few seconds would starve each other and the pings, and fail on a healthy cluster.
 // The zero value is ready to use.
 type sendWindow struct {
-	// hasFixedTimeout makes a waiter time out although other uploads succeed.
+	// hasFixedTimeout makes a waiter time out although other uploads succeed, except in a burst.
 	hasFixedTimeout bool
 
 	mutex sync.Mutex
@@ -32,6 +35,8 @@ type sendWindow struct {
 	running, waiters         list.List // Of *windowWaiter, oldest first.
 	// congestedUntil follows the last waiter that left. Until then the newest goes first, as in a limiter.
 	congestedUntil time.Time
+	// burstStart is when the last upload arrived at an empty queue, outside an overload.
+	burstStart time.Time
 	// lastPromptSuccess is that of an upload that took less than timeouts.Promised.
 	lastSuccess, lastPromptSuccess time.Time
 }
@@ -44,8 +49,8 @@ type windowWaiter struct {
 	admissionTime time.Time
 }
 
-// run calls attempt once the window has room for size bytes. It waits for timeout. Unless that is fixed, each success
-// starts it anew, and it lasts until the uploads that were running at its start have ended: their own progress bounds those.
+// run calls attempt once the window has room for size bytes. It waits for timeout, which each success starts anew.
+// Unless that is fixed, it also lasts until the uploads that were running at its start have ended: their own progress bounds those.
 func (w *sendWindow) run(ctx context.Context, size int64, timeout time.Duration, attempt func() error) error {
 	queued := &windowWaiter{size: size, admitted: make(chan struct{})}
 	if err := w.acquire(ctx, queued, timeout); err != nil {
@@ -77,6 +82,9 @@ func (w *sendWindow) run(ctx context.Context, size int64, timeout time.Duration,
 func (w *sendWindow) acquire(ctx context.Context, queued *windowWaiter, timeout time.Duration) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.waiters.Len() == 0 && time.Until(w.congestedUntil) <= 0 {
+		w.burstStart = time.Now()
+	}
 	element := w.waiters.PushBack(queued)
 	w.admitWaiters()
 	for remaining, startTime := timeout, time.Now(); queued.running == nil; {
@@ -95,13 +103,13 @@ func (w *sendWindow) acquire(ctx context.Context, queued *windowWaiter, timeout 
 		case <-time.After(remaining):
 		}
 		w.mutex.Lock()
-		if remaining = 0; !w.hasFixedTimeout {
-			if w.lastSuccess.After(startTime) {
-				startTime = w.lastSuccess
-			}
-			if remaining = timeout - time.Since(startTime); w.hasUploadSince(startTime) {
-				remaining = max(remaining, timeouts.Promised)
-			}
+		if w.lastSuccess.After(startTime) {
+			startTime = w.lastSuccess
+		}
+		if remaining = timeout - time.Since(startTime); w.hasFixedTimeout {
+			remaining = min(remaining, burstTimeoutFactor*timeout-time.Since(w.burstStart))
+		} else if w.hasUploadSince(startTime) {
+			remaining = max(remaining, timeouts.Promised)
 		}
 	}
 	return nil

@@ -110,3 +110,25 @@ func TestPhotosDoNotWaitForASeriesOfFailedUploads(t *testing.T) {
 		require.Less(t, time.Since(startTime), DefaultRetryTimeout+attemptDuration)
 	})
 }
+
+func TestFixedTimeoutAdmitsAShortBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, link := sendWindow{hasFixedTimeout: true}, make(chan struct{}, 1)
+		var uploads sync.WaitGroup
+		var failedCount atomic.Int64
+		for range 250 {
+			uploads.Go(func() {
+				if window.run(t.Context(), 200_000, 700*time.Millisecond, func() error {
+					link <- struct{}{}
+					time.Sleep(8 * time.Millisecond)
+					<-link
+					return nil
+				}) != nil {
+					failedCount.Add(1)
+				}
+			})
+		}
+		uploads.Wait()
+		require.Zero(t, failedCount.Load())
+	})
+}

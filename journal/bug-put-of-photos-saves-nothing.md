@@ -12,3 +12,5 @@ Waiting for as long as any upload runs would keep a long queue through an outage
 **Tests.** `TestPhotosWaitForUploadsThatOutlastTheRetryTimeout`, `TestPhotosDoNotWaitForASeriesOfFailedUploads`.
 
 **Cost.** One more allocation for each upload of over 4 KiB; not measured.
+
+This was not enough: see [the general fix](bug-timeouts-ignore-the-link.md).

@@ -42,11 +42,19 @@ func downloadFiles(ctx context.Context, store *client.Client, listing io.Reader,
 		}
 		return output.createFile(name, id.String(), io.TeeReader(file, progressWriter{bar}), file.Size)
 	}
+	streamLimiter := newTransferLimiter()
+	downloadBySize := func(ctx context.Context, id fileid.ID, line string) error {
+		info, err := store.Stat(ctx, id.String())
+		if err != nil {
+			return err
+		}
+		return streamLimiter.limitIfStreamed(info.Size, func() error { return downloadFile(ctx, id, line) })
+	}
 	err = runBatch(ctx, input.listRows, parallelDownloadCount, func(ctx context.Context, row listRow) error {
 		id, err := parseRowID(row.text)
 		if err == nil {
 			err = limiter.run(func() error {
-				return outages.processFile(ctx, id, func() error { return downloadFile(ctx, id, row.text) })
+				return outages.processFile(ctx, id, func() error { return downloadBySize(ctx, id, row.text) })
 			})
 		}
 		return row.annotateError(err)

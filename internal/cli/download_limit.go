@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
 const (
@@ -20,6 +22,15 @@ type transferLimiter struct {
 
 func newTransferLimiter() *transferLimiter {
 	return &transferLimiter{changed: sync.NewCond(new(sync.Mutex)), limit: minTransferCount}
+}
+
+// limitIfStreamed is run for a file that needs a connection of its own. The latency
+// of smaller ones does not show how many of those the link carries, so they bypass l.
+func (l *transferLimiter) limitIfStreamed(size int64, transfer func() error) error {
+	if size <= protocol.MaxInlineSize {
+		return transfer()
+	}
+	return l.run(transfer)
 }
 
 func (l *transferLimiter) run(transfer func() error) error {

@@ -28,3 +28,11 @@ func TestDownloadsDoNotOverfillASlowLink(t *testing.T) {
 		downloads.Wait()
 	})
 }
+
+func TestTinyFilesDoNotRaiseTheLimitOfStreams(t *testing.T) {
+	limiter := newTransferLimiter()
+	for range parallelDownloadCount {
+		assert.NoError(t, limiter.limitIfStreamed(2000, func() error { return nil }))
+	}
+	assert.Equal(t, minTransferCount, limiter.limit)
+}

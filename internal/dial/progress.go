@@ -1,5 +1,7 @@
 package dial
 
+import "time"
+
 // SendState is what the kernel knows of the delivery of a TCP connection's bytes.
 type SendState struct {
 	AcknowledgedBytes uint64
@@ -8,4 +10,10 @@ type SendState struct {
 	IsRetransmitting bool
 	// IsProbing is set from a keepalive or zero window probe until the next acknowledgment.
 	IsProbing bool
+	// HasBacklog is set while written bytes wait for the path, and not for the peer's receive window.
+	HasBacklog bool
+	// DeliveredCount counts the segments of both directions, and LostCount those that
+	// were retransmitted or arrived after a gap. Both wrap around.
+	DeliveredCount, LostCount uint32
+	RoundTrip, MinRoundTrip   time.Duration
 }

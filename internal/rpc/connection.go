@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/dial"
 )
 
 // A connection in use is closed after maxSilentChecks checks in which nothing
@@ -38,6 +39,7 @@ type connection struct {
 	sentOneWay   bool // Since the last check.
 	silentChecks int
 	isReplaced   bool
+	sampler      dial.Sampler
 }
 
 // pendingCall is a call that waits for its response. The zero value is no call.
@@ -122,7 +124,7 @@ func (c *connection) run(pool *Pool, address string) {
 		cancel()
 	}
 	c.mutex.Lock()
-	c.watching = true
+	c.watching, c.sampler = true, dial.Sampler{Link: c.dialer.Link, Address: address, Socket: socket}
 	c.watchdog = time.AfterFunc(checkInterval, func() {
 		if !c.checkLiveness() {
 			failWith(fmt.Errorf("no reply for %v", maxSilentChecks*checkInterval))
@@ -197,10 +199,11 @@ func (c *connection) checkLiveness() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.silentChecks++
-	if c.received.Swap(false) {
+	if isSending := c.sampleLink(); c.received.Swap(false) || isSending {
 		c.silentChecks = 0
 	}
-	if c.silentChecks >= maxSilentChecks || c.isReplaced && len(c.pending) == 0 {
+	extraChecks := int(c.sampler.Link.GetDelay(c.sampler.Address) / checkInterval)
+	if c.silentChecks >= maxSilentChecks+extraChecks || c.isReplaced && len(c.pending) == 0 {
 		return false
 	}
 	needsPing := c.silentChecks > 0 || c.sentOneWay
@@ -213,6 +216,15 @@ func (c *connection) checkLiveness() bool {
 		}
 	}
 	return true
+}
+
+// sampleLink needs the mutex. It reports whether requests are advancing over a slow path, so that no reply is due yet.
+func (c *connection) sampleLink() bool {
+	if c.sampler.Link == nil {
+		return false
+	}
+	state, hasAdvanced := c.sampler.RecordState()
+	return hasAdvanced && state.HasBacklog
 }
 
 // fail completes every pending call with the connection's first error.

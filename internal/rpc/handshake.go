@@ -53,6 +53,8 @@ type Dialer struct {
 	Control func(network, address string, socket syscall.RawConn) error
 	// Connect, if not nil, replaces TCP, as a simulated network does.
 	Connect func(ctx context.Context, address string) (net.Conn, error)
+	// Link, if not nil, measures the congestion of the connections, and extends their timeouts and hedge delays.
+	Link *dial.Link
 
 	learned *learnedCluster
 }
@@ -61,7 +63,7 @@ func (d *Dialer) connect(ctx context.Context, address, stream string) (net.Conn,
 	if d.Connect != nil {
 		return d.Connect(ctx, address)
 	}
-	dialer := dial.Dialer{Timeout: connectTimeout, LocalAddr: d.LocalAddress, Control: d.Control}
+	dialer := dial.Dialer{Timeout: connectTimeout + d.Link.GetDelay(address), LocalAddr: d.LocalAddress, Control: d.Control}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err == nil && stream == "" {
 		// Calls on a closed connection have failed. Without this, the kernel would
@@ -81,7 +83,7 @@ func (d *Dialer) dial(ctx context.Context, address, stream string) (net.Conn, er
 	if err != nil {
 		return nil, Errorf(Unavailable, "%w", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout+d.Link.GetDelay(address))
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
 

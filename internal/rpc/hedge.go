@@ -198,6 +198,10 @@ func (p Procedure[Request, Response]) CallHedged(
 				}
 				continue
 			}
+			if waitedTime := time.Since(lastStartTime); isDelayedByLink(clients[startedCount-1], clients[startedCount:], waitedTime) {
+				timer.Reset(min(waitedTime, maxHedgeDelay))
+				continue
+			}
 			if isHedged {
 				break // These calls are what finds a working node behind two silent ones.
 			}

@@ -1,0 +1,52 @@
+package rpc
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/dial"
+)
+
+// maxCongestedWait bounds the time for which congestion postpones the hedge of a request that has been sent.
+const maxCongestedWait = 4 * dial.MaxLinkDelay
+
+// GetLink returns Dialer.Link, or nil for a nil or zero pool.
+func (p *Pool) GetLink() *dial.Link {
+	if p == nil || p.dialer.Load() == nil {
+		return nil
+	}
+	return p.dialer.Load().Link
+}
+
+// GetLink returns the Dialer.Link of the client's pool.
+func (c *Client) GetLink() *dial.Link { return c.pool.GetLink() }
+
+// isDelayedByLink reports whether this host's link explains why a call has waited
+// for current. A hedge to one of untried would then only add to the congestion.
+func isDelayedByLink(current *Client, untried []*Client, waitedTime time.Duration) bool {
+	link := current.GetLink()
+	if link == nil {
+		return false
+	}
+	silentTime, hasBacklog := current.inspectConnection()
+	if waitedTime >= maxCongestedWait && !hasBacklog {
+		return false
+	}
+	// Backlogs show a full link before the first estimate does.
+	return silentTime < link.GetSharedDelay() || hasBacklog && !slices.ContainsFunc(untried, func(other *Client) bool {
+		_, hasBacklog := other.inspectConnection()
+		return !hasBacklog
+	})
+}
+
+// inspectConnection counts a dial in progress as a backlog.
+func (c *Client) inspectConnection() (silentTime time.Duration, hasBacklog bool) {
+	current := c.connection.Load()
+	if current == nil || current.failure.Load() != nil {
+		return 0, false
+	}
+	current.mutex.Lock()
+	silentTime, socket := time.Duration(current.silentChecks)*checkInterval, current.sampler.Socket
+	current.mutex.Unlock()
+	return silentTime, socket == nil || dial.GetConnState(socket).HasBacklog
+}
