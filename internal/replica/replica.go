@@ -186,6 +186,7 @@ func (r *Replica) pinLocked(key uint32, digest []byte) {
 		r.pinned = map[uint32]contentID{}
 	}
 	r.pinned[key] = slices.Clone(digest)
+	r.disk.catalog.PinDigest(r.volumeID, key, digest)
 }
 
 // getPinned returns nil if key is not pinned.
