@@ -13,7 +13,7 @@ client would hold up the photos behind it. A receiver returns its part after 250
 The sender has a quota for each disk of a peer, and twice that for the peer, which still bounds what a paused server holds.
 
 **Also examined.** A catch-up read from a peer held the quota with no timeout, and now has one. A catch-up read from a hung local disk still holds its extent's part.
-Two hung disks of one peer can fill its quota until their streams end, after 30 s.
+Two hung disks of one peer could fill its quota, until [a later fix](bug-two-hung-disks-delay-photos.md).
 
 **Tests.** `TestPhotoIsNotForwardedWithoutQuotaForItsWholeSize`, `TestStalledCoordinatorDoesNotHoldTheDiskQuota`, `TestHungDiskLeavesQuotaForTheOtherDisksOfItsPeer`.
 

@@ -32,6 +32,8 @@ type peer struct {
 	streams    streamPool
 	quota      *semaphore.Weighted
 	diskQuotas sync.Map // Disk id to *semaphore.Weighted.
+	// diskReserves is like diskQuotas; see sink.acquireQuota.
+	diskReserves sync.Map
 	// answerCount counts the peer's votes and its answers to pings.
 	answerCount atomic.Uint64
 

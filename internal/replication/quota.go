@@ -15,6 +15,8 @@ import (
 const (
 	// peerQuotaFactor is the quota of a peer in units of that of one disk, so that a hung disk leaves room for the others.
 	peerQuotaFactor = 2
+	// peerQuotaTimeout is the wait for the quota of a peer, after which content uses the reserve of its disk.
+	peerQuotaTimeout = 500 * time.Millisecond
 	// quotaIdleTimeout is how long a receiver keeps its part of the disk's quota while no byte arrives.
 	quotaIdleTimeout = maxForwardingLag
 	// contentIdleTimeout is how long it then keeps the incomplete photo or extent.
@@ -68,6 +70,31 @@ func (r *Replicator) getDiskQuota(disk uint64) quota {
 
 func (p *peer) getDiskQuota(disk uint64) quota {
 	return quota{p.replicator.getDiskSemaphore(&p.diskQuotas, disk), p.quota}
+}
+
+// acquireQuota returns the quota that it has acquired. Two hung disks can hold all of their peer's, so each disk
+// has a reserve of one extent in its place.
+func (s *sink) acquireQuota(size int64) (quota, error) {
+	ctx := s.transfer.ctx
+	if s.peer == nil {
+		return s.quota, s.quota.acquire(ctx, size)
+	}
+	diskQuota := s.quota[0]
+	if err := diskQuota.Acquire(ctx, size); err != nil || s.peer.quota.TryAcquire(size) {
+		return s.quota, err
+	}
+	peerCtx, cancel := context.WithTimeout(ctx, peerQuotaTimeout)
+	defer cancel()
+	if s.peer.quota.Acquire(peerCtx, size) == nil {
+		return s.quota, nil
+	}
+	found, _ := s.peer.diskReserves.LoadOrStore(s.member.Disk, semaphore.NewWeighted(maxExtentSize))
+	reserve := found.(*semaphore.Weighted)
+	if err := reserve.Acquire(ctx, size); err != nil {
+		diskQuota.Release(size)
+		return nil, err
+	}
+	return quota{diskQuota, reserve}, nil
 }
 
 // quotaReader reads a stream. It holds a part of the disk's quota only while bytes arrive,

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/protocol"
+
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
 
@@ -36,4 +38,19 @@ func TestPhotoIsNotForwardedWithoutQuotaForItsWholeSize(t *testing.T) {
 	s := &sink{transfer: &transfer{sizeHint: maxExtentSize}, peer: p, quota: p.getDiskQuota(1)}
 	require.True(t, s.quota.tryAcquire(1))
 	require.ErrorIs(t, s.sendWhole().err, errAborted)
+}
+
+func TestTwoHungDisksLeaveAReserveForEachOtherDisk(t *testing.T) {
+	p := newTestPeer(t)
+	require.True(t, p.getDiskQuota(1).tryAcquire(maxExtentSize))
+	require.True(t, p.getDiskQuota(2).tryAcquire(maxExtentSize))
+	ctx, cancel := context.WithTimeout(t.Context(), replicaTimeout)
+	defer cancel()
+	s := &sink{transfer: &transfer{ctx: ctx}, member: &protocol.VolumeMember{Disk: 3}, peer: p, quota: p.getDiskQuota(3)}
+	for range 2 {
+		held, err := s.acquireQuota(maxExtentSize)
+		require.NoError(t, err)
+		held.release(maxExtentSize)
+	}
+	require.False(t, p.quota.TryAcquire(1))
 }

@@ -119,10 +119,11 @@ func (s *sink) waitForChange(timeout <-chan time.Time) error {
 func (s *sink) useExtent(offset int64, use func(segments [][]byte)) (end int64, err error) {
 	t := s.transfer
 	weight := min(t.window.getEnd()-offset, maxExtentSize)
-	if err := s.quota.acquire(t.ctx, weight); err != nil {
+	held, err := s.acquireQuota(weight)
+	if err != nil {
 		return 0, err
 	}
-	defer s.quota.release(weight)
+	defer held.release(weight)
 	return t.useContent(offset, use)
 }
 

@@ -37,16 +37,17 @@ func (s *sink) storeWhole() (result vote) {
 // have to wait for the quota: in that queue, each slow client would delay all photos behind it.
 func (s *sink) sendWhole() vote {
 	t := s.transfer
-	weight := min(max(t.sizeHint, t.window.getEnd()), maxExtentSize)
+	held, weight := s.quota, min(max(t.sizeHint, t.window.getEnd()), maxExtentSize)
 	if sum := t.sum.Load(); sum != nil {
 		weight = min(sum.Size, maxExtentSize)
-		if err := s.quota.acquire(t.ctx, weight); err != nil {
+		var err error
+		if held, err = s.acquireQuota(weight); err != nil {
 			return vote{err: err}
 		}
 	} else if !s.quota.tryAcquire(weight) {
 		return vote{err: errAborted}
 	}
-	defer s.quota.release(weight)
+	defer held.release(weight)
 	return s.callPeer(true, func(remote *remoteCopy) vote {
 		var err, sendErr error
 		for offset := int64(0); err == nil && sendErr == nil && !t.isStreamed.Load(); {
