@@ -16,6 +16,9 @@ The change to cluster version 3 marks the existing ranges, so the answers stay a
 
 **Rejected.** The set of those volumes on every disk: it takes 37 KB for 300,000, and changes with each new one.
 
+**The "lost" files.** One failing run reported 5,181, all from the final `ls`, and its history was not kept. With the doubt forced by a patch, a run reported 1,386 in the same way.
+All were in the four volumes whose import had been refused, and which the check then gave up with `forward --stop --force`.
+
 **Tests.** `TestCompleteRebuildsKeepForwardingAfterDisksWereReplaced` and `TestRebuildNoticesAnAbsentPartWhoseServersNoDiskNames` in `test/fencing`, `TestOnlyAbsentImportsAndServersAreTakenForAbsentParts`
 in `internal/recovery`, `TestFinalizeDoesNotChangeMayHaveAbsentParts` and `TestImportCountHasEachReservedVolumeOnce` in `internal/metadata`.
 
