@@ -8,6 +8,9 @@
 
 **Fix.** The remaining parts of an entry that grow have weights too: the bitmap, the uncommitted keys and the pins. From cluster version 3 on, they also count toward the size at which the rewrite runs in the background.
 
-**Test.** `TestLargeBitmapIsRewrittenRarelyAndInTheBackground`.
+That alone left 43 to 46 MB. The tombstones grow the replica, each new reservation is an epoch of the volume, and each epoch appended the whole bitmap.
+A large entry is no longer appended for an epoch that changes nothing which a rebuild reads. That needs no new format, unlike entries without their bitmaps.
+
+**Tests.** `TestLargeBitmapIsRewrittenRarelyAndInTheBackground`, `TestLargeBitmapIsNotAppendedForACompactionGrant`.
 
 **Cost.** A catalog with large bitmaps grows further before its rewrite.

@@ -34,6 +34,8 @@ const (
 	recordedDeletesPerEntry = 128
 	// bitmapWordsPerEntry, listedKeysPerEntry and pinsPerEntry each take about as much space as the frame of one tombstone.
 	bitmapWordsPerEntry, listedKeysPerEntry, pinsPerEntry = 16, 32, 4
+	// maxRepeatedWeight is that of the largest entry that is appended for a new reservation or compaction grant.
+	maxRepeatedWeight = 32
 	// minTombstoneSyncGap bounds the syncs that deletes alone cause, whatever their rate and the number of their volumes.
 	minTombstoneSyncGap = 300 * time.Millisecond
 )
@@ -169,6 +171,9 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 		c.DropMarks(volume.Id)
 	case volume.Epoch <= previous.GetVolume().GetEpoch():
 		return
+	case previous != nil && previous.getWeight() > maxRepeatedWeight && isEquivalentSuccessor(previous.Volume, volume):
+		previous.Volume = volume
+		return
 	case volume.IsDropped():
 		// A drop stands for all tombstones.
 		volume = proto.CloneOf(volume)
@@ -182,6 +187,14 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 	entry.keepMissedImport(volume)
 	entry.Volume = volume
 	c.entries[volume.Id], c.unsynced[volume.Id] = entry, true
+}
+
+// isEquivalentSuccessor reports whether next is the epoch after previous, and changes nothing that a recovery reads.
+// After a skipped epoch, another disk may have a later epoch than previous with an outdated state.
+func isEquivalentSuccessor(previous, next *protocol.Volume) bool {
+	expected := proto.CloneOf(previous)
+	expected.Epoch, expected.CompactingReplica, expected.CompactionGrant = previous.Epoch+1, next.CompactingReplica, next.CompactionGrant
+	return proto.Equal(expected, next)
 }
 
 // HasVolume reports whether PutVolume has recorded a volume.

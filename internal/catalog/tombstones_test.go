@@ -30,3 +30,20 @@ func TestLargeBitmapIsRewrittenRarelyAndInTheBackground(t *testing.T) {
 	}
 	require.Equal(t, 1, rewriteCount)
 }
+
+func TestLargeBitmapIsNotAppendedForACompactionGrant(t *testing.T) {
+	c, _ := openCatalog(t, vfs.NewMemory(1))
+	isAppended := func(epoch uint64, replica uint32) bool {
+		previousSize := c.fileSize
+		c.PutVolume(&protocol.Volume{Id: 7, Epoch: epoch, CompactionGrant: epoch, Replicas: []*protocol.VolumeMember{{Id: replica}}})
+		c.AddTombstones(7, []uint32{100_000})
+		require.NoError(t, c.SyncNow(func() *history.Position { return nil }))
+		require.Equal(t, epoch, c.GetVolume(7).Epoch)
+		return c.fileSize > previousSize
+	}
+	require.True(t, isAppended(1, 2))
+	require.False(t, isAppended(2, 2))
+	require.False(t, isAppended(3, 2))
+	require.True(t, isAppended(4, 3), "another replica")
+	require.True(t, isAppended(6, 3), "a skipped epoch")
+}
