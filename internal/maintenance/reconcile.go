@@ -43,6 +43,7 @@ type reconciliation struct {
 	// unconfirmed are the files that have been unheld since the replica's missing count was last unknown.
 	unconfirmed    storage.Bitmap
 	hasCompared    bool
+	wasUnsealed    bool // At the previous comparison.
 	committedCount int
 	retryDelay     time.Duration
 }
@@ -178,9 +179,15 @@ type repairPlan struct {
 // planRepair takes isMissingCountKnown as false if the replica may have been offline or have lost files.
 func (r *reconciliation) planRepair(d difference, isMissingCountKnown bool) (plan repairPlan) {
 	if d.isSealed {
-		r.previousUnheld, r.unconfirmed = nil, nil
-		return repairPlan{needed: d.unheld, reported: d.unheld}
+		plan = repairPlan{needed: d.unheld, reported: d.unheld}
+		if r.wasUnsealed && isMissingCountKnown { // An immediate seal does not wait for the third copies.
+			plan.reported = d.unheld.Intersect(r.previousUnheld)
+			plan.reported.AddAll(d.lost)
+		}
+		r.previousUnheld, r.unconfirmed, r.wasUnsealed = nil, nil, false
+		return plan
 	}
+	r.wasUnsealed = true
 	// The third copy of a recent upload is usually in flight.
 	plan.needed = d.unheld.Intersect(r.previousUnheld)
 	plan.needed.AddAll(d.lost)
