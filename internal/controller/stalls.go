@@ -14,6 +14,8 @@ const (
 	stallReportDelay = 30 * time.Second
 	// stallMemory is how long after a stall a server that makes no progress is the last choice for a move.
 	stallMemory = 10 * time.Minute
+	// maxCopyRestartCount is how often a copy may start over before only a new maximum counts as progress.
+	maxCopyRestartCount = 2
 )
 
 // stallTracker measures for how long moves and repairs have made no progress. A server queues its
@@ -31,6 +33,20 @@ type trackedCopy struct {
 	startTime time.Duration
 	// suspendedStall is the stall time that an unavailable replica had, and resumes with.
 	suspendedStall time.Duration
+	// restartCount counts the decreases of Progress since it reached maxProgress. A failed copy frees its space.
+	maxProgress  uint64
+	restartCount int
+}
+
+// compareProgress sets maxProgress and restartCount.
+func (c *trackedCopy) compareProgress(previous trackedCopy) (hasAdvanced bool) {
+	if c.maxProgress = max(c.Progress, previous.maxProgress); c.maxProgress == previous.maxProgress {
+		c.restartCount = previous.restartCount
+	}
+	if c.Progress < previous.Progress {
+		c.restartCount++
+	}
+	return c.Progress > previous.Progress && c.restartCount <= maxCopyRestartCount
 }
 
 type serverProgress struct{ progressTime, stalledUntil time.Duration }
@@ -58,8 +74,9 @@ func (t *stallTracker) recordCopies(volume uint32, pendingCopies []scheduler.Pen
 		pending.AccountedReport = cmp.Or(pending.AccountedReport, t.copies[volume][pending.Replica].AccountedReport)
 		tracked, server := trackedCopy{PendingCopy: pending, startTime: t.now}, t.servers[pending.Server]
 		previous, found := t.copies[volume][pending.Replica]
+		hasAdvanced := tracked.compareProgress(previous)
 		switch {
-		case pending.Progress > previous.Progress: // Progress discards the suspended stall time.
+		case hasAdvanced: // Progress discards the suspended stall time.
 		case pending.IsUnavailable && previous.HasSource:
 			tracked.suspendedStall = t.measureStall(previous)
 		case pending.IsUnavailable:
@@ -69,7 +86,7 @@ func (t *stallTracker) recordCopies(volume uint32, pendingCopies []scheduler.Pen
 		}
 		if found && previous.HasSource == pending.HasSource {
 			tracked.startTime = previous.startTime
-			if pending.Progress > previous.Progress {
+			if hasAdvanced {
 				server.progressTime = t.now
 			} else if pending.HasSource && t.measureStall(tracked) >= stallReportDelay {
 				server.stalledUntil = t.now + stallMemory
@@ -85,7 +102,8 @@ func (t *stallTracker) recordProgress(volume, replica uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if tracked, found := t.copies[volume][replica]; found {
-		t.servers[tracked.Server] = serverProgress{progressTime: t.now}
+		tracked.restartCount = 0
+		t.copies[volume][replica], t.servers[tracked.Server] = tracked, serverProgress{progressTime: t.now}
 	}
 }
 

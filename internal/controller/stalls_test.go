@@ -83,3 +83,21 @@ func TestUnavailableTargetSuspendsItsStallTime(t *testing.T) {
 	runRounds(1, scheduler.PendingCopy{Progress: 1})
 	require.Zero(t, runRounds(1, scheduler.PendingCopy{HasSource: true, Progress: 1}), "after a period without a source")
 }
+
+func TestCopyThatKeepsStartingOverStalls(t *testing.T) {
+	tracker, now := newStallTracker(), time.Unix(0, 0)
+	attemptCopy := func(endProgress uint64) time.Duration {
+		for progress := range endProgress {
+			now = now.Add(time.Second)
+			tracker.startRound(now)
+			tracker.recordCopies(1, []scheduler.PendingCopy{{HasSource: true, Progress: progress}})
+		}
+		return tracker.getStalls(1)[0]
+	}
+	for range 3 {
+		require.Zero(t, attemptCopy(40))
+	}
+	attemptCopy(40)
+	require.Equal(t, 80*time.Second, attemptCopy(40))
+	require.Zero(t, attemptCopy(41))
+}
