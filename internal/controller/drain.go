@@ -105,5 +105,10 @@ func predictDeparture(planner *scheduler.Planner, status metadata.VolumeStatus, 
 		return departure{status.ID, successor.Server, successor.ReservedBytes}, nil
 	}
 	move, err := planner.PlanMove(status, source, 0)
+	if err != nil {
+		if server, sizeBytes := planner.PredictDeferredMove(status, source); server != 0 {
+			return departure{status.ID, server, sizeBytes}, nil
+		}
+	}
 	return departure{status.ID, move.GetTarget().GetServer(), move.GetSizeBytes()}, err
 }

@@ -259,3 +259,15 @@ func (p *Planner) PlanMove(status metadata.VolumeStatus, source metadata.Replica
 	}
 	return nil, ErrNoServer
 }
+
+// PredictDeferredMove returns a server that can take source once a running move of the volume has left it, or 0.
+func (p *Planner) PredictDeferredMove(status metadata.VolumeStatus, source metadata.ReplicaPlacement) (targetServer uint32, sizeBytes uint64) {
+	v := &volumePlanner{Planner: p, VolumeStatus: status}
+	for _, replica := range v.Replicas {
+		if d := v.getDisk(replica); v.FindSuccessor(replica.ID) != nil && d.isAvailable() && !d.isEvacuated() && !d.needsReplacement &&
+			!d.sharesDomain(v.listPeerDisks(source), p.level) {
+			return replica.Server, v.getMoveSize()
+		}
+	}
+	return 0, 0
+}
