@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -87,6 +88,7 @@ func (w *sendWindow) acquire(ctx context.Context, queued *windowWaiter, timeout 
 	}
 	element := w.waiters.PushBack(queued)
 	w.admitWaiters()
+	previousLength := math.MaxInt
 	for remaining, startTime := timeout, time.Now(); queued.running == nil; {
 		if remaining <= 0 || ctx.Err() != nil {
 			w.waiters.Remove(element)
@@ -108,6 +110,10 @@ func (w *sendWindow) acquire(ctx context.Context, queued *windowWaiter, timeout 
 		}
 		if remaining = timeout - time.Since(startTime); w.hasFixedTimeout {
 			remaining = min(remaining, burstTimeoutFactor*timeout-time.Since(w.burstStart))
+			if w.waiters.Len() > previousLength {
+				remaining = 0 // The queue of a burst shrinks.
+			}
+			previousLength = w.waiters.Len()
 		} else if w.hasUploadSince(startTime) {
 			remaining = max(remaining, timeouts.Promised)
 		}

@@ -6,8 +6,10 @@
 
 **Cause.** The send window starts at 2 MiB, and a gateway's uploads waited for it only 700 ms.
 
-**Fix.** A new queue may last five timeouts while uploads succeed. A queue that lasts longer is an overload, and has the plain timeout until 2 s after its last refusal.
+**Fix.** A new queue may last five timeouts while uploads succeed and it shrinks. A queue that lasts longer is an overload, and has the plain timeout until 2 s after its last refusal.
+
+**Failed attempt.** Without the need to shrink, 102 callers with a timeout of 5 s left at the start of an overload, and their files became orphans.
 
 **Test.** `TestFixedTimeoutAdmitsAShortBurst`.
 
-**Cost.** At the start of an overload, a refusal can take 3.5 s, or five times `retry-timeout` for a photo.
+**Cost.** At the start of an overload, a refusal takes two timeouts, and after too large a burst five: 3.5 s for a small file.
