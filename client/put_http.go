@@ -83,7 +83,10 @@ func encodePutHeader(token string, body *source, attributes Attributes) []byte {
 	if attributes.ContentType != "" {
 		header.Set("Content-Type", encodeContentType(attributes.ContentType))
 	}
-	if body.form != nil {
+	if body.rawFormType != "" {
+		header.Del("Content-Disposition")
+		header.Set("Content-Type", body.rawFormType)
+	} else if body.form != nil {
 		body.form.moveAttributes(header)
 	}
 	var encoded bytes.Buffer

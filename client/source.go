@@ -33,6 +33,8 @@ type source struct {
 	tail *spool
 	// form is set for a formStream that tail has no room for. Any other is sent again if its trailer is slow.
 	form *formEncoder
+	// rawFormType is the Content-Type of a stream that is a whole form, which the server parses, or "".
+	rawFormType string
 	// rewind restores the offset of a stream that can seek, or is nil.
 	rewind func()
 	sends  sendHistory
@@ -68,6 +70,9 @@ func (c *Client) newSource(ctx context.Context, content io.Reader) (*source, err
 	if stream, ok := content.(interface{ ExpectedLength() int64 }); ok {
 		s.sizeHint = stream.ExpectedLength()
 	}
+	if stream, ok := content.(interface{ RawFormType() string }); ok {
+		s.rawFormType = stream.RawFormType()
+	}
 	form, _ := content.(formStream)
 	if s.rewind == nil { // A read that outlived the call would move the restored offset.
 		content = bindToContext(ctx, content)
@@ -76,7 +81,7 @@ func (c *Client) newSource(ctx context.Context, content io.Reader) (*source, err
 	switch err := s.buffered.Fill(content, bufferedSize); err {
 	case nil:
 		s.tail = newSpool(content, &c.spoolBudget)
-		if limit := c.spoolBudget.limitBytes; s.size < 0 && limit != 0 && c.spoolBudget.usedBytes.Load()+max(s.sizeHint, 1) > limit {
+		if limit := c.spoolBudget.limitBytes; form != nil && s.size < 0 && limit != 0 && c.spoolBudget.usedBytes.Load()+max(s.sizeHint, 1) > limit {
 			s.form = &formEncoder{stream: form}
 		}
 	case io.EOF: //nolint:errorlint // A wrapped io.EOF is a truncation.

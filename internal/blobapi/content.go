@@ -45,7 +45,18 @@ type Content struct {
 }
 
 // OpenContent reads the request up to the first byte of its file. It may be called once.
-func (u *Upload) OpenContent() (*Content, error) {
+func (u *Upload) OpenContent() (*Content, error) { return u.openBody(false) }
+
+// IsSelfContainedForm reports whether the body is a form whose file depends on neither the URL's path nor a further header.
+func (u *Upload) IsSelfContainedForm() bool {
+	header := u.Request.Header
+	return hasFormBody(u.Request) && u.pathName == "" && header.Get("Content-MD5") == "" && header.Get("Content-Encoding") == ""
+}
+
+// OpenRawForm replaces OpenContent for a self-contained form that another node will parse. Its content is the whole body.
+func (u *Upload) OpenRawForm() (*Content, error) { return u.openBody(true) }
+
+func (u *Upload) openBody(isRawForm bool) (*Content, error) {
 	r, h, c := u.Request, u.handler, &u.content
 	if err := httpapi.CheckBodyLength(r); err != nil {
 		return nil, err
@@ -65,7 +76,9 @@ func (u *Upload) OpenContent() (*Content, error) {
 		timeout: h.ClientTimeout, allowance: h.ClientTimeout, limitBytes: c.maxSize + maxFormOverhead,
 	}
 	open := c.openRawBody
-	if hasFormBody(r) {
+	if isRawForm {
+		c.maxSize, limits = c.maxSize+maxFormOverhead, auth.Limits{} // That node enforces the limits.
+	} else if hasFormBody(r) {
 		open = c.openFormBody
 	}
 	if err := open(r.Header); err != nil {

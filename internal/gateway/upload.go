@@ -44,6 +44,9 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 	if err != nil {
 		return blobapi.FileInfo{}, err
 	}
+	if !s.canRenewTokens() && upload.IsSelfContainedForm() && time.Since(auth.GetExpiry(upload.Token)) > 0 {
+		return s.forwardRawForm(ctx, upload, token)
+	}
 	// A routine seal waits only for the uploads that a replica knows of, so a slow one must reach it before its id expires.
 	bufferingTime := max(time.Until(auth.GetExpiry(upload.Token))-httpapi.StallTimeout, minBufferingTime)
 	buffering := context.Background()
@@ -58,11 +61,16 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 	})
 }
 
+func (a *authorizer) canRenewTokens() bool {
+	ownToken := *a.ownToken.Load()
+	return !a.isSecured || ownToken != "" && rpc.CodeOf(auth.CheckStatedScope(ownToken, auth.ScopeAssign)) != rpc.PermissionDenied
+}
+
 // extendBufferingTime returns the buffering time of an encoded body. A gateway without
 // an assign token of its own cannot renew the upload token, which ends auth.MaxClockSkew after expiry.
 func (a *authorizer) extendBufferingTime(bufferingTime time.Duration, expiry time.Time) time.Duration {
 	extended := bufferingTime + auth.MaxClockSkew/2
-	if ownToken := *a.ownToken.Load(); !a.isSecured || ownToken != "" && rpc.CodeOf(auth.CheckStatedScope(ownToken, auth.ScopeAssign)) != rpc.PermissionDenied {
+	if a.canRenewTokens() {
 		return extended
 	}
 	return max(bufferingTime, min(extended, time.Until(expiry.Add(auth.MaxClockSkew-httpapi.StallTimeout))))

@@ -31,16 +31,41 @@ func TestSlowFormsAtAGateway(t *testing.T) {
 	t.Run("seal", d.testSlowFieldsDelayTheSeal)
 }
 
+func TestLateFormAtAGatewayThatCannotRenew(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	require.NoError(t, os.WriteFile(d.getSetupPath("gateway/api.token"), []byte(d.issueToken("monitor")), 0o600))
+	d.start(t)
+	f := d.connectDirectly(t).assign("")
+	id, err := fileid.Parse(f.FID)
+	require.NoError(t, err)
+	const remainingTime = 4 * time.Second
+	gateway, form := d.connectToGateway(t), formatForm("late.txt", "content")
+	conn := gateway.beginRequest("POST", d.gateway.URL("/"+f.FID), fmt.Sprintf(
+		"Authorization: Bearer %s\r\nContent-Type: multipart/form-data; boundary=BOUNDARY\r\nContent-Length: %d\r\n", d.issueEndingToken(t, id, remainingTime), len(form)))
+	time.Sleep(remainingTime + time.Second)
+	_, _ = io.WriteString(conn, form) // The reply has the cause.
+	result := gateway.receiveReply(conn)
+	result.expect(201, "")
+	require.Contains(t, result.body, "late.txt")
+	f.get().expectContent(200, "content")
+}
+
+// issueEndingToken returns an upload token that is accepted for remainingTime.
+func (d *deployment) issueEndingToken(t *testing.T, id fileid.ID, remainingTime time.Duration) string {
+	keys, err := auth.ReadKeys(d.getSetupPath("token.key"))
+	require.NoError(t, err)
+	var authority auth.Authority
+	authority.SetKeys(keys)
+	return authority.IssueUploadToken(id.Volume, id.BaseKey, time.Now().Add(remainingTime-auth.MaxClockSkew))
+}
+
 func (d *deployment) testFormOutlivesItsToken(t *testing.T) {
 	const remainingTime = 4 * time.Second
 	f, form := d.connectToGateway(t).assign(""), formatForm("a", "content")
 	id, err := fileid.Parse(f.FID)
 	require.NoError(t, err)
-	keys, err := auth.ReadKeys(d.getSetupPath("token.key"))
-	require.NoError(t, err)
-	var authority auth.Authority
-	authority.SetKeys(keys)
-	token := authority.IssueUploadToken(id.Volume, id.BaseKey, time.Now().Add(remainingTime-auth.MaxClockSkew))
+	token := d.issueEndingToken(t, id, remainingTime)
 	for _, expectedStatus := range []int{201, 401} {
 		conn := f.beginForm(token, form)
 		if expectedStatus == 201 {
