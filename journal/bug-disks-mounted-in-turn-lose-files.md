@@ -11,4 +11,4 @@ Remembering that replicas were forgotten would not do: another disk at the same 
 
 **Test.** `TestLastOfTheDisksThatAreMountedInTurnDeletesNoFile`.
 
-**Cost.** Who imports only one of several replicas gets a refusal for each file that was deleted and vacuumed between two passes.
+**Cost.** Who imports only one of several replicas gets a refusal for each file that was deleted and vacuumed between two passes, [unless the directory has its UUID](bug-routine-vacuum-stops-import.md).

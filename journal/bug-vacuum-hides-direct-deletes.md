@@ -10,7 +10,7 @@ A second model tester saw the same whenever the replicas had unequal revisions i
 **Fix.** The history of a volume lists the imported keys that each vacuumed replica lacks. A key is deleted once all replicas lack it, and one of them has had a vacuum since its own last pass or since the import.
 That needs no clock. The earlier rule, for which two replicas suffice, stays.
 
-**What remains.** If every replica is replaced and none exceeds the revision that its host had, a vacuum cannot be told from a restore, and the file is kept.
+If every replica is replaced and none exceeds the revision that its host had, a vacuum cannot be told from a restore, so the file is [refused](bug-import-keeps-file-of-replaced-replica.md).
 
 **Test.** `TestDeleteIsFoundAfterAVacuumOfEveryReplica`.
 

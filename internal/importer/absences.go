@@ -13,20 +13,25 @@ import (
 func (p *pass) removeFilesWithoutReplica(r replica) {
 	h, name := &p.history, p.getReplicaName(r)
 	record, previous, absences := h.Replicas[name], h.Absences[name], map[uint64]bool{}
+	if previous == nil {
+		previous = h.StaleAbsences[name]
+	}
+	delete(h.StaleAbsences, name)
 	hasNewVacuum := record.Verified.Length > 0 && r.Revision > record.Revision
 	inferred := stamp{Revision: r.Revision, Time: r.ModifiedAt.UnixNano(), IsInferred: true}
-	replicaCount := p.copyCount
-	if len(h.Servers) == 0 { // Otherwise the master has counted them, and the history may name one that was replaced.
-		replicaCount = max(replicaCount, len(h.Replicas))
-	}
+	replicaCount, isRewritten := p.countReplicas(), !r.HasIndexPrefix(record.Verified)
 	h.Absences[name] = absences
 	for held := range p.session.Entries() {
-		if _, isListed := r.FindEntry(held.Key); isListed || held.State != importclient.Live || r.Revision == 0 {
+		if _, isListed := r.FindEntry(held.Key); isListed || held.State != importclient.Live {
 			continue
 		}
 		absences[held.Key] = hasNewVacuum || previous[held.Key] || r.Revision > decodeStamp(held.Stamp).Revision
-		if _, wasAbsent := previous[held.Key]; hasNewVacuum && !wasAbsent {
+		switch _, wasAbsent := previous[held.Key]; {
+		case wasAbsent:
+		case hasNewVacuum && held.Key <= record.HighestKey:
 			h.LostKeys[held.Key] = decodeStamp(held.Stamp).Revision
+		case isRewritten && !h.IsVerified:
+			h.FinalReplicas = nil // Their last passes may precede the import of the key.
 		}
 		if h.isVacuumedEverywhere(held.Key, replicaCount) {
 			p.session.Delete(held.Key, inferred.encode())
@@ -40,7 +45,9 @@ func (p *pass) removeFilesWithoutReplica(r replica) {
 	if len(absences) == 0 {
 		delete(h.Absences, name)
 	}
-	maps.DeleteFunc(h.LostKeys, func(key uint64, _ uint16) bool { return !h.isVacuumedEverywhere(key, 1) })
+	maps.DeleteFunc(h.LostKeys, func(key uint64, _ uint16) bool {
+		return !p.findHeldVersion(key).isLive || len(h.StaleAbsences) == 0 && !h.isVacuumedEverywhere(key, 1)
+	})
 }
 
 // hasLostKey reports whether a vacuum of the replica may have removed key, and no replica that has it has had a vacuum since.
@@ -65,8 +72,19 @@ func (r replica) mayHaveVacuumed(version stamp) bool {
 	return version.Revision < r.Revision && version.Time <= r.ModifiedAt.UnixNano()
 }
 
+// isAbsentEverywhere reports whether as many replicas lack key as the volume has, or as it should have.
+func (p *pass) isAbsentEverywhere(key uint64) bool {
+	lackingCount := 0
+	for _, keys := range p.history.Absences {
+		if _, isAbsent := keys[key]; isAbsent {
+			lackingCount++
+		}
+	}
+	return lackingCount >= p.countReplicas() || lackingCount >= p.copyCount && p.copyCount >= quorum
+}
+
 // refuseAmbiguousAbsences is judgeVacuumedFile for the order in which the vacuumed replica is read last.
-// It refuses the imported files that such a replica lacks, until two other replicas have them.
+// It refuses the imported files that such a replica lacks, until two other replicas have them, and those that all replicas lack.
 func (p *pass) refuseAmbiguousAbsences(replicas []replica) {
 	unreadKeys := p.listUnreadKeys()
 	for held := range p.session.Entries() {
@@ -77,6 +95,11 @@ func (p *pass) refuseAmbiguousAbsences(replicas []replica) {
 			if _, isListed := r.FindEntry(held.Key); isListed {
 				continue
 			}
+			// SeaweedFS writes no tombstone for a file that it lacks.
+			if !p.history.IsVerified && p.isAbsentEverywhere(held.Key) {
+				p.refuseAbsence(r, held, `no replica has the imported file any more, so it is either deleted or lost there: keep it with --switch, or delete it with "smalti rm"`)
+				continue
+			}
 			if version := decodeStamp(held.Stamp); !r.mayHaveVacuumed(version) && !p.history.hasLostKey(p.getReplicaName(r), held.Key, version) {
 				continue
 			}
@@ -84,12 +107,15 @@ func (p *pass) refuseAmbiguousAbsences(replicas []replica) {
 			if delete(votes, p.getReplicaName(r)); len(votes) >= quorum {
 				continue
 			}
-			p.refusals[held.Key] = refusal{isDisputed: true, event: Refusal{
-				Volume: p.job.volumeID, Path: r.BasePath, Key: formatKey(held.Key),
-				ID: fileid.Needle{Volume: p.job.volumeID, Key: held.Key, Cookie: held.Cookie}.String(),
-				Cause: `this replica has had a later vacuum and lacks the imported file, so it has either seen its delete or missed its upload: ` +
-					`import the other replicas, and then this one again; or vacuum the one that has the file to keep it, or delete it with "smalti rm"`,
-			}}
+			p.refuseAbsence(r, held, `this replica has had a later vacuum and lacks the imported file, so it has either seen its delete or missed its upload: `+
+				`import the other replicas, and then this one again; or vacuum the one that has the file to keep it, or delete it with "smalti rm"`)
 		}
 	}
+}
+
+func (p *pass) refuseAbsence(r replica, held importclient.Entry, cause string) {
+	p.refusals[held.Key] = refusal{isDisputed: true, event: Refusal{
+		Volume: p.job.volumeID, Path: r.BasePath, Key: formatKey(held.Key), Cause: cause,
+		ID: fileid.Needle{Volume: p.job.volumeID, Key: held.Key, Cookie: held.Cookie}.String(),
+	}}
 }

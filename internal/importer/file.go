@@ -65,7 +65,9 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *seaweedfs.Run, e
 		if p.isChange(r, entry) {
 			p.deleteFile(entry.Key, f) // Damage does not produce the size of a delete, so its needle may be unreadable.
 		}
-		return nil
+		if err = nil; !entry.IsDeleted() {
+			return nil
+		}
 	case f.Needle != nil && p.session.IsDeleted(f.Key, f.Cookie):
 		return nil
 	case err == nil && isDeleteOfOtherID(f.held.stamp, f.version, f.Cookie):
@@ -74,6 +76,9 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *seaweedfs.Run, e
 		err = p.importFile(ctx, f)
 	case err == nil:
 		err = p.verifyFile(ctx, f)
+	}
+	if err == nil {
+		err = p.reviewRejectedVersion(ctx, f, entry)
 	}
 	if _, isFatal := errors.AsType[clusterError](err); err == nil || isFatal || ctx.Err() != nil {
 		return cmp.Or(ctx.Err(), err)
@@ -96,9 +101,12 @@ func (f *file) getUploadTime() time.Time { return time.Unix(0, cmp.Or(f.Appended
 func (f *file) isExpired() bool { return f.TTL > 0 && time.Since(f.getUploadTime()) > f.TTL }
 
 func (p *pass) deleteFile(key uint64, f *file) {
-	if !f.isLater() && !f.held.IsInferred {
-		return
+	if f.isLater() || f.held.IsInferred {
+		p.applyDelete(key, f)
 	}
+}
+
+func (p *pass) applyDelete(key uint64, f *file) {
 	p.session.Delete(key, f.version.encode())
 	if f.held.isLive {
 		p.mutex.Lock()
@@ -172,7 +180,7 @@ func newTTLError(ttl time.Duration) error {
 // without a higher key may not have been in service for the upload.
 func (p *pass) judgeVacuumedFile(ctx context.Context, f *file, size int64) error {
 	switch lackingCount := p.history.countLaterRevisions(f.version.Revision, f.replicaName); {
-	case lackingCount < min(quorum, p.copyCount):
+	case lackingCount < p.getDeleteQuorum():
 		if agreeingCount, _ := p.castVote(f); agreeingCount >= quorum {
 			return p.saveFile(ctx, f, size)
 		}

@@ -26,11 +26,19 @@ type history struct {
 	Servers []string `json:"servers,omitempty"`
 	// Votes has, for each key about which replicas disagree, what each of them has.
 	Votes map[uint64]map[string]vote `json:"votes,omitempty"`
-	// Absences has, for each vacuumed replica, the live keys of the map that it lacked in its last pass.
+	// Absences has, for each replica, the live keys of the map that it lacked in its last pass.
 	// The value is true if the replica is known to have had a vacuum since the key was imported.
 	Absences map[string]map[uint64]bool `json:"absences,omitempty"`
+	// StaleAbsences has the Absences from before a server left the masters' list. They count only after another pass over their replica.
+	StaleAbsences map[string]map[uint64]bool `json:"staleAbsences,omitempty"`
 	// LostKeys has the keys of Absences that a replica first lacked after a vacuum, with their stamp's revision at that time.
 	LostKeys map[uint64]uint16 `json:"lostKeys,omitempty"`
+	// Rejections has, for each replica, the versions that its last pass did not apply, and that may be the latest.
+	Rejections map[string]map[uint64]rejection `json:"rejections,omitempty"`
+	// OnlyDirectoryID, unless empty, is the UUID of the directory from which all passes have read.
+	OnlyDirectoryID string `json:"onlyDirectoryId,omitempty"`
+	// MaxCopyCount is the highest replication that the volume is known to have had.
+	MaxCopyCount int `json:"maxCopyCount,omitempty"`
 	// IsVerified is set once all replicas were final, or the operator has switched the volume without the others.
 	IsVerified bool `json:"isVerified,omitempty"`
 }
@@ -38,6 +46,8 @@ type history struct {
 type replicaRecord struct {
 	Revision    uint16 `json:"revision"`
 	Fingerprint string `json:"fingerprint"`
+	// HighestKey bounds the keys that any pass has found in the replica.
+	HighestKey uint64 `json:"highestKey,omitempty"`
 	// Verified has the entries that were compared with their needles and with the map, and need no further read.
 	Verified seaweedfs.IndexPrefix `json:"verified"`
 }
@@ -55,7 +65,8 @@ type vacuum struct {
 func decodeHistory(encoded []byte, collection string) (history, error) {
 	h := history{
 		Collection: collection, Replicas: map[string]replicaRecord{}, Votes: map[uint64]map[string]vote{},
-		Absences: map[string]map[uint64]bool{}, LostKeys: map[uint64]uint16{},
+		Absences: map[string]map[uint64]bool{}, StaleAbsences: map[string]map[uint64]bool{},
+		LostKeys: map[uint64]uint16{}, Rejections: map[string]map[uint64]rejection{},
 	}
 	if len(encoded) > 0 {
 		if err := json.Unmarshal(encoded, &h); err != nil {

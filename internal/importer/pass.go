@@ -127,7 +127,7 @@ func (p *pass) run(ctx context.Context, replicas []replica, failures []error) (o
 			_ = p.session.Commit(checkpointCtx, importclient.CommitOptions{}) // The next run repeats what this loses.
 			return finished, err
 		}
-		p.history.recordRevision(p.getReplicaName(r), r.Revision)
+		p.history.recordRevision(p.getReplicaName(r), r)
 		p.history.recordVacuum(r.Replica, p.listUnreadKeys())
 	}
 	p.refuseAmbiguousAbsences(replicas)
@@ -162,7 +162,10 @@ func (p *pass) listUnreadKeys() []uint64 {
 func (p *pass) removeVacuumedFiles(r replica) {
 	inferred := stamp{Revision: r.Revision, Time: r.ModifiedAt.UnixNano(), IsInferred: true}
 	// The history may name fewer replicas than were imported, since it forgets an unmounted one.
-	requiredCount := min(quorum, p.copyCount)
+	requiredCount := p.getDeleteQuorum()
+	if p.history.OnlyDirectoryID != "" && len(p.history.Replicas) == 1 {
+		requiredCount = 1 // This replica has had every imported file.
+	}
 	if p.options.ForcesSwitch && !slices.ContainsFunc(r.Entries(), func(entry seaweedfs.Entry) bool { return p.findHeldVersion(entry.Key).isLive }) {
 		requiredCount = min(requiredCount, len(p.history.Replicas)) // The operator has overruled checkUnrelatedReplica.
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -35,12 +36,25 @@ func (p *pass) identifyReplicas(ctx context.Context, replicas []replica) error {
 				for _, votes := range h.Votes {
 					clear(votes) // The key stays disputed.
 				}
+				maps.Copy(h.StaleAbsences, h.Absences)
 				clear(h.Absences)
+				for _, rejections := range h.Rejections {
+					for key := range rejections {
+						rejections[key] = rejection{} // The next pass reads the key again.
+					}
+				}
 			}
 			h.Servers, p.copyCount = servers, len(servers)
 		}
 	}
+	if len(p.session.Progress()) == 0 {
+		h.OnlyDirectoryID = replicas[0].ReadDirectoryID()
+	}
 	for _, r := range replicas {
+		if r.ReadDirectoryID() != h.OnlyDirectoryID || len(replicas) > 1 {
+			h.OnlyDirectoryID = ""
+		}
+		h.MaxCopyCount = max(h.MaxCopyCount, r.CopyCount, r.SuperblockCopyCount)
 		fingerprint, err := r.GetFingerprint()
 		if err != nil {
 			return err
@@ -58,6 +72,20 @@ func (p *pass) identifyReplicas(ctx context.Context, replicas []replica) error {
 	return nil
 }
 
+// countReplicas returns how many replicas must agree to speak for all.
+func (p *pass) countReplicas() int {
+	if len(p.history.Servers) > 0 && !p.history.IsVerified {
+		return p.copyCount // The masters have counted them, and the history may name one that was replaced.
+	}
+	return max(p.copyCount, len(p.history.Replicas))
+}
+
+// getDeleteQuorum returns how many vacuumed replicas must lack a file for it to count as deleted.
+// The replicas of a volume outlast a reduction of its replication.
+func (p *pass) getDeleteQuorum() int {
+	return min(quorum, max(p.copyCount, min(p.history.MaxCopyCount, p.countReplicas())))
+}
+
 func (p *pass) isRemovedLocally(replicaName string) bool {
 	basePath, isLocal := strings.CutPrefix(replicaName, p.host+":")
 	if !isLocal {
@@ -71,6 +99,8 @@ func (h *history) removeReplica(name string) {
 	h.setFinal(name, false)
 	delete(h.Replicas, name)
 	delete(h.Absences, name)
+	delete(h.StaleAbsences, name)
+	delete(h.Rejections, name)
 	for _, votes := range h.Votes {
 		delete(votes, name)
 	}
@@ -89,9 +119,12 @@ func (p *pass) updateOnlySource(r replica) {
 }
 
 // recordRevision is called when a pass has read a replica.
-func (h *history) recordRevision(name string, revision uint16) {
+func (h *history) recordRevision(name string, r replica) {
 	record := h.Replicas[name]
-	record.Revision = revision
+	record.Revision = r.Revision
+	if entries := r.Entries(); len(entries) > 0 {
+		record.HighestKey = max(record.HighestKey, entries[len(entries)-1].Key)
+	}
 	h.Replicas[name] = record
 }
 
@@ -110,37 +143,32 @@ func (p *pass) checkOrigin(r replica) error {
 	if verified := p.history.Replicas[p.getReplicaName(r)].Verified; verified.Length > 0 && r.HasIndexPrefix(verified) {
 		return nil
 	}
-	var sample []seaweedfs.Entry
-	sampledKeys, mismatchedKeys := map[uint64]bool{}, map[uint64]bool{}
+	mismatchedKeys := map[uint64]bool{}
 	for entry := range r.ListAllEntries() {
-		if len(sampledKeys) < sampleSize {
-			if held := p.findHeldVersion(entry.Key); held.isLive || held.isDeleted {
-				sampledKeys[entry.Key] = true
-			}
+		held := p.findHeldVersion(entry.Key)
+		if entry.IsDeleted() || !held.isLive && !held.isDeleted {
+			continue
 		}
-		if sampledKeys[entry.Key] && !entry.IsDeleted() {
-			sample = append(sample, entry)
-		}
-	}
-	for run := range r.SplitIntoRuns(sample) {
-		for _, entry := range run.Entries {
-			needle, err := run.ReadNeedle(entry)
-			if err != nil {
-				continue
-			}
-			if held := p.findHeldVersion(entry.Key); needle.Cookie == held.cookie || needle.StatesChecksum(held.Checksum) {
+		for run := range r.SplitIntoRuns([]seaweedfs.Entry{entry}) {
+			switch needle, err := run.ReadNeedle(entry); {
+			case err != nil:
+			case needle.Cookie == held.cookie:
 				return nil
+			case hasOtherContent(needle, held.Checksum): // Equal content may have a damaged cookie, or be a file of both clusters.
+				mismatchedKeys[entry.Key] = true
 			}
-			mismatchedKeys[entry.Key] = true
+		}
+		if len(mismatchedKeys) == sampleSize {
+			break
 		}
 	}
 	switch {
 	case len(mismatchedKeys) == 0, len(mismatchedKeys) == 1 && p.options.ForcesSwitch:
 		return p.checkUnrelatedReplica(r)
 	case len(mismatchedKeys) == 1:
-		return fmt.Errorf("%s: its only imported key has another cookie and content: expected the volumes of one cluster; --switch takes the key for used again", r.BasePath)
+		return fmt.Errorf("%s: no sampled key has its imported cookie, and one has other content: expected the volumes of one cluster; --switch takes the key for used again", r.BasePath)
 	}
-	return fmt.Errorf("%s: %d of %d sampled keys were imported with another cookie and content: expected the volumes of one cluster", r.BasePath, len(mismatchedKeys), len(sampledKeys))
+	return fmt.Errorf("%s: %d sampled keys were imported with another cookie and content: expected the volumes of one cluster", r.BasePath, len(mismatchedKeys))
 }
 
 // checkUnrelatedReplica fails if a vacuum of a replica that shares no file with the map would delete served files, or

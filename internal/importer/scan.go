@@ -35,15 +35,17 @@ func (p *pass) findHeldVersion(key uint64) heldVersion {
 
 // listChanges returns the entries of a replica that may be later than those of the map, with their size, and those to verify.
 func (p *pass) listChanges(r replica) (changes []seaweedfs.Entry, size int64) {
-	verified := p.history.Replicas[p.getReplicaName(r)].Verified
+	name := p.getReplicaName(r)
+	verified, rejections := p.history.Replicas[name].Verified, p.history.Rejections[name]
 	if !r.HasIndexPrefix(verified) {
 		verified = seaweedfs.IndexPrefix{}
 	}
 	for entry := range r.ListAllEntries() {
 		isVerified := verified.Contains(entry) || p.history.OnlySource != "" && !entry.IsSuperseded
+		_, isRejected := rejections[entry.Key]
 		if p.isChange(r, entry) {
 			changes, size = append(changes, entry), size+r.GetRecordSize(entry)
-		} else if !isVerified || p.history.Votes[entry.Key] != nil {
+		} else if !isVerified || isRejected || p.history.Votes[entry.Key] != nil {
 			changes = append(changes, entry)
 		}
 	}
@@ -61,6 +63,7 @@ func (p *pass) isChange(r replica, entry seaweedfs.Entry) bool {
 // a fast one serves other volumes in the time that it has to spare.
 func (p *pass) copyReplica(ctx context.Context, r replica) error {
 	changes, size := p.listChanges(r)
+	delete(p.history.Rejections, p.getReplicaName(r))
 	if len(changes) == 0 {
 		return nil
 	}

@@ -18,7 +18,7 @@ const (
 	quorum = 2
 	// maxVotedKeyCount bounds the size of a history, at about 300 bytes for each key.
 	maxVotedKeyCount = 10_000
-	// maxClockSkew is the difference in append times above which they overrule the counts.
+	// maxClockSkew is the difference in append times above which they dispute the counts.
 	maxClockSkew = 10 * time.Minute
 )
 
@@ -38,8 +38,7 @@ func (f *file) hasHeldCounts() bool {
 	return f.version.Revision == f.held.Revision && f.version.DeleteCount == f.held.DeleteCount && f.version.WriteCount == f.held.WriteCount
 }
 
-// hasUncountedRequest reports whether f is later than the held version although its counts are not, as after
-// "weed fix", which omits overwritten needles from the index.
+// hasUncountedRequest reports whether the time of f is far later than that of the held version, whose counts are not lower.
 func (f *file) hasUncountedRequest() bool {
 	held := f.held
 	return f.version.Revision == held.Revision && held.Time != 0 && f.version.Time > held.Time+int64(maxClockSkew)
@@ -57,7 +56,7 @@ func (f *file) isCopyOfHeld() bool {
 // verifyFile compares a file with the held version, which is no earlier one.
 func (p *pass) verifyFile(ctx context.Context, f *file) error {
 	held := f.held
-	if !f.hasHeldCounts() && !f.hasUncountedRequest() && (!held.isLive || f.version.Revision == held.Revision) {
+	if !f.hasHeldCounts() && (!held.isLive || f.version.Revision == held.Revision) {
 		return nil
 	}
 	if held.isLive && f.StatesChecksum(held.Checksum) && held.getVote() == (vote{f.Cookie, held.Checksum, f.getNameChecksum(), f.IsManifest()}) {
@@ -68,10 +67,6 @@ func (p *pass) verifyFile(ctx context.Context, f *file) error {
 	switch {
 	case err != nil:
 		return err
-	case !f.hasHeldCounts() && f.hasUncountedRequest():
-		f.isDisputed = true
-		f.version.DeleteCount, f.version.WriteCount = held.DeleteCount, max(held.WriteCount, 1)
-		return p.saveFile(ctx, f, size)
 	case !f.isCopyOfHeld():
 		return nil
 	case held.isDeleted && !p.hasVotes(f.Key):

@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"hash/fnv"
 	"iter"
+	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -59,6 +61,15 @@ func (r *Replica) ListAllEntries() iter.Seq[Entry] {
 			}
 		}
 	}
+}
+
+// ReadDirectoryID returns the UUID that SeaweedFS gave the replica's directory, or "" if that is unreadable.
+func (r *Replica) ReadDirectoryID() string {
+	id, err := os.ReadFile(filepath.Join(filepath.Dir(r.BasePath), "vol_dir.uuid"))
+	if err != nil {
+		return ""
+	}
+	return string(id)
 }
 
 // GetFingerprint identifies the .dat file in its present state, whatever its path and the name of its host. A copy has another.

@@ -90,7 +90,7 @@ func (r *Replica) readIndex(index *io.SectionReader, firstOffset int64, isCommit
 			indexedEnd = max(indexedEnd, e.offset+r.GetRecordSize(e))
 		}
 	}
-	r.entries = r.keepLastEntries(entries)
+	r.entries = r.keepLastEntries(r.restoreRebuiltIndex(entries, firstOffset))
 	unindexed, end := r.scanNeedles(indexedEnd)
 	if len(unindexed) > 0 {
 		r.entries = r.keepLastEntries(append(r.entries, unindexed...))

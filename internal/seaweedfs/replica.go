@@ -32,6 +32,8 @@ type Replica struct {
 	ModifiedAt time.Time
 	// CopyCount is how many replicas the volume should have.
 	CopyCount int
+	// SuperblockCopyCount is what CopyCount was at the last vacuum, or at the creation.
+	SuperblockCopyCount int
 	// TTL is 0 unless the volume was created for files that expire.
 	TTL time.Duration
 	// IsReadOnly is set if "volume.mark -readonly" was in effect before the snapshot.
@@ -162,14 +164,19 @@ func (r *Replica) load(index *io.SectionReader, info volumeInfo, isCommitting bo
 	if r.version != 2 && r.version != 3 {
 		return fmt.Errorf("the needle version is %d, expected 2 or 3", r.version)
 	}
-	// The replication is a decimal number, whose digits count the further copies at three levels.
 	replication, err := strconv.ParseUint(cmp.Or(info.Replication, strconv.Itoa(int(superblock[1]))), 10, 8)
 	if err != nil {
 		return fmt.Errorf("the .vif file has the replication %.20q, expected three digits", info.Replication)
 	}
-	r.CopyCount, r.TTL = int(1+replication/100+replication/10%10+replication%10), decodeTTL(binary.BigEndian.Uint16(superblock[2:]))
+	r.CopyCount, r.SuperblockCopyCount = countCopies(int(replication)), countCopies(int(superblock[1]))
+	r.TTL = decodeTTL(binary.BigEndian.Uint16(superblock[2:]))
 	firstOffset := int64(superblockSize) + int64(binary.BigEndian.Uint16(superblock[6:]))
 	return r.readIndex(index, (firstOffset+alignment-1)/alignment*alignment, isCommitting)
+}
+
+// countCopies decodes a replication: a decimal number, whose digits count the further copies at three levels.
+func countCopies(replication int) int {
+	return 1 + replication/100 + replication/10%10 + replication%10
 }
 
 // IsCurrent reports whether the replica has had no upload, delete or vacuum since the snapshot.
