@@ -56,24 +56,25 @@ func (s *fileSet) verifyIDs(ctx context.Context, connection *config.Connection, 
 		return err
 	}
 	defer store.Close()
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentMapCount)
-	for _, id := range s.shortLastIDs {
-		group.Go(func() error {
-			_, err := store.Lookup(ctx, id.String())
-			if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
-				return rpc.Errorf(rpc.InvalidArgument, "--except: the last id of a list, %s, names no saved file and may be truncated", id)
-			}
-			return err
-		})
-	}
 	cluster := importclient.New(store)
 	for _, summary := range imports {
 		if summary.IsSwitched && len(s.needleKeys[summary.Volume]) > 0 {
-			group.Go(func() error { return s.verifyCookies(ctx, cluster, summary.Volume) })
+			group.Go(func() error { return s.verifyCookies(groupCtx, cluster, summary.Volume) })
 		}
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, id := range s.shortLastIDs {
+		if _, err := store.Lookup(ctx, id.String()); errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
+			return rpc.Errorf(rpc.InvalidArgument, "--except: the last id of a list, %s, names no saved file and may be truncated", id)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // verifyCookies fails if the list has the key of a live file with another cookie.
