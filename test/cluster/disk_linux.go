@@ -166,7 +166,13 @@ func (d *Disk) Fill() (release func()) {
 		require.NoError(t, err)
 		offset += size
 	}
-	return func() { require.NoError(t, os.Remove(filler.Name())) }
+	return func() {
+		require.NoError(t, os.Remove(filler.Name()))
+		// A power loss could otherwise bring the file back.
+		root := d.openRoot()
+		defer root.Close()
+		require.NoError(t, root.Sync())
+	}
 }
 
 // Stall makes the disk slow: it blocks all writes for stallDuration at a time,
