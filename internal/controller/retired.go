@@ -30,7 +30,9 @@ type retiredChecks struct {
 
 type holderAnswer struct {
 	callTime time.Time
-	replicas map[uint32][]uint32 // By volume.
+	// registration is that of the server at the call. A later one may have added a disk.
+	registration uint64
+	replicas     map[uint32][]uint32 // By volume.
 }
 
 func newRetiredChecks(peers *rpc.Pool) *retiredChecks {
@@ -56,7 +58,8 @@ func (c *Controller) excludeRetiredReplicas(ctx context.Context, status metadata
 	for _, server := range c.state.Servers() {
 		answer := checks.answers[server.ID]
 		isDecommissioned := server.Draining && c.health.hasGracePeriodExpired(server.ID)
-		if !isDecommissioned && (answer.callTime.Before(checks.emptyTimes[volume.ID]) || slices.ContainsFunc(answer.replicas[volume.ID], isRetired)) {
+		isOutdated := answer.callTime.Before(checks.emptyTimes[volume.ID]) || answer.registration != server.Registration
+		if !isDecommissioned && (isOutdated || slices.ContainsFunc(answer.replicas[volume.ID], isRetired)) {
 			volume.KeepsUncommitted = true
 			c.startHolderCall(ctx, server, now)
 		}
@@ -80,7 +83,7 @@ func (c *Controller) startHolderCall(ctx context.Context, server *metadata.Serve
 		if err != nil {
 			return
 		}
-		answer := holderAnswer{now, map[uint32][]uint32{}}
+		answer := holderAnswer{now, server.Registration, map[uint32][]uint32{}}
 		for _, holder := range response.Replicas {
 			answer.replicas[holder.Volume] = append(answer.replicas[holder.Volume], holder.Replica)
 		}
