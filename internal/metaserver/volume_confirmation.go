@@ -2,6 +2,7 @@ package metaserver
 
 import (
 	"context"
+	"math"
 	"strings"
 	"time"
 
@@ -21,6 +22,26 @@ func (s *Server) isVolumeConfirmed(id uint32) bool {
 	}
 	status, found := s.state.GetVolumeStatus(id)
 	return !found || s.state.IsVolumeConfirmed(status)
+}
+
+// CountUnconfirmedVolumes returns the number of volumes whose confirmation needs an unreachable server.
+func (s *Server) CountUnconfirmedVolumes() (volumeCount int) {
+	candidates := map[uint32]*metadata.Volume{}
+	for _, server := range s.state.Servers() {
+		if !s.liveness.IsReachable(server.ID) {
+			volumes, _ := s.state.ListServerVolumes(server.ID, 0, math.MaxInt32)
+			for _, volume := range volumes {
+				candidates[volume.ID] = volume
+			}
+		}
+	}
+	for _, volume := range candidates {
+		isReachable := func(replicaIndex int) bool { return s.liveness.IsReachable(volume.Replicas[replicaIndex].Server) }
+		if !s.state.HasConfirmationQuorum(volume, isReachable) && !s.isVolumeConfirmed(volume.ID) {
+			volumeCount++
+		}
+	}
+	return volumeCount
 }
 
 // mayLackCommits reports whether volume may have been open at a restart of a majority.

@@ -34,6 +34,8 @@ type Overview struct {
 	isEvidenceStale bool
 	// isUnconfirmed is set while the node waits for registered volume servers to confirm its history.
 	isUnconfirmed bool
+	// unconfirmedVolumeCount has the volumes whose confirmation needs an unreachable server.
+	unconfirmedVolumeCount int
 }
 
 // Question is a Verdict with its subject.

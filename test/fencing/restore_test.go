@@ -105,6 +105,8 @@ func TestLastReplicaIsServedAfterAnOutageOnceTheOthersAreGivenUp(t *testing.T) {
 			c.restartMetadata()
 			last := c.startReady(servers[2].address, disks[2]...)
 			require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodGet, last, id, ""), "--declare-loss")
+			time.Sleep(2 * time.Second)
+			require.Positive(c.t, c.metadata[0].CountUnconfirmedVolumes())
 			var err error
 			if isDeclared {
 				_, err = protocol.DeclareLoss.Call(c.t.Context(), c.admin, new(protocol.Empty))
@@ -115,6 +117,7 @@ func TestLastReplicaIsServedAfterAnOutageOnceTheOthersAreGivenUp(t *testing.T) {
 			require.NoError(c.t, err)
 			time.Sleep(100 * time.Millisecond)
 			require.Equal(c.t, []int{http.StatusOK}, c.listStatuses(id, last))
+			require.Zero(c.t, c.metadata[0].CountUnconfirmedVolumes())
 		})
 	}
 }
