@@ -44,7 +44,7 @@ func (s *Server) serveConfigureImports(ctx context.Context, request *protocol.Co
 	if err, isRefused := result.Value.(error); isRefused {
 		return nil, convertImportError(err)
 	}
-	return s.state.ImportSettings(), nil
+	return s.state.ImportSettings(), s.persistImportSettings(ctx)
 }
 
 func (s *Server) catchUpConfirmed(ctx context.Context) error {

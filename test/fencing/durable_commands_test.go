@@ -32,6 +32,25 @@ func TestRecoveryWorksAsSoonAsTheFinalizeHasReturned(t *testing.T) {
 	})
 }
 
+func TestRecoveryKeepsImportSettingsAsSoonAsTheirCommandHasReturned(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		c.saveFiles(1)
+		var expected *protocol.ImportSettings
+		for _, request := range []*protocol.ConfigureImportsRequest{
+			{EndReserved: new(uint32(1000)), SetsOldMasters: true, OldMasters: []string{"http://old.invalid"}}, {SetsOldMasters: true, IsFinished: new(true)},
+		} {
+			time.Sleep(time.Second)
+			var err error
+			expected, err = protocol.ConfigureImports.Call(c.t.Context(), c.admin, request)
+			require.NoError(c.t, err)
+		}
+		c.recoverAfterPowerLoss()
+		response, err := protocol.LookupImport.Call(c.t.Context(), c.admin, &protocol.LookupImportRequest{Source: 999})
+		require.NoError(c.t, err)
+		require.EqualExportedValues(c.t, expected, response.Settings)
+	})
+}
+
 func TestUnknownVolumeIsRefusedAtOnceWithItsCause(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		_, suffix, _ := strings.Cut(c.saveFiles(1)[0], ",")
