@@ -38,6 +38,7 @@ type progressMonitor struct {
 	lastEventCount, lastAcknowledgedBytes uint64
 	// stalledTime is the time without progress, and silentTime that without an answered ping either.
 	stalledTime, silentTime time.Duration
+	totalTime               time.Duration
 	// pingResult is nil unless a ping is in progress.
 	pingResult chan error
 }
@@ -46,6 +47,7 @@ func (m *progressMonitor) recordProgress() { m.stalledTime, m.silentTime = 0, 0 
 
 // check is called for each pingInterval in which nothing arrived. It returns an error if the transfer must end.
 func (m *progressMonitor) check(state dial.SendState, ping func(timeout time.Duration) error) error {
+	m.totalTime += pingInterval
 	m.stalledTime += pingInterval
 	m.silentTime += pingInterval
 	eventCount := m.sourceEventCount.Load()
@@ -58,7 +60,8 @@ func (m *progressMonitor) check(state dial.SendState, ping func(timeout time.Dur
 		m.stalledTime = 0 // A slow caller is no failure of the server.
 	}
 
-	silenceTimeout, stallTimeout := m.getSilenceTimeout()+m.linkDelay, answerTimeout+m.linkDelay
+	extraTime := m.getExtraTime()
+	silenceTimeout, stallTimeout := m.getSilenceTimeout()+extraTime, answerTimeout+extraTime
 	if eventCount > 0 {
 		stallTimeout += serverStallTimeout
 	}
@@ -66,12 +69,21 @@ func (m *progressMonitor) check(state dial.SendState, ping func(timeout time.Dur
 	switch {
 	case m.silentTime > silenceTimeout:
 		return fmt.Errorf("%w: no progress and no ping for %v", errSilentServer, silenceTimeout)
-	case state.IsRetransmitting && m.stalledTime >= max(deadConnectionTimeout+m.linkDelay, silenceTimeout):
+	case state.IsRetransmitting && m.stalledTime >= max(deadConnectionTimeout+extraTime, silenceTimeout):
 		return fmt.Errorf("%w: no byte was acknowledged for %v", errDeadConnection, m.stalledTime)
 	case m.stalledTime >= stallTimeout:
 		return fmt.Errorf("%w: no progress for %v", errDeadConnection, m.stalledTime)
 	}
 	return nil
+}
+
+// getExtraTime grows with the age of an upload on a congested link, since a new attempt starts
+// from the first byte, and the longer an upload lasts, the longer is its worst series of losses.
+func (m *progressMonitor) getExtraTime() time.Duration {
+	if m.upload == nil || m.linkDelay == 0 {
+		return m.linkDelay
+	}
+	return max(m.linkDelay, min(m.totalTime/2, serverStallTimeout))
 }
 
 // getSilenceTimeout grows with the failures of a call, because a full link delays pings as a pause of the server does.

@@ -46,3 +46,13 @@ func TestTransferIsBoundedByItsOwnProgress(t *testing.T) {
 		})
 	}
 }
+
+func TestLongUploadOutlastsRetransmissionsOnACongestedLink(t *testing.T) {
+	monitor, state := progressMonitor{upload: &source{}, linkDelay: time.Second}, dial.SendState{}
+	for elapsed := time.Duration(0); elapsed < 80*time.Second; elapsed += pingInterval {
+		if state.IsRetransmitting = elapsed > time.Minute; !state.IsRetransmitting {
+			state.AcknowledgedBytes++
+		}
+		require.NoError(t, monitor.check(state, func(time.Duration) error { return nil }))
+	}
+}

@@ -10,9 +10,11 @@
 A paused server raises neither, since its kernel acknowledges, and a dead one gives no sample. Hedges use the median over the servers, so one with a bad link is still avoided.
 A photo whose bytes are acknowledged is not hedged for missed pings. An id that waited 20 s in the queue is replaced. `get -` has a separate limit for files above 256 KiB.
 
+**Failed attempt.** With that delay alone, 12 photos of 5 MB at 1 Mbit/s and a queue of 20 ms took over 700 s, where the link needs 504: TCP's backoff outlasted it. An upload's timeouts there now also grow with its age.
+
 **Rejected.** Scaling by the latency of calls or pings: a paused or overloaded server raises those too.
 
 **Tests.** `client/congestion_test.go`, `TestLinkDelayNeedsCongestionAtMostPeers`, `TestTinyFilesDoNotRaiseTheLimitOfStreams`.
 
-**Cost.** On a congested link, a paused server is left up to 15 s later, and a small call to one that answers only pings after 60 s. A photo leaves a dead host 250 ms later.
+**Cost.** On a congested link, a paused server is left up to 15 s later, by a long upload 30 s later, and a small call to one that answers only pings after 60 s. A photo leaves a dead host 250 ms later.
 `get -` makes one more call for each file; its speed was not measured. Outside Linux there is no estimate.
