@@ -42,6 +42,9 @@ func (o *Overview) assess(probeResults []error) {
 	case o.IsCurrent:
 		storage := o.Storage.ClusterStatus
 		o.Uploads, o.Reads, o.Data = assessUploads(storage, probeResults), assessReads(storage), assessData(storage)
+		if o.unconfirmedVolumeCount > 0 && o.Reads.Level != LevelFailing {
+			o.Reads = newVerdict(LevelFailing, "refused in the volumes that two replicas must first confirm: %d; see docs/recovery.md#confirmation-of-a-volume", o.unconfirmedVolumeCount)
+		}
 	case isReady:
 		unknown := newVerdict(LevelUnknown, "unknown: %s has just caught up, and waits for the volume servers' heartbeats", o.Address)
 		o.Uploads, o.Reads, o.Data = unknown, unknown, unknown

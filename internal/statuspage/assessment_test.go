@@ -109,3 +109,10 @@ func TestUnconfirmedHistoryFailsReadsAndIsNamed(t *testing.T) {
 		require.Contains(t, strings.Join(overview.Problems, "\n"), "Unconfirmed history")
 	}
 }
+
+func TestUnconfirmedVolumesFailReads(t *testing.T) {
+	overview := newHealthyOverview()
+	overview.unconfirmedVolumeCount = 1
+	overview.assess([]error{nil})
+	require.Equal(t, LevelFailing, overview.Reads.Level)
+}
