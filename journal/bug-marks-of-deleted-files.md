@@ -10,6 +10,8 @@ that it had ever stored, on disk and in memory. The run had deleted 1.6 million.
 **Fix.** Every 30 s a disk drops the marks that had a tombstone 30 s before. To drop a mark with its tombstone was rejected: a read that began before the delete could then serve
 a copy that the mark contradicts. A tombstone that a recovery has voided meanwhile keeps its mark.
 
+One disk also had about 20 MB more than the others, for a reason that was not found. After the fix, the seed passed 15 minutes at 4,000 uploads/s, with the check of space.
+
 **Tests.** `TestCatalogDropsTheMarksOfDeletedFiles` in `test/fencing`, and `TestOnlyMarksOfDeletedFilesAreDropped` in `internal/catalog`.
 
 **Cost.** One pass over the marks of the volumes with tombstones every 30 s, which was not measured. The format is unchanged.
