@@ -40,7 +40,6 @@ type Conn struct {
 	// These change only during the TLS handshake, which one goroutine runs.
 	phase            handshakePhase
 	isPeer           bool
-	firstReadTime    time.Time
 	computationStart time.Time
 	finishHandshake  func(hasReplied bool)
 }
@@ -165,8 +164,8 @@ func (c *Conn) advanceHandshake(data []byte) bool {
 func (c *Conn) admitFirstData(data []byte) bool {
 	isDisconnected, dataAge := inspectSocket(c.TCPConn)
 	c.controller.acceptDelay.Store(int64(dataAge))
-	c.controller.syns.recordAccept(dataAge)
-	c.firstReadTime, c.isPeer = time.Now(), bytes.Contains(data, []byte(rpc.ALPNProtocol)) // The Upgrade header has that name too.
+	c.controller.accepts.recordAccept(dataAge)
+	c.isPeer = bytes.Contains(data, []byte(rpc.ALPNProtocol)) // The Upgrade header has that name too.
 	// After a stall, a node accepts thousands of connections that their clients have closed. Over plain
 	// TCP, a client may also close its side right after the request, and still expect the response.
 	if isDisconnected && (c.isTLS || dataAge >= requestTimeout) {
@@ -206,12 +205,10 @@ func (c *Conn) isDisconnected() bool {
 	return isDisconnected
 }
 
-// checkAbandonment is called before the client has its answer. It tells the synLimiter if the client has left because of a delay.
+// checkAbandonment is called before the client has its answer. It counts a client that has left a saturated node.
 func (c *Conn) checkAbandonment() {
-	isLate := c.controller.syns.isSaturated.Load() || c.phase != phaseEstablished && time.Since(c.firstReadTime) >= minAbandonedHandshakeAge
-	if isLate && !c.isPeer && c.isDisconnected() {
-		address, _ := c.RemoteAddr().(*net.TCPAddr)
-		c.controller.syns.recordAbandonment(address.AddrPort().Addr())
+	if accepts := c.controller.accepts; accepts.isSaturated.Load() && !c.isPeer && c.isDisconnected() {
+		accepts.abandonedCount.Add(1)
 	}
 }
 

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +26,7 @@ func (c *Conn) GetAcknowledgedBytes() uint64 {
 }
 
 // getTCPInfo returns a nil info if the kernel does not provide it.
-func getTCPInfo(conn *net.TCPConn) (info *unix.TCPInfo, isClosed bool) {
+func getTCPInfo(conn syscall.Conn) (info *unix.TCPInfo, isClosed bool) {
 	socket, err := conn.SyscallConn()
 	if err != nil {
 		return nil, false

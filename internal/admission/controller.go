@@ -10,7 +10,7 @@
 // assigns by it (assigns.go). Package bufferpool bounds the memory of content.
 //
 // Excess work first waits (queue.go), and is refused with rpc.Overloaded only if the overload lasts.
-// Clients that time out instead, and reconnect, are slowed in the kernel (syn_limiter.go).
+// If clients time out instead, and reconnect, the rate of accepts is limited (accepts.go).
 // journal/admission.md has the measurements.
 package admission
 
@@ -53,7 +53,7 @@ type Controller struct {
 	errTooManyConnections error
 	refusedConnections    prometheus.Counter
 
-	syns       *synLimiter
+	accepts    *acceptLimiter
 	requests   *requestLimiter
 	handshakes *handshakeLimiter
 	uploads    atomic.Pointer[UploadLimiter]     // Only a volume server has one.
@@ -71,7 +71,7 @@ func NewController(config Config) *Controller {
 		refusedConnections: factory.NewCounter(prometheus.CounterOpts{
 			Name: "smalti_connections_refused_total", Help: "Connections closed because of --max-connections.",
 		}),
-		syns: newSYNLimiter(config), requests: newRequestLimiter(config), handshakes: newHandshakeLimiter(config),
+		accepts: newAcceptLimiter(config), requests: newRequestLimiter(config), handshakes: newHandshakeLimiter(config),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "smalti_connections", Help: "Open incoming connections."},
 		func() float64 { return float64(c.connectionCount.Load() + c.drainingCount.Load()) })
@@ -84,9 +84,6 @@ func (c *Controller) Accept(socket *net.TCPConn, isTLS bool) *Conn {
 	conn := &Conn{TCPConn: socket, controller: c, isTLS: isTLS}
 	if uploads := c.uploads.Load(); uploads != nil {
 		uploads.advanceWindow()
-	}
-	if c.syns.isRunning.Load() {
-		_ = setSYNFilter(socket, nil, 1) // The inherited filter only holds kernel memory.
 	}
 	count := c.connectionCount.Add(1)
 	conn.counter.Store(&c.connectionCount)

@@ -1,53 +1,72 @@
 package httpserver
 
 import (
-	"context"
-	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
-	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
-// timingOutConn fails its first read after a delay, as the connection of a client with a short timeout does.
-type timingOutConn struct{ net.Conn }
-
-func (timingOutConn) Read([]byte) (int, error) {
-	time.Sleep(300 * time.Millisecond)
-	return 0, context.Canceled
+func getBacklog(t *testing.T, listener *net.TCPListener) uint32 {
+	socket, err := listener.SyscallConn()
+	require.NoError(t, err)
+	var info *unix.TCPInfo
+	require.NoError(t, socket.Control(func(descriptor uintptr) {
+		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	}))
+	require.NoError(t, err)
+	return info.Sacked
 }
 
-func TestClientThatAbandonsHandshakesIsNoLongerAccepted(t *testing.T) {
-	certificateSource := httptest.NewTLSServer(nil)
-	defer certificateSource.Close()
-	config := newTestConfig(func(http.ResponseWriter, *http.Request) {})
-	config.TLS = certificateSource.TLS
-	_, address := startServer(t, config)
+func TestSaturatedServerShortensItsBacklogWhileClientsAbandonConnections(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	server := New(newTestConfig(func(http.ResponseWriter, *http.Request) {}))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	initialBacklog := getBacklog(t, listener)
 
-	var attempts sync.WaitGroup
-	defer attempts.Wait()
-	var droppedCount atomic.Int32
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}, Timeout: 500 * time.Millisecond}
-	for deadline := time.Now().Add(3 * testTimeout); droppedCount.Load() < 100; time.Sleep(20 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "only %d connection attempts were dropped", droppedCount.Load())
-		for range 10 {
-			attempts.Go(func() {
-				if conn, err := dialer.Dial("tcp", address); err == nil {
-					_ = tls.Client(timingOutConn{conn}, &tls.Config{ServerName: "example.com"}).Handshake() // It fails as intended.
-					_ = conn.Close()
-				} else if os.IsTimeout(err) {
-					droppedCount.Add(1)
+	var load sync.WaitGroup
+	var isStopped atomic.Bool
+	stopLoad := func() {
+		isStopped.Store(true)
+		load.Wait()
+	}
+	defer stopLoad()
+	for range 40 { // A node is busy with over 32 runnable goroutines for each thread.
+		load.Go(func() {
+			for !isStopped.Load() {
+				for startTime := time.Now(); time.Since(startTime) < 3*time.Millisecond; {
+					continue
 				}
-			})
+				runtime.Gosched()
+			}
+		})
+	}
+	for range 100 {
+		load.Go(func() {
+			for ; !isStopped.Load(); time.Sleep(time.Millisecond) {
+				if conn, err := net.DialTimeout("tcp", listener.Addr().String(), time.Second); err == nil {
+					_, _ = io.WriteString(conn, "GET / HTTP/1.1\r\nHost: a\r\n\r\n") // The server may have reset it.
+					_ = conn.Close()
+				}
+			}
+		})
+	}
+	waitForBacklog := func(isShortened bool) {
+		for deadline := time.Now().Add(time.Minute); getBacklog(t, listener) < initialBacklog != isShortened; time.Sleep(10 * time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "the backlog is %d, and was %d at the start", getBacklog(t, listener), initialBacklog)
 		}
 	}
-	response, err := certificateSource.Client().Get("https://" + address)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
+	waitForBacklog(true)
+	stopLoad()
+	waitForBacklog(false)
 }

@@ -85,17 +85,13 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.listener = listener
 	s.mutex.Unlock()
 	go s.watchConnections()
-	if socket, isTCP := listener.(*net.TCPListener); isTCP {
-		s.config.Admission.WatchListener(socket, func(err error) {
-			if !s.isClosing.Load() {
-				s.acceptWarnings.Do(func() { s.config.Logger.Warn("setting the listener's SYN filter failed", "error", err) })
-			}
-		})
-	}
 	var spare spareDescriptor
 	spare.acquire()
 	defer spare.releaseAll()
 	for !s.isClosing.Load() {
+		if tcpListener, isTCP := listener.(*net.TCPListener); isTCP {
+			s.config.Admission.WaitToAccept(tcpListener)
+		}
 		socket, err := listener.Accept()
 		switch {
 		case err == nil && !spare.acquire():
