@@ -12,17 +12,22 @@ import (
 // Unlike removeVacuumedFiles it needs no clock, and no order between the revisions of different replicas, which a replacement breaks.
 func (p *pass) removeFilesWithoutReplica(r replica) {
 	h, name := &p.history, p.getReplicaName(r)
-	record, previous, absences := h.Replicas[name], h.Absences[name], map[uint64]bool{}
-	if previous == nil {
-		previous = h.StaleAbsences[name]
-	}
+	record, previous, absences := h.Replicas[name], map[uint64]bool{}, map[uint64]bool{}
+	maps.Copy(previous, h.StaleAbsences[name])
+	maps.Copy(previous, h.Absences[name])
 	delete(h.StaleAbsences, name)
 	hasNewVacuum := record.Verified.Length > 0 && r.Revision > record.Revision
 	inferred := stamp{Revision: r.Revision, Time: r.ModifiedAt.UnixNano(), IsInferred: true}
 	replicaCount, isRewritten := p.countReplicas(), !r.HasIndexPrefix(record.Verified)
 	h.Absences[name] = absences
 	for held := range p.session.Entries() {
-		if _, isListed := r.FindEntry(held.Key); isListed || held.State != importclient.Live {
+		if held.State != importclient.Live {
+			continue
+		}
+		if entry, isListed := r.FindEntry(held.Key); isListed {
+			if entry.IsDeleted() {
+				h.addStaleAbsence(name, held.Key, false)
+			}
 			continue
 		}
 		absences[held.Key] = hasNewVacuum || previous[held.Key] || r.Revision > decodeStamp(held.Stamp).Revision
@@ -47,6 +52,30 @@ func (p *pass) removeFilesWithoutReplica(r replica) {
 	}
 	maps.DeleteFunc(h.LostKeys, func(key uint64, _ uint16) bool {
 		return !p.findHeldVersion(key).isLive || len(h.StaleAbsences) == 0 && !h.isVacuumedEverywhere(key, 1)
+	})
+}
+
+func (h *history) addStaleAbsence(replicaName string, key uint64, hasLaterVacuum bool) {
+	if h.StaleAbsences[replicaName] == nil {
+		h.StaleAbsences[replicaName] = map[uint64]bool{}
+	}
+	h.StaleAbsences[replicaName][key] = hasLaterVacuum
+}
+
+// recordNewKey notes that the earlier passes over the other replicas did not find a file that one replica adds to the map.
+func (h *history) recordNewKey(replicaName string, key uint64) {
+	for name, record := range h.Replicas {
+		if name != replicaName && key <= record.HighestKey {
+			h.addStaleAbsence(name, key, false)
+		}
+	}
+}
+
+// pruneStaleAbsences removes the keys that are not live.
+func (p *pass) pruneStaleAbsences() {
+	maps.DeleteFunc(p.history.StaleAbsences, func(_ string, keys map[uint64]bool) bool {
+		maps.DeleteFunc(keys, func(key uint64, _ bool) bool { return !p.findHeldVersion(key).isLive })
+		return len(keys) == 0
 	})
 }
 

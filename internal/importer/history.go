@@ -29,7 +29,8 @@ type history struct {
 	// Absences has, for each replica, the live keys of the map that it lacked in its last pass.
 	// The value is true if the replica is known to have had a vacuum since the key was imported.
 	Absences map[string]map[uint64]bool `json:"absences,omitempty"`
-	// StaleAbsences has the Absences from before a server left the masters' list. They count only after another pass over their replica.
+	// StaleAbsences has further keys that a replica lacked in its last pass: those that it had deleted or that were imported later,
+	// and its Absences from before a server left the masters' list. They count only after another pass over that replica.
 	StaleAbsences map[string]map[uint64]bool `json:"staleAbsences,omitempty"`
 	// LostKeys has the keys of Absences that a replica first lacked after a vacuum, with their stamp's revision at that time.
 	LostKeys map[uint64]uint16 `json:"lostKeys,omitempty"`

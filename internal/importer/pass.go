@@ -26,7 +26,7 @@ type pass struct {
 	// copyCount is how many replicas the volume has, or should have if that is more.
 	copyCount int
 
-	// mutex guards refusals, keyConflicts, history.Votes and job.result.
+	// mutex guards refusals, keyConflicts, job.result, and the votes, rejections and stale absences of history.
 	mutex sync.Mutex
 	// refusals has the latest version of each key that could not be imported. Another replica may still supply it.
 	refusals     map[uint64]refusal
@@ -130,6 +130,7 @@ func (p *pass) run(ctx context.Context, replicas []replica, failures []error) (o
 		p.history.recordRevision(p.getReplicaName(r), r)
 		p.history.recordVacuum(r.Replica, p.listUnreadKeys())
 	}
+	p.pruneStaleAbsences()
 	p.refuseAmbiguousAbsences(replicas)
 	warnings := append(p.resolveRefusals(), p.resolveKeyConflicts()...)
 	result := p.chooseOutcome(replicas)

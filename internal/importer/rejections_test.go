@@ -208,3 +208,22 @@ func TestEarlierTombstoneOfARebuiltIndexDeletesNoFile(t *testing.T) {
 	v.runPass(0)
 	v.requireFilesOfReplica(1)
 }
+
+func TestFailedUploadBelowTheHighestKeyCausesNoRefusal(t *testing.T) {
+	for _, passIndexes := range [][]int{{1}, {0, 1}, {1, 0}} {
+		v := createVolume(t, 1, func(_ int, replica *oldvolume.Volume) {
+			putFile(replica, 1, "deleted")
+			putFile(replica, 3, "kept")
+			replica.Delete(1)
+		})
+		putFile(v.replicas[0], 1, "failed upload")
+		putFile(v.replicas[0], 2, "failed upload")
+		for _, index := range passIndexes {
+			v.runPass(index)
+		}
+		for index, replica := range v.replicas[:2] {
+			replica.Vacuum()
+			require.Zero(t, v.runPass(index).RefusedCount, "passes %v", passIndexes)
+		}
+	}
+}

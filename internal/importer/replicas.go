@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -36,7 +35,11 @@ func (p *pass) identifyReplicas(ctx context.Context, replicas []replica) error {
 				for _, votes := range h.Votes {
 					clear(votes) // The key stays disputed.
 				}
-				maps.Copy(h.StaleAbsences, h.Absences)
+				for name, keys := range h.Absences {
+					for key, hasLaterVacuum := range keys {
+						h.addStaleAbsence(name, key, hasLaterVacuum)
+					}
+				}
 				clear(h.Absences)
 				for _, rejections := range h.Rejections {
 					for key := range rejections {
