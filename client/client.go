@@ -159,6 +159,7 @@ func New(config Config) (*Client, error) {
 	c.metadata = rpc.NewGroup(c.pool, config.Addresses)
 	c.assigns.initialize(c)
 	c.putWindow.hasFixedTimeout, c.photoWindow.hasFixedTimeout = hasQueueTimeout, hasQueueTimeout
+	c.putWindow.link, c.photoWindow.link = c.pool.GetLink(), c.pool.GetLink()
 	c.abandoned.closing = make(chan struct{})
 	c.putLimiter.competitor, c.getLimiter.competitor = &c.getLimiter, &c.putLimiter
 	c.putHedger.MinDelay, c.putHedger.BudgetLatency = minPutHedgeDelay, 2*minPutHedgeDelay

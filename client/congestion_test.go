@@ -146,3 +146,13 @@ func TestUploadReplacesAnIDThatAgedInTheQueue(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEqual(t, queued.id.String(), info.ID)
 }
+
+func TestFastConnectionDoesNotGrowTheWindowOfACongestedLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window := sendWindow{link: newCongestedClient(t).pool.GetLink()}
+		require.NoError(t, window.acquire(t.Context(), &windowWaiter{size: 100_000, admitted: make(chan struct{})}, time.Second))
+		time.Sleep(time.Second)
+		require.NoError(t, window.run(t.Context(), 100_000, time.Second, func() error { return nil }))
+		require.Zero(t, window.extraBytes)
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/dial"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/timeouts"
 )
@@ -29,6 +30,7 @@ const burstTimeoutFactor = 5
 type sendWindow struct {
 	// hasFixedTimeout makes a waiter time out although other uploads succeed, except in a burst.
 	hasFixedTimeout bool
+	link            *dial.Link
 
 	mutex sync.Mutex
 	// extraBytes is the size of the window beyond minWindowBytes.
@@ -62,6 +64,9 @@ func (w *sendWindow) run(ctx context.Context, size int64, timeout time.Duration,
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch now := time.Now(); {
+	case err == nil && now.Sub(startTime) < timeouts.Promised && w.hasUploadSince(now.Add(-targetLatency)) && w.link.GetSharedDelay() > 0:
+		// Connections share a full link unequally, so a larger window would only queue at the slowest.
+		w.lastSuccess, w.extraBytes = now, min(w.extraBytes, max(w.runningBytes-minWindowBytes, 0))
 	case err == nil && now.Sub(startTime) < timeouts.Promised:
 		w.lastSuccess, w.lastPromptSuccess = now, now
 		w.extraBytes += size

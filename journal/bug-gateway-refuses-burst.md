@@ -8,7 +8,8 @@
 
 **Fix.** A new queue may last five timeouts while uploads succeed and it shrinks. A queue that lasts longer is an overload, and has the plain timeout until 2 s after its last refusal.
 
-**Failed attempt.** Without the need to shrink, 102 callers with a timeout of 5 s left at the start of an overload, and their files became orphans.
+**Failed attempt.** With this and fewer hedges on a full link, 86 to 225 of 3,000 callers timed out at twice the link's rate, against 0 to 24 before.
+On a congested link, the window now stops doubling while any upload is older than 500 ms. Three runs then had 0, 6 and 49 timeouts, and confirmed 1,264 to 1,493 uploads, against 1,187 to 1,270 before.
 
 **Test.** `TestFixedTimeoutAdmitsAShortBurst`.
 
