@@ -9,6 +9,9 @@
 **Fix.** Such a call checks its node every 100 ms, and pings it once if it has answered no call for that long. A ping does not wait for the handlers. If it is unanswered for 100 ms, or twice
 the last round trip, the calls at that node are hedged and later ones avoid it.
 
+With 9,000 uploads in a closed loop and three volume servers on one core, the longest call that began during a pause took 0.8 and 1.0 s in two runs, against 1.4 and 3.0 before.
+Calls that began in the second before the pause took up to 1.5 s in both versions, and those during the server's catch-up up to 2.1 s, against 1.5 before.
+
 **What remains.** A call that has waited over about 300 ms when its server pauses needs another 500 ms at the next. Only a lower target latency would leave room for both, and a target of 300 ms
 made the fault check's longest commit worse, 1.8 s against 1.2. The wait in the client's own queue comes on top.
 

@@ -1,26 +1,28 @@
 # Callers that reconnect stopped all uploads, also after the overload
 
-**Found by** a model's run with 600 volume servers on one machine, which saved 16 of 40,000 uploads a second.
+**Found by** a model's run with 600 volume servers on one machine, which saved 16 of 40,000 uploads a second. It is partly fixed.
 
-**Symptom.** Five metadata nodes on one core, six volume servers on another, data in memory, and 40 callers on ten further cores. The callers hedge after 200 ms, retry at once for 2 s, and have no bound.
-Single runs, in uploads a second:
+**Symptom.** Five metadata nodes on one core, six volume servers on another, data in memory, and 40 callers on ten further cores. The callers hedge after 200 ms, retry for 2 s, and have no bound.
+Uploads a second, in one run before and two after. Other work shared the cores in the later runs.
 
 | | Offered | Saved before | Saved now |
 |---|---|---|---|
-| HTTP | 10,000 for 12 s | 0 from the second second | 305 to 2,963, rising |
-| ... then | 2,000 | 0, until the load ended 5 s later | 1,332, and all but 2 in the fourth second |
-| HTTPS | 6,000 for 10 s | 0 from the third second | 319 to 3,494 |
-| ... then | 1,500 | 0 | 1,098, and all but 1 in the third second |
+| HTTP | 10,000 for 12 s | 0 from the second second | 63 to 4,114; 58 to 3,196 |
+| ... then | 2,000 for 5 s | 0 to 3, until the load ended | All from the second second; from the fifth |
+| HTTPS | 6,000 for 10 s | 0 from the third second | 25 to 1,120; 26 to 959 |
+| ... then | 1,500 for 5 s | 0 | 635 rising to 1,487; 411 rising to 1,500 |
 
-**Cause.** A timeout closes a connection, and each upload then dials seven times. Accepting and closing those took all the CPU of the metadata nodes, ahead of every limit. The accept backlog is a FIFO
+**Cause.** A timeout closes a connection, and each upload then dials seven times. Accepting and closing those took all the CPU of the metadata nodes, ahead of every limit. The listen backlog is a FIFO
 queue, so the client of each accepted connection had left, and commits failed too.
 
-**Fix.** A socket filter on the listener drops a share of the SYNs of addresses that abandon connections (`internal/admission/syn_limiter.go`). The node then serves the open connections.
+**Fix.** A saturated node whose clients abandon connections limits its accepts and shortens its backlog (`internal/admission/accepts.go`). The kernel drops the other SYNs.
 
-**Failed attempts.** An accept backlog of 32 saved about 100 of 2,000 a second after the overload. A share that rose by 25 or 50% in each 100 ms recovered too, but kept less over HTTPS than 15%.
+**Failed attempts.** A backlog of 32 alone saved about 100 of 2,000 a second after the overload. A socket filter that dropped only the SYNs of the offending addresses spared the peers, and recovered in 3 s
+over HTTPS too. But this kernel refuses it without `CAP_NET_ADMIN`, and we had measured as root.
 
-**What remains.** An overload keeps far less than the capacity, which varied from 5,000 to 8,000 over HTTP. With the callers on four cores, their own dials saturated them, and only 0 to 108 a second were saved until the load fell.
+**What remains.** After HTTPS overloads of 8 and 28 s on busy cores, only a quarter to two thirds of 1,500 a second were saved 7 to 9 s later, and the longer one had seconds with none. We did not establish why.
+Where 100 servers and the callers shared six cores, even the filter gained nothing: the callers had no CPU for their own connections.
 
-**Tests.** `TestClientThatAbandonsHandshakesIsNoLongerAccepted` in `internal/httpserver`, and `syn_*_test.go` in `internal/admission`.
+**Tests.** `TestSaturatedServerShortensItsBacklogWhileClientsAbandonConnections` in `internal/httpserver`, and `accepts_test.go` in `internal/admission`.
 
-**Cost.** Up to 4 s after an overload, any program at such an address may wait for a retransmitted SYN, also a node or a gateway. Only Linux has the filter.
+**Cost.** During a limit, which lasts up to 19 s and can start again, new connections of peers and health checks are dropped too. Only Linux has it.
