@@ -16,7 +16,7 @@ import (
 func TestHandshakeOfAGrowingPoolIsServedOrRefusedWithinOneSecond(t *testing.T) {
 	var longestWait time.Duration
 	synctest.Test(t, func(t *testing.T) {
-		o := runOpenLoop(2400, 2*time.Second, newBusyController().newHandshake(testClient{hello: "pool"})) // The budget is 2,000 a second.
+		o := runOpenLoop(3000, 2*time.Second, newBusyController().newHandshake(testClient{hello: "pool"})) // The budget is 2,000 a second.
 		require.NotEmpty(t, o.admitted)
 		longestWait = slices.Max(append(o.admitted, o.refused...))
 	})
