@@ -38,7 +38,7 @@ func (p *pass) removeFilesWithoutReplica(r replica) {
 		case isRewritten && !h.IsVerified:
 			h.FinalReplicas = nil // Their last passes may precede the import of the key.
 		}
-		if h.isVacuumedEverywhere(held.Key, replicaCount) {
+		if h.isVacuumedEverywhere(held.Key, replicaCount) || p.getDeleteQuorum() == 1 && h.hasLostKey(name, held.Key, decodeStamp(held.Stamp)) {
 			p.session.Delete(held.Key, inferred.encode())
 			p.job.result.DeletedCount++
 			delete(h.Votes, held.Key)

@@ -110,5 +110,6 @@ func FuzzMerge(f *testing.F) {
 	for seed := range uint64(300) {
 		f.Add(seed)
 	}
+	f.Add(uint64(436)) // A replica with a lower revision than the stamp's has vacuumed a delete.
 	f.Fuzz(checkMerge)
 }
