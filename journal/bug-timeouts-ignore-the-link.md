@@ -14,6 +14,9 @@ A photo whose bytes are acknowledged is not hedged for missed pings. An id that 
 
 **Rejected.** Scaling by the latency of calls or pings: a paused or overloaded server raises those too.
 
+**Result.** The last 18 runs, from 1 to 100 Mbit/s with queues of 20 ms to 2 s, transferred every file, and put 1.05 to 1.31 times their size on the link.
+The exception was 1.63, for 5 MB of files of 200 kB at 1 Mbit/s. The 12 photos took 516 s.
+
 **Tests.** `client/congestion_test.go`, `TestLinkDelayNeedsCongestionAtMostPeers`, `TestTinyFilesDoNotRaiseTheLimitOfStreams`.
 
 **Cost.** On a congested link, a paused server is left up to 15 s later, by a long upload 30 s later, and a small call to one that answers only pings after 60 s. A photo leaves a dead host 250 ms later.
