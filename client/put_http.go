@@ -41,7 +41,11 @@ func (c *Client) putOverHTTP(ctx context.Context, to target, body *source, attri
 	if timestamp := attributes.getUnixTimestamp(); timestamp != 0 {
 		path += "?ts=" + strconv.FormatInt(timestamp, 10)
 	}
-	request.requestLine = "PUT " + path + " HTTP/1.1\r\n"
+	method := http.MethodPut
+	if body.rawFormType != "" || body.form != nil {
+		method = http.MethodPost // Release 0.1.0 stores the body of a PUT unparsed.
+	}
+	request.requestLine = method + " " + path + " HTTP/1.1\r\n"
 	request.header = encodePutHeader(to.token, body, attributes)
 	if body.isHedgeable() {
 		return c.photoHedger.send(ctx, to.replicas, request)
