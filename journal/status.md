@@ -16,7 +16,7 @@ takes five minutes for 300,000 volumes, so they were up to ten minutes old.
 | Really upload, read and delete a file | The strongest evidence. Rejected: an open page would write 86,000 files a day with a monitor token, each of which is garbage that triggers compactions of nearly empty volumes |
 | A dry run: a coordinator asks the other replicas over the replication connections, and runs a read barrier | Chosen, for four random writable volumes. The disk probes supply the evidence of real writes |
 
-None of the rejected options was built. The dry run does not cover the memory limit.
+None of the rejected options was built.
 
 A drain on a cluster of three servers stopped all uploads once the writable volumes were full. Reporting that was not enough: such
 a drain is now refused. A drain that merely has no target yet is still accepted, and shown as stuck.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -18,6 +19,9 @@ func (s *Server) registerProbe(server *rpc.Server, peers *rpc.Pool) {
 			if err := s.auth.VerifyUploadToken(request.UploadToken, request.Volume, 0); err != nil {
 				return nil, fmt.Errorf("a new upload token is refused: %w", err)
 			}
+		}
+		if err := s.uploadBuffers.Reserve(0, bufferpool.ShareRequest); err != nil {
+			return nil, err
 		}
 		return uploadProber{s.manager, peers}.probeUpload(ctx, request)
 	})
