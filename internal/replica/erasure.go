@@ -146,7 +146,7 @@ func (m *Manager) checkOtherCopies(volume *protocol.Volume, live storage.Bitmap)
 // compareRetired keeps the copies of live files that have other content, if the replica took uploads and was never verified.
 // It also compares the target of a move, which may have been rolled back while it was silent, and have the last copy of a file by now.
 func (m *Manager) compareRetired(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, live storage.Bitmap) error {
-	if id := store.ID(); id.Replica <= originalCount && d.catalog.IsVerified(id.Volume, id.Replica) || m.config.Version.Get() < version.Cluster2 {
+	if id := store.ID(); id.Replica <= originalCount && (d.catalog.IsVerified(id.Volume, id.Replica) || m.config.Version.Get() < version.Cluster2) {
 		return nil
 	}
 	for keys := range slices.Chunk(slices.Collect(live.Keys()), comparisonPageLength) {
