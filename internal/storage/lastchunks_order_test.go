@@ -1,0 +1,40 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
+	"github.com/mosaic-lens/smalti/test/knownbug"
+)
+
+func TestLateCommitsDoNotHideATruncatedChunkFile(t *testing.T) {
+	const garbageKey, truncatedKey, fileSize = lastFileCount, lastFileCount + 1, 1<<20 + 5000
+	memory := vfs.NewMemory(1)
+	r := openReplica(t, memory)
+	mustStore(t, r, garbageKey, fileSize)
+	r.StartDelete([]uint32{garbageKey})
+	content, writers := makeContent(0, fileSize), make([]*Writer, lastFileCount)
+	for index := range writers {
+		writers[index] = r.NewWriter()
+		_, err := writers[index].Write(content)
+		require.NoError(t, err)
+		writers[index].Flush()
+	}
+	mustStore(t, r, truncatedKey, fileSize)
+	for index, writer := range writers {
+		_, err := writer.Commit(Upload{Key: uint32(index), Digest: makeDigest(content)})
+		require.NoError(t, err)
+		require.NoError(t, writer.Close())
+	}
+	require.NoError(t, r.disk.Close())
+	editFile(t, memory, testChunksPath, func(stored []byte) []byte { return stored[:len(stored)-2*vfs.PageSize] })
+	r = openReplica(t, memory)
+	keys, err := r.ListKeysAtRisk()
+	require.NoError(t, err)
+	requireReadError(t, r, truncatedKey, ErrCorrupt)
+	knownbug.ExpectFailure(t, "The status can miss a truncated `.chunks` file", func(t require.TestingT) {
+		require.True(t, keys.Contains(truncatedKey))
+	})
+}

@@ -1,0 +1,64 @@
+package fencing
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/test/knownbug"
+)
+
+func (c *cluster) sealImmediately(id string) {
+	_, err := protocol.SealVolume.Call(c.t.Context(), c.admin, &protocol.SealVolumeRequest{Volume: c.parseVolume(id), Immediate: true})
+	require.NoError(c.t, err)
+}
+
+// findDataFile returns the name of the only .data file that contains text.
+func (c *cluster) findDataFile(device disk, text string) string {
+	names := slices.DeleteFunc(listFilesWith(device, text), func(name string) bool { return !strings.HasSuffix(name, ".data") })
+	require.Len(c.t, names, 1)
+	return names[0]
+}
+
+func TestUploadThatAnEarlierReleaseReplacedIsNotServedAfterARecovery(t *testing.T) {
+	for name, isFinalized := range map[string]bool{"cluster version 2": false, "cluster version 3": true} {
+		t.Run(name, func(t *testing.T) {
+			simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
+				c.saveFiles(1)
+				id := c.assign()
+				c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+				c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "wrong")
+				backup := servers[0].copyDisks()[0]
+				c.expect(http.StatusCreated, http.MethodPut, servers[1], id, "saved")
+				c.network.restoreLinks()
+				time.Sleep(repairTime)
+				c.sealImmediately(id)
+				time.Sleep(repairTime)
+				if isFinalized {
+					c.finalizeUpgrade()
+				}
+				c.recoverAfterPowerLoss()
+				time.Sleep(repairTime)
+				c.expectEverywhere(http.StatusOK, id, "saved")
+
+				// An earlier release only appends a replacement, so the backup equals its data file after a truncation.
+				running, disks := c.powerOffAll()
+				c.overwriteFiles(disks[0][0], backup, c.findDataFile(backup, "wrong"))
+				c.restartAll(running, disks)
+				time.Sleep(repairTime)
+				content := c.expect(http.StatusOK, http.MethodGet, servers[0], id, "")
+				check := func(t require.TestingT) { require.Equal(t, "saved", content) }
+				if isFinalized {
+					check(c.t)
+				} else {
+					knownbug.ExpectFailure(c.t, "Damage can bring back a failed upload that an earlier release replaced", check)
+				}
+			})
+		})
+	}
+}

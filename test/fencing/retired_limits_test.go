@@ -1,0 +1,108 @@
+package fencing
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/metaserver"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/vfs"
+	"github.com/mosaic-lens/smalti/test/knownbug"
+)
+
+func TestRebuiltEmptyVolumeIsDroppedOnceItsRetiredReplicaIsErased(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.saveFiles(1)[0]
+		disks := c.powerOff(servers[0])
+		c.sealImmediately(id)
+		c.moveReplica(id, servers[0], c.startReady(c.newAddress(), newDisk()))
+		c.startReady(servers[0].address, disks...)
+		time.Sleep(repairTime)
+		c.recoverAfterPowerLoss()
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[1], id, "")
+		isDropped := c.isDroppedWithin(time.Minute, servers[1], id)
+		knownbug.ExpectFailure(c.t, "An empty volume can stay after a rebuild of the metadata", func(t require.TestingT) {
+			require.True(t, isDropped)
+		})
+	})
+}
+
+// flipByte inverts the byte of a .data file that is at offset from the start of text.
+func (c *cluster) flipByte(device disk, text string, offset int) {
+	path := "/data/" + c.findDataFile(device, text)
+	stored, err := vfs.ReadFile(device, path)
+	require.NoError(c.t, err)
+	file, err := device.OpenFile(path, 0)
+	require.NoError(c.t, err)
+	offset += bytes.Index(stored, []byte(text))
+	_, err = file.WriteAt([]byte{^stored[offset]}, int64(offset))
+	require.NoError(c.t, errors.Join(err, file.Close()))
+}
+
+func TestRetiredTargetSuppliesAFileThatNoReplicaIdentifies(t *testing.T) {
+	for name, test := range map[string]struct {
+		bootstrap     func(metaserver.Config) error
+		corruptOffset int
+		isKnownBug    bool
+	}{
+		"corrupt content":         {metaserver.Bootstrap, 0, false},
+		"corrupt record headers":  {metaserver.Bootstrap, -20, true},
+		"volume of release 0.1.0": {func(config metaserver.Config) error { return bootstrapLog(config, nil) }, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateBootstrap(t, 1, threeServers, test.bootstrap, func(c *cluster, servers []*server) {
+				const marker = "start of the content"
+				id, content := c.assign(), marker+strings.Repeat("content ", 40000)
+				c.expect(http.StatusCreated, http.MethodPut, servers[0], id, content)
+				target := c.startReady(c.newAddress(), newDisk())
+				time.Sleep(time.Second) // The target sends a heartbeat.
+				_, err := protocol.MoveReplica.Call(c.t.Context(), c.admin, &protocol.MoveReplicaRequest{Volume: c.parseVolume(id), Source: servers[0].address, Target: target.address})
+				require.NoError(c.t, err)
+				time.Sleep(repairTime)
+				require.Equal(c.t, len(servers)+1, c.countCopies(marker))
+				disks := c.powerOff(target)
+				_, err = protocol.DrainServer.Call(c.t.Context(), c.admin, &protocol.DrainServerRequest{Server: target.address})
+				require.NoError(c.t, err)
+				c.waitUntil("the move is rolled back", func() bool { return len(c.getStatus().Moves) == 0 })
+				for _, s := range servers {
+					c.flipByte(s.mounts[0].Load(), marker, test.corruptOffset)
+				}
+				c.expect(http.StatusServiceUnavailable, http.MethodGet, servers[0], id, "")
+				c.startReady(target.address, disks...)
+				isRepaired := pollUntil(90*time.Second, func() bool {
+					time.Sleep(5 * time.Second)
+					_, reply := c.send(http.MethodGet, servers[0].address, id, "")
+					return reply == content
+				})
+				require.NotEmpty(c.t, listFilesWith(disks[0], marker), "the target has erased the intact copy")
+				check := func(t require.TestingT) { require.True(t, isRepaired) }
+				if test.isKnownBug {
+					knownbug.ExpectFailure(c.t, "Some repairs do not finish", check)
+				} else {
+					check(c.t)
+				}
+			})
+		})
+	}
+}
+
+func TestRetiredTargetIsErasedAtClusterVersion1(t *testing.T) {
+	bootstrap := func(config metaserver.Config) error { return bootstrapLog(config, nil) }
+	simulateBootstrap(t, 1, threeServers, bootstrap, func(c *cluster, servers []*server) {
+		const content = "content of the moved file"
+		id := c.assign()
+		c.expect(http.StatusCreated, http.MethodPut, servers[0], id, content)
+		c.sealImmediately(id)
+		target := c.startReady(c.newAddress(), newDisk())
+		c.moveReplica(id, servers[0], target)
+		require.NotEmpty(c.t, listFilesWith(target.mounts[0].Load(), content))
+		c.moveReplica(id, target, servers[0])
+		require.Empty(c.t, listFilesWith(target.mounts[0].Load(), content))
+	})
+}
