@@ -30,10 +30,12 @@ func (p *pass) removeFilesWithoutReplica(r replica) {
 			}
 			continue
 		}
-		absences[held.Key] = hasNewVacuum || previous[held.Key] || r.Revision > decodeStamp(held.Stamp).Revision
+		// The upload of a higher key may have followed the vacuum.
+		isVacuumLater := hasNewVacuum && held.Key <= record.HighestKey
+		absences[held.Key] = isVacuumLater || previous[held.Key] || r.Revision > decodeStamp(held.Stamp).Revision
 		switch _, wasAbsent := previous[held.Key]; {
 		case wasAbsent:
-		case hasNewVacuum && held.Key <= record.HighestKey:
+		case isVacuumLater:
 			h.LostKeys[held.Key] = decodeStamp(held.Stamp).Revision
 		case isRewritten && !h.IsVerified:
 			h.FinalReplicas = nil // Their last passes may precede the import of the key.
@@ -62,11 +64,17 @@ func (h *history) addStaleAbsence(replicaName string, key uint64, hasLaterVacuum
 	h.StaleAbsences[replicaName][key] = hasLaterVacuum
 }
 
-// recordNewKey notes that the earlier passes over the other replicas did not find a file that one replica adds to the map.
-func (h *history) recordNewKey(replicaName string, key uint64) {
-	for name, record := range h.Replicas {
-		if name != replicaName && key <= record.HighestKey {
-			h.addStaleAbsence(name, key, false)
+// recordNewKeys notes that the earlier passes over the other replicas did not find the files that r may add to the map.
+// It precedes their import, so that each checkpoint has it.
+func (p *pass) recordNewKeys(r replica) {
+	for name, record := range p.history.Replicas {
+		if name == p.getReplicaName(r) {
+			continue
+		}
+		for _, entry := range r.Entries() {
+			if entry.Key <= record.HighestKey && !entry.IsDeleted() && !p.findHeldVersion(entry.Key).isLive && p.isChange(r, entry) {
+				p.history.addStaleAbsence(name, entry.Key, false)
+			}
 		}
 	}
 }

@@ -215,9 +215,6 @@ func (p *pass) save(ctx context.Context, f *file, content *io.SectionReader, att
 	p.warnOfChanges(f, attributes, info)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !f.held.isLive {
-		p.history.recordNewKey(f.replicaName, f.Key)
-	}
 	p.job.result.SavedCount++
 	p.job.result.SavedBytes += content.Size()
 	return nil

@@ -120,6 +120,7 @@ func (p *pass) run(ctx context.Context, replicas []replica, failures []error) (o
 		p.removeVacuumedFiles(r)
 		p.removeFilesWithoutReplica(r)
 		p.updateOnlySource(r)
+		p.recordNewKeys(r)
 		p.session.SetProgress(p.history.encode())
 		if err := p.copyReplica(ctx, r); err != nil {
 			checkpointCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkpointTimeout)

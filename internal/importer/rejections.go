@@ -18,7 +18,7 @@ type rejection struct {
 	HeldTime int64 `json:"heldTime"`
 }
 
-// reviewRejectedVersion is called after f was compared with the map. If f was rejected, it is applied once all replicas have it.
+// reviewRejectedVersion is called after f was compared with the map. If f was rejected, it is applied or refused once all replicas have it.
 func (p *pass) reviewRejectedVersion(ctx context.Context, f *file, entry seaweedfs.Entry) error {
 	held := f.held
 	mayBeLater := f.version.Revision > held.Revision || held.Time != 0 && f.version.Time > held.Time
@@ -42,7 +42,12 @@ func (p *pass) reviewRejectedVersion(ctx context.Context, f *file, entry seaweed
 	// Without the masters, a replica of the history that was replaced cannot be told from one that is still to be read.
 	mayBeUnanimous := agreeingCount >= p.copyCount && p.copyCount >= quorum
 	isUnanimous := agreeingCount >= p.countReplicas() || mayBeUnanimous && p.options.ForcesSwitch
+	// A vacuum also raises the revision of a replica that has lost the held request.
+	mayBeOutdated := f.version.Time <= held.Time && f.version.DeleteCount == 0 && f.version.WriteCount == 1
 	switch f.isDisputed = true; {
+	case mayBeOutdated && (isUnanimous || mayBeUnanimous):
+		return errors.New(`the replicas have an earlier version than the imported one, so they have lost a request, or a clock is wrong: ` +
+			`repeat that request, keep the imported version with --switch, or delete the file with "smalti rm"`)
 	case isUnanimous && rejected.IsDelete:
 		p.applyDelete(entry.Key, f)
 	case isUnanimous:
