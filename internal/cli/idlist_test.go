@@ -107,6 +107,11 @@ func TestExceptRefusesAListThatEndsInsideAnID(t *testing.T) {
 			require.True(t, err != nil || len(omitted.shortLastIDs) > 0, "%q is neither refused nor looked up", list)
 		}
 	}
+	for _, line := range []string{"1,1234567890", firstID + "\t" + origin + "1,123456", firstID + "\t" + origin + "1000,00"} {
+		var omitted fileSet
+		err := omitted.checkUnterminatedLine(line)
+		require.True(t, err != nil || len(omitted.shortLastIDs) > 0, "%q is neither refused nor looked up", line)
+	}
 	for _, prefix := range []string{"/18,", "host:9400/18,", origin + "photos/18/"} {
 		_, err := readLists(t, firstID+"\t"+prefix+digits[:20]+"\n"+firstID+"\n")
 		require.ErrorContains(t, err, "truncated file id", prefix)

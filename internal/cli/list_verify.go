@@ -22,7 +22,9 @@ var (
 	// Outside a URL, the spelling with a slash can be a numbered path.
 	truncatedIDPattern = regexp.MustCompile(`(://\S+?)?((\d+)[,/]00[[:xdigit:]]{6,21})(?:\t|$)`)
 	// idPrefixPattern matches the start of an id at the end of a line.
-	idPrefixPattern = regexp.MustCompile(`(\d+)` + idSeparatorSyntax + `([[:xdigit:]]{3,23})$`)
+	idPrefixPattern = regexp.MustCompile(`(\d+)` + idSeparatorSyntax + `([[:xdigit:]]{1,23})$`)
+	// idContextPattern matches the text before such a start if that is in the first column, or in a URL.
+	idContextPattern = regexp.MustCompile(`^\s*$|://\S+/$`)
 )
 
 func checkTruncatedIDs(line string, settings *protocol.ImportSettings) error {
@@ -38,7 +40,11 @@ func checkTruncatedIDs(line string, settings *protocol.ImportSettings) error {
 // checkUnterminatedLine is for a last line without a line break, which may have been cut off inside an id of any column.
 func (s *fileSet) checkUnterminatedLine(line string) error {
 	match := idPrefixPattern.FindStringSubmatch(line)
-	if match == nil || match[2][0] != '0' && strings.Trim(match[2], "0123456789") == "" { // A column of numbers.
+	if match == nil {
+		return nil
+	}
+	mayBeNumber := len(match[2]) < 3 || match[2][0] != '0' && strings.Trim(match[2], "0123456789") == "" // Such as a day or a size.
+	if mayBeNumber && !idContextPattern.MatchString(strings.TrimSuffix(line, match[0])) {
 		return nil
 	}
 	id, err := fileid.ParseAny(match[1] + "," + match[2])
