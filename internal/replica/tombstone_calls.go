@@ -58,7 +58,8 @@ func (m *Manager) sendTombstones(address string, batch []pendingTombstone) {
 		request.Files[index] = pending.file
 	}
 	err := m.callPersistTombstones(ctx, address, request)
-	isRepeated := rpc.CodeOf(err) == rpc.Misdirected && len(batch) > 1 && ctx.Err() == nil
+	code := rpc.CodeOf(err)
+	isRepeated := (code == rpc.Misdirected || code == rpc.NotFound) && len(batch) > 1 && ctx.Err() == nil
 	for _, pending := range batch {
 		if isRepeated {
 			go m.sendTombstones(address, []pendingTombstone{pending})

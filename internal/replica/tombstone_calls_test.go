@@ -18,7 +18,7 @@ import (
 )
 
 // sendTombstoneBacklog starts the tombstones of the files below fileCount at a peer that answers only afterwards.
-func sendTombstoneBacklog(t *testing.T, fileCount, refusedFile uint64) (callCount int, failedFiles []uint64) {
+func sendTombstoneBacklog(t *testing.T, fileCount, refusedFile uint64, refusalCode rpc.Code) (callCount int, failedFiles []uint64) {
 	var calls atomic.Int32
 	started := make(chan struct{})
 	procedures := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil })
@@ -26,7 +26,7 @@ func sendTombstoneBacklog(t *testing.T, fileCount, refusedFile uint64) (callCoun
 		calls.Add(1)
 		<-started
 		if slices.Contains(request.Files, refusedFile) {
-			return nil, rpc.Errorf(rpc.Misdirected, "this server has no replica")
+			return nil, rpc.Errorf(refusalCode, "file %d is refused", refusedFile)
 		}
 		return new(protocol.Empty), nil
 	})
@@ -52,12 +52,14 @@ func sendTombstoneBacklog(t *testing.T, fileCount, refusedFile uint64) (callCoun
 }
 
 func TestBacklogOfDeletesSharesOneCall(t *testing.T) {
-	callCount, failedFiles := sendTombstoneBacklog(t, 100, 100)
+	callCount, failedFiles := sendTombstoneBacklog(t, 100, 100, rpc.Misdirected)
 	require.Empty(t, failedFiles)
 	require.LessOrEqual(t, callCount, maxTombstoneCallCount+1)
 }
 
 func TestRefusedTombstoneFailsNoOtherDelete(t *testing.T) {
-	_, failedFiles := sendTombstoneBacklog(t, 100, 50)
-	require.Equal(t, []uint64{50}, failedFiles)
+	for _, refusalCode := range []rpc.Code{rpc.Misdirected, rpc.NotFound} {
+		_, failedFiles := sendTombstoneBacklog(t, 100, 50, refusalCode)
+		require.Equal(t, []uint64{50}, failedFiles, refusalCode)
+	}
 }
