@@ -15,4 +15,4 @@ A short lack of descriptors skipped the rest of a scrub pass, and turned the jou
 **Tests.** `internal/storage/compaction_space_test.go`, and `internal/maintenance/readfault_test.go`.
 
 **Cost.** One `statfs` for each 256 KiB that is moved; unmeasured. A resumed compaction may leave 1/8 of the garbage. Punched tombstone records
-are in the index, the catalog and the metadata, but not in the log, until a compaction finishes.
+are in the index, but not in the log, until a compaction finishes. At first, [a full index lost them](bug-full-disks-erase-tombstones.md).

@@ -158,6 +158,7 @@ func (m *Manager) startDisk(opened *storage.Disk) *disk {
 	ctx, cancel := context.WithCancel(m.ctx)
 	d := &disk{Disk: opened, wakeCreation: async.NewSignal(), wakeErasure: async.NewSignal(), stopWorkers: cancel}
 	d.tombstoneSyncs.wake, d.wakeMarkWrites, d.wakeMarkReads = async.NewSignal(), async.NewSignal(), async.NewSignal()
+	d.SetTombstoneSync(func() error { return m.syncTombstones(d) })
 	m.workers.Go(func() {
 		m.loadDisk(d)
 		for _, run := range []func(context.Context, *disk){

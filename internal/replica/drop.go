@@ -58,9 +58,34 @@ func (m *Manager) persistAllTombstones(ctx context.Context, request *protocol.Ge
 		return nil, rpc.Errorf(rpc.Misdirected, "the catalog does not have the current state of volume %d", volume.Id)
 	}
 	d.catalog.AddTombstones(volume.Id, slices.Collect(deleted.Subtract(d.catalog.ListTombstonesExcept(volume.Id, nil)).Keys()))
-	// A full disk needs the drop to free space.
-	if err := d.tombstoneSyncs.waitForSync(ctx); err != nil && vfs.ClassifyError(err) != vfs.ClassNoSpace {
+	err = d.tombstoneSyncs.waitForSync(ctx)
+	if r := m.Get(volume.Id); err != nil && vfs.ClassifyError(err) == vfs.ClassNoSpace && r != nil && r.disk == d {
+		err = r.persistInStore(ctx, deleted)
+	}
+	if err != nil {
 		return nil, rpc.Errorf(rpc.Misdirected, "sync the tombstones of volume %d: %v", volume.Id, err)
 	}
 	return new(protocol.Empty), nil
+}
+
+// persistInStore makes the tombstones of those keys of deleted durable that the store has a record of.
+func (r *Replica) persistInStore(ctx context.Context, deleted storage.Bitmap) error {
+	persistKeys := func() error {
+		stored, _, err := r.store.ListKeys()
+		if err != nil {
+			return err
+		}
+		keys := slices.Collect(stored.Intersect(deleted).Keys())
+		for _, key := range keys {
+			r.retainIfOpen(key)
+		}
+		if err := r.store.Delete(keys); err != nil {
+			return err
+		}
+		return r.store.PersistTombstones()
+	}
+	_, err := async.Await(ctx, func(done func(struct{}, error)) {
+		r.disk.Tasks().Go(func() { done(struct{}{}, persistKeys()) })
+	})
+	return err
 }

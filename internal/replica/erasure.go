@@ -74,7 +74,7 @@ func (m *Manager) runErasure(ctx context.Context, d *disk) {
 
 // eraseRetired erases a retired replica, except for its uncommitted files; see uncommittedSet.
 func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
-	// A full disk must still free space.
+	// A full disk must still free space. eraseStore keeps its tombstones.
 	if err := m.syncCatalog(d); err != nil && vfs.ClassifyError(err) != vfs.ClassNoSpace {
 		return err
 	}
@@ -106,7 +106,7 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 	// The emptied store shows the next recovery that this replica had no further file.
 	isEvidence := states.Volume.GetMayLackFiles() && store.ID().Replica <= originalCount
 	if m.uncommitted.put(store, uncommitted); uncommitted.Count() == 0 && !isEvidence {
-		return store.Erase()
+		return m.eraseStore(d, store, states)
 	}
 	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED {
 		d.catalog.SetUncommitted(store.ID().Volume, uncommitted)

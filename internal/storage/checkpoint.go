@@ -93,6 +93,9 @@ func (r *ReplicaStore) tryCheckpoint(write func(map[uint32]entry, checkpoint) er
 	if err == nil {
 		err = write(r.checkpointEntries, next)
 	}
+	if err == nil {
+		r.overwrittenKeys = nil
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err != nil && r.checkpointEntries != nil {
@@ -103,17 +106,32 @@ func (r *ReplicaStore) tryCheckpoint(write func(map[uint32]entry, checkpoint) er
 	return err
 }
 
-// saveCheckpoint is a checkpoint that no power loss undoes, for a caller that
-// then destroys records. On a full disk it only syncs the log.
+// saveCheckpoint is syncCheckpoint for a caller that then destroys only records which later ones supersede.
+// On a full disk it only syncs the log.
 func (r *ReplicaStore) saveCheckpoint() error {
-	err := r.checkpoint()
-	if err == nil {
-		r.filesMutex.Lock()
-		defer r.filesMutex.Unlock()
-		err = r.index.sync()
+	if err := r.syncCheckpoint(); !errors.Is(err, ErrNoSpace) {
+		return err
 	}
-	if errors.Is(err, ErrNoSpace) {
-		return nil
+	return nil
+}
+
+// syncCheckpoint is a checkpoint that no power loss undoes.
+func (r *ReplicaStore) syncCheckpoint() error {
+	if err := r.checkpoint(); err != nil {
+		return err
 	}
-	return err
+	r.filesMutex.Lock()
+	defer r.filesMutex.Unlock()
+	return r.syncIndex()
+}
+
+// syncIndex makes the header and the name of the index durable, and the removal of the journal. It requires filesMutex.
+func (r *ReplicaStore) syncIndex() error {
+	if r.index.getSize() > 0 {
+		r.index.isDirty.Store(true) // An earlier process may have ended before its sync.
+	}
+	if err := r.index.sync(); err != nil {
+		return err
+	}
+	return r.disk.syncDirectory(r.disk.createdCount.Add(1))
 }

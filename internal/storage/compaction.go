@@ -102,6 +102,9 @@ func (c *compaction) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(tombstones) > 0 && r.canFreeTombstones() {
+		tombstones = nil
+	}
 	if err := c.copyTombstones(tombstones); err != nil {
 		return err
 	}
@@ -204,17 +207,14 @@ func (c *compaction) pace(ctx context.Context, byteCount int) error {
 
 func (c *compaction) isOld(at location) bool { return at != 0 && at.segment() < c.firstSegment }
 
-// listOldFiles returns the files that may depend on an old segment, in log order, and the tombstones to keep.
+// listOldFiles returns the files that may depend on an old segment, in log order, and all tombstones.
 func (c *compaction) listOldFiles() (files []keyedEntry, tombstones []uint32, err error) {
-	keepsTombstones := !c.replica.releasesTombstones.Load()
 	var retentionErr error
 	err = c.replica.scanAllEntries(func(key uint32, e entry) {
 		if c.replica.findRetainedFile(key, e) != nil {
 			retentionErr = errRetained
 		} else if e.state == stateDeleted {
-			if keepsTombstones {
-				tombstones = append(tombstones, key)
-			}
+			tombstones = append(tombstones, key)
 		} else if c.isOld(e.location) || e.chunkPageCount > 0 && e.location < c.chunksMovedAt {
 			files = append(files, keyedEntry{key, e})
 		}

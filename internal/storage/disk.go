@@ -89,6 +89,9 @@ type Disk struct {
 	// chunkWriteMutex keeps streams from having more than one chunk ahead of a sync in the device's queue.
 	chunkWriteMutex sync.Mutex
 
+	// syncTombstoneCopies is the argument of SetTombstoneSync, or nil.
+	syncTombstoneCopies atomic.Pointer[func() error]
+
 	queuedBytes     atomic.Int64
 	checkpointSlots chan struct{}
 

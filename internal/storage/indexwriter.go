@@ -149,7 +149,7 @@ func (r *ReplicaStore) updateIndex(changes []keyedEntry, c checkpoint) error {
 // rewriteIndex replaces the file by one with full blocks, and no unused ones. A
 // tombstone whose record is gone loses its location, or is freed if it is released.
 func (r *ReplicaStore) rewriteIndex(changes map[uint32]entry, c checkpoint) error {
-	x, logStart, isReleased := r.index, makeLocation(r.segments[0].number, 0), r.releasesTombstones.Load()
+	x, logStart, isReleased := r.index, makeLocation(r.segments[0].number, 0), c.totals.tombstoneCount > 0 && r.canFreeTombstones()
 	freedCount := 0
 	err := r.replaceIndex(func(appender *blockAppender) (checkpoint, error) {
 		err := x.mergeRuns(sortEntries(changes), func(run []keyedEntry) error {

@@ -78,8 +78,10 @@ func (r *ReplicaStore) punchChunksOf(deletedFiles []keyedEntry) error {
 
 // punchAround frees the ranges before recordsEnd and chunksEnd that belong to neither files nor writerChunks.
 func (r *ReplicaStore) punchAround(files []keyedEntry, writerChunks []byteRange, recordsEnd, chunksEnd location) error {
-	// The holes also destroy tombstone records, so the index must have those.
-	if err := r.saveCheckpoint(); err != nil {
+	// The holes may destroy only those tombstone records whose keys the index has.
+	err := r.syncCheckpoint()
+	lacksCheckpoint := errors.Is(err, ErrNoSpace)
+	if err != nil && !lacksCheckpoint {
 		return err
 	}
 	records, chunks, err := r.listRanges(files)
@@ -87,13 +89,20 @@ func (r *ReplicaStore) punchAround(files []keyedEntry, writerChunks []byteRange,
 		return err
 	}
 	chunks = append(chunks, writerChunks...)
-	for _, ranges := range [][]byteRange{records, chunks} {
-		slices.SortFunc(ranges, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
-	}
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
-	if err := r.checkFullyScanned(); err != nil {
+	if err := cmp.Or(r.checkOpen(), r.checkFullyScanned()); err != nil {
 		return err
+	}
+	if lacksCheckpoint {
+		kept, err := r.preserveTombstones(records)
+		if err != nil {
+			return err
+		}
+		records = append(records, kept...)
+	}
+	for _, ranges := range [][]byteRange{records, chunks} {
+		slices.SortFunc(ranges, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
 	}
 	for _, s := range r.segments {
 		if err := errors.Join(r.punchBetween(&s.records, s.number, records, recordsEnd), r.punchBetween(&s.chunks, s.number, chunks, chunksEnd)); err != nil {

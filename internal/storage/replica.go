@@ -26,6 +26,9 @@ type ReplicaStore struct {
 	// file. A lookup takes it only to repeat a read that failed.
 	overwriteMutex sync.Mutex
 
+	// overwrittenKeys have a tombstone in the log, which may have moved from the location of their entry. Guarded by filesMutex.
+	overwrittenKeys Bitmap
+
 	hasLostFiles       atomic.Bool
 	isAppendingSegment atomic.Bool
 	releasesTombstones atomic.Bool
@@ -105,6 +108,15 @@ func (r *ReplicaStore) GetStats() Stats {
 // ReleaseTombstones lets compaction free a deleted file's key with its record.
 // It is for a replica that takes no more uploads, and lasts until the disk is closed.
 func (r *ReplicaStore) ReleaseTombstones() { r.releasesTombstones.Store(true) }
+
+// canFreeTombstones reports whether the tombstones so far are released, and durable outside the replica.
+func (r *ReplicaStore) canFreeTombstones() bool {
+	syncCopies := r.disk.syncTombstoneCopies.Load()
+	return r.releasesTombstones.Load() && (syncCopies == nil || (*syncCopies)() == nil)
+}
+
+// SetTombstoneSync sets the function that must succeed before a replica frees released tombstones.
+func (d *Disk) SetTombstoneSync(syncCopies func() error) { d.syncTombstoneCopies.Store(&syncCopies) }
 
 // countKeptTombstonesLocked returns how many tombstones a compaction would keep.
 func (r *ReplicaStore) countKeptTombstonesLocked() int {
