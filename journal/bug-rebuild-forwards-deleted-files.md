@@ -12,7 +12,7 @@ That ends with a complete rebuild, or with `admin recover --declare-loss`; the p
 **Failed attempt.** Doubting after every rebuild stopped an import although all disks were present. The ids that an ordinary restart skips are exempt for the same reason.
 
 **What remains.** A rebuild cannot notice a part of which no present disk has a trace: neither the count in a position, which is synced within 5 s, nor a volume that it shares with the part's servers.
-That takes the loss of the metadata and of all replicas that have the delete. A part that returns after its loss was declared can also offset an absent one in the count.
+That takes the loss of the metadata and of all replicas that have the delete.
 Before cluster version 3 no command could end a 503, so there the rebuild needs `--accept-loss` instead.
 
 **Tests.** `TestPartThatARecoveryLacksIsNotTakenForDropped` in `test/imports`, and `TestRecoveryKeepsImportSettingsThatChangedNoVolume` for the end of the doubt.

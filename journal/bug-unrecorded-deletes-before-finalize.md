@@ -13,5 +13,5 @@ A volume server asks the nodes for their versions at most once a second, and onl
 
 **Test.** `TestForwardedDeleteSucceedsOnlyWithARecord` in `internal/imported`.
 
-**Cost.** Those 503s, for deletes that 0.2.0 accepts. After a rollback, a full list also fails the deletes that a read-only old volume refuses, until its switch.
+**Cost.** [Those 503s](bug-deletes-fail-before-finalize.md), for deletes that 0.2.0 accepts. After a rollback, a full list also fails the deletes that a read-only old volume refuses, until its switch.
 At version 2, a silent metadata node delays some deletes by 0.2 s.

@@ -56,6 +56,9 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 	if plan.DisputedFileCount > 0 && version.Cluster(plan.ClusterVersion) < version.Cluster3 && !c.AcceptLoss {
 		return errors.New("saved files would be deleted; stop the volume servers and empty the metadata nodes of the history that deleted them, or add --accept-loss")
 	}
+	if len(plan.DivergedImports) > 0 && !c.AcceptLoss {
+		return errors.New("volumes were imported again while their switch was on absent disks, so deletes in their first import would stay undone; add --accept-loss, and repeat those deletes")
+	}
 	if _, err := protocol.ApplyRecovery.Call(ctx, coordinator, &protocol.ApplyRecoveryRequest{Plan: plan.Id}); err != nil {
 		return err
 	}
@@ -101,8 +104,12 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 	if plan.MayLackParts && version.Cluster(plan.ClusterVersion) < version.Cluster3 {
 		missing = append(missing, "Volumes of SeaweedFS that have no part here, whose deletes may be on absent disks. Those that SeaweedFS lacks would be undone.")
 	} else if plan.MayLackParts {
-		missing = append(missing, `Volumes of SeaweedFS that have no part here, whose deletes may be on absent disks. They would get 503, and be neither `+
-			`forwarded nor imported, until you rebuild with those disks, or run "smalti admin recover --declare-loss".`)
+		missing = append(missing, `Volumes of SeaweedFS that have no part here or are not switched, whose deletes may be on absent disks. They would get 503, and `+
+			`no volume would be imported, until you rebuild with those disks, or run "smalti admin recover --declare-loss".`)
+	}
+	if ids := plan.DivergedImports; len(ids) > 0 {
+		missing = append(missing, fmt.Sprintf("Volumes of SeaweedFS that were imported again while their switch was on absent disks: %d, such as %v. "+
+			"The second import would stay, without the deletes that followed that switch.", len(ids), ids[:min(len(ids), maxListedVolumeCount)]))
 	}
 	if ids := plan.AmbiguousVolumes; len(ids) > 0 {
 		missing = append(missing, fmt.Sprintf("Volumes that have files, and a drop that may be that of another volume with their id: %d, such as %v. "+

@@ -33,8 +33,8 @@ type Chain struct {
 	recentStart uint64
 	// GetNextVolume, unless nil, supplies Position.NextVolume. It must be set before any concurrent use.
 	GetNextVolume func() uint32
-	// GetImportCount is the same for Position.ImportCount.
-	GetImportCount func() uint32
+	// GetImportCount is the same for Position.ImportCount, and GetAbsentImportCount for Position.AbsentImportCount. Both or neither are nil.
+	GetImportCount, GetAbsentImportCount func() uint32
 }
 
 // Append adds the batch at slot, which process proposed in lane. A process uses a slot once, so the two
@@ -76,7 +76,7 @@ func (c *Chain) GetPosition() *Position {
 		position.NextVolume = c.GetNextVolume()
 	}
 	if c.GetImportCount != nil {
-		position.ImportCount = c.GetImportCount()
+		position.AbsentImportCount, position.ImportCount = c.GetAbsentImportCount(), c.GetImportCount()
 	}
 	return position
 }

@@ -37,9 +37,11 @@ type Position struct {
 	// From cluster version 3 on: the lowest unused volume id. A recovery starts above it, whichever disks are absent.
 	NextVolume uint32 `protobuf:"varint,6,opt,name=next_volume,json=nextVolume,proto3" json:"next_volume,omitempty"`
 	// From cluster version 3 on: the number of reserved volumes that have a part. A recovery that finds fewer lacks one.
-	ImportCount   uint32 `protobuf:"varint,7,opt,name=import_count,json=importCount,proto3" json:"import_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ImportCount uint32 `protobuf:"varint,7,opt,name=import_count,json=importCount,proto3" json:"import_count,omitempty"`
+	// Those of import_count whose parts were all absent from the recovery that started this log.
+	AbsentImportCount uint32 `protobuf:"varint,8,opt,name=absent_import_count,json=absentImportCount,proto3" json:"absent_import_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -117,6 +119,13 @@ func (x *Position) GetNextVolume() uint32 {
 func (x *Position) GetImportCount() uint32 {
 	if x != nil {
 		return x.ImportCount
+	}
+	return 0
+}
+
+func (x *Position) GetAbsentImportCount() uint32 {
+	if x != nil {
+		return x.AbsentImportCount
 	}
 	return 0
 }
@@ -275,7 +284,7 @@ var File_internal_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_history_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/history/history.proto\x12\x0esmalti.history\"\xd9\x01\n" +
+	"\x1einternal/history/history.proto\x12\x0esmalti.history\"\x89\x02\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x16\n" +
@@ -284,7 +293,8 @@ const file_internal_history_history_proto_rawDesc = "" +
 	"\x0erecovery_count\x18\x05 \x01(\rR\rrecoveryCount\x12\x1f\n" +
 	"\vnext_volume\x18\x06 \x01(\rR\n" +
 	"nextVolume\x12!\n" +
-	"\fimport_count\x18\a \x01(\rR\vimportCount\"+\n" +
+	"\fimport_count\x18\a \x01(\rR\vimportCount\x12.\n" +
+	"\x13absent_import_count\x18\b \x01(\rR\x11absentImportCount\"+\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\"\xec\x01\n" +

@@ -49,6 +49,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AbsentImportCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbsentImportCount))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ImportCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportCount))
 		i--
@@ -246,6 +251,9 @@ func (m *Position) SizeVT() (n int) {
 	if m.ImportCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ImportCount))
 	}
+	if m.AbsentImportCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbsentImportCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -431,6 +439,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImportCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsentImportCount", wireType)
+			}
+			m.AbsentImportCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbsentImportCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -915,6 +942,25 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImportCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsentImportCount", wireType)
+			}
+			m.AbsentImportCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbsentImportCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

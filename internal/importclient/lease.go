@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
@@ -63,6 +64,8 @@ func (c *Cluster) acquireLease(ctx context.Context, volume uint32, options Optio
 	})
 	if rpc.CodeOf(err) == rpc.Conflict {
 		err = ErrBusy
+	} else if err != nil && strings.Contains(err.Error(), protocol.ErrPartAbsent.Error()) {
+		err = fmt.Errorf("%w: %w", ErrPartUnavailable, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("volume %d: %w", volume, err)

@@ -107,11 +107,15 @@ func (s *Service) canRecordAllDeletes(ctx context.Context) bool {
 
 // recordDelete fails if the volume is switched, and no longer has the map of observed, which may be nil.
 func (s *Service) recordDelete(ctx context.Context, needle fileid.Needle, observed *protocol.ImportState) error {
+	return s.sendRecord(ctx, needle, observed, false)
+}
+
+func (s *Service) sendRecord(ctx context.Context, needle fileid.Needle, observed *protocol.ImportState, restoresRecord bool) error {
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
 	_, err := s.metadata.ChangeImport(ctx, &protocol.ChangeImportRequest{
 		Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: needle.Volume, NeedleKey: needle.Key, Cookie: needle.Cookie,
-		Switches: observed.GetIsSwitched(), MapVersion: observed.GetMapVersion(),
+		Switches: observed.GetIsSwitched(), MapVersion: observed.GetMapVersion(), RestoresRecord: restoresRecord,
 	})
 	if rpc.CodeOf(err) == rpc.TooLarge {
 		return errTooManyRecords

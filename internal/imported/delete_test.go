@@ -11,6 +11,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // startForwardedVolume returns a volume whose old server answers every delete with status.
@@ -53,5 +54,15 @@ func TestCompleteVolumeRecordsDeletesUnlessAMetadataNodeIsOlder(t *testing.T) {
 		_, err := service.Delete(t.Context(), testNeedle)
 		require.Equal(t, rpc.NotFound, rpc.CodeOf(err))
 		require.Equal(t, !test.hasOlderNode, len(c.records) == 1)
+	}
+}
+
+func TestForwardedDeletesSucceedBeforeTheFinalize(t *testing.T) {
+	volume := startForwardedVolume(t, http.StatusAccepted)
+	for _, test := range []fakeCluster{{hasOlderNode: true}, {recordErr: rpc.Errorf(rpc.TooLarge, "the list is full")}} {
+		service, c := startService(t)
+		c.version, c.hasOlderNode, c.recordErr = version.Cluster2, test.hasOlderNode, test.recordErr
+		_, err := service.deleteForwarded(t.Context(), volume, testNeedle)
+		knownbug.ExpectFailure(t, "Before cluster version 3, forwarded deletes can get 503", func(t require.TestingT) { require.NoError(t, err) })
 	}
 }

@@ -107,11 +107,13 @@ func (s *Service) findRoute(ctx context.Context, needle fileid.Needle) (route, e
 	return s.lookUpRoute(ctx, needle)
 }
 
-// getCachedVolume returns nil unless this server still has a part of the volume, and knows no later map.
+// getCachedVolume returns nil unless this server still has a part of the volume, and knows neither a later map
+// nor a later recovery, which may have added recorded deletes.
 func (s *Service) getCachedVolume(source uint32) *switchedVolume {
 	if cached, found := s.volumes.Load(source); found {
 		volume := cached.(*switchedVolume)
-		if local := s.files.GetLocalState(volume.localPart); local != nil && local.MapVersion <= volume.state.MapVersion {
+		if local := s.files.GetLocalState(volume.localPart); local != nil && local.MapVersion <= volume.state.MapVersion &&
+			local.Revision/protocol.EpochsPerRecovery <= volume.state.Revision/protocol.EpochsPerRecovery {
 			return volume
 		}
 		s.volumes.CompareAndDelete(source, cached)

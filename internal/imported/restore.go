@@ -33,12 +33,15 @@ func (s *Service) repeatDelete(ctx context.Context, needle fileid.Needle) error 
 	case err != nil || volume.IsDeleted:
 		return err
 	case !volume.State.GetIsSwitched():
-		return s.recordDelete(ctx, needle, volume.State)
+		return s.sendRecord(ctx, needle, volume.State, true)
 	}
 	_, _, err = s.deleteNeedle(ctx, router{s.lookUpAnyRoute, s.lookUpAnyRoute}, needle)
 	// The map may lack the key, or have it with another cookie.
 	if code := rpc.CodeOf(err); code == rpc.NotFound || code == rpc.InvalidArgument {
-		return nil
+		err = nil
+	}
+	if err == nil && volume.Settings.GetIsFinished() {
+		return s.sendRecord(ctx, needle, volume.State, true) // deleteNeedle has recorded nothing.
 	}
 	return err
 }

@@ -1411,8 +1411,10 @@ func (x *RaiseVersion) GetCheckedIndex() uint64 {
 
 // ConfigureImports changes the settings of imports. Its result is nil or an error.
 type ConfigureImports struct {
-	state         protoimpl.MessageState            `protogen:"open.v1"`
-	Request       *protocol.ConfigureImportsRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	state   protoimpl.MessageState            `protogen:"open.v1"`
+	Request *protocol.ConfigureImportsRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// The new revision exceeds this one, which exceeds those of all earlier logs. From cluster version 3 on.
+	BaseRevision  uint64 `protobuf:"varint,2,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1452,6 +1454,13 @@ func (x *ConfigureImports) GetRequest() *protocol.ConfigureImportsRequest {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *ConfigureImports) GetBaseRevision() uint64 {
+	if x != nil {
+		return x.BaseRevision
+	}
+	return 0
 }
 
 // ChangeImport changes the state of a reserved volume. Its result is an ImportResult.
@@ -1683,9 +1692,10 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\f_rebalancing\"\\\n" +
 	"\fRaiseVersion\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12#\n" +
-	"\rchecked_index\x18\x02 \x01(\x04R\fcheckedIndex\"V\n" +
+	"\rchecked_index\x18\x02 \x01(\x04R\fcheckedIndex\"{\n" +
 	"\x10ConfigureImports\x12B\n" +
-	"\arequest\x18\x01 \x01(\v2(.smalti.protocol.ConfigureImportsRequestR\arequest\"\x85\x01\n" +
+	"\arequest\x18\x01 \x01(\v2(.smalti.protocol.ConfigureImportsRequestR\arequest\x12#\n" +
+	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\"\x85\x01\n" +
 	"\fChangeImport\x12>\n" +
 	"\arequest\x18\x01 \x01(\v2$.smalti.protocol.ChangeImportRequestR\arequest\x125\n" +
 	"\bnew_part\x18\x02 \x01(\v2\x1a.smalti.metadata.NewVolumeR\anewPart\"\x8d\x01\n" +

@@ -1339,6 +1339,11 @@ func (m *ConfigureImports) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseRevision))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Request != nil {
 		if vtmsg, ok := interface{}(m.Request).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -2052,6 +2057,9 @@ func (m *ConfigureImports) SizeVT() (n int) {
 			l = proto.Size(m.Request)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BaseRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5069,6 +5077,25 @@ func (m *ConfigureImports) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseRevision", wireType)
+			}
+			m.BaseRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8349,6 +8376,25 @@ func (m *ConfigureImports) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseRevision", wireType)
+			}
+			m.BaseRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

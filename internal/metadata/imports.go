@@ -33,10 +33,15 @@ func (s *State) HasUnseenVolumes() bool {
 }
 
 // MayHaveAbsentParts reports whether a reserved volume has no part, but a recovery may have missed some.
-// It is false before cluster version 3, without which an operator cannot declare their loss.
 func (s *State) MayHaveAbsentParts(source uint32) bool {
 	state, _ := s.GetImport(source)
-	return state == nil && s.ClusterVersion() >= version.Cluster3 &&
+	return state == nil && s.MayLackParts()
+}
+
+// MayLackParts reports whether a recovery may have missed a part of any reserved volume, also of one that has other parts.
+// It is false before cluster version 3, without which an operator cannot declare their loss.
+func (s *State) MayLackParts() bool {
+	return s.ClusterVersion() >= version.Cluster3 &&
 		slices.ContainsFunc(s.current.Load().listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost && !ids.HasNoParts })
 }
 
@@ -100,6 +105,9 @@ func (s *State) GetImportCount() uint32 {
 	}
 	return uint32(c.importCount.Load()) + c.absentImportCount.Load()
 }
+
+// GetAbsentImportCount returns history.Position.AbsentImportCount.
+func (s *State) GetAbsentImportCount() uint32 { return s.current.Load().absentImportCount.Load() }
 
 // TakesImportedFiles reports whether an importer may be granted keys of a part.
 func (v *Volume) TakesImportedFiles() bool {

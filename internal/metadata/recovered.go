@@ -39,6 +39,20 @@ func (v *RecoveredVolume) WriteTo(writer replog.RecordWriter) error {
 		encoder.writeRecord(filesRecordKind, v.ID, encoder.encodeFiles(entry)))
 }
 
+// ReplaceImportState returns the snapshot record with key and value. If it describes a part that is a key of states, it gets that state.
+func ReplaceImportState(key uint64, value []byte, states map[uint32]*protocol.ImportState) ([]byte, error) {
+	state := states[uint32(key)]
+	if state == nil || key != getRecordKey(volumeRecordKind, uint32(key)) {
+		return value, nil
+	}
+	record := new(VolumeRecord)
+	if err := record.UnmarshalVT(value); err != nil {
+		return nil, err
+	}
+	record.Ordered.Import = state
+	return record.MarshalVT()
+}
+
 func newBitmap(words []uint64) (result bitmap) {
 	for index, word := range words {
 		if word != 0 {

@@ -150,7 +150,7 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 	case *Command_RaiseVersion:
 		return apply.raiseVersion(kind.RaiseVersion)
 	case *Command_ConfigureImports:
-		return apply.configureImports(kind.ConfigureImports.GetRequest())
+		return apply.configureImports(kind.ConfigureImports)
 	case *Command_ChangeImport:
 		return apply.changeImport(kind.ChangeImport)
 	case *Command_RecordRestart:

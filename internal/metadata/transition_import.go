@@ -43,10 +43,10 @@ func (c *contents) reserveVolumeIDs(settings *protocol.ImportSettings, end uint3
 	c.nextVolume.Store(max(end, c.nextVolume.Load()))
 }
 
-func (t transition) configureImports(request *protocol.ConfigureImportsRequest) error {
-	previous := t.importSettings.Load()
+func (t transition) configureImports(command *ConfigureImports) error {
+	request, previous := command.GetRequest(), t.importSettings.Load()
 	settings := &protocol.ImportSettings{
-		Revision: previous.GetRevision() + 1, FirstReserved: previous.GetFirstReserved(), EndReserved: previous.GetEndReserved(),
+		Revision: max(previous.GetRevision(), command.GetBaseRevision()) + 1, FirstReserved: previous.GetFirstReserved(), EndReserved: previous.GetEndReserved(),
 		OldMasters: previous.GetOldMasters(), IsFinished: *cmp.Or(request.IsFinished, new(previous.GetIsFinished())),
 	}
 	if request.SetsOldMasters {
@@ -80,7 +80,8 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 	if !t.importSettings.Load().IsReserved(request.GetSource()) {
 		return ImportResult{Err: newInvalidError("volume id %d is not reserved for imports", request.GetSource())}
 	}
-	if t.importSettings.Load().IsFinished && request.Action != protocol.ChangeImportRequest_CLOSE && request.Action != protocol.ChangeImportRequest_RESTORE {
+	if t.importSettings.Load().IsFinished && !request.RestoresRecord &&
+		request.Action != protocol.ChangeImportRequest_CLOSE && request.Action != protocol.ChangeImportRequest_RESTORE {
 		if request.Action == protocol.ChangeImportRequest_RECORD_DELETE {
 			return ImportResult{} // No pass can bring the file.
 		}
@@ -90,6 +91,11 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 	archives, canArchive := t.getDeleteArchives(request.Source), t.version.Get() >= version.Cluster3
 	state, err := applyImportAction(previous, request)
 	if err == nil && request.Action == protocol.ChangeImportRequest_RECORD_DELETE {
+		err = recordDelete(state, request, archives, canArchive)
+	}
+	if errors.Is(err, ErrTooManyRecordedDeletes) && canArchive && command.NewPart != nil {
+		// A recovery unites the lists of several logs, which may exceed the limit.
+		t.archiveDeletes(state, command.NewPart)
 		err = recordDelete(state, request, archives, canArchive)
 	}
 	if err != nil {

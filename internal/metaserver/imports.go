@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -37,7 +39,11 @@ func (s *Server) serveConfigureImports(ctx context.Context, request *protocol.Co
 	if s.state.ClusterVersion() < version.Cluster2 {
 		return nil, rpc.Errorf(rpc.InvalidArgument, `imports need cluster version %d: run "smalti admin finalize"`, version.Cluster2)
 	}
-	result, err := s.log.Propose(ctx, metadata.NewProposal(&metadata.ConfigureImports{Request: request}))
+	command := &metadata.ConfigureImports{Request: request}
+	if s.state.ClusterVersion() >= version.Cluster3 {
+		command.BaseRevision = uint64(s.log.History().GetPosition().GetRecoveryCount()) * protocol.EpochsPerRecovery
+	}
+	result, err := s.log.Propose(ctx, metadata.NewProposal(command))
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +80,7 @@ func (s *Server) serveChangeImport(ctx context.Context, request *protocol.Change
 	if err != nil {
 		return nil, err
 	}
-	if request.Action == protocol.ChangeImportRequest_RECORD_DELETE && s.state.ImportSettings().GetIsFinished() {
+	if request.Action == protocol.ChangeImportRequest_RECORD_DELETE && !request.RestoresRecord && s.state.ImportSettings().GetIsFinished() {
 		return new(protocol.ChangeImportResponse), nil // The command would change nothing.
 	}
 	proposed, err := s.log.Propose(ctx, metadata.NewProposal(command))
@@ -109,6 +115,10 @@ func (s *Server) buildImportCommand(ctx context.Context, request *protocol.Chang
 		return nil, err
 	}
 	command := &metadata.ChangeImport{Request: request}
+	if request.RestoresRecord && s.state.ClusterVersion() < version.Cluster3 {
+		command.Request = proto.CloneOf(request)
+		command.Request.RestoresRecord = false
+	}
 	switch state, parts := s.state.GetImport(request.Source); {
 	case !s.state.ImportSettings().IsReserved(request.Source):
 		return nil, rpc.Errorf(rpc.InvalidArgument, "volume id %d is not reserved for imports", request.Source)
@@ -118,6 +128,9 @@ func (s *Server) buildImportCommand(ctx context.Context, request *protocol.Chang
 	case request.Action == protocol.ChangeImportRequest_OPEN && slices.ContainsFunc(parts, func(part *metadata.Volume) bool { return part.MayLackFiles }):
 		// The absent replicas may have a later map, and the tombstones of its files.
 		return nil, rpc.Errorf(rpc.InvalidArgument, "volume %d may have a later map on a replica that %w", request.Source, protocol.ErrPartAbsent)
+	case request.Action == protocol.ChangeImportRequest_OPEN && s.state.MayLackParts():
+		// Only the newest part is certain to have the last state, and an earlier one need not know of it.
+		return nil, rpc.Errorf(rpc.InvalidArgument, "volume %d may have a later map in a part that %w", request.Source, protocol.ErrPartAbsent)
 	case request.Action == protocol.ChangeImportRequest_RESTORE && s.state.ClusterVersion() < version.Cluster3:
 		return nil, rpc.Errorf(rpc.InvalidArgument, `restoring the map of volume %d needs cluster version %d: run "smalti admin finalize"`, request.Source, version.Cluster3)
 	case state == nil || request.Action == protocol.ChangeImportRequest_ADD_PART:
@@ -152,7 +165,9 @@ func (s *Server) persistMap(ctx context.Context, request *protocol.ChangeImportR
 
 // persistRecord returns once two disks have a recorded delete in their catalogs, so that a recovery does not undo it.
 func (s *Server) persistRecord(ctx context.Context, request *protocol.ChangeImportRequest, result metadata.ImportResult) error {
-	if result.State == nil {
+	if result.State == nil && request.RestoresRecord {
+		return rpc.Errorf(rpc.InvalidArgument, `restoring a delete of a finished import needs cluster version %d: run "smalti admin finalize"`, version.Cluster3)
+	} else if result.State == nil {
 		return nil // The import is finished.
 	}
 	expected := &protocol.PersistImportRequest{Part: result.LastPart, Revision: result.State.Revision}

@@ -48,6 +48,9 @@ func (s *Server) addRecordedDeletes(request *protocol.LookupImportRequest, respo
 	state, archives := response.State, s.state.GetDeleteArchives(request.Source)
 	if key := request.NeedleKey; key != nil {
 		response.IsDeleted = state.HasDeleted(*key, request.Cookie) || archives.HasDeleted(*key, request.Cookie)
+		if response.IsForwarded() && !response.IsDeleted {
+			response.MayHaveAbsentParts = s.state.MayLackParts() // An absent part may have the delete of this file.
+		}
 		if state != nil && (!state.IsSwitched || state.MapVersion == request.KnownMapVersion) {
 			response.State = state.CloneWithoutDeletes()
 		}
@@ -77,7 +80,7 @@ func (r linearizableRead) getImport(ctx context.Context, source uint32) (*protoc
 	// An ordinary restart leaves unseen ids too, and must not turn the 404 of a volume into a lasting 503.
 	isAbsenceUnproven := state == nil && !response.IsForwarded() && r.server.log.History().GetPosition().GetRecoveryCount() > 0 && r.server.state.HasUnseenVolumes()
 	// The old cluster may have files whose deletes only the absent parts record.
-	response.MayHaveAbsentParts = isAbsenceUnproven || state == nil && r.server.state.MayHaveAbsentParts(source)
+	response.MayHaveAbsentParts = isAbsenceUnproven || (state == nil || !state.IsSwitched && !response.IsForwarded()) && r.server.state.MayLackParts()
 	var mainFileCount uint32
 	for _, part := range parts {
 		response.Parts = append(response.Parts, &protocol.ImportPart{Volume: part.ID, Secret: part.Secret[:], NextKey: part.NextKey})

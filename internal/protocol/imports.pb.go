@@ -276,7 +276,7 @@ type LookupImportResponse struct {
 	// The delete of the requested file is recorded. Release 0.2.0 sends all deletes in state instead.
 	IsDeleted bool         `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	Archive   *ImportState `protobuf:"bytes,6,opt,name=archive,proto3" json:"archive,omitempty"`
-	// The volume has no part, but a rebuild of the metadata may have missed some.
+	// The volume is not switched, and a rebuild of the metadata may have missed a part with its switch or its deletes.
 	MayHaveAbsentParts bool `protobuf:"varint,7,opt,name=may_have_absent_parts,json=mayHaveAbsentParts,proto3" json:"may_have_absent_parts,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -456,10 +456,12 @@ type ChangeImportRequest struct {
 	NeedleKey     uint64 `protobuf:"fixed64,11,opt,name=needle_key,json=needleKey,proto3" json:"needle_key,omitempty"`
 	Cookie        uint32 `protobuf:"fixed32,12,opt,name=cookie,proto3" json:"cookie,omitempty"`
 	// For PUBLISH: sets ImportState.is_complete.
-	Completes     bool   `protobuf:"varint,13,opt,name=completes,proto3" json:"completes,omitempty"`
-	ArchiveCount  uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Completes    bool   `protobuf:"varint,13,opt,name=completes,proto3" json:"completes,omitempty"`
+	ArchiveCount uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
+	// For RECORD_DELETE: a recovery missed the record, so it is made even if the import is finished. From cluster version 3 on.
+	RestoresRecord bool `protobuf:"varint,15,opt,name=restores_record,json=restoresRecord,proto3" json:"restores_record,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeImportRequest) Reset() {
@@ -588,6 +590,13 @@ func (x *ChangeImportRequest) GetArchiveCount() uint32 {
 		return x.ArchiveCount
 	}
 	return 0
+}
+
+func (x *ChangeImportRequest) GetRestoresRecord() bool {
+	if x != nil {
+		return x.RestoresRecord
+	}
+	return false
 }
 
 type ChangeImportResponse struct {
@@ -938,7 +947,7 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x03(\x06R\tcommitted\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\x06R\adeleted\x12\x19\n" +
-	"\bnext_key\x18\x05 \x01(\rR\anextKey\"\xe9\x04\n" +
+	"\bnext_key\x18\x05 \x01(\rR\anextKey\"\x92\x05\n" +
 	"\x13ChangeImportRequest\x12C\n" +
 	"\x06action\x18\x01 \x01(\x0e2+.smalti.protocol.ChangeImportRequest.ActionR\x06action\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x18\n" +
@@ -956,7 +965,8 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"needle_key\x18\v \x01(\x06R\tneedleKey\x12\x16\n" +
 	"\x06cookie\x18\f \x01(\aR\x06cookie\x12\x1c\n" +
 	"\tcompletes\x18\r \x01(\bR\tcompletes\x12#\n" +
-	"\rarchive_count\x18\x0e \x01(\rR\farchiveCount\"\x8b\x01\n" +
+	"\rarchive_count\x18\x0e \x01(\rR\farchiveCount\x12'\n" +
+	"\x0frestores_record\x18\x0f \x01(\bR\x0erestoresRecord\"\x8b\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\t\n" +

@@ -419,6 +419,8 @@ type Evidence struct {
 	Replicas []*StoredReplica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Keys that had no commit when the seal was final.
 	UncommittedKeys []uint32 `protobuf:"varint,8,rep,packed,name=uncommitted_keys,json=uncommittedKeys,proto3" json:"uncommitted_keys,omitempty"`
+	// That of the last log that was seen to have the volume.
+	RecoveryCount uint32 `protobuf:"varint,9,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	// Of a metadata node.
 	Committed []uint64      `protobuf:"fixed64,5,rep,packed,name=committed,proto3" json:"committed,omitempty"`
 	Held      []*HeldBitmap `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty"`
@@ -491,6 +493,13 @@ func (x *Evidence) GetUncommittedKeys() []uint32 {
 		return x.UncommittedKeys
 	}
 	return nil
+}
+
+func (x *Evidence) GetRecoveryCount() uint32 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
 }
 
 func (x *Evidence) GetCommitted() []uint64 {
@@ -847,9 +856,11 @@ type RecoveryPlan struct {
 	// That of the rebuilt metadata. Version 2 can record neither disputed files, which it deletes, nor incomplete volumes.
 	ClusterVersion uint32 `protobuf:"varint,17,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// An import has not finished, and all replicas of a part may be absent.
-	MayLackParts  bool `protobuf:"varint,18,opt,name=may_lack_parts,json=mayLackParts,proto3" json:"may_lack_parts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayLackParts bool `protobuf:"varint,18,opt,name=may_lack_parts,json=mayLackParts,proto3" json:"may_lack_parts,omitempty"`
+	// Reserved volumes that were switched, and imported again by a log that lacked that map.
+	DivergedImports []uint32 `protobuf:"varint,19,rep,packed,name=diverged_imports,json=divergedImports,proto3" json:"diverged_imports,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
@@ -1006,6 +1017,13 @@ func (x *RecoveryPlan) GetMayLackParts() bool {
 		return x.MayLackParts
 	}
 	return false
+}
+
+func (x *RecoveryPlan) GetDivergedImports() []uint32 {
+	if x != nil {
+		return x.DivergedImports
+	}
+	return nil
 }
 
 type CheckPositionsRequest struct {
@@ -1367,13 +1385,14 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x14ListEvidenceResponse\x125\n" +
 	"\bevidence\x18\x01 \x03(\v2\x19.smalti.protocol.EvidenceR\bevidence\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
-	"nextVolume\"\xee\x02\n" +
+	"nextVolume\"\x95\x03\n" +
 	"\bEvidence\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12/\n" +
 	"\x06volume\x18\x02 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12\x18\n" +
 	"\adeleted\x18\x03 \x03(\x06R\adeleted\x12:\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1e.smalti.protocol.StoredReplicaR\breplicas\x12)\n" +
-	"\x10uncommitted_keys\x18\b \x03(\rR\x0funcommittedKeys\x12\x1c\n" +
+	"\x10uncommitted_keys\x18\b \x03(\rR\x0funcommittedKeys\x12%\n" +
+	"\x0erecovery_count\x18\t \x01(\rR\rrecoveryCount\x12\x1c\n" +
 	"\tcommitted\x18\x05 \x03(\x06R\tcommitted\x12/\n" +
 	"\x04held\x18\x06 \x03(\v2\x1b.smalti.protocol.HeldBitmapR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"\xed\x01\n" +
@@ -1404,7 +1423,7 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x10verifies_content\x18\a \x01(\bR\x0fverifiesContent\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
-	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xdc\x05\n" +
+	"\x05marks\x18\x02 \x03(\aR\x05marks\"\x87\x06\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1425,7 +1444,8 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x13disputed_file_count\x18\x0f \x01(\x04R\x11disputedFileCount\x12!\n" +
 	"\fdisputed_ids\x18\x10 \x03(\tR\vdisputedIds\x12'\n" +
 	"\x0fcluster_version\x18\x11 \x01(\rR\x0eclusterVersion\x12$\n" +
-	"\x0emay_lack_parts\x18\x12 \x01(\bR\fmayLackParts\"O\n" +
+	"\x0emay_lack_parts\x18\x12 \x01(\bR\fmayLackParts\x12)\n" +
+	"\x10diverged_imports\x18\x13 \x03(\rR\x0fdivergedImports\"O\n" +
 	"\x15CheckPositionsRequest\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\"7\n" +
 	"\x16CheckPositionsResponse\x12\x1d\n" +

@@ -67,8 +67,9 @@ type planner struct {
 	origins map[*protocol.Evidence]*source
 	// newestPosition is of the incarnation that continues.
 	newestPosition *history.Position
-	// importSources has the reserved ids of which a part other than an archive was found.
+	// importSources has the reserved ids of which a part other than an archive was found. The value is true if the newest log had such a part.
 	importSources map[uint32]bool
+	importParts   map[uint32][]plannedPart
 }
 
 func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
@@ -106,6 +107,9 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 	p.cluster.Servers, p.summary.ClusterVersion = p.fleet.servers, uint32(p.cluster.Version)
 	p.fleet.summarize(p.summary)
 	p.assessAbsentParts()
+	if err := p.mergeImports(); err != nil {
+		return nil, err
+	}
 	return p.plan, p.cluster.WriteTo(p.plan)
 }
 
@@ -113,8 +117,7 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 // evidence, since those of dropped and skipped volumes are unknown too. The newest position counts the earlier
 // parts. A later one has a delete only if two servers have stored it, and is hidden only if both are absent.
 func (p *planner) assessAbsentParts() {
-	expectedCount := p.newestPosition.GetImportCount()
-	p.cluster.AbsentImportCount = expectedCount - min(expectedCount, uint32(len(p.importSources)))
+	p.cluster.AbsentImportCount = p.countAbsentImports()
 	// Only volumes name absent servers.
 	mayLackServers := p.fleet.countUnseenServers() >= metadata.ReplicaCount-1 || p.summary.VolumeCount == 0 && p.summary.UnknownVolumeCount > 0
 	mayLackParts := p.cluster.AbsentImportCount > 0 || mayLackServers && p.cluster.ImportSettings != nil
@@ -139,7 +142,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		plan: &plan{summary: &protocol.RecoveryPlan{Id: rand.Uint64()}, nodes: nodes},
 		// The operator resumes compaction, and with it the drop of volumes, after checking the result.
 		cluster:       metadata.RecoveredCluster{NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
-		importSources: map[uint32]bool{},
+		importSources: map[uint32]bool{}, importParts: map[uint32][]plannedPart{},
 	}
 	if incarnation != 0 {
 		p.predecessors = []uint64{incarnation}
@@ -254,6 +257,7 @@ func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protoco
 		}
 		p.skipVolumesBelow(volume.Id)
 		p.cluster.NextVolume++
+		p.addPart(volume, evidence[ids[index]])
 		if err := p.addVolume(volume); err != nil {
 			return err
 		}
@@ -286,9 +290,6 @@ func (p *planner) skipVolumesBelow(id uint32) {
 func (p *planner) addVolume(volume *mergedVolume) error {
 	if volume.isDropped() {
 		return nil
-	}
-	if volume.Import != nil && !volume.Import.IsArchive {
-		p.importSources[volume.Import.Source] = true
 	}
 	p.summary.VolumeCount++
 	p.summary.LiveFileCount += uint64(volume.committed.Subtract(volume.deleted).Count())

@@ -15,7 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
-func (s *site) rebuildMetadata(arguments ...string) {
+func (s *site) rebuildMetadata(arguments ...string) (output []byte) {
 	for _, node := range s.MetadataNodes {
 		cluster.KillIfRunning(node)
 	}
@@ -26,7 +26,7 @@ func (s *site) rebuildMetadata(arguments ...string) {
 	for _, node := range s.MetadataNodes {
 		s.waitForAnswer(http.MethodGet, node.URL("/healthz"))
 	}
-	s.RunCommand(append([]string{"admin", "recover", "--yes"}, arguments...)...)
+	return s.RunCommand(append([]string{"admin", "recover", "--yes"}, arguments...)...)
 }
 
 func TestBulkDeleteSurvivesRecoveryAndSwitch(t *testing.T) {

@@ -1,0 +1,49 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mosaic-lens/smalti/internal/history"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+func TestMergedImportHasTheLastMapAndAllDeletes(t *testing.T) {
+	const earlierPart, laterPart = 10, 10 + skippedVolumeCount
+	for _, wasSwitched := range []bool{false, true} {
+		merged, isDiverged := mergeImportStates([]plannedPart{
+			{earlierPart, &protocol.ImportState{
+				Revision: 50, MapFile: protocol.PackFile(earlierPart, 9), MapVersion: 7, IsSwitched: wasSwitched,
+				DeletedKeys: []uint64{1, 2, 3}, DeletedCookies: []uint32{1, 2, 3},
+			}, true},
+			{laterPart, &protocol.ImportState{
+				Revision: 5, MapFile: protocol.PackFile(laterPart, 1), MapVersion: 1, IsSwitched: true,
+				DeletedKeys: []uint64{1, 2}, DeletedCookies: []uint32{1, 4},
+			}, true},
+			{laterPart + 1, &protocol.ImportState{IsArchive: true, DeletedKeys: []uint64{3}, DeletedCookies: []uint32{3}}, false},
+		})
+		assert.EqualExportedValues(t, &protocol.ImportState{
+			Revision: 5, MapFile: protocol.PackFile(laterPart, 1), MapVersion: 1, IsSwitched: true, ArchiveCount: 1,
+			DeletedKeys: []uint64{1, 2, 2}, DeletedCookies: []uint32{1, 2, 4},
+		}, merged)
+		assert.Equal(t, wasSwitched, isDiverged)
+	}
+}
+
+func TestReturnedPartOffsetsOnlyAnImportThatWasAlreadyAbsent(t *testing.T) {
+	for name, test := range map[string]struct{ recoveryCount, absentImportCount, expected uint32 }{
+		"part of the newest log":            {1, 0, 0},
+		"returned after a declared loss":    {0, 0, 1},
+		"returned before a declared loss":   {0, 1, 0},
+		"part that the position lacks, too": {1, 1, 1},
+	} {
+		p := &planner{
+			plan: new(plan), importSources: map[uint32]bool{}, importParts: map[uint32][]plannedPart{},
+			newestPosition: &history.Position{RecoveryCount: 1, ImportCount: 1, AbsentImportCount: test.absentImportCount},
+		}
+		part := &protocol.Volume{Id: 10, Epoch: 1, Import: &protocol.ImportState{Source: 1}, Replicas: []*protocol.VolumeMember{{Id: 1}}}
+		p.addPart(&mergedVolume{Volume: part}, []*protocol.Evidence{{Volume: part, RecoveryCount: test.recoveryCount}})
+		assert.Equal(t, test.expected, p.countAbsentImports(), name)
+	}
+}

@@ -1,0 +1,119 @@
+package imports
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/importclient"
+	"github.com/mosaic-lens/smalti/test/cluster"
+	"github.com/mosaic-lens/smalti/test/knownbug"
+)
+
+// startForwardingSite returns three volume servers that all know an empty part of volume 1.
+func startForwardingSite(t *testing.T, sealsPart bool) (*site, *oldCluster) {
+	s := newSite(t, cluster.Start(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3, ExtraArguments: []string{fmt.Sprint("--first-volume-id=", firstVolumeID)}}))
+	old := startOldCluster(t)
+	s.RunCommand("admin", "forward", old.URL)
+	require.NoError(t, s.open(1).Close())
+	if sealsPart {
+		s.sealParts(1)
+		time.Sleep(3 * time.Second) // No interface reports that a replica has verified the sealed part.
+	}
+	s.importFiles(2, map[fileid.Needle]string{newNeedle(2, 1): "content"})
+	s.requireContent(newNeedle(2, 1), "content")
+	return s, old
+}
+
+// rebuildFromLastServer stops the other volume servers, and starts the last one after the loss of the metadata.
+func (s *site) rebuildFromLastServer() {
+	cluster.Stop(s.VolumeServers[:2]...)
+	cluster.Kill(s.MetadataNodes...)
+	cluster.Launch(s.VolumeServers[2])
+	s.waitForAnswer(http.MethodGet, s.VolumeServers[2].URL("/healthz"))
+	s.rebuildMetadata("--accept-loss")
+}
+
+func TestSealedPartDoesNotHideAnAbsentLaterPart(t *testing.T) {
+	t.Parallel()
+	s, old := startForwardingSite(t, true)
+	deleted, kept := newNeedle(1, 1), newNeedle(1, 2)
+	old.putFile(deleted, "content")
+	cluster.Stop(s.VolumeServers[2])
+	s.importFiles(1, map[fileid.Needle]string{deleted: "content", kept: "content"})
+	require.NoError(t, s.store.Delete(t.Context(), deleted.String()))
+	s.rebuildFromLastServer()
+	cluster.Restart(s.VolumeServers[:2]...)
+
+	_, err := s.importer.Open(t.Context(), 1, importclient.Options{})
+	require.ErrorIs(t, err, importclient.ErrPartUnavailable)
+	s.requireDeleteIsRefused(deleted, "--declare-loss")
+	status, body := cluster.SendRequest(http.MethodGet, s.VolumeServers[2].URL("/"+deleted.String()), nil, "")
+	require.Equal(t, http.StatusServiceUnavailable, status, body)
+	s.rebuildMetadata()
+	s.requireContent(kept, "content")
+	s.requireAbsent(deleted)
+}
+
+func TestFinishedImportKeepsTheDeletesOfReturningReplicas(t *testing.T) {
+	t.Parallel()
+	s, old := startForwardingSite(t, false)
+	deleted := newNeedle(1, 1)
+	old.putFile(deleted, "content")
+	cluster.Stop(s.VolumeServers[2])
+	require.NoError(t, s.store.Delete(t.Context(), deleted.String()))
+	s.rebuildFromLastServer()
+	cluster.WaitUntil(t, waitTimeout, "the last server has registered", func() bool {
+		status, _ := cluster.SendRequest(http.MethodGet, s.VolumeServers[2].URL("/readyz"), nil, "")
+		return status == http.StatusOK
+	})
+	s.RunCommand("admin", "forward", "--stop", "--force")
+	s.RunCommand("admin", "finish-import")
+	s.requireDeleteIsRefused(deleted, "--declare-loss")
+
+	cluster.Restart(s.VolumeServers[:2]...)
+	cluster.WaitUntil(t, 30*time.Second, "the delete is recorded", func() bool { return s.lookUpImport(1).State.HasDeleted(deleted.Key, deleted.Cookie) })
+}
+
+func TestSettingsOfALaterLogOverrideThoseOfReturningServers(t *testing.T) {
+	t.Parallel()
+	s, old := startForwardingSite(t, false)
+	cluster.Stop(s.VolumeServers[2])
+	s.RunCommand("admin", "forward", "--stop", "--force")
+	s.RunCommand("admin", "finish-import")
+	s.rebuildFromLastServer()
+	cluster.Restart(s.VolumeServers[:2]...)
+	s.RunCommand("admin", "forward", old.URL)
+	s.rebuildMetadata()
+	old.putFile(newNeedle(1, 1), "content")
+	s.requireContent(newNeedle(1, 1), "content")
+}
+
+func TestRebuildKeepsTheImportThatFollowedADeclaredLoss(t *testing.T) {
+	t.Parallel()
+	s, _ := startForwardingSite(t, false)
+	early, late, recorded, kept := newNeedle(3, 1), newNeedle(3, 2), newNeedle(3, 3), newNeedle(3, 4)
+	cluster.Stop(s.VolumeServers[2])
+	s.importFiles(3, map[fileid.Needle]string{early: "content", late: "content"})
+	require.NoError(t, s.store.Delete(t.Context(), early.String()))
+	s.requireStatus(http.StatusNotFound, http.MethodDelete, "/"+recorded.String())
+	s.rebuildFromLastServer()
+	s.RunCommand("admin", "recover", "--declare-loss")
+	cluster.Restart(s.VolumeServers[:2]...)
+	s.importFiles(3, map[fileid.Needle]string{early: "content", late: "content", recorded: "content", kept: "content"})
+	require.NoError(t, s.store.Delete(t.Context(), late.String()))
+	s.requireContent(recorded, "content") // Every server caches the state.
+
+	require.Contains(t, string(s.rebuildMetadata("--accept-loss")), "imported again while their switch was on absent disks: 1, such as [3]")
+	s.requireContent(kept, "content")
+	s.requireAbsent(late)
+	s.requireAbsent(recorded)
+	status, _ := s.waitForAnswer(http.MethodGet, s.VolumeServers[0].URL("/"+early.String()))
+	knownbug.ExpectFailure(t, "A second import after a declared loss undoes the deletes of the first", func(t require.TestingT) {
+		require.Equal(t, http.StatusNotFound, status)
+	})
+}
