@@ -16,7 +16,7 @@ Found by a model tester of the documented limits.
 
 **What remains.**
 - One witness is restored too, and the other is down. Every running node then has exactly the disks of a power loss at the time of the copy, with one server still down, in which reads are promised. No rule can answer the two differently.
-  The same holds if the lost time replaced two replicas, and only those return.
+  The same holds if the lost time replaced two replicas, and only those return, or replaced one, which returns with a replica that missed both the move's end and the delete.
 - The witnesses are given up, so that the last copy can be served. Likewise, `admin seal --immediate` ends the repeats, and a copy without a mark then equals that of a failed upload, which must not get 503 forever.
 - Before cluster version 3 the log cannot record confirmations, since 0.2.0 must still be able to open it.
 

@@ -109,7 +109,13 @@ func (p *Parts) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err e
 	if err := p.Session.Delete(ctx, file); err != nil {
 		return 0, err
 	}
-	return size, p.Manager.ReplicateTombstone(ctx, file, addresses)
+	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
+	defer cancel()
+	volumes, err := p.Session.FindVolumes(ctx, []uint32{id.Volume})
+	if err != nil {
+		return 0, err
+	}
+	return size, p.Manager.ReplicateTombstone(ctx, file, volumes[id.Volume], addresses)
 }
 
 func (p *Parts) locate(ctx context.Context, part uint32) (replicas []*rpc.Client, err error) {

@@ -221,7 +221,7 @@ func (r *Replica) Delete(ctx context.Context, key uint32) (size int64, err error
 		}
 		r.markDeleted([]uint32{key})
 	}
-	return size, r.manager.ReplicateTombstone(ctx, r.packFile(key), r.listAddresses())
+	return size, r.manager.ReplicateTombstone(ctx, r.packFile(key), r.Volume(), r.listAddresses())
 }
 
 func (r *Replica) packFile(key uint32) uint64 { return protocol.PackFile(r.volumeID, key) }

@@ -80,41 +80,60 @@ func (m *Manager) runTombstoneSyncs(ctx context.Context, d *disk) {
 	}
 }
 
-// ReplicateTombstone follows the commit of a delete of file. It returns nil
-// once two of the servers at addresses, which are those of its volume, have synced the tombstone. It also does
-// if each has either synced it or never stored the file, since a rebuild then finds no copy.
-func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, addresses []string) error {
+// ReplicateTombstone follows the commit of a delete of file. It returns nil once two witnesses among
+// the servers at addresses, which are those of volume, have synced the tombstone. It also does
+// if each server has either synced it or never stored the file, since a rebuild then finds no copy.
+func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *protocol.Volume, addresses []string) error {
 	if m.config.Version.Get() < version.Cluster2 {
 		return nil // There is no catalog, and no rebuild.
 	}
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
-	replicaCount, safeCount := max(len(addresses), originalCount), 0
+	replicaCount, safeCount, witnessCount := max(len(addresses), originalCount), 0, 0
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	results := make(chan error, len(addresses))
+	witnessResults, targetResults := make(chan error, len(addresses)), make(chan error, len(addresses))
 	for _, address := range addresses {
+		results := targetResults
+		if m.isWitness(volume, address) {
+			results = witnessResults
+		}
 		m.startPersistTombstone(address, pendingTombstone{file, results})
 	}
 	var failures []error
 	for index := 0; index < len(addresses) && ctx.Err() == nil; index++ {
+		var err error
 		select {
-		case err := <-results:
-			if err == nil || rpc.CodeOf(err) == rpc.NotFound {
-				safeCount++
+		case err = <-witnessResults:
+			if err == nil {
+				witnessCount++
 			}
-			if err != nil {
-				failures = append(failures, err)
-			} else if index+1-len(failures) == tombstoneQuorum {
-				return nil
-			}
+		case err = <-targetResults:
 		case <-ctx.Done():
-			failures = append(failures, fmt.Errorf("%d of the servers %v have not answered", len(addresses)-index, addresses))
+			err = fmt.Errorf("%d of the servers %v have not answered", len(addresses)-index, addresses)
+		}
+		if witnessCount == tombstoneQuorum {
+			return nil
+		}
+		if err == nil || rpc.CodeOf(err) == rpc.NotFound {
+			safeCount++
+		}
+		if err != nil {
+			failures = append(failures, err)
 		}
 	}
 	if safeCount == replicaCount {
 		return nil
 	}
-	return rpc.Errorf(rpc.Unavailable, "the file is deleted, but fewer than %d replicas have recorded that, so repeat the delete: %v", tombstoneQuorum, failures)
+	return rpc.Errorf(rpc.Unavailable, "the file is deleted, but fewer than %d replicas have recorded that, not counting the targets of moves, so repeat the delete: %v", tombstoneQuorum, failures)
+}
+
+// isWitness reports whether the server at address counts for a delete. From cluster version 3 on, the target of a move does
+// not: any two of the other replicas can confirm the volume, and restored metadata may not know of the move.
+func (m *Manager) isWitness(volume *protocol.Volume, address string) bool {
+	return m.config.Version.Get() < version.Cluster3 || slices.ContainsFunc(volume.GetReplicas(), func(member *protocol.VolumeMember) bool {
+		isLocal := member.Server == m.session.ServerID() && address == m.session.Address()
+		return member.Replaces == 0 && (isLocal || member.Location.GetAddress() == address)
+	})
 }
 
 func (m *Manager) callPersistTombstones(ctx context.Context, address string, request *protocol.DeleteRequest) (err error) {
