@@ -6,7 +6,7 @@ Found by a model tester who recorded clients' requests. No release had it.
 
 **Cause.** The server repeated the upload every second until the seal, and each attempt delayed the seal by 2 s.
 
-**Fix.** Only the first ten failed attempts in a confirmed volume delay the seal. The server then logs the error. This covers every lasting error, such as a conflicting or a full peer.
+**Fix.** Failed attempts in a confirmed volume delay the seal only [for 30 s](bug-failed-uploads-delay-seal.md). The server then logs the error. This covers every lasting error, such as a conflicting or a full peer.
 
 **Test.** `TestUploadThatCannotBeRepeatedDoesNotPreventTheSeal`.
 

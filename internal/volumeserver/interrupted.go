@@ -11,20 +11,23 @@ import (
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/replica"
 	"github.com/mosaic-lens/smalti/internal/replication"
+	"github.com/mosaic-lens/smalti/internal/session"
 )
 
 const (
 	// interruptedUploadInterval is the time between attempts, which end with the volume's seal.
 	interruptedUploadInterval = time.Second
-	// maxSealDelayCount is the number of failed attempts that delay the seal. An upload may never get a second vote.
-	maxSealDelayCount = 10
+	// maxSealDelay is how long the attempts delay the seal while all of them fail. An upload may never get a second vote.
+	maxSealDelay = 30 * time.Second
 )
 
 // repetition is the state of a replica's attempts. The other fields belong to the goroutine that has set isRunning.
 type repetition struct {
-	isRunning    atomic.Bool
-	isComplete   bool
-	failureCount int
+	isRunning  atomic.Bool
+	isComplete bool
+	// firstFailureTime is that of the first attempt since the last success. hasTimedOut is set maxSealDelay later.
+	firstFailureTime time.Time
+	hasTimedOut      bool
 }
 
 // runInterruptedUploads repeats the uploads that an outage of all nodes left without a commit, until ctx ends.
@@ -51,19 +54,31 @@ func (s *Server) runInterruptedUploads(ctx context.Context) error {
 func (s *Server) repeatInterruptedUploads(ctx context.Context, local *replica.Replica, state *repetition) {
 	defer state.isRunning.Store(false)
 	keys, listErr := local.ListInterruptedUploads(ctx)
-	if keys.Count() > 0 && state.failureCount < maxSealDelayCount {
-		local.BeginUpload()
-		defer local.EndUpload()
-	}
-	var err error
+	state.isComplete = listErr == nil
 	for key := range keys.Keys() {
-		err = cmp.Or(err, s.repeatUpload(ctx, local, key))
-	}
-	// No seal precedes the confirmation, and no upload succeeds with one replica.
-	if state.isComplete = listErr == nil && err == nil; err != nil && local.IsConfirmed() {
-		if state.failureCount++; state.failureCount == maxSealDelayCount {
-			local.LogRepeatFailure(err)
+		delaysSeal := !state.hasTimedOut
+		if delaysSeal {
+			local.BeginUpload()
 		}
+		err := s.repeatUpload(ctx, local, key)
+		if delaysSeal {
+			local.EndUpload()
+		}
+		state.recordResult(ctx, local, err)
+	}
+}
+
+func (r *repetition) recordResult(ctx context.Context, local *replica.Replica, err error) {
+	r.isComplete = r.isComplete && err == nil
+	switch {
+	// No seal precedes the confirmation, and no upload succeeds with one replica.
+	case err == nil || local.WaitUntilConfirmed(ctx, time.Now().Add(session.RequestTimeout)) != nil:
+		r.firstFailureTime, r.hasTimedOut = time.Time{}, false
+	case r.firstFailureTime.IsZero():
+		r.firstFailureTime = time.Now()
+	case !r.hasTimedOut && time.Since(r.firstFailureTime) >= maxSealDelay:
+		r.hasTimedOut = true
+		local.LogRepeatFailure(err)
 	}
 }
 
