@@ -101,7 +101,9 @@ func (c *Controller) drainServer(ctx context.Context, request *protocol.DrainSer
 	if request.DryRun {
 		return plan, nil
 	}
-	if !request.Cancel && c.wouldDrainStopUploads(server.ID, request.Disk) {
+	// The drain of an awaited witness ends a refusal of reads, which must not wait for a new server.
+	isAwaited := c.config.IsAwaitedAsWitness != nil && c.config.IsAwaitedAsWitness(server.ID)
+	if !request.Cancel && !isAwaited && c.wouldDrainStopUploads(server.ID, request.Disk) {
 		return nil, rpc.Errorf(rpc.Conflict, "the drain of %s has no target and was not started: uploads stop once %w; add a server first",
 			server.Location.Address, scheduler.ErrTooFewDomains)
 	}

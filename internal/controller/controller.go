@@ -50,6 +50,8 @@ type Config struct {
 	ListRequestedRacks func() []string
 	// IsReachabilityKnown, unless nil, is false of a server whose reachability is only an estimate.
 	IsReachabilityKnown func(server uint32) bool
+	// IsAwaitedAsWitness, unless nil, is true of an unreachable server without which the history or a volume stays unconfirmed.
+	IsAwaitedAsWitness func(server uint32) bool
 	// PersistAllTombstones, unless nil, calls that procedure of a volume server before a drop.
 	PersistAllTombstones func(ctx context.Context, address string, request *protocol.GetFileStatesRequest) error
 }

@@ -3,6 +3,7 @@ package metaserver
 import (
 	"context"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,12 +37,25 @@ func (s *Server) CountUnconfirmedVolumes() (volumeCount int) {
 		}
 	}
 	for _, volume := range candidates {
-		isReachable := func(replicaIndex int) bool { return s.liveness.IsReachable(volume.Replicas[replicaIndex].Server) }
-		if !s.state.HasConfirmationQuorum(volume, isReachable) && !s.isVolumeConfirmed(volume.ID) {
+		if s.awaitsUnreachableServer(volume) {
 			volumeCount++
 		}
 	}
 	return volumeCount
+}
+
+func (s *Server) awaitsUnreachableServer(volume *metadata.Volume) bool {
+	isReachable := func(replicaIndex int) bool { return s.liveness.IsReachable(volume.Replicas[replicaIndex].Server) }
+	return !s.state.HasConfirmationQuorum(volume, isReachable) && !s.isVolumeConfirmed(volume.ID)
+}
+
+// isAwaitedAsWitness implements controller.Config.IsAwaitedAsWitness.
+func (s *Server) isAwaitedAsWitness(server uint32) bool {
+	if s.liveness.IsReachable(server) {
+		return false
+	}
+	volumes, _ := s.state.ListServerVolumes(server, 0, math.MaxInt32)
+	return !s.isConfirmed() || slices.ContainsFunc(volumes, s.awaitsUnreachableServer)
 }
 
 // mayLackCommits reports whether volume may have been open at a restart of a majority.
@@ -112,7 +126,7 @@ func (r linearizableRead) confirmVolume(ctx context.Context, id uint32, key *uin
 		}
 	}
 	return false, rpc.Errorf(rpc.Unavailable, "fewer than %d replicas have confirmed volume %d since the metadata nodes restarted; "+
-		"start the servers %s; if they are lost, drain them, or run smalti admin recover --declare-loss",
+		"start the servers %s; if they are lost, run smalti admin drain --no-wait for each, or smalti admin recover --declare-loss",
 		metadata.ConfirmationQuorum, id, strings.Join(addresses, ", "))
 }
 

@@ -115,4 +115,5 @@ func TestUnconfirmedVolumesFailReads(t *testing.T) {
 	overview.unconfirmedVolumeCount = 1
 	overview.assess([]error{nil})
 	require.Equal(t, LevelFailing, overview.Reads.Level)
+	require.Regexp(t, "Unconfirmed volumes: .*smalti admin drain --no-wait", strings.Join(overview.Problems, "\n"))
 }

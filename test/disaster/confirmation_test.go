@@ -19,15 +19,48 @@ func (s *site) restartWithout(absentCount int) {
 	s.launchNodes(s.VolumeServers[absentCount:]...)
 }
 
+// moveServerWithoutReplica reorders VolumeServers, so that the one at newIndex has no replica of id.
+func (s *site) moveServerWithoutReplica(id string, newIndex int) {
+	_, locations := s.waitForAnswer(http.MethodGet, s.MetadataNodes[0].URL("/dir/lookup?fileId="+id))
+	index := slices.IndexFunc(s.VolumeServers, func(server *cluster.Node) bool { return !strings.Contains(locations, server.Address) })
+	s.VolumeServers[newIndex], s.VolumeServers[index] = s.VolumeServers[index], s.VolumeServers[newIndex]
+}
+
 func TestClusterResumesWithHalfOfItsServers(t *testing.T) {
 	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 4})
 	id := s.saveFiles(1)[0]
-	// The file's volume needs two of its own replicas.
-	_, locations := s.waitForAnswer(http.MethodGet, s.MetadataNodes[0].URL("/dir/lookup?fileId="+id))
-	index := slices.IndexFunc(s.VolumeServers, func(server *cluster.Node) bool { return !strings.Contains(locations, server.Address) })
-	s.VolumeServers[0], s.VolumeServers[index] = s.VolumeServers[index], s.VolumeServers[0]
+	s.moveServerWithoutReplica(id, 0) // The file's volume needs two of its own replicas.
 	s.restartWithout(2)
 	s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?fileId="+id), http.StatusOK)
+}
+
+func TestVolumeWithOneReplicaAmongHalfOfTheServersAwaitsASecond(t *testing.T) {
+	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 4})
+	id := s.saveFiles(1)[0]
+	s.moveServerWithoutReplica(id, 2)
+	s.restartWithout(2)
+	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+id, "fewer than 2 replicas have confirmed")
+	s.waitForRefusal(s.VolumeServers[3], "/"+id, "fewer than 2 replicas have confirmed")
+	s.launchNodes(s.VolumeServers[0])
+	s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?fileId="+id), http.StatusOK)
+	s.waitForStatus(s.VolumeServers[3].URL("/"+id), http.StatusOK)
+}
+
+func TestLostServersOfThreeAreDrainedWhileTheHistoryIsUnconfirmed(t *testing.T) {
+	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3})
+	id := s.saveFiles(1)[0]
+	s.restartWithout(2)
+	s.waitForProblem("Unconfirmed history")
+	s.drainLostServers(s.VolumeServers[:2])
+	s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?fileId="+id), http.StatusOK)
+}
+
+func (s *site) drainLostServers(servers []*cluster.Node) {
+	for _, server := range servers {
+		cluster.WaitUntil(s.t, waitTimeout, "the drain is accepted", func() bool {
+			return s.NewCommand("admin", "drain", server.Address, "--no-wait").Run() == nil
+		})
+	}
 }
 
 func TestDrainedServersAreNotAwaitedAsWitnesses(t *testing.T) {
@@ -35,11 +68,7 @@ func TestDrainedServersAreNotAwaitedAsWitnesses(t *testing.T) {
 	id := s.saveFiles(1)[0]
 	s.restartWithout(4)
 	s.waitForProblem("Unconfirmed history")
-	for _, server := range s.VolumeServers[:4] {
-		cluster.WaitUntil(t, waitTimeout, "the drain is accepted", func() bool {
-			return s.NewCommand("admin", "drain", server.Address, "--no-wait").Run() == nil
-		})
-	}
+	s.drainLostServers(s.VolumeServers[:4])
 	s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?fileId="+id), http.StatusOK)
 }
 

@@ -1,0 +1,62 @@
+package fencing
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
+)
+
+func (c *cluster) drainServer(s *server) error {
+	_, err := protocol.DrainServer.Call(c.t.Context(), c.admin, &protocol.DrainServerRequest{Server: s.address})
+	return err
+}
+
+func TestRepeatsThatWaitForSilentPeersDoNotDelayTheSeal(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		ids := c.assignBatch(200)
+		c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+		var uploads sync.WaitGroup
+		for _, id := range ids {
+			uploads.Go(func() {
+				status, reply := c.send(http.MethodPut, servers[0].address, id, id)
+				assert.Equal(c.t, http.StatusServiceUnavailable, status, reply)
+			})
+		}
+		uploads.Wait()
+		for _, s := range servers[1:] {
+			c.powerOff(s)
+		}
+		c.restartMetadata()
+		time.Sleep(5 * time.Second) // The repeats begin while the volume is unconfirmed.
+		for _, s := range servers[1:] {
+			require.NoError(c.t, c.drainServer(s))
+		}
+		time.Sleep(70 * time.Second)
+		listing, err := protocol.ListVolumes.Call(c.t.Context(), c.admin, &protocol.ListVolumesRequest{Volumes: []uint32{c.parseVolume(ids[0])}})
+		require.NoError(c.t, err)
+		require.Equal(c.t, protocol.VolumeState_VOLUME_STATE_SEALED, listing.Volumes[0].State)
+	})
+}
+
+func TestDrainWithoutATargetIsAcceptedOnlyForAnAwaitedWitness(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		id := c.saveFiles(1)[0]
+		servers, disks := c.powerOffAll()
+		c.restartMetadata()
+		last := c.startReady(servers[2].address, disks[2]...)
+		time.Sleep(2 * time.Second)
+		require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodGet, last, id, ""), "drain")
+		require.ErrorContains(c.t, c.drainServer(last), "has no target")
+		for _, s := range servers[:2] {
+			require.NoError(c.t, c.drainServer(s))
+		}
+		c.waitForOnlyStatus(http.StatusOK, id)
+	})
+}
