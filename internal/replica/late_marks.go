@@ -20,11 +20,19 @@ func (m *Manager) runLateMarks(ctx context.Context, d *disk) {
 		if d.catalog.Version.Get() < version.Cluster3 {
 			continue
 		}
+		var replicas []*Replica
+		var volumes []uint32
 		for _, r := range m.ListReplicas() {
 			if r.disk == d && r.needsLateMarks() {
-				d.catalog.KeepMarks(r.volumeID)
-				r.markQueuedCopies(ctx)
+				replicas, volumes = append(replicas, r), append(volumes, r.volumeID)
 			}
+		}
+		// The sync precedes the marks, which would take the space of the entries. The next tick retries a failure.
+		if d.catalog.KeepMarks(volumes) != nil || m.syncCatalog(d) != nil {
+			continue
+		}
+		for _, r := range replicas {
+			r.markQueuedCopies(ctx)
 		}
 	}
 }
