@@ -146,6 +146,7 @@ func (u *upload) recordVote(index int, result vote) {
 	switch {
 	case storedCount == quorum:
 		u.phase, holders = phaseCommitting, u.nameHolders()
+		u.getEarlyLookup = nil // The commit may be refused because another upload has saved the file since.
 	case result.kind == protocol.Vote_VOTE_DELETED:
 		u.phase, failure = phaseFailed, errDeleted
 	case storedCount+awaitedCount < quorum:
