@@ -11,6 +11,7 @@ A model that had written none of these changes judged each. "Read" means that th
 | `acdb8cd`: `TestGuide` bounds the space only at full size | The old bound of twice the initial size was wrong. It ignored the uploads during the run, and that a chunked file is stored three times for a while. It failed one of two runs, at 311 MiB for 155. But nothing replaced it | 1.75 times at every size, with those two terms added. Five runs peaked at 70 to 85% of that. A guide with one batch for all volumes failed it |
 | `aeb8094`: `go test ./...` does not check the second | A bound in real time is wrong on shared cores. But the replacement is behind a flag that CI does not set | `test/fencing` checks both bounds in simulated time, with three metadata nodes. `/submit` and real processes still need `make test-faults-short` |
 | `fc6ed8b`: a photo gets 0.1 s for each MB past the first | The old check was wrong to count a transfer as a commit's delay. But the allowance was granted also when the transfer was fast | Over HTTP, and for the Go client's reads, the allowance is at most the measured time of the transfer |
+| `aa5ea56`: every mutant of `TestMutations` in `test/fencing` also lacks the commit's holder check | That check is a second defense, which hides the mutants. But its own test fails without it, so "a scripted test found the bug" could not fail | Only the mutants that give two contents lack the check, as they did before it existed, and its test does not count. The seed and the test that find a bug must pass in a build that differs only by the bug |
 
 ## Still weaker than the promise
 
@@ -33,6 +34,12 @@ A model that had written none of these changes judged each. "Read" means that th
 | `f89e30b`, `dcf1160`: the repair of 100 files, not 1,000 | The first version sleeps in a sync under a mutex, which stops simulated time: it hung. The second failed 13 of 30 runs, with 637 to 999 files in its 500 ms, which no promise requires. The present one allows three reads' time for all files of a volume. No test here bounds the rate over several volumes |
 | The overload test is 16 times smaller | The limit and the size shrank alike, with the same 40 uploads and assertions |
 | `b52e605`, `1f7b394`, `9f4b61b`, `894c09e` | Each waits for a precondition or removes a race of the test's own hook. None drops an assertion, and the last injects more faults |
+
+## The intended answer changed
+
+| Change | Reason | Now |
+|---|---|---|
+| `87b454b`: `TestClusterResumesWithHalfOfItsServers` picks two servers that both have the file | It had also required 200 when only one of them had it. One replica [cannot rule out a lost delete](bug-undetected-restore.md), so that case now gets 503. The old test was right for its time: this is a loss of availability | `TestVolumeWithOneReplicaAmongHalfOfTheServersAwaitsASecond` requires that 503, and 200 once a second replica returns |
 
 ## A flaky test found meanwhile
 

@@ -2,10 +2,12 @@ package fencing
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/test/overlay"
 )
@@ -42,28 +44,41 @@ var mutations = []struct {
 	}},
 }
 
-// holderCheckEdit removes a second defense against two contents, which would hide most effects of these bugs.
+// holderCheckEdit removes a second defense against two contents, which hides most effects of those bugs.
 var holderCheckEdit = newEdit("metaserver/commit.go", "fileState == metadata.Saved &&", "false &&")
 
+// findScriptedFailure returns the first scripted test that fails, or "". It skips the test of the holder check.
+func findScriptedFailure(binary string) (testName string) {
+	result := runRepeatable(binary, 1, "-test.run=.", "-test.skip=TestSeeds|TestDuplicatedProcessDoesNotSaveASecondContent", "-test.failfast")
+	return strings.TrimPrefix(regexp.MustCompile(`--- FAIL: \w+`).FindString(result.output), "--- FAIL: ")
+}
+
+// A seed or a scripted test counts only if it passes in a control, which differs from the mutant only by the bug.
 func TestMutations(t *testing.T) {
 	if !*isRepeatable {
 		t.Skip("run with: make simulate-disk-mutations")
 	}
 	for _, mutation := range mutations {
 		t.Run(mutation.name, func(t *testing.T) {
-			binary, isFound := buildRepeatable(t, append(mutation.edits, holderCheckEdit)...), false
-			runSeeds(binary, func(result seedResult) bool {
+			var controlEdits []overlay.Edit
+			if mutation.wrongAnswer == twoContents {
+				controlEdits = append(controlEdits, holderCheckEdit)
+			}
+			control, mutant := buildRepeatable(t, controlEdits...), buildRepeatable(t, slices.Concat(mutation.edits, controlEdits)...)
+			isFound := false
+			runSeeds(mutant, func(result seedResult) bool {
 				isFound = strings.Contains(result.output, "wrong answer: "+mutation.wrongAnswer)
 				if isFound {
 					t.Logf("seed %d: %s", result.seed, mutation.wrongAnswer)
+					assert.NoError(t, runRepeatable(control, result.seed).err, "seed %d also fails without this bug", result.seed)
 				}
 				return !isFound
 			})
 			assert.True(t, isFound, "no seed found this bug")
-			scripted := runRepeatable(binary, 1, "-test.run=.", "-test.skip=TestSeeds", "-test.failfast")
-			failure := regexp.MustCompile(`--- FAIL: \w+`).FindString(scripted.output)
-			assert.NotEmpty(t, failure, "no scripted test found this bug")
-			t.Log("scripted:", strings.TrimPrefix(failure, "--- FAIL: "))
+			testName := findScriptedFailure(mutant)
+			require.NotEmpty(t, testName, "no scripted test found this bug")
+			t.Log("scripted:", testName)
+			assert.NoError(t, runRepeatable(control, 1, "-test.run=^"+testName+"$").err, "%s also fails without this bug", testName)
 		})
 	}
 }
