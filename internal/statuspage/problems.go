@@ -54,7 +54,7 @@ func (o *Overview) findProblems() []string {
 	problems.add(o.isUnconfirmed, "Unconfirmed history: too few volume servers have answered since the metadata nodes last had no majority; "+
 		`start the absent nodes, or run "smalti admin drain --no-wait" for the lost servers`)
 	problems.add(o.IsCurrent && o.unconfirmedVolumeCount > 0, "Unconfirmed volumes: they await a replica from before the restart of the metadata nodes, even after a repair; "+
-		`start the unreachable servers or, if they are lost, run "smalti admin drain --no-wait" for each`)
+		"start the unreachable servers or, if they are lost, run smalti admin drain --no-wait for each")
 	addEach(&problems, "Metadata nodes that do not answer", o.Metadata, func(node MetadataNode) (string, bool) {
 		return node.Address, node.Report == nil
 	})
