@@ -22,4 +22,4 @@ Skipping the directory sync for an empty index let a removed journal return, and
 **Tests.** `internal/storage/keptrecords_test.go` and `test/fencing/full_disk_tombstones_test.go`.
 
 **Cost.** No new format. Punching without a checkpoint reads the log after the last one, which delays that replica's deletes; unmeasured. Unindexed files of under about 70 bytes leave no room for a merge,
-and keep their pages until a checkpoint fits. A volume is not dropped while two full disks can overwrite none of the forms of one of its tombstones.
+and keep their pages until a checkpoint fits. A volume is not dropped while two full disks cannot write one of its tombstones; they punch out its garbage meanwhile.

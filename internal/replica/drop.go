@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -82,7 +83,12 @@ func (r *Replica) persistInStore(ctx context.Context, deleted storage.Bitmap) er
 		if err := r.store.Delete(keys); err != nil {
 			return err
 		}
-		return r.store.PersistTombstones()
+		err = r.store.PersistTombstones()
+		// A volume that awaits its drop gets no compaction grant, and the next call needs space.
+		if errors.Is(err, storage.ErrNoSpace) && !r.manager.IsCompactionPaused() {
+			err = errors.Join(err, r.store.Compact(ctx, nil))
+		}
+		return err
 	}
 	_, err := async.Await(ctx, func(done func(struct{}, error)) {
 		r.disk.Tasks().Go(func() { done(struct{}{}, persistKeys()) })

@@ -88,3 +88,22 @@ func TestMoveFreesADiskWithAFullCatalog(t *testing.T) {
 		require.False(c.t, hasReplica())
 	})
 }
+
+func TestEmptiedVolumeIsFreedOnDisksThatRefuseOverwrites(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id, padding := c.assign(), strings.Repeat(".", 2*vfs.PageSize)
+		c.sendToAny(http.StatusCreated, http.MethodPut, id, padding+"deleted content"+padding)
+		c.sealAndCompact(id)
+		for _, s := range servers {
+			s.mounts[0].Load().SetHook(func(operation vfs.Operation, _ string) error {
+				if operation == vfs.OperationWrite {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+		}
+		require.Equal(c.t, 3, c.countCopies("deleted content"))
+		c.expect(http.StatusServiceUnavailable, http.MethodDelete, servers[0], id, "")
+		c.waitUntil("the file's space is free", func() bool { return c.countCopies("deleted content") == 0 })
+	})
+}
