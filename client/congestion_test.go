@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -43,6 +44,9 @@ func TestCongestedLinkNeitherFailsNorRepeatsAnUpload(t *testing.T) {
 		simulateCongestion(t, store)
 		assignment, err := store.Assign(t.Context())
 		require.NoError(t, err)
+		for _, unused := range cluster.servers[1:] {
+			unused.Close() // Its prompt pings would disprove the congestion.
+		}
 		var sendCount atomic.Int32
 		var locations []Location
 		for range cluster.locations {
@@ -155,4 +159,28 @@ func TestFastConnectionDoesNotGrowTheWindowOfACongestedLink(t *testing.T) {
 		require.NoError(t, window.run(t.Context(), 100_000, time.Second, func() error { return nil }))
 		require.Zero(t, window.extraBytes)
 	})
+}
+
+func TestUploadLeavesASilentServerDespiteTheLinkEstimate(t *testing.T) {
+	paused, err := net.Listen("tcp", "127.0.0.1:0") // The kernel acknowledges, and nothing reads.
+	require.NoError(t, err)
+	defer paused.Close()
+	var uploads sync.WaitGroup
+	for _, size := range []int{1000, 1 << 20, maxHedgedSize + 1} {
+		cluster, store := startMockCluster(t)
+		simulateCongestion(t, store)
+		assigned, err := store.assign(t.Context())
+		require.NoError(t, err)
+		replicas := []*rpc.Client{store.pool.Client(paused.Addr().String()), store.pool.Client(cluster.locations[0].Address)}
+		body, err := store.newSource(t.Context(), bytes.NewReader(newContent(size)))
+		require.NoError(t, err)
+		uploads.Go(func() {
+			defer body.close()
+			ctx, cancel := context.WithTimeout(t.Context(), dial.MaxLinkDelay-time.Second)
+			defer cancel()
+			_, err := store.put(ctx, target{assigned.id, "", &destination{replicas: replicas}}, body, Attributes{})
+			assert.NoError(t, err, "size %d", size)
+		})
+	}
+	uploads.Wait()
 }

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/dial"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -84,6 +85,7 @@ func (s *watchedSocket) Read(buffer []byte) (int, error) {
 		ping := func(timeout time.Duration) error { return s.replica.Probe(ctx, timeout) }
 		state := s.sampleLink()
 		s.monitor.linkDelay = s.sampler.Link.GetDelay(s.sampler.Address)
+		s.monitor.isSilentOnWorkingLink = s.monitor.linkDelay > 0 && (s.monitor.upload == nil || s.monitor.silentTime > 0) && s.replica.IsSilentOnWorkingLink()
 		if err := s.monitor.check(state, ping); err != nil {
 			if errors.Is(err, errDeadConnection) {
 				s.pool.stallTimes.Store(s.replica, time.Now())
@@ -172,10 +174,31 @@ func (p *connectionPool) takeIdle(ctx context.Context, replica *rpc.Client) *con
 	return last
 }
 
+// connect extends its timeout by the link's delay, unless other nodes show that the link works.
+func (p *connectionPool) connect(ctx context.Context, replica *rpc.Client) (net.Conn, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	linkDelay := replica.GetLink().GetDelay(replica.Address())
+	if linkDelay > 0 {
+		go func() {
+			for async.Sleep(ctx, pingInterval) {
+				if replica.IsSilentOnWorkingLink() {
+					cancel(errSilentServer)
+				}
+			}
+		}()
+	}
+	dialer := dial.Dialer{Timeout: pingInterval + pingTimeout + linkDelay, LocalAddr: p.localAddress}
+	socket, err := dialer.DialContext(ctx, "tcp", replica.Address())
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return socket, nil
+}
+
 // dial returns a new connection that is bound to ctx.
 func (p *connectionPool) dial(ctx context.Context, replica *rpc.Client) (*connection, error) {
-	timeout := pingInterval + pingTimeout + replica.GetLink().GetDelay(replica.Address())
-	socket, err := (&dial.Dialer{Timeout: timeout, LocalAddr: p.localAddress}).DialContext(ctx, "tcp", replica.Address())
+	socket, err := p.connect(ctx, replica)
 	if err != nil {
 		return nil, err
 	}

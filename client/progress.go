@@ -32,6 +32,8 @@ type progressMonitor struct {
 	failedRoundCount int
 	// linkDelay extends every timeout.
 	linkDelay time.Duration
+	// isSilentOnWorkingLink exempts the silence timeout from linkDelay.
+	isSilentOnWorkingLink bool
 	// sourceEventCount rises before and after each read of the upload's content. It alone is safe for concurrent use.
 	sourceEventCount atomic.Uint64
 
@@ -67,6 +69,8 @@ func (m *progressMonitor) check(state dial.SendState, ping func(timeout time.Dur
 	}
 	m.exchangePing(func() error { return ping(silenceTimeout) })
 	switch {
+	case m.isSilentOnWorkingLink && m.silentTime > m.getSilenceTimeout():
+		return fmt.Errorf("%w: no progress and no ping for %v while other nodes answered", errSilentServer, m.silentTime)
 	case m.silentTime > silenceTimeout:
 		return fmt.Errorf("%w: no progress and no ping for %v", errSilentServer, silenceTimeout)
 	case state.IsRetransmitting && m.stalledTime >= max(deadConnectionTimeout+extraTime, silenceTimeout):

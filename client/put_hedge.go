@@ -83,9 +83,12 @@ func (h *photoHedger) send(ctx context.Context, replicas []*rpc.Client, request 
 // watchAttempt notifies hedge if the upload should also go to next. It returns at the latest when ctx ends.
 func (h *photoHedger) watchAttempt(ctx context.Context, current, next *rpc.Client, size int64, observer *sendObserver, hedge async.Signal) {
 	for startTime := time.Now(); async.Sleep(ctx, stallCheckInterval); {
+		linkDelay := current.GetLink().GetSharedDelay()
+		if linkDelay > 0 && observer.isIdleFor(stallCheckInterval) && current.IsSilentOnWorkingLink() {
+			linkDelay = 0
+		}
 		// An attempt whose bytes are acknowledged has not stalled, whatever happens to the pings.
-		if observer.isIdleFor(current.GetLink().GetSharedDelay()) && isStalled(ctx, current, next) &&
-			observer.isIdleFor(stallCheckInterval+current.GetLink().GetSharedDelay()) {
+		if observer.isIdleFor(linkDelay) && isStalled(ctx, current, next) && observer.isIdleFor(stallCheckInterval+linkDelay) {
 			hedge.Notify()
 			return
 		}

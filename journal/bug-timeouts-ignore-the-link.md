@@ -19,5 +19,5 @@ The exception was 1.63, for 5 MB of files of 200 kB at 1 Mbit/s. The 12 photos t
 
 **Tests.** `client/congestion_test.go`, `TestLinkDelayNeedsCongestionAtMostPeers`, `TestTinyFilesDoNotRaiseTheLimitOfStreams`.
 
-**Cost.** On a congested link, a paused server is left up to 15 s later, by a long upload 30 s later, and a small call to one that answers only pings after 60 s. A photo leaves a dead host 250 ms later.
+**Cost.** On a link so congested that [the pings of other nodes](bug-loss-disables-failover.md) are late too, a paused server is left up to 15 s later, by a long upload 30 s later, and a small call to one that answers only pings after 60 s. A photo leaves a dead host 250 ms later.
 `get -` makes one more call for each file; its speed was not measured. Outside Linux there is no estimate.

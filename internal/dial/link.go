@@ -95,6 +95,16 @@ func (l *Link) GetDelay(address string) time.Duration {
 	return l.sharedDelay
 }
 
+// GetBaseRoundTrip returns the round-trip time of the empty link, or 0 before the first sample.
+func (l *Link) GetBaseRoundTrip() time.Duration {
+	if l == nil {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.baseRoundTrip
+}
+
 // IsCongested reports whether any peer has a delay.
 func (l *Link) IsCongested() bool {
 	if l == nil {

@@ -16,4 +16,6 @@ type SendState struct {
 	// were retransmitted or arrived after a gap. Both wrap around.
 	DeliveredCount, LostCount uint32
 	RoundTrip, MinRoundTrip   time.Duration
+	// ReceivedCount counts the segments with data from the peer, also those after a gap.
+	ReceivedCount uint32
 }

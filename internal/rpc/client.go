@@ -73,6 +73,7 @@ type Client struct {
 	// overloadedUntil is the time, since processStart, until which the node's last Overloaded counts.
 	overloadedUntil atomic.Int64
 	pause           pauseDetector
+	pings           pingMonitor
 }
 
 // Address returns the node's address.

@@ -33,10 +33,34 @@ func isDelayedByLink(current *Client, untried []*Client, waitedTime time.Duratio
 		return false
 	}
 	// Backlogs show a full link before the first estimate does.
-	return silentTime < link.GetSharedDelay() || hasBacklog && !slices.ContainsFunc(untried, func(other *Client) bool {
+	isCongested := silentTime < link.GetSharedDelay() || hasBacklog && !slices.ContainsFunc(untried, func(other *Client) bool {
 		_, hasBacklog := other.inspectConnection()
 		return !hasBacklog
 	})
+	return isCongested && !isDelayedByNode(current, untried, waitedTime)
+}
+
+// isDelayedByNode reports whether pings show that current, and not the link, delays a call.
+func isDelayedByNode(current *Client, untried []*Client, waitedTime time.Duration) bool {
+	if history := current.monitorPings(); history.silentRounds == 0 {
+		// Pings share the call's connection, so prompt ones show that the call waits in the node.
+		return history.promptRounds > minSilentRounds && waitedTime > minSilentRounds*pauseCheckInterval
+	}
+	hasPromptNode, isLinkFull := false, false
+	for _, other := range untried {
+		history := other.monitorPings()
+		hasPromptNode = hasPromptNode || history.promptRounds >= minPromptRounds
+		isLinkFull = isLinkFull || history.silentRounds == 0 && history.promptRounds == 0 && other.getSendState().HasBacklog
+	}
+	return current.IsSilentOnWorkingLink() && hasPromptNode && !isLinkFull
+}
+
+// getLinkCheckInterval returns how long a call may wait between two calls of isDelayedByLink.
+func (c *Client) getLinkCheckInterval() time.Duration {
+	if c.GetLink().GetSharedDelay() > 0 {
+		return pauseCheckInterval
+	}
+	return maxHedgeDelay
 }
 
 // inspectConnection counts a dial in progress as a backlog.

@@ -199,7 +199,7 @@ func (p Procedure[Request, Response]) CallHedged(
 				continue
 			}
 			if waitedTime := time.Since(lastStartTime); isDelayedByLink(clients[startedCount-1], clients[startedCount:], waitedTime) {
-				timer.Reset(min(waitedTime, maxHedgeDelay))
+				timer.Reset(min(waitedTime, clients[0].getLinkCheckInterval()))
 				continue
 			}
 			if isHedged {
