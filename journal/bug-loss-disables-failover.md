@@ -15,3 +15,4 @@ That overrides the estimate for hedged calls, photos, transfers and their dials.
 
 **Cost.** While the link shows loss, a request to a failed node takes 0.6 to 1.1 s, against 0.2 s without loss. Each node that is waited for or compared gets up to ten pings a second.
 A healthy node whose ping is lost twice can be left, which repeats a transfer. The timeout of a silent RPC connection still follows the estimate, which matters only to a call that no other node can answer.
+At 2 Mbit/s with a queue of 50 ms, 170 files of 200 kB took 195 to 268 s, against 149 to 202 s before (four runs each; all were saved). How much of that is pings and how much false hedges is unknown.
