@@ -12,7 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
-// Every delete in a dropped volume gets 202, so a drop needs what a delete does: two replicas that have synced the tombstones.
+// Every delete in a dropped volume gets 202, so a drop needs what a delete does: two replicas other than targets that have synced the tombstones.
 const (
 	dropQuorum = metadata.ReplicaCount - 1
 	// dropCheckTimeout is also the period of the attempts.
@@ -50,7 +50,7 @@ func (d *dropChecks) recordReports(_ context.Context, request *protocol.VolumeRe
 
 func (c *Controller) countSyncedReplicas(check *dropCheck, volume *metadata.Volume) (replicaCount int) {
 	for _, replica := range volume.Replicas {
-		if check.synced[replica.ID] || c.isDecommissioned(replica) {
+		if replica.Replaces == 0 && (check.synced[replica.ID] || c.isDecommissioned(replica)) {
 			replicaCount++
 		}
 	}

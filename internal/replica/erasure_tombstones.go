@@ -66,7 +66,8 @@ func (m *Manager) replicateTombstones(volume *protocol.Volume, keys storage.Bitm
 		files = append(files, protocol.PackFile(volume.Id, key))
 	}
 	var failures []error
-	for index, member := range volume.Replicas {
+	isTarget := func(member *protocol.VolumeMember) bool { return member.Replaces != 0 }
+	for index, member := range slices.DeleteFunc(slices.Clone(volume.Replicas), isTarget) {
 		if err := m.copyTombstones(member.Location.GetAddress(), files); err != nil {
 			failures = append(failures, err)
 		} else if index+1-len(failures) == tombstoneQuorum {

@@ -2,16 +2,16 @@ package scheduler
 
 import "github.com/mosaic-lens/smalti/internal/metadata"
 
-// canRecordDrop reports whether two replicas are available, or out of service for good. Every delete
+// canRecordDrop reports whether two replicas other than targets are available, or out of service for good. Every delete
 // in a dropped volume gets 202, so a recovery must find the drop with any one replica absent.
 func (v *volumePlanner) canRecordDrop() bool {
-	silentCount := 0
+	witnessCount := 0
 	for _, replica := range v.Replicas {
-		if d := v.getDisk(replica); d.isInService() && !d.isAvailable() {
-			silentCount++
+		if d := v.getDisk(replica); replica.Replaces == 0 && (!d.isInService() || d.isAvailable()) {
+			witnessCount++
 		}
 	}
-	return v.CommittedCount == 0 || len(v.Replicas)-silentCount >= metadata.ReplicaCount-1
+	return v.CommittedCount == 0 || witnessCount >= metadata.ReplicaCount-1
 }
 
 // isAbandoned reports whether a volume never had a file, and lies on servers whose addresses others have taken, as

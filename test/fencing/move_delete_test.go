@@ -2,12 +2,15 @@ package fencing
 
 import (
 	"net/http"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/vfs"
 )
 
 // The two absent replicas could confirm the volume after a restore of the metadata.
@@ -54,4 +57,33 @@ func TestVolumeInAMoveIsServedAfterAPowerLossWithoutAnyOneServer(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTargetOfAMovePermitsNoDrop(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.saveFiles(1)[0]
+		c.sealAndCompact(id)
+		source, target := servers[0], c.startReady(c.newAddress(), newDisk())
+		target.mounts[0].Load().SetHook(func(operation vfs.Operation, name string) error {
+			if operation == vfs.OperationWrite && strings.HasSuffix(name, ".data") {
+				return syscall.ENOMEM // The move does not end.
+			}
+			return nil
+		})
+		time.Sleep(time.Second)
+		_, err := protocol.MoveReplica.Call(c.t.Context(), c.admin, &protocol.MoveReplicaRequest{Volume: c.parseVolume(id), Source: source.address, Target: target.address})
+		require.NoError(c.t, err)
+		time.Sleep(2 * time.Second)
+		c.powerOff(servers[1])
+		disks := c.powerOff(servers[2])
+		for range 12 {
+			c.expect(http.StatusServiceUnavailable, http.MethodDelete, source, id, "")
+			time.Sleep(500 * time.Millisecond)
+		}
+		c.startReady(servers[2].address, disks...)
+		c.waitUntil("the volume is dropped", func() bool {
+			_, reply := c.send(http.MethodGet, source.address, id, "")
+			return strings.Contains(reply, "was dropped")
+		})
+	})
 }
