@@ -44,7 +44,8 @@ func (c pausableConn) Write(data []byte) (int, error) {
 }
 
 // measurePausedUpload returns the latency of an upload in an overload, whose server pauses pauseDelay after its start.
-func measurePausedUpload(t *testing.T, pauseDelay time.Duration) (latency time.Duration) {
+// With answersPings, only the handler of the upload pauses.
+func measurePausedUpload(t *testing.T, pauseDelay time.Duration, answersPings bool) (latency time.Duration) {
 	_, store := startMockCluster(t) // Only its hedger is used.
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))) // Package rpc holds the real time at which the process started.
@@ -53,8 +54,12 @@ func measurePausedUpload(t *testing.T, pauseDelay time.Duration) (latency time.D
 		server := rpc.NewServer("", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
 		defer server.Close()
 		var callCount atomic.Int32
+		var hangsNextCall atomic.Bool
 		protocol.Put.Handle(server, func(ctx context.Context, _ *protocol.PutRequest) (*protocol.FileInfo, error) {
 			callCount.Add(1)
+			if hangsNextCall.Swap(false) {
+				async.Sleep(ctx, time.Minute)
+			}
 			async.Sleep(ctx, targetLatency) // The limiter holds an overloaded cluster at this latency.
 			return new(protocol.FileInfo), nil
 		})
@@ -84,7 +89,11 @@ func measurePausedUpload(t *testing.T, pauseDelay time.Duration) (latency time.D
 			measureUpload()
 		}
 		require.EqualValues(t, 100, callCount.Load(), "uploads were hedged without a pause")
-		pauseTime.Store(new(time.Now().Add(pauseDelay)))
+		if answersPings {
+			hangsNextCall.Store(true)
+		} else {
+			pauseTime.Store(new(time.Now().Add(pauseDelay)))
+		}
 		latency = measureUpload()
 		require.Greater(t, latency, targetLatency, "the upload did not go to the paused server")
 		require.Less(t, latency, 2*time.Second, "the upload was not hedged")
@@ -94,11 +103,15 @@ func measurePausedUpload(t *testing.T, pauseDelay time.Duration) (latency time.D
 }
 
 func TestPausedServerDelaysNoUploadPastOneSecondInAnOverload(t *testing.T) {
-	require.Less(t, measurePausedUpload(t, 0), time.Second)
+	require.Less(t, measurePausedUpload(t, 0, false), time.Second)
+}
+
+func TestHungUploadAtAServerThatAnswersPingsIsHedgedInAnOverload(t *testing.T) {
+	require.Less(t, measurePausedUpload(t, 0, true), 2*time.Second)
 }
 
 func TestServerThatPausesBeforeItsReplyDelaysNoUploadPastOneSecondInAnOverload(t *testing.T) {
-	latency := measurePausedUpload(t, targetLatency*9/10)
+	latency := measurePausedUpload(t, targetLatency*9/10, false)
 	knownbug.ExpectFailure(t, "At 40,000 uploads/s, the one-second promise is missed", func(t require.TestingT) {
 		require.Less(t, latency, time.Second)
 	})
