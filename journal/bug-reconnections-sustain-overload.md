@@ -25,4 +25,4 @@ Where 100 servers and the callers shared six cores, even the filter gained nothi
 
 **Tests.** `TestSaturatedServerShortensItsBacklogWhileClientsAbandonConnections` in `internal/httpserver`, and `accepts_test.go` in `internal/admission`.
 
-**Cost.** During a limit, which lasts up to 19 s and can start again, new connections of peers and health checks are dropped too. Only Linux has it.
+**Cost.** During a limit, which lasts up to 19 s and can start again, new connections of peers and health checks are [dropped too](bug-accept-limit-drops-peers.md). Only Linux has it.

@@ -21,6 +21,8 @@ const (
 	// Clients also cancel requests at a healthy node. So those count only while a limit applies, or
 	// the first data of new connections waits for saturatedAcceptDelay on average.
 	saturatedAcceptDelay = 40 * time.Millisecond
+	// A window is blocked if the listen queue is full, and at most maxConnectedShare of the accepted connections still have a client.
+	maxConnectedShare = 0.1
 	// The first toleratedWindowCount congested windows start no limit, because the backlog of a pause fills that many.
 	toleratedWindowCount = 2
 	// A limit falls only for busyLifetime after over busyRunnablePerThread goroutines have waited for each thread. So no client can keep it low at an idle node.
@@ -39,9 +41,14 @@ const (
 // An HTTP/1.1 client closes a connection to time out or to cancel a hedge, and opens another to retry. Accepting and closing
 // those can take all of a node's CPU, so that every attempt times out, also after the load has fallen. The limit comes with
 // a short listen backlog. The kernel then drops the excess SYNs, and the clients of the accepted connections are still there.
+//
+// The kernel drops the SYNs of peers and health checks too. So at a volume server a limit starts only when a full
+// listen queue already does that. At a metadata node, the requests of other callers fail before the queue is full.
 type acceptLimiter struct {
 	maxAbandonedCount, busyRunnableCount int
 	countRunnable                        func() int
+	isVolumeServer                       func() bool
+	isQueueFull                          func(*net.TCPListener) bool
 	// isRunning and isSaturated change only under the mutex. Windows end only while isRunning.
 	isRunning, isSaturated atomic.Bool
 	abandonedCount         atomic.Int32
@@ -53,6 +60,7 @@ type acceptLimiter struct {
 	acceptsPerSecond                    float64
 	bucket                              tokenBucket
 	congestedWindowCount, acceptedCount int
+	connectedCount                      int
 	acceptDelaySum                      time.Duration
 	busyTime, limitStartTime            time.Time
 }
@@ -60,7 +68,7 @@ type acceptLimiter struct {
 func newAcceptLimiter(config Config) *acceptLimiter {
 	l := &acceptLimiter{
 		maxAbandonedCount: maxAbandonedPerThread * max(2, config.ThreadCount),
-		busyRunnableCount: busyRunnablePerThread * config.ThreadCount, countRunnable: countRunnableGoroutines,
+		busyRunnableCount: busyRunnablePerThread * config.ThreadCount, countRunnable: countRunnableGoroutines, isQueueFull: isListenQueueFull,
 	}
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "smalti_admission_accept_limit", Help: "Limit on new connections per second while clients abandon theirs, or 0 for none.",
@@ -92,14 +100,17 @@ func (l *acceptLimiter) acquire(listener *net.TCPListener) time.Duration {
 	return l.bucket.take(time.Now(), l.acceptsPerSecond, 2*backlogDuration)
 }
 
-// recordAccept takes the time for which the first data of a connection has waited in the kernel.
-func (l *acceptLimiter) recordAccept(delay time.Duration) {
+// recordAccept takes the time for which the first data of a connection has waited in the kernel, and whether its client has left.
+func (l *acceptLimiter) recordAccept(delay time.Duration, isDisconnected bool) {
 	if delay < saturatedAcceptDelay && !l.isRunning.Load() {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.acceptedCount, l.acceptDelaySum = l.acceptedCount+1, l.acceptDelaySum+delay
+	if !isDisconnected {
+		l.connectedCount++
+	}
 	if !l.isRunning.Swap(true) {
 		time.AfterFunc(acceptWindow, l.endWindow)
 	}
@@ -119,10 +130,14 @@ func (l *acceptLimiter) endWindow() {
 	}
 	isDelayed := l.acceptDelaySum >= saturatedAcceptDelay*time.Duration(max(1, l.acceptedCount))
 	l.isSaturated.Store(isDelayed || l.acceptsPerSecond > 0 || l.acceptedCount == 0 && l.congestedWindowCount > 0)
-	l.acceptedCount, l.acceptDelaySum = 0, 0
+	l.acceptedCount, l.connectedCount, l.acceptDelaySum = 0, 0, 0
 	if l.isRunning.Store(l.isSaturated.Load() || l.congestedWindowCount > 0); l.isRunning.Load() {
 		time.AfterFunc(acceptWindow, l.endWindow)
 	}
+}
+
+func (l *acceptLimiter) isBlockedLocked() bool {
+	return float64(l.connectedCount) <= maxConnectedShare*float64(l.acceptedCount) && l.listener != nil && l.isQueueFull(l.listener)
 }
 
 func (l *acceptLimiter) updateLimitLocked(isCongested bool) {
@@ -137,7 +152,7 @@ func (l *acceptLimiter) updateLimitLocked(isCongested bool) {
 		if l.acceptsPerSecond *= acceptLimitGrowth; l.acceptsPerSecond > acceptLimitRange*minLimit {
 			l.acceptsPerSecond = 0
 		}
-	case !isCongested:
+	case !isCongested || l.isVolumeServer() && !l.isBlockedLocked():
 		l.congestedWindowCount = max(0, l.congestedWindowCount-1)
 	case l.congestedWindowCount < toleratedWindowCount:
 		l.congestedWindowCount++

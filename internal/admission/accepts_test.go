@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,7 +18,7 @@ func newTestAcceptLimiter(runnableCount int) *acceptLimiter {
 // abandonConnections accepts one connection in each millisecond of duration, whose client has left.
 func (l *acceptLimiter) abandonConnections(duration, acceptDelay time.Duration) {
 	for range duration / time.Millisecond {
-		if l.recordAccept(acceptDelay); l.isSaturated.Load() {
+		if l.recordAccept(acceptDelay, true); l.isSaturated.Load() {
 			l.abandonedCount.Add(1)
 		}
 		time.Sleep(time.Millisecond)
@@ -56,6 +57,29 @@ func TestAcceptsAreNotLimitedAfterAPauseOrAtAHealthyNode(t *testing.T) {
 			l.abandonConnections(load.duration, load.acceptDelay)
 			time.Sleep(2 * acceptWindow)
 			require.Zero(t, l.getLimit(), name)
+		})
+	}
+}
+
+func TestVolumeServerLimitsAcceptsOnlyWithAFullQueueOfAbandonedConnections(t *testing.T) {
+	for name, load := range map[string]struct{ isQueueFull, hasConnectedClients, expectsLimit bool }{
+		"queue has room":    {false, false, false},
+		"connected clients": {true, true, false},
+		"blocked":           {true, false, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestController()
+			c.uploads.Store(new(UploadLimiter))
+			l := c.accepts
+			l.countRunnable = func() int { return 1000 }
+			l.listener, l.isQueueFull = new(net.TCPListener), func(*net.TCPListener) bool { return load.isQueueFull }
+			for range 2000 {
+				if load.hasConnectedClients {
+					l.recordAccept(600*time.Millisecond, false)
+				}
+				l.abandonConnections(time.Millisecond, 600*time.Millisecond)
+			}
+			require.Equal(t, load.expectsLimit, l.getLimit() > 0, name)
 		})
 	}
 }

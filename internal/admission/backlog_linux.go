@@ -23,3 +23,10 @@ func exceedsBacklog(listener *net.TCPListener) bool {
 	info, _ := getTCPInfo(listener)
 	return info == nil || info.Unacked > info.Sacked+1
 }
+
+// isListenQueueFull reports whether the queue is within 1/32 of the backlog, or of defaultBacklog if that is lower.
+func isListenQueueFull(listener *net.TCPListener) bool {
+	const defaultBacklog = 4096 // The default of net.core.somaxconn. A longer queue delays connections instead of dropping them.
+	info, _ := getTCPInfo(listener)
+	return info != nil && info.Unacked >= min(info.Sacked, defaultBacklog)*31/32
+}

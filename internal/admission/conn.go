@@ -164,7 +164,7 @@ func (c *Conn) advanceHandshake(data []byte) bool {
 func (c *Conn) admitFirstData(data []byte) bool {
 	isDisconnected, dataAge := inspectSocket(c.TCPConn)
 	c.controller.acceptDelay.Store(int64(dataAge))
-	c.controller.accepts.recordAccept(dataAge)
+	c.controller.accepts.recordAccept(dataAge, isDisconnected)
 	c.isPeer = bytes.Contains(data, []byte(rpc.ALPNProtocol)) // The Upgrade header has that name too.
 	// After a stall, a node accepts thousands of connections that their clients have closed. Over plain
 	// TCP, a client may also close its side right after the request, and still expect the response.

@@ -73,6 +73,7 @@ func NewController(config Config) *Controller {
 		}),
 		accepts: newAcceptLimiter(config), requests: newRequestLimiter(config), handshakes: newHandshakeLimiter(config),
 	}
+	c.accepts.isVolumeServer = func() bool { return c.uploads.Load() != nil }
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "smalti_connections", Help: "Open incoming connections."},
 		func() float64 { return float64(c.connectionCount.Load() + c.drainingCount.Load()) })
 	return c
