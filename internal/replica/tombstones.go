@@ -100,17 +100,25 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 		m.startPersistTombstone(address, pendingTombstone{file, results})
 	}
 	var failures []error
-	for index := 0; index < len(addresses) && ctx.Err() == nil; index++ {
+	var movedVolumes chan *protocol.Volume // Not nil while a lookup is in progress.
+	for pendingCount := len(addresses); (pendingCount > 0 || movedVolumes != nil) && ctx.Err() == nil; {
 		var err error
 		select {
+		case moved := <-movedVolumes:
+			if moved != nil {
+				return m.ReplicateTombstone(ctx, file, moved, m.listMemberAddresses(moved))
+			}
+			movedVolumes = nil
+			continue
 		case err = <-witnessResults:
 			if err == nil {
 				witnessCount++
 			}
 		case err = <-targetResults:
 		case <-ctx.Done():
-			err = fmt.Errorf("%d of the servers %v have not answered", len(addresses)-index, addresses)
+			err = fmt.Errorf("%d of the servers %v have not answered", pendingCount, addresses)
 		}
+		pendingCount--
 		if witnessCount == tombstoneQuorum {
 			return nil
 		}
@@ -120,11 +128,46 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 		if err != nil {
 			failures = append(failures, err)
 		}
+		// The source of a move refuses once the move has ended, which makes the target a witness.
+		if rpc.CodeOf(err) == rpc.Misdirected {
+			result := make(chan *protocol.Volume, 1)
+			movedVolumes = result
+			go func() { result <- m.findMovedVolume(ctx, volume) }()
+		}
 	}
 	if safeCount == replicaCount {
 		return nil
 	}
 	return rpc.Errorf(rpc.Unavailable, "the file is deleted, but fewer than %d replicas have recorded that, not counting the targets of moves, so repeat the delete: %v", tombstoneQuorum, failures)
+}
+
+// findMovedVolume returns the current state of volume if a move has ended since, and nil otherwise or after an error.
+func (m *Manager) findMovedVolume(ctx context.Context, volume *protocol.Volume) *protocol.Volume {
+	if _, err := m.session.WaitForBarrier(ctx, time.Now().Add(session.RequestTimeout)); err != nil {
+		return nil
+	}
+	volumes, err := m.session.FindVolumes(ctx, []uint32{volume.GetId()})
+	if err != nil {
+		return nil
+	}
+	current := volumes[volume.GetId()]
+	for _, member := range current.GetReplicas() {
+		wasWitness := func(earlier *protocol.VolumeMember) bool { return earlier.Id == member.Id && earlier.Replaces == 0 }
+		if member.Replaces == 0 && !slices.ContainsFunc(volume.GetReplicas(), wasWitness) {
+			return current
+		}
+	}
+	return nil
+}
+
+func (m *Manager) listMemberAddresses(volume *protocol.Volume) []string {
+	addresses := make([]string, len(volume.Replicas))
+	for index, member := range volume.Replicas {
+		if addresses[index] = member.Location.GetAddress(); member.Server == m.session.ServerID() {
+			addresses[index] = m.session.Address()
+		}
+	}
+	return addresses
 }
 
 // isWitness reports whether the server at address counts for a delete. From cluster version 3 on, the target of a move does
