@@ -288,7 +288,7 @@ func (c *Controller) planVolumes(ctx context.Context, planner *scheduler.Planner
 	}
 	for _, statuses := range byAvailableCount {
 		for _, status := range statuses {
-			ages := c.ages.observe(status.Volume, now)
+			ages := c.ages.observe(status, now)
 			// Before the plan, because progress or the return of a source restarts the stall time.
 			c.stalls.recordCopies(status.ID, planner.ListPendingCopies(status))
 			ages.Stalls, ages.AccountedReports = c.stalls.getStalls(status.ID), c.stalls.getAccountedReports(status.ID)

@@ -107,10 +107,12 @@ type ageTracker map[uint32]observation
 type observation struct {
 	state                  protocol.VolumeState
 	grant                  uint64
+	isCompacting           bool
 	stateSince, grantSince time.Time
 }
 
-func (a ageTracker) observe(volume *metadata.Volume, now time.Time) scheduler.Ages {
+func (a ageTracker) observe(status metadata.VolumeStatus, now time.Time) scheduler.Ages {
+	volume := status.Volume
 	isMoveTarget := func(replica metadata.ReplicaPlacement) bool { return replica.Replaces != 0 }
 	if volume.State == metadata.Sealed && volume.CompactingReplica == 0 && !slices.ContainsFunc(volume.Replicas, isMoveTarget) {
 		delete(a, volume.ID)
@@ -120,8 +122,8 @@ func (a ageTracker) observe(volume *metadata.Volume, now time.Time) scheduler.Ag
 	if !found || observed.state != volume.State {
 		observed.state, observed.stateSince = volume.State, now
 	}
-	if !found || observed.grant != volume.CompactionGrant {
-		observed.grant, observed.grantSince = volume.CompactionGrant, now
+	if isCompacting := scheduler.IsCompacting(status); !found || observed.grant != volume.CompactionGrant || observed.isCompacting != isCompacting {
+		observed.grant, observed.isCompacting, observed.grantSince = volume.CompactionGrant, isCompacting, now
 	}
 	a[volume.ID] = observed
 	return scheduler.Ages{State: now.Sub(observed.stateSince), CompactionGrant: now.Sub(observed.grantSince)}

@@ -22,6 +22,16 @@ func HasGarbage(report metadata.ReplicaReport, minRatio float64) bool {
 	return report.GarbageBytes > 0 && float64(report.GarbageBytes) >= minRatio*float64(report.SizeBytes)
 }
 
+// IsCompacting reports whether a replica holds a grant that it has not finished.
+func IsCompacting(status metadata.VolumeStatus) bool {
+	for index, replica := range status.Replicas {
+		if replica.ID == status.CompactingReplica {
+			return status.Statuses[index].FinishedCompactionGrant < status.CompactionGrant
+		}
+	}
+	return false
+}
+
 // PlanCompaction returns the changes that compact the next replica of a volume
 // with at least minRatio garbage, whatever the configured threshold.
 func (p *Planner) PlanCompaction(status metadata.VolumeStatus, minRatio float64) []*metadata.VolumeChange {

@@ -23,7 +23,7 @@ const (
 type Ages struct {
 	// State is the time in the current lifecycle state.
 	State time.Duration
-	// CompactionGrant is the time since the current grant.
+	// CompactionGrant is the time since the current grant, or since its replica finished it.
 	CompactionGrant time.Duration
 	// Stalls has, for each replica of ListPendingCopies, the time without progress.
 	Stalls map[uint32]time.Duration

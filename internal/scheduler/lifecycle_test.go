@@ -154,6 +154,21 @@ func TestFullDiskCompactsEarlierAndOneVolumeAtATime(t *testing.T) {
 	require.Equal(t, []string{"START_COMPACTION"}, f.settle(second))
 }
 
+func TestFailedCompactionLeavesAFullDiskToOtherVolumes(t *testing.T) {
+	f := newFixture(t, 3)
+	failing, other := f.addSealedVolume(1000, 1, 2, 3), f.addSealedVolume(1000, 1, 2, 3)
+	for _, volume := range []uint32{failing, other} {
+		f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 1, SizeBytes: 1000, GarbageBytes: 500})
+	}
+	f.reportFreeBytes(1, 0)
+	require.Equal(t, []string{"START_COMPACTION"}, f.settle(failing))
+	f.finishCompaction(failing, 1000, 500)
+	f.reportFreeBytes(1, 0)
+	require.Empty(t, f.settle(failing))
+	require.Equal(t, []string{"START_COMPACTION"}, f.settle(other))
+	require.Equal(t, []string{"FINISH_COMPACTION"}, f.step(failing, Ages{CompactionGrant: failedCompactionDelay}))
+}
+
 func (f *fixture) addDrainingVolume() uint32 {
 	volume := f.CreateVolume(volumeSize, 1, 2, 3)
 	f.ReportSize(volume, volumeSize, 0)

@@ -164,7 +164,8 @@ func (p *Planner) addWritableVolume(status metadata.VolumeStatus) {
 func (p *Planner) addJobs(status metadata.VolumeStatus) {
 	for index, replica := range status.Replicas {
 		d, sizeBytes := p.getDisk(replica), status.Statuses[index].SizeBytes
-		if replica.ID == status.CompactingReplica {
+		// A finished grant is kept for failedCompactionDelay, during which the disk's other volumes are compacted.
+		if replica.ID == status.CompactingReplica && IsCompacting(status) {
 			d.compactions.add(sizeBytes)
 		}
 		if replica.Replaces == 0 {
