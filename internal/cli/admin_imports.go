@@ -151,6 +151,9 @@ func (importsCommand) Run(ctx context.Context, s *adminSession) error {
 		return err
 	}
 	return s.printResult(listing, func() error {
+		if listing.AreImportsBlocked {
+			fmt.Printf("The import and the forwarding are blocked: volumes that are not switched get 503. They may have a part that %v.\n", protocol.ErrPartAbsent)
+		}
 		if err := printImportSettings(listing.Settings); err != nil || len(listing.Imports) == 0 {
 			return err
 		}
@@ -170,6 +173,7 @@ func listImports(ctx context.Context, s *session) (*protocol.ListImportsResponse
 		if rpc.CodeOf(err) == rpc.Unimplemented {
 			return listing, nil
 		}
+		listing.AreImportsBlocked = page.GetAreImportsBlocked()
 		if listing.Settings = page.GetSettings(); len(page.GetImports()) == 0 {
 			return listing, err
 		}

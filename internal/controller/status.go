@@ -28,6 +28,7 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 		DegradedVolumeCount: sums.degradedVolumeCount, Redundancy: &sums.redundancy, UnavailableReplicaCount: sums.unavailableReplicaCount,
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
 		FailureDomain: scheduler.GetFailureDomain(servers, c.state.ClusterVersion()), UnavailableCopyCount: sums.unavailableCopyCount, FreeBytes: c.sumFreeBytes(servers),
+		AreImportsBlocked: c.state.AreImportsBlocked(),
 	}
 	if err := c.creationError.Load(); err != nil {
 		status.CreationError = (*err).Error()

@@ -40,8 +40,12 @@ type Position struct {
 	ImportCount uint32 `protobuf:"varint,7,opt,name=import_count,json=importCount,proto3" json:"import_count,omitempty"`
 	// Those of import_count whose parts were all absent from the recovery that started this log.
 	AbsentImportCount uint32 `protobuf:"varint,8,opt,name=absent_import_count,json=absentImportCount,proto3" json:"absent_import_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sum of the hashes of the reserved ids that import_count counts.
+	ImportDigest uint64 `protobuf:"fixed64,9,opt,name=import_digest,json=importDigest,proto3" json:"import_digest,omitempty"`
+	// The disks that may have a part which a recovery lacked, until a recovery has them or their loss is declared.
+	UnseenDisks   []*UnseenDisks `protobuf:"bytes,10,rep,name=unseen_disks,json=unseenDisks,proto3" json:"unseen_disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -130,6 +134,65 @@ func (x *Position) GetAbsentImportCount() uint32 {
 	return 0
 }
 
+func (x *Position) GetImportDigest() uint64 {
+	if x != nil {
+		return x.ImportDigest
+	}
+	return 0
+}
+
+func (x *Position) GetUnseenDisks() []*UnseenDisks {
+	if x != nil {
+		return x.UnseenDisks
+	}
+	return nil
+}
+
+// UnseenDisks are the disks of one server that were absent from a recovery.
+type UnseenDisks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnseenDisks) Reset() {
+	*x = UnseenDisks{}
+	mi := &file_internal_history_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnseenDisks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnseenDisks) ProtoMessage() {}
+
+func (x *UnseenDisks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_history_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnseenDisks.ProtoReflect.Descriptor instead.
+func (*UnseenDisks) Descriptor() ([]byte, []int) {
+	return file_internal_history_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UnseenDisks) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // Era is the batches from the first of one process to the first of the next.
 type Era struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -142,7 +205,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_history_history_proto_msgTypes[1]
+	mi := &file_internal_history_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +217,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_history_history_proto_msgTypes[1]
+	mi := &file_internal_history_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +230,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_history_history_proto_rawDescGZIP(), []int{1}
+	return file_internal_history_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Era) GetId() uint64 {
@@ -203,7 +266,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_history_history_proto_msgTypes[2]
+	mi := &file_internal_history_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +278,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_history_history_proto_msgTypes[2]
+	mi := &file_internal_history_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +291,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_history_history_proto_rawDescGZIP(), []int{2}
+	return file_internal_history_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Record) GetIncarnation() uint64 {
@@ -284,7 +347,7 @@ var File_internal_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_history_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/history/history.proto\x12\x0esmalti.history\"\x89\x02\n" +
+	"\x1einternal/history/history.proto\x12\x0esmalti.history\"\xee\x02\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x16\n" +
@@ -294,7 +357,12 @@ const file_internal_history_history_proto_rawDesc = "" +
 	"\vnext_volume\x18\x06 \x01(\rR\n" +
 	"nextVolume\x12!\n" +
 	"\fimport_count\x18\a \x01(\rR\vimportCount\x12.\n" +
-	"\x13absent_import_count\x18\b \x01(\rR\x11absentImportCount\"+\n" +
+	"\x13absent_import_count\x18\b \x01(\rR\x11absentImportCount\x12#\n" +
+	"\rimport_digest\x18\t \x01(\x06R\fimportDigest\x12>\n" +
+	"\funseen_disks\x18\n" +
+	" \x03(\v2\x1b.smalti.history.UnseenDisksR\vunseenDisks\"\x1f\n" +
+	"\vUnseenDisks\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\"+\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\"\xec\x01\n" +
@@ -319,19 +387,21 @@ func file_internal_history_history_proto_rawDescGZIP() []byte {
 	return file_internal_history_history_proto_rawDescData
 }
 
-var file_internal_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_history_history_proto_goTypes = []any{
-	(*Position)(nil), // 0: smalti.history.Position
-	(*Era)(nil),      // 1: smalti.history.Era
-	(*Record)(nil),   // 2: smalti.history.Record
+	(*Position)(nil),    // 0: smalti.history.Position
+	(*UnseenDisks)(nil), // 1: smalti.history.UnseenDisks
+	(*Era)(nil),         // 2: smalti.history.Era
+	(*Record)(nil),      // 3: smalti.history.Record
 }
 var file_internal_history_history_proto_depIdxs = []int32{
-	1, // 0: smalti.history.Record.eras:type_name -> smalti.history.Era
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: smalti.history.Position.unseen_disks:type_name -> smalti.history.UnseenDisks
+	2, // 1: smalti.history.Record.eras:type_name -> smalti.history.Era
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_history_history_proto_init() }
@@ -345,7 +415,7 @@ func file_internal_history_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_history_history_proto_rawDesc), len(file_internal_history_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,7 +50,7 @@ func (s *Service) restoreMap(ctx context.Context, missed *protocol.ImportState) 
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
 	volume, err := s.metadata.LookupImport(ctx, &protocol.LookupImportRequest{Source: missed.Source})
-	if err != nil || missed.MapVersion <= volume.State.GetMapVersion() && missed.ArchiveCount <= volume.State.GetArchiveCount() {
+	if err != nil || missed.MapVersion <= volume.State.GetMapVersion() && missed.ArchiveCount <= volume.State.GetArchiveCount() && !missed.IsSwitchSupersededBy(volume.State) {
 		return err
 	}
 	_, err = s.metadata.ChangeImport(ctx, &protocol.ChangeImportRequest{

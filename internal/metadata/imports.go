@@ -1,9 +1,13 @@
 package metadata
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
@@ -94,6 +98,7 @@ func (c *contents) indexPart(volume *Volume, isMember bool) {
 	isOtherPart := func(id uint32) bool { return id != volume.ID && !c.volumes.get(id).ordered.Load().Import.IsArchive }
 	if change := len(current) - len(previous); change != 0 && !volume.Import.IsArchive && !slices.ContainsFunc(current, isOtherPart) {
 		c.importCount.Add(int32(change))
+		c.importDigest.Add(uint64(change) * HashImportSource(source))
 	}
 }
 
@@ -108,6 +113,25 @@ func (s *State) GetImportCount() uint32 {
 
 // GetAbsentImportCount returns history.Position.AbsentImportCount.
 func (s *State) GetAbsentImportCount() uint32 { return s.current.Load().absentImportCount.Load() }
+
+// HashImportSource returns the term of a reserved id in history.Position.ImportDigest.
+func HashImportSource(source uint32) uint64 {
+	return xxh3.Hash(binary.LittleEndian.AppendUint32(nil, source))
+}
+
+// DescribeImports sets ImportDigest and UnseenDisks of position. The latter must not be modified.
+func (s *State) DescribeImports(position *history.Position) {
+	if c := s.current.Load(); c.version.Get() >= version.Cluster3 {
+		absent := c.absentParts.Load()
+		position.ImportDigest, position.UnseenDisks = c.importDigest.Load()+absent.GetImportDigest(), absent.GetUnseenDisks()
+	}
+}
+
+// AreImportsBlocked reports whether MayLackParts stops the forwarding and the importers of an unfinished import.
+func (s *State) AreImportsBlocked() bool {
+	settings := s.ImportSettings()
+	return settings != nil && !settings.IsFinished && s.MayLackParts()
+}
 
 // TakesImportedFiles reports whether an importer may be granted keys of a part.
 func (v *Volume) TakesImportedFiles() bool {

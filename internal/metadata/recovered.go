@@ -72,8 +72,9 @@ type RecoveredCluster struct {
 	UnknownVolumes []*VolumeRange
 	Settings       Settings
 	ImportSettings *protocol.ImportSettings
-	// AbsentImportCount is that of ClusterRecord.
+	// AbsentImportCount and AbsentParts are those of ClusterRecord.
 	AbsentImportCount uint32
+	AbsentParts       *AbsentPartsRecord
 }
 
 // WriteTo writes the snapshot records of the cluster and its servers.
@@ -84,6 +85,7 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	c.settings.Store(&r.Settings)
 	c.importSettings.Store(r.ImportSettings)
 	c.absentImportCount.Store(r.AbsentImportCount)
+	c.absentParts.Store(r.AbsentParts)
 	c.nextServer = uint32(len(r.Servers) + 1)
 	c.unknownVolumes.Store(&r.UnknownVolumes)
 	captured := &changes{cluster: c.encodeCluster()}

@@ -100,6 +100,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.nextVolume.Store(record.NextVolume)
 	r.importSettings.Store(record.ImportSettings)
 	r.absentImportCount.Store(record.AbsentImportCount)
+	r.absentParts.Store(record.AbsentParts)
 	r.lastRestart.Store(record.LastRestart)
 	r.startedMoveCount.Store(record.StartedMoveCount)
 	r.nextServer, r.withdrawals = record.NextServer, record.Withdrawals

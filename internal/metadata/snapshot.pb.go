@@ -9,6 +9,7 @@
 package metadata
 
 import (
+	history "github.com/mosaic-lens/smalti/internal/history"
 	protocol "github.com/mosaic-lens/smalti/internal/protocol"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -74,7 +75,7 @@ func (x Withdrawal_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Withdrawal_Kind.Descriptor instead.
 func (Withdrawal_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type ClusterRecord struct {
@@ -94,7 +95,9 @@ type ClusterRecord struct {
 	// The number of reserved volumes of which a recovery found no part, although they had one. From cluster version 3 on.
 	AbsentImportCount uint32 `protobuf:"varint,16,opt,name=absent_import_count,json=absentImportCount,proto3" json:"absent_import_count,omitempty"`
 	// From cluster version 3 on.
-	LastRestart   *RestartRecord `protobuf:"bytes,20,opt,name=last_restart,json=lastRestart,proto3" json:"last_restart,omitempty"`
+	LastRestart *RestartRecord `protobuf:"bytes,20,opt,name=last_restart,json=lastRestart,proto3" json:"last_restart,omitempty"`
+	// From cluster version 3 on.
+	AbsentParts   *AbsentPartsRecord `protobuf:"bytes,21,opt,name=absent_parts,json=absentParts,proto3" json:"absent_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +216,67 @@ func (x *ClusterRecord) GetLastRestart() *RestartRecord {
 	return nil
 }
 
+func (x *ClusterRecord) GetAbsentParts() *AbsentPartsRecord {
+	if x != nil {
+		return x.AbsentParts
+	}
+	return nil
+}
+
+// AbsentPartsRecord identifies what a recovery lacked, so that a later one recognizes its return.
+type AbsentPartsRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share of absent_import_count in Position.import_digest.
+	ImportDigest  uint64                 `protobuf:"fixed64,1,opt,name=import_digest,json=importDigest,proto3" json:"import_digest,omitempty"`
+	UnseenDisks   []*history.UnseenDisks `protobuf:"bytes,2,rep,name=unseen_disks,json=unseenDisks,proto3" json:"unseen_disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbsentPartsRecord) Reset() {
+	*x = AbsentPartsRecord{}
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbsentPartsRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbsentPartsRecord) ProtoMessage() {}
+
+func (x *AbsentPartsRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbsentPartsRecord.ProtoReflect.Descriptor instead.
+func (*AbsentPartsRecord) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AbsentPartsRecord) GetImportDigest() uint64 {
+	if x != nil {
+		return x.ImportDigest
+	}
+	return 0
+}
+
+func (x *AbsentPartsRecord) GetUnseenDisks() []*history.UnseenDisks {
+	if x != nil {
+		return x.UnseenDisks
+	}
+	return nil
+}
+
 // RestartRecord describes a RecordRestart command.
 type RestartRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -226,7 +290,7 @@ type RestartRecord struct {
 
 func (x *RestartRecord) Reset() {
 	*x = RestartRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[1]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +302,7 @@ func (x *RestartRecord) String() string {
 func (*RestartRecord) ProtoMessage() {}
 
 func (x *RestartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[1]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +315,7 @@ func (x *RestartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
 func (*RestartRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RestartRecord) GetCount() uint32 {
@@ -291,7 +355,7 @@ type VolumeRange struct {
 
 func (x *VolumeRange) Reset() {
 	*x = VolumeRange{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[2]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +367,7 @@ func (x *VolumeRange) String() string {
 func (*VolumeRange) ProtoMessage() {}
 
 func (x *VolumeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[2]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +380,7 @@ func (x *VolumeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRange.ProtoReflect.Descriptor instead.
 func (*VolumeRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VolumeRange) GetFirst() uint32 {
@@ -367,7 +431,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[3]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +443,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[3]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +456,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Withdrawal) GetKind() Withdrawal_Kind {
@@ -434,7 +498,7 @@ type ServerRecord struct {
 
 func (x *ServerRecord) Reset() {
 	*x = ServerRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[4]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +510,7 @@ func (x *ServerRecord) String() string {
 func (*ServerRecord) ProtoMessage() {}
 
 func (x *ServerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[4]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +523,7 @@ func (x *ServerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerRecord.ProtoReflect.Descriptor instead.
 func (*ServerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ServerRecord) GetOrdered() *OrderedServerRecord {
@@ -494,7 +558,7 @@ type OrderedServerRecord struct {
 
 func (x *OrderedServerRecord) Reset() {
 	*x = OrderedServerRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[5]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +570,7 @@ func (x *OrderedServerRecord) String() string {
 func (*OrderedServerRecord) ProtoMessage() {}
 
 func (x *OrderedServerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[5]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +583,7 @@ func (x *OrderedServerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedServerRecord.ProtoReflect.Descriptor instead.
 func (*OrderedServerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OrderedServerRecord) GetAddress() string {
@@ -610,7 +674,7 @@ type DiskRecord struct {
 
 func (x *DiskRecord) Reset() {
 	*x = DiskRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +686,7 @@ func (x *DiskRecord) String() string {
 func (*DiskRecord) ProtoMessage() {}
 
 func (x *DiskRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[6]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +699,7 @@ func (x *DiskRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRecord.ProtoReflect.Descriptor instead.
 func (*DiskRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DiskRecord) GetId() uint64 {
@@ -713,7 +777,7 @@ type VolumeRecord struct {
 
 func (x *VolumeRecord) Reset() {
 	*x = VolumeRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +789,7 @@ func (x *VolumeRecord) String() string {
 func (*VolumeRecord) ProtoMessage() {}
 
 func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[7]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +802,7 @@ func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRecord.ProtoReflect.Descriptor instead.
 func (*VolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VolumeRecord) GetOrdered() *OrderedVolumeRecord {
@@ -769,7 +833,7 @@ type FilesRecord struct {
 
 func (x *FilesRecord) Reset() {
 	*x = FilesRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +845,7 @@ func (x *FilesRecord) String() string {
 func (*FilesRecord) ProtoMessage() {}
 
 func (x *FilesRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[8]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +858,7 @@ func (x *FilesRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilesRecord.ProtoReflect.Descriptor instead.
 func (*FilesRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FilesRecord) GetCommitted() []byte {
@@ -836,7 +900,7 @@ type TombstonesRecord struct {
 
 func (x *TombstonesRecord) Reset() {
 	*x = TombstonesRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +912,7 @@ func (x *TombstonesRecord) String() string {
 func (*TombstonesRecord) ProtoMessage() {}
 
 func (x *TombstonesRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[9]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +925,7 @@ func (x *TombstonesRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRecord.ProtoReflect.Descriptor instead.
 func (*TombstonesRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TombstonesRecord) GetKeys() []uint32 {
@@ -895,7 +959,7 @@ type OrderedVolumeRecord struct {
 
 func (x *OrderedVolumeRecord) Reset() {
 	*x = OrderedVolumeRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +971,7 @@ func (x *OrderedVolumeRecord) String() string {
 func (*OrderedVolumeRecord) ProtoMessage() {}
 
 func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[10]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +984,7 @@ func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedVolumeRecord.ProtoReflect.Descriptor instead.
 func (*OrderedVolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OrderedVolumeRecord) GetEpoch() uint64 {
@@ -1042,7 +1106,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1118,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[11]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1131,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaRecord) GetId() uint32 {
@@ -1123,7 +1187,7 @@ type HeldRecord struct {
 
 func (x *HeldRecord) Reset() {
 	*x = HeldRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[12]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1199,7 @@ func (x *HeldRecord) String() string {
 func (*HeldRecord) ProtoMessage() {}
 
 func (x *HeldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[12]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1212,7 @@ func (x *HeldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRecord.ProtoReflect.Descriptor instead.
 func (*HeldRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeldRecord) GetReplica() uint32 {
@@ -1191,7 +1255,7 @@ type ReportRecord struct {
 
 func (x *ReportRecord) Reset() {
 	*x = ReportRecord{}
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[13]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1267,7 @@ func (x *ReportRecord) String() string {
 func (*ReportRecord) ProtoMessage() {}
 
 func (x *ReportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_snapshot_proto_msgTypes[13]
+	mi := &file_internal_metadata_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1280,7 @@ func (x *ReportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRecord.ProtoReflect.Descriptor instead.
 func (*ReportRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportRecord) GetReplica() uint32 {
@@ -1300,7 +1364,7 @@ var File_internal_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	" internal/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\xdd\x04\n" +
+	" internal/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a\x1einternal/history/history.proto\x1a$internal/protocol/import_state.proto\x1a internal/protocol/metadata.proto\"\xa4\x05\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1315,7 +1379,11 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12E\n" +
 	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\x12.\n" +
 	"\x13absent_import_count\x18\x10 \x01(\rR\x11absentImportCount\x12A\n" +
-	"\flast_restart\x18\x14 \x01(\v2\x1e.smalti.metadata.RestartRecordR\vlastRestart\"v\n" +
+	"\flast_restart\x18\x14 \x01(\v2\x1e.smalti.metadata.RestartRecordR\vlastRestart\x12E\n" +
+	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentParts\"x\n" +
+	"\x11AbsentPartsRecord\x12#\n" +
+	"\rimport_digest\x18\x01 \x01(\x06R\fimportDigest\x12>\n" +
+	"\funseen_disks\x18\x02 \x03(\v2\x1b.smalti.history.UnseenDisksR\vunseenDisks\"v\n" +
 	"\rRestartRecord\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1437,50 +1505,54 @@ func file_internal_metadata_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_metadata_snapshot_proto_goTypes = []any{
 	(Withdrawal_Kind)(0),              // 0: smalti.metadata.Withdrawal.Kind
 	(*ClusterRecord)(nil),             // 1: smalti.metadata.ClusterRecord
-	(*RestartRecord)(nil),             // 2: smalti.metadata.RestartRecord
-	(*VolumeRange)(nil),               // 3: smalti.metadata.VolumeRange
-	(*Withdrawal)(nil),                // 4: smalti.metadata.Withdrawal
-	(*ServerRecord)(nil),              // 5: smalti.metadata.ServerRecord
-	(*OrderedServerRecord)(nil),       // 6: smalti.metadata.OrderedServerRecord
-	(*DiskRecord)(nil),                // 7: smalti.metadata.DiskRecord
-	(*VolumeRecord)(nil),              // 8: smalti.metadata.VolumeRecord
-	(*FilesRecord)(nil),               // 9: smalti.metadata.FilesRecord
-	(*TombstonesRecord)(nil),          // 10: smalti.metadata.TombstonesRecord
-	(*OrderedVolumeRecord)(nil),       // 11: smalti.metadata.OrderedVolumeRecord
-	(*ReplicaRecord)(nil),             // 12: smalti.metadata.ReplicaRecord
-	(*HeldRecord)(nil),                // 13: smalti.metadata.HeldRecord
-	(*ReportRecord)(nil),              // 14: smalti.metadata.ReportRecord
-	(*protocol.ImportSettings)(nil),   // 15: smalti.protocol.ImportSettings
-	(*protocol.HeartbeatRequest)(nil), // 16: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 17: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 18: smalti.protocol.VolumeState
-	(*protocol.ImportState)(nil),      // 19: smalti.protocol.ImportState
+	(*AbsentPartsRecord)(nil),         // 2: smalti.metadata.AbsentPartsRecord
+	(*RestartRecord)(nil),             // 3: smalti.metadata.RestartRecord
+	(*VolumeRange)(nil),               // 4: smalti.metadata.VolumeRange
+	(*Withdrawal)(nil),                // 5: smalti.metadata.Withdrawal
+	(*ServerRecord)(nil),              // 6: smalti.metadata.ServerRecord
+	(*OrderedServerRecord)(nil),       // 7: smalti.metadata.OrderedServerRecord
+	(*DiskRecord)(nil),                // 8: smalti.metadata.DiskRecord
+	(*VolumeRecord)(nil),              // 9: smalti.metadata.VolumeRecord
+	(*FilesRecord)(nil),               // 10: smalti.metadata.FilesRecord
+	(*TombstonesRecord)(nil),          // 11: smalti.metadata.TombstonesRecord
+	(*OrderedVolumeRecord)(nil),       // 12: smalti.metadata.OrderedVolumeRecord
+	(*ReplicaRecord)(nil),             // 13: smalti.metadata.ReplicaRecord
+	(*HeldRecord)(nil),                // 14: smalti.metadata.HeldRecord
+	(*ReportRecord)(nil),              // 15: smalti.metadata.ReportRecord
+	(*protocol.ImportSettings)(nil),   // 16: smalti.protocol.ImportSettings
+	(*history.UnseenDisks)(nil),       // 17: smalti.history.UnseenDisks
+	(*protocol.HeartbeatRequest)(nil), // 18: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 19: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 20: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 21: smalti.protocol.ImportState
 }
 var file_internal_metadata_snapshot_proto_depIdxs = []int32{
-	4,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
-	15, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
-	3,  // 2: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
-	2,  // 3: smalti.metadata.ClusterRecord.last_restart:type_name -> smalti.metadata.RestartRecord
-	0,  // 4: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
-	6,  // 5: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	16, // 6: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
-	7,  // 7: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	11, // 8: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	14, // 9: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	13, // 10: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	17, // 11: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	18, // 12: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	12, // 13: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	19, // 14: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
+	16, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
+	4,  // 2: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
+	3,  // 3: smalti.metadata.ClusterRecord.last_restart:type_name -> smalti.metadata.RestartRecord
+	2,  // 4: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
+	17, // 5: smalti.metadata.AbsentPartsRecord.unseen_disks:type_name -> smalti.history.UnseenDisks
+	0,  // 6: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
+	7,  // 7: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
+	18, // 8: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	8,  // 9: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
+	12, // 10: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	15, // 11: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	14, // 12: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	19, // 13: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	20, // 14: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	13, // 15: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	21, // 16: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_snapshot_proto_init() }
@@ -1494,7 +1566,7 @@ func file_internal_metadata_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_snapshot_proto_rawDesc), len(file_internal_metadata_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -61,7 +61,10 @@ type contents struct {
 	// importCount is the number of reserved volumes that have a part other than an archive.
 	importCount       atomic.Int32
 	absentImportCount atomic.Uint32
-	lastRestart       atomic.Pointer[RestartRecord]
+	absentParts       atomic.Pointer[AbsentPartsRecord]
+	// importDigest is the sum of HashImportSource over the ids that importCount counts.
+	importDigest atomic.Uint64
+	lastRestart  atomic.Pointer[RestartRecord]
 
 	volumeCounts  [Sealed + 1]atomic.Int64 // by state
 	liveFileCount atomic.Int64

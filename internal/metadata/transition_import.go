@@ -164,6 +164,8 @@ func restoreImportState(state *protocol.ImportState, request *protocol.ChangeImp
 	if part, _ := protocol.UnpackFile(request.MapFile); part >= currentPart && request.MapVersion > state.MapVersion && (request.Switches || !state.IsSwitched) {
 		state.MapFile, state.MapVersion, state.IsSwitched, state.IsComplete = request.MapFile, request.MapVersion, request.Switches, request.Completes
 		state.Session, state.Owner, state.SwitchesEarly = 0, "", false
+	} else if request.Switches && part < currentPart {
+		state.MissedSwitchFile = max(state.MissedSwitchFile, request.MapFile)
 	}
 }
 

@@ -32,6 +32,7 @@ func (t transition) declareLoss() {
 	}
 	t.unknownVolumes.Store(&lost)
 	t.absentImportCount.Store(0)
+	t.absentParts.Store(nil)
 	if restart := t.lastRestart.Load(); restart != nil {
 		t.lastRestart.Store(&RestartRecord{Count: restart.Count})
 	}

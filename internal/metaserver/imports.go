@@ -209,7 +209,7 @@ func (s *Server) serveListImports(ctx context.Context, request *protocol.ListImp
 	if err := s.catchUpConfirmed(ctx); err != nil {
 		return nil, err
 	}
-	response := &protocol.ListImportsResponse{Settings: s.state.ImportSettings()}
+	response := &protocol.ListImportsResponse{Settings: s.state.ImportSettings(), AreImportsBlocked: s.state.AreImportsBlocked()}
 	for _, source := range s.state.ListImportSources(request.AfterSource, importsPerPage) {
 		state, parts := s.state.GetImport(source)
 		summary := &protocol.ImportSummary{

@@ -67,9 +67,11 @@ type ClusterStatus struct {
 	// The part of move_count that makes no progress.
 	StalledMoveCount uint32 `protobuf:"varint,24,opt,name=stalled_move_count,json=stalledMoveCount,proto3" json:"stalled_move_count,omitempty"`
 	// Of the reachable disks that are not draining. A file system that disks share counts once.
-	FreeBytes     uint64 `protobuf:"varint,25,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FreeBytes uint64 `protobuf:"varint,25,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// A recovery may lack a part of an unfinished import, so importers are refused, and so are reads of volumes that are not switched.
+	AreImportsBlocked bool `protobuf:"varint,31,opt,name=are_imports_blocked,json=areImportsBlocked,proto3" json:"are_imports_blocked,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -268,6 +270,13 @@ func (x *ClusterStatus) GetFreeBytes() uint64 {
 		return x.FreeBytes
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetAreImportsBlocked() bool {
+	if x != nil {
+		return x.AreImportsBlocked
+	}
+	return false
 }
 
 // Redundancy divides the degraded volumes that have live files by their copies: the
@@ -1774,7 +1783,7 @@ var File_internal_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/admin.proto\x12\x0fsmalti.protocol\x1a internal/protocol/metadata.proto\"\xd3\b\n" +
+	"\x1dinternal/protocol/admin.proto\x12\x0fsmalti.protocol\x1a internal/protocol/metadata.proto\"\x83\t\n" +
 	"\rClusterStatus\x127\n" +
 	"\aservers\x18\x01 \x03(\v2\x1d.smalti.protocol.ServerStatusR\aservers\x12&\n" +
 	"\x0flive_file_count\x18\x02 \x01(\x04R\rliveFileCount\x122\n" +
@@ -1804,7 +1813,8 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x16unavailable_copy_count\x18\x17 \x01(\x04R\x14unavailableCopyCount\x12,\n" +
 	"\x12stalled_move_count\x18\x18 \x01(\rR\x10stalledMoveCount\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x19 \x01(\x04R\tfreeBytes\"\xdb\x01\n" +
+	"free_bytes\x18\x19 \x01(\x04R\tfreeBytes\x12.\n" +
+	"\x13are_imports_blocked\x18\x1f \x01(\bR\x11areImportsBlocked\"\xdb\x01\n" +
 	"\n" +
 	"Redundancy\x12/\n" +
 	"\x14no_copy_volume_count\x18\x01 \x01(\x04R\x11noCopyVolumeCount\x121\n" +

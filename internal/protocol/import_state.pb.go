@@ -132,10 +132,13 @@ type ImportState struct {
 	SwitchesEarly bool `protobuf:"varint,12,opt,name=switches_early,json=switchesEarly,proto3" json:"switches_early,omitempty"`
 	// An archive is a part without files, whose state has only source, and earlier deletes in key order. It never changes.
 	// From cluster version 3 on.
-	IsArchive     bool   `protobuf:"varint,13,opt,name=is_archive,json=isArchive,proto3" json:"is_archive,omitempty"`
-	ArchiveCount  uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsArchive    bool   `protobuf:"varint,13,opt,name=is_archive,json=isArchive,proto3" json:"is_archive,omitempty"`
+	ArchiveCount uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
+	// The map_file of a switch that a returning replica reported after a map in a later part was published.
+	// From cluster version 3 on.
+	MissedSwitchFile uint64 `protobuf:"fixed64,15,opt,name=missed_switch_file,json=missedSwitchFile,proto3" json:"missed_switch_file,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ImportState) Reset() {
@@ -266,6 +269,13 @@ func (x *ImportState) GetArchiveCount() uint32 {
 	return 0
 }
 
+func (x *ImportState) GetMissedSwitchFile() uint64 {
+	if x != nil {
+		return x.MissedSwitchFile
+	}
+	return 0
+}
+
 var File_internal_protocol_import_state_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_import_state_proto_rawDesc = "" +
@@ -278,7 +288,7 @@ const file_internal_protocol_import_state_proto_rawDesc = "" +
 	"\vold_masters\x18\x04 \x03(\tR\n" +
 	"oldMasters\x12\x1f\n" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
-	"isFinished\"\xcb\x03\n" +
+	"isFinished\"\xf9\x03\n" +
 	"\vImportState\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -298,7 +308,8 @@ const file_internal_protocol_import_state_proto_rawDesc = "" +
 	"\x0eswitches_early\x18\f \x01(\bR\rswitchesEarly\x12\x1d\n" +
 	"\n" +
 	"is_archive\x18\r \x01(\bR\tisArchive\x12#\n" +
-	"\rarchive_count\x18\x0e \x01(\rR\farchiveCountB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
+	"\rarchive_count\x18\x0e \x01(\rR\farchiveCount\x12,\n" +
+	"\x12missed_switch_file\x18\x0f \x01(\x06R\x10missedSwitchFileB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_import_state_proto_rawDescOnce sync.Once

@@ -117,6 +117,12 @@ func (m *ImportState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissedSwitchFile != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissedSwitchFile))
+		i--
+		dAtA[i] = 0x79
+	}
 	if m.ArchiveCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveCount))
 		i--
@@ -298,6 +304,9 @@ func (m *ImportState) SizeVT() (n int) {
 	}
 	if m.ArchiveCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArchiveCount))
+	}
+	if m.MissedSwitchFile != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -823,6 +832,16 @@ func (m *ImportState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedSwitchFile", wireType)
+			}
+			m.MissedSwitchFile = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissedSwitchFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1373,6 +1392,16 @@ func (m *ImportState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedSwitchFile", wireType)
+			}
+			m.MissedSwitchFile = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissedSwitchFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,10 +44,17 @@ func (x *ImportState) HasDeleted(needleKey uint64, cookie uint32) bool {
 // CloneWithoutDeletes returns a copy that lacks DeletedKeys and DeletedCookies. The receiver may be nil.
 func (x *ImportState) CloneWithoutDeletes() *ImportState {
 	return &ImportState{
-		Source: x.GetSource(), Revision: x.GetRevision(), ArchiveCount: x.GetArchiveCount(),
+		Source: x.GetSource(), Revision: x.GetRevision(), ArchiveCount: x.GetArchiveCount(), MissedSwitchFile: x.GetMissedSwitchFile(),
 		Session: x.GetSession(), Owner: x.GetOwner(), RenewalCount: x.GetRenewalCount(), SwitchesEarly: x.GetSwitchesEarly(),
 		MapFile: x.GetMapFile(), MapVersion: x.GetMapVersion(), IsSwitched: x.GetIsSwitched(), IsComplete: x.GetIsComplete(),
 	}
+}
+
+// IsSwitchSupersededBy reports whether x is switched, and current, which may be nil, has its map in a later part.
+func (x *ImportState) IsSwitchSupersededBy(current *ImportState) bool {
+	part, _ := UnpackFile(x.MapFile)
+	currentPart, _ := UnpackFile(current.GetMapFile())
+	return x.IsSwitched && part < currentPart
 }
 
 // ErrPartAbsent describes a part that is neither present nor known to be dropped, and ErrPartLost one that will not return.

@@ -717,11 +717,13 @@ func (x *ListImportsRequest) GetAfterSource() uint32 {
 
 // ListImportsResponse has no imports after the last page.
 type ListImportsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settings      *ImportSettings        `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
-	Imports       []*ImportSummary       `protobuf:"bytes,2,rep,name=imports,proto3" json:"imports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Settings *ImportSettings        `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	Imports  []*ImportSummary       `protobuf:"bytes,2,rep,name=imports,proto3" json:"imports,omitempty"`
+	// As in ClusterStatus.
+	AreImportsBlocked bool `protobuf:"varint,3,opt,name=are_imports_blocked,json=areImportsBlocked,proto3" json:"are_imports_blocked,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListImportsResponse) Reset() {
@@ -766,6 +768,13 @@ func (x *ListImportsResponse) GetImports() []*ImportSummary {
 		return x.Imports
 	}
 	return nil
+}
+
+func (x *ListImportsResponse) GetAreImportsBlocked() bool {
+	if x != nil {
+		return x.AreImportsBlocked
+	}
+	return false
 }
 
 type ImportSummary struct {
@@ -984,10 +993,11 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"\x05batch\x18\x03 \x01(\tR\x05batch\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\"7\n" +
 	"\x12ListImportsRequest\x12!\n" +
-	"\fafter_source\x18\x01 \x01(\rR\vafterSource\"\x8c\x01\n" +
+	"\fafter_source\x18\x01 \x01(\rR\vafterSource\"\xbc\x01\n" +
 	"\x13ListImportsResponse\x12;\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\bsettings\x128\n" +
-	"\aimports\x18\x02 \x03(\v2\x1e.smalti.protocol.ImportSummaryR\aimports\"\xae\x01\n" +
+	"\aimports\x18\x02 \x03(\v2\x1e.smalti.protocol.ImportSummaryR\aimports\x12.\n" +
+	"\x13are_imports_blocked\x18\x03 \x01(\bR\x11areImportsBlocked\"\xae\x01\n" +
 	"\rImportSummary\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x1f\n" +
 	"\vis_switched\x18\x02 \x01(\bR\n" +

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
@@ -113,18 +114,32 @@ func (f *fleet) summarize(summary *protocol.RecoveryPlan) {
 	summary.AbsentServers = slices.Compact(slices.Sorted(slices.Values(f.absent)))
 }
 
-// countUnseenServers counts the servers with an absent disk that may have worked until the metadata was lost.
+// listUnseenDisks returns, by server, the absent disks that may have worked until the metadata was lost.
 // A disk that its running server lacks, and whose repair had begun, failed before that.
-func (f *fleet) countUnseenServers() (serverCount int) {
-	isUnseen := func(disk metadata.Disk) bool {
-		return !f.isPresent(disk.ID) && (!disk.Missing || !f.moveSources[disk.ID])
-	}
+func (f *fleet) listUnseenDisks() (servers []*history.UnseenDisks) {
 	for _, server := range f.servers {
-		if slices.ContainsFunc(server.Disks, isUnseen) {
-			serverCount++
+		unseen := new(history.UnseenDisks)
+		for _, disk := range server.Disks {
+			if !disk.Missing || !f.moveSources[disk.ID] {
+				unseen.Ids = append(unseen.Ids, disk.ID)
+			}
+		}
+		servers = append(servers, unseen)
+	}
+	return f.selectAbsentQuorum(servers)
+}
+
+// selectAbsentQuorum returns the absent disks of servers, or nil if they are on too few servers to hide a confirmed write.
+func (f *fleet) selectAbsentQuorum(servers []*history.UnseenDisks) (absent []*history.UnseenDisks) {
+	for _, disks := range servers {
+		if ids := slices.DeleteFunc(slices.Sorted(slices.Values(disks.Ids)), f.isPresent); len(ids) > 0 {
+			absent = append(absent, &history.UnseenDisks{Ids: ids})
 		}
 	}
-	return serverCount
+	if len(absent) < metadata.ReplicaCount-1 {
+		return nil
+	}
+	return absent
 }
 
 func (f *fleet) isPresent(disk uint64) bool { return f.present[disk].server != nil }

@@ -16,15 +16,28 @@ type plannedPart struct {
 	state *protocol.ImportState
 	// hasLiveMap is set if state.MapFile is in this part and has no tombstone. The importer of the next map deletes it.
 	hasLiveMap bool
+	// hasMissedSwitch is the same for state.MissedSwitchFile.
+	hasMissedSwitch bool
 }
 
 func (p *planner) addPart(volume *mergedVolume, all []*protocol.Evidence) {
-	state := volume.Import
-	if state == nil || volume.isDropped() {
+	if volume.isDropped() {
+		for _, evidence := range all {
+			if state := evidence.Volume.GetImport(); state != nil && !state.IsArchive && p.isFromNewestLog(evidence) {
+				p.droppedSources[state.Source] = true
+			}
+		}
 		return
 	}
-	mapPart, mapKey := protocol.UnpackFile(state.MapFile)
-	p.importParts[state.Source] = append(p.importParts[state.Source], plannedPart{volume.Id, state, mapPart == volume.Id && !volume.deleted.Contains(mapKey)})
+	state := volume.Import
+	if state == nil {
+		return
+	}
+	isLive := func(file uint64) bool {
+		part, key := protocol.UnpackFile(file)
+		return part == volume.Id && !volume.deleted.Contains(key)
+	}
+	p.importParts[state.Source] = append(p.importParts[state.Source], plannedPart{volume.Id, state, isLive(state.MapFile), isLive(state.MissedSwitchFile)})
 	if !state.IsArchive {
 		p.importSources[state.Source] = p.importSources[state.Source] || slices.ContainsFunc(all, p.isFromNewestLog)
 	}
@@ -38,13 +51,25 @@ func (p *planner) isFromNewestLog(evidence *protocol.Evidence) bool {
 	return max(evidence.RecoveryCount, uint32(evidence.Volume.GetEpoch()/protocol.EpochsPerRecovery)) >= newest
 }
 
+// computeAbsentImportDigest returns newestPosition.ImportDigest minus the terms of the reserved ids that were found.
+func (p *planner) computeAbsentImportDigest() uint64 {
+	digest := p.newestPosition.GetImportDigest()
+	for source := range p.importSources {
+		digest -= metadata.HashImportSource(source)
+	}
+	return digest
+}
+
 // countAbsentImports returns the number of reserved volumes in newestPosition of which no part was found.
 // A part that the newest log lacked cannot offset one that it had.
 func (p *planner) countAbsentImports() uint32 {
+	if len(p.importSources) == int(p.newestPosition.GetImportCount()) && p.computeAbsentImportDigest() == 0 {
+		return 0 // These are the volumes of the position, whether or not their disks have seen its log.
+	}
 	absentCount := int(p.newestPosition.GetAbsentImportCount())
 	knownCount := int(p.newestPosition.GetImportCount()) - absentCount
-	for _, isKnown := range p.importSources {
-		if isKnown {
+	for source, isKnown := range p.importSources {
+		if isKnown || p.droppedSources[source] {
 			knownCount--
 		} else {
 			absentCount--
@@ -100,6 +125,7 @@ func mergeImportStates(parts []plannedPart) (merged *protocol.ImportState, isDiv
 	merged = slices.MaxFunc(states, func(a, b *protocol.ImportState) int {
 		return cmp.Or(cmp.Compare(getMapPart(a), getMapPart(b)), cmp.Compare(a.MapVersion, b.MapVersion))
 	}).CloneWithoutDeletes()
+	merged.MissedSwitchFile = 0 // Only one plan lists it.
 
 	isListed := map[[2]uint64]bool{}
 	for _, state := range states {
@@ -113,7 +139,7 @@ func mergeImportStates(parts []plannedPart) (merged *protocol.ImportState, isDiv
 	}
 	return merged, slices.ContainsFunc(parts, func(part plannedPart) bool {
 		// An absent part may be among the first ids that the recovery skipped.
-		return part.state.IsSwitched && part.hasLiveMap && getMapPart(merged)-part.id >= skippedVolumeCount/2
+		return (part.state.IsSwitched && part.hasLiveMap || part.hasMissedSwitch) && getMapPart(merged)-part.id >= skippedVolumeCount/2
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mosaic-lens/smalti/internal/history"
+	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
@@ -16,12 +17,12 @@ func TestMergedImportHasTheLastMapAndAllDeletes(t *testing.T) {
 			{earlierPart, &protocol.ImportState{
 				Revision: 50, MapFile: protocol.PackFile(earlierPart, 9), MapVersion: 7, IsSwitched: wasSwitched,
 				DeletedKeys: []uint64{1, 2, 3}, DeletedCookies: []uint32{1, 2, 3},
-			}, true},
+			}, true, false},
 			{laterPart, &protocol.ImportState{
 				Revision: 5, MapFile: protocol.PackFile(laterPart, 1), MapVersion: 1, IsSwitched: true,
 				DeletedKeys: []uint64{1, 2}, DeletedCookies: []uint32{1, 4},
-			}, true},
-			{laterPart + 1, &protocol.ImportState{IsArchive: true, DeletedKeys: []uint64{3}, DeletedCookies: []uint32{3}}, false},
+			}, true, false},
+			{laterPart + 1, &protocol.ImportState{IsArchive: true, DeletedKeys: []uint64{3}, DeletedCookies: []uint32{3}}, false, false},
 		})
 		assert.EqualExportedValues(t, &protocol.ImportState{
 			Revision: 5, MapFile: protocol.PackFile(laterPart, 1), MapVersion: 1, IsSwitched: true, ArchiveCount: 1,
@@ -44,6 +45,30 @@ func TestReturnedPartOffsetsOnlyAnImportThatWasAlreadyAbsent(t *testing.T) {
 		}
 		part := &protocol.Volume{Id: 10, Epoch: 1, Import: &protocol.ImportState{Source: 1}, Replicas: []*protocol.VolumeMember{{Id: 1}}}
 		p.addPart(&mergedVolume{Volume: part}, []*protocol.Evidence{{Volume: part, RecoveryCount: test.recoveryCount}})
+		assert.Equal(t, test.expected, p.countAbsentImports(), name)
+	}
+}
+
+func TestPartFromAnEarlierLogCountsOnlyIfThePositionHasItsVolume(t *testing.T) {
+	for name, test := range map[string]struct {
+		foundSources            []uint32
+		droppedSource, expected uint32
+	}{
+		"same volume":                    {[]uint32{1}, 9, 0},
+		"other volume":                   {[]uint32{2}, 9, 1},
+		"successor of a dropped part":    {[]uint32{1, 2}, 1, 0},
+		"dropped part without successor": {[]uint32{2}, 1, 1},
+	} {
+		p := &planner{
+			plan: new(plan), importSources: map[uint32]bool{}, importParts: map[uint32][]plannedPart{}, droppedSources: map[uint32]bool{},
+			newestPosition: &history.Position{RecoveryCount: 1, ImportCount: 1, ImportDigest: metadata.HashImportSource(1)},
+		}
+		dropped := &protocol.Volume{Id: 10, Import: &protocol.ImportState{Source: test.droppedSource}}
+		p.addPart(&mergedVolume{Volume: &protocol.Volume{Id: 10}}, []*protocol.Evidence{{Volume: dropped, RecoveryCount: 1}})
+		for _, source := range test.foundSources {
+			part := &protocol.Volume{Id: 10 + source, Import: &protocol.ImportState{Source: source}, Replicas: []*protocol.VolumeMember{{Id: 1}}}
+			p.addPart(&mergedVolume{Volume: part}, []*protocol.Evidence{{Volume: part}})
+		}
 		assert.Equal(t, test.expected, p.countAbsentImports(), name)
 	}
 }

@@ -30,6 +30,8 @@ const (
 	// skippedReplicaCount exceeds the moves of a volume that its last present replica may have missed.
 	skippedReplicaCount = 1 << 8
 	maxUndecidedIDCount = 10_000
+	// These limit Position.UnseenDisks to about 1 KiB, since commits and heartbeats carry a position.
+	maxUnseenServerCount, maxUnseenDiskCount = 32, 128
 )
 
 // plan is rebuilt metadata, as snapshot records.
@@ -70,6 +72,8 @@ type planner struct {
 	// importSources has the reserved ids of which a part other than an archive was found. The value is true if the newest log had such a part.
 	importSources map[uint32]bool
 	importParts   map[uint32][]plannedPart
+	// droppedSources has the reserved ids of which the newest log had a part that is dropped.
+	droppedSources map[uint32]bool
 }
 
 func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
@@ -116,15 +120,42 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 // assessAbsentParts decides whether the unknown ids may hide all parts of a reserved volume. The ids themselves are no
 // evidence, since those of dropped and skipped volumes are unknown too. The newest position counts the earlier
 // parts. A later one has a delete only if two servers have stored it, and is hidden only if both are absent.
+//
+// Invariant: the doubt lasts exactly as long as its cause is absent, unless the loss is declared. Positions therefore
+// identify both causes, the reserved ids by a digest and the disks by their ids, since repairs remove those from all volumes.
 func (p *planner) assessAbsentParts() {
+	unseen := p.fleet.selectAbsentQuorum(p.newestPosition.GetUnseenDisks())
+	for _, disks := range p.fleet.listUnseenDisks() {
+		isListed := func(id uint64) bool { return slices.Contains(disks.Ids, id) }
+		if index := slices.IndexFunc(unseen, func(earlier *history.UnseenDisks) bool { return slices.ContainsFunc(earlier.Ids, isListed) }); index >= 0 {
+			unseen[index].Ids = append(slices.DeleteFunc(unseen[index].Ids, isListed), disks.Ids...) // A server counts once.
+		} else {
+			unseen = append(unseen, disks)
+		}
+	}
 	p.cluster.AbsentImportCount = p.countAbsentImports()
 	// Only volumes name absent servers.
-	mayLackServers := p.fleet.countUnseenServers() >= metadata.ReplicaCount-1 || p.summary.VolumeCount == 0 && p.summary.UnknownVolumeCount > 0
+	mayLackServers := len(unseen) > 0 || p.summary.VolumeCount == 0 && p.summary.UnknownVolumeCount > 0
 	mayLackParts := p.cluster.AbsentImportCount > 0 || mayLackServers && p.cluster.ImportSettings != nil
+	if mayLackParts && p.cluster.Version >= version.Cluster3 {
+		p.cluster.AbsentParts = &metadata.AbsentPartsRecord{UnseenDisks: truncateUnseenDisks(unseen)}
+		if p.cluster.AbsentImportCount > 0 {
+			p.cluster.AbsentParts.ImportDigest = p.computeAbsentImportDigest()
+		}
+	}
 	for _, ids := range p.cluster.UnknownVolumes {
 		ids.HasNoParts = !mayLackParts && p.cluster.Version >= version.Cluster3
 	}
 	p.summary.MayLackParts = mayLackParts && !p.cluster.ImportSettings.GetIsFinished()
+}
+
+// truncateUnseenDisks keeps the first maxUnseenServerCount servers, each with an equal share of maxUnseenDiskCount.
+func truncateUnseenDisks(servers []*history.UnseenDisks) []*history.UnseenDisks {
+	servers = servers[:min(len(servers), maxUnseenServerCount)]
+	for _, disks := range servers {
+		disks.Ids = disks.Ids[:min(len(disks.Ids), maxUnseenDiskCount/len(servers))]
+	}
+	return servers
 }
 
 // drawSkippedVolumeCount returns the gap above the highest known id. An earlier recovery may have started from the same
@@ -142,7 +173,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		plan: &plan{summary: &protocol.RecoveryPlan{Id: rand.Uint64()}, nodes: nodes},
 		// The operator resumes compaction, and with it the drop of volumes, after checking the result.
 		cluster:       metadata.RecoveredCluster{NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
-		importSources: map[uint32]bool{}, importParts: map[uint32][]plannedPart{},
+		importSources: map[uint32]bool{}, importParts: map[uint32][]plannedPart{}, droppedSources: map[uint32]bool{},
 	}
 	if incarnation != 0 {
 		p.predecessors = []uint64{incarnation}

@@ -100,6 +100,10 @@ func assessReads(storage *protocol.ClusterStatus) Verdict {
 	if volumeCount := storage.Redundancy.GetNoCopyVolumeCount(); volumeCount > 0 {
 		return newVerdict(LevelFailing, "failing for files in %s with no complete, available replica", countVolumes(volumeCount))
 	}
+	if storage.AreImportsBlocked {
+		return newVerdict(LevelFailing, "refused in the reserved volumes that are not switched, since a rebuild may have lacked a part; "+
+			"rebuild with all volume servers, or run smalti admin recover --declare-loss")
+	}
 	return newVerdict(LevelOK, "working")
 }
 

@@ -3,6 +3,7 @@ package imports
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,6 +55,10 @@ func TestSealedPartDoesNotHideAnAbsentLaterPart(t *testing.T) {
 	s.requireDeleteIsRefused(deleted, "--declare-loss")
 	status, body := cluster.SendRequest(http.MethodGet, s.VolumeServers[2].URL("/"+deleted.String()), nil, "")
 	require.Equal(t, http.StatusServiceUnavailable, status, body)
+	require.Contains(t, string(s.RunCommand("admin", "imports")), "The import and the forwarding are blocked")
+	cluster.WaitUntil(t, waitTimeout, "the status reports the refused reads", func() bool {
+		return strings.Contains(string(s.RunCommand("status")), "refused in the reserved volumes")
+	})
 	s.rebuildMetadata()
 	s.requireContent(kept, "content")
 	s.requireAbsent(deleted)
