@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestMergedImportHasTheLastMapAndAllDeletes(t *testing.T) {
@@ -71,4 +73,14 @@ func TestPartFromAnEarlierLogCountsOnlyIfThePositionHasItsVolume(t *testing.T) {
 		}
 		assert.Equal(t, test.expected, p.countAbsentImports(), name)
 	}
+}
+
+func TestLostPartDoesNotMakeAPresentOneAbsent(t *testing.T) {
+	p := &planner{
+		importSources:  map[uint32]bool{1: false, 2: false},
+		newestPosition: &history.Position{RecoveryCount: 2, ImportCount: 1, ImportDigest: metadata.HashImportSource(1)},
+	}
+	knownbug.ExpectFailure(t, "After a declared loss, a complete rebuild can keep forwarded volumes at 503", func(t require.TestingT) {
+		require.Zero(t, p.countAbsentImports())
+	})
 }
