@@ -23,7 +23,9 @@ func TestEmptyVolumeOnTwoDeadServersIsDroppedAfterAReplacement(t *testing.T) {
 	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
 	f.health[2], f.health[3] = Dead, Dead
 	f.Delete(volume, 0, 1)
-	require.Equal(t, []string{"ADD_REPLICA", "DROP"}, f.settle(volume))
+	require.Equal(t, []string{"ADD_REPLICA", "ADD_REPLICA"}, f.settle(volume), "a target permits no drop")
+	f.reportFiles(volume, 4, 0, 0)
+	require.Equal(t, []string{"REMOVE_REPLICA", "DROP"}, f.settle(volume))
 }
 
 func TestUnusedVolumeOfReplacedServersIsDropped(t *testing.T) {

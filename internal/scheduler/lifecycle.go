@@ -60,7 +60,8 @@ func (p *Planner) PlanVolume(status metadata.VolumeStatus, ages Ages) VolumePlan
 			// After a drop, an upload would find its id deleted.
 			v.revisitAfter(retryDelay)
 			if !v.canRecordDrop() {
-				v.planMoves() // Dead servers would otherwise keep the volume forever.
+				v.planLifecycle() // A move ends only once its target is complete.
+				v.planMoves()     // Dead servers would otherwise keep the volume forever.
 			}
 			return v.VolumePlan
 		}
