@@ -8,6 +8,6 @@
 
 **Fix.** A target counts neither in the plan of a drop, nor in the check of its tombstones, nor when a full disk passes on its tombstones before an erasure.
 
-**Test.** `TestTargetOfAMovePermitsNoDrop`.
+**Test.** `TestTargetOfAMovePermitsNoDrop`. `TestEmptyVolumeOnTwoDeadServersIsDroppedAfterAReplacement` expected the early drop, and now expects it after the move.
 
 **Cost.** Such a volume is dropped once a replica returns or is replaced.
