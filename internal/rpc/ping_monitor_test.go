@@ -15,10 +15,14 @@ import (
 
 // answerCalls gives client a connection on which all pending calls succeed once in each interval.
 func answerCalls(ctx context.Context, client *Client, interval time.Duration) {
+	answerCallsAfter(ctx, client, 0, interval)
+}
+
+func answerCallsAfter(ctx context.Context, client *Client, initialDelay, interval time.Duration) {
 	connection := newConnection(client.pool.dialer.Load())
 	client.connection.Store(connection)
 	go func() {
-		for async.Sleep(ctx, interval) {
+		for delay := initialDelay + interval; async.Sleep(ctx, delay); delay = interval {
 			connection.mutex.Lock()
 			calls := connection.pending
 			connection.pending = map[uint64]pendingCall{}
