@@ -2,8 +2,10 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -98,6 +100,11 @@ func orderAttempts(clients []*Client) (ordered []*Client, initialCount int) {
 	return append(ordered, unresponsive...), initialCount
 }
 
+func isDialError(err error) bool {
+	failure, found := errors.AsType[*net.OpError](err)
+	return found && failure.Op == "dial"
+}
+
 // CallHedged calls the first responsive client, then the next whenever the
 // hedger allows it or a call fails with a node-specific code. It returns
 // the first other outcome, or an error once every client has failed. After
@@ -183,8 +190,8 @@ func (p Procedure[Request, Response]) CallHedged(
 				return result.response, result.err
 			}
 			failedCount++
-			// A stale location is reported in preference to a transient failure.
-			if CodeOf(lastError) != Misdirected {
+			// A stale location is reported in preference to a transient failure, and any such failure to a failed dial.
+			if code := CodeOf(lastError); code != Misdirected && (code != Unavailable || !isDialError(result.err)) {
 				lastError = result.err
 			}
 			if CodeOf(result.err) == Overloaded {
