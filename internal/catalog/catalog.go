@@ -74,6 +74,7 @@ type Catalog struct {
 	generation, syncedGeneration uint64
 	loadedPosition               *history.Position
 	pendingRewrite               *rewriteState // nil unless a rewrite is in progress.
+	dropMarkerPaths              []string
 }
 
 // Open reads the catalog in directory, and returns the positions that it has. Damage is not an error,
@@ -90,7 +91,7 @@ func Open(system *diskguard.Guard, directory string) (*Catalog, []*history.Posit
 	if c.loadedPosition, c.generation = position, c.syncedGeneration; position != nil {
 		positions = append(positions, position)
 	}
-	return c, positions, errors.Join(positionErr, volumesErr)
+	return c, positions, errors.Join(positionErr, volumesErr, c.loadDropMarkers())
 }
 
 func (c *Catalog) loadVolumes() (position *history.Position, err error) {

@@ -57,6 +57,7 @@ func (c *Catalog) syncAfterGap(getPosition func() *history.Position, minGap time
 		return err
 	}
 	c.syncedGeneration = cmp.Or(update.GetGeneration(), c.syncedGeneration)
+	c.removeDropMarkers()
 	return nil
 }
 

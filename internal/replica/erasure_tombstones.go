@@ -53,7 +53,12 @@ func (m *Manager) preserveTombstones(d *disk, store *storage.ReplicaStore, state
 	if err = store.DiscardCopies(slices.Collect(stored.Keys())); err == nil {
 		err = store.Compact(m.ctx, nil)
 	}
-	if syncErr := m.syncTombstones(d); syncErr != nil {
+	syncErr := m.syncTombstones(d)
+	// The freed space may have refilled the file system's reserved blocks instead.
+	if syncErr != nil && vfs.ClassifyError(syncErr) == vfs.ClassNoSpace && m.config.Version.Get() >= version.Cluster3 {
+		syncErr = d.catalog.SyncDropMarker(store.ID().Volume)
+	}
+	if syncErr != nil {
 		return errors.Join(syncErr, err)
 	}
 	return nil

@@ -11,21 +11,30 @@ import (
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
+// dropWithFullCatalogs returns a check that servers[0] has erased its replica.
+func (c *cluster) dropWithFullCatalogs(servers []*server) (checkErasure func(require.TestingT)) {
+	id := c.saveFiles(1)[0]
+	c.sealAndCompact(id)
+	failCatalogWrites(servers)
+	c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+	time.Sleep(time.Minute)
+	require.Contains(c.t, c.expect(http.StatusNotFound, http.MethodGet, servers[0], id, ""), "was dropped")
+	names, err := servers[0].mounts[0].Load().ReadDir("/data")
+	require.NoError(c.t, err)
+	volumeID, _, _ := strings.Cut(id, ",")
+	return func(t require.TestingT) {
+		for _, name := range names {
+			require.False(t, strings.HasPrefix(name, volumeID+"-"), name)
+		}
+	}
+}
+
 func TestDroppedVolumeIsErasedWithAFullCatalog(t *testing.T) {
-	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-		id := c.saveFiles(1)[0]
-		c.sealAndCompact(id)
-		failCatalogWrites(servers)
-		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
-		time.Sleep(time.Minute)
-		require.Contains(c.t, c.expect(http.StatusNotFound, http.MethodGet, servers[0], id, ""), "was dropped")
-		names, err := servers[0].mounts[0].Load().ReadDir("/data")
-		require.NoError(c.t, err)
-		volumeID, _, _ := strings.Cut(id, ",")
-		knownbug.ExpectFailure(c.t, "A dropped volume is not erased while its disk's catalog has no space", func(t require.TestingT) {
-			for _, name := range names {
-				require.False(t, strings.HasPrefix(name, volumeID+"-"), name)
-			}
-		})
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) { c.dropWithFullCatalogs(servers)(c.t) })
+}
+
+func TestDroppedVolumeIsErasedWithAFullCatalogAtClusterVersion2(t *testing.T) {
+	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
+		knownbug.ExpectFailure(c.t, "Before cluster version 3, a dropped volume is not erased while its disk's catalog has no space", c.dropWithFullCatalogs(servers))
 	})
 }
