@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/scheduler"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestPausesOfTheOnlySourceDoNotHideAStall(t *testing.T) {
@@ -18,7 +17,5 @@ func TestPausesOfTheOnlySourceDoNotHideAStall(t *testing.T) {
 		tracker.recordCopies(1, []scheduler.PendingCopy{{HasSource: second%periodSeconds >= pauseSeconds}})
 	}
 	require.Positive(t, tracker.getStalls(1)[0])
-	knownbug.ExpectFailure(t, "Some repairs do not finish", func(t require.TestingT) {
-		require.GreaterOrEqual(t, tracker.getStalls(1)[0], stallReportDelay)
-	})
+	require.GreaterOrEqual(t, tracker.getStalls(1)[0], stallReportDelay)
 }

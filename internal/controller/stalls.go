@@ -31,7 +31,7 @@ type stallTracker struct {
 type trackedCopy struct {
 	scheduler.PendingCopy
 	startTime time.Duration
-	// suspendedStall is the stall time that an unavailable replica had, and resumes with.
+	// suspendedStall is the stall time that a copy had when HasSource was last set, and resumes with.
 	suspendedStall time.Duration
 	// restartCount counts the decreases of Progress since it reached maxProgress. A failed copy frees its space.
 	maxProgress  uint64
@@ -77,11 +77,11 @@ func (t *stallTracker) recordCopies(volume uint32, pendingCopies []scheduler.Pen
 		hasAdvanced := tracked.compareProgress(previous)
 		switch {
 		case hasAdvanced: // Progress discards the suspended stall time.
-		case pending.IsUnavailable && previous.HasSource:
+		case !pending.HasSource && previous.HasSource:
 			tracked.suspendedStall = t.measureStall(previous)
-		case pending.IsUnavailable:
+		case !pending.HasSource:
 			tracked.suspendedStall = previous.suspendedStall
-		case pending.HasSource:
+		default:
 			tracked.startTime -= previous.suspendedStall
 		}
 		if found && previous.HasSource == pending.HasSource {

@@ -76,12 +76,15 @@ func TestUnavailableTargetSuspendsItsStallTime(t *testing.T) {
 	}
 	for cycle := range 3 {
 		require.Equal(t, time.Duration(cycle*21+20)*time.Second, runRounds(21, scheduler.PendingCopy{HasSource: true}))
-		runRounds(100, scheduler.PendingCopy{IsUnavailable: true})
+		runRounds(100, scheduler.PendingCopy{})
 	}
 	require.Zero(t, runRounds(1, scheduler.PendingCopy{HasSource: true, Progress: 1}), "after progress")
 	runRounds(20, scheduler.PendingCopy{HasSource: true, Progress: 1})
 	runRounds(1, scheduler.PendingCopy{Progress: 1})
-	require.Zero(t, runRounds(1, scheduler.PendingCopy{HasSource: true, Progress: 1}), "after a period without a source")
+	require.Equal(t, 21*time.Second, runRounds(1, scheduler.PendingCopy{HasSource: true, Progress: 1}), "after a period without a source")
+	runRounds(1, scheduler.PendingCopy{Progress: 1})
+	runRounds(100, scheduler.PendingCopy{Progress: 2})
+	require.Zero(t, runRounds(1, scheduler.PendingCopy{HasSource: true, Progress: 2}), "after progress without a complete source")
 }
 
 func TestCopyThatKeepsStartingOverStalls(t *testing.T) {

@@ -17,8 +17,6 @@ type PendingCopy struct {
 	Progress uint64
 	// HasSource is set if the replica is available and another one can supply the files that it lacks, so that a stall is its own fault.
 	HasSource bool
-	// IsUnavailable is set while the replica is not available, which suspends its stall time.
-	IsUnavailable bool
 	// AccountedReport is the version of the replica's report if its held set accounts for every file in that report, and otherwise zero.
 	AccountedReport metadata.Version
 }
@@ -31,7 +29,7 @@ func (p *Planner) ListPendingCopies(status metadata.VolumeStatus) (copies []Pend
 		if isTarget && (isSealed || v.lacksFiles(index)) || v.isIncomplete(index) && v.lacksFiles(index) {
 			pending := PendingCopy{
 				Replica: replica.ID, Server: replica.Server, Progress: report.SizeBytes + uint64(report.FileCount),
-				HasSource: v.isAvailable(index) && v.lacksFiles(index) && v.isRedundant(replica.ID), IsUnavailable: !v.isAvailable(index),
+				HasSource: v.isAvailable(index) && v.lacksFiles(index) && v.isRedundant(replica.ID),
 			}
 			if !v.mayHaveUnreportedFiles(index) {
 				pending.AccountedReport = report.Version
