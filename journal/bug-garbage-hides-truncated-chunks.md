@@ -9,8 +9,12 @@
 **Fix.** It also reads the headers of the last 16 chunked files of each segment. If a chunk is beyond the end, all chunked files are verified.
 Reading every header was rejected: that is up to 2 million seeks at each start of a 16 TB disk.
 
-**What remains.** If 16 uploads had all their chunks before the lost range, and ended after every file in that range, only a read or the scrub finds the loss.
+**Second case.** If 16 uploads had all their chunks before the lost range, and ended after every file in that range, only a read or the scrub found the loss.
+From cluster version 3 on, each checkpoint stores the highest end of a chunk in the index's header. If the chunk file is shorter, or an earlier segment has chunks too, a start reads every header.
+On real processes, the truncated file was then fetched again after the start, where it had waited for the scrub.
 
-**Test.** `TestGarbageDoesNotHideATruncatedChunkFile`.
+**What remains.** That watermark does not cover the files that were indexed before the finalize, until a compaction or a later long upload to their volume.
 
-**Cost.** Up to 16 small reads for each segment with chunks, in the background after a start. Unmeasured.
+**Tests.** `TestGarbageDoesNotHideATruncatedChunkFile`, `TestLateCommitsDoNotHideATruncatedChunkFile`.
+
+**Cost.** Up to 16 small reads for each segment with chunks, in the background after a start. Unmeasured. The index's header has 16 more bytes.

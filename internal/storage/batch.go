@@ -300,7 +300,7 @@ func (b *batch) stageFile(q *request, staged change, class spaceClass) error {
 	if err := b.stageRecord(q.header, q.payload, class); err != nil {
 		return err
 	}
-	next := b.replica.disk.makeStoredEntry(q.header, b.headers[len(b.headers)-1].offset)
+	next := b.replica.makeStoredEntry(q.header, b.headers[len(b.headers)-1].offset)
 	b.changes[q.header.key()] = change{previous: staged.previous, next: next, record: q.header}
 	b.fileCount++
 	if q.operation == operationMove {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"maps"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // A checkpoint moves a replica's recent entries from memory to the index file.
@@ -82,6 +84,9 @@ func (r *ReplicaStore) runCheckpoint(write func(map[uint32]entry, checkpoint) er
 func (r *ReplicaStore) tryCheckpoint(write func(map[uint32]entry, checkpoint) error) error {
 	r.mutex.Lock()
 	next := checkpoint{logLocation: r.logEnd, totals: r.totals}
+	if r.disk.options.ClusterVersion.Get() >= version.Cluster3 || r.hasStoredWatermark {
+		next.chunkWatermark = r.chunkWatermark.Load()
+	}
 	for _, unscanned := range r.unscannedRanges {
 		next.logLocation = min(next.logLocation, unscanned.start)
 	}

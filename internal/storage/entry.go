@@ -33,10 +33,12 @@ type entry struct {
 	state         entryState
 }
 
-func (d *Disk) makeStoredEntry(h header, at location) entry {
+// makeStoredEntry also calls raiseChunkWatermark.
+func (r *ReplicaStore) makeStoredEntry(h header, at location) entry {
+	r.raiseChunkWatermark(h)
 	chunkBytes := int64(h.chunkCount())*vfs.PageSize + alignUp(h.precedingLength())
 	e := entry{location: at, recordLength: uint32(h.recordLength()), chunkPageCount: uint32(chunkBytes / vfs.PageSize), state: stateStored}
-	if chunkBytes == 0 && d.format.isCurrent.Load() {
+	if chunkBytes == 0 && r.disk.format.isCurrent.Load() {
 		e.headerLength = uint16(len(h))
 	} else if chunkBytes > 0 && h.kind() == kindExtentFile {
 		e.tailLength, e.hasTailLength = uint16(h.payloadLength()), true

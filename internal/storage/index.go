@@ -24,12 +24,15 @@ import (
 //	40  tombstone count           96  checksum of the disk's identity
 //	48  key limit
 //
+// From cluster version 3 on, a salted hash and the chunk watermark may follow.
+//
 // A block keeps its range of keys for life. A change that fits overwrites it,
 // which is atomic; otherwise new blocks and a new directory are appended. So an
 // earlier header stays valid, and its blocks are at worst ahead of its checkpoint.
 const (
 	indexVersion     = 2
 	indexHeaderSize  = 104
+	watermarkSize    = 16
 	blockAddressSize = 8
 
 	// sectorsPerTransfer bounds one read or write of consecutive blocks.
@@ -40,6 +43,8 @@ const (
 type checkpoint struct {
 	logLocation location
 	totals      totals
+	// chunkWatermark is that of ReplicaStore, or 0.
+	chunkWatermark uint64
 }
 
 // index is an immutable description of a replica's index file. A write returns a new one.
@@ -85,6 +90,10 @@ func (x *index) writeHeader(c checkpoint) error {
 		encoded = binary.LittleEndian.AppendUint64(encoded, field)
 	}
 	binary.LittleEndian.PutUint64(encoded, x.hash(encoded[8:]))
+	if c.chunkWatermark != 0 {
+		field := binary.LittleEndian.AppendUint64(nil, c.chunkWatermark)
+		encoded = append(binary.LittleEndian.AppendUint64(encoded, x.hash(field)), field...)
+	}
 	return x.writeAt(0, encoded)
 }
 
@@ -103,11 +112,16 @@ func (h indexHeader) getIdentity() identity {
 // load reads the header and the directory. It fails with ErrCorrupt if the file
 // is missing, truncated, unreadable or of another version.
 func (x *index) load() (*index, checkpoint, error) {
-	h := make(indexHeader, indexHeaderSize)
-	if err := x.readAt(0, h); err != nil {
+	encoded := make(indexHeader, indexHeaderSize+watermarkSize)
+	count, err := x.readAvailable(0, encoded)
+	if err != nil {
 		return nil, checkpoint{}, err
 	}
-	if !h.isValid(x.salt) || h.getField(1) != indexVersion {
+	h, watermark := encoded[:indexHeaderSize], encoded[indexHeaderSize:]
+	if !watermark.isValid(x.salt) {
+		clear(watermark)
+	}
+	if count < indexHeaderSize || !h.isValid(x.salt) || h.getField(1) != indexVersion {
 		return nil, checkpoint{}, fmt.Errorf("%w: %s has no header of version %d", ErrCorrupt, x.path, indexVersion)
 	}
 	loaded := &index{
@@ -125,7 +139,7 @@ func (x *index) load() (*index, checkpoint, error) {
 		address := directory[i*blockAddressSize:]
 		loaded.blocks[i] = blockAddress{binary.LittleEndian.Uint32(address), binary.LittleEndian.Uint32(address[4:])}
 	}
-	return loaded, checkpoint{location(h.getField(2)), totals{int64(h.getField(3)), int(h.getField(4)), int(h.getField(5))}}, nil
+	return loaded, checkpoint{location(h.getField(2)), totals{int64(h.getField(3)), int(h.getField(4)), int(h.getField(5))}, watermark.getField(1)}, nil
 }
 
 // findBlock returns the number of the block for key, or -1 if there are no blocks.

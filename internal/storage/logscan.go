@@ -97,7 +97,7 @@ func (r *ReplicaStore) visitRecord(rec *record, visit logVisitor, skip func(byte
 	}
 	switch {
 	case errors.Is(err, ErrUnreadable) && h.kind().isFile() && r.canIndexUnverified(rec):
-		return true, visit(rec.location, h.key(), r.disk.makeStoredEntry(h, rec.location))
+		return true, visit(rec.location, h.key(), r.makeStoredEntry(h, rec.location))
 	case errors.Is(err, ErrUnreadable):
 		skip(byteRange{rec.location, int64(h.recordLength())})
 		return false, nil
@@ -108,7 +108,7 @@ func (r *ReplicaStore) visitRecord(rec *record, visit logVisitor, skip func(byte
 	case !h.verifyBlocks(0, payload) && (!h.kind().isFile() || rec.hasUnwrittenSector(payload)):
 		return false, nil
 	case h.kind().isFile():
-		return true, visit(rec.location, h.key(), r.disk.makeStoredEntry(h, rec.location))
+		return true, visit(rec.location, h.key(), r.makeStoredEntry(h, rec.location))
 	case h.uploadID() == headerTombstoneID:
 		return true, visit(rec.location, h.key(), entry{state: stateDeleted})
 	}

@@ -37,6 +37,8 @@ func (r *ReplicaStore) loadIndex() (checkpoint, error) {
 	})
 	if err == nil {
 		r.setIndex(loaded)
+		r.chunkWatermark.Store(c.chunkWatermark)
+		r.hasStoredWatermark = c.chunkWatermark != 0
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

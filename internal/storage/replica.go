@@ -29,6 +29,11 @@ type ReplicaStore struct {
 	// overwrittenKeys have a tombstone in the log, which may have moved from the location of their entry. Guarded by filesMutex.
 	overwrittenKeys Bitmap
 
+	// chunkWatermark is the highest location at which a chunk of a file record is known to end.
+	chunkWatermark atomic.Uint64
+	// hasStoredWatermark is set by the recovery, whose checkpoint may precede the news of the cluster version.
+	hasStoredWatermark bool
+
 	hasLostFiles       atomic.Bool
 	isAppendingSegment atomic.Bool
 	releasesTombstones atomic.Bool

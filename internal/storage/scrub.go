@@ -85,14 +85,14 @@ func (r *ReplicaStore) ListKeysAtRisk() (keys Bitmap, err error) {
 			missingBytes += int64(e.chunkPageCount) * vfs.PageSize
 		}
 	})
-	chunkFileSizes := map[uint32]int64{}
+	chunkFileSizes, watermark := map[uint32]int64{}, location(r.chunkWatermark.Load()) // Before the sizes, since uploads raise both.
 	r.mutex.RLock()
 	for _, s := range r.segments {
 		missingBytes, chunkFileSizes[s.number] = missingBytes-s.chunksEnd, s.chunksEnd
 	}
 	r.mutex.RUnlock()
 	// Garbage can hide a loss from the sum.
-	if missingBytes > 0 || r.mayLackLastChunks(chunkedFiles, chunkFileSizes) {
+	if missingBytes > 0 || r.mayLackLastChunks(chunkedFiles, chunkFileSizes, watermark) {
 		keys.AddAll(chunkedKeys)
 	}
 	return keys, err
