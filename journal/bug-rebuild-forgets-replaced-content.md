@@ -16,8 +16,12 @@ for saved, even against the others' marks, so a repair could have spread it.
 
 **Rejected.** Invalidating before the append: two concurrent repairs could invalidate the saved content. Keeping all marks of such a replica: volumes of earlier releases have none.
 
-**Remaining.** A record that an earlier release replaced is valid until a compaction. It is unprotected if the metadata was rebuilt under cluster version 2, which stores no pins.
+**Second case.** A record that an earlier release replaced is valid until a compaction, and a rebuild under cluster version 2 loses its pin. But 0.2.0 wrote a `displaced-` file first, whose name has
+the digest of the replaced content. A held bit now proves nothing about a copy with such a digest, so it is compared with the other holders. With 0.2.0's data, rebuilt by 0.2.0 and then truncated,
+100 of 100 reads returned the failed upload before, and none after. It costs one listing of the directory at a start, and one read for each such key.
 
-**Tests.** `TestReplacedContentDoesNotReturnWithoutItsReplacement`, `TestReplacedContentIsNotServedAfterARecovery`, `TestVerifiedReplicaDoesNotHoldContradictedContent`, `TestPinsOfLiveFilesAreStoredFromClusterVersion3On`.
+**Remaining.** The record is unprotected if that file is absent too: 0.1.0 wrote none, and an operator may remove it.
+
+**Tests.** `TestUploadThatAnEarlierReleaseReplacedIsNotServedAfterARecovery`, `TestReplacedContentDoesNotReturnWithoutItsReplacement`, `TestReplacedContentIsNotServedAfterARecovery`, `TestVerifiedReplicaDoesNotHoldContradictedContent`, `TestPinsOfLiveFilesAreStoredFromClusterVersion3On`.
 
 **Cost.** A repair that replaces other content adds a catalog sync, a checkpoint and a sync of the log; not measured. The catalog has two more fields.

@@ -33,7 +33,9 @@ type disk struct {
 	// The remaining fields are guarded by Manager.mutex.
 	generation uint64           // 0 until the disk may be offered.
 	catalog    *catalog.Catalog // Set once, with generation.
-	grant      *protocol.DiskGrant
+	// displacedDigests is by volume, as of the start. It is set once, with generation.
+	displacedDigests map[uint32]displacedDigests
+	grant            *protocol.DiskGrant
 	// isUsable is set once the volumes have been listed at or after listingIndex. The key floors
 	// of the grant are known by then, and no command with an earlier token can follow.
 	isUsable     bool
@@ -184,8 +186,12 @@ func (m *Manager) loadDisk(d *disk) {
 	for _, store := range d.ListReplicas() {
 		stores[store.ID()] = store
 	}
+	displaced, err := d.loadDisplacedDigests()
+	if err != nil {
+		m.config.Logger.Error("list the displaced copies", "disk", d.Directory(), "error", d.Guard().Fail(err))
+	}
 	m.mutex.Lock()
-	d.generation, d.catalog, d.stores = generation, opened, stores
+	d.generation, d.catalog, d.stores, d.displacedDigests = generation, opened, stores, displaced
 	m.mutex.Unlock()
 	m.session.NotifyOffersChanged()
 }

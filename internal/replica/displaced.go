@@ -26,6 +26,11 @@ const (
 	displacedTemporaryName = "displaced" + vfs.TemporarySuffix
 )
 
+func parseDisplacedName(name string) (volume, key uint32, keyedDigest []byte, isValid bool) {
+	_, err := fmt.Sscanf(name, displacedNameFormat, &volume, &key, &keyedDigest)
+	return volume, key, keyedDigest, err == nil
+}
+
 // keepDisplacedCopy makes the content of key durable outside the store, as far as it is intact. It fails while a read fault may still end.
 func (m *Manager) keepDisplacedCopy(d *disk, store *storage.ReplicaStore, scheme *digest.Scheme, key uint32) error {
 	local, err := store.Open(key)
@@ -144,9 +149,8 @@ func (d *disk) writeDisplacedCopy(volume, key uint32, hasher *digest.Hasher, wri
 func (m *Manager) eraseDisplacedCopies(ctx context.Context, d *disk) error {
 	names, err := d.Guard().ReadDir(d.Directory())
 	for _, name := range names {
-		var volume, key uint32
-		var keyedDigest []byte
-		if _, err := fmt.Sscanf(name, displacedNameFormat, &volume, &key, &keyedDigest); err != nil {
+		volume, key, keyedDigest, isValid := parseDisplacedName(name)
+		if !isValid {
 			continue
 		}
 		isDeleted, err := m.isDeletedFromOwnVolume(ctx, d, volume, key)

@@ -65,6 +65,8 @@ type Replica struct {
 	acknowledged storage.Bitmap
 	// pinned has the committed digests of files for which some replica had other content.
 	pinned map[uint32]contentID
+	// replacements has the digests that checkReplacedCopies has accepted.
+	replacements map[uint32]storage.Digest
 	// isLoaded is set while the sets include a GetFileStates response and every change since.
 	isLoaded bool
 	// wasLoaded is set by the first response. Commands with earlier tokens precede that.
@@ -208,6 +210,9 @@ func (r *Replica) isVerified(key uint32, digest storage.Digest) bool {
 func (r *Replica) isVerifiedLocked(key uint32, digest storage.Digest) bool {
 	if pinned, isPinned := r.pinned[key]; isPinned {
 		return r.isLoaded && pinned.getDigest() == digest && (len(pinned.getKeyed()) == 0 || r.verified.Contains(key))
+	}
+	if accepted, isReplaced := r.replacements[key]; isReplaced && accepted != digest {
+		return false
 	}
 	return r.isLoaded && r.verified.Contains(key) && !r.contradictsMark(key, digest)
 }

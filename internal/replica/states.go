@@ -72,6 +72,9 @@ func (r *Replica) verifyHeldKeys(ctx context.Context, held []uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, key := range held {
+		if r.getDisplacedDigests()[key] != nil {
+			continue // LoadStates reads the copy first.
+		}
 		if !r.isDiverged || r.wasLoaded && !r.unproven.Contains(key) {
 			r.verified.Add(key)
 			r.queueMarkLocked(key)
@@ -103,6 +106,7 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 		states.Held = nil
 		return states, nil
 	}
+	unproven := r.checkReplacedCopies(states)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.wasLoaded && r.hasFencedEarlierVotes() {
@@ -112,7 +116,7 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 		r.unproven.AddAll(states.Held)
 	}
 	r.wasLoaded, r.isLoaded = true, r.isLoaded || resetCount == r.resetCount
-	unproven := slices.Clone(r.unproven)
+	unproven.AddAll(r.unproven)
 	for _, pin := range states.PinnedDigests {
 		r.pinLocked(pin.Key, pin.Digest)
 		unproven.Add(pin.Key) // The disk may have been rolled back to the content that lost.

@@ -26,7 +26,12 @@ func (c *cluster) findDataFile(device disk, text string) string {
 }
 
 func TestUploadThatAnEarlierReleaseReplacedIsNotServedAfterARecovery(t *testing.T) {
-	for name, isFinalized := range map[string]bool{"cluster version 2": false, "cluster version 3": true} {
+	for name, test := range map[string]struct{ isFinalized, hasDisplacedCopy bool }{
+		"cluster version 2":                            {false, true},
+		"cluster version 2 without the displaced copy": {false, false},
+		"cluster version 3":                            {true, true},
+		"cluster version 3 without the displaced copy": {true, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
 				c.saveFiles(1)
@@ -39,7 +44,7 @@ func TestUploadThatAnEarlierReleaseReplacedIsNotServedAfterARecovery(t *testing.
 				time.Sleep(repairTime)
 				c.sealImmediately(id)
 				time.Sleep(repairTime)
-				if isFinalized {
+				if test.isFinalized {
 					c.finalizeUpgrade()
 				}
 				c.recoverAfterPowerLoss()
@@ -49,11 +54,17 @@ func TestUploadThatAnEarlierReleaseReplacedIsNotServedAfterARecovery(t *testing.
 				// An earlier release only appends a replacement, so the backup equals its data file after a truncation.
 				running, disks := c.powerOffAll()
 				c.overwriteFiles(disks[0][0], backup, c.findDataFile(backup, "wrong"))
+				for _, name := range listFilesWith(disks[0][0], "wrong") {
+					if strings.HasPrefix(name, "displaced-") && !test.hasDisplacedCopy {
+						require.NoError(c.t, disks[0][0].Remove("/data/"+name))
+						require.NoError(c.t, disks[0][0].SyncDir("/data"))
+					}
+				}
 				c.restartAll(running, disks)
 				time.Sleep(repairTime)
 				content := c.expect(http.StatusOK, http.MethodGet, servers[0], id, "")
 				check := func(t require.TestingT) { require.Equal(t, "saved", content) }
-				if isFinalized {
+				if test.isFinalized || test.hasDisplacedCopy {
 					check(c.t)
 				} else {
 					knownbug.ExpectFailure(c.t, "Damage can bring back a failed upload that an earlier release replaced", check)
