@@ -10,7 +10,7 @@ A model that had written none of these changes judged each. "Read" means that th
 | `72df503`: the source of a move may keep uncommitted uploads | The old test was wrong: [such a copy may be a saved file](erasure.md). But the replacement never required its erasure | The test also deletes those ids, and then requires that the source has no file of the volume. Five runs passed, three with such ids |
 | `acdb8cd`: `TestGuide` bounds the space only at full size | The old bound of twice the initial size was wrong. It ignored the uploads during the run, and that a chunked file is stored three times for a while. It failed one of two runs, at 311 MiB for 155. But nothing replaced it | 1.75 times at every size, with those two terms added. Five runs peaked at 70 to 85% of that. A guide with one batch for all volumes failed it |
 | `aeb8094`: `go test ./...` does not check the second | A bound in real time is wrong on shared cores. But the replacement is behind a flag that CI does not set | `test/fencing` checks both bounds in simulated time, with three metadata nodes. `/submit` and real processes still need `make test-faults-short` |
-| `fc6ed8b`: a photo gets 0.1 s for each MB past the first | The old check was wrong to count a transfer as a commit's delay. But the allowance was granted also when the transfer was fast | Over HTTP, and for the Go client's reads, the allowance is at most the measured time of the transfer |
+| `fc6ed8b`: a photo gets 0.1 s for each MB past the first | The old check was wrong to count a transfer as a commit's delay. But the allowance was granted also when the transfer was fast | The allowance is at most the measured time of the transfer. For the Go client's uploads, that is from its first read of the content to its last |
 | `aa5ea56`: every mutant of `TestMutations` in `test/fencing` also lacks the commit's holder check | That check is a second defense, which hides the mutants. But its own test fails without it, so "a scripted test found the bug" could not fail | Only the mutants that give two contents lack the check, as they did before it existed, and its test does not count. The seed and the test that find a bug must pass in a build that differs only by the bug |
 
 ## Still weaker than the promise
@@ -19,7 +19,6 @@ A model that had written none of these changes judged each. "Read" means that th
 |---|---|---|
 | `aeb8094`: the default fault schedule has seed 1 | CI never draws a new schedule on real processes | `make test-faults-short` on an idle machine, before each release |
 | `5b72600`: a cut on separate machines is 50 ms shorter at each end | The old check was wrong, since it compared the clocks of two machines. The margin is in no code here; one machine has none, and neither has the simulated test above. But only the printed ones of the 20 reported assigns were examined | A run in which the recorder's host times the cuts |
-| `fc6ed8b`: a photo that the Go client uploads gets 0.1 s for each MB past the first | The call does not show when its last byte was sent, so a photo of 8 MB can hide 0.7 s. The same upload through a gateway is measured | A hook in the client, which only this check would use |
 | `f3d8434`: `TestLosingContentIsNeverServed` repeats the read that starts a repair | The old test was wrong: it held a call past its timeout, in a model with no background repair. Every read still checks the content, but a first repair that is dropped would now pass | Simulated time in that package |
 
 ## The old test was wrong, and the new one is as strict as the promise
@@ -40,6 +39,23 @@ A model that had written none of these changes judged each. "Read" means that th
 | Change | Reason | Now |
 |---|---|---|
 | `87b454b`: `TestClusterResumesWithHalfOfItsServers` picks two servers that both have the file | It had also required 200 when only one of them had it. One replica [cannot rule out a lost delete](bug-undetected-restore.md), so that case now gets 503. The old test was right for its time: this is a loss of availability | `TestVolumeWithOneReplicaAmongHalfOfTheServersAwaitsASecond` requires that 503, and 200 once a second replica returns |
+
+## The changes since 0.2.0
+
+Another model, which had written none of them, read every changed or removed line of the tests, harnesses and make targets from `8eb666f` to `a605827`. No test was deleted. These verdicts rest on reading.
+
+| Change | Verdict |
+|---|---|
+| `a3b83ec`: `classifyUncheckedDelete` accepts 202 for a wrong cookie | **Weaker,** as is the promise: 0.2.0 promised 400. Without the old cluster's answer no cookie can be checked, and a 503 would [fail the right deletes too](bug-forwarded-deletes-return.md). The exception needs 3 s and a size of 0, and every replica must then still serve the file |
+| `ec89596`: `outvoteSavedContent` stops the holder before it syncs its mark | **Narrower timing,** which keeps the case without a proof. `TestRecoveryChoosesTheContentWithACommitMark` has the later stop, and requires the saved content |
+| `73e918b`: after a finalize, a volume server of 0.2.0 may start | As documented: it must be refused, and not be ready. The check of 0.1.0 is unchanged, and `make test-upgrade` runs both |
+| `cf81b42`: the fault check forces the end of the forwarding | Its ids have a gap. `TestForwardingStopsOnlyAfterTheLastVolume` checks the refusal |
+| 503 for a delete at one replica (`669fc2b`), a lost commit (`87b454b`) and an upload to a dropped volume | Each replaces a definite answer that had no proof, and is asserted as exactly |
+| `468d4dc`: the undetected restore seals before two replicas run | They would now repeat the uploads, which a new test requires. The old assertions stay |
+| Seals and compactions wait longer (`f4c5326`); a rebuild doubts a verified copy (`a16a007`) and a drop without a secret (`82d7279`); an import refuses a vacuumed delete with two replicas | Each keeps bytes in doubt. The old input is still tested, with the new answer |
+| `217c5ed`: test gateways lend their token | It was the default. `testLending` checks the new one |
+| `fillDisks`, `isCutOff`, `excuseDownload`, `corruptCopy`, `TestMutations`, `TestGuide` | Stricter |
+| `Disk.Fill` syncs the removal; `oldvolume` writes the cookie in a tombstone; `reloadNodes`; the tick's phase follows the seed; changed signatures, counts and formats | As strict |
 
 ## A flaky test found meanwhile
 

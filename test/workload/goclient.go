@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mosaic-lens/smalti/client"
@@ -59,11 +61,30 @@ func classifyError(err error) history.Outcome {
 	}
 }
 
+// timedReader measures the transfer of an upload, since the client reads a photo while it sends it.
+type timedReader struct {
+	*bytes.Reader
+	getFirstReadTime func() time.Time
+	// readDuration is the time from the first ReadAt to the last.
+	readDuration atomic.Int64
+}
+
+func newTimedReader(data []byte) *timedReader {
+	return &timedReader{Reader: bytes.NewReader(data), getFirstReadTime: sync.OnceValue(time.Now)}
+}
+
+func (r *timedReader) ReadAt(output []byte, offset int64) (int, error) {
+	r.readDuration.Store(int64(time.Since(r.getFirstReadTime())))
+	return r.Reader.ReadAt(output, offset)
+}
+
 // upload returns nil on failure.
 func (d *goClientDriver) upload(c content) (f *file) {
 	data := c.generateBytes()
 	d.recordCall(history.Operation{Kind: history.Upload, Content: computeDigest(data)}, c.size, func(ctx context.Context, operation *history.Operation) error {
-		info, err := d.client.Upload(ctx, bytes.NewReader(data), client.Attributes{})
+		reader := newTimedReader(data)
+		info, err := d.client.Upload(ctx, reader, client.Attributes{})
+		limitTransferTime(operation, time.Duration(reader.readDuration.Load()))
 		if err != nil {
 			return err
 		}
