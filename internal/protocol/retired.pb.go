@@ -126,7 +126,10 @@ type DisplacedCopyOffer struct {
 	// The keyed digest of the content.
 	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Of the server that has it.
-	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// A replica that a move created stores the copy, so it is the committed content, with its attributes.
+	// In a volume of format 1, digest then has the stored digest before the keyed one.
+	IsCommitted   bool `protobuf:"varint,5,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +192,13 @@ func (x *DisplacedCopyOffer) GetAddress() string {
 	return ""
 }
 
+func (x *DisplacedCopyOffer) GetIsCommitted() bool {
+	if x != nil {
+		return x.IsCommitted
+	}
+	return false
+}
+
 var File_internal_protocol_retired_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_retired_proto_rawDesc = "" +
@@ -198,12 +208,13 @@ const file_internal_protocol_retired_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\"L\n" +
 	"\x0eVolumeReplicas\x12:\n" +
-	"\breplicas\x18\x01 \x03(\v2\x1e.smalti.protocol.VolumeReplicaR\breplicas\"p\n" +
+	"\breplicas\x18\x01 \x03(\v2\x1e.smalti.protocol.VolumeReplicaR\breplicas\"\x93\x01\n" +
 	"\x12DisplacedCopyOffer\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\rR\x03key\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddressB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
+	"\fis_committed\x18\x05 \x01(\bR\visCommittedB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_retired_proto_rawDescOnce sync.Once

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -73,6 +74,51 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 	if failure != nil {
 		return failure
 	}
+	failure = m.removeMatchedCopies(volume, local, verifiesContent, timeout, bytes.Equal)
+	if len(local) > 0 && failure != nil {
+		m.offerStoredCopies(volume, local, false)
+	}
+	if verifiesContent {
+		if err := m.offerUnidentifiedCopies(volume, maps.Clone(local), timeout); err != nil {
+			return cmp.Or(failure, err)
+		}
+	}
+	if len(local) > 0 && failure != nil {
+		return failure
+	}
+	for key := range local {
+		if err := m.keepDisplacedCopy(d, store, scheme, key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errUnidentifiedCopies = errors.New("the replica is kept until another one has fetched the files that only it can supply")
+
+// offerUnidentifiedCopies fails with errUnidentifiedCopies if no replica of volume can identify its own copy of a key of local. That
+// takes an intact header or, under a weak scheme, intact content. Without it, a repair could not use a displaced copy.
+func (m *Manager) offerUnidentifiedCopies(volume *protocol.Volume, local map[uint32]contentID, timeout time.Duration) error {
+	err := m.removeMatchedCopies(volume, local, false, timeout, func(found, _ []byte) bool { return len(found) > 0 })
+	if len(local) == 0 {
+		return nil
+	}
+	if err == nil || !volume.IsRebuilt() { // A rebuild may have chosen the other content of a replica that has not answered.
+		m.offerStoredCopies(volume, local, true)
+	}
+	return cmp.Or(err, errUnidentifiedCopies)
+}
+
+func (m *Manager) offerStoredCopies(volume *protocol.Volume, local map[uint32]contentID, isCommitted bool) {
+	for key, found := range local {
+		m.sendOffer(volume, &protocol.DisplacedCopyOffer{Volume: volume.Id, Key: key, Digest: found, Address: m.session.Address(), IsCommitted: isCommitted})
+	}
+}
+
+// removeMatchedCopies deletes each key from local for which the answer of a replica of volume satisfies isMatch. It returns the first error of a call.
+func (m *Manager) removeMatchedCopies(
+	volume *protocol.Volume, local map[uint32]contentID, verifiesContent bool, timeout time.Duration, isMatch func(found, local []byte) bool,
+) (failure error) {
 	for _, member := range volume.Replicas {
 		if len(local) == 0 {
 			return nil
@@ -85,24 +131,13 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 		response, err := protocol.ListStoredDigests.Call(ctx, m.config.Peers.BulkClient(member.Location.GetAddress()), request)
 		cancel()
 		for index, found := range response.GetDigests() {
-			if key := request.Keys[index]; bytes.Equal(found, local[key]) {
+			if key := request.Keys[index]; isMatch(found, local[key]) {
 				delete(local, key)
 			}
 		}
 		failure = cmp.Or(failure, err)
 	}
-	if len(local) > 0 && failure != nil {
-		for key, found := range local {
-			m.sendOffer(volume, &protocol.DisplacedCopyOffer{Volume: volume.Id, Key: key, Digest: found, Address: m.session.Address()})
-		}
-		return failure
-	}
-	for key := range local {
-		if err := m.keepDisplacedCopy(d, store, scheme, key); err != nil {
-			return err
-		}
-	}
-	return nil
+	return failure
 }
 
 // writeIntactBlocks writes the content of local to output, with zeros for each block whose error satisfies isCorrupt.

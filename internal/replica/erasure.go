@@ -149,15 +149,18 @@ func (m *Manager) compareRetired(d *disk, store *storage.ReplicaStore, volume *p
 	if id := store.ID(); id.Replica <= originalCount && (d.catalog.IsVerified(id.Volume, id.Replica) || m.config.Version.Get() < version.Cluster2) {
 		return nil
 	}
+	var failure error
 	for keys := range slices.Chunk(slices.Collect(live.Keys()), comparisonPageLength) {
 		if err := d.Guard().WaitUntilIdle(m.ctx, maxComparisonDelay); err != nil {
 			return err
 		}
-		if err := m.keepUniqueCopies(d, store, volume, keys); err != nil {
+		if err := m.keepUniqueCopies(d, store, volume, keys); errors.Is(err, errUnidentifiedCopies) {
+			failure = err // The copies of the other pages are offered too.
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return failure
 }
 
 // waitForFileStates returns once a metadata node with a confirmed history has answered.

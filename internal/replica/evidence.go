@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/async"
@@ -185,6 +186,8 @@ func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListS
 		}
 		if found, err := identifyCopy(scheme, stores[index], key); err == nil && (!needsRead || isCopyIntact(stores[index], key)) {
 			response.Digests[position] = found
+		} else if r := m.Get(request.Volume); request.VerifiesContent && errors.Is(err, storage.ErrCorrupt) && r != nil && r.store == stores[index] {
+			r.startRepair(key, err) // The caller keeps its store until then.
 		}
 		response.Marks = append(response.Marks, uint32(d.catalog.GetMark(request.Volume, key)))
 	}

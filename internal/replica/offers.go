@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,12 +24,14 @@ import (
 const offerLifetime = 3 * erasureRetryInterval
 
 type offeredContent struct {
-	file   uint64
+	file uint64
+	// digest is zero for the committed content, whatever its digest.
 	digest storage.Digest
 }
 
 type copyOffer struct {
 	address    string
+	content    contentID
 	expiryTime time.Time
 }
 
@@ -45,7 +48,8 @@ func (m *Manager) sendOffer(volume *protocol.Volume, offer *protocol.DisplacedCo
 }
 
 func (m *Manager) recordOffer(_ context.Context, offer *protocol.DisplacedCopyOffer) (*protocol.Empty, error) {
-	if r := m.Get(offer.Volume); r == nil || r.getMissingCount() == 0 || r.digestScheme.IsWeak() || len(offer.Digest) != digestSize {
+	r := m.Get(offer.Volume)
+	if r == nil || len(offer.Digest) < digestSize || !offer.IsCommitted && (r.getMissingCount() == 0 || r.digestScheme.IsWeak()) {
 		return new(protocol.Empty), nil
 	}
 	repairs, now := &m.repairs, time.Now()
@@ -59,32 +63,58 @@ func (m *Manager) recordOffer(_ context.Context, offer *protocol.DisplacedCopyOf
 		repairs.offerPruneTime = now
 	}
 	content := offeredContent{protocol.PackFile(offer.Volume, offer.Key), storage.Digest(offer.Digest)}
-	repairs.offers[content] = copyOffer{strings.Clone(offer.Address), now.Add(offerLifetime)}
+	repairs.offers[content] = copyOffer{strings.Clone(offer.Address), bytes.Clone(offer.Digest), now.Add(offerLifetime)}
+	if offer.IsCommitted {
+		repairs.offers[offeredContent{file: content.file}] = repairs.offers[content]
+	}
 	return new(protocol.Empty), nil
 }
 
-// readOfferedCopy returns a prefix of the range of request, or nil.
-func (m *Manager) readOfferedCopy(ctx context.Context, request *protocol.ReadCopyRequest) []byte {
-	m.repairs.mutex.Lock()
-	offer := m.repairs.offers[offeredContent{protocol.PackFile(request.Volume, request.Key), storage.Digest(request.Digest)}]
-	m.repairs.mutex.Unlock()
-	if time.Now().After(offer.expiryTime) {
+func (s *repairSet) findOffer(content offeredContent) (offer copyOffer, isValid bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	offer = s.offers[content]
+	return offer, !time.Now().After(offer.expiryTime)
+}
+
+// openCommittedOffer returns the committed content of key at a retired replica, or nil if none is offered or this replica has evidence against it.
+func (r *Replica) openCommittedOffer(ctx context.Context, key uint32, throttle storage.Throttle) *File {
+	offer, isValid := r.manager.repairs.findOffer(offeredContent{file: r.packFile(key)})
+	if !isValid || !bytes.HasPrefix(offer.content, r.getPinned(key)) || r.contradictsMark(key, offer.content.getDigest()) || slices.Contains(r.Volume().DisputedKeys, key) {
+		return nil
+	}
+	response := r.manager.readOfferedCopy(ctx, &protocol.ReadCopyRequest{Volume: r.volumeID, Key: key, Digest: offer.content[:digestSize]})
+	if len(response.GetDigest()) != digestSize {
+		return nil
+	}
+	file := r.newRemoteFile(key, response, true)
+	// The keyed digest also excludes a file of another volume with this id.
+	if sum, err := file.computeSum(ctx, throttle); err != nil || !bytes.HasSuffix(offer.content, sum.Keyed[:]) {
+		return nil
+	}
+	return file
+}
+
+// readOfferedCopy returns a response with a prefix of the range of request, or nil.
+func (m *Manager) readOfferedCopy(ctx context.Context, request *protocol.ReadCopyRequest) *protocol.ReadCopyResponse {
+	offer, isValid := m.repairs.findOffer(offeredContent{protocol.PackFile(request.Volume, request.Key), storage.Digest(request.Digest)})
+	if !isValid {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	response, _ := protocol.ReadDisplacedCopy.Call(ctx, m.config.Peers.BulkClient(offer.address), request) // The caller reports the replicas' error.
-	return response.GetContent()
+	return response
 }
 
 func (m *Manager) readDisplacedCopy(_ context.Context, request *protocol.ReadCopyRequest) (*protocol.ReadCopyResponse, error) {
 	name := fmt.Sprintf(displacedNameFormat, request.Volume, request.Key, request.Digest)
 	err := fs.ErrNotExist
 	for _, d := range m.listLoadedDisks() {
-		content := d.readStoredCopy(request)
-		if content != nil {
-			return &protocol.ReadCopyResponse{Content: content}, nil
+		if response := d.readStoredCopy(request); response != nil {
+			return response, nil
 		}
+		var content []byte
 		if content, err = d.readFileRange(name, int64(request.Offset), min(request.Length, protocol.MaxInlineSize)); err == nil {
 			return &protocol.ReadCopyResponse{Content: content}, nil
 		}
@@ -92,21 +122,27 @@ func (m *Manager) readDisplacedCopy(_ context.Context, request *protocol.ReadCop
 	return nil, rpc.Errorf(rpc.Misdirected, "read %s: %v", name, err)
 }
 
-// readStoredCopy returns a prefix of the range of request from any store with that content, or nil.
-func (d *disk) readStoredCopy(request *protocol.ReadCopyRequest) (content []byte) {
+// readStoredCopy returns the attributes and a prefix of the range of request from any store with that content, or nil.
+func (d *disk) readStoredCopy(request *protocol.ReadCopyRequest) *protocol.ReadCopyResponse {
 	for _, store := range d.ListReplicas() {
-		if store.ID().Volume != request.Volume || content != nil {
+		if store.ID().Volume != request.Volume {
 			continue
 		}
-		if reader, err := store.Open(request.Key); err == nil {
-			info := reader.Info()
-			if prefix, err := reader.Next(int64(request.Offset), int64(min(request.Length, protocol.MaxInlineSize))); err == nil && bytes.Equal(info.Digest[:], request.Digest) {
-				content = bytes.Clone(prefix)
-			}
-			reader.Close()
+		reader, err := store.Open(request.Key)
+		if err != nil {
+			continue
+		}
+		response := describeCopy(reader.Info())
+		if request.Length > 0 {
+			response.Content, err = reader.Next(int64(request.Offset), int64(min(request.Length, protocol.MaxInlineSize)))
+			response.Content = bytes.Clone(response.Content)
+		}
+		reader.Close()
+		if err == nil && bytes.Equal(response.Digest, request.Digest) {
+			return response
 		}
 	}
-	return content
+	return nil
 }
 
 func (d *disk) readFileRange(name string, offset int64, length uint64) ([]byte, error) {

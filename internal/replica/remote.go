@@ -100,10 +100,21 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 	if err != nil {
 		return nil, err
 	}
-	return &File{replica: r, key: key, isBackground: request.Background, fetched: response.Content, Info: storage.FileInfo{
+	return r.newRemoteFile(key, response, request.Background), nil
+}
+
+func (r *Replica) newRemoteFile(key uint32, response *protocol.ReadCopyResponse, isBackground bool) *File {
+	return &File{replica: r, key: key, isBackground: isBackground, fetched: response.Content, Info: storage.FileInfo{
 		Attributes: storage.Attributes{Name: response.Name, ContentType: response.ContentType, ModifiedAt: response.ModifiedAtUnix},
 		Size:       int64(response.Size), Checksum: response.Checksum, Digest: storage.Digest(response.Digest),
-	}}, nil
+	}}
+}
+
+func describeCopy(info storage.FileInfo) *protocol.ReadCopyResponse {
+	return &protocol.ReadCopyResponse{
+		Size: uint64(info.Size), Checksum: info.Checksum, Digest: info.Digest[:],
+		Name: info.Name, ContentType: info.ContentType, ModifiedAtUnix: info.ModifiedAt,
+	}
 }
 
 // fetch reads a prefix of the range from any other replica that has the file's content.
@@ -120,8 +131,8 @@ func (f *File) fetch(ctx context.Context, offset, length int64) error {
 	}
 	response, err := f.replica.readCopy(ctx, f.replica.Volume().Replicas, request, copyTimeout, f.recycler)
 	if err != nil && f.isBackground { // Only a repair verifies the checksum of the whole file.
-		if content := f.replica.manager.readOfferedCopy(ctx, request); len(content) > 0 {
-			response, err = &protocol.ReadCopyResponse{Content: content}, nil
+		if offered := f.replica.manager.readOfferedCopy(ctx, request); len(offered.GetContent()) > 0 {
+			response, err = offered, nil
 		}
 	}
 	if err != nil {
@@ -282,10 +293,7 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 	if len(request.Digest) > 0 && !bytes.Equal(request.Digest, info.Digest[:]) {
 		return storage.ErrConflict
 	}
-	response := &protocol.ReadCopyResponse{
-		Size: uint64(info.Size), Checksum: info.Checksum, Digest: info.Digest[:],
-		Name: info.Name, ContentType: info.ContentType, ModifiedAtUnix: info.ModifiedAt,
-	}
+	response := describeCopy(info)
 	if request.NeedsKeyedDigest {
 		sum, err := computeLocalSum(r.digestScheme, local)
 		if err != nil {

@@ -115,7 +115,9 @@ func (r *Replica) repairFile(
 		}
 		var err error
 		if source, err = r.openRemote(ctx, key, record, access); err != nil {
-			return err
+			if source = r.openCommittedOffer(ctx, key, throttle); source == nil {
+				return err
+			}
 		}
 	}
 	if !isWinner && localErr == nil && local.Digest == source.Info.Digest {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -49,11 +50,12 @@ func TestRetiredTargetSuppliesAFileThatNoReplicaIdentifies(t *testing.T) {
 	for name, test := range map[string]struct {
 		bootstrap     func(metaserver.Config) error
 		corruptOffset int
-		isKnownBug    bool
+		isRead        bool
 	}{
-		"corrupt content":         {metaserver.Bootstrap, 0, false},
-		"corrupt record headers":  {metaserver.Bootstrap, -20, true},
-		"volume of release 0.1.0": {func(config metaserver.Config) error { return bootstrapLog(config, nil) }, 0, true},
+		"corrupt content":                  {metaserver.Bootstrap, 0, true},
+		"unnoticed corrupt record headers": {metaserver.Bootstrap, -20, false},
+		"corrupt record headers":           {metaserver.Bootstrap, -20, true},
+		"volume of release 0.1.0":          {func(config metaserver.Config) error { return bootstrapLog(config, nil) }, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateBootstrap(t, 1, threeServers, test.bootstrap, func(c *cluster, servers []*server) {
@@ -73,20 +75,24 @@ func TestRetiredTargetSuppliesAFileThatNoReplicaIdentifies(t *testing.T) {
 				for _, s := range servers {
 					c.flipByte(s.mounts[0].Load(), marker, test.corruptOffset)
 				}
-				c.expect(http.StatusServiceUnavailable, http.MethodGet, servers[0], id, "")
-				c.startReady(target.address, disks...)
+				if test.isRead {
+					c.expect(http.StatusServiceUnavailable, http.MethodGet, servers[0], id, "")
+				}
+				target = c.startReady(target.address, disks...)
+				if !test.isRead {
+					c.waitUntil("the copy is fetched without a read", func() bool { return len(listFilesWith(disks[0], marker)) == 0 })
+				}
 				isRepaired := pollUntil(90*time.Second, func() bool {
 					time.Sleep(5 * time.Second)
 					_, reply := c.send(http.MethodGet, servers[0].address, id, "")
 					return reply == content
 				})
-				require.NotEmpty(c.t, listFilesWith(disks[0], marker), "the target has erased the intact copy")
-				check := func(t require.TestingT) { require.True(t, isRepaired) }
-				if test.isKnownBug {
-					knownbug.ExpectFailure(c.t, "Some repairs do not finish", check)
-				} else {
-					check(c.t)
-				}
+				require.True(c.t, isRepaired)
+				c.waitUntil("the retired store is erased", func() bool {
+					return !slices.ContainsFunc(listFilesWith(disks[0], marker), func(name string) bool { return strings.HasSuffix(name, ".data") })
+				})
+				c.powerOff(target)
+				c.expectEverywhere(http.StatusOK, id, content)
 			})
 		})
 	}
