@@ -15,3 +15,6 @@ When either is removed, its successor takes over its move.
 **Test.** `TestDeadTargetWithUnreportedFilesDoesNotStopRepair`.
 
 **Cost.** The volume lists one more replica for each such dead target, until the lost file is supplied or deleted. Before `admin finalize` the bug remains, since earlier releases reject the command.
+
+**Why not before the finalize.** With every replica in a move, `changeReplica` refuses each addition at cluster version 2, as 0.2.0 does, so a replica must be removed first. Removing a live one lowers the count of copies.
+Each dead one may have the lost file, and may return with 0.2.0. On real processes of that release, a rolled-back target erased the last intact copy of a file, and kept no displaced copy.

@@ -22,6 +22,9 @@ the digest of the replaced content. A held bit now proves nothing about a copy w
 
 **Remaining.** The record is unprotected if that file is absent too: 0.1.0 wrote none, and an operator may remove it.
 
+**Failed attempt for that.** A replica of a rebuilt volume counted as an outdated copy whenever its index was rebuilt from the log. In the simulation, the wrong answer became a 503 although two replicas had the saved
+content, since they distrusted their copies too after the power loss. And a sole surviving replica with a damaged index still answered 503 after two minutes, for an intact file that it serves without the change. It was reverted.
+
 **Tests.** `TestUploadThatAnEarlierReleaseReplacedIsNotServedAfterARecovery`, `TestReplacedContentDoesNotReturnWithoutItsReplacement`, `TestReplacedContentIsNotServedAfterARecovery`, `TestVerifiedReplicaDoesNotHoldContradictedContent`, `TestPinsOfLiveFilesAreStoredFromClusterVersion3On`.
 
 **Cost.** A repair that replaces other content adds a catalog sync, a checkpoint and a sync of the log; not measured. The catalog has two more fields.
