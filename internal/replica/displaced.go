@@ -78,20 +78,24 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 	if len(local) > 0 && failure != nil {
 		m.offerStoredCopies(volume, local, false)
 	}
+	var offerErr error
 	if verifiesContent {
-		if err := m.offerUnidentifiedCopies(volume, maps.Clone(local), timeout); err != nil {
-			return cmp.Or(failure, err)
-		}
+		offerErr = m.offerUnidentifiedCopies(volume, maps.Clone(local), timeout)
 	}
 	if len(local) > 0 && failure != nil {
 		return failure
 	}
-	for key := range local {
+	for key, found := range local {
+		if offerErr != nil { // The store stays, and an earlier attempt may have written the copy.
+			if _, err := d.readFileRange(fmt.Sprintf(displacedNameFormat, volume.Id, key, []byte(found[len(found)-digestSize:])), 0, 1); err == nil {
+				continue
+			}
+		}
 		if err := m.keepDisplacedCopy(d, store, scheme, key); err != nil {
 			return err
 		}
 	}
-	return nil
+	return offerErr
 }
 
 var errUnidentifiedCopies = errors.New("the replica is kept until another one has fetched the files that only it can supply")

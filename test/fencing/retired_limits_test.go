@@ -79,8 +79,11 @@ func TestRetiredTargetSuppliesAFileThatNoReplicaIdentifies(t *testing.T) {
 					c.expect(http.StatusServiceUnavailable, http.MethodGet, servers[0], id, "")
 				}
 				target = c.startReady(target.address, disks...)
+				isStoreErased := func() bool {
+					return !slices.ContainsFunc(listFilesWith(disks[0], marker), func(name string) bool { return strings.HasSuffix(name, ".data") })
+				}
 				if !test.isRead {
-					c.waitUntil("the copy is fetched without a read", func() bool { return len(listFilesWith(disks[0], marker)) == 0 })
+					c.waitUntil("the copy is fetched without a read", isStoreErased)
 				}
 				isRepaired := pollUntil(90*time.Second, func() bool {
 					time.Sleep(5 * time.Second)
@@ -88,9 +91,7 @@ func TestRetiredTargetSuppliesAFileThatNoReplicaIdentifies(t *testing.T) {
 					return reply == content
 				})
 				require.True(c.t, isRepaired)
-				c.waitUntil("the retired store is erased", func() bool {
-					return !slices.ContainsFunc(listFilesWith(disks[0], marker), func(name string) bool { return strings.HasSuffix(name, ".data") })
-				})
+				c.waitUntil("the retired store is erased", isStoreErased)
 				c.powerOff(target)
 				c.expectEverywhere(http.StatusOK, id, content)
 			})
