@@ -23,7 +23,7 @@ func TestDeadTargetDoesNotStopRepairAtClusterVersion2(t *testing.T) {
 	}
 	require.Equal(t, 2, f.newPlanner().CountAvailableReplicas(f.Volume(volume)))
 	f.settle(volume)
-	knownbug.ExpectFailure(t, "Some repairs do not finish", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "Before cluster version 3, a volume with a lost file can stay at two copies", func(t require.TestingT) {
 		require.Equal(t, 3, f.newPlanner().CountAvailableReplicas(f.Volume(volume)))
 	})
 }
