@@ -44,9 +44,6 @@ func TestCongestedLinkNeitherFailsNorRepeatsAnUpload(t *testing.T) {
 		simulateCongestion(t, store)
 		assignment, err := store.Assign(t.Context())
 		require.NoError(t, err)
-		for _, unused := range cluster.servers[1:] {
-			unused.Close() // Its prompt pings would disprove the congestion.
-		}
 		var sendCount atomic.Int32
 		var locations []Location
 		for range cluster.locations {

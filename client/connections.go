@@ -85,7 +85,7 @@ func (s *watchedSocket) Read(buffer []byte) (int, error) {
 		ping := func(timeout time.Duration) error { return s.replica.Probe(ctx, timeout) }
 		state := s.sampleLink()
 		s.monitor.linkDelay = s.sampler.Link.GetDelay(s.sampler.Address)
-		s.monitor.isSilentOnWorkingLink = s.monitor.linkDelay > 0 && (s.monitor.upload == nil || s.monitor.silentTime > 0) && s.replica.IsSilentOnWorkingLink()
+		s.monitor.isSilentOnWorkingLink = s.monitor.linkDelay > 0 && (s.monitor.upload == nil || s.monitor.silentTime > 0) && s.replica.IsSilentOnWorkingLink(getReplicas(ctx)...)
 		if err := s.monitor.check(state, ping); err != nil {
 			if errors.Is(err, errDeadConnection) {
 				s.pool.stallTimes.Store(s.replica, time.Now())
@@ -93,6 +93,14 @@ func (s *watchedSocket) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
+}
+
+type replicasKey struct{}
+
+// getReplicas returns all replicas that can take the upload of ctx, or nil for another transfer.
+func getReplicas(ctx context.Context) []*rpc.Client {
+	replicas, _ := ctx.Value(replicasKey{}).([]*rpc.Client)
+	return replicas
 }
 
 // bind makes the end of ctx interrupt the connection, until it is released or closed.
@@ -178,11 +186,11 @@ func (p *connectionPool) takeIdle(ctx context.Context, replica *rpc.Client) *con
 func (p *connectionPool) connect(ctx context.Context, replica *rpc.Client) (net.Conn, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	linkDelay := replica.GetLink().GetDelay(replica.Address())
+	linkDelay := replica.GetLink().GetConnectDelay(replica.Address())
 	if linkDelay > 0 {
 		go func() {
 			for async.Sleep(ctx, pingInterval) {
-				if replica.IsSilentOnWorkingLink() {
+				if replica.IsSilentOnWorkingLink(getReplicas(ctx)...) {
 					cancel(errSilentServer)
 				}
 			}
@@ -191,6 +199,7 @@ func (p *connectionPool) connect(ctx context.Context, replica *rpc.Client) (net.
 	dialer := dial.Dialer{Timeout: pingInterval + pingTimeout + linkDelay, LocalAddr: p.localAddress}
 	socket, err := dialer.DialContext(ctx, "tcp", replica.Address())
 	if err != nil {
+		replica.ReportDialError(err)
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return socket, nil

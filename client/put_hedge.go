@@ -84,7 +84,7 @@ func (h *photoHedger) send(ctx context.Context, replicas []*rpc.Client, request 
 func (h *photoHedger) watchAttempt(ctx context.Context, current, next *rpc.Client, size int64, observer *sendObserver, hedge async.Signal) {
 	for startTime := time.Now(); async.Sleep(ctx, stallCheckInterval); {
 		linkDelay := current.GetLink().GetSharedDelay()
-		if linkDelay > 0 && observer.isIdleFor(stallCheckInterval) && current.IsSilentOnWorkingLink() {
+		if linkDelay > 0 && observer.isIdleFor(stallCheckInterval) && current.IsSilentOnWorkingLink(getReplicas(ctx)...) {
 			linkDelay = 0
 		}
 		// An attempt whose bytes are acknowledged has not stalled, whatever happens to the pings.

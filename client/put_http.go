@@ -47,6 +47,7 @@ func (c *Client) putOverHTTP(ctx context.Context, to target, body *source, attri
 	}
 	request.requestLine = method + " " + path + " HTTP/1.1\r\n"
 	request.header = encodePutHeader(to.token, body, attributes)
+	ctx = context.WithValue(ctx, replicasKey{}, to.replicas)
 	if body.isHedgeable() {
 		return c.photoHedger.send(ctx, to.replicas, request)
 	}

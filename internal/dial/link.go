@@ -26,6 +26,8 @@ const (
 	estimateLifetime = 20 * time.Millisecond
 	// baseRoundTripLifetime lets the estimate follow a new route.
 	baseRoundTripLifetime = 10 * time.Minute
+	// maxBaseRoundTrip keeps a queue that was full before the first sample from counting as distance.
+	maxBaseRoundTrip = 400 * time.Millisecond
 )
 
 // Link estimates how long congestion can keep a healthy peer silent. It uses only the kernel's round-trip times
@@ -38,6 +40,8 @@ type Link struct {
 	baseRoundTrip               time.Duration
 	baseMeasuredAt, estimatedAt time.Time
 	sharedDelay, maxDelay       time.Duration
+	// connectProbes has the addresses with a ProbeConnect in progress. connectSamples maps an address to its last connectSample.
+	connectProbes, connectSamples sync.Map
 }
 
 type peerHistory struct {
@@ -60,7 +64,7 @@ func (l *Link) Record(address string, previous, current SendState) {
 	defer l.mutex.Unlock()
 	now := time.Now()
 	if current.MinRoundTrip <= l.baseRoundTrip || now.Sub(l.baseMeasuredAt) > baseRoundTripLifetime {
-		l.baseRoundTrip, l.baseMeasuredAt = current.MinRoundTrip, now
+		l.baseRoundTrip, l.baseMeasuredAt = min(current.MinRoundTrip, maxBaseRoundTrip), now
 	}
 	if l.peers == nil {
 		l.peers = map[string]*peerHistory{}

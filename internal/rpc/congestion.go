@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"context"
+	"os"
 	"slices"
 	"time"
 
@@ -20,6 +22,19 @@ func (p *Pool) GetLink() *dial.Link {
 
 // GetLink returns the Dialer.Link of the client's pool.
 func (c *Client) GetLink() *dial.Link { return c.pool.GetLink() }
+
+// ReportDialError tells the link of a failed dial to the node that did not use this client.
+func (c *Client) ReportDialError(err error) {
+	if c.GetLink() != nil {
+		c.pool.dialer.Load().probeAfterTimeout(c.pool.ctx, c.address, err)
+	}
+}
+
+func (d *Dialer) probeAfterTimeout(ctx context.Context, address string, dialErr error) {
+	if os.IsTimeout(dialErr) {
+		d.Link.ProbeConnect(ctx, dial.Dialer{LocalAddr: d.LocalAddress, Control: d.Control}, address)
+	}
+}
 
 // isDelayedByLink reports whether this host's link explains why a call has waited
 // for current. A hedge to one of untried would then only add to the congestion.

@@ -63,8 +63,9 @@ func (d *Dialer) connect(ctx context.Context, address, stream string) (net.Conn,
 	if d.Connect != nil {
 		return d.Connect(ctx, address)
 	}
-	dialer := dial.Dialer{Timeout: connectTimeout + d.Link.GetDelay(address), LocalAddr: d.LocalAddress, Control: d.Control}
+	dialer := dial.Dialer{Timeout: connectTimeout + d.Link.GetConnectDelay(address), LocalAddr: d.LocalAddress, Control: d.Control}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
+	d.probeAfterTimeout(ctx, address, err)
 	if err == nil && stream == "" {
 		// Calls on a closed connection have failed. Without this, the kernel would
 		// still deliver them, seconds late, when a partition heals.

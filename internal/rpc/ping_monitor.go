@@ -36,22 +36,38 @@ type pingHistory struct {
 	silentRounds, promptRounds int
 	references                 []*Client
 	hasFailed                  bool
+	// stallRounds is the length of the last silence of at least minSilentRounds, which ended roundsSinceStall ago.
+	stallRounds, roundsSinceStall int
+}
+
+// showsWorkingLink reports whether this node's pings rule out the link as the cause of another node's silentRounds.
+// After a stall of both, TCP's exponential backoff can keep the other silent for as long again, and more.
+func (h pingHistory) showsWorkingLink(silentRounds int) bool {
+	return h.promptRounds >= minPromptRounds && h.silentRounds < minPromptRounds && h.roundsSinceStall >= min(silentRounds, 2*h.stallRounds)
 }
 
 // IsSilentOnWorkingLink reports whether the node has been silent while other nodes answered pings
 // promptly. That overrides the estimates of a dial.Link. The caller must poll it about every 100 ms.
-func (c *Client) IsSilentOnWorkingLink() bool {
+// If the caller names the alternatives that it would use instead, one of them must be prompt too.
+func (c *Client) IsSilentOnWorkingLink(alternatives ...*Client) bool {
 	history := c.monitorPings()
-	if history.silentRounds == 0 || history.hasFailed {
-		return history.hasFailed
+	if history.silentRounds == 0 {
+		return false
+	}
+	hasAlternative := len(alternatives) == 0
+	for _, alternative := range alternatives {
+		hasAlternative = alternative.monitorPings().showsWorkingLink(history.silentRounds) || hasAlternative
+	}
+	if history.hasFailed {
+		return hasAlternative
 	}
 	promptCount := 0
 	for _, reference := range history.references {
-		if reference.monitorPings().promptRounds >= minPromptRounds {
+		if reference.monitorPings().showsWorkingLink(history.silentRounds) {
 			promptCount++
 		}
 	}
-	if promptCount == 0 || 2*promptCount < len(history.references) {
+	if !hasAlternative || promptCount == 0 || 2*promptCount < len(history.references) {
 		return false
 	}
 	c.pings.mutex.Lock()
@@ -112,10 +128,17 @@ func (c *Client) recordPingRound(isAlive, isPrompt bool) bool {
 	defer c.pings.mutex.Unlock()
 	c.pings.remainingRounds--
 	switch history := &c.pings.history; {
-	case c.pings.remainingRounds == 0, isAlive && !isPrompt:
+	case c.pings.remainingRounds == 0:
 		*history = pingHistory{}
-	case isPrompt:
-		*history = pingHistory{promptRounds: history.promptRounds + 1}
+	case isAlive:
+		next := pingHistory{stallRounds: history.stallRounds, roundsSinceStall: history.roundsSinceStall + history.silentRounds + 1}
+		if history.silentRounds >= minSilentRounds {
+			next = pingHistory{stallRounds: history.silentRounds}
+		}
+		if isPrompt {
+			next.promptRounds = history.promptRounds + 1
+		}
+		*history = next
 	default:
 		if history.silentRounds%(2*minSilentRounds) == 0 { // The last references may have failed with the node.
 			history.references = c.selectReferences()

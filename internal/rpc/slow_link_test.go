@@ -13,7 +13,26 @@ import (
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
-const slowLinkIssue = "A client can take a bad link for a failed node"
+func TestSilentNodeIsLeftWithinASecondOnACongestedLink(t *testing.T) {
+	const queueDelay = 230 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(Dialer{Link: new(dial.Link)})
+		defer pool.Close()
+		var clients []*Client
+		for index, interval := range []time.Duration{time.Hour, queueDelay, queueDelay} {
+			clients = append(clients, pool.Client(strconv.Itoa(index)))
+			answerCalls(t.Context(), clients[index], interval)
+			pool.GetLink().Record(clients[index].address, dial.SendState{}, dial.SendState{DeliveredCount: 100, RoundTrip: queueDelay})
+		}
+		isLeft := false
+		for range time.Second / pauseCheckInterval {
+			isLeft = isLeft || clients[0].IsSilentOnWorkingLink(clients[1:]...)
+			time.Sleep(pauseCheckInterval)
+			synctest.Wait()
+		}
+		knownbug.ExpectFailure(t, "A client can confuse a bad link and a failed node", func(t require.TestingT) { require.True(t, isLeft) })
+	})
+}
 
 func TestNewClientConnectsThroughALongQueue(t *testing.T) {
 	t.Parallel()
@@ -31,7 +50,7 @@ func TestNewClientConnectsThroughALongQueue(t *testing.T) {
 		}
 		time.Sleep(200 * time.Millisecond)
 	}
-	knownbug.ExpectFailure(t, slowLinkIssue, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 func TestNodeThatRecoversLastFromAStallOfTheLinkIsNotLeft(t *testing.T) {
@@ -48,6 +67,6 @@ func TestNodeThatRecoversLastFromAStallOfTheLinkIsNotLeft(t *testing.T) {
 			time.Sleep(pauseCheckInterval)
 			synctest.Wait()
 		}
-		knownbug.ExpectFailure(t, slowLinkIssue, func(t require.TestingT) { require.False(t, isLeft) })
+		require.False(t, isLeft)
 	})
 }
