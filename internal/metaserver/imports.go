@@ -177,32 +177,50 @@ func (s *Server) persistRecord(ctx context.Context, request *protocol.ChangeImpo
 	return s.persistState(ctx, request.Source, expected)
 }
 
-func (s *Server) persistState(ctx context.Context, source uint32, request *protocol.PersistImportRequest) error {
-	part := s.state.Volume(request.Part)
-	if part == nil {
-		return rpc.Errorf(rpc.Conflict, "part %d of volume %d was dropped", request.Part, source)
+// persistState counts the same replicas as a delete does: any two of them can confirm the part.
+func (s *Server) persistState(ctx context.Context, source uint32, request *protocol.PersistImportRequest) (err error) {
+	for previous := []string(nil); ; {
+		part := s.state.Volume(request.Part)
+		if part == nil {
+			return rpc.Errorf(rpc.Conflict, "part %d of volume %d was dropped", request.Part, source)
+		}
+		// The calls are repeated only if a move has started or ended during them.
+		encoded := s.state.EncodeVolume(part)
+		addresses := encoded.ListWitnessAddresses()
+		if err != nil && slices.Equal(addresses, previous) {
+			return err
+		}
+		if err = s.persistStateAt(ctx, encoded, source, request); err == nil {
+			return nil
+		}
+		previous = addresses
 	}
+}
+
+func (s *Server) persistStateAt(ctx context.Context, part *protocol.Volume, source uint32, request *protocol.PersistImportRequest) error {
+	addresses := part.ListWitnessAddresses()
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, persistTimeout)
 	defer cancel()
-	results := make(chan error, len(part.Replicas))
-	for _, replica := range part.Replicas {
+	results := make(chan error, len(addresses))
+	for _, address := range addresses {
 		calls.Go(func() {
-			server := s.environment.Peers.Client(s.state.Server(replica.Server).Location.Address)
-			_, err := protocol.PersistImport.Call(ctx, server, request)
+			request := proto.CloneOf(request)
+			request.ExpectedDisk = part.FindNewestDiskAt(address)
+			_, err := protocol.PersistImport.Call(ctx, s.environment.Peers.Client(address), request)
 			results <- err
 		})
 	}
 	var failures []error
-	for receivedCount := 1; receivedCount <= len(part.Replicas); receivedCount++ {
+	for receivedCount := 1; receivedCount <= len(addresses); receivedCount++ {
 		if err := <-results; err != nil {
 			failures = append(failures, err)
 		} else if receivedCount-len(failures) == metadata.ReplicaCount-1 {
 			return nil
 		}
 	}
-	return rpc.Errorf(rpc.Unavailable, "fewer than two replicas have stored the state of volume %d: %v", source, errors.Join(failures...))
+	return rpc.Errorf(rpc.Unavailable, "fewer than two replicas have stored the state of volume %d, not counting the targets of moves: %v", source, errors.Join(failures...))
 }
 
 func (s *Server) serveListImports(ctx context.Context, request *protocol.ListImportsRequest) (*protocol.ListImportsResponse, error) {

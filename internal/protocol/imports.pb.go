@@ -860,7 +860,9 @@ type PersistImportRequest struct {
 	Part       uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
 	MapVersion uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Of ImportState. Release 0.2.0 ignores it.
-	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// As in DeleteRequest.
+	ExpectedDisk  uint64 `protobuf:"fixed64,4,opt,name=expected_disk,json=expectedDisk,proto3" json:"expected_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +914,13 @@ func (x *PersistImportRequest) GetMapVersion() uint64 {
 func (x *PersistImportRequest) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *PersistImportRequest) GetExpectedDisk() uint64 {
+	if x != nil {
+		return x.ExpectedDisk
 	}
 	return 0
 }
@@ -1004,12 +1013,13 @@ const file_internal_protocol_imports_proto_rawDesc = "" +
 	"isSwitched\x12\x14\n" +
 	"\x05parts\x18\x03 \x03(\rR\x05parts\x122\n" +
 	"\x15recorded_delete_count\x18\x04 \x01(\rR\x13recordedDeleteCount\x12\x1a\n" +
-	"\bimporter\x18\x05 \x01(\tR\bimporter\"g\n" +
+	"\bimporter\x18\x05 \x01(\tR\bimporter\"\x8c\x01\n" +
 	"\x14PersistImportRequest\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
 	"mapVersion\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevisionB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12#\n" +
+	"\rexpected_disk\x18\x04 \x01(\x06R\fexpectedDiskB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_imports_proto_rawDescOnce sync.Once

@@ -2197,6 +2197,8 @@ type DeleteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is volume<<32 | key.
 	Files []uint64 `protobuf:"fixed64,1,rep,packed,name=files,proto3" json:"files,omitempty"`
+	// Only for PersistTombstones: the disk on which the caller expects the replicas, or 0. Release 0.2.0 sends none.
+	ExpectedDisk uint64 `protobuf:"fixed64,2,opt,name=expected_disk,json=expectedDisk,proto3" json:"expected_disk,omitempty"`
 	// See WitnessRequest.
 	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2238,6 +2240,13 @@ func (x *DeleteRequest) GetFiles() []uint64 {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *DeleteRequest) GetExpectedDisk() uint64 {
+	if x != nil {
+		return x.ExpectedDisk
+	}
+	return 0
 }
 
 func (x *DeleteRequest) GetSeenHistory() []*history.Position {
@@ -3161,9 +3170,10 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"x\n" +
 	"\x0eCommitResponse\x122\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1a.smalti.protocol.FileStateR\x06states\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"b\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\x87\x01\n" +
 	"\rDeleteRequest\x12\x14\n" +
-	"\x05files\x18\x01 \x03(\x06R\x05files\x12;\n" +
+	"\x05files\x18\x01 \x03(\x06R\x05files\x12#\n" +
+	"\rexpected_disk\x18\x02 \x01(\x06R\fexpectedDisk\x12;\n" +
 	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\x87\x01\n" +
 	"\x11ReportHeldRequest\x125\n" +
 	"\breplicas\x18\x01 \x03(\v2\x19.smalti.protocol.HeldKeysR\breplicas\x12;\n" +

@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/mosaic-lens/smalti/internal/rpc"
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/rpc"
+)
 
 // PersistTombstones is a procedure of a volume server. It succeeds once the metadata nodes have told that server of
 // the deletes, and the catalogs of its replicas have synced them. Releases before 0.3.0 lack it.
@@ -10,3 +14,37 @@ var PersistTombstones = rpc.Declare[DeleteRequest, Empty](175, "PersistTombstone
 // PersistAllTombstones is PersistTombstones for every file of a sealed volume, and precedes its drop.
 // Only the request's volume and replica are set. Releases before 0.3.0 lack it.
 var PersistAllTombstones = rpc.Declare[GetFileStatesRequest, Empty](176, "PersistAllTombstones", rpc.RoleNode)
+
+// HasWitnessAt reports whether address has a replica of v, and no target of a move.
+// A server with both answers for the target while the other replica's disk is missing.
+func (v *Volume) HasWitnessAt(address string) (hasWitness bool) {
+	for _, member := range v.GetReplicas() {
+		if member.Location.GetAddress() == address {
+			if member.Replaces != 0 {
+				return false
+			}
+			hasWitness = true
+		}
+	}
+	return hasWitness
+}
+
+// ListWitnessAddresses returns the distinct addresses for which HasWitnessAt holds.
+func (v *Volume) ListWitnessAddresses() (addresses []string) {
+	for _, member := range v.GetReplicas() {
+		if address := member.Location.GetAddress(); v.HasWitnessAt(address) && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// FindNewestDiskAt returns the disk of the replica at address that was added last, or 0.
+func (v *Volume) FindNewestDiskAt(address string) uint64 {
+	for _, member := range slices.Backward(v.GetReplicas()) {
+		if member.Location.GetAddress() == address {
+			return member.Disk
+		}
+	}
+	return 0
+}

@@ -71,9 +71,8 @@ func (m *Manager) replicateTombstones(volume *protocol.Volume, keys storage.Bitm
 		files = append(files, protocol.PackFile(volume.Id, key))
 	}
 	var failures []error
-	isTarget := func(member *protocol.VolumeMember) bool { return member.Replaces != 0 }
-	for index, member := range slices.DeleteFunc(slices.Clone(volume.Replicas), isTarget) {
-		if err := m.copyTombstones(member.Location.GetAddress(), files); err != nil {
+	for index, address := range volume.ListWitnessAddresses() {
+		if err := m.copyTombstones(address, volume.FindNewestDiskAt(address), files); err != nil {
 			failures = append(failures, err)
 		} else if index+1-len(failures) == tombstoneQuorum {
 			return nil
@@ -82,10 +81,10 @@ func (m *Manager) replicateTombstones(volume *protocol.Volume, keys storage.Bitm
 	return fmt.Errorf("the disk is full, and fewer than %d other replicas have synced them: %v", tombstoneQuorum, failures)
 }
 
-func (m *Manager) copyTombstones(address string, files []uint64) error {
+func (m *Manager) copyTombstones(address string, expectedDisk uint64, files []uint64) error {
 	for page := range slices.Chunk(files, tombstonePageLength) {
 		ctx, cancel := context.WithTimeout(m.ctx, session.RequestTimeout)
-		err := m.callPersistTombstones(ctx, address, &protocol.DeleteRequest{Files: page})
+		err := m.callPersistTombstones(ctx, address, &protocol.DeleteRequest{Files: page, ExpectedDisk: expectedDisk})
 		cancel()
 		if err != nil {
 			return err

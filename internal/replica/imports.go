@@ -18,6 +18,9 @@ func (m *Manager) persistImport(ctx context.Context, request *protocol.PersistIm
 	deadline := time.Now().Add(session.RequestTimeout)
 	for {
 		part, err := m.Resolve(ctx, request.Part)
+		if err == nil {
+			err = part.checkExpectedDisk(request.ExpectedDisk)
+		}
 		if err != nil {
 			return nil, err
 		}

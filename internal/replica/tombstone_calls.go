@@ -25,17 +25,13 @@ type pendingTombstone struct {
 }
 
 // startPersistTombstone does not block.
-func (m *Manager) startPersistTombstone(address string, pending pendingTombstone) {
+func (m *Manager) startPersistTombstone(target tombstoneTarget, pending pendingTombstone) {
 	volume, _ := protocol.UnpackFile(pending.file)
-	if r := m.Get(volume); r != nil {
-		for _, member := range r.Volume().Replicas {
-			if member.Location.GetAddress() == address {
-				m.queueTombstone(&r.disk.tombstoneSyncs, tombstoneTarget{address, member.Disk}, pending)
-				return
-			}
-		}
+	if r := m.Get(volume); r != nil && target.disk != 0 {
+		m.queueTombstone(&r.disk.tombstoneSyncs, target, pending)
+		return
 	}
-	go m.sendTombstones(address, []pendingTombstone{pending})
+	go m.sendTombstones(target, []pendingTombstone{pending})
 }
 
 func (m *Manager) queueTombstone(syncs *syncQueue, target tombstoneTarget, pending pendingTombstone) {
@@ -43,26 +39,26 @@ func (m *Manager) queueTombstone(syncs *syncQueue, target tombstoneTarget, pendi
 	if !found {
 		queue, _ = syncs.calls.LoadOrStore(target, &async.Coalescer[[]pendingTombstone]{
 			MaxInFlight: maxTombstoneCallCount,
-			Process:     func(batch *[]pendingTombstone) { m.sendTombstones(target.address, *batch) },
+			Process:     func(batch *[]pendingTombstone) { m.sendTombstones(target, *batch) },
 		})
 	}
 	queue.(*async.Coalescer[[]pendingTombstone]).Join(func(batch *[]pendingTombstone) { *batch = append(*batch, pending) })
 }
 
 // sendTombstones repeats a refused batch for each of its files, since the refusal may concern only one.
-func (m *Manager) sendTombstones(address string, batch []pendingTombstone) {
+func (m *Manager) sendTombstones(target tombstoneTarget, batch []pendingTombstone) {
 	ctx, cancel := context.WithTimeout(m.ctx, session.RequestTimeout)
 	defer cancel()
-	request := &protocol.DeleteRequest{Files: make([]uint64, len(batch))}
+	request := &protocol.DeleteRequest{Files: make([]uint64, len(batch)), ExpectedDisk: target.disk}
 	for index, pending := range batch {
 		request.Files[index] = pending.file
 	}
-	err := m.callPersistTombstones(ctx, address, request)
+	err := m.callPersistTombstones(ctx, target.address, request)
 	code := rpc.CodeOf(err)
 	isRepeated := (code == rpc.Misdirected || code == rpc.NotFound) && len(batch) > 1 && ctx.Err() == nil
 	for _, pending := range batch {
 		if isRepeated {
-			go m.sendTombstones(address, []pendingTombstone{pending})
+			go m.sendTombstones(target, []pendingTombstone{pending})
 		} else {
 			pending.results <- err
 		}

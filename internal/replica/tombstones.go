@@ -89,7 +89,7 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 	}
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
-	replicaCount, safeCount, witnessCount := max(len(addresses), originalCount), 0, 0
+	replicaCount, safeCount, witnessCount := max(len(addresses), len(volume.GetReplicas()), originalCount), 0, 0
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
 	witnessResults, targetResults := make(chan error, len(addresses)), make(chan error, len(addresses))
 	for _, address := range addresses {
@@ -97,7 +97,7 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 		if m.isWitness(volume, address) {
 			results = witnessResults
 		}
-		m.startPersistTombstone(address, pendingTombstone{file, results})
+		m.startPersistTombstone(tombstoneTarget{address, volume.FindNewestDiskAt(address)}, pendingTombstone{file, results})
 	}
 	var failures []error
 	var movedVolumes chan *protocol.Volume // Not nil while a lookup is in progress.
@@ -175,7 +175,7 @@ func (m *Manager) listMemberAddresses(volume *protocol.Volume) []string {
 func (m *Manager) isWitness(volume *protocol.Volume, address string) bool {
 	return m.config.Version.Get() < version.Cluster3 || slices.ContainsFunc(volume.GetReplicas(), func(member *protocol.VolumeMember) bool {
 		isLocal := member.Server == m.session.ServerID() && address == m.session.Address()
-		return member.Replaces == 0 && (isLocal || member.Location.GetAddress() == address)
+		return (isLocal || member.Location.GetAddress() == address) && volume.HasWitnessAt(member.Location.GetAddress())
 	})
 }
 
@@ -195,7 +195,7 @@ func (m *Manager) callPersistTombstones(ctx context.Context, address string, req
 func (m *Manager) persistTombstones(ctx context.Context, request *protocol.DeleteRequest) (*protocol.Empty, error) {
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
-	if err := m.persistDeletes(ctx, request.Files); errors.Is(err, storage.ErrNoRecord) {
+	if err := m.persistDeletes(ctx, request.Files, request.ExpectedDisk); errors.Is(err, storage.ErrNoRecord) {
 		return nil, rpc.Errorf(rpc.NotFound, "%v", err)
 	} else if err != nil {
 		// With this code, the caller does not count this server as unresponsive.
@@ -210,7 +210,7 @@ type replicaKeys struct {
 	keys []uint32
 }
 
-func (m *Manager) persistDeletes(ctx context.Context, files []uint64) error {
+func (m *Manager) persistDeletes(ctx context.Context, files []uint64, expectedDisk uint64) error {
 	keysByVolume := map[uint32][]uint32{}
 	for _, file := range files {
 		volume, key := protocol.UnpackFile(file)
@@ -231,6 +231,9 @@ func (m *Manager) persistDeletes(ctx context.Context, files []uint64) error {
 	// The caller may follow a diverged history, in which a key is that of another file.
 	m.lookUpDeletes(ctx, deletes)
 	for _, part := range deletes {
+		if err := part.checkExpectedDisk(expectedDisk); err != nil {
+			return err
+		}
 		for _, key := range part.keys {
 			if !part.IsDeleted(key) {
 				return fmt.Errorf("the metadata nodes have not confirmed the delete of key %d of volume %d", key, part.volumeID)
@@ -239,6 +242,15 @@ func (m *Manager) persistDeletes(ctx context.Context, files []uint64) error {
 		part.disk.catalog.AddTombstones(part.volumeID, part.keys) // A concurrent markDeleted may not have done so yet.
 	}
 	return syncDeletes(ctx, deletes)
+}
+
+// checkExpectedDisk fails if a caller that has not learned of the move to r would count r as the move's source.
+func (r *Replica) checkExpectedDisk(expectedDisk uint64) error {
+	member := r.Volume().FindMember(r.id)
+	if expectedDisk != 0 && member.GetReplaces() != 0 && member.Disk != expectedDisk && r.manager.config.Version.Get() >= version.Cluster3 {
+		return rpc.Errorf(rpc.Misdirected, "replica %d of volume %d is the target of a move, and is not on disk %016x", r.id, r.volumeID, expectedDisk)
+	}
+	return nil
 }
 
 // lookUpDeletes applies one lookup of all keys that are not known to be deleted. A failure leaves them so.

@@ -92,9 +92,12 @@ func TestFileWhoseHoldersAreLostCanBeDeleted(t *testing.T) {
 		}
 		time.Sleep(repairTime)
 		c.expect(http.StatusServiceUnavailable, http.MethodGet, servers[0], id, "")
-		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		// The new disks have targets, which count once the delete has let their moves end.
+		require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodDelete, servers[0], id, ""), "repeat the delete")
+		c.expect(http.StatusNotFound, http.MethodGet, servers[0], id, "")
 		time.Sleep(time.Minute) // A move ends after the seal, which waits until the assigned ids have expired.
 		require.Empty(c.t, c.getStatus().Moves)
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
 	})
 }
 
