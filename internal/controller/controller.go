@@ -87,6 +87,7 @@ type Controller struct {
 	// Only Run's goroutine uses the remaining fields.
 	roundCount     int
 	ages           ageTracker
+	failures       compactionFailures
 	drops          dropChecks
 	retired        *retiredChecks
 	settings       metadata.Settings
@@ -108,7 +109,7 @@ func New(config Config, state *metadata.State, log Log, isReachable func(server 
 		config: config, state: state, log: log, logger: environment.Logger,
 		health: newHealthTracker(isReachable, config.Policy.RepairGracePeriod),
 		queue:  newQueue(), sweep: newSweep(state), lag: lagTracker{state: state}, ages: make(ageTracker), stalls: newStallTracker(),
-		retired: newRetiredChecks(environment.Peers),
+		retired: newRetiredChecks(environment.Peers), failures: make(compactionFailures),
 	}
 	c.metrics = newMetrics(environment.Metrics, c)
 	c.observeState()
@@ -273,7 +274,7 @@ func (c *Controller) planVolumes(ctx context.Context, planner *scheduler.Planner
 	for _, volume := range c.state.WritableVolumes() {
 		ids = append(ids, volume.ID)
 	}
-	slices.Sort(ids)
+	slices.SortFunc(ids, c.failures.compareVolumes)
 	// The volumes with the fewest copies get the first choice of disks.
 	var byAvailableCount [metadata.ReplicaCount + 1][]metadata.VolumeStatus
 	for _, id := range slices.Compact(ids) {
@@ -282,6 +283,7 @@ func (c *Controller) planVolumes(ctx context.Context, planner *scheduler.Planner
 			byAvailableCount[count] = append(byAvailableCount[count], status)
 		} else {
 			delete(c.ages, id)
+			delete(c.failures, id)
 			delete(c.retired.emptyTimes, id)
 			c.stalls.recordCopies(id, nil)
 		}
@@ -294,6 +296,7 @@ func (c *Controller) planVolumes(ctx context.Context, planner *scheduler.Planner
 			ages.Stalls, ages.AccountedReports = c.stalls.getStalls(status.ID), c.stalls.getAccountedReports(status.ID)
 			status.Volume = c.excludeRetiredReplicas(ctx, status, now)
 			plan := planner.PlanVolume(status, ages)
+			c.failures.observe(status, plan, now)
 			plan.Changes = c.withholdUnsyncedDrop(ctx, status, plan.Changes, now)
 			changes, complete = append(changes, plan.Changes...), append(complete, plan.CompleteReplicas...)
 			if plan.RevisitAfter > 0 {

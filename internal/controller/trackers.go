@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -127,4 +128,20 @@ func (a ageTracker) observe(status metadata.VolumeStatus, now time.Time) schedul
 	}
 	a[volume.ID] = observed
 	return scheduler.Ages{State: now.Sub(observed.stateSince), CompactionGrant: now.Sub(observed.grantSince)}
+}
+
+// compactionFailures has the time of the last failed compaction of each volume that still has pending work.
+type compactionFailures map[uint32]time.Time
+
+func (f compactionFailures) observe(status metadata.VolumeStatus, plan scheduler.VolumePlan, now time.Time) {
+	if plan.HasFailedCompaction {
+		f[status.ID] = now
+	} else if plan.RevisitAfter == 0 && len(plan.Changes) == 0 {
+		delete(f, status.ID)
+	}
+}
+
+// compareVolumes orders the volumes without a failure first, and lets the others take turns.
+func (f compactionFailures) compareVolumes(a, b uint32) int {
+	return cmp.Or(f[a].Compare(f[b]), cmp.Compare(a, b))
 }

@@ -72,6 +72,7 @@ func (v *volumePlanner) isGrantInUse(threshold float64) bool {
 		report := v.Statuses[index].ReplicaReport
 		if report.FinishedCompactionGrant < v.CompactionGrant ||
 			HasGarbage(report, threshold) && v.ages.CompactionGrant < failedCompactionDelay {
+			v.HasFailedCompaction = !IsCompacting(v.VolumeStatus)
 			v.revisitAfter(retryDelay)
 			return true
 		}

@@ -40,6 +40,8 @@ type VolumePlan struct {
 	CompleteReplicas []*metadata.ReplicaName
 	// RevisitAfter, unless 0, is when to plan again even if nothing has changed.
 	RevisitAfter time.Duration
+	// HasFailedCompaction is set while a grant that freed too little is kept.
+	HasFailedCompaction bool
 }
 
 // volumePlanner accumulates the plan of one volume.
