@@ -166,7 +166,7 @@ func TestTargetRefusesToPersistAnImportForItsSource(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		c.startMigration()
 		target := c.replaceDisk(servers[0])
-		pool := rpc.NewPool(rpc.Dialer{Connect: servers[1].endpoint.connect})
+		pool := rpc.NewPool(rpc.Dialer{Connect: servers[1].connect})
 		defer pool.Close()
 		const otherDisk = 1
 		_, err := protocol.PersistImport.Call(c.t.Context(), pool.Client(target.address), &protocol.PersistImportRequest{Part: c.getFirstPart(), ExpectedDisk: otherDisk})
