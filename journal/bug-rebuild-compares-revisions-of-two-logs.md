@@ -17,6 +17,11 @@ Preferring the earlier, switched map: the later importer may have deleted its fi
 **What remains.** After a declared loss and a second import, the tombstones of the first do not apply to the second's files. That needs a comparison of the two maps, which was not attempted.
 At cluster version 2, the settings are still ordered by their plain revision.
 
+**Why the deletes cannot hold while the disks are lost.** The server C is powered off, and a volume is imported and switched on A and B. In one history a file is then deleted, and in the other it is not.
+A delete of an imported file is not sent to SeaweedFS after the switch. A, B and the metadata are lost, the loss is declared, and the volume is imported again.
+C and SeaweedFS have the same bytes in both histories, but the import must omit the file in the first and copy it in the second.
+This proves nothing once A or B returns, since they have the tombstone.
+
 **Tests.** `TestRebuildKeepsTheImportThatFollowedADeclaredLoss`, with an expected failure for those tombstones, and `TestSettingsOfALaterLogOverrideThoseOfReturningServers` in `test/imports`;
 `TestMergedImportHasTheLastMapAndAllDeletes` in `internal/recovery`, and `TestMergedListAboveTheLimitIsArchived` in `internal/metadata`.
 

@@ -15,6 +15,15 @@ That ends with a complete rebuild, or with `admin recover --declare-loss`; the p
 That takes the loss of the metadata and of all replicas that have the delete.
 Before cluster version 3 no command could end a 503, so there the rebuild needs `--accept-loss` instead.
 
+**Why no rebuild can notice a part without a trace.** A cluster with the servers A, B and C forwards a volume that has no part. All three are powered off. Then:
+
+1. Nothing happens.
+2. The new servers D, E and F join. A delete that SeaweedFS does not apply is recorded in a part on them, and gets 202. They are powered off.
+
+In both histories, all metadata disks are then lost, A, B and C start, and the metadata is rebuilt. Their disks were off while the histories differed, so they have the same bytes, as has SeaweedFS.
+The first is a complete rebuild, and must serve the file. The second must not. Only a 503 after every rebuild, which is the failed attempt above, or a refusal of the delete would avoid that.
+`TestRebuildNoticesAPartOfWhichNoPresentServerHasATrace` in `test/fencing` runs the second history, as an expected failure. The proof does not cover a present server that was running when D, E or F joined.
+
 **Tests.** `TestPartThatARecoveryLacksIsNotTakenForDropped` in `test/imports`, and `TestRecoveryKeepsImportSettingsThatChangedNoVolume` for the end of the doubt.
 
 **Cost.** After such a rebuild, all volumes that are not imported yet are unavailable until the operator acts.
