@@ -50,7 +50,7 @@ func (d *dropChecks) recordReports(_ context.Context, request *protocol.VolumeRe
 
 func (c *Controller) countSyncedReplicas(check *dropCheck, volume *metadata.Volume) (replicaCount int) {
 	for _, replica := range volume.Replicas {
-		if replica.Replaces == 0 && (check.synced[replica.ID] || c.isDecommissioned(replica)) {
+		if replica.Replaces == 0 && check.synced[replica.ID] {
 			replicaCount++
 		}
 	}

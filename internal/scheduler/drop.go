@@ -2,12 +2,12 @@ package scheduler
 
 import "github.com/mosaic-lens/smalti/internal/metadata"
 
-// canRecordDrop reports whether two replicas other than targets are available, or out of service for good. Every delete
+// canRecordDrop reports whether two replicas other than targets are available. Every delete
 // in a dropped volume gets 202, so a recovery must find the drop with any one replica absent.
 func (v *volumePlanner) canRecordDrop() bool {
 	witnessCount := 0
 	for _, replica := range v.Replicas {
-		if d := v.getDisk(replica); replica.Replaces == 0 && (!d.isInService() || d.isAvailable()) {
+		if replica.Replaces == 0 && v.getDisk(replica).isAvailable() {
 			witnessCount++
 		}
 	}
