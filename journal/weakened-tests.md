@@ -62,3 +62,8 @@ Another model, which had written none of them, read every changed or removed lin
 `TestFileWhoseCommitWasLostIsNotErased` needs a restore that stays undetected, and a seal before the upload is repeated. The phase of the servers' periodic tasks differs between processes, so `-count` never varies it.
 With a tick just after the upload, the restore was rightly detected (5 of 400 processes). With one just after the restart, the file was rightly saved again (3 of 93 phases).
 The test now starts both steps just after a tick, with the same assertions. To look for such a flake, run the test binary many times.
+
+## A test that failed in 5 of 280 runs
+
+`TestFileWhoseMarksWereLostIsServedOnceTheAbsentDiskReturnsOrIsReplaced` required all moves to end within 40 s. In those runs, the rebuilt metadata had created volumes on the absent server before its replacement.
+Their moves wait for the minute in which their ids are good, and ended after 63 s. The test keeps the 40 s for every volume from before the rebuild, and then waits for the others.

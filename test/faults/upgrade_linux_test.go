@@ -19,6 +19,7 @@ func (s *schedule) upgradeCluster(oldBinary, newBinary string) {
 	s.runEpisode()
 	s.installBinary("rollback", oldBinary, metadataNodes[0], servers[0])
 	s.installBinary("upgrade", newBinary, c.Nodes()...)
+	s.spare.Command[0] = newBinary
 	s.repeatCommand("admin", "finalize")
 	s.run.WaitForUploads(100)
 }

@@ -69,7 +69,11 @@ func TestFileWhoseMarksWereLostIsServedOnceTheAbsentDiskReturnsOrIsReplaced(t *t
 				c.startReady(servers[0].address, disks[0]...)
 				time.Sleep(2 * repairTime)
 				c.expectEverywhere(http.StatusOK, id, "saved")
-				require.Empty(c.t, c.getStatus().Moves)
+				// A volume that the rebuilt metadata has created is writable, so its move waits for its ids to expire.
+				for _, move := range c.getStatus().Moves {
+					require.Greater(c.t, move.Volume, uint32(1<<16), "a volume from before the rebuild is still moving")
+				}
+				c.waitUntil("all moves have ended", func() bool { return len(c.getStatus().Moves) == 0 })
 			})
 		})
 	}
