@@ -1,16 +1,17 @@
-# The fault check rejected a documented answer to a wrong cookie
+# A forwarded delete with a wrong cookie got 202
 
-**Found by** a model that ran `make test-faults-overlapping`, once, on overloaded cores.
+**Found by** a model that ran `make test-faults-overlapping`, once, on overloaded cores. No release has this bug.
 
-**Symptom.** The check reported "request served without permission". A forwarded delete with a wrong cookie had got 202, and had deleted nothing.
+**Symptom.** The check reported "request served without permission". With all three servers of SeaweedFS 4.18 paused, 5 of 5 deletes with a wrong cookie got 202. They deleted nothing.
 
-**Cause.** Only the old cluster knows the cookies of a forwarded volume. If it does not answer in 3 s, the delete is recorded with its cookie and gets 202, as
-[the manual](../docs/imports.md#deletes-during-the-move) says. That record affects only the id with that cookie. The check took every 202 for a delete of the file.
+**Cause.** Only the old cluster knows the cookies of a forwarded volume. A delete that it did not answer in 3 s was recorded with its cookie, since beside one paused server [no server answers a right one](bug-forwarded-deletes-return.md).
 
-**Fix.** The check accepts a 202 that took 3 s or more and reports the size 0. Every other success is still a violation, and every replica must still serve the file afterwards.
+**Fix.** A hedged HEAD precedes the delete, and needs only one server. An unanswered delete is recorded only if that confirmed the cookie, or if at least half of the servers lack the key. Otherwise it gets 503.
 
-**Rejected.** A 503 for an unanswered delete: beside one paused old server, [all deletes then fail](bug-forwarded-deletes-return.md).
+**Failed attempt.** The check was changed to accept that 202. This hid the bug, and is reverted.
 
-**Test.** `TestWrongCookieMayGet202OnlyAfterATimeoutOfTheOldCluster`.
+**Rejected.** A HEAD after the timeout: the server has then deleted its copy, and denies the right cookie too.
 
-**Cost.** None.
+**Tests.** `TestDeleteAtHangingServersIsUnansweredOnlyWithACheckedCookie`. Against SeaweedFS with one or two of three servers paused, 20 of 20 wrong cookies got 400, and 20 of 20 right ones 202. With three paused, all got 503.
+
+**Cost.** One more request for each forwarded delete, and 0.2 s for each unresponsive server that is asked first. Deletes get 503 while no old replica answers, as in 0.2.0.

@@ -22,7 +22,7 @@ An archive reuses the snapshots, catalogs and recovery of volumes, and keeps eve
 | `import` and `ls` of 0.2.0 took archived deletes for live files | They read no archives | Their lookups get the archives in the state |
 
 **Tests.** `TestForwardedDeleteSucceedsOnlyWithARecord`, `TestCompleteVolumeRecordsDeletesUnlessAMetadataNodeIsOlder`, `TestEmptyPartIsPlacedOnFullDisks`, `TestEmptyPartIsPlacedWithADeadServer`,
-`TestMisleadingAnswersOfTheOldCluster`, `TestBulkDeleteSurvivesRecoveryAndSwitch`, `TestRecordedDeletesAreArchivedFromClusterVersion3`, `TestRecordedDeleteNeedsTwoCatalogs`, `TestDeleteAtHangingServersIsUnanswered`.
+`TestMisleadingAnswersOfTheOldCluster`, `TestBulkDeleteSurvivesRecoveryAndSwitch`, `TestRecordedDeletesAreArchivedFromClusterVersion3`, `TestRecordedDeleteNeedsTwoCatalogs`, `TestDeleteAtHangingServersIsUnansweredOnlyWithACheckedCookie`.
 
 **Cost.** An ordered command, a shared sync of two catalogs so that a rebuild keeps it, and 12 bytes of metadata for each forwarded delete, and an empty part for a volume that has one before its import.
 Records are never released. 24,000 deletes took 8 and 17 s in two runs on four busy cores.

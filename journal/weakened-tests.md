@@ -46,7 +46,7 @@ Another model, which had written none of them, read every changed or removed lin
 
 | Change | Verdict |
 |---|---|
-| `a3b83ec`: `classifyUncheckedDelete` accepts 202 for a wrong cookie | **Weaker,** as is the promise: 0.2.0 promised 400. Without the old cluster's answer no cookie can be checked, and a 503 would [fail the right deletes too](bug-forwarded-deletes-return.md). The exception needs 3 s and a size of 0, and every replica must then still serve the file |
+| `a3b83ec`: the fault check accepted 202 for a wrong cookie after a timeout of the old cluster | It was weaker, and is reverted: the system was wrong, and [is fixed](bug-fault-check-rejects-unchecked-cookie.md) |
 | `ec89596`: `outvoteSavedContent` stops the holder before it syncs its mark | **Narrower timing,** which keeps the case without a proof. `TestRecoveryChoosesTheContentWithACommitMark` has the later stop, and requires the saved content |
 | `73e918b`: after a finalize, a volume server of 0.2.0 may start | As documented: it must be refused, and not be ready. The check of 0.1.0 is unchanged, and `make test-upgrade` runs both |
 | `cf81b42`: the fault check forces the end of the forwarding | Its ids have a gap. `TestForwardingStopsOnlyAfterTheLastVolume` checks the refusal |

@@ -70,7 +70,7 @@ func (s *Service) deleteSwitched(ctx context.Context, volume *switchedVolume, ne
 	return 0, 0, cmp.Or(s.recordDelete(ctx, needle, volume.state), err)
 }
 
-// deleteForwarded records the delete whatever the old servers answer, unless the cookie is wrong.
+// deleteForwarded records the delete whatever the old servers answer, unless the cookie is wrong or cannot be checked.
 // They answer 404 for a file that they cannot read, sync no tombstone, and lose some when a volume is decoded.
 func (s *Service) deleteForwarded(ctx context.Context, volume *protocol.LookupImportResponse, needle fileid.Needle) (size int64, err error) {
 	masters := volume.Settings.OldMasters

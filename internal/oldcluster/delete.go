@@ -16,6 +16,7 @@ import (
 
 var (
 	// ErrRefused reports a delete that a server did not complete, and ErrUnanswered one with an unknown outcome.
+	// With the latter, a server has confirmed the cookie, or at least half of the servers lack the key.
 	ErrRefused    = errors.New("the old cluster refused the delete")
 	ErrUnanswered = errors.New("a server of the old cluster did not answer the delete")
 
@@ -46,15 +47,42 @@ func (c *Client) Delete(ctx context.Context, masters []string, needle fileid.Nee
 	if err != nil {
 		return 0, err
 	}
+	isCookieConfirmed, err := c.confirmCookie(ctx, found.servers, needle)
+	if err != nil {
+		return 0, err
+	}
 	attempt := func(server string) (int64, error) { return c.deleteAt(ctx, server, needle, found.writeHeader) }
 	size, failures := callHedged(found.servers, attempt, func(int64) {})
 	// A server that refuses has checked the cookie, and that of another replica may be damaged.
-	for _, kind := range []error{ErrRefused, errWrongCookie, errUnexpectedReply, ErrUnanswered} {
+	for _, kind := range []error{ErrRefused, errWrongCookie, errUnexpectedReply} {
 		if index := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, kind) }); index >= 0 {
 			return 0, failures[index]
 		}
 	}
-	return size, nil
+	unanswered := slices.DeleteFunc(failures, func(err error) bool { return !errors.Is(err, ErrUnanswered) })
+	if len(unanswered) == 0 {
+		return size, nil
+	} else if !isCookieConfirmed && 2*len(unanswered) > len(found.servers) {
+		return 0, newCookieCheckError(needle, unanswered[0])
+	}
+	return 0, unanswered[0]
+}
+
+// confirmCookie reports whether the first server that answers has the file. It precedes the delete, since a server
+// that has deleted a file answers only after all replicas have, and then denies the file whatever the cookie.
+func (c *Client) confirmCookie(ctx context.Context, servers []string, needle fileid.Needle) (bool, error) {
+	answer, failures := callHedged(servers, func(server string) (reply, error) {
+		return c.call(ctx, http.MethodHead, server+"/"+needle.String(), nil)
+	}, func(reply) {})
+	if len(failures) > 0 {
+		return false, newCookieCheckError(needle, failures[0])
+	}
+	return answer.status == http.StatusOK, nil
+}
+
+// newCookieCheckError does not wrap cause, which may be ErrUnanswered.
+func newCookieCheckError(needle fileid.Needle, cause error) error {
+	return rpc.Errorf(rpc.Unavailable, "too few servers of the old cluster answer to check the cookie of file id %s: %v", needle, cause)
 }
 
 func (c *Client) deleteAt(ctx context.Context, server string, needle fileid.Needle, header http.Header) (size int64, err error) {

@@ -3,12 +3,15 @@ package oldcluster
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/blobapi"
@@ -19,18 +22,19 @@ import (
 const writeToken = "BEARER token"
 
 // startServer answers with status, or closes the connection if that is 0. A delete needs writeToken.
+// With a negated status, it answers only reads.
 func startServer(t *testing.T, status int) *httptest.Server {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if status == 0 {
 			panic(http.ErrAbortHandler)
-		} else if status == hangingStatus {
+		} else if status == hangingStatus || status < 0 && r.Method == http.MethodDelete {
 			<-r.Context().Done()
 			return
 		} else if r.Method == http.MethodDelete && r.Header.Get("Authorization") != writeToken {
 			w.WriteHeader(http.StatusUnauthorized)
 			return
 		}
-		w.WriteHeader(status)
+		w.WriteHeader(max(status, -status))
 		_, _ = io.WriteString(w, "content")
 	}))
 	t.Cleanup(server.Close)
@@ -126,11 +130,28 @@ func TestReadNeedsMostReplicasToDenyAFile(t *testing.T) {
 	}
 }
 
-func TestDeleteAtHangingServersIsUnanswered(t *testing.T) {
-	masters, place := startMasters(t)
-	c := New()
-	defer c.Close()
-	place(hangingStatus, hangingStatus)
-	_, err := c.Delete(t.Context(), masters, fileid.Needle{Volume: 2})
-	require.ErrorIs(t, err, ErrUnanswered)
+func TestDeleteAtHangingServersIsUnansweredOnlyWithACheckedCookie(t *testing.T) {
+	var group sync.WaitGroup
+	for _, test := range []struct {
+		statuses  []int
+		isChecked bool
+	}{
+		{[]int{hangingStatus, -http.StatusOK, -http.StatusOK}, true},
+		{[]int{hangingStatus, http.StatusNotFound}, true},
+		{[]int{hangingStatus, hangingStatus}, false},
+		{[]int{0, 0}, false},
+		{[]int{-http.StatusNotFound, -http.StatusNotFound}, false},
+		{[]int{http.StatusNotFound, hangingStatus, hangingStatus}, false},
+	} {
+		masters, place := startMasters(t)
+		place(test.statuses...)
+		group.Go(func() {
+			c := New()
+			defer c.Close()
+			_, err := c.Delete(t.Context(), masters, fileid.Needle{Volume: 2})
+			assert.Equal(t, rpc.Unavailable, rpc.CodeOf(err), test.statuses)
+			assert.Equal(t, test.isChecked, errors.Is(err, ErrUnanswered), "statuses %v: %v", test.statuses, err)
+		})
+	}
+	group.Wait()
 }

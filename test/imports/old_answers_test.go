@@ -32,7 +32,7 @@ func testLostDeletes(s *site, old *oldCluster) {
 	for volume, configure := range map[uint32]func(*oldVolume){
 		1: func(v *oldVolume) { v.isEncoded = true },
 		2: func(v *oldVolume) { v.failsChecksums = true },
-		3: func(v *oldVolume) { v.beforeRequest = func() { panic(http.ErrAbortHandler) } },
+		3: func(v *oldVolume) { v.afterHead = func() { v.beforeRequest = func() { panic(http.ErrAbortHandler) } } },
 	} {
 		needle := newNeedle(volume, 1)
 		old.putFile(needle, "content")

@@ -16,8 +16,6 @@ const (
 	cookieDigitCount = 8
 	// oldClusterName is the receiver of the requests that bypass Smalti.
 	oldClusterName = "old-cluster"
-	// oldClusterTimeout is how long Smalti waits for a server of the old cluster.
-	oldClusterTimeout = 3 * time.Second
 )
 
 // OldCluster is a SeaweedFS cluster that is being imported. Its calls have definite outcomes.
@@ -133,17 +131,8 @@ func (s *scenario) probeCookie() {
 	for _, method := range []string{http.MethodGet, http.MethodDelete} {
 		s.http.send(s.pickAddress(s.findReplicas(f)), exchange{
 			operation: history.Operation{Kind: history.ProbeAccess},
-			method:    method, path: "/" + prefix + lastDigit, outcomes: accessOutcomes, parseSuccess: classifyUncheckedDelete,
+			method:    method, path: "/" + prefix + lastDigit, outcomes: accessOutcomes,
 		})
 	}
 	s.readEveryReplica(f)
-}
-
-// classifyUncheckedDelete takes the answer that docs/imports.md gives for a wrong cookie after
-// a timeout of the old cluster for a refusal: 202, with nothing deleted.
-func classifyUncheckedDelete(operation *history.Operation, response *http.Response, body []byte) error {
-	if response.StatusCode == http.StatusAccepted && operation.End-operation.Start >= oldClusterTimeout && strings.TrimSpace(string(body)) == `{"size":0}` {
-		operation.Outcome = history.Failed
-	}
-	return nil
 }
