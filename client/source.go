@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 
 	"github.com/mosaic-lens/smalti/internal/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -107,13 +108,22 @@ func getUnreadSection(content io.Reader) (*io.SectionReader, error) {
 	// An *os.File that is a pipe has the methods, and fails to seek.
 	if start, err := file.Seek(0, io.SeekCurrent); err == nil {
 		if end, err := file.Seek(0, io.SeekEnd); err == nil {
-			if _, err := file.Seek(start, io.SeekStart); err != nil || end <= start {
+			if _, err := file.Seek(start, io.SeekStart); err != nil || end <= start || hasWrongFileSize(file, end) {
 				return nil, err
 			}
 			return io.NewSectionReader(file, start, end-start), nil
 		}
 	}
 	return nil, nil
+}
+
+// hasWrongFileSize reports whether content is a file that does not end at size, as in sysfs or some FUSE file systems.
+func hasWrongFileSize(content io.ReaderAt, size int64) bool {
+	if _, isFile := content.(fs.File); !isFile {
+		return false
+	}
+	count, err := content.ReadAt(make([]byte, 2), size-1)
+	return count == 2 || count == 0 && err == io.EOF //nolint:errorlint // A wrapped io.EOF is a truncation.
 }
 
 // consumeBuffer empties a *bytes.Buffer once its content is saved, as reading it would have.

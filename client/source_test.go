@@ -3,6 +3,8 @@ package client
 import (
 	"bytes"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +45,33 @@ func TestContentLengthOfZeroMeansUnknown(t *testing.T) {
 		require.NoError(t, err)
 		requireRange(t, store, info.ID, 0, -1, content)
 	}
+}
+
+// wrongSizeFile reports a size that is not its length, as the files of sysfs do.
+type wrongSizeFile struct {
+	*os.File
+	size int64
+}
+
+func (f wrongSizeFile) Seek(offset int64, whence int) (int64, error) {
+	if whence == io.SeekEnd {
+		offset, whence = f.size+offset, io.SeekStart
+	}
+	return f.File.Seek(offset, whence)
+}
+
+func TestFileWithAWrongSizeIsReadToItsEnd(t *testing.T) {
+	_, store := startMockCluster(t)
+	content, path := newContent(1000), filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	for _, size := range []int64{0, 999, 1000, 1001, 4096} {
+		info, err := store.Upload(t.Context(), wrongSizeFile{file, size}, Attributes{})
+		require.NoError(t, err, "size %d", size)
+		requireRange(t, store, info.ID, 0, -1, content)
+	}
+	_, err = store.Upload(t.Context(), io.NewSectionReader(file, 0, 1001), Attributes{})
+	require.Error(t, err, "a size that the caller states must be met")
 }

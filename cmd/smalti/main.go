@@ -73,6 +73,7 @@ func main() {
 		kong.Description("An object store whose metadata runs on a leaderless replicated log."),
 		kong.Vars{"version": "smalti " + version.Get()},
 		kong.DefaultEnvars("SMALTI"),
+		kong.OptionFunc(config.RegisterPathTypes),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)

@@ -78,6 +78,10 @@ func openOutputDirectory(path string) (*outputDirectory, error) {
 	if err := os.MkdirAll(path, 0o777); err != nil {
 		return nil, err
 	}
+	path, err := filepath.EvalSymlinks(path) // filepath.Join removes ".." as text, which names another directory after a link.
+	if err != nil {
+		return nil, err
+	}
 	root, err := os.OpenRoot(path)
 	return &outputDirectory{root: root, seed: maphash.MakeSeed(), idHashes: map[uint64]uint64{}}, err
 }

@@ -41,8 +41,8 @@ func newFileRecord(info client.FileInfo, path string) fileRecord {
 // GetCommand is "smalti get".
 type GetCommand struct {
 	ID     string       `arg:"" name:"fid" help:"File id, or - to read one from each line of standard input."`
-	Path   string       `arg:"" optional:"" help:"Same as --output."`
-	Output string       `short:"o" env:"-" placeholder:"FILE" help:"File to write (default: standard output), or the directory for the ids of standard input."`
+	Path   string       `arg:"" optional:"" type:"rawpath" help:"Same as --output."`
+	Output string       `short:"o" env:"-" type:"rawpath" placeholder:"FILE" help:"File to write (default: standard output), or the directory for the ids of standard input."`
 	Offset config.Size  `env:"-" placeholder:"SIZE" help:"First byte to read."`
 	Length *config.Size `env:"-" placeholder:"SIZE" help:"Number of bytes to read. Default: to the end."`
 	config.Connection

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/schollz/progressbar/v3"
 
@@ -29,7 +30,7 @@ var errRefused = errors.New("the import is incomplete")
 
 // ImportCommand is "smalti import".
 type ImportCommand struct {
-	Directories []string      `arg:"" name:"dir" help:"Directories of SeaweedFS volume servers. They are searched recursively, and never changed."`
+	Directories []string      `arg:"" name:"dir" type:"rawpath" help:"Directories of SeaweedFS volume servers. They are searched recursively, and never changed."`
 	Volumes     []volumeRange `env:"-" placeholder:"N[-M]" help:"Import only these volume ids."`
 	DryRun      bool          `env:"-" help:"Read and check every file, and report what would be refused. It needs no cluster."`
 	Drop        []string      `env:"-" enum:"ttl,headers" placeholder:"ttl|headers" help:"Import files without their TTL or Seaweed- headers instead of refusing them."`
@@ -108,6 +109,11 @@ func (c *ImportCommand) Run(ctx context.Context) error {
 }
 
 func (c *ImportCommand) findReplicas() ([]seaweedfs.Location, error) {
+	for _, directory := range c.Directories {
+		if !utf8.ValidString(directory) { // The history of an import names its replicas in JSON.
+			return nil, MarkUsageError(fmt.Errorf("path %q is not UTF-8", directory))
+		}
+	}
 	locations, err := seaweedfs.FindReplicas(c.Directories)
 	switch {
 	case err != nil:

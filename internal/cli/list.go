@@ -15,7 +15,7 @@ import (
 
 // ListCommand is "smalti ls".
 type ListCommand struct {
-	Except      []string `env:"-" sep:"none" placeholder:"FILE" help:"Omit the files whose ids, in any spelling or column, are in this list; - is standard input. It may be repeated."`
+	Except      []string `env:"-" sep:"none" type:"rawpath" placeholder:"FILE" help:"Omit the files whose ids, in any spelling or column, are in this list; - is standard input. It may be repeated."`
 	Uncommitted bool     `env:"-" help:"List instead what failed uploads have left in sealed volumes. It gets 404, and keeps its space until it is deleted."`
 	config.Connection
 }

@@ -30,7 +30,7 @@ const (
 
 // PutCommand is "smalti put".
 type PutCommand struct {
-	Paths       []string `arg:"" name:"path" help:"Files, directories, or - for standard input."`
+	Paths       []string `arg:"" name:"path" type:"rawpath" help:"Files, directories, or - for standard input."`
 	Name        string   `env:"-" help:"Name to store. Default: the file's base name."`
 	ContentType string   `env:"-" placeholder:"TYPE" help:"Media type to store. Default: by the name's extension."`
 	Parallel    int      `default:"512" help:"Most uploads in flight."`
@@ -130,7 +130,8 @@ func (c *PutCommand) uploadFile(ctx context.Context, store *client.Client, path 
 	}
 	content := io.TeeReader(file, progressWriter{bar})
 	if status.Mode().IsRegular() && status.Size() > 0 {
-		content = &progressFile{ReadSeeker: file, source: file, bar: bar}
+		offset, _ := file.Seek(0, io.SeekCurrent) // Only the progress bar depends on it.
+		content = &progressFile{File: file, bar: bar, reportedSize: offset}
 	}
 	attributes := client.Attributes{Name: name, ContentType: cmp.Or(c.ContentType, mime.TypeByExtension(filepath.Ext(name)))}
 	return store.Upload(ctx, content, attributes)
@@ -147,21 +148,20 @@ func sanitizeName(name string) string {
 	}, name)
 }
 
-// progressFile reports the highest offset read, because the client reads a file again after a failure.
+// progressFile reports the length of the prefix that was read, because the client first checks the end of a file, and reads it again after a failure.
 type progressFile struct {
-	io.ReadSeeker
-	source io.ReaderAt
-	bar    *progressbar.ProgressBar
+	*os.File
+	bar *progressbar.ProgressBar
 
 	mutex        sync.Mutex
 	reportedSize int64
 }
 
 func (f *progressFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	size, err := f.source.ReadAt(buffer, offset)
+	size, err := f.File.ReadAt(buffer, offset)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if end := offset + int64(size); end > f.reportedSize {
+	if end := offset + int64(size); offset <= f.reportedSize && end > f.reportedSize {
 		_ = f.bar.Add64(end - f.reportedSize) // It fails if the file has grown.
 		f.reportedSize = end
 	}

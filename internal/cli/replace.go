@@ -23,6 +23,7 @@ func replaceFileWith(path string, content io.Reader, rename func(temporaryPath, 
 	permissions := os.FileMode(0o666)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		path = resolveDanglingLink(path)
 	case err != nil:
 		return err
 	case isOpenAsOutput(status):
@@ -36,7 +37,7 @@ func replaceFileWith(path string, content io.Reader, rename func(temporaryPath, 
 			return err
 		}
 	}
-	temporaryPath := filepath.Join(filepath.Dir(path), ".smalti-"+rand.Text())
+	temporaryPath := getSiblingPath(path, ".smalti-"+rand.Text())
 	defer os.Remove(temporaryPath)
 	if err := writeFile(temporaryPath, content, permissions, true); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
@@ -48,6 +49,31 @@ func replaceFileWith(path string, content io.Reader, rename func(temporaryPath, 
 		_ = os.Chmod(temporaryPath, permissions)
 	}
 	return rename(temporaryPath, path)
+}
+
+// maxLinkCount is the limit of Linux on the symbolic links in one path.
+const maxLinkCount = 40
+
+// resolveDanglingLink returns the file that opening path would create, which is path unless that is a symbolic link.
+func resolveDanglingLink(path string) string {
+	for range maxLinkCount {
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if !filepath.IsAbs(target) {
+			target = getSiblingPath(path, target)
+		}
+		path = target
+	}
+	return path
+}
+
+// getSiblingPath replaces the last element of path with name. filepath.Join would remove ".." as text,
+// which names another directory after a link.
+func getSiblingPath(path, name string) string {
+	directory, _ := filepath.Split(path)
+	return directory + name
 }
 
 // isOpenAsOutput recognizes /dev/stdout when the shell has redirected it to a file.

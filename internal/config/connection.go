@@ -12,7 +12,7 @@ import (
 
 // Connection has the flags of every command that talks to a cluster.
 type Connection struct {
-	File      File     `group:"Connection" name:"config" short:"c" placeholder:"FILE" help:"TOML file whose keys are these flags."`
+	File      File     `group:"Connection" name:"config" short:"c" type:"rawpath" placeholder:"FILE" help:"TOML file whose keys are these flags."`
 	Metadata  []string `group:"Connection" default:"127.0.0.1:9333" placeholder:"HOST[:PORT]" help:"Addresses of one or more metadata nodes. Default: ${default}."`
 	CAFile    string   `group:"Connection" type:"path" placeholder:"FILE" help:"Certificate authority of the cluster. Enables TLS."`
 	TokenFile string   `group:"Connection" type:"path" placeholder:"FILE" help:"File that contains the token."`

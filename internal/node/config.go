@@ -18,7 +18,7 @@ import (
 // Config has the flags that metadata nodes and volume servers share. A gateway is no member of the
 // cluster, and sets only Listen, the public certificate and ProcessConfig.
 type Config struct {
-	File      config.File `name:"config" short:"c" placeholder:"FILE" help:"TOML file whose keys are these flags."`
+	File      config.File `name:"config" short:"c" type:"rawpath" placeholder:"FILE" help:"TOML file whose keys are these flags."`
 	ClusterID string      `required:"" placeholder:"ID" help:"Name of the cluster. A peer or a disk with another id is refused."`
 	Address   string      `required:"" placeholder:"HOST[:PORT]" help:"Address at which other nodes reach this node."`
 	Metadata  []string    `required:"" placeholder:"HOST[:PORT]" help:"Addresses of all metadata nodes, in the same order on each of them."`
