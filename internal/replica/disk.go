@@ -29,6 +29,8 @@ type disk struct {
 	stopWorkers                   context.CancelFunc
 	// displacementMutex guards the temporary file of a displaced copy.
 	displacementMutex sync.Mutex
+	// unmatchedKeys are those that failed the last comparison of a retired replica. Only runErasure uses it.
+	unmatchedKeys map[storage.ReplicaID][]uint32
 
 	// The remaining fields are guarded by Manager.mutex.
 	generation uint64           // 0 until the disk may be offered.

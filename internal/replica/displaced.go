@@ -83,7 +83,7 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 		offerErr = m.offerUnidentifiedCopies(volume, maps.Clone(local), timeout)
 	}
 	if len(local) > 0 && failure != nil {
-		return failure
+		return newUnmatchedError(failure, local)
 	}
 	for key, found := range local {
 		if offerErr != nil { // The store stays, and an earlier attempt may have written the copy.
@@ -95,8 +95,23 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 			return err
 		}
 	}
-	return offerErr
+	if offerErr != nil {
+		return newUnmatchedError(offerErr, local)
+	}
+	return nil
 }
+
+// unmatchedError is the failure of a comparison, with the keys for which no replica has shown a copy.
+type unmatchedError struct {
+	error
+	keys []uint32
+}
+
+func newUnmatchedError(cause error, local map[uint32]contentID) error {
+	return unmatchedError{cause, slices.Collect(maps.Keys(local))}
+}
+
+func (e unmatchedError) Unwrap() error { return e.error }
 
 var errUnidentifiedCopies = errors.New("the replica is kept until another one has fetched the files that only it can supply")
 

@@ -33,6 +33,7 @@ const (
 func (m *Manager) runErasure(ctx context.Context, d *disk) {
 	m.workers.Go(func() { m.runCatalogChecks(ctx, d) })
 	m.workers.Go(func() { m.runDropReports(ctx, d) })
+	d.unmatchedKeys = map[storage.ReplicaID][]uint32{}
 	var kept, failed []*storage.ReplicaStore
 	for retry := time.Tick(erasureRetryInterval); ; {
 		var retired []*storage.ReplicaStore
@@ -149,12 +150,25 @@ func (m *Manager) compareRetired(d *disk, store *storage.ReplicaStore, volume *p
 	if id := store.ID(); id.Replica <= originalCount && (d.catalog.IsVerified(id.Volume, id.Replica) || m.config.Version.Get() < version.Cluster2) {
 		return nil
 	}
-	var failure error
+	// While the files that failed the last attempt still fail, no replica reads the whole volume again.
+	if err := m.compareKeys(d, store, volume, storage.NewBitmap(d.unmatchedKeys[store.ID()]).Intersect(live)); err != nil {
+		return err
+	}
+	return m.compareKeys(d, store, volume, live)
+}
+
+// compareKeys calls keepUniqueCopies for each page of live, and replaces the store's entry in d.unmatchedKeys.
+func (m *Manager) compareKeys(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, live storage.Bitmap) (failure error) {
+	delete(d.unmatchedKeys, store.ID())
 	for keys := range slices.Chunk(slices.Collect(live.Keys()), comparisonPageLength) {
 		if err := d.Guard().WaitUntilIdle(m.ctx, maxComparisonDelay); err != nil {
 			return err
 		}
-		if err := m.keepUniqueCopies(d, store, volume, keys); errors.Is(err, errUnidentifiedCopies) {
+		err := m.keepUniqueCopies(d, store, volume, keys)
+		if unmatched, isUnmatched := errors.AsType[unmatchedError](err); isUnmatched {
+			d.unmatchedKeys[store.ID()] = append(d.unmatchedKeys[store.ID()], unmatched.keys...)
+		}
+		if errors.Is(err, errUnidentifiedCopies) {
 			failure = err // The copies of the other pages are offered too.
 		} else if err != nil {
 			return err

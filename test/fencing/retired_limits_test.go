@@ -62,28 +62,16 @@ func TestRetiredTargetSuppliesAFileThatNoReplicaIdentifies(t *testing.T) {
 				const marker = "start of the content"
 				id, content := c.assign(), marker+strings.Repeat("content ", 40000)
 				c.expect(http.StatusCreated, http.MethodPut, servers[0], id, content)
-				target := c.startReady(c.newAddress(), newDisk())
-				time.Sleep(time.Second) // The target sends a heartbeat.
-				_, err := protocol.MoveReplica.Call(c.t.Context(), c.admin, &protocol.MoveReplicaRequest{Volume: c.parseVolume(id), Source: servers[0].address, Target: target.address})
-				require.NoError(c.t, err)
-				time.Sleep(repairTime)
-				require.Equal(c.t, len(servers)+1, c.countCopies(marker))
-				disks := c.powerOff(target)
-				_, err = protocol.DrainServer.Call(c.t.Context(), c.admin, &protocol.DrainServerRequest{Server: target.address})
-				require.NoError(c.t, err)
-				c.waitUntil("the move is rolled back", func() bool { return len(c.getStatus().Moves) == 0 })
+				address, disks := c.rollBackMove(servers, id, marker)
 				for _, s := range servers {
 					c.flipByte(s.mounts[0].Load(), marker, test.corruptOffset)
 				}
 				if test.isRead {
 					c.expect(http.StatusServiceUnavailable, http.MethodGet, servers[0], id, "")
 				}
-				target = c.startReady(target.address, disks...)
-				isStoreErased := func() bool {
-					return !slices.ContainsFunc(listFilesWith(disks[0], marker), func(name string) bool { return strings.HasSuffix(name, ".data") })
-				}
+				target := c.startReady(address, disks...)
 				if !test.isRead {
-					c.waitUntil("the copy is fetched without a read", isStoreErased)
+					c.waitUntilStoreIsErased(disks[0], marker) // The copy is fetched without a read.
 				}
 				isRepaired := pollUntil(90*time.Second, func() bool {
 					time.Sleep(5 * time.Second)
@@ -91,7 +79,7 @@ func TestRetiredTargetSuppliesAFileThatNoReplicaIdentifies(t *testing.T) {
 					return reply == content
 				})
 				require.True(c.t, isRepaired)
-				c.waitUntil("the retired store is erased", isStoreErased)
+				c.waitUntilStoreIsErased(disks[0], marker)
 				c.powerOff(target)
 				c.expectEverywhere(http.StatusOK, id, content)
 			})
@@ -111,5 +99,26 @@ func TestRetiredTargetIsErasedAtClusterVersion1(t *testing.T) {
 		require.NotEmpty(c.t, listFilesWith(target.mounts[0].Load(), content))
 		c.moveReplica(id, target, servers[0])
 		require.Empty(c.t, listFilesWith(target.mounts[0].Load(), content))
+	})
+}
+
+// rollBackMove returns the address and disks of a stopped target that has copied the volume of id.
+func (c *cluster) rollBackMove(servers []*server, id, marker string) (string, []disk) {
+	target := c.startReady(c.newAddress(), newDisk())
+	time.Sleep(time.Second) // The target sends a heartbeat.
+	_, err := protocol.MoveReplica.Call(c.t.Context(), c.admin, &protocol.MoveReplicaRequest{Volume: c.parseVolume(id), Source: servers[0].address, Target: target.address})
+	require.NoError(c.t, err)
+	time.Sleep(repairTime)
+	require.Equal(c.t, len(servers)+1, c.countCopies(marker))
+	disks := c.powerOff(target)
+	_, err = protocol.DrainServer.Call(c.t.Context(), c.admin, &protocol.DrainServerRequest{Server: target.address})
+	require.NoError(c.t, err)
+	c.waitUntil("the move is rolled back", func() bool { return len(c.getStatus().Moves) == 0 })
+	return target.address, disks
+}
+
+func (c *cluster) waitUntilStoreIsErased(device disk, marker string) {
+	c.waitUntil("the retired store is erased", func() bool {
+		return !slices.ContainsFunc(listFilesWith(device, marker), func(name string) bool { return strings.HasSuffix(name, ".data") })
 	})
 }
