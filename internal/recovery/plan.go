@@ -196,7 +196,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		}
 	}
 	for _, member := range nodes {
-		if len(member.Positions) > 0 {
+		if len(member.Positions) > 0 && !member.IsRecovering { // An emptied node copies the log of a survivor.
 			p.summary.SurvivingNodes = append(p.summary.SurvivingNodes, member.client.Address())
 		}
 		if slices.ContainsFunc(member.Positions, func(position *history.Position) bool { return position.Incarnation != incarnation }) {
