@@ -93,7 +93,7 @@ func hasRefusedToken(err error) bool {
 
 // selectFailure returns the failure to report of two replicas. A refused token counts only if no replica may still accept it.
 func selectFailure(previous, current error) error {
-	switch {
+	switch current = rpc.KeepOverload(previous, current); {
 	case rpc.CodeOf(current) == rpc.Unauthenticated && isTransient(previous) && !errors.Is(previous, errNoReplica):
 		return fmt.Errorf("%w (%w)", previous, errTokenRefused)
 	case hasRefusedToken(previous) && isTransient(current):

@@ -16,7 +16,7 @@ var errNoReplica = rpc.Errorf(rpc.Unavailable, "the volume has no replica")
 func (c *Client) tryEach(replicas []*rpc.Client, attempt func(*rpc.Client) error) error {
 	err := errNoReplica
 	for _, replica := range c.connections.orderReplicas(replicas) {
-		if err = attempt(replica); !isTransient(err) {
+		if err = rpc.KeepOverload(err, attempt(replica)); !isTransient(err) {
 			break
 		}
 	}

@@ -177,7 +177,7 @@ func (c *Client) transferToReplicas(ctx context.Context, id fileid.ID, sends *se
 			repeated = c.locations.set(id.Volume, c.connect(newLocations(response.Locations)))
 		}
 		err := attempt(orderReplicas(repeated, id))
-		if isTransient(err) && rpc.CodeOf(err) != rpc.Overloaded {
+		if isTransient(err) && (rpc.CodeOf(err) != rpc.Overloaded || rpc.IsDialError(err)) {
 			c.locations.remove(id.Volume)
 		}
 		return err

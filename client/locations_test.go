@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -32,4 +35,64 @@ func TestSlowReadFindsNewReplicas(t *testing.T) {
 	defer cancel()
 	_, err = store.Stat(ctx, info.ID)
 	require.NoError(t, err)
+}
+
+func TestFailedDialHidesNoOverloadAndRefreshesTheLocations(t *testing.T) {
+	refusal := rpc.Errorf(rpc.Overloaded, "no capacity")
+	server := rpc.NewServer("", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{}, nil })
+	protocol.Get.Handle(server, func(context.Context, *protocol.GetRequest) (*protocol.GetResponse, error) { return nil, refusal })
+	mux := http.NewServeMux()
+	mux.Handle(rpc.Path, server)
+	mux.HandleFunc("/{id}", func(writer http.ResponseWriter, _ *http.Request) {
+		http.Error(writer, `{"error":"overloaded: no capacity","code":"overloaded"}`, http.StatusServiceUnavailable)
+	})
+	listener := httptest.NewServer(mux)
+	t.Cleanup(listener.Close)
+	t.Cleanup(server.Close)
+	// The port of a client's socket refuses connections, and no other test can listen on it.
+	socket, err := net.Dial("tcp", listener.Listener.Addr().String())
+	require.NoError(t, err)
+	defer socket.Close()
+
+	id := fileid.ID{Volume: 1}
+	newUpload := func(size int) func(*Client, []*rpc.Client) error {
+		return func(store *Client, replicas []*rpc.Client) error {
+			body, err := store.newSource(t.Context(), bytes.NewReader(make([]byte, size)))
+			if err == nil {
+				defer body.close()
+				_, err = store.putOverHTTP(t.Context(), target{id, "", &destination{replicas: replicas}}, body, Attributes{})
+			}
+			return err
+		}
+	}
+	for name, attempt := range map[string]func(*Client, []*rpc.Client) error{
+		"frame": func(store *Client, replicas []*rpc.Client) error {
+			_, err := protocol.Get.CallHedged(t.Context(), &store.getHedger, replicas, new(protocol.GetRequest))
+			return err
+		},
+		"download": func(store *Client, replicas []*rpc.Client) error {
+			return store.tryEach(replicas, func(replica *rpc.Client) error {
+				_, err := (&rangeReader{client: store, ctx: t.Context(), id: id, end: 1}).open(replica)
+				return err
+			})
+		},
+		"hedged upload": newUpload(1),
+		"long upload":   newUpload(maxHedgedSize + 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, store := startMockCluster(t)
+			replicas := store.connect([]Location{{Address: socket.RemoteAddr().String()}, {Address: socket.LocalAddr().String()}})
+			store.locations.set(id.Volume, replicas)
+			var firstErr error
+			require.NoError(t, store.callReplicas(t.Context(), id, func(current []*rpc.Client) error {
+				if firstErr != nil {
+					require.Len(t, current, 3, "the retry has the replicas of a new lookup")
+					return nil
+				}
+				firstErr = attempt(store, replicas)
+				return firstErr
+			}))
+			require.ErrorIs(t, exportError(name, firstErr), ErrOverloaded)
+		})
+	}
 }

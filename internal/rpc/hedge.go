@@ -100,9 +100,19 @@ func orderAttempts(clients []*Client) (ordered []*Client, initialCount int) {
 	return append(ordered, unresponsive...), initialCount
 }
 
-func isDialError(err error) bool {
+// IsDialError reports whether err includes a failure to connect.
+func IsDialError(err error) bool {
 	failure, found := errors.AsType[*net.OpError](err)
 	return found && failure.Op == "dial"
+}
+
+// KeepOverload returns the error of the latest node. If that is a failed dial after
+// another node's Overloaded, the result wraps both, and has the code Overloaded.
+func KeepOverload(previous, latest error) error {
+	if IsDialError(latest) && CodeOf(previous) == Overloaded {
+		return fmt.Errorf("%w (another node: %w)", previous, latest)
+	}
+	return latest
 }
 
 // CallHedged calls the first responsive client, then the next whenever the
@@ -191,8 +201,8 @@ func (p Procedure[Request, Response]) CallHedged(
 			}
 			failedCount++
 			// A stale location is reported in preference to a transient failure, and any such failure to a failed dial.
-			if code := CodeOf(lastError); code != Misdirected && (code != Unavailable || !isDialError(result.err)) {
-				lastError = result.err
+			if code := CodeOf(lastError); code != Misdirected && (code != Unavailable || !IsDialError(result.err)) {
+				lastError = KeepOverload(lastError, result.err)
 			}
 			if CodeOf(result.err) == Overloaded {
 				untried := slices.DeleteFunc(slices.Clone(clients[startedCount:]), (*Client).isOverloaded)
