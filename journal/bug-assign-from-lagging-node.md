@@ -13,3 +13,7 @@ A conflict key for drains was rejected: lookups and assigns of every volume that
 **Tests.** `TestLaggingNodeShortensOrRefusesAssigns`.
 
 **Cost.** While the total order stalls for over a second, assigns take 50 ms more, and their ids expire sooner.
+
+**Open.** Release 0.2.0 promised a whole minute; `TestAssignKeepsItsLifetimeWhileTheOrderStalls` shows the difference. The attempt was a seal margin of 11 s, which covers any permitted lag.
+It delays every seal by 9 s past the documented 62 s, and with it drains, the replacement of dead servers and the reclaiming of space. Ten tests that wait for those failed, so it was undone.
+A margin that grows only after a stall was not tried: it needs the lag of every node, which no consensus message carries.

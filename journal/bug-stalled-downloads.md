@@ -26,6 +26,7 @@ Outside Linux, only completed writes count as progress.
 **Why 30 s cannot hold without pressure.** A steady reader's TCP acknowledges nothing for longer than that, exactly like a stalled one's. To check it, write without end to a loopback
 socket (MTU 1,500, default buffers), read 4 MiB at once and then a fixed amount each second, and sample the sender's `tcpi_bytes_acked` each second for 120 s. On Linux 7.3 it stayed
 constant for 69 s at 8 KiB/s, and for all 120 s both at 2 KiB/s and without reads. So a fixed 30 s cuts steady downloads.
+`TestStalledDownloadEndsAfterStallTimeout` shows the difference from the promise of release 0.2.0.
 
 **Not explained.** The reproducer of stalled downloads once failed. Eleven further runs passed, eight of them at once on three cores, where the last stalls ended after 55 to 60 s of the allowed 75.
 Closing the oldest stalls ends the pressure, and the limit then recovers, so younger ones stay longer. That is the probable cause.

@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"io"
-	"net/http"
 	"testing"
 	"time"
 
@@ -14,13 +13,7 @@ import (
 // A proxy with a slow client reads in bursts, and acknowledges nothing between them.
 func TestReaderMayPauseUntilMemoryIsLow(t *testing.T) {
 	writeErr := make(chan error, 1)
-	config := newTestConfig(func(w http.ResponseWriter, _ *http.Request) {
-		var err error
-		for block := make([]byte, 1<<20); err == nil; {
-			_, err = w.Write(block)
-		}
-		writeErr <- err
-	})
+	config := newTestConfig(newEndlessHandler(writeErr))
 	config.StallTimeout = time.Hour // The test runs the checks.
 	memory := bufferpool.NewBudget(100)
 	config.Admission.WatchReadMemory(memory)
