@@ -6,7 +6,7 @@
 
 **Cause.** A finished import acknowledges a delete without a record, so the replica removed its only copy.
 
-**Fix.** A repeated delete is marked, and recorded even then. At cluster version 2 it fails instead, so the replica keeps it in memory and tries again.
+**Fix.** A repeated delete is marked, and recorded even then. At cluster version 2 it fails instead, so the replica keeps it and tries again.
 
 **Also examined.** A repeated delete in a switched volume whose map lacks the file had the same fault, and is recorded too.
 

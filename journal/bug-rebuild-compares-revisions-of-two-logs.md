@@ -14,7 +14,7 @@ A change of the settings gets a revision above those of all earlier logs.
 **Rejected.** Raising the revision of the settings in the rebuild: its outdated copy would then override a command that only absent servers have.
 Preferring the earlier, switched map: the later importer may have deleted its files as unpublished ones, and the later tombstones would be lost.
 
-**What remains.** After a declared loss and a second import, the tombstones of the first do not apply to the second's files. That needs a comparison of the two maps, which was not attempted.
+**What remained.** After a declared loss and a second import, [the tombstones of the first did not apply](bug-second-import-undoes-deletes.md) to the second's files.
 At cluster version 2, the settings are still ordered by their plain revision.
 
 **Why the deletes cannot hold while the disks are lost.** The server C is powered off, and a volume is imported and switched on A and B. In one history a file is then deleted, and in the other it is not.
@@ -22,7 +22,7 @@ A delete of an imported file is not sent to SeaweedFS after the switch. A, B and
 C and SeaweedFS have the same bytes in both histories, but the import must omit the file in the first and copy it in the second.
 This proves nothing once A or B returns, since they have the tombstone.
 
-**Tests.** `TestRebuildKeepsTheImportThatFollowedADeclaredLoss`, with an expected failure for those tombstones, and `TestSettingsOfALaterLogOverrideThoseOfReturningServers` in `test/imports`;
+**Tests.** `TestRebuildKeepsTheImportThatFollowedADeclaredLoss` and `TestSettingsOfALaterLogOverrideThoseOfReturningServers` in `test/imports`;
 `TestMergedImportHasTheLastMapAndAllDeletes` in `internal/recovery`, and `TestMergedListAboveTheLimitIsArchived` in `internal/metadata`.
 
 **Cost.** A command field of cluster version 3, and one more copy of the plan's records in a rebuild. Unmeasured.

@@ -14,9 +14,13 @@ Importers refuse a volume with a part that may lack files, so no second map comp
 
 **Rejected.** Uniting the states in the rebuild alone: the catalogs are overwritten before that, and the promise is that a delete holds once a replica returns.
 
-**What remains.** Cluster version 2 has neither the catalog field nor the action. Deletes are repeated from memory there, and the map waits in memory for the finalize.
+**Cluster version 2.** At first, it kept the state only in memory, and the map waited for the finalize. The catalog field is now written there too: a volume server of 0.2.0 started on such a catalog, and became ready.
+In place of `RESTORE`, the server takes the lease and publishes the missed switch, once for each missed map version.
+
+**What remains.** At version 2, a finished import refuses `OPEN` and `PUBLISH`, and ignores `RECORD_DELETE`. A node of 0.2.0 must apply these commands alike, so only `finish-import --undo` lets them through.
+A volume server must not send that: a crash before it finished the import again would admit importers that undo unrecorded deletes. A rollback to 0.2.0 discards the field when it writes the entry again.
 
 **Tests.** `TestReturningReplicasRestoreTheSwitchAndTheRecordedDeletes` in `test/imports`, and `TestRestoreTakesOnlyALaterMap` in `internal/metadata`.
-`TestMissedImportOutlastsARestart` in `internal/catalog` is an expected failure at version 2.
+`TestMissedImportOutlastsARestart` in `internal/catalog`, and `TestMissedSwitchIsRestoredAtClusterVersion2` in `internal/imported`, with an expected failure for a finished import.
 
 **Cost.** A catalog field and an action of cluster version 3, and a scan of each catalog's entries in each heartbeat interval, unmeasured.

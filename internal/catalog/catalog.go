@@ -155,7 +155,7 @@ func (u *Update) countEntries() (entryCount int) {
 func (e *Entry) getWeight() int {
 	deleteCount := len(e.Volume.GetImport().GetDeletedKeys())
 	for _, missed := range e.MissedImports {
-		deleteCount += len(missed.DeletedKeys)
+		deleteCount += len(missed.DeletedKeys) + len(missed.PartTombstones)
 	}
 	return 1 + deleteCount/recordedDeletesPerEntry + len(e.Deleted)/bitmapWordsPerEntry + len(e.UncommittedKeys)/listedKeysPerEntry + len(e.PinnedDigests)/pinsPerEntry
 }

@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
@@ -40,16 +42,43 @@ func (e *Entry) keepMissedImport(next *protocol.Volume) {
 		missed.IsSwitchSupersededBy(next.Import) {
 		e.MissedImports = append(slices.Clip(e.MissedImports), missed)
 	}
+	if state.MapFile != next.Import.GetMapFile() {
+		e.keepPartTombstones()
+	}
 }
 
-// ListMissedImports returns the first of each Entry.MissedImports, by part. The states must not be modified.
-func (c *Catalog) ListMissedImports() map[uint32]*protocol.ImportState {
+// keepPartTombstones adds the tombstones of a switched part to e.MissedImports, and reports whether they were absent.
+// It precedes those of a later log, whose importer deletes the files that its own map lacks.
+func (e *Entry) keepPartTombstones() bool {
+	state := e.GetVolume().GetImport()
+	if !state.GetIsSwitched() || len(e.Deleted) == 0 {
+		return false
+	}
+	tombstones := &protocol.ImportState{Source: state.Source, MapFile: state.MapFile, PartTombstones: slices.Clone(e.Deleted)}
+	isNew := !slices.ContainsFunc(e.MissedImports, func(kept *protocol.ImportState) bool { return proto.Equal(kept, tombstones) })
+	if isNew {
+		e.MissedImports = append(slices.Clip(e.MissedImports), tombstones)
+	}
+	return isNew
+}
+
+// KeepPartTombstones adds to Entry.MissedImports the tombstones of a volume that the metadata lacks, if it is a switched part.
+func (c *Catalog) KeepPartTombstones(volume uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	states := map[uint32]*protocol.ImportState{}
+	if c.entries[volume].keepPartTombstones() {
+		c.unsynced[volume] = true
+	}
+}
+
+// ListMissedImports returns each Entry.MissedImports, by part. The states must not be modified.
+func (c *Catalog) ListMissedImports() map[uint32][]*protocol.ImportState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	states := map[uint32][]*protocol.ImportState{}
 	for part, entry := range c.entries {
 		if len(entry.MissedImports) > 0 {
-			states[part] = entry.MissedImports[0]
+			states[part] = entry.MissedImports
 		}
 	}
 	return states
@@ -59,7 +88,8 @@ func (c *Catalog) ListMissedImports() map[uint32]*protocol.ImportState {
 func (c *Catalog) RemoveMissedImport(part uint32, state *protocol.ImportState) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry := c.entries[part]; slices.Index(entry.GetMissedImports(), state) == 0 {
-		entry.MissedImports, c.unsynced[part] = entry.MissedImports[1:], true
+	entry := c.entries[part]
+	if index := slices.Index(entry.GetMissedImports(), state); index >= 0 {
+		entry.MissedImports, c.unsynced[part] = slices.Concat(entry.MissedImports[:index], entry.MissedImports[index+1:]), true
 	}
 }

@@ -176,11 +176,11 @@ func (c *Catalog) restoreUnsynced(update *Update) {
 	c.unsyncedImportSettings = cmp.Or(c.unsyncedImportSettings, update.ImportSettings)
 }
 
-// omitRecoveryCounts clears Entry.RecoveryCount, Entry.MissedImports and Entry.PinnedDigests unless the cluster version stores them.
+// omitRecoveryCounts clears Entry.RecoveryCount and Entry.PinnedDigests unless the cluster version stores them.
 func (c *Catalog) omitRecoveryCounts(update *Update) {
 	if c.Version.Get() < version.Cluster3 {
 		for _, entry := range update.Entries {
-			entry.RecoveryCount, entry.MissedImports, entry.PinnedDigests = 0, nil, nil
+			entry.RecoveryCount, entry.PinnedDigests = 0, nil
 		}
 	}
 }

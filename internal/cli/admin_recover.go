@@ -57,7 +57,7 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 		return errors.New("saved files would be deleted; stop the volume servers and empty the metadata nodes of the history that deleted them, or add --accept-loss")
 	}
 	if len(plan.DivergedImports) > 0 && !c.AcceptLoss {
-		return errors.New("volumes were imported again while their switch was on absent disks, so deletes in their first import would stay undone; add --accept-loss, and repeat those deletes")
+		return errors.New("volumes were imported again while their switch was on absent disks, so files that only their first import has would be lost; add --accept-loss")
 	}
 	if _, err := protocol.ApplyRecovery.Call(ctx, coordinator, &protocol.ApplyRecoveryRequest{Plan: plan.Id}); err != nil {
 		return err
@@ -109,7 +109,7 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 	}
 	if ids := plan.DivergedImports; len(ids) > 0 {
 		missing = append(missing, fmt.Sprintf("Volumes of SeaweedFS that were imported again while their switch was on absent disks: %d, such as %v. "+
-			"The second import would stay, without the deletes that followed that switch.", len(ids), ids[:min(len(ids), maxListedVolumeCount)]))
+			"The second import would stay, and lack the deletes that followed that switch until those disks' servers have repeated them.", len(ids), ids[:min(len(ids), maxListedVolumeCount)]))
 	}
 	if ids := plan.AmbiguousVolumes; len(ids) > 0 {
 		missing = append(missing, fmt.Sprintf("Volumes that have files, and a drop that may be that of another volume with their id: %d, such as %v. "+

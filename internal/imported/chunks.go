@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mosaic-lens/smalti/internal/blobapi"
 	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/needlemap"
 	"github.com/mosaic-lens/smalti/internal/rpc"
@@ -23,7 +22,7 @@ type chunkList struct {
 // deleteChunks deletes the chunks of a deleted file, as SeaweedFS does. The list goes last, so a repeated
 // delete of the file continues after a failure.
 func (s *Service) deleteChunks(ctx context.Context, list chunkList) error {
-	chunks, err := list.read(ctx)
+	encoded, err := list.volume.readFile(ctx, list.file)
 	if rpc.CodeOf(err) == rpc.NotFound {
 		return nil // Another request has deleted them.
 	} else if err != nil {
@@ -32,7 +31,7 @@ func (s *Service) deleteChunks(ctx context.Context, list chunkList) error {
 	routes := router{s.lookUpAnyRoute, s.lookUpAnyRoute}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelDeleteCount)
-	for _, chunk := range chunks {
+	for _, chunk := range needlemap.DecodeChunkList(encoded) {
 		group.Go(func() error {
 			_, _, err := s.deleteNeedle(groupCtx, routes, chunk)
 			// The key may have been deleted and used again.
@@ -47,20 +46,6 @@ func (s *Service) deleteChunks(ctx context.Context, list chunkList) error {
 	}
 	_, err = list.volume.deleteFile(ctx, list.file)
 	return err
-}
-
-func (l chunkList) read(ctx context.Context) ([]fileid.Needle, error) {
-	barrier, err := l.volume.files.WaitForBarrier(ctx)
-	if err != nil {
-		return nil, err
-	}
-	file, err := l.volume.openInternally(ctx, barrier, l.file)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	encoded, err := blobapi.ReadContiguous(ctx, file, 0, file.GetInfo().Size)
-	return needlemap.DecodeChunkList(encoded), err
 }
 
 // lookUpAnyRoute is lookUpRoute, except that it relays the calls for a volume of which this server has no part.

@@ -11,7 +11,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/oldcluster"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
-	"github.com/mosaic-lens/smalti/internal/session"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
@@ -111,9 +110,7 @@ func (s *Service) recordDelete(ctx context.Context, needle fileid.Needle, observ
 }
 
 func (s *Service) sendRecord(ctx context.Context, needle fileid.Needle, observed *protocol.ImportState, restoresRecord bool) error {
-	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
-	defer cancel()
-	_, err := s.metadata.ChangeImport(ctx, &protocol.ChangeImportRequest{
+	err := s.changeImport(ctx, &protocol.ChangeImportRequest{
 		Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: needle.Volume, NeedleKey: needle.Key, Cookie: needle.Cookie,
 		Switches: observed.GetIsSwitched(), MapVersion: observed.GetMapVersion(), RestoresRecord: restoresRecord,
 	})

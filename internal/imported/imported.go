@@ -46,6 +46,8 @@ type Files interface {
 	DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error)
 	// GetLocalState returns the state that this server's replica of part has, or nil without one.
 	GetLocalState(part uint32) *protocol.ImportState
+	// ReadStoredMap is replica.Manager.ReadStoredMap.
+	ReadStoredMap(source uint32, mapFile uint64) []byte
 	// RequireLocal fails with Misdirected unless this server has a replica of part.
 	RequireLocal(ctx context.Context, part uint32) error
 	// RequireDropped looks a part up for protocol.CheckPartDropped.
@@ -74,6 +76,19 @@ func New(metadata Metadata, files Files, buffers *bufferpool.Budget) *Service {
 
 // Close closes the connections to the old cluster.
 func (s *Service) Close() { s.old.Close() }
+
+func (s *Service) lookUpImport(ctx context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
+	defer cancel()
+	return s.metadata.LookupImport(ctx, request)
+}
+
+func (s *Service) changeImport(ctx context.Context, request *protocol.ChangeImportRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
+	defer cancel()
+	_, err := s.metadata.ChangeImport(ctx, request)
+	return err
+}
 
 // route says who serves a file. Exactly one of switched and forwarded is set.
 type route struct {
@@ -124,9 +139,7 @@ func (s *Service) getCachedVolume(source uint32) *switchedVolume {
 // lookUpVolume is linearizable. It fails for a volume that is neither forwarded nor switched.
 // A state with knownMapVersion lacks its deletes.
 func (s *Service) lookUpVolume(ctx context.Context, needle fileid.Needle, knownMapVersion uint64) (*protocol.LookupImportResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
-	defer cancel()
-	response, err := s.metadata.LookupImport(ctx, &protocol.LookupImportRequest{
+	response, err := s.lookUpImport(ctx, &protocol.LookupImportRequest{
 		Source: needle.Volume, NeedleKey: &needle.Key, Cookie: needle.Cookie, KnownMapVersion: knownMapVersion,
 	})
 	if err != nil {

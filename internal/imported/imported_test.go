@@ -94,6 +94,8 @@ func (c *fakeCluster) DeleteFile(context.Context, fileid.ID) (int64, error) {
 func (c *fakeCluster) GetLocalState(uint32) *protocol.ImportState { return c.state }
 func (c *fakeCluster) RequireLocal(context.Context, uint32) error { return nil }
 
+func (*fakeCluster) ReadStoredMap(uint32, uint64) []byte { return nil }
+
 func (c *fakeCluster) RequireDropped(context.Context, uint32) error { return c.absenceErr }
 
 type fakeFile struct {

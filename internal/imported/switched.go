@@ -1,6 +1,7 @@
 package imported
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -85,6 +86,20 @@ func (v *switchedVolume) openInternally(ctx context.Context, barrier *session.Ba
 		return nil, err
 	}
 	return v.files.OpenInternally(ctx, barrier, id)
+}
+
+func (v *switchedVolume) readFile(ctx context.Context, file uint64) ([]byte, error) {
+	barrier, err := v.files.WaitForBarrier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := v.openInternally(ctx, barrier, file)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	content, err := blobapi.ReadContiguous(ctx, opened, 0, opened.GetInfo().Size)
+	return bytes.Clone(content), err
 }
 
 // find returns the entry of a key. That the map's file opens proves that no later map was completely published before barrier.

@@ -157,11 +157,11 @@ func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeI
 	return state, nil
 }
 
-// restoreImportState ends the lease if it changes the map. A map that was published after the recovery is in a higher part, and stays.
+// restoreImportState ends the lease if it changes the map.
 func restoreImportState(state *protocol.ImportState, request *protocol.ChangeImportRequest) {
 	state.ArchiveCount = max(state.ArchiveCount, request.ArchiveCount)
 	currentPart, _ := protocol.UnpackFile(state.MapFile)
-	if part, _ := protocol.UnpackFile(request.MapFile); part >= currentPart && request.MapVersion > state.MapVersion && (request.Switches || !state.IsSwitched) {
+	if part, _ := protocol.UnpackFile(request.MapFile); state.AcceptsRestoredMap(request) {
 		state.MapFile, state.MapVersion, state.IsSwitched, state.IsComplete = request.MapFile, request.MapVersion, request.Switches, request.Completes
 		state.Session, state.Owner, state.SwitchesEarly = 0, "", false
 	} else if request.Switches && part < currentPart {

@@ -137,8 +137,10 @@ type ImportState struct {
 	// The map_file of a switch that a returning replica reported after a map in a later part was published.
 	// From cluster version 3 on.
 	MissedSwitchFile uint64 `protobuf:"fixed64,15,opt,name=missed_switch_file,json=missedSwitchFile,proto3" json:"missed_switch_file,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only in a catalog's missed_imports: a bitmap of the tombstones that the part had in the log of map_file.
+	PartTombstones []uint64 `protobuf:"fixed64,16,rep,packed,name=part_tombstones,json=partTombstones,proto3" json:"part_tombstones,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportState) Reset() {
@@ -276,6 +278,13 @@ func (x *ImportState) GetMissedSwitchFile() uint64 {
 	return 0
 }
 
+func (x *ImportState) GetPartTombstones() []uint64 {
+	if x != nil {
+		return x.PartTombstones
+	}
+	return nil
+}
+
 var File_internal_protocol_import_state_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_import_state_proto_rawDesc = "" +
@@ -288,7 +297,7 @@ const file_internal_protocol_import_state_proto_rawDesc = "" +
 	"\vold_masters\x18\x04 \x03(\tR\n" +
 	"oldMasters\x12\x1f\n" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
-	"isFinished\"\xf9\x03\n" +
+	"isFinished\"\xa2\x04\n" +
 	"\vImportState\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -309,7 +318,8 @@ const file_internal_protocol_import_state_proto_rawDesc = "" +
 	"\n" +
 	"is_archive\x18\r \x01(\bR\tisArchive\x12#\n" +
 	"\rarchive_count\x18\x0e \x01(\rR\farchiveCount\x12,\n" +
-	"\x12missed_switch_file\x18\x0f \x01(\x06R\x10missedSwitchFileB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
+	"\x12missed_switch_file\x18\x0f \x01(\x06R\x10missedSwitchFile\x12'\n" +
+	"\x0fpart_tombstones\x18\x10 \x03(\x06R\x0epartTombstonesB1Z/github.com/mosaic-lens/smalti/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_import_state_proto_rawDescOnce sync.Once

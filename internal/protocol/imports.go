@@ -57,6 +57,14 @@ func (x *ImportState) IsSwitchSupersededBy(current *ImportState) bool {
 	return x.IsSwitched && part < currentPart
 }
 
+// AcceptsRestoredMap reports whether the map of a RESTORE request replaces that of x, which may be nil.
+// A map that was published after the recovery is in a higher part, and stays.
+func (x *ImportState) AcceptsRestoredMap(request *ChangeImportRequest) bool {
+	currentPart, _ := UnpackFile(x.GetMapFile())
+	part, _ := UnpackFile(request.MapFile)
+	return part >= currentPart && request.MapVersion > x.GetMapVersion() && (request.Switches || !x.GetIsSwitched())
+}
+
 // ErrPartAbsent describes a part that is neither present nor known to be dropped, and ErrPartLost one that will not return.
 var (
 	ErrPartAbsent = errors.New(`was absent from a rebuild of the metadata: rebuild with its volume servers, or run "smalti admin recover --declare-loss"`)

@@ -3,12 +3,14 @@ package replica
 import (
 	"context"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/async"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/session"
+	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
 // ErrReserved is Resolve's error for a volume id that is reserved for imports. Only an upload ends with it.
@@ -39,16 +41,47 @@ func (m *Manager) persistImport(ctx context.Context, request *protocol.PersistIm
 	}
 }
 
+// ReadStoredMap returns this server's copy of a published map of the reserved volume source, or nil without a readable one.
+// The metadata need not have the file or its part.
+func (m *Manager) ReadStoredMap(source uint32, mapFile uint64) []byte {
+	part, key := protocol.UnpackFile(mapFile)
+	for _, d := range m.listLoadedDisks() {
+		if d.catalog.GetVolume(part).GetImport().GetSource() != source || d.catalog.ListTombstonesExcept(part, nil).Contains(key) {
+			continue
+		}
+		for _, store := range d.ListReplicas() {
+			if store.ID().Volume != part {
+				continue
+			}
+			if content, err := readStoredFile(store, key); err == nil {
+				return content
+			}
+		}
+	}
+	return nil
+}
+
+func readStoredFile(store *storage.ReplicaStore, key uint32) ([]byte, error) {
+	reader, err := store.Open(key)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return io.ReadAll(io.NewSectionReader(reader, 0, reader.Info().Size))
+}
+
 // RepeatMissedImports passes each catalog.Entry.MissedImports to repeat until that succeeds. It returns nil when ctx ends.
-func (m *Manager) RepeatMissedImports(ctx context.Context, repeat func(context.Context, *protocol.ImportState) error) error {
+func (m *Manager) RepeatMissedImports(ctx context.Context, repeat func(ctx context.Context, part uint32, state *protocol.ImportState) error) error {
 	for async.SleepUntilTick(ctx, session.HeartbeatInterval) {
 		var lastErr error
 		for _, d := range m.listLoadedDisks() {
-			for part, state := range d.catalog.ListMissedImports() {
-				if err := repeat(ctx, state); err != nil {
-					lastErr = fmt.Errorf("volume %d: %w", state.Source, err)
-				} else {
-					d.catalog.RemoveMissedImport(part, state)
+			for part, states := range d.catalog.ListMissedImports() {
+				for _, state := range states {
+					if err := repeat(ctx, part, state); err != nil {
+						lastErr = fmt.Errorf("volume %d: %w", state.Source, err)
+					} else {
+						d.catalog.RemoveMissedImport(part, state)
+					}
 				}
 			}
 		}

@@ -32,10 +32,14 @@ func startForwardingSite(t *testing.T, sealsPart bool) (*site, *oldCluster) {
 
 // rebuildFromLastServer stops the other volume servers, and starts the last one after the loss of the metadata.
 func (s *site) rebuildFromLastServer() {
-	cluster.Stop(s.VolumeServers[:2]...)
+	s.rebuildWithout(s.VolumeServers[:2], s.VolumeServers[2])
+}
+
+func (s *site) rebuildWithout(absent []*cluster.Node, outdated *cluster.Node) {
+	cluster.Stop(absent...)
 	cluster.Kill(s.MetadataNodes...)
-	cluster.Launch(s.VolumeServers[2])
-	s.waitForAnswer(http.MethodGet, s.VolumeServers[2].URL("/healthz"))
+	cluster.Launch(outdated)
+	s.waitForAnswer(http.MethodGet, outdated.URL("/healthz"))
 	s.rebuildMetadata("--accept-loss")
 }
 
@@ -100,8 +104,9 @@ func TestSettingsOfALaterLogOverrideThoseOfReturningServers(t *testing.T) {
 
 func TestRebuildKeepsTheImportThatFollowedADeclaredLoss(t *testing.T) {
 	t.Parallel()
-	s, _ := startForwardingSite(t, false)
+	s, old := startForwardingSite(t, false)
 	early, late, recorded, kept := newNeedle(3, 1), newNeedle(3, 2), newNeedle(3, 3), newNeedle(3, 4)
+	old.putFile(early, "content")
 	cluster.Stop(s.VolumeServers[2])
 	s.importFiles(3, map[fileid.Needle]string{early: "content", late: "content"})
 	require.NoError(t, s.store.Delete(t.Context(), early.String()))
@@ -109,7 +114,11 @@ func TestRebuildKeepsTheImportThatFollowedADeclaredLoss(t *testing.T) {
 	s.rebuildFromLastServer()
 	s.RunCommand("admin", "recover", "--declare-loss")
 	cluster.Restart(s.VolumeServers[:2]...)
-	s.importFiles(3, map[fileid.Needle]string{early: "content", late: "content", recorded: "content", kept: "content"})
+	s.waitUntilAbsent(early)
+	second := s.open(3)
+	require.ErrorIs(t, s.trySave(second, early, "content"), importclient.ErrDeleted)
+	require.NoError(t, second.Close())
+	s.importFiles(3, map[fileid.Needle]string{late: "content", recorded: "content", kept: "content"})
 	require.NoError(t, s.store.Delete(t.Context(), late.String()))
 	s.requireContent(recorded, "content") // Every server caches the state.
 
@@ -117,8 +126,45 @@ func TestRebuildKeepsTheImportThatFollowedADeclaredLoss(t *testing.T) {
 	s.requireContent(kept, "content")
 	s.requireAbsent(late)
 	s.requireAbsent(recorded)
-	status, _ := s.waitForAnswer(http.MethodGet, s.VolumeServers[0].URL("/"+early.String()))
+	s.requireAbsent(early)
+}
+
+func (s *site) waitUntilAbsent(needle fileid.Needle) {
+	cluster.WaitUntil(s.t, 30*time.Second, "the delete is repeated", func() bool {
+		status, _ := cluster.SendRequest(http.MethodGet, s.VolumeServers[0].URL("/"+needle.String()), nil, "")
+		return status == http.StatusNotFound
+	})
+	s.requireAbsent(needle)
+}
+
+// The second importer deletes the first one's copy of kept, which must not count as a delete of its id.
+func TestSecondImportGetsOnlyTheDeletesOfClients(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, cluster.Start(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 5, ExtraArguments: []string{fmt.Sprint("--first-volume-id=", firstVolumeID)}}))
+	deleted, kept, first := newNeedle(1, 1), newNeedle(1, 2), s.open(1)
+	s.save(first, kept, "content")
+	holders := s.locate(s.lookUpImport(1).Parts[0].Volume)
+	outdated, absent := holders[0], holders[1:]
+	time.Sleep(3 * time.Second) // No interface reports that a replica has stored its commit mark.
+	cluster.Stop(outdated)
+	s.save(first, deleted, "content")
+	s.commit(first, true)
+	require.NoError(t, first.Close())
+	require.NoError(t, s.store.Delete(t.Context(), deleted.String()))
+	s.rebuildWithout(absent, outdated)
+	cluster.WaitUntilReady(s.listRunningNodes()...)
+	s.RunCommand("admin", "recover", "--declare-loss")
+	s.importFiles(1, map[fileid.Needle]string{deleted: "content", kept: "content"})
+	require.NotEmpty(t, s.lookUpImport(1).Parts[0].Deleted)
+
+	status, _ := s.waitForAnswer(http.MethodGet, outdated.URL("/"+deleted.String()))
 	knownbug.ExpectFailure(t, "A second import after a declared loss undoes the deletes of the first", func(t require.TestingT) {
 		require.Equal(t, http.StatusNotFound, status)
 	})
+	cluster.Restart(absent...)
+	s.waitUntilAbsent(deleted)
+	s.requireContent(kept, "content")
+	s.rebuildMetadata("--accept-loss")
+	s.requireAbsent(deleted)
+	s.requireContent(kept, "content")
 }

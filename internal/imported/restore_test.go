@@ -1,0 +1,68 @@
+package imported
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/metadata"
+	"github.com/mosaic-lens/smalti/internal/metadata/metadatatest"
+	"github.com/mosaic-lens/smalti/internal/needlemap"
+	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/test/knownbug"
+)
+
+func TestMissedSwitchIsRestoredAtClusterVersion2(t *testing.T) {
+	for _, isFinished := range []bool{false, true} {
+		log := metadatatest.New(t)
+		log.AddServers(3, 1<<30)
+		log.Reserve(testPart)
+		log.OpenImport(testNeedle.Volume, 0)
+		require.Nil(t, log.Apply(&metadata.ConfigureImports{Request: &protocol.ConfigureImportsRequest{IsFinished: &isFinished}}))
+		service, c := startService(t)
+		c.version = version.Cluster2
+		c.state, _ = log.GetImport(testNeedle.Volume)
+		missed := &protocol.ImportState{Source: testNeedle.Volume, IsSwitched: true, MapVersion: 3, MapFile: protocol.PackFile(testPart, 9)}
+		require.NoError(t, service.RestoreState(t.Context(), testPart, missed))
+		for _, request := range c.records {
+			require.NotEqual(t, protocol.ChangeImportRequest_RESTORE, request.Action)
+			log.TryImport(request)
+		}
+		restored, _ := log.GetImport(testNeedle.Volume)
+		missed.Revision = restored.Revision
+		check := func(t require.TestingT) { require.EqualExportedValues(t, missed, restored) }
+		if isFinished {
+			knownbug.ExpectFailure(t, "Before cluster version 3, a returning replica may not restore the state of an import", check)
+		} else {
+			check(t)
+		}
+	}
+}
+
+func TestTombstonesCountOnlyWithAMapThatIsNotDeleted(t *testing.T) {
+	// An importer has replaced the file of the second entry, and left its guard.
+	entries := []needlemap.Entry{
+		liveEntry, {Key: 3, File: protocol.PackFile(testPart, 51), Guard: protocol.PackFile(testPart, 40)}, {Key: 4, File: protocol.PackFile(testPart-1, 50)},
+	}
+	service, c := startService(t, entries...)
+	missed := &protocol.ImportState{Source: testNeedle.Volume, MapFile: protocol.PackFile(testPart, 2), PartTombstones: storage.NewBitmap([]uint32{50, 51})}
+	// The map is superseded, then current, and then deleted.
+	for _, expected := range [][]fileid.Needle{{testNeedle}, nil, nil} {
+		needles, err := service.listDeletedNeedles(t.Context(), testPart, missed)
+		require.NoError(t, err)
+		require.Equal(t, expected, needles)
+		c.publish(entries...)
+	}
+}
+
+func TestTombstonesAreRepeatedWithoutTheirMap(t *testing.T) {
+	service, c := startService(t, liveEntry)
+	deleteCount := 0
+	c.afterDelete, c.absenceErr = func() { deleteCount++ }, protocol.ErrPartLost
+	missed := &protocol.ImportState{Source: testNeedle.Volume, MapFile: protocol.PackFile(testPart+1, 2), PartTombstones: storage.NewBitmap([]uint32{50})}
+	require.ErrorIs(t, service.RestoreState(t.Context(), testPart, missed), protocol.ErrPartLost, "the catalog must keep the tombstones")
+	knownbug.ExpectFailure(t, "A second import after a declared loss undoes the deletes of the first", func(t require.TestingT) { require.Equal(t, 1, deleteCount) })
+}
