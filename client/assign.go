@@ -25,7 +25,7 @@ type Assignment struct {
 	IDs []string
 	// Locations is shared between assignments, and must not be modified.
 	Locations []Location
-	// Token authorizes the upload; it is empty in a cluster without credentials.
+	// Token authorizes the upload; in a cluster without credentials it is empty unless the assign is restricted.
 	Token     string
 	ExpiresAt time.Time
 }
