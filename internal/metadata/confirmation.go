@@ -45,17 +45,34 @@ func (s *State) IsVolumeConfirmed(status VolumeStatus) bool {
 }
 
 // HasConfirmationQuorum reports whether hasConfirmed holds for two replicas, or for all whose disk is neither
-// missing nor drained. The target of a move is no witness, and neither is a server that has not registered since a recovery.
+// missing nor drained. A server that has not registered since a recovery is no witness.
+// The source of a move is one of the two only together with its targets, which acknowledge deletes for it.
 func (s *State) HasConfirmationQuorum(volume *Volume, hasConfirmed func(replicaIndex int) bool) bool {
 	confirmedCount, awaitedCount := 0, 0
 	for index, replica := range volume.Replicas {
 		switch {
 		case replica.Replaces != 0:
 		case hasConfirmed(index):
-			confirmedCount++
-		case !s.isOutOfService(volume, replica) && s.Server(replica.Server).ProcessID != "":
+			if !s.awaitsTarget(volume, replica.ID, hasConfirmed) {
+				confirmedCount++
+			}
+		case s.IsWitnessAwaited(volume, replica):
 			awaitedCount++
 		}
 	}
 	return confirmedCount >= ConfirmationQuorum || awaitedCount == 0
+}
+
+// IsWitnessAwaited reports whether a confirmation of volume may wait for replica.
+func (s *State) IsWitnessAwaited(volume *Volume, replica ReplicaPlacement) bool {
+	return !s.isOutOfService(volume, replica) && s.Server(replica.Server).ProcessID != ""
+}
+
+func (s *State) awaitsTarget(volume *Volume, sourceID uint32, hasConfirmed func(replicaIndex int) bool) bool {
+	for index, target := range volume.Replicas {
+		if target.Replaces == sourceID {
+			return !hasConfirmed(index) && s.IsWitnessAwaited(volume, target) || s.awaitsTarget(volume, target.ID, hasConfirmed)
+		}
+	}
+	return false
 }

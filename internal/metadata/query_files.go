@@ -105,6 +105,9 @@ func (s *State) GetFileStates(volumeID, replica uint32) (*protocol.GetFileStates
 		return nil, err
 	}
 	response := &protocol.GetFileStatesResponse{Volume: s.EncodeVolume(volume)}
+	for index, member := range response.Volume.Replicas {
+		member.OutOfService = s.isOutOfService(volume, volume.Replicas[index])
+	}
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
 	response.Committed, response.Deleted = entry.committed.dense(), entry.deleted.dense()

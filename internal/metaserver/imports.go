@@ -198,29 +198,44 @@ func (s *Server) persistState(ctx context.Context, source uint32, request *proto
 }
 
 func (s *Server) persistStateAt(ctx context.Context, part *protocol.Volume, source uint32, request *protocol.PersistImportRequest) error {
-	addresses := part.ListWitnessAddresses()
+	var addresses []string
+	for _, member := range part.Replicas {
+		addresses = append(addresses, member.Location.GetAddress())
+	}
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, persistTimeout)
 	defer cancel()
-	results := make(chan error, len(addresses))
+	type result struct {
+		isWitness bool
+		replicaID uint32
+		err       error
+	}
+	results := make(chan result, len(addresses))
 	for _, address := range addresses {
 		calls.Go(func() {
 			request := proto.CloneOf(request)
 			request.ExpectedDisk = part.FindNewestDiskAt(address)
-			_, err := protocol.PersistImport.Call(ctx, s.environment.Peers.Client(address), request)
-			results <- err
+			response, err := protocol.PersistImport.Call(ctx, s.environment.Peers.Client(address), request)
+			results <- result{part.HasWitnessAt(address), response.GetReplicas()[part.Id], err}
 		})
 	}
 	var failures []error
-	for receivedCount := 1; receivedCount <= len(addresses); receivedCount++ {
-		if err := <-results; err != nil {
-			failures = append(failures, err)
-		} else if receivedCount-len(failures) == metadata.ReplicaCount-1 {
+	var replicaIDs []uint32
+	witnessCount := 0
+	for range addresses {
+		answer := <-results
+		if answer.err != nil {
+			failures = append(failures, answer.err)
+		} else if answer.isWitness {
+			witnessCount++
+		}
+		if replicaIDs = append(replicaIDs, answer.replicaID); witnessCount == metadata.ReplicaCount-1 || part.HasDeleteQuorum(replicaIDs) {
 			return nil
 		}
 	}
-	return rpc.Errorf(rpc.Unavailable, "fewer than two replicas have stored the state of volume %d, not counting the targets of moves: %v", source, errors.Join(failures...))
+	return rpc.Errorf(rpc.Unavailable, "fewer than two replicas have stored the state of volume %d, counting a move as one: %v", source, errors.Join(failures...))
 }
 
 func (s *Server) serveListImports(ctx context.Context, request *protocol.ListImportsRequest) (*protocol.ListImportsResponse, error) {

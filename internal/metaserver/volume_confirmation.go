@@ -93,9 +93,12 @@ func (r linearizableRead) confirmVolume(ctx context.Context, id uint32, key *uin
 		return state.HasConfirmationQuorum(status.Volume, func(replicaIndex int) bool { return hasAnswered[replicaIndex] })
 	}
 	for index, replica := range status.Replicas {
-		report := &status.Statuses[index]
+		report, key := &status.Statuses[index], key
+		if replica.Replaces != 0 {
+			key = nil // The target of a move takes no upload.
+		}
 		hasAnswered[index] = report.RestartCount >= restart.Count && (key == nil || !report.MayHaveUncommitted)
-		if server := state.Server(replica.Server); !hasAnswered[index] && replica.Replaces == 0 && server.HasDisk(replica.Disk) {
+		if server := state.Server(replica.Server); !hasAnswered[index] && server.HasDisk(replica.Disk) {
 			pendingCount++
 			request := &protocol.ConfirmRequest{Volume: id, Key: key, Replica: replica.ID, RestartCount: restart.Count}
 			go func() {
@@ -121,7 +124,7 @@ func (r linearizableRead) confirmVolume(ctx context.Context, id uint32, key *uin
 	}
 	var addresses []string
 	for index, replica := range status.Replicas {
-		if !hasAnswered[index] && replica.Replaces == 0 {
+		if !hasAnswered[index] {
 			addresses = append(addresses, state.Server(replica.Server).Location.Address)
 		}
 	}

@@ -15,7 +15,7 @@ var (
 	ListImports      = rpc.Declare[ListImportsRequest, ListImportsResponse](203, "ListImports", rpc.RoleAdmin)
 	// DeletePartFiles is Delete for an importer.
 	DeletePartFiles = rpc.Declare[DeleteRequest, Empty](204, "DeletePartFiles", rpc.RoleAdmin)
-	PersistImport   = rpc.Declare[PersistImportRequest, Empty](205, "PersistImport", rpc.RoleNode)
+	PersistImport   = rpc.Declare[PersistImportRequest, PersistResponse](205, "PersistImport", rpc.RoleNode)
 )
 
 // IsReserved reports whether a volume id is reserved for imports. The receiver may be nil.

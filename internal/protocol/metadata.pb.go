@@ -1128,7 +1128,7 @@ type VolumeMember struct {
 	// The replica accepts no new content from uploads for lower keys, because it
 	// may have accepted other content for them before its disk was rolled back.
 	KeyFloor uint32 `protobuf:"varint,5,opt,name=key_floor,json=keyFloor,proto3" json:"key_floor,omitempty"`
-	// Only in a FileRecord: the replica's disk is missing, or an operator drains it.
+	// Only in a FileRecord and a GetFileStatesResponse: the replica's disk is missing, or an operator drains it.
 	OutOfService bool `protobuf:"varint,6,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
 	// Only in Volume.replicas, from cluster version 3 on: as in the disk's last DiskStatus. A recovery keeps them, since its server may have no disk mounted.
 	Path             string `protobuf:"bytes,7,opt,name=path,proto3" json:"path,omitempty"`

@@ -9,11 +9,32 @@ import (
 // PersistTombstones is a procedure of a volume server. It succeeds once the metadata nodes have told that server of
 // the deletes, and the catalogs of its replicas have synced them. Releases before 0.3.0 lack it.
 // It fails with NotFound if the only tombstones that it lacks are of files that a full disk has never stored.
-var PersistTombstones = rpc.Declare[DeleteRequest, Empty](175, "PersistTombstones", rpc.RoleNode)
+var PersistTombstones = rpc.Declare[DeleteRequest, PersistResponse](175, "PersistTombstones", rpc.RoleNode)
 
 // PersistAllTombstones is PersistTombstones for every file of a sealed volume, and precedes its drop.
 // Only the request's volume and replica are set. Releases before 0.3.0 lack it.
 var PersistAllTombstones = rpc.Declare[GetFileStatesRequest, Empty](176, "PersistAllTombstones", rpc.RoleNode)
+
+// PersistMove is a procedure of a volume server. It succeeds once the catalog of its replica
+// of the volume has synced the addition of the requested replica. Releases before 0.3.0 lack it.
+var PersistMove = rpc.Declare[VolumeReplica, PersistResponse](178, "PersistMove", rpc.RoleNode)
+
+// HasDeleteQuorum reports whether replicaIDs, which are from PersistResponses, include a replica
+// that is no target of a move, and another that does not replace it.
+func (v *Volume) HasDeleteQuorum(replicaIDs []uint32) bool {
+	var sourceIDs []uint32
+	hasSource := false
+	for _, id := range replicaIDs {
+		source := v.FindMember(id)
+		for source.GetReplaces() != 0 {
+			source = v.FindMember(source.Replaces)
+		}
+		if source != nil {
+			sourceIDs, hasSource = append(sourceIDs, source.Id), hasSource || source.Id == id
+		}
+	}
+	return hasSource && len(slices.Compact(sourceIDs)) > 1
+}
 
 // HasWitnessAt reports whether address has a replica of v, and no target of a move.
 // A server with both answers for the target while the other replica's disk is missing.

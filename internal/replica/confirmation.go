@@ -93,11 +93,23 @@ func (m *Manager) confirmReplica(ctx context.Context, request *protocol.ConfirmR
 	if _, err := m.session.WaitForBarrier(ctx, deadline); err != nil {
 		return nil, err
 	}
+	if m.isEmptyTarget(request.Volume, request.Replica) {
+		return new(protocol.ConfirmResponse), nil
+	}
 	r := m.Get(request.Volume)
 	if r == nil || r.id != request.Replica || !r.waitUntilLoaded(ctx) || r.restartCount.Load() < request.RestartCount {
 		return nil, rpc.Errorf(rpc.Unavailable, "replica %d of volume %d has not loaded its file states", request.Replica, request.Volume)
 	}
 	return &protocol.ConfirmResponse{MayBeSaved: request.Key != nil && r.mayBeSaved(*request.Key, request.RestartCount)}, nil
+}
+
+// isEmptyTarget reports whether a replica is the target of a move that has no storage yet, and no tombstone.
+func (m *Manager) isEmptyTarget(volumeID, replicaID uint32) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	placed := m.unopened[volumeID]
+	return placed != nil && placed.disk != nil && placed.id.Replica == replicaID && placed.volume.FindMember(replicaID).GetReplaces() != 0 &&
+		placed.disk.catalog.ListTombstonesExcept(volumeID, nil).Count() == 0
 }
 
 // mayBeSaved reports whether key has a commit mark, or a copy whose upload this replica has yet to repeat after the restart with restartCount.

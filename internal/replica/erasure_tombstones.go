@@ -84,7 +84,7 @@ func (m *Manager) replicateTombstones(volume *protocol.Volume, keys storage.Bitm
 func (m *Manager) copyTombstones(address string, expectedDisk uint64, files []uint64) error {
 	for page := range slices.Chunk(files, tombstonePageLength) {
 		ctx, cancel := context.WithTimeout(m.ctx, session.RequestTimeout)
-		err := m.callPersistTombstones(ctx, address, &protocol.DeleteRequest{Files: page, ExpectedDisk: expectedDisk})
+		_, err := m.callPersistTombstones(ctx, address, &protocol.DeleteRequest{Files: page, ExpectedDisk: expectedDisk})
 		cancel()
 		if err != nil {
 			return err

@@ -16,7 +16,7 @@ import (
 // ErrReserved is Resolve's error for a volume id that is reserved for imports. Only an upload ends with it.
 var ErrReserved = rpc.Errorf(rpc.InvalidArgument, "the id is one of SeaweedFS, which can be read and deleted but not uploaded to: assign a new one")
 
-func (m *Manager) persistImport(ctx context.Context, request *protocol.PersistImportRequest) (*protocol.Empty, error) {
+func (m *Manager) persistImport(ctx context.Context, request *protocol.PersistImportRequest) (*protocol.PersistResponse, error) {
 	deadline := time.Now().Add(session.RequestTimeout)
 	for {
 		part, err := m.Resolve(ctx, request.Part)
@@ -30,7 +30,7 @@ func (m *Manager) persistImport(ctx context.Context, request *protocol.PersistIm
 		if state := part.Volume().Import; state.GetMapVersion() >= request.MapVersion && state.GetRevision() >= request.Revision {
 			ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 			defer cancel()
-			return new(protocol.Empty), part.disk.tombstoneSyncs.waitForSync(ctx)
+			return newPersistResponse(part), part.disk.tombstoneSyncs.waitForSync(ctx)
 		}
 		if _, err := m.session.WaitForBarrier(ctx, deadline); err != nil {
 			return nil, err

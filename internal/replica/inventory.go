@@ -183,6 +183,9 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 		if replica.hasFencedEarlierVotes() {
 			replica.startLoading()
 		}
+		if replica.isMoveTarget() {
+			m.workers.Go(func() { replica.runMoveSync(m.ctx) })
+		}
 	case placed != nil:
 		placed.volume = volume
 	case id.Replica != 0:

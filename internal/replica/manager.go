@@ -100,6 +100,7 @@ func NewManager(config Config) *Manager {
 	protocol.PersistImport.Handle(config.RPC, m.persistImport)
 	protocol.PersistTombstones.Handle(config.RPC, m.persistTombstones)
 	protocol.PersistAllTombstones.Handle(config.RPC, m.persistAllTombstones)
+	protocol.PersistMove.Handle(config.RPC, m.persistMove)
 	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
 	protocol.ListUncommittedCopies.Handle(config.RPC, m.uncommitted.servePage)
 	protocol.ListAcknowledgedKeys.Handle(config.RPC, m.listAcknowledgedKeys)

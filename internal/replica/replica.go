@@ -31,6 +31,7 @@ type Replica struct {
 	isClosed            atomic.Bool
 	isComparedAfterSeal atomic.Bool
 	isCheckingMarks     atomic.Bool
+	isMoveSynced        atomic.Bool
 	// hasLinearHistory is set if no other copy of the disk has taken an upload to this replica. It never changes.
 	hasLinearHistory bool
 	// isOpenSinceCreation is the initial isOriginal, which no vote clears.

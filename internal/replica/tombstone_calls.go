@@ -21,7 +21,12 @@ type tombstoneTarget struct {
 
 type pendingTombstone struct {
 	file    uint64
-	results chan<- error // Has room for the result.
+	results chan<- tombstoneResult // Has room for the result.
+}
+
+type tombstoneResult struct {
+	replicaID uint32 // From protocol.PersistResponse, or 0.
+	err       error
 }
 
 // startPersistTombstone does not block.
@@ -53,14 +58,15 @@ func (m *Manager) sendTombstones(target tombstoneTarget, batch []pendingTombston
 	for index, pending := range batch {
 		request.Files[index] = pending.file
 	}
-	err := m.callPersistTombstones(ctx, target.address, request)
+	response, err := m.callPersistTombstones(ctx, target.address, request)
 	code := rpc.CodeOf(err)
 	isRepeated := (code == rpc.Misdirected || code == rpc.NotFound) && len(batch) > 1 && ctx.Err() == nil
 	for _, pending := range batch {
 		if isRepeated {
 			go m.sendTombstones(target, []pendingTombstone{pending})
 		} else {
-			pending.results <- err
+			volume, _ := protocol.UnpackFile(pending.file)
+			pending.results <- tombstoneResult{response.GetReplicas()[volume], err}
 		}
 	}
 }

@@ -22,13 +22,13 @@ func sendTombstoneBacklog(t *testing.T, fileCount, refusedFile uint64, refusalCo
 	var calls atomic.Int32
 	started := make(chan struct{})
 	procedures := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil })
-	protocol.PersistTombstones.Handle(procedures, func(_ context.Context, request *protocol.DeleteRequest) (*protocol.Empty, error) {
+	protocol.PersistTombstones.Handle(procedures, func(_ context.Context, request *protocol.DeleteRequest) (*protocol.PersistResponse, error) {
 		calls.Add(1)
 		<-started
 		if slices.Contains(request.Files, refusedFile) {
 			return nil, rpc.Errorf(refusalCode, "file %d is refused", refusedFile)
 		}
-		return new(protocol.Empty), nil
+		return new(protocol.PersistResponse), nil
 	})
 	peer, pool := httptest.NewServer(procedures), rpc.NewPool(rpc.Dialer{})
 	defer peer.Close()
@@ -37,14 +37,14 @@ func sendTombstoneBacklog(t *testing.T, fileCount, refusedFile uint64, refusalCo
 		ctx: t.Context(), config: Config{Peers: pool, Version: new(version.Active)},
 		session: session.New(session.Config{Location: new(protocol.Location), Peers: pool, Metrics: prometheus.NewRegistry()}),
 	}
-	syncs, results := new(syncQueue), make([]chan error, fileCount)
+	syncs, results := new(syncQueue), make([]chan tombstoneResult, fileCount)
 	for file := range fileCount {
-		results[file] = make(chan error, 1)
+		results[file] = make(chan tombstoneResult, 1)
 		m.queueTombstone(syncs, tombstoneTarget{address: peer.Listener.Addr().String()}, pendingTombstone{file, results[file]})
 	}
 	close(started)
 	for file := range fileCount {
-		if <-results[file] != nil {
+		if (<-results[file]).err != nil {
 			failedFiles = append(failedFiles, file)
 		}
 	}

@@ -91,7 +91,7 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 	defer cancel()
 	replicaCount, safeCount, witnessCount := max(len(addresses), len(volume.GetReplicas()), originalCount), 0, 0
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	witnessResults, targetResults := make(chan error, len(addresses)), make(chan error, len(addresses))
+	witnessResults, targetResults := make(chan tombstoneResult, len(addresses)), make(chan tombstoneResult, len(addresses))
 	for _, address := range addresses {
 		results := targetResults
 		if m.isWitness(volume, address) {
@@ -100,9 +100,10 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 		m.startPersistTombstone(tombstoneTarget{address, volume.FindNewestDiskAt(address)}, pendingTombstone{file, results})
 	}
 	var failures []error
+	var replicaIDs []uint32
 	var movedVolumes chan *protocol.Volume // Not nil while a lookup is in progress.
 	for pendingCount := len(addresses); (pendingCount > 0 || movedVolumes != nil) && ctx.Err() == nil; {
-		var err error
+		var result tombstoneResult
 		select {
 		case moved := <-movedVolumes:
 			if moved != nil {
@@ -110,18 +111,20 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 			}
 			movedVolumes = nil
 			continue
-		case err = <-witnessResults:
-			if err == nil {
+		case result = <-witnessResults:
+			if result.err == nil {
 				witnessCount++
 			}
-		case err = <-targetResults:
+		case result = <-targetResults:
 		case <-ctx.Done():
-			err = fmt.Errorf("%d of the servers %v have not answered", pendingCount, addresses)
+			result.err = fmt.Errorf("%d of the servers %v have not answered", pendingCount, addresses)
 		}
 		pendingCount--
-		if witnessCount == tombstoneQuorum {
+		// A witness that has dropped the volume names no replica.
+		if replicaIDs = append(replicaIDs, result.replicaID); witnessCount == tombstoneQuorum || volume.HasDeleteQuorum(replicaIDs) {
 			return nil
 		}
+		err := result.err
 		if err == nil || rpc.CodeOf(err) == rpc.NotFound {
 			safeCount++
 		}
@@ -130,15 +133,16 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 		}
 		// The source of a move refuses once the move has ended, which makes the target a witness.
 		if rpc.CodeOf(err) == rpc.Misdirected {
-			result := make(chan *protocol.Volume, 1)
-			movedVolumes = result
-			go func() { result <- m.findMovedVolume(ctx, volume) }()
+			lookupResult := make(chan *protocol.Volume, 1)
+			movedVolumes = lookupResult
+			go func() { lookupResult <- m.findMovedVolume(ctx, volume) }()
 		}
 	}
 	if safeCount == replicaCount {
 		return nil
 	}
-	return rpc.Errorf(rpc.Unavailable, "the file is deleted, but fewer than %d replicas have recorded that, not counting the targets of moves, so repeat the delete: %v", tombstoneQuorum, failures)
+	return rpc.Errorf(rpc.Unavailable, "the file is deleted, but fewer than %d replicas have recorded that, counting a move as one, so repeat the delete: %v; "+
+		"for a server that is lost, run smalti admin drain --no-wait", tombstoneQuorum, failures)
 }
 
 // findMovedVolume returns the current state of volume if a move has ended since, and nil otherwise or after an error.
@@ -170,8 +174,8 @@ func (m *Manager) listMemberAddresses(volume *protocol.Volume) []string {
 	return addresses
 }
 
-// isWitness reports whether the server at address counts for a delete. From cluster version 3 on, the target of a move does
-// not: any two of the other replicas can confirm the volume, and restored metadata may not know of the move.
+// isWitness reports whether the server at address counts for a delete, whichever replica it answers for.
+// From cluster version 3 on, the target of a move counts only through protocol.Volume.HasDeleteQuorum.
 func (m *Manager) isWitness(volume *protocol.Volume, address string) bool {
 	return m.config.Version.Get() < version.Cluster3 || slices.ContainsFunc(volume.GetReplicas(), func(member *protocol.VolumeMember) bool {
 		isLocal := member.Server == m.session.ServerID() && address == m.session.Address()
@@ -179,29 +183,30 @@ func (m *Manager) isWitness(volume *protocol.Volume, address string) bool {
 	})
 }
 
-func (m *Manager) callPersistTombstones(ctx context.Context, address string, request *protocol.DeleteRequest) (err error) {
+func (m *Manager) callPersistTombstones(ctx context.Context, address string, request *protocol.DeleteRequest) (response *protocol.PersistResponse, err error) {
 	if address == m.session.Address() {
-		_, err = m.persistTombstones(ctx, request)
+		response, err = m.persistTombstones(ctx, request)
 	} else {
-		_, err = protocol.PersistTombstones.Call(ctx, m.config.Peers.Client(address), request)
+		response, err = protocol.PersistTombstones.Call(ctx, m.config.Peers.Client(address), request)
 	}
 	// A server of release 0.2.0 syncs the tombstone within a second, and cannot be asked to do so earlier.
 	if err == nil || rpc.CodeOf(err) == rpc.Unimplemented && m.config.Version.Get() < version.Cluster3 {
-		return nil
+		return response, nil
 	}
-	return fmt.Errorf("%s: %w", address, err)
+	return nil, fmt.Errorf("%s: %w", address, err)
 }
 
-func (m *Manager) persistTombstones(ctx context.Context, request *protocol.DeleteRequest) (*protocol.Empty, error) {
+func (m *Manager) persistTombstones(ctx context.Context, request *protocol.DeleteRequest) (*protocol.PersistResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, session.RequestTimeout)
 	defer cancel()
-	if err := m.persistDeletes(ctx, request.Files, request.ExpectedDisk); errors.Is(err, storage.ErrNoRecord) {
+	replicas, err := m.persistDeletes(ctx, request.Files, request.ExpectedDisk)
+	if errors.Is(err, storage.ErrNoRecord) {
 		return nil, rpc.Errorf(rpc.NotFound, "%v", err)
 	} else if err != nil {
 		// With this code, the caller does not count this server as unresponsive.
 		return nil, rpc.Errorf(rpc.Misdirected, "%v", err)
 	}
-	return new(protocol.Empty), nil
+	return newPersistResponse(replicas...), nil
 }
 
 // replicaKeys are keys of one replica.
@@ -210,7 +215,7 @@ type replicaKeys struct {
 	keys []uint32
 }
 
-func (m *Manager) persistDeletes(ctx context.Context, files []uint64, expectedDisk uint64) error {
+func (m *Manager) persistDeletes(ctx context.Context, files []uint64, expectedDisk uint64) (replicas []*Replica, err error) {
 	keysByVolume := map[uint32][]uint32{}
 	for _, file := range files {
 		volume, key := protocol.UnpackFile(file)
@@ -225,23 +230,24 @@ func (m *Manager) persistDeletes(ctx context.Context, files []uint64, expectedDi
 			deletes = append(deletes, replicaKeys{r, keysByVolume[volume]})
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 	// The caller may follow a diverged history, in which a key is that of another file.
 	m.lookUpDeletes(ctx, deletes)
 	for _, part := range deletes {
 		if err := part.checkExpectedDisk(expectedDisk); err != nil {
-			return err
+			return nil, err
 		}
 		for _, key := range part.keys {
 			if !part.IsDeleted(key) {
-				return fmt.Errorf("the metadata nodes have not confirmed the delete of key %d of volume %d", key, part.volumeID)
+				return nil, fmt.Errorf("the metadata nodes have not confirmed the delete of key %d of volume %d", key, part.volumeID)
 			}
 		}
 		part.disk.catalog.AddTombstones(part.volumeID, part.keys) // A concurrent markDeleted may not have done so yet.
+		replicas = append(replicas, part.Replica)
 	}
-	return syncDeletes(ctx, deletes)
+	return replicas, syncDeletes(ctx, deletes)
 }
 
 // checkExpectedDisk fails if a caller that has not learned of the move to r would count r as the move's source.

@@ -12,6 +12,11 @@ import (
 func (v *volumePlanner) canRollBack(targetIndex int) bool {
 	target := v.Replicas[targetIndex]
 	d := v.getDisk(target)
+	// The target may be a witness of deletes that the log has lost.
+	if !d.isAvailable() && v.state.IsWitnessAwaited(v.Volume, target) && !v.state.IsVolumeConfirmed(v.VolumeStatus) &&
+		v.Statuses[targetIndex].RestartCount < v.state.GetLastRestart().GetCount() {
+		return false
+	}
 	isEmpty := v.Statuses[targetIndex].FileCount == 0 && v.state.CountUnheldFiles(v.ID, target.ID) >= int(v.LiveCount)
 	isLost := d.health == Dead || d.Missing && d.needsReplacement
 	requiredCount := metadata.ReplicaCount - 1

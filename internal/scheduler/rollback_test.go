@@ -112,3 +112,18 @@ func TestDeadTargetWithUnreportedFilesDoesNotStopRepair(t *testing.T) {
 		require.Zero(t, f.Volume(volume).FindReplica(replica).Replaces)
 	}
 }
+
+func TestDeadTargetStaysWhileAConfirmationAwaitsIt(t *testing.T) {
+	f := newFixture(t, 4)
+	require.Nil(t, f.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3), CheckedIndex: f.Index()}))
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	f.StartMove(volume, 1, 4)
+	f.Apply(new(metadata.RecordRestart))
+	f.health[3], f.health[4] = Unreachable, Dead
+	for _, replica := range []uint32{1, 2} {
+		f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: replica, SizeBytes: volumeSize, FileCount: 2, RestartCount: 1})
+	}
+	require.Empty(t, selectMoves(f.settle(volume)))
+	require.Nil(t, f.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 4}))
+	require.Equal(t, []string{"REMOVE_REPLICA"}, selectMoves(f.settle(volume)))
+}

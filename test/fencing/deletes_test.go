@@ -81,7 +81,9 @@ func TestDeletesAreDurableOnDisksWithoutAFreeByte(t *testing.T) {
 func TestFileWhoseHoldersAreLostCanBeDeleted(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		c.saveFiles(1)
-		id := c.assign()
+		ids := c.assignBatch(2)
+		id, intactID := ids[0], ids[1]
+		c.expect(http.StatusCreated, http.MethodPut, servers[0], intactID, "intact")
 		c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
 		c.expect(http.StatusCreated, http.MethodPut, servers[1], id, "saved")
 		for _, s := range servers[1:] {
@@ -92,8 +94,11 @@ func TestFileWhoseHoldersAreLostCanBeDeleted(t *testing.T) {
 		}
 		time.Sleep(repairTime)
 		c.expect(http.StatusServiceUnavailable, http.MethodGet, servers[0], id, "")
-		// The new disks have targets, which count once the delete has let their moves end.
-		require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodDelete, servers[0], id, ""), "repeat the delete")
+		// The new disks have targets, whose moves end only after the delete of id.
+		for _, s := range c.listServers() {
+			c.expect(http.StatusAccepted, http.MethodDelete, s, intactID, "")
+		}
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
 		c.expect(http.StatusNotFound, http.MethodGet, servers[0], id, "")
 		time.Sleep(time.Minute) // A move ends after the seal, which waits until the assigned ids have expired.
 		require.Empty(c.t, c.getStatus().Moves)

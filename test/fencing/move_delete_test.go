@@ -90,12 +90,12 @@ func TestTargetOfAMovePermitsNoDrop(t *testing.T) {
 	})
 }
 
-// The source's disk could return, and confirm the volume together with the absent replica.
+// The source's disk could return, and confirm the volume together with the absent replica. Neither knows of the move.
 func TestTargetAtTheAddressOfItsSourceAcknowledgesNoDelete(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		id := c.saveFiles(1)[0]
-		target := c.replaceDisk(servers[0])
 		disks := c.powerOff(servers[2])
+		target := c.replaceDisk(servers[0])
 		for _, s := range []*server{target, servers[1]} {
 			require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodDelete, s, id, ""), "repeat the delete")
 		}
@@ -121,7 +121,9 @@ func TestTargetOfAMoveAcknowledgesNoRecordedDelete(t *testing.T) {
 		t.Run(fmt.Sprintf("sharesAddress=%t", sharesAddress), func(t *testing.T) {
 			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 				c.startMigration()
+				var disks []disk
 				if sharesAddress {
+					disks = c.powerOff(servers[2]) // Before it can learn of the move.
 					c.replaceDisk(servers[0])
 				} else {
 					target := c.startReady(c.newAddress(), newDisk())
@@ -131,8 +133,8 @@ func TestTargetOfAMoveAcknowledgesNoRecordedDelete(t *testing.T) {
 					require.NoError(c.t, err)
 					time.Sleep(2 * time.Second)
 					c.powerOff(servers[1])
+					disks = c.powerOff(servers[2])
 				}
-				disks := c.powerOff(servers[2])
 				record := &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: sourceWithPart, NeedleKey: 2}
 				_, err := protocol.ChangeImport.Call(c.t.Context(), c.admin, record)
 				require.ErrorContains(c.t, err, "fewer than two replicas")
