@@ -84,6 +84,9 @@ func (c *Catalog) ListMarkedVolumes() []uint32 {
 	return slices.Sorted(maps.Keys(c.marks.pages))
 }
 
+// ListMarkedKeys returns the keys of a volume that have marks, in no particular order.
+func (c *Catalog) ListMarkedKeys(volume uint32) []uint32 { return c.marks.listKeys(volume) }
+
 // DropMarks forgets the marks of a volume. The file has them until its next rewrite.
 func (c *Catalog) DropMarks(volume uint32) {
 	c.marks.mutex.Lock()

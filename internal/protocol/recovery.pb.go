@@ -532,8 +532,10 @@ type StoredReplica struct {
 	IsVerified bool   `protobuf:"varint,4,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
 	SizeBytes  uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Unless is_verified: the keys that the running process knows to have the committed content here, if no pinned digest contradicts.
-	VerifiedKeys  []uint64   `protobuf:"fixed64,6,rep,packed,name=verified_keys,json=verifiedKeys,proto3" json:"verified_keys,omitempty"`
-	Provenance    Provenance `protobuf:"varint,7,opt,name=provenance,proto3,enum=smalti.protocol.Provenance" json:"provenance,omitempty"`
+	VerifiedKeys []uint64   `protobuf:"fixed64,6,rep,packed,name=verified_keys,json=verifiedKeys,proto3" json:"verified_keys,omitempty"`
+	Provenance   Provenance `protobuf:"varint,7,opt,name=provenance,proto3,enum=smalti.protocol.Provenance" json:"provenance,omitempty"`
+	// The keys that have a commit mark, and neither a record nor a tombstone. A replay of the log skips a record with a corrupt header.
+	LostKeys      []uint64 `protobuf:"fixed64,8,rep,packed,name=lost_keys,json=lostKeys,proto3" json:"lost_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (x *StoredReplica) GetProvenance() Provenance {
 		return x.Provenance
 	}
 	return Provenance_PROVENANCE_UNKNOWN
+}
+
+func (x *StoredReplica) GetLostKeys() []uint64 {
+	if x != nil {
+		return x.LostKeys
+	}
+	return nil
 }
 
 type HeldBitmap struct {
@@ -829,7 +838,7 @@ func (x *ListStoredDigestsResponse) GetMarks() []uint32 {
 type RecoveryPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The metadata nodes whose state was used.
+	// The metadata nodes that have kept their own log.
 	SurvivingNodes []string `protobuf:"bytes,2,rep,name=surviving_nodes,json=survivingNodes,proto3" json:"surviving_nodes,omitempty"`
 	ServerCount    uint32   `protobuf:"varint,3,opt,name=server_count,json=serverCount,proto3" json:"server_count,omitempty"`
 	DiskCount      uint32   `protobuf:"varint,4,opt,name=disk_count,json=diskCount,proto3" json:"disk_count,omitempty"`
@@ -1395,7 +1404,7 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x0erecovery_count\x18\t \x01(\rR\rrecoveryCount\x12\x1c\n" +
 	"\tcommitted\x18\x05 \x03(\x06R\tcommitted\x12/\n" +
 	"\x04held\x18\x06 \x03(\v2\x1b.smalti.protocol.HeldBitmapR\x04held\x12D\n" +
-	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"\xed\x01\n" +
+	"\x0epinned_digests\x18\a \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"\x8a\x02\n" +
 	"\rStoredReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x16\n" +
@@ -1407,7 +1416,8 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\rverified_keys\x18\x06 \x03(\x06R\fverifiedKeys\x12;\n" +
 	"\n" +
 	"provenance\x18\a \x01(\x0e2\x1b.smalti.protocol.ProvenanceR\n" +
-	"provenance\"N\n" +
+	"provenance\x12\x1b\n" +
+	"\tlost_keys\x18\b \x03(\x06R\blostKeys\"N\n" +
 	"\n" +
 	"HeldBitmap\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +

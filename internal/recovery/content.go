@@ -26,7 +26,7 @@ type content struct {
 func (v *mergedVolume) listContents(ctx context.Context, disks diskSet, keys []uint32) (map[uint32][]*content, map[uint32][]catalog.Mark, error) {
 	contents, marks := make(map[uint32][]*content, len(keys)), map[uint32][]catalog.Mark{}
 	for _, holder := range slices.Concat(v.members, v.retired) {
-		stored := slices.DeleteFunc(slices.Clone(keys), func(key uint32) bool { return !holder.stored.Contains(key) })
+		stored := slices.DeleteFunc(slices.Clone(keys), func(key uint32) bool { return !holder.stored.Contains(key) && !holder.lost.Contains(key) })
 		if len(stored) == 0 {
 			continue
 		}
@@ -132,9 +132,13 @@ func (v *mergedVolume) decideFile(key uint32, contents []*content, marks []catal
 	if !isProofKnown {
 		holders, mayBeSaved = v.findHolders(key, readable, len(readable) < len(contents))
 	}
+	if !mayBeSaved {
+		return
+	}
 	isMember := func(holder *member) bool { return slices.Contains(v.members, holder) }
-	// A retired replica would erase its copy of a committed file.
-	if !mayBeSaved || len(holders) > 0 && !slices.ContainsFunc(holders, isMember) {
+	isOnlyRetired := len(holders) > 0 && !slices.ContainsFunc(holders, isMember) && !slices.ContainsFunc(holders, v.reinstateHolder)
+	// A retired replica of release 0.2.0 would erase its copy of a committed file.
+	if isOnlyRetired && v.FormatVersion() < version.Cluster3 {
 		return
 	}
 	// If no content can be restored, a file that had 404 for good keeps that answer, and its copies.

@@ -53,6 +53,8 @@ type member struct {
 	// ownToken is the last one in the catalog of its disk, and lastToken the last that any source knows.
 	ownToken, lastToken uint64
 	stored, verified    storage.Bitmap
+	// lost is StoredReplica.LostKeys of a member. They count as unreadable copies.
+	lost storage.Bitmap
 	// reported is held according to a metadata node. held is the result of the merge.
 	reported, held storage.Bitmap
 	// isVerified is StoredReplica.IsVerified.
@@ -148,7 +150,7 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 		if isRetired {
 			continue
 		}
-		v.sizeBytes = max(v.sizeBytes, replica.SizeBytes)
+		v.sizeBytes, holder.lost = max(v.sizeBytes, replica.SizeBytes), replica.LostKeys
 		v.hasFinalFiles, v.hasSeal = v.hasFinalFiles || replica.IsVerified, v.hasSeal || replica.IsVerified
 		// A replica that was added later takes no uploads, so it has only verified copies.
 		if replica.IsVerified || replica.Id > metadata.ReplicaCount {
@@ -179,6 +181,15 @@ func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
 		proven := holder.stored.Subtract(unproven)
 		holder.held.AddAll(proven)
 		v.committed.AddAll(proven)
+	}
+	for _, holder := range v.members {
+		unproven.AddAll(holder.lost)
+	}
+	for _, holder := range v.retired {
+		if holder.isVerified && v.absentCount < 2 { // Two absent members may have the only tombstones of its files.
+			holder.verified = holder.stored.Subtract(v.committed)
+			unproven.AddAll(holder.verified)
+		}
 	}
 	decided := verified.Subtract(v.findKeysWithOneHolder())
 	for keys := range slices.Chunk(slices.Collect(unproven.Subtract(decided).Subtract(v.deleted).Keys()), digestsPerCall) {
@@ -267,14 +278,36 @@ func (v *mergedVolume) reinstateRetired() {
 	v.sortMembers()
 }
 
+// reinstateHolder reports whether holder is a member. It first makes a retired one the source or the target of a move, if one can start.
+func (v *mergedVolume) reinstateHolder(holder *member) bool {
+	if slices.ContainsFunc(v.members, func(other *member) bool { return other.Id == holder.Id || other.Disk == holder.Disk }) {
+		return slices.Contains(v.members, holder)
+	}
+	canBeSource := func(candidate *member) bool { return candidate.Id < holder.Id && !v.isMoving(candidate) }
+	if target := v.findMoveTarget(holder.Id); target != nil && target.Id > holder.Id {
+		target.Replaces = holder.Id
+	} else if index := slices.IndexFunc(v.members, canBeSource); index >= 0 {
+		holder.Replaces = v.members[index].Id
+	} else {
+		return false
+	}
+	v.members, v.NextReplica = append(v.members, holder), max(v.NextReplica, holder.Id+1)
+	v.retired = slices.DeleteFunc(v.retired, func(other *member) bool { return other == holder })
+	v.sortMembers()
+	return true
+}
+
+func (v *mergedVolume) isMoving(replica *member) bool {
+	return replica.Replaces != 0 || slices.ContainsFunc(v.members, func(other *member) bool { return other.Replaces == replica.Id })
+}
+
 // findMoveTarget returns an added member that is part of no move. It returns nil if there is none, or if sourceID is not retired.
 func (v *mergedVolume) findMoveTarget(sourceID uint32) (target *member) {
 	for _, candidate := range v.members {
 		if candidate.Id == sourceID || sourceID >= v.NextReplica {
 			return nil
 		}
-		isSuccessor := func(other *member) bool { return other.Replaces == candidate.Id }
-		if candidate.Id > metadata.ReplicaCount && candidate.Replaces == 0 && !slices.ContainsFunc(v.members, isSuccessor) {
+		if candidate.Id > metadata.ReplicaCount && !v.isMoving(candidate) {
 			target = candidate
 		}
 	}

@@ -254,7 +254,15 @@ func TestTwoVolumesWithOneID(t *testing.T) {
 	other := &protocol.Evidence{VolumeId: 7, Volume: newTestVolume(2), Deleted: keyZero, Replicas: []*protocol.StoredReplica{{Id: 1, Disk: 9}}}
 	other.Volume.Epoch = 5
 	require.Equal(t, "XXX", disks.describeOutcome(disks.merge(t, append(disks.listEvidence(), other)...)))
-	other.Replicas[0].Stored, other.Deleted = keyZero, nil
+	// A volume whose only stored key is deleted has no file. Its tombstone must not apply to the other volume.
+	other.Replicas[0].Stored = keyZero
+	for _, all := range [][]*protocol.Evidence{append(disks.listEvidence(), other), append([]*protocol.Evidence{other}, disks.listEvidence()...)} {
+		volume := disks.merge(t, all...)
+		require.Equal(t, newTestVolume(1).Secret, volume.Secret)
+		require.Equal(t, "XXX", disks.describeOutcome(volume))
+		require.False(t, volume.deleted.Contains(0))
+	}
+	other.Deleted = nil
 	_, err := mergeVolume(t.Context(), disks, append(disks.listEvidence(), other))
 	require.ErrorContains(t, err, "two volumes with files have the id 7")
 }

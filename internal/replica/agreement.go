@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/session"
+	"github.com/mosaic-lens/smalti/internal/storage"
 )
 
 // minReadRate is the bytes per second at which a busy disk reads a copy for its keyed digest.
@@ -53,4 +54,14 @@ func (r *Replica) findAgreedContent(ctx context.Context, key uint32, holders []*
 		return nil
 	}
 	return agreed
+}
+
+// isLastSavedCopy reports whether the local copy, which has digest, is known to be saved, and no replica can identify other
+// content. A recovery makes no holder of an absent replica, which would otherwise wait for holders whose records are corrupt.
+func (r *Replica) isLastSavedCopy(ctx context.Context, key uint32, record *protocol.FileRecord, digest storage.Digest) bool {
+	volume := r.Volume()
+	if !volume.IsRebuilt() || slices.ContainsFunc(record.Holders, r.isMember) || r.getPinned(key) != nil || slices.Contains(volume.DisputedKeys, key) {
+		return false
+	}
+	return r.disk.isSavedContent(r.store, key, digest) && bytes.HasPrefix(r.findAgreedContent(ctx, key, volume.Replicas, 1), digest[:])
 }

@@ -113,9 +113,16 @@ func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) 
 	r.manager.uncommitted.put(r.store, uncommitted)
 	r.disk.catalog.SetUncommitted(r.volumeID, uncommitted)
 	r.isComparedAfterSeal.Store(true)
-	if isComplete && uncommitted.Count() == 0 && !r.Volume().MayLackFiles {
-		r.recordVerification()
+	if !isComplete || uncommitted.Count() > 0 || r.Volume().MayLackFiles {
+		return nil
 	}
+	// A recovery takes the keys of a verified replica for all files of its volume.
+	if !r.disk.catalog.IsVerified(r.volumeID, r.id) {
+		if err := r.store.PersistKeys(); err != nil {
+			return err
+		}
+	}
+	r.recordVerification()
 	return nil
 }
 

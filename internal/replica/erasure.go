@@ -97,7 +97,8 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 		}
 		uncommitted = stored.Subtract(states.Committed).Subtract(states.Deleted)
 		live := stored.Intersect(states.Committed).Subtract(states.Deleted)
-		if err := m.checkOtherCopies(states.Volume, live); err != nil {
+		if unheld, err := m.checkOtherCopies(states.Volume, live); err != nil {
+			m.offerUnheldCopies(d, store, states.Volume, unheld)
 			return err
 		}
 		if err := m.compareRetired(d, store, states.Volume, live); err != nil {
@@ -125,23 +126,24 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 
 // checkOtherCopies fails unless two replicas of volume hold each key of live. A move has checked that before
 // it retired its source, but a recovery from outdated sources retires replicas that it has never seen.
-func (m *Manager) checkOtherCopies(volume *protocol.Volume, live storage.Bitmap) error {
+// unheld has the keys that no replica holds.
+func (m *Manager) checkOtherCopies(volume *protocol.Volume, live storage.Bitmap) (unheld storage.Bitmap, err error) {
 	if !volume.IsRebuilt() {
-		return nil
+		return nil, nil
 	}
 	var heldOnce storage.Bitmap
 	for _, member := range volume.Replicas {
 		states, err := m.session.GetFileStates(m.ctx, volume.Id, member.Id)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		live = live.Subtract(heldOnce.Intersect(states.Held)).Subtract(states.Deleted)
 		heldOnce.AddAll(states.Held)
 	}
 	if fileCount := live.Count(); fileCount > 0 {
-		return fmt.Errorf("the replica is kept, because fewer than two others hold %d of its files", fileCount)
+		return live.Subtract(heldOnce), fmt.Errorf("the replica is kept, because fewer than two others hold %d of its files", fileCount)
 	}
-	return nil
+	return nil, nil
 }
 
 // compareRetired keeps the copies of live files that have other content, if the replica took uploads and was never verified.

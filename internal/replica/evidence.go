@@ -127,6 +127,9 @@ func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error)
 			Id: store.ID().Replica, Disk: store.Disk().ID(), Stored: stored, SizeBytes: uint64(store.GetStats().SizeBytes),
 			IsVerified: store.ID().Replica == volume.entry.GetVerifiedReplica(), Provenance: m.getProvenance(volume, store.ID().Replica),
 		}
+		if described.Id <= originalCount { // The marks beside an added replica are those of an erased one.
+			described.LostKeys = storage.NewBitmap(volume.disk.catalog.ListMarkedKeys(volume.id)).Subtract(stored).Subtract(deleted)
+		}
 		if open := m.Get(volume.id); open != nil && open.store == store {
 			open.addProofs(evidence, described)
 		}

@@ -102,7 +102,7 @@ func NewManager(config Config) *Manager {
 	protocol.PersistAllTombstones.Handle(config.RPC, m.persistAllTombstones)
 	protocol.PersistMove.Handle(config.RPC, m.persistMove)
 	protocol.ReadCopy.HandleInline(config.RPC, m.handleReadCopy)
-	protocol.ListUncommittedCopies.Handle(config.RPC, m.uncommitted.servePage)
+	protocol.ListUncommittedCopies.Handle(config.RPC, m.listUncommittedCopies)
 	protocol.ListAcknowledgedKeys.Handle(config.RPC, m.listAcknowledgedKeys)
 	protocol.ConfirmReplica.Handle(config.RPC, m.confirmReplica)
 	return m

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/digest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -39,6 +40,23 @@ func (m *Manager) offerDisplacedCopy(ctx context.Context, offer *protocol.Displa
 	volumes, err := m.session.FindVolumes(ctx, []uint32{offer.Volume})
 	m.sendOffer(volumes[offer.Volume], offer)
 	return err
+}
+
+// offerUnheldCopies calls offerUnidentifiedCopies for those keys of unheld whose copy in the retired store is known to be saved.
+func (m *Manager) offerUnheldCopies(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, unheld storage.Bitmap) {
+	scheme := digest.NewScheme(volume.FormatVersion(), volume.Secret)
+	for keys := range slices.Chunk(slices.Collect(unheld.Keys()), comparisonPageLength) {
+		local := map[uint32]contentID{}
+		for _, key := range keys {
+			found, err := identifyCopy(scheme, store, key)
+			if err == nil && d.isSavedContent(store, key, found.getDigest()) {
+				local[key] = found
+			}
+		}
+		if err := m.offerUnidentifiedCopies(volume, local, comparisonTimeout); err != nil && !errors.Is(err, errUnidentifiedCopies) {
+			return // A replica has not answered. The caller keeps the store, and retries.
+		}
+	}
 }
 
 func (m *Manager) sendOffer(volume *protocol.Volume, offer *protocol.DisplacedCopyOffer) {

@@ -73,13 +73,16 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 	case accessForRepair:
 		request.Length, request.Background = storage.MaxFileSize, true
 	}
-	sources, minCopyCount := record.Holders, 2
+	sources, minCopyCount, hasMark := record.Holders, 2, false
 	if pinned := r.getPinned(key); pinned != nil {
 		request.Digest, request.KeyedDigest, sources = pinned[:digestSize], pinned.getKeyed(), slices.Concat(sources, r.Volume().Replicas)
 	} else if len(record.Candidates) > 0 {
 		sources, minCopyCount = record.Candidates, 1 // As in a recovery at which all replicas are present.
 	} else if len(sources) == 0 {
 		sources = r.Volume().Replicas // A recovery left the content undecided, so only their agreement finds it.
+		if hasMark = r.disk.catalog.GetMark(r.volumeID, key) != 0; hasMark {
+			minCopyCount = 1 // The mark replaces the second copy.
+		}
 	}
 	for _, holder := range record.Holders {
 		request.Holders = append(request.Holders, holder.Id)
@@ -92,7 +95,7 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 	// A holder with a commit mark has answered by itself. Equal copies without one may all be of a failed upload.
 	acceptsAgreement := request.Digest == nil && (len(record.Holders) == 0 || !r.hasMarks())
 	if err != nil && acceptsAgreement && (!errors.Is(err, errNoAnswer) || slices.ContainsFunc(sources, (*protocol.VolumeMember).GetOutOfService)) {
-		if agreed := r.findAgreedContent(ctx, key, sources, minCopyCount); agreed != nil {
+		if agreed := r.findAgreedContent(ctx, key, sources, minCopyCount); agreed != nil && (!hasMark || !r.contradictsMark(key, agreed.getDigest())) {
 			request.Digest, request.KeyedDigest = agreed[:digestSize], agreed.getKeyed()
 			response, err = r.readCopy(ctx, sources, request, timeouts.Request, nil)
 		}

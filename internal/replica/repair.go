@@ -115,6 +115,9 @@ func (r *Replica) repairFile(
 		}
 		var err error
 		if source, err = r.openRemote(ctx, key, record, access); err != nil {
+			if localErr == nil && !isCorrupt && r.isLastSavedCopy(ctx, key, record, local.Digest) {
+				return nil
+			}
 			if source = r.openCommittedOffer(ctx, key, throttle); source == nil {
 				return err
 			}
@@ -122,7 +125,10 @@ func (r *Replica) repairFile(
 	}
 	if !isWinner && localErr == nil && local.Digest == source.Info.Digest {
 		var err error
-		if isWinner, err = r.hasContentOf(ctx, source, throttle); err != nil {
+		if isWinner, err = r.hasContentOf(ctx, source, throttle); isWinner {
+			err = r.pinReplacedCopy(ctx, source, throttle)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -56,4 +57,17 @@ func (r *Replica) checkReplacedCopies(states *protocol.GetFileStatesResponse) (u
 		r.mutex.Unlock()
 	}
 	return unproven
+}
+
+// pinReplacedCopy follows a comparison in which the local copy had the content of source. If its key
+// has a displaced copy, only a pin lets the next process serve it without another replica.
+func (r *Replica) pinReplacedCopy(ctx context.Context, source *File, throttle storage.Throttle) error {
+	if r.getDisplacedDigests()[source.key] == nil || r.getPinned(source.key) != nil {
+		return nil
+	}
+	saved, err := source.identify(ctx, throttle)
+	if err != nil {
+		return err
+	}
+	return r.pinDigest(ctx, source.key, saved)
 }

@@ -3,8 +3,10 @@ package replica
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 
+	"github.com/mosaic-lens/smalti/internal/catalog"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
 )
@@ -57,7 +59,7 @@ func (s *uncommittedSet) subtract(store *storage.ReplicaStore, deleted storage.B
 	return len(sizes) > 0
 }
 
-// addUnknownBytes sets DiskStatus.UnknownBytes. It moves there the uncommitted bytes of volumes that may lack files.
+// addUnknownBytes sets DiskStatus.UnknownBytes. It moves there the uncommitted bytes of volumes that may lack files, and those of saved files.
 func (m *Manager) addUnknownBytes(status *protocol.DiskStatus) {
 	d, s := m.findLoadedDisk(status.Disk), &m.uncommitted
 	if d == nil {
@@ -67,14 +69,38 @@ func (m *Manager) addUnknownBytes(status *protocol.DiskStatus) {
 	defer s.mutex.Unlock()
 	var byteCount uint64
 	for store, sizes := range s.sizes {
-		if store.Disk() == d.Disk && d.catalog.GetVolume(store.ID().Volume).GetMayLackFiles() {
-			for _, size := range sizes {
+		if store.Disk() != d.Disk {
+			continue
+		}
+		mayLackFiles := d.catalog.GetVolume(store.ID().Volume).GetMayLackFiles()
+		for key, size := range sizes {
+			if mayLackFiles || d.isMissedByRecovery(store, key) {
 				byteCount += uint64(max(size, 1))
 			}
 		}
 	}
 	status.UncommittedBytes -= min(byteCount, status.UncommittedBytes)
 	status.UnknownBytes = byteCount + s.foreignBytes[status.Disk]
+}
+
+// hasOnlySavedFiles reports whether store was added by a move, or verified after its seal.
+func (d *disk) hasOnlySavedFiles(store *storage.ReplicaStore) bool {
+	id := store.ID()
+	return id.Replica > originalCount || d.catalog.IsVerified(id.Volume, id.Replica)
+}
+
+// isSavedContent reports whether the catalog proves that the copy of key in store, which has digest, was saved.
+func (d *disk) isSavedContent(store *storage.ReplicaStore, key uint32, digest storage.Digest) bool {
+	if mark := d.catalog.GetMark(store.ID().Volume, key); mark != 0 {
+		return mark == catalog.ComputeMark(digest[:])
+	}
+	return d.hasOnlySavedFiles(store)
+}
+
+// isMissedByRecovery reports whether the disk has a proof that key, which is uncommitted in a rebuilt volume, was saved.
+func (d *disk) isMissedByRecovery(store *storage.ReplicaStore, key uint32) bool {
+	volume := store.ID().Volume
+	return d.catalog.GetVolume(volume).IsRebuilt() && (d.hasOnlySavedFiles(store) || d.catalog.GetMark(volume, key) != 0)
 }
 
 // sumBytesByDisk also forgets the files of disks that have failed.
@@ -91,13 +117,18 @@ func (s *uncommittedSet) sumBytesByDisk() map[uint64]uint64 {
 	return byteCounts
 }
 
-func (s *uncommittedSet) servePage(_ context.Context, request *protocol.ListFilesRequest) (*protocol.UncommittedCopies, error) {
+func (m *Manager) listUncommittedCopies(_ context.Context, request *protocol.ListFilesRequest) (*protocol.UncommittedCopies, error) {
+	disks, s := m.listLoadedDisks(), &m.uncommitted
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var files []uint64
 	for store, sizes := range s.sizes {
+		index := slices.IndexFunc(disks, func(d *disk) bool { return d.Disk == store.Disk() })
+		if index < 0 {
+			continue // The disk has failed.
+		}
 		for key := range sizes {
-			if file := protocol.PackFile(store.ID().Volume, key); file >= request.Start {
+			if file := protocol.PackFile(store.ID().Volume, key); file >= request.Start && !disks[index].isMissedByRecovery(store, key) {
 				files = append(files, file)
 			}
 		}

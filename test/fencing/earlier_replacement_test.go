@@ -1,7 +1,10 @@
 package fencing
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/catalog"
+	"github.com/mosaic-lens/smalti/internal/digest"
+	"github.com/mosaic-lens/smalti/internal/diskguard"
+	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
@@ -72,4 +79,38 @@ func TestUploadThatAnEarlierReleaseReplacedIsNotServedAfterARecovery(t *testing.
 			})
 		})
 	}
+}
+
+// writeDisplacedCopy adds the displaced- file of id with content to the disk of a stopped server.
+func (c *cluster) writeDisplacedCopy(device disk, id, content string) {
+	parsed, err := fileid.Parse(id)
+	require.NoError(c.t, err)
+	opened, _, err := catalog.Open(diskguard.New(device, "/data"), "/data")
+	require.NoError(c.t, err)
+	volume := opened.GetVolume(parsed.Volume)
+	hasher := digest.NewScheme(volume.FormatVersion(), volume.Secret).NewHasher()
+	_, err = hasher.Write([]byte(content))
+	require.NoError(c.t, err)
+	file, err := device.OpenFile(fmt.Sprintf("/data/displaced-%d-%d-%x", parsed.Volume, parsed.BaseKey, hasher.Sum().Keyed), os.O_CREATE)
+	require.NoError(c.t, err)
+	_, err = file.WriteAt([]byte(content), 0)
+	require.NoError(c.t, errors.Join(err, file.Sync(), file.Close(), device.SyncDir("/data")))
+}
+
+func TestCopyWithADisplacedFileOfItsOwnContentIsServedAlone(t *testing.T) {
+	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
+		id := c.saveContent(servers[0])
+		c.sealImmediately(id)
+		time.Sleep(repairTime)
+		disks := c.powerOff(servers[0])
+		c.writeDisplacedCopy(disks[0], id, savedContent)
+		c.startReady(servers[0].address, disks...)
+		c.recoverAfterPowerLoss()
+		time.Sleep(repairTime)
+
+		running, allDisks := c.powerOffAll()
+		index := slices.IndexFunc(running, func(s *server) bool { return s.address == servers[0].address })
+		only := c.startReady(servers[0].address, allDisks[index]...)
+		require.Equal(c.t, savedContent, c.expect(http.StatusOK, http.MethodGet, only, id, ""))
+	})
 }

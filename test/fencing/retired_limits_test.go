@@ -43,7 +43,7 @@ func (c *cluster) flipByte(device disk, text string, offset int) {
 	require.NoError(c.t, err)
 	offset += bytes.Index(stored, []byte(text))
 	_, err = file.WriteAt([]byte{^stored[offset]}, int64(offset))
-	require.NoError(c.t, errors.Join(err, file.Close()))
+	require.NoError(c.t, errors.Join(err, file.Sync(), file.Close()))
 }
 
 func TestRetiredTargetSuppliesAFileThatNoReplicaIdentifies(t *testing.T) {
@@ -80,6 +80,9 @@ func TestRetiredTargetSuppliesAFileThatNoReplicaIdentifies(t *testing.T) {
 				})
 				require.True(c.t, isRepaired)
 				c.waitUntilStoreIsErased(disks[0], marker)
+				keptNames := listFilesWith(disks[0], marker)
+				require.Len(c.t, keptNames, 1)
+				require.Regexp(c.t, "^displaced-", keptNames[0])
 				c.powerOff(target)
 				c.expectEverywhere(http.StatusOK, id, content)
 			})
