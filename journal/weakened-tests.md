@@ -53,6 +53,8 @@ Another model, which had written none of them, read every changed or removed lin
 | 503 for a delete at one replica (`669fc2b`), a lost commit (`87b454b`) and an upload to a dropped volume | Each replaces a definite answer that had no proof, and is asserted as exactly |
 | `468d4dc`: the undetected restore seals before two replicas run | They would now repeat the uploads, which a new test requires. The old assertions stay |
 | Seals and compactions wait longer (`f4c5326`); a rebuild doubts a verified copy (`a16a007`) and a drop without a secret (`82d7279`); an import refuses a vacuumed delete with two replicas | Each keeps bytes in doubt. The old input is still tested, with the new answer |
+| `TestTwoVolumesWithOneID` lost its input of `8eb666f`, a second volume whose only stored key is deleted | **Was weaker.** That input no longer gets an error, since such a volume has no file, but nothing tested its new answer. It is back, and requires the other volume with its file |
+| `6a7a52b`: `TestRetiredTargetSuppliesAFileThatNoReplicaIdentifies` waits only for the erasure of the `.data` file | **Was weaker,** and passed without that commit's fix. It now requires the `displaced-` file as the only one left; three of its four cases fail without the fix |
 | `217c5ed`: test gateways lend their token | It was the default. `testLending` checks the new one |
 | `fillDisks`, `isCutOff`, `excuseDownload`, `corruptCopy`, `TestMutations`, `TestGuide` | Stricter |
 | `Disk.Fill` syncs the removal; `oldvolume` writes the cookie in a tombstone; `reloadNodes`; the tick's phase follows the seed; changed signatures, counts and formats | As strict |
