@@ -34,6 +34,18 @@ func (c *cluster) finalizeUpgrade() {
 	time.Sleep(7 * time.Second) // The replicas mark their files.
 }
 
+// restoreDataFiles copies backup under the running holder, or else restarts holder on backup with its current catalog and lineage.
+func (c *cluster) restoreDataFiles(holder *server, backup disk, isRunning bool) {
+	if isRunning {
+		names, err := backup.ReadDir("/data")
+		require.NoError(c.t, err)
+		c.overwriteFiles(holder.mounts[0].Load(), backup, names...)
+	} else {
+		c.overwriteFiles(backup, c.powerOff(holder)[0], "lineage.json", "volumes")
+		c.startReady(holder.address, backup)
+	}
+}
+
 func TestEarlierVolumeRefutesOlderDataFilesAfterTheFinalize(t *testing.T) {
 	for name, isRunning := range map[string]bool{"under a running process": true, "beside a later catalog": false} {
 		t.Run(name, func(t *testing.T) {
@@ -41,14 +53,7 @@ func TestEarlierVolumeRefutesOlderDataFilesAfterTheFinalize(t *testing.T) {
 				holder, id, backup := c.repairAfterFailedUpload(servers)
 				c.sealAndCompact(id)
 				c.finalizeUpgrade()
-				if isRunning {
-					names, err := backup.ReadDir("/data")
-					require.NoError(c.t, err)
-					c.overwriteFiles(holder.mounts[0].Load(), backup, names...)
-				} else {
-					c.overwriteFiles(backup, c.powerOff(holder)[0], "lineage.json", "volumes")
-					c.startReady(holder.address, backup)
-				}
+				c.restoreDataFiles(holder, backup, isRunning)
 				c.expectEverywhere(http.StatusOK, id, "saved")
 			})
 		})
@@ -69,8 +74,7 @@ func TestRestoreBeforeTheFinalizeDeniesNoFileWhileItsWitnessesAreDown(t *testing
 }
 
 func TestRestoredDiskServesNoFailedUploadUnderClusterVersion1(t *testing.T) {
-	bootstrap := func(config metaserver.Config) error { return bootstrapLog(config, nil) }
-	simulateBootstrap(t, 1, threeServers, bootstrap, func(c *cluster, servers []*server) {
+	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion1, func(c *cluster, servers []*server) {
 		holder, id, backup := c.repairAfterFailedUpload(servers)
 		c.powerOff(holder)
 		content := c.expect(http.StatusOK, http.MethodGet, c.startReady(holder.address, backup), id, "")
