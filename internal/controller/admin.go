@@ -56,7 +56,8 @@ func (c *Controller) moveReplica(ctx context.Context, request *protocol.MoveRepl
 		case request.DryRun:
 			return nil, nil
 		case request.Immediate:
-			return []*metadata.VolumeChange{move, {Action: metadata.VolumeChange_SEAL, Volume: status.ID, Epoch: status.Epoch + 1}}, nil
+			seal := &metadata.VolumeChange{Action: metadata.VolumeChange_SEAL, Volume: status.ID, Epoch: status.Epoch + 1}
+			return []*metadata.VolumeChange{move, seal}, c.waitForRepeatedUploads(ctx, status.ID)
 		}
 		return []*metadata.VolumeChange{move}, nil
 	})
@@ -165,6 +166,9 @@ func (c *Controller) sealVolume(ctx context.Context, request *protocol.SealVolum
 	return new(protocol.Empty), c.changeVolume(ctx, request.Volume, request.Immediate, func(status metadata.VolumeStatus) ([]*metadata.VolumeChange, error) {
 		change := &metadata.VolumeChange{Action: metadata.VolumeChange_DRAIN, Volume: status.ID, Epoch: status.Epoch}
 		if request.Immediate {
+			if err := c.waitForRepeatedUploads(ctx, status.ID); err != nil {
+				return nil, err
+			}
 			change.Action = metadata.VolumeChange_SEAL
 		}
 		if status.State == metadata.Sealed {

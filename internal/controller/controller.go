@@ -52,6 +52,8 @@ type Config struct {
 	IsReachabilityKnown func(server uint32) bool
 	// IsAwaitedAsWitness, unless nil, is true of an unreachable server without which the history or a volume stays unconfirmed.
 	IsAwaitedAsWitness func(server uint32) bool
+	// IsHistoryConfirmed, unless nil, is false from a restart of a majority until the log has its record.
+	IsHistoryConfirmed func() bool
 	// PersistAllTombstones, unless nil, calls that procedure of a volume server before a drop.
 	PersistAllTombstones func(ctx context.Context, address string, request *protocol.GetFileStatesRequest) error
 }

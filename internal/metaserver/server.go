@@ -90,6 +90,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	controllerConfig := controller.Config{
 		NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy, ListRequestedRacks: s.keys.ListRacks,
 		IsReachabilityKnown: s.liveness.IsKnown, IsAwaitedAsWitness: s.isAwaitedAsWitness, PersistAllTombstones: s.persistAllTombstones,
+		IsHistoryConfirmed: s.isConfirmed,
 	}
 	if s.controller, err = controller.New(controllerConfig, s.state, confirmedLog{s.log}, s.liveness.IsReachable, environment); err != nil {
 		return nil, err

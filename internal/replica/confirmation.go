@@ -18,7 +18,7 @@ import (
 // recordRestartCountsLocked follows the addition of states, for which loadFileStates has repeated the deletes.
 func (r *Replica) recordRestartCountsLocked(states *protocol.GetFileStatesResponse) {
 	if states.RestartCount > r.restartCount.Load() {
-		if states.ConfirmedRestartCount == 0 && acceptsRepeats(states.Volume) {
+		if states.ConfirmedRestartCount < states.RestartCount && acceptsRepeats(states.Volume) {
 			r.sawUpload.Store(true) // This confirmation permits the seal, which must follow the repeated uploads.
 		}
 		r.restartCount.Store(states.RestartCount)

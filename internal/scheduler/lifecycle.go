@@ -104,7 +104,7 @@ func (v *volumePlanner) planLifecycle() {
 			v.revisitAfter(remaining)
 		} else if v.awaitsImportedFiles() {
 			v.revisitAfter(maxWritableAge - v.ages.State)
-		} else if v.mayHaveUploads() || !v.state.IsVolumeConfirmed(v.VolumeStatus) {
+		} else if v.mayGetCommits() {
 			v.revisitAfter(retryDelay)
 		} else {
 			v.addChange(&metadata.VolumeChange{Action: metadata.VolumeChange_SEAL})
@@ -138,6 +138,17 @@ func (v *volumePlanner) hasFiles() bool {
 		}
 	}
 	return false
+}
+
+// MayRepeatUploads reports whether the volume was open at the last restart of a majority, and
+// its replicas may still repeat an upload whose commit the log has lost.
+func (p *Planner) MayRepeatUploads(status metadata.VolumeStatus) bool {
+	v := &volumePlanner{Planner: p, VolumeStatus: status}
+	return v.State == metadata.Draining && v.Import == nil && v.ID < p.state.GetLastRestart().GetNextVolume() && v.mayGetCommits()
+}
+
+func (v *volumePlanner) mayGetCommits() bool {
+	return v.mayHaveUploads() || !v.state.IsVolumeConfirmed(v.VolumeStatus)
 }
 
 // mayHaveUploads reports whether a seal could fail an upload. Only its coordinator reports an upload, so

@@ -132,6 +132,12 @@ func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
 	s.loseCommandsUnnoticed(func() { lost = s.saveFiles(20) }, "history", "volumes")
 	// Two replicas would repeat the uploads before the seal.
 	cluster.Restart(append(slices.Clone(s.MetadataNodes), s.VolumeServers[0])...)
+	s.waitForRefusal(s.VolumeServers[0], "/"+earlier[0], "fewer than 2 replicas have confirmed")
+	volume, _, _ := strings.Cut(lost[0], ",")
+	output, err := s.NewCommand("admin", "seal", volume, "--immediate").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "may have uploads to repeat")
+	s.RunCommand("admin", "recover", "--declare-loss")
 	for volume := range listVolumes(lost) {
 		s.RunCommand("admin", "seal", volume, "--immediate")
 	}
@@ -142,7 +148,6 @@ func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
 
 	s.sealAndCompact(slices.Concat(earlier, lost))
 	source := s.VolumeServers[slices.IndexFunc(s.VolumeServers, func(server *cluster.Node) bool { return hasContent(server, lost[0]) })]
-	volume, _, _ := strings.Cut(lost[0], ",")
 	s.RunCommand("admin", "move", volume, source.Address, "--immediate")
 	cluster.Restart(source)
 	s.waitUntilHealthy()

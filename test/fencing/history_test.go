@@ -172,6 +172,7 @@ func TestFileWhoseCommitWasLostIsNotErased(t *testing.T) {
 	const content = "content whose commit is lost"
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		id := c.loseCommit(content)
+		c.declareLoss() // Otherwise the seal waits until the replicas have repeated the upload.
 		c.sealAndCompact(id)
 		require.EqualValues(c.t, 3*len(content), c.getStatus().UncommittedBytes)
 		require.Equal(c.t, 3, c.countCopies(content))

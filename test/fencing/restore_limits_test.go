@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/metaserver"
-	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
@@ -40,8 +39,7 @@ func TestRestoredMetadataAnswersCorrectlyAfterItsWitnessesAreGivenUp(t *testing.
 				savedID, deletedID, running := c.restoreWithoutWitnesses(servers)
 				time.Sleep(2 * time.Second)
 				if isDeclared {
-					_, err := protocol.DeclareLoss.Call(c.t.Context(), c.admin, new(protocol.Empty))
-					require.NoError(c.t, err)
+					c.declareLoss()
 				} else {
 					c.waitUntilReady(c.start(servers[0].address, newDisk()), c.start(servers[1].address, newDisk()))
 				}
@@ -88,4 +86,17 @@ func TestEarlierVolumeRefutesOlderDataFilesBeforeTheFinalize(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUploadWhoseRepeatsFailUntilTheSealIsNotDenied(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		id := c.assign()
+		time.Sleep(10 * time.Second) // The creation of further volumes would sync the commit mark.
+		c.loseLastCommands(func() { c.expect(http.StatusCreated, http.MethodPut, servers[0], id, "saved") })
+		running := c.listServers()
+		c.network.cut(running[0].endpoint, running[1].endpoint)
+		time.Sleep(70 * time.Second)
+		c.expectWrongStatus(http.StatusNotFound, c.listStatuses(id, running...))
+	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
@@ -63,13 +62,7 @@ func (c *cluster) waitForOnlyStatus(expectedStatus int, id string) {
 
 func TestRestoredMetadataAnswersNothingForAVolumeWhoseWitnessesAreDown(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-		deletedID, savedID := c.saveFiles(1)[0], c.assign()
-		otherDisks, backups := c.powerOff(servers[2]), c.backUpMetadata()
-		c.expect(http.StatusCreated, http.MethodPut, servers[0], savedID, "saved")
-		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], deletedID, "")
-		c.powerOffAll()
-		c.restoreMetadata(backups)
-		other := c.startReady(servers[2].address, otherDisks...)
+		savedID, deletedID, other := c.restoreWithoutWitnesses(servers)
 		requireRefusals := func() {
 			for _, id := range []string{savedID, deletedID} {
 				require.Equal(c.t, []int{http.StatusServiceUnavailable}, c.listStatuses(id, other))
@@ -81,20 +74,41 @@ func TestRestoredMetadataAnswersNothingForAVolumeWhoseWitnessesAreDown(t *testin
 		require.Equal(c.t, http.StatusServiceUnavailable, status)
 
 		// Copies of the remaining replica are no witnesses.
-		parsed, err := fileid.Parse(deletedID)
-		require.NoError(c.t, err)
-		_, err = protocol.SealVolume.Call(c.t.Context(), c.admin, &protocol.SealVolumeRequest{Volume: parsed.Volume, Immediate: true})
-		require.NoError(c.t, err)
-		for _, source := range servers[:2] {
-			target := c.startReady(c.newAddress(), newDisk())
-			time.Sleep(time.Second)
-			_, err = protocol.MoveReplica.Call(c.t.Context(), c.admin, &protocol.MoveReplicaRequest{Volume: parsed.Volume, Source: source.address, Target: target.address})
-			require.NoError(c.t, err)
-		}
-		time.Sleep(repairTime)
-		require.Equal(c.t, 3, c.countCopies(deletedID))
+		c.copyToNewServers(deletedID, servers[:2])
 		requireRefusals()
 	})
+}
+
+// copyToNewServers starts a move of the volume of id off each of sources, and waits until the targets have the file.
+func (c *cluster) copyToNewServers(id string, sources []*server) {
+	for _, source := range sources {
+		target := c.startReady(c.newAddress(), newDisk())
+		time.Sleep(time.Second)
+		_, err := protocol.MoveReplica.Call(c.t.Context(), c.admin, &protocol.MoveReplicaRequest{Volume: c.parseVolume(id), Source: source.address, Target: target.address})
+		require.NoError(c.t, err)
+	}
+	time.Sleep(repairTime)
+	require.Equal(c.t, 3, c.countCopies(id))
+}
+
+func TestCopiesOfASealedVolumeDoNotReplaceItsWitnesses(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.saveFiles(1)[0]
+		c.sealImmediately(id)
+		time.Sleep(repairTime)
+		disks, backups := c.powerOff(servers[2]), c.backUpMetadata()
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		c.powerOffAll()
+		c.restoreMetadata(backups)
+		other := c.startReady(servers[2].address, disks...)
+		c.copyToNewServers(id, servers[:2])
+		require.Equal(c.t, []int{http.StatusServiceUnavailable}, c.listStatuses(id, other))
+	})
+}
+
+func (c *cluster) declareLoss() {
+	_, err := protocol.DeclareLoss.Call(c.t.Context(), c.admin, new(protocol.Empty))
+	require.NoError(c.t, err)
 }
 
 func TestLastReplicaIsServedAfterAnOutageOnceTheOthersAreGivenUp(t *testing.T) {
