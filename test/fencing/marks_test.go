@@ -71,9 +71,10 @@ func TestFileWhoseMarksWereLostIsServedOnceTheAbsentDiskReturnsOrIsReplaced(t *t
 				c.expectEverywhere(http.StatusOK, id, "saved")
 				// A volume that the rebuilt metadata has created is writable, so its move waits for its ids to expire.
 				for _, move := range c.getStatus().Moves {
+					require.True(c.t, isReplaced, "a volume is moving although the disk has returned")
 					require.Greater(c.t, move.Volume, uint32(1<<16), "a volume from before the rebuild is still moving")
 				}
-				c.waitUntil("all moves have ended", func() bool { return len(c.getStatus().Moves) == 0 })
+				require.True(c.t, pollUntil(30*time.Second, func() bool { return len(c.getStatus().Moves) == 0 }), "all moves have ended")
 			})
 		})
 	}
