@@ -38,6 +38,7 @@ type simulation struct {
 	unreachable    map[uint32]bool
 	fullServer     uint32 // its disk was filled by another program
 	isolatedServer uint32 // it can fetch no file
+	tombstoneBytes uint64 // in each replica of isolatedServer
 	replicas       map[[2]uint32]*replicaModel
 }
 
@@ -142,6 +143,9 @@ func (s *simulation) runReplica(volume *metadata.Volume, id uint32) {
 		}
 	}
 	status.FileCount, status.SizeBytes = uint32(len(model.stored)), uint64(len(model.stored))*fileSize
+	if volume.FindReplica(id).Server == s.isolatedServer {
+		status.SizeBytes += s.tombstoneBytes
+	}
 	if model.reported == nil || model.reported.String() != status.String() {
 		model.reported = status
 		s.Report(status)

@@ -16,6 +16,9 @@ const (
 	stallMemory = 10 * time.Minute
 	// maxCopyRestartCount is how often a copy may start over before only a new maximum counts as progress.
 	maxCopyRestartCount = 2
+	// minCopyStepBytes is the least growth between two rounds that counts as copying. Less is a whole
+	// file, which raises the file count, or tombstones. Storage writes a longer file in records of 1 MiB.
+	minCopyStepBytes = 512 << 10
 )
 
 // stallTracker measures for how long moves and repairs have made no progress. A server queues its
@@ -34,19 +37,28 @@ type trackedCopy struct {
 	// suspendedStall is the stall time that a copy had when HasSource was last set, and resumes with.
 	suspendedStall time.Duration
 	// restartCount counts the decreases of Progress since it reached maxProgress. A failed copy frees its space.
-	maxProgress  uint64
+	maxProgress  int64
 	restartCount int
+	// ignoredBytes is the sum of the steps below minCopyStepBytes.
+	ignoredBytes int64
 }
 
-// compareProgress sets maxProgress and restartCount.
+func (c *trackedCopy) getCopyProgress() int64 { return int64(c.Progress) - c.ignoredBytes }
+
+// compareProgress sets ignoredBytes, maxProgress and restartCount.
 func (c *trackedCopy) compareProgress(previous trackedCopy) (hasAdvanced bool) {
-	if c.maxProgress = max(c.Progress, previous.maxProgress); c.maxProgress == previous.maxProgress {
+	c.ignoredBytes = previous.ignoredBytes
+	if step := int64(c.SizeBytes) - int64(previous.SizeBytes); step > 0 && step < minCopyStepBytes {
+		c.ignoredBytes += step
+	}
+	progress, previousProgress := c.getCopyProgress(), previous.getCopyProgress()
+	if c.maxProgress = max(progress, previous.maxProgress); c.maxProgress == previous.maxProgress {
 		c.restartCount = previous.restartCount
 	}
-	if c.Progress < previous.Progress {
+	if progress < previousProgress {
 		c.restartCount++
 	}
-	return c.Progress > previous.Progress && c.restartCount <= maxCopyRestartCount
+	return progress > previousProgress && c.restartCount <= maxCopyRestartCount
 }
 
 type serverProgress struct{ progressTime, stalledUntil time.Duration }

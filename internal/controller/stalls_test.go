@@ -104,3 +104,21 @@ func TestCopyThatKeepsStartingOverStalls(t *testing.T) {
 	require.Equal(t, 80*time.Second, attemptCopy(40))
 	require.Zero(t, attemptCopy(41))
 }
+
+func TestTombstonesDoNotHideAStalledMove(t *testing.T) {
+	s := newSimulation(t, 4)
+	s.addSealedVolumes(6)
+	s.isolatedServer = s.AddServer("", "", diskSize)
+	require.Nil(t, s.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 1}))
+	runWithDeletes := func(duration time.Duration) {
+		const interval = 20 * time.Second
+		for range duration/interval + 1 {
+			s.tombstoneBytes += 5000
+			s.runFor(interval)
+		}
+	}
+	runWithDeletes(stallReportDelay + 3*assignLifetime)
+	require.Positive(t, s.getStatus().StalledMoveCount)
+	runWithDeletes(time.Minute)
+	require.Zero(t, s.countReplicas(1))
+}

@@ -36,7 +36,7 @@ func IsCompacting(status metadata.VolumeStatus) bool {
 // with at least minRatio garbage, whatever the configured threshold.
 func (p *Planner) PlanCompaction(status metadata.VolumeStatus, minRatio float64) []*metadata.VolumeChange {
 	v := &volumePlanner{Planner: p, VolumeStatus: status}
-	if v.CompactingReplica == 0 {
+	if !IsCompacting(status) { // A replica that keeps failing never releases its grant.
 		v.grantCompaction(func(report metadata.ReplicaReport) bool { return HasGarbage(report, minRatio) })
 	}
 	return v.Changes

@@ -13,8 +13,8 @@ const minStallTimeout = time.Minute
 // PendingCopy is the target of a move, or a replica under repair, that waits for nothing but files.
 type PendingCopy struct {
 	Replica, Server uint32
-	// Progress grows while the replica receives data.
-	Progress uint64
+	// Progress grows while the replica receives data. SizeBytes is the part of it that tombstones also raise.
+	Progress, SizeBytes uint64
 	// HasSource is set if the replica is available and another one can supply the files that it lacks, so that a stall is its own fault.
 	HasSource bool
 	// AccountedReport is the version of the replica's report if its held set accounts for every file in that report, and otherwise zero.
@@ -28,7 +28,7 @@ func (p *Planner) ListPendingCopies(status metadata.VolumeStatus) (copies []Pend
 		isSealed, isTarget, report := v.State == metadata.Sealed, replica.Replaces != 0, &v.Statuses[index]
 		if isTarget && (isSealed || v.lacksFiles(index)) || v.isIncomplete(index) && v.lacksFiles(index) {
 			pending := PendingCopy{
-				Replica: replica.ID, Server: replica.Server, Progress: report.SizeBytes + uint64(report.FileCount),
+				Replica: replica.ID, Server: replica.Server, Progress: report.SizeBytes + uint64(report.FileCount), SizeBytes: report.SizeBytes,
 				HasSource: v.isAvailable(index) && v.lacksFiles(index) && v.isRedundant(replica.ID),
 			}
 			if !v.mayHaveUnreportedFiles(index) {
