@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 type mockFormStream struct{ statedStream }
@@ -25,7 +23,5 @@ func TestFormWhoseSpoolFailsCanOutlastASlowTrailer(t *testing.T) {
 	store.spoolBudget.usedBytes.Add(spoolLimit) // Other uploads fill the spool.
 	_, err = io.Copy(io.Discard, &sourceReader{source: body})
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "A gateway can refuse a form with slow fields", func(t require.TestingT) {
-		require.True(t, body.form != nil || body.isRepeatable(), "the body is raw, and its spool has failed: %v", body.tail.getLoss())
-	})
+	require.True(t, body.form != nil || body.isRepeatable(), "the body is raw, and its spool has failed: %v", body.tail.getLoss())
 }

@@ -11,7 +11,9 @@ import (
 	"mime"
 	"net/http"
 	"net/http/httputil"
+	"net/url"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +40,9 @@ type putRequest struct {
 func (c *Client) putOverHTTP(ctx context.Context, to target, body *source, attributes Attributes) (info FileInfo, err error) {
 	request := &putRequest{pool: &c.connections, body: body, info: FileInfo{ID: to.id.String(), Attributes: attributes}}
 	path := "/" + request.info.ID
+	if body.pathName != "" {
+		path, attributes.Name = strings.Replace(path, ",", "/", 1)+"/"+url.PathEscape(body.pathName), ""
+	}
 	if timestamp := attributes.getUnixTimestamp(); timestamp != 0 {
 		path += "?ts=" + strconv.FormatInt(timestamp, 10)
 	}
@@ -87,6 +92,9 @@ func encodePutHeader(token string, body *source, attributes Attributes) []byte {
 	}
 	if attributes.ContentType != "" {
 		header.Set("Content-Type", encodeContentType(attributes.ContentType))
+	}
+	if body.contentMD5 != "" {
+		header.Set("Content-MD5", body.contentMD5)
 	}
 	if body.rawFormType != "" {
 		header.Del("Content-Disposition")

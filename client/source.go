@@ -32,10 +32,14 @@ type source struct {
 	buffered *bufferpool.Content
 	// tail is the rest of a long stream.
 	tail *spool
-	// form is set for a formStream that tail has no room for. Any other is sent again if its trailer is slow.
+	// form is set for a formStream.
 	form *formEncoder
 	// rawFormType is the Content-Type of a stream that is a whole form, which the server parses, or "".
 	rawFormType string
+	// contentMD5 is the Content-MD5 of the file in such a form, or "".
+	contentMD5 string
+	// pathName is a name to send in the URL of a form, or "".
+	pathName string
 	// rewind restores the offset of a stream that can seek, or is nil.
 	rewind func()
 	sends  sendHistory
@@ -74,6 +78,12 @@ func (c *Client) newSource(ctx context.Context, content io.Reader) (*source, err
 	if stream, ok := content.(interface{ RawFormType() string }); ok {
 		s.rawFormType = stream.RawFormType()
 	}
+	if stream, ok := content.(interface{ GetFormContentMD5() string }); ok {
+		s.contentMD5 = stream.GetFormContentMD5()
+	}
+	if stream, ok := content.(interface{ GetFormPathName() string }); ok {
+		s.pathName = stream.GetFormPathName()
+	}
 	form, _ := content.(formStream)
 	if s.rewind == nil { // A read that outlived the call would move the restored offset.
 		content = bindToContext(ctx, content)
@@ -82,7 +92,7 @@ func (c *Client) newSource(ctx context.Context, content io.Reader) (*source, err
 	switch err := s.buffered.Fill(content, bufferedSize); err {
 	case nil:
 		s.tail = newSpool(content, &c.spoolBudget)
-		if limit := c.spoolBudget.limitBytes; form != nil && s.size < 0 && limit != 0 && c.spoolBudget.usedBytes.Load()+max(s.sizeHint, 1) > limit {
+		if form != nil && s.size < 0 {
 			s.form = &formEncoder{stream: form}
 		}
 	case io.EOF: //nolint:errorlint // A wrapped io.EOF is a truncation.

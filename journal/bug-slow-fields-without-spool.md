@@ -9,7 +9,7 @@
 **Fix.** The gateway reads the rest of a form in steps. If the spool has no room for the file when its stream starts, the client sends it as a form, with one byte of epilogue for each byte of those steps.
 Every release saves a form only at the end of its body, so a form that is refused later still stores nothing. A header that lengthens the replica's timeout was rejected: any uploader could send it.
 
-**What remains.** A stream whose spool fails after its start is still raw. So is one whose name comes from the URL and has a backslash.
+**[Fixed later.](bug-gateway-refuses-slow-fields.md)** A stream whose spool failed after its start was still raw. So was one whose name came from the URL and had a backslash.
 
 **Test.** `TestSlowFieldsAfterALongFileWithoutASpool` in `test/frontdoor`, which waits 34 s.
 

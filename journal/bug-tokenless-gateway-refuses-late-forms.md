@@ -8,7 +8,7 @@
 
 **Fix.** A gateway without a token starts to stream 30 s before the upload token ends, or after 1 s if that time has passed.
 The first fix took a `monitor` token for one that can renew, and opened no stream while it read the fields before the file, as another model tester found.
-Such a gateway now passes a form that starts after its id's expiry to a replica at once, unparsed. One with `Content-MD5` or a name in the URL is still parsed.
+Such a gateway now passes a form that starts after its id's expiry to a replica at once, unparsed. One with `Content-MD5` or a name in the URL was [fixed later](bug-gateway-refuses-slow-fields.md).
 
 **Test.** `TestBufferingEndsBeforeATokenThatCannotBeRenewed` in `internal/gateway`, and `TestLateFormAtAGatewayThatCannotRenew`.
 

@@ -45,18 +45,14 @@ type Content struct {
 }
 
 // OpenContent reads the request up to the first byte of its file. It may be called once.
-func (u *Upload) OpenContent() (*Content, error) { return u.openBody(false) }
-
-// IsSelfContainedForm reports whether the body is a form whose file depends on neither the URL's path nor a further header.
-func (u *Upload) IsSelfContainedForm() bool {
-	header := u.Request.Header
-	return hasFormBody(u.Request) && u.pathName == "" && header.Get("Content-MD5") == "" && header.Get("Content-Encoding") == ""
+func (u *Upload) OpenContent() (*Content, error) {
+	if !u.FileDeadline.IsZero() && hasFormBody(u.Request) {
+		return u.openFormBeforeDeadline()
+	}
+	return u.openBody(u.Request.Body, false)
 }
 
-// OpenRawForm replaces OpenContent for a self-contained form that another node will parse. Its content is the whole body.
-func (u *Upload) OpenRawForm() (*Content, error) { return u.openBody(true) }
-
-func (u *Upload) openBody(isRawForm bool) (*Content, error) {
+func (u *Upload) openBody(body io.Reader, isRawForm bool) (*Content, error) {
 	r, h, c := u.Request, u.handler, &u.content
 	if err := httpapi.CheckBodyLength(r); err != nil {
 		return nil, err
@@ -64,7 +60,7 @@ func (u *Upload) openBody(isRawForm bool) (*Content, error) {
 	limits := auth.GetLimits(u.Token)
 	*c = Content{
 		Size: r.ContentLength, SizeHint: r.ContentLength,
-		maxSize: GetMaxSize(h.MaxFileSize, limits), memory: reservation{budget: h.Buffers}, source: &c.body,
+		maxSize: GetMaxSize(h.MaxFileSize, limits), memory: reservation{h.Buffers, c.memory.byteCount}, source: &c.body,
 	}
 	if c.SizeHint < 0 {
 		if expected, err := strconv.ParseUint(r.Header.Get("X-Expected-Entity-Length"), 10, 63); err == nil {
@@ -72,12 +68,13 @@ func (u *Upload) openBody(isRawForm bool) (*Content, error) {
 		}
 	}
 	c.body = bodyReader{
-		body: r.Body, controller: http.NewResponseController(u.writer),
+		body: body, controller: http.NewResponseController(u.writer),
 		timeout: h.ClientTimeout, allowance: h.ClientTimeout, limitBytes: c.maxSize + maxFormOverhead,
 	}
 	open := c.openRawBody
 	if isRawForm {
 		c.maxSize, limits = c.maxSize+maxFormOverhead, auth.Limits{} // That node enforces the limits.
+		open = func(http.Header) error { return nil }                // OpenContent has checked the request's header.
 	} else if hasFormBody(r) {
 		open = c.openFormBody
 	}

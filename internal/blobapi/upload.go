@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/fileid"
@@ -16,12 +17,16 @@ type Upload struct {
 	ID      fileid.ID
 	// Token is the request's token, which is not verified yet.
 	Token string
+	// FileDeadline, unless zero, makes OpenContent return ErrFileDeadline in place of a later read before the file of a form.
+	FileDeadline time.Time
 
 	handler  *Handler
 	writer   http.ResponseWriter
 	pathName string
 	query    url.Values
 	content  Content
+	// formPrefix is what OpenContent has read before ErrFileDeadline.
+	formPrefix []byte
 }
 
 type uploadReply struct {

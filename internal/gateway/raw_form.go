@@ -13,10 +13,12 @@ import (
 // rawForm is a multipart body that the replica parses.
 type rawForm struct {
 	stream
-	contentType string
+	contentType, contentMD5 string
 }
 
-func (f rawForm) RawFormType() string { return f.contentType }
+func (f rawForm) RawFormType() string       { return f.contentType }
+func (f rawForm) GetFormContentMD5() string { return f.contentMD5 }
+func (f rawForm) GetFormPathName() string   { return f.content.Attributes.Name }
 
 // forwardRawForm opens the replica's request at once, because a token that cannot be renewed may end before the form's file starts.
 func (s *Server) forwardRawForm(ctx context.Context, upload *blobapi.Upload, token uploadToken) (info blobapi.FileInfo, err error) {
@@ -32,7 +34,7 @@ func (s *Server) forwardRawForm(ctx context.Context, upload *blobapi.Upload, tok
 	if content.HasTimestamp {
 		attributes.Timestamp = time.Unix(content.Attributes.ModifiedAt, 0)
 	}
-	form := rawForm{stream{content, content}, upload.Request.Header.Get("Content-Type")}
+	form := rawForm{stream{content, content}, upload.Request.Header.Get("Content-Type"), upload.Request.Header.Get("Content-MD5")}
 	saved, err := s.client.Put(ctx, client.Assignment{ID: upload.ID.String(), Token: token.text}, form, attributes)
 	if err != nil {
 		return info, err

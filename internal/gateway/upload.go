@@ -44,8 +44,8 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 	if err != nil {
 		return blobapi.FileInfo{}, err
 	}
-	if !s.canRenewTokens() && upload.IsSelfContainedForm() && time.Since(auth.GetExpiry(upload.Token)) > 0 {
-		return s.forwardRawForm(ctx, upload, token)
+	if !s.canRenewTokens() {
+		upload.FileDeadline = auth.GetExpiry(upload.Token)
 	}
 	// A routine seal waits only for the uploads that a replica knows of, so a slow one must reach it before its id expires.
 	bufferingTime := max(time.Until(auth.GetExpiry(upload.Token))-httpapi.StallTimeout, minBufferingTime)
@@ -56,9 +56,13 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 		// A replica would take the pauses of the decoded content for a stall. The stream must still start while the token is accepted.
 		buffering, bufferingTime = supported, s.extendBufferingTime(bufferingTime, auth.GetExpiry(upload.Token))
 	}
-	return s.uploader.forwardContent(buffering, upload, bufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
+	info, err := s.uploader.forwardContent(buffering, upload, bufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
 		return s.client.PutWithRenewal(ctx, client.Assignment{ID: upload.ID.String(), Token: token.text}, content, attributes, token.renew)
 	})
+	if errors.Is(err, blobapi.ErrFileDeadline) {
+		return s.forwardRawForm(ctx, upload, token)
+	}
+	return info, err
 }
 
 func (a *authorizer) canRenewTokens() bool {
@@ -214,9 +218,16 @@ type formStream struct{ stream }
 
 func (s formStream) TrailerSize() int64 { return s.content.GetTrailerSize() }
 
+// GetFormPathName returns a name with a directory, which a server would remove in a form. Only a name from the URL can have one.
+func (s formStream) GetFormPathName() string {
+	if name := s.content.Attributes.Name; strings.ContainsAny(name, `/\`) {
+		return name
+	}
+	return ""
+}
+
 func newStream(source io.Reader, content *blobapi.Content) io.Reader {
-	// A server would remove the directory from a name in a form. Only a name from the URL can have one.
-	if content.IsForm() && !strings.ContainsAny(content.Attributes.Name, `/\`) {
+	if content.IsForm() {
 		return formStream{stream{source, content}}
 	}
 	return stream{source, content}

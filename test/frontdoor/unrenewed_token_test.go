@@ -1,6 +1,8 @@
 package frontdoor
 
 import (
+	"crypto/md5"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"os"
@@ -10,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/auth"
 	"github.com/mosaic-lens/smalti/internal/fileid"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestLateFormWithANameInTheURLAtAGatewayThatCannotRenew(t *testing.T) {
@@ -28,8 +30,35 @@ func TestLateFormWithANameInTheURLAtAGatewayThatCannotRenew(t *testing.T) {
 	time.Sleep(remainingTime + time.Second)
 	_, _ = io.WriteString(conn, form) // The reply has the cause.
 	result := gateway.receiveReply(conn)
-	require.Contains(t, []int{201, 401}, result.StatusCode, result.body)
-	knownbug.ExpectFailure(t, "A gateway can refuse a form with slow fields", func(t require.TestingT) {
-		require.Equal(t, 201, result.StatusCode, result.body)
-	})
+	require.Equal(t, 201, result.StatusCode, result.body)
+	require.Contains(t, result.body, "late.txt")
+}
+
+func TestFieldsOutlastTheIDAtAGatewayThatCannotRenew(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	require.NoError(t, os.WriteFile(d.getSetupPath("gateway/api.token"), []byte(d.issueToken("monitor")), 0o600))
+	d.start(t)
+	field := "--BOUNDARY\r\nContent-Disposition: form-data; name=field\r\n\r\n" + strings.Repeat("#", 20<<10) + "\r\n"
+	gateway, rest := d.connectToGateway(t), field+formatForm("late.txt", "content")
+	for statedContent, expectedStatus := range map[string]int{"content": 201, "other content": 400} {
+		f, checksum := d.connectDirectly(t).assign(""), md5.Sum([]byte(statedContent))
+		id, err := fileid.Parse(f.FID)
+		require.NoError(t, err)
+		token := d.issueEndingToken(t, id, auth.MaxClockSkew+2*time.Second)
+		conn := gateway.beginRequest("POST", d.gateway.URL("/"+f.FID), fmt.Sprintf(
+			"Authorization: Bearer %s\r\nContent-Type: multipart/form-data; boundary=BOUNDARY\r\nContent-Length: %d\r\nContent-MD5: %s\r\n",
+			token, len(field)+len(rest), base64.StdEncoding.EncodeToString(checksum[:])))
+		_, _ = io.WriteString(conn, field) // The reply has the cause.
+		time.Sleep(time.Until(auth.GetExpiry(token)))
+		_, _ = io.WriteString(conn, rest)
+		result := gateway.receiveReply(conn)
+		require.Equal(t, expectedStatus, result.StatusCode, result.body)
+		if expectedStatus == 201 {
+			f.get().expectContent(200, "content")
+		} else {
+			require.Regexp(t, "put "+f.FID+".*Content-MD5", result.body, "a replica has parsed the form")
+			require.Equal(t, 404, f.get().StatusCode)
+		}
+	}
 }
