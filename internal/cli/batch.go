@@ -22,9 +22,9 @@ const batchGCPercent, longBatchCount = 400, 100
 // reported and skipped, as cp and rm do. An error that every other item would get too stops the batch.
 func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount int, process func(context.Context, Item) error) error {
 	var (
-		mutex        sync.Mutex
-		firstFailure error
-		failureCount int
+		mutex                         sync.Mutex
+		firstFailure, severestFailure error
+		failureCount                  int
 	)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCount)
@@ -44,6 +44,7 @@ func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			severestFailure = selectSeverestError(severestFailure, err)
 			if failureCount++; failureCount == 1 {
 				firstFailure = err
 			} else {
@@ -63,7 +64,7 @@ func runBatch[Item any](ctx context.Context, items iter.Seq[Item], parallelCount
 		fmt.Fprintln(os.Stderr, quoteText(firstFailure.Error()))
 	}
 	if fatalErr == nil && failureCount > 0 {
-		return fmt.Errorf("%d of %d failed, first: %w", failureCount, itemCount, firstFailure)
+		return fmt.Errorf("%d of %d failed, such as: %w", failureCount, itemCount, severestFailure)
 	}
 	if fatalErr != nil && itemCount > 1 {
 		return fmt.Errorf("stopped before all files were processed: %w", fatalErr)

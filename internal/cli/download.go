@@ -59,7 +59,7 @@ func downloadFiles(ctx context.Context, store *client.Client, listing io.Reader,
 		}
 		return row.annotateError(err)
 	})
-	return errors.Join(err, input.Err())
+	return joinErrors(err, input.Err())
 }
 
 // outputDirectory writes files that stay inside it, and never replaces one of them with another.

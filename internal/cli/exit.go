@@ -3,6 +3,7 @@ package cli
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/rpc"
 )
@@ -34,6 +35,23 @@ func GetExitCode(err error) int {
 	default:
 		return ExitFailure
 	}
+}
+
+// selectSeverestError returns the error whose exit code reports both. ExitNotFound thus means that nothing else failed.
+func selectSeverestError(first, second error) error {
+	ascending := []int{ExitNotFound, ExitUsage, ExitFailure, ExitDenied, ExitUnavailable}
+	if first == nil || second != nil && slices.Index(ascending, GetExitCode(second)) > slices.Index(ascending, GetExitCode(first)) {
+		return second
+	}
+	return first
+}
+
+// joinErrors is errors.Join with the exit code of selectSeverestError.
+func joinErrors(first, second error) error {
+	if first == nil || second == nil {
+		return errors.Join(first, second)
+	}
+	return rpc.Errorf(rpc.CodeOf(selectSeverestError(first, second)), "%w", errors.Join(first, second))
 }
 
 // MarkUsageError gives err, which may be nil, the exit code ExitUsage.

@@ -154,7 +154,7 @@ func (c *RemoveCommand) Run(ctx context.Context) error {
 		}
 		return printJSON(map[string]any{"fid": id.String(), "deleted": true})
 	})
-	return errors.Join(err, inputErr)
+	return joinErrors(err, inputErr)
 }
 
 // StatCommand is "smalti stat".
