@@ -102,11 +102,11 @@ func hasFormBody(r *http.Request) bool {
 }
 
 func (c *Content) openRawBody(header http.Header) error {
-	if err := CheckSize(c.Size, c.maxSize); err != nil {
+	if err := c.applyHeaders(header); err != nil {
 		return err
 	}
 	c.Attributes = Attributes{Name: parseFileName(header.Get("Content-Disposition")), ContentType: header.Get("Content-Type")}
-	return c.applyHeaders(header)
+	return CheckSize(c.Size, c.maxSize)
 }
 
 func (c *Content) openFormBody(header http.Header) (err error) {
@@ -142,11 +142,17 @@ func (c *Content) applyHeaders(header http.Header) error {
 		if err != nil || len(expected) != md5.Size {
 			return rpc.Errorf(rpc.InvalidArgument, "Content-MD5 %q is not 16 bytes in base64", encoded)
 		}
+		if c.md5 != nil && !bytes.Equal(expected, c.expectedMD5) {
+			return rpc.Errorf(rpc.InvalidArgument, "Content-MD5 %q of the file's part differs from that of the request", encoded)
+		}
 		c.md5, c.expectedMD5 = md5.New(), expected
 	}
 	switch encoding := header.Get("Content-Encoding"); strings.ToLower(encoding) {
 	case "", "identity":
 	case "gzip", "x-gzip":
+		if c.Size > c.body.limitBytes {
+			return CheckSize(c.Size, c.maxSize)
+		}
 		if err := c.memory.grow(gzipMemory); err != nil {
 			return err
 		}
