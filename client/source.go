@@ -55,6 +55,11 @@ type sizedStream interface{ ContentLength() int64 }
 
 // newSource returns a source that the caller closes.
 func (c *Client) newSource(ctx context.Context, content io.Reader) (*source, error) {
+	return c.newSourceWith(ctx, content, (*bufferpool.Content).Fill)
+}
+
+// newSourceWith is newSource with another function to buffer the start of a stream.
+func (c *Client) newSourceWith(ctx context.Context, content io.Reader, fillBuffer func(*bufferpool.Content, io.Reader, int) error) (*source, error) {
 	if section, err := getUnreadSection(content); err != nil {
 		return nil, &sourceError{err}
 	} else if section != nil {
@@ -89,7 +94,7 @@ func (c *Client) newSource(ctx context.Context, content io.Reader) (*source, err
 		content = bindToContext(ctx, content)
 	}
 	s.buffered = sourceBuffers.NewContent(s.size)
-	switch err := s.buffered.Fill(content, bufferedSize); err {
+	switch err := fillBuffer(s.buffered, content, bufferedSize); err {
 	case nil:
 		s.tail = newSpool(content, &c.spoolBudget)
 		if form != nil && s.size < 0 {

@@ -154,7 +154,7 @@ func (c *Client) PutWithRenewal(
 	if err != nil {
 		return FileInfo{}, exportError("put", err)
 	}
-	body, err := c.newSource(ctx, content)
+	body, err := c.newAnnouncedSource(ctx, assignment, content)
 	if err != nil {
 		return FileInfo{}, exportError("put "+assignment.ID, err)
 	}
