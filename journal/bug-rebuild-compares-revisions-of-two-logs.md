@@ -15,7 +15,9 @@ A change of the settings gets a revision above those of all earlier logs.
 Preferring the earlier, switched map: the later importer may have deleted its files as unpublished ones, and the later tombstones would be lost.
 
 **What remained.** After a declared loss and a second import, [the tombstones of the first did not apply](bug-second-import-undoes-deletes.md) to the second's files.
-At cluster version 2, the settings are still ordered by their plain revision.
+
+**Cluster version 2** has no command that raises a revision by more than 1, so there the rebuild does raise it. A change that it missed then stays lost, but a later one is never undone.
+`TestRebuildKeepsTheImportSettingsOfTheLastLogAtClusterVersion2` in `test/fencing` shows the latter.
 
 **Why the deletes cannot hold while the disks are lost.** The server C is powered off, and a volume is imported and switched on A and B. In one history a file is then deleted, and in the other it is not.
 A delete of an imported file is not sent to SeaweedFS after the switch. A, B and the metadata are lost, the loss is declared, and the volume is imported again.

@@ -8,9 +8,12 @@
 
 **Fix.** A disk reports the last log that had each part. One that the newest log lacked offsets only the volumes that this log already counted as absent, which a position now has separately.
 
-**What remains.** Those are still a count. It can be offset if one rebuild's loss was declared, a second lacks another part, and only the first part returns for a third.
-A rebuild in which no server has a trace of a part cannot notice it; the manual says so.
+**Second case.** One rebuild's loss was declared, a second lacked another part, and only the first part returned for a third. Beside SeaweedFS 4.18, 10 of 10 deleted files got 200.
+A position now names the last log with a declared loss, and a part that no disk saw in that log or later offsets nothing. The ids of lost parts cannot be recorded instead, since no source of that rebuild knew them.
 
-**Test.** `TestReturnedPartOffsetsOnlyAnImportThatWasAlreadyAbsent` in `internal/recovery`.
+**What remains.** Absent parts are still a count, which [a part without a trace](bug-rebuild-forwards-deleted-files.md) offsets when it returns. [A search of the digest](bug-rebuilds-misjudge-absent-parts.md) failed to tell them apart.
+Requiring an equal digest would keep the 503 after a complete rebuild with such a part. `TestUncountedPartDoesNotOffsetAnAbsentOne` is an expected failure.
 
-**Cost.** A position field of cluster version 3, which is empty unless a part is absent.
+**Tests.** `TestReturnedPartOffsetsOnlyAnImportThatWasAlreadyAbsent` in `internal/recovery`, and `TestLostPartDoesNotOffsetAPartThatTwoRebuildsLack` in `test/fencing`.
+
+**Cost.** Two position fields of cluster version 3, which are empty unless a part is absent or a loss was declared. A part whose present disks all missed the log of the declaration counts as lost, so the 503 may need another declaration.

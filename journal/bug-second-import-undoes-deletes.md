@@ -16,6 +16,6 @@ For the same reason, a dropped part does not count as deletes, and a deleted map
 A server that lacks the first map waits for a rebuild that has it, since nothing else tells it where the map is.
 
 **Tests.** `TestRebuildKeepsTheImportThatFollowedADeclaredLoss` and `TestSecondImportGetsOnlyTheDeletesOfClients` in `test/imports`, `TestMissedImportHasOnlyTheTombstonesOfItsOwnLog` in `internal/catalog`, and
-`TestTombstonesCountOnlyWithAMapThatIsNotDeleted` in `internal/imported`. The second has an expected failure for the time of the loss, and `TestTombstonesAreRepeatedWithoutTheirMap` is one.
+`TestTombstonesCountOnlyWithAMapThatIsNotDeleted` in `internal/imported`. The first two have an expected failure for the time of the loss, and `TestTombstonesAreRepeatedWithoutTheirMap` is one.
 
 **Cost.** A copy of the bitmap in the catalog until it is repeated, and the whole map in memory meanwhile. While the log lacks the part, each start of its server repeats the deletes. Unmeasured.

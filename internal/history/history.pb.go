@@ -43,9 +43,11 @@ type Position struct {
 	// The sum of the hashes of the reserved ids that import_count counts.
 	ImportDigest uint64 `protobuf:"fixed64,9,opt,name=import_digest,json=importDigest,proto3" json:"import_digest,omitempty"`
 	// The disks that may have a part which a recovery lacked, until a recovery has them or their loss is declared.
-	UnseenDisks   []*UnseenDisks `protobuf:"bytes,10,rep,name=unseen_disks,json=unseenDisks,proto3" json:"unseen_disks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnseenDisks []*UnseenDisks `protobuf:"bytes,10,rep,name=unseen_disks,json=unseenDisks,proto3" json:"unseen_disks,omitempty"`
+	// With import_count: the recovery_count of the last log in which a loss was declared. No part that this log lacked is counted.
+	LossRecoveryCount uint32 `protobuf:"varint,11,opt,name=loss_recovery_count,json=lossRecoveryCount,proto3" json:"loss_recovery_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -146,6 +148,13 @@ func (x *Position) GetUnseenDisks() []*UnseenDisks {
 		return x.UnseenDisks
 	}
 	return nil
+}
+
+func (x *Position) GetLossRecoveryCount() uint32 {
+	if x != nil {
+		return x.LossRecoveryCount
+	}
+	return 0
 }
 
 // UnseenDisks are the disks of one server that were absent from a recovery.
@@ -347,7 +356,7 @@ var File_internal_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_history_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/history/history.proto\x12\x0esmalti.history\"\xee\x02\n" +
+	"\x1einternal/history/history.proto\x12\x0esmalti.history\"\x9e\x03\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x16\n" +
@@ -360,7 +369,8 @@ const file_internal_history_history_proto_rawDesc = "" +
 	"\x13absent_import_count\x18\b \x01(\rR\x11absentImportCount\x12#\n" +
 	"\rimport_digest\x18\t \x01(\x06R\fimportDigest\x12>\n" +
 	"\funseen_disks\x18\n" +
-	" \x03(\v2\x1b.smalti.history.UnseenDisksR\vunseenDisks\"\x1f\n" +
+	" \x03(\v2\x1b.smalti.history.UnseenDisksR\vunseenDisks\x12.\n" +
+	"\x13loss_recovery_count\x18\v \x01(\rR\x11lossRecoveryCount\"\x1f\n" +
 	"\vUnseenDisks\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\"+\n" +
 	"\x03Era\x12\x0e\n" +

@@ -49,6 +49,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossRecoveryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossRecoveryCount))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.UnseenDisks) > 0 {
 		for iNdEx := len(m.UnseenDisks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.UnseenDisks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -323,6 +328,9 @@ func (m *Position) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LossRecoveryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossRecoveryCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -588,6 +596,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossRecoveryCount", wireType)
+			}
+			m.LossRecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossRecoveryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1238,6 +1265,25 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossRecoveryCount", wireType)
+			}
+			m.LossRecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossRecoveryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

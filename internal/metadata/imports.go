@@ -119,11 +119,16 @@ func HashImportSource(source uint32) uint64 {
 	return xxh3.Hash(binary.LittleEndian.AppendUint32(nil, source))
 }
 
-// DescribeImports sets ImportDigest and UnseenDisks of position. The latter must not be modified.
+// DescribeImports sets ImportDigest, LossRecoveryCount and UnseenDisks of position. The last must not be modified.
 func (s *State) DescribeImports(position *history.Position) {
 	if c := s.current.Load(); c.version.Get() >= version.Cluster3 {
 		absent := c.absentParts.Load()
 		position.ImportDigest, position.UnseenDisks = c.importDigest.Load()+absent.GetImportDigest(), absent.GetUnseenDisks()
+		position.LossRecoveryCount = absent.GetLossRecoveryCount()
+		// A declaration marks all ranges, and the first is from the recovery.
+		if unknown := c.listUnknownVolumes(); position.ImportCount > 0 && len(unknown) > 0 && unknown[0].IsLost && !unknown[0].IsUnused {
+			position.LossRecoveryCount = position.RecoveryCount
+		}
 	}
 }
 

@@ -227,10 +227,12 @@ func (x *ClusterRecord) GetAbsentParts() *AbsentPartsRecord {
 type AbsentPartsRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The share of absent_import_count in Position.import_digest.
-	ImportDigest  uint64                 `protobuf:"fixed64,1,opt,name=import_digest,json=importDigest,proto3" json:"import_digest,omitempty"`
-	UnseenDisks   []*history.UnseenDisks `protobuf:"bytes,2,rep,name=unseen_disks,json=unseenDisks,proto3" json:"unseen_disks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ImportDigest uint64                 `protobuf:"fixed64,1,opt,name=import_digest,json=importDigest,proto3" json:"import_digest,omitempty"`
+	UnseenDisks  []*history.UnseenDisks `protobuf:"bytes,2,rep,name=unseen_disks,json=unseenDisks,proto3" json:"unseen_disks,omitempty"`
+	// Position.loss_recovery_count of the previous log.
+	LossRecoveryCount uint32 `protobuf:"varint,3,opt,name=loss_recovery_count,json=lossRecoveryCount,proto3" json:"loss_recovery_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AbsentPartsRecord) Reset() {
@@ -275,6 +277,13 @@ func (x *AbsentPartsRecord) GetUnseenDisks() []*history.UnseenDisks {
 		return x.UnseenDisks
 	}
 	return nil
+}
+
+func (x *AbsentPartsRecord) GetLossRecoveryCount() uint32 {
+	if x != nil {
+		return x.LossRecoveryCount
+	}
+	return 0
 }
 
 // RestartRecord describes a RecordRestart command.
@@ -1380,10 +1389,11 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\x12.\n" +
 	"\x13absent_import_count\x18\x10 \x01(\rR\x11absentImportCount\x12A\n" +
 	"\flast_restart\x18\x14 \x01(\v2\x1e.smalti.metadata.RestartRecordR\vlastRestart\x12E\n" +
-	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentParts\"x\n" +
+	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentParts\"\xa8\x01\n" +
 	"\x11AbsentPartsRecord\x12#\n" +
 	"\rimport_digest\x18\x01 \x01(\x06R\fimportDigest\x12>\n" +
-	"\funseen_disks\x18\x02 \x03(\v2\x1b.smalti.history.UnseenDisksR\vunseenDisks\"v\n" +
+	"\funseen_disks\x18\x02 \x03(\v2\x1b.smalti.history.UnseenDisksR\vunseenDisks\x12.\n" +
+	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCount\"v\n" +
 	"\rRestartRecord\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +

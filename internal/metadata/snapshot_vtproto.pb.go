@@ -213,6 +213,11 @@ func (m *AbsentPartsRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossRecoveryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossRecoveryCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.UnseenDisks) > 0 {
 		for iNdEx := len(m.UnseenDisks) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.UnseenDisks[iNdEx]).(interface {
@@ -1361,6 +1366,9 @@ func (m *AbsentPartsRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LossRecoveryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossRecoveryCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2250,6 +2258,25 @@ func (m *AbsentPartsRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossRecoveryCount", wireType)
+			}
+			m.LossRecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossRecoveryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5295,6 +5322,25 @@ func (m *AbsentPartsRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossRecoveryCount", wireType)
+			}
+			m.LossRecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossRecoveryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,9 +5,12 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // plannedPart is a part of an import whose records are in the plan.
@@ -40,6 +43,9 @@ func (p *planner) addPart(volume *mergedVolume, all []*protocol.Evidence) {
 	p.importParts[state.Source] = append(p.importParts[state.Source], plannedPart{volume.Id, state, isLive(state.MapFile), isLive(state.MissedSwitchFile)})
 	if !state.IsArchive {
 		p.importSources[state.Source] = p.importSources[state.Source] || slices.ContainsFunc(all, p.isFromNewestLog)
+		for _, evidence := range all {
+			p.lastRecoveryCounts[state.Source] = max(p.lastRecoveryCounts[state.Source], getLastRecoveryCount(evidence))
+		}
 	}
 }
 
@@ -48,7 +54,19 @@ func (p *planner) isFromNewestLog(evidence *protocol.Evidence) bool {
 	if evidence.Volume != nil && slices.Contains(p.nodes, origin) {
 		return slices.ContainsFunc(origin.Positions, func(position *history.Position) bool { return position.RecoveryCount == newest })
 	}
-	return max(evidence.RecoveryCount, uint32(evidence.Volume.GetEpoch()/protocol.EpochsPerRecovery)) >= newest
+	return getLastRecoveryCount(evidence) >= newest
+}
+
+func getLastRecoveryCount(evidence *protocol.Evidence) uint32 {
+	return max(evidence.RecoveryCount, uint32(evidence.Volume.GetEpoch()/protocol.EpochsPerRecovery))
+}
+
+// raiseImportRevision makes the settings override those on absent disks at cluster version 2, where no later change can.
+func (p *planner) raiseImportRevision() {
+	if settings := proto.CloneOf(p.cluster.ImportSettings); settings != nil && p.cluster.Version < version.Cluster3 {
+		settings.Revision = max(settings.Revision, uint64(p.recoveryCount)*protocol.EpochsPerRecovery)
+		p.cluster.ImportSettings = settings
+	}
 }
 
 // computeAbsentImportDigest returns newestPosition.ImportDigest minus the terms of the reserved ids that were found.
@@ -61,7 +79,7 @@ func (p *planner) computeAbsentImportDigest() uint64 {
 }
 
 // countAbsentImports returns the number of reserved volumes in newestPosition of which no part was found.
-// A part that the newest log lacked cannot offset one that it had.
+// A part that the newest log lacked cannot offset one that it had, and one whose loss was declared offsets none.
 func (p *planner) countAbsentImports() uint32 {
 	if len(p.importSources) == int(p.newestPosition.GetImportCount()) && p.computeAbsentImportDigest() == 0 {
 		return 0 // These are the volumes of the position, whether or not their disks have seen its log.
@@ -71,7 +89,7 @@ func (p *planner) countAbsentImports() uint32 {
 	for source, isKnown := range p.importSources {
 		if isKnown || p.droppedSources[source] {
 			knownCount--
-		} else {
+		} else if p.lastRecoveryCounts[source] >= p.newestPosition.GetLossRecoveryCount() {
 			absentCount--
 		}
 	}

@@ -42,7 +42,7 @@ func TestReturnedPartOffsetsOnlyAnImportThatWasAlreadyAbsent(t *testing.T) {
 		"part that the position lacks, too": {1, 1, 1},
 	} {
 		p := &planner{
-			plan: new(plan), importSources: map[uint32]bool{}, importParts: map[uint32][]plannedPart{},
+			plan: new(plan), importSources: map[uint32]bool{}, importParts: map[uint32][]plannedPart{}, lastRecoveryCounts: map[uint32]uint32{},
 			newestPosition: &history.Position{RecoveryCount: 1, ImportCount: 1, AbsentImportCount: test.absentImportCount},
 		}
 		part := &protocol.Volume{Id: 10, Epoch: 1, Import: &protocol.ImportState{Source: 1}, Replicas: []*protocol.VolumeMember{{Id: 1}}}
@@ -62,7 +62,7 @@ func TestPartFromAnEarlierLogCountsOnlyIfThePositionHasItsVolume(t *testing.T) {
 		"dropped part without successor": {[]uint32{2}, 1, 1},
 	} {
 		p := &planner{
-			plan: new(plan), importSources: map[uint32]bool{}, importParts: map[uint32][]plannedPart{}, droppedSources: map[uint32]bool{},
+			plan: new(plan), importSources: map[uint32]bool{}, importParts: map[uint32][]plannedPart{}, lastRecoveryCounts: map[uint32]uint32{}, droppedSources: map[uint32]bool{},
 			newestPosition: &history.Position{RecoveryCount: 1, ImportCount: 1, ImportDigest: metadata.HashImportSource(1)},
 		}
 		dropped := &protocol.Volume{Id: 10, Import: &protocol.ImportState{Source: test.droppedSource}}
@@ -82,5 +82,29 @@ func TestLostPartDoesNotMakeAPresentOneAbsent(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "After a declared loss, a complete rebuild can keep forwarded volumes at 503", func(t require.TestingT) {
 		require.Zero(t, p.countAbsentImports())
+	})
+}
+
+// The last rebuild lacked both volumes, and its position preceded the part of volume 2.
+func TestUncountedPartDoesNotOffsetAnAbsentOne(t *testing.T) {
+	p := &planner{
+		importSources:  map[uint32]bool{2: false},
+		newestPosition: &history.Position{RecoveryCount: 1, ImportCount: 1, AbsentImportCount: 1, ImportDigest: metadata.HashImportSource(1)},
+	}
+	knownbug.ExpectFailure(t, "A rebuild may not notice an absent part of an import", func(t require.TestingT) { require.Positive(t, p.countAbsentImports()) })
+}
+
+func TestPositionRemembersEveryAbsentServer(t *testing.T) {
+	var absent []*history.UnseenDisks
+	for disk := range uint64(maxUnseenServerCount + 2) {
+		absent = append(absent, &history.UnseenDisks{Ids: []uint64{disk}})
+	}
+	returned := &fleet{present: map[uint64]presentDisk{}}
+	for disk := range uint64(maxUnseenServerCount) {
+		returned.present[disk] = presentDisk{server: new(source)}
+	}
+	require.Len(t, returned.selectAbsentQuorum(absent), 2)
+	knownbug.ExpectFailure(t, "A rebuild may not notice an absent part of an import", func(t require.TestingT) {
+		require.Len(t, returned.selectAbsentQuorum(truncateUnseenDisks(absent)), 2)
 	})
 }

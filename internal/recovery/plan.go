@@ -74,6 +74,8 @@ type planner struct {
 	importParts   map[uint32][]plannedPart
 	// droppedSources has the reserved ids of which the newest log had a part that is dropped.
 	droppedSources map[uint32]bool
+	// lastRecoveryCounts has, for each of importSources, the last log that a disk saw to have such a part.
+	lastRecoveryCounts map[uint32]uint32
 }
 
 func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
@@ -111,6 +113,7 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 	p.cluster.Servers, p.summary.ClusterVersion = p.fleet.servers, uint32(p.cluster.Version)
 	p.fleet.summarize(p.summary)
 	p.assessAbsentParts()
+	p.raiseImportRevision()
 	if err := p.mergeImports(); err != nil {
 		return nil, err
 	}
@@ -141,6 +144,7 @@ func (p *planner) assessAbsentParts() {
 		p.cluster.AbsentParts = &metadata.AbsentPartsRecord{UnseenDisks: truncateUnseenDisks(unseen)}
 		if p.cluster.AbsentImportCount > 0 {
 			p.cluster.AbsentParts.ImportDigest = p.computeAbsentImportDigest()
+			p.cluster.AbsentParts.LossRecoveryCount = p.newestPosition.GetLossRecoveryCount()
 		}
 	}
 	for _, ids := range p.cluster.UnknownVolumes {
@@ -174,6 +178,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		// The operator resumes compaction, and with it the drop of volumes, after checking the result.
 		cluster:       metadata.RecoveredCluster{NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
 		importSources: map[uint32]bool{}, importParts: map[uint32][]plannedPart{}, droppedSources: map[uint32]bool{},
+		lastRecoveryCounts: map[uint32]uint32{},
 	}
 	if incarnation != 0 {
 		p.predecessors = []uint64{incarnation}

@@ -18,8 +18,12 @@ func (c *cluster) startMigration() {
 	settings := &protocol.ConfigureImportsRequest{EndReserved: new(uint32(1000)), SetsOldMasters: true, OldMasters: []string{"http://old"}}
 	_, err := protocol.ConfigureImports.Call(c.t.Context(), c.admin, settings)
 	require.NoError(c.t, err)
-	record := &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: sourceWithPart, NeedleKey: 1}
-	_, err = protocol.ChangeImport.Call(c.t.Context(), c.admin, record)
+	c.recordFirstNeedleDelete(sourceWithPart)
+}
+
+func (c *cluster) recordFirstNeedleDelete(source uint32) {
+	record := &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: source, NeedleKey: 1}
+	_, err := protocol.ChangeImport.Call(c.t.Context(), c.admin, record)
 	require.NoError(c.t, err)
 }
 
@@ -143,9 +147,7 @@ func TestRebuildNoticesAPartOfWhichNoPresentServerHasATrace(t *testing.T) {
 		c.startMigration()
 		time.Sleep(time.Second)
 		servers, disks := c.replaceAllServers()
-		record := &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: sourceWithoutPart, NeedleKey: 1}
-		_, err := protocol.ChangeImport.Call(c.t.Context(), c.admin, record)
-		require.NoError(c.t, err)
+		c.recordFirstNeedleDelete(sourceWithoutPart)
 		c.powerOffAll()
 		c.wipeMetadataNodes(0, 1, 2)
 		c.restartAll(servers, disks)
@@ -193,5 +195,53 @@ func TestRebuildListsASecondImportWhoseFirstSwitchWasInAKnownPart(t *testing.T) 
 		time.Sleep(10 * time.Second)
 		require.Equal(c.t, []uint32{sourceWithPart}, c.rebuildFromRunningServers().DivergedImports)
 		require.Empty(c.t, c.rebuildFromRunningServers().DivergedImports)
+	})
+}
+
+func TestLostPartDoesNotOffsetAPartThatTwoRebuildsLack(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		c.startMigration()
+		lost, lostDisks := c.replaceAllServers()
+		require.True(c.t, c.rebuildFromRunningServers().MayLackParts)
+		_, err := protocol.DeclareLoss.Call(c.t.Context(), c.admin, new(protocol.Empty))
+		require.NoError(c.t, err)
+		c.recordFirstNeedleDelete(sourceWithoutPart)
+		absent, absentDisks := c.replaceAllServers()
+		require.True(c.t, c.rebuildFromRunningServers().MayLackParts)
+
+		c.restartAll(lost, lostDisks)
+		for range 2 {
+			plan := c.rebuildFromRunningServers()
+			require.Empty(c.t, plan.AbsentServers)
+			require.True(c.t, plan.MayLackParts)
+			require.False(c.t, c.lookUpFirstNeedle(sourceWithoutPart).IsForwarded())
+		}
+		c.restartAll(absent, absentDisks)
+		require.False(c.t, c.rebuildFromRunningServers().MayLackParts)
+		require.True(c.t, c.lookUpFirstNeedle(sourceWithoutPart).IsDeleted)
+	})
+}
+
+func TestRebuildKeepsTheImportSettingsOfTheLastLogAtClusterVersion2(t *testing.T) {
+	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, _ []*server) {
+		setOldMaster := func(url string) {
+			_, err := protocol.ConfigureImports.Call(c.t.Context(), c.admin, &protocol.ConfigureImportsRequest{SetsOldMasters: true, OldMasters: []string{url}})
+			require.NoError(c.t, err)
+			c.saveFiles(1)
+			time.Sleep(2 * time.Second)
+		}
+		c.startMigration()
+		setOldMaster("http://first")
+		outdated, outdatedDisks := c.replaceAllServers()
+		setOldMaster("http://second")
+		setOldMaster("http://third")
+		absent, absentDisks := c.powerOffAll()
+		c.wipeMetadataNodes(0, 1, 2)
+		c.restartAll(outdated, outdatedDisks)
+		c.recoverMetadata()
+		setOldMaster("http://last")
+		c.restartAll(absent, absentDisks)
+		c.rebuildFromRunningServers()
+		require.Equal(c.t, []string{"http://last"}, c.lookUpFirstNeedle(sourceWithPart).Settings.OldMasters)
 	})
 }

@@ -113,6 +113,10 @@ func TestRebuildKeepsTheImportThatFollowedADeclaredLoss(t *testing.T) {
 	s.requireStatus(http.StatusNotFound, http.MethodDelete, "/"+recorded.String())
 	s.rebuildFromLastServer()
 	s.RunCommand("admin", "recover", "--declare-loss")
+	status, _ := s.waitForAnswer(http.MethodGet, s.VolumeServers[2].URL("/"+early.String()))
+	knownbug.ExpectFailure(t, "A second import after a declared loss undoes the deletes of the first", func(t require.TestingT) {
+		require.Equal(t, http.StatusNotFound, status, "a forwarded read")
+	})
 	cluster.Restart(s.VolumeServers[:2]...)
 	s.waitUntilAbsent(early)
 	second := s.open(3)
