@@ -38,7 +38,7 @@ type simulation struct {
 	unreachable    map[uint32]bool
 	fullServer     uint32 // its disk was filled by another program
 	isolatedServer uint32 // it can fetch no file
-	tombstoneBytes uint64 // in each replica of isolatedServer
+	tombstoneBytes uint64 // in each target on isolatedServer
 	replicas       map[[2]uint32]*replicaModel
 }
 
@@ -143,7 +143,7 @@ func (s *simulation) runReplica(volume *metadata.Volume, id uint32) {
 		}
 	}
 	status.FileCount, status.SizeBytes = uint32(len(model.stored)), uint64(len(model.stored))*fileSize
-	if volume.FindReplica(id).Server == s.isolatedServer {
+	if replica := volume.FindReplica(id); replica.Server == s.isolatedServer && replica.Replaces != 0 {
 		status.SizeBytes += s.tombstoneBytes
 	}
 	if model.reported == nil || model.reported.String() != status.String() {
