@@ -147,6 +147,7 @@ func copyVolume(volume *protocol.Volume) *protocol.Volume {
 
 // placeLocked opens the server's replica of volume, if it has one, or has its storage created. It closes any other.
 func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
+	m.closeShadowedReplicasLocked(volume.Id)
 	id, d := m.findLocalMemberLocked(volume)
 	if current := m.replicas[volume.Id]; current != nil {
 		if current.id == id.Replica && current.disk == d {

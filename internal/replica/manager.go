@@ -81,6 +81,7 @@ type Manager struct {
 	disks    []*disk               // The working ones.
 	replicas map[uint32]*Replica   // By volume.
 	unopened map[uint32]*placement // By volume; disjoint from replicas.
+	shadowed map[uint32][]*Replica // By volume; see openShadowedReplicas.
 }
 
 // NewManager returns a manager that has no replicas until Run has registered the server.
@@ -92,6 +93,7 @@ func NewManager(config Config) *Manager {
 		diskHedges: semaphore.NewWeighted(maxDiskHedgeCount),
 		replicas:   map[uint32]*Replica{},
 		unopened:   map[uint32]*placement{},
+		shadowed:   map[uint32][]*Replica{},
 	}
 	m.incarnation.Store(rand.Uint64())
 	m.ctx, m.cancel = context.WithCancel(context.Background())

@@ -251,9 +251,13 @@ func (r *Replica) findRemoteSize(ctx context.Context, key uint32) int64 {
 // handleReadCopy serves another replica's request.
 func (m *Manager) handleReadCopy(request *protocol.ReadCopyRequest, responder rpc.Responder[protocol.ReadCopyResponse]) {
 	m.workers.Go(func() {
+		reply := func(response *protocol.ReadCopyResponse) { responder.Reply(response, nil) }
 		replica, err := m.resolveCopy(responder.Context(), request)
 		if err == nil {
-			err = replica.serveCopy(responder.Context(), request, func(response *protocol.ReadCopyResponse) { responder.Reply(response, nil) })
+			err = replica.serveCopy(responder.Context(), request, reply)
+		}
+		if err != nil {
+			err = m.serveShadowedCopy(responder.Context(), request, reply, err)
 		}
 		if request.AcceptsUnverified && replica != nil && (errors.Is(err, storage.ErrNotFound) || m.isCopyCorrupt(replica.store, request.Key, err)) {
 			responder.Reply(nil, rpc.Errorf(rpc.NotFound, "%s: %v", m.session.Address(), err))

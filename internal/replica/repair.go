@@ -289,6 +289,9 @@ func (r *Replica) startRepair(key uint32, localErr error) {
 	if errors.Is(localErr, storage.ErrOverloaded) || errors.Is(localErr, storage.ErrDiskFailed) {
 		return // Neither says anything about the copy.
 	}
+	if r.manager.Get(r.volumeID) != r {
+		return // r is closed or shadowed, and repairSet is about the open replica of each volume.
+	}
 	isCorrupt := errors.Is(localErr, storage.ErrCorrupt)
 	if isCorrupt {
 		r.manager.metrics.corruptReads.Inc()
