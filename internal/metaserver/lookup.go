@@ -136,7 +136,7 @@ func (s *Server) listLocations(volume *metadata.Volume) (*protocol.LookupRespons
 		}
 	}
 	if locations = append(locations, s.state.ListLocationsByRecency(unreachable)...); len(locations) == 0 {
-		return nil, rpc.Errorf(rpc.Unavailable, "the disks of all replicas of volume %d are missing", volume.ID)
+		return nil, rpc.Errorf(rpc.Unavailable, "%s of volume %d are missing", protocol.MissingDisksMarker, volume.ID)
 	}
 	return &protocol.LookupResponse{Locations: locations}, nil
 }

@@ -28,7 +28,8 @@ var errHistoryIgnored = rpc.Errorf(rpc.Unavailable, "a metadata node has the bin
 	"which this server saw finalized; upgrade the metadata nodes, and run smalti admin recover")
 
 func isRetryable(err error) bool {
-	return rpc.CodeOf(err).IsNodeSpecific() && !strings.Contains(err.Error(), protocol.UnseenVolumeMarker)
+	return rpc.CodeOf(err).IsNodeSpecific() &&
+		!strings.Contains(err.Error(), protocol.UnseenVolumeMarker) && !strings.Contains(err.Error(), protocol.MissingDisksMarker)
 }
 
 // metadataCall is a procedure of the metadata nodes, with its own estimate of when to try another node.
