@@ -138,7 +138,7 @@ func hasWrongFileSize(content io.ReaderAt, size int64) bool {
 		return false
 	}
 	count, err := content.ReadAt(make([]byte, 2), size-1)
-	return count == 2 || count == 0 && err == io.EOF //nolint:errorlint // A wrapped io.EOF is a truncation.
+	return count == 2 || count == 0 && err == io.EOF
 }
 
 // consumeBuffer empties a *bytes.Buffer once its content is saved, as reading it would have.
