@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestJournalIsReplayedSoonAfterSpaceIsFreed(t *testing.T) {
@@ -22,6 +23,12 @@ func TestJournalIsReplayedSoonAfterSpaceIsFreed(t *testing.T) {
 		r = openReplica(t, crashed)
 		time.Sleep(10 * time.Minute)
 		require.Error(t, r.disk.CheckJournalsReplayed())
+		knownbug.ExpectFailure(t, "After a power loss, a full disk cannot serve its last small files", func(t require.TestingT) {
+			for key := range journaled {
+				_, err := r.Stat(key)
+				require.NoError(t, err)
+			}
+		})
 		crashed.SetCapacity(1 << 30)
 		time.Sleep(6 * time.Second)
 		require.NoError(t, r.disk.CheckJournalsReplayed())
