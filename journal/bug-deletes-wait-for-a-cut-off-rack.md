@@ -17,6 +17,9 @@ Each answer names the replica that gave it. Recorded deletes and maps of an impo
 That is safe under a restore of the metadata. Two replicas that confirm the volume include one that refuses a backup from before the move. In a later backup, a source confirms only together with its target,
 and an absent target is not rolled back until then.
 
+**Failed attempt.** At first an absent target only discounted its source. A model tester of client histories drained the other replica that had acknowledged a delete, so nothing was awaited,
+and a restore brought the file back. A target is now awaited itself, unless all three replicas confirm.
+
 **Rejected.** A warning in the status until the move ends leaves the 503. A sync of the unopened replica's catalog does not help when its server is the absent one. An early seal fails uploads.
 
 **Tests.** `target_witness_test.go` and `TestFileWhoseHoldersAreLostCanBeDeleted` in `test/fencing`, and `TestDeadTargetStaysWhileAConfirmationAwaitsIt`.

@@ -48,19 +48,21 @@ func (s *State) IsVolumeConfirmed(status VolumeStatus) bool {
 // missing nor drained. A server that has not registered since a recovery is no witness.
 // The source of a move is one of the two only together with its targets, which acknowledge deletes for it.
 func (s *State) HasConfirmationQuorum(volume *Volume, hasConfirmed func(replicaIndex int) bool) bool {
-	confirmedCount, awaitedCount := 0, 0
+	var sourceCount, confirmedCount, awaitedCount int
 	for index, replica := range volume.Replicas {
-		switch {
-		case replica.Replaces != 0:
-		case hasConfirmed(index):
+		if !hasConfirmed(index) {
+			if s.IsWitnessAwaited(volume, replica) {
+				awaitedCount++
+			}
+		} else if replica.Replaces == 0 {
+			sourceCount++
 			if !s.awaitsTarget(volume, replica.ID, hasConfirmed) {
 				confirmedCount++
 			}
-		case s.IsWitnessAwaited(volume, replica):
-			awaitedCount++
 		}
 	}
-	return confirmedCount >= ConfirmationQuorum || awaitedCount == 0
+	// Every delete is on a replica that is no target, so all of those need no target.
+	return confirmedCount >= ConfirmationQuorum || awaitedCount == 0 || sourceCount == ReplicaCount
 }
 
 // IsWitnessAwaited reports whether a confirmation of volume may wait for replica.

@@ -75,14 +75,20 @@ func TestTargetAcknowledgesRecordedDeletesForItsAbsentSource(t *testing.T) {
 }
 
 func TestRestoreUndoesNoDeleteThatATargetAcknowledged(t *testing.T) {
-	for _, hasMove := range []bool{false, true} {
-		t.Run(fmt.Sprintf("hasMove=%t", hasMove), func(t *testing.T) {
+	for _, test := range []struct{ hasMove, isWitnessDraining bool }{{false, false}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 				id := c.saveBatch(2)[0]
 				backups := c.backUpMetadata()
 				target := c.startMoveToNewServer(c.parseVolume(id), servers[0])
+				if test.isWitnessDraining {
+					spare := c.startReady(c.newAddress(), newDisk())
+					c.powerOff(spare)
+					time.Sleep(10 * time.Second) // The drain starts no move to an unreachable server.
+					require.NoError(c.t, c.drainServer(servers[1]))
+				}
 				sourceDisks, otherDisks := c.powerOff(servers[0]), c.powerOff(servers[2])
-				if hasMove {
+				if test.hasMove {
 					time.Sleep(time.Second)
 					backups = c.backUpMetadata()
 				}
@@ -95,7 +101,7 @@ func TestRestoreUndoesNoDeleteThatATargetAcknowledged(t *testing.T) {
 					time.Sleep(time.Second)
 					require.Equal(c.t, []int{http.StatusServiceUnavailable}, c.listStatuses(id, running...))
 				}
-				if hasMove {
+				if test.hasMove {
 					c.startReady(target.address, targetDisks...)
 					c.waitForOnlyStatus(http.StatusNotFound, id)
 				}
