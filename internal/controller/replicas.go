@@ -3,6 +3,7 @@ package controller
 import (
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/scheduler"
 )
 
 // replicaAssessor defines the condition of a replica for every part of the status. It serves one request.
@@ -15,6 +16,7 @@ type replicaAssessor struct {
 // diskView is what an assessment needs of a disk. The zero value is a missing disk.
 type diskView struct {
 	server                 *metadata.Server
+	failureDomain          int
 	isAvailable, isHealthy bool
 }
 
@@ -31,11 +33,13 @@ type replicaCondition struct {
 
 func (c *Controller) newReplicaAssessor() *replicaAssessor {
 	assessor := &replicaAssessor{state: c.state, lag: c.lag.getSample(), disks: map[uint64]diskView{}}
-	for _, server := range c.state.Servers() {
+	servers := c.state.Servers()
+	domains := scheduler.NumberFailureDomains(servers, c.state.ClusterVersion())
+	for _, server := range servers {
 		for _, disk := range c.state.ListDiskConditions(server) {
 			if !disk.Missing {
 				assessor.disks[disk.ID] = diskView{
-					server: server, isHealthy: disk.Health == metadata.DiskHealthy,
+					server: server, failureDomain: domains[server.ID], isHealthy: disk.Health == metadata.DiskHealthy,
 					isAvailable: disk.Health != metadata.DiskFailed && c.health.isReachable(server.ID),
 				}
 			}

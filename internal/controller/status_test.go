@@ -68,3 +68,19 @@ func TestStatusSeparatesStuckRunningAndFinishedDrains(t *testing.T) {
 	require.Zero(t, getDrain().RemainingCount)
 	require.Empty(t, s.getStatus().CreationError)
 }
+
+func TestStatusCountsTwoCopiesInOneRackUntilATargetHasTheFiles(t *testing.T) {
+	s := newSimulation(t, 0)
+	for _, rack := range []string{"a", "a", "b"} {
+		s.AddServer(rack, "", diskSize)
+	}
+	volume := s.addSealedVolumes(1)[0]
+	require.Zero(t, s.getStatus().Redundancy.SharedDomainVolumeCount)
+	server := s.AddServer("c", "", diskSize)
+	volumeCount := s.getStatus().Redundancy.SharedDomainVolumeCount
+	require.NotZero(t, volumeCount)
+	s.StartMove(volume, 1, server)
+	require.Equal(t, volumeCount, s.getStatus().Redundancy.SharedDomainVolumeCount)
+	s.runFor(4 * assignLifetime)
+	require.Zero(t, s.getStatus().Redundancy.SharedDomainVolumeCount)
+}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,7 +58,7 @@ func (c *Controller) sumVolumes(volumes []*metadata.Volume) *volumeTotals {
 
 func (t *volumeTotals) addVolume(status metadata.VolumeStatus, assessor *replicaAssessor) {
 	copies, verifiedCopies := make(copySet, 0, metadata.ReplicaCount), make(copySet, 0, metadata.ReplicaCount)
-	availableCount := 0
+	availableCount, domains := 0, make([]int, 0, metadata.ReplicaCount)
 	for index, replica := range status.Replicas {
 		report, condition := &status.Statuses[index], assessor.assessReplica(status, index)
 		if _, isRegistered := assessor.disks[replica.Disk]; isRegistered {
@@ -75,10 +76,16 @@ func (t *volumeTotals) addVolume(status metadata.VolumeStatus, assessor *replica
 		}
 		if copies = append(copies, condition.missed); condition.isVerified {
 			verifiedCopies = append(verifiedCopies, condition.missed)
+			if domain := assessor.disks[replica.Disk].failureDomain; !slices.Contains(domains, domain) && (replica.Replaces == 0 || len(condition.missed) == 0) {
+				domains = append(domains, domain)
+			}
 		}
 	}
 	t.unavailableCopyCount += uint64(status.LiveCount) * uint64(max(metadata.ReplicaCount-availableCount, 0))
 	if verifiedCopies.countCopies() >= metadata.ReplicaCount {
+		if len(domains) < metadata.ReplicaCount {
+			t.redundancy.SharedDomainVolumeCount++
+		}
 		return
 	}
 	t.degradedVolumeCount++

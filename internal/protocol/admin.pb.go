@@ -288,8 +288,10 @@ type Redundancy struct {
 	TwoCopyVolumeCount uint64                 `protobuf:"varint,3,opt,name=two_copy_volume_count,json=twoCopyVolumeCount,proto3" json:"two_copy_volume_count,omitempty"`
 	// Three copies, one of which is on a slow disk or was not compared with the metadata since its server started.
 	UnverifiedVolumeCount uint64 `protobuf:"varint,4,opt,name=unverified_volume_count,json=unverifiedVolumeCount,proto3" json:"unverified_volume_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Three verified copies, but not in three failure domains.
+	SharedDomainVolumeCount uint64 `protobuf:"varint,5,opt,name=shared_domain_volume_count,json=sharedDomainVolumeCount,proto3" json:"shared_domain_volume_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Redundancy) Reset() {
@@ -346,6 +348,13 @@ func (x *Redundancy) GetTwoCopyVolumeCount() uint64 {
 func (x *Redundancy) GetUnverifiedVolumeCount() uint64 {
 	if x != nil {
 		return x.UnverifiedVolumeCount
+	}
+	return 0
+}
+
+func (x *Redundancy) GetSharedDomainVolumeCount() uint64 {
+	if x != nil {
+		return x.SharedDomainVolumeCount
 	}
 	return 0
 }
@@ -1814,13 +1823,14 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x12stalled_move_count\x18\x18 \x01(\rR\x10stalledMoveCount\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x19 \x01(\x04R\tfreeBytes\x12.\n" +
-	"\x13are_imports_blocked\x18\x1f \x01(\bR\x11areImportsBlocked\"\xdb\x01\n" +
+	"\x13are_imports_blocked\x18\x1f \x01(\bR\x11areImportsBlocked\"\x98\x02\n" +
 	"\n" +
 	"Redundancy\x12/\n" +
 	"\x14no_copy_volume_count\x18\x01 \x01(\x04R\x11noCopyVolumeCount\x121\n" +
 	"\x15one_copy_volume_count\x18\x02 \x01(\x04R\x12oneCopyVolumeCount\x121\n" +
 	"\x15two_copy_volume_count\x18\x03 \x01(\x04R\x12twoCopyVolumeCount\x126\n" +
-	"\x17unverified_volume_count\x18\x04 \x01(\x04R\x15unverifiedVolumeCount\"\xf7\x02\n" +
+	"\x17unverified_volume_count\x18\x04 \x01(\x04R\x15unverifiedVolumeCount\x12;\n" +
+	"\x1ashared_domain_volume_count\x18\x05 \x01(\x04R\x17sharedDomainVolumeCount\"\xf7\x02\n" +
 	"\fServerStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +

@@ -279,6 +279,11 @@ func (m *Redundancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharedDomainVolumeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedDomainVolumeCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.UnverifiedVolumeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedVolumeCount))
 		i--
@@ -1665,6 +1670,9 @@ func (m *Redundancy) SizeVT() (n int) {
 	if m.UnverifiedVolumeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnverifiedVolumeCount))
 	}
+	if m.SharedDomainVolumeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedDomainVolumeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2876,6 +2884,25 @@ func (m *Redundancy) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnverifiedVolumeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedDomainVolumeCount", wireType)
+			}
+			m.SharedDomainVolumeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedDomainVolumeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6558,6 +6585,25 @@ func (m *Redundancy) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnverifiedVolumeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedDomainVolumeCount", wireType)
+			}
+			m.SharedDomainVolumeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedDomainVolumeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

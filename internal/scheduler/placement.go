@@ -19,10 +19,24 @@ const (
 
 // GetFailureDomain returns the name of the level at which replicas on servers are separated.
 func GetFailureDomain(servers []*metadata.Server, clusterVersion version.Cluster) string {
+	_, level := findDomainLevel(servers, clusterVersion)
+	return [domainLevelCount]string{"rack", "host", "server"}[level]
+}
+
+// NumberFailureDomains maps the id of each server that has a disk to a nonzero number for its domain, at the level of GetFailureDomain.
+func NumberFailureDomains(servers []*metadata.Server, clusterVersion version.Cluster) map[uint32]int {
+	disks, level := findDomainLevel(servers, clusterVersion)
+	numbers := make(map[uint32]int, len(servers))
+	for _, d := range disks {
+		numbers[d.server.ID] = d.domains[level]
+	}
+	return numbers
+}
+
+func findDomainLevel(servers []*metadata.Server, clusterVersion version.Cluster) ([]*disk, domainLevel) {
 	disks := listDisks(servers)
 	numberDomains(disks)
-	level := findWidestLevel(disks, clusterVersion, metadata.ReplicaCount, (*disk).isInService)
-	return [domainLevelCount]string{"rack", "host", "server"}[level]
+	return disks, findWidestLevel(disks, clusterVersion, metadata.ReplicaCount, (*disk).isInService)
 }
 
 // numberDomains gives each disk a nonzero number per level. A server without a rack

@@ -127,6 +127,8 @@ func assessData(storage *protocol.ClusterStatus) Verdict {
 		return newVerdict(LevelWarning, "degraded: %s", strings.Join(parts, ", "))
 	case storage.DegradedVolumeCount > 0:
 		return newVerdict(LevelWarning, "every file has three copies; a replica is unavailable in %s without files", countVolumes(storage.DegradedVolumeCount))
+	case counts.GetSharedDomainVolumeCount() > 0:
+		return newVerdict(LevelWarning, "every file has three copies; two share a %s in %s", storage.FailureDomain, countVolumes(counts.SharedDomainVolumeCount))
 	}
 	return newVerdict(LevelOK, "every file has three copies")
 }
