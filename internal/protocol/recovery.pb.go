@@ -415,7 +415,8 @@ type Evidence struct {
 	// Absent if the disk's catalog is damaged.
 	Volume  *Volume  `protobuf:"bytes,2,opt,name=volume,proto3" json:"volume,omitempty"`
 	Deleted []uint64 `protobuf:"fixed64,3,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
-	// Of a disk.
+	// Of a disk. Release 0.2.0 does not send its id.
+	Disk     uint64           `protobuf:"fixed64,10,opt,name=disk,proto3" json:"disk,omitempty"`
 	Replicas []*StoredReplica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Keys that had no commit when the seal was final.
 	UncommittedKeys []uint32 `protobuf:"varint,8,rep,packed,name=uncommitted_keys,json=uncommittedKeys,proto3" json:"uncommitted_keys,omitempty"`
@@ -479,6 +480,13 @@ func (x *Evidence) GetDeleted() []uint64 {
 		return x.Deleted
 	}
 	return nil
+}
+
+func (x *Evidence) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
 }
 
 func (x *Evidence) GetReplicas() []*StoredReplica {
@@ -1394,11 +1402,13 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x14ListEvidenceResponse\x125\n" +
 	"\bevidence\x18\x01 \x03(\v2\x19.smalti.protocol.EvidenceR\bevidence\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
-	"nextVolume\"\x95\x03\n" +
+	"nextVolume\"\xa9\x03\n" +
 	"\bEvidence\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12/\n" +
 	"\x06volume\x18\x02 \x01(\v2\x17.smalti.protocol.VolumeR\x06volume\x12\x18\n" +
-	"\adeleted\x18\x03 \x03(\x06R\adeleted\x12:\n" +
+	"\adeleted\x18\x03 \x03(\x06R\adeleted\x12\x12\n" +
+	"\x04disk\x18\n" +
+	" \x01(\x06R\x04disk\x12:\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1e.smalti.protocol.StoredReplicaR\breplicas\x12)\n" +
 	"\x10uncommitted_keys\x18\b \x03(\rR\x0funcommittedKeys\x12%\n" +
 	"\x0erecovery_count\x18\t \x01(\rR\rrecoveryCount\x12\x1c\n" +

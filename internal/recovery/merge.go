@@ -26,7 +26,9 @@ type mergedVolume struct {
 	// retired replicas of a volume that keeps uncommitted files still have their votes.
 	retired     []*member
 	absentCount int
-	sizeBytes   uint64
+	// formerDiskCount is the number of present disks that have the volume in their catalog, and no member.
+	formerDiskCount int
+	sizeBytes       uint64
 	// stored includes the keys of retired replicas.
 	stored, committed, deleted storage.Bitmap
 	// pinnedDigests has nil for a key whose pins contradict each other.
@@ -106,6 +108,11 @@ func (v *mergedVolume) mayLackFiles() bool {
 	return !v.hasFinalFiles && (v.absentCount >= 2 || v.MayLackFiles && len(voters) < 2)
 }
 
+// hasEveryDisk reports whether the disk of each replica that the volume has ever had gave evidence.
+func (v *mergedVolume) hasEveryDisk() bool {
+	return v.absentCount == 0 && len(v.Replicas)+v.formerDiskCount == int(v.NextReplica-1)
+}
+
 func (v *mergedVolume) findMember(id uint32, disk uint64) *member {
 	for _, candidate := range v.members {
 		if candidate.Id == id && candidate.Disk == disk {
@@ -120,6 +127,10 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 	v.hasVoidTombstone = v.hasVoidTombstone || void.Count() > 0
 	v.deleted.AddAll(storage.Bitmap(evidence.Deleted).Subtract(void))
 	v.committed.AddAll(evidence.Committed)
+	isOnDisk := func(holder *member) bool { return holder.Disk == evidence.Disk }
+	if evidence.Disk != 0 && evidence.Volume != nil && !slices.ContainsFunc(v.members, isOnDisk) {
+		v.formerDiskCount++
+	}
 	for _, pinned := range evidence.PinnedDigests {
 		v.addPin(pinned)
 	}
@@ -319,7 +330,7 @@ func (v *mergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 	sealed := &metadata.RecoveredVolume{
 		Volume: metadata.Volume{
 			ID: v.Id, State: metadata.Sealed, Epoch: epoch, Secret: [fileid.SecretSize]byte(v.Secret), Format: v.FormatVersion(),
-			KeepsUncommitted: v.KeepsUncommitted || v.absentCount > 0 && !v.hasFinalFiles || v.stored.Subtract(v.committed).Subtract(v.deleted).Count() > 0,
+			KeepsUncommitted: v.KeepsUncommitted && !v.hasEveryDisk() || v.absentCount > 0 && !v.hasFinalFiles || v.stored.Subtract(v.committed).Subtract(v.deleted).Count() > 0,
 			SizeLimitBytes:   v.SizeLimitBytes, NextKey: fileid.KeyLimit, NextReplica: v.NextReplica, Import: v.Import,
 			MayLackFiles: v.mayLackFiles(), DisputedKeys: slices.Collect(v.disputed.Keys()), UnconfirmedKeys: v.unconfirmedKeys,
 		},

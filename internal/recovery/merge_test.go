@@ -266,3 +266,17 @@ func TestTwoVolumesWithOneID(t *testing.T) {
 	_, err := mergeVolume(t.Context(), disks, append(disks.listEvidence(), other))
 	require.ErrorContains(t, err, "two volumes with files have the id 7")
 }
+
+func TestKeepsUncommittedEndsOnlyIfEveryFormerDiskHasNoSuchFile(t *testing.T) {
+	for disks, keepsUncommitted := range map[testDisks]bool{"--XXX": false, "X-XXX": false, "?-XXX": true, "--XX?": true} {
+		all := disks.listEvidence()
+		for _, evidence := range all {
+			evidence.Volume.KeepsUncommitted, evidence.Volume.NextReplica = true, 6
+			evidence.Volume.Replicas = []*protocol.VolumeMember{{Id: 3, Disk: 3}, {Id: 4, Disk: 4}, {Id: 5, Disk: 5}}
+			evidence.Disk = evidence.Replicas[0].Disk
+		}
+		ofNode := &protocol.Evidence{Volume: all[0].Volume}
+		sealed := disks.merge(t, append(all, ofNode)...).seal(1, func(*protocol.VolumeMember) uint32 { return 1 })
+		require.Equal(t, keepsUncommitted, sealed.KeepsUncommitted, disks)
+	}
+}

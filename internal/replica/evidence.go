@@ -110,7 +110,7 @@ func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidence
 
 func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error) {
 	evidence := &protocol.Evidence{VolumeId: volume.id, Volume: volume.entry.GetVolume(), UncommittedKeys: volume.entry.GetUncommittedKeys()}
-	evidence.RecoveryCount = volume.entry.GetRecoveryCount()
+	evidence.Disk, evidence.RecoveryCount = volume.disk.ID(), volume.entry.GetRecoveryCount()
 	if evidence.Volume.GetEpoch() == 0 {
 		evidence.Volume = nil // Damage has left only tombstones.
 	}

@@ -18,20 +18,33 @@ import (
 )
 
 func TestRebuiltEmptyVolumeIsDroppedOnceItsRetiredReplicaIsErased(t *testing.T) {
-	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-		id := c.saveFiles(1)[0]
-		disks := c.powerOff(servers[0])
-		c.sealImmediately(id)
-		c.moveReplica(id, servers[0], c.startReady(c.newAddress(), newDisk()))
-		c.startReady(servers[0].address, disks...)
-		time.Sleep(repairTime)
-		c.recoverAfterPowerLoss()
-		c.expect(http.StatusAccepted, http.MethodDelete, servers[1], id, "")
-		isDropped := c.isDroppedWithin(time.Minute, servers[1], id)
-		knownbug.ExpectFailure(c.t, "An empty volume can stay after a rebuild of the metadata", func(t require.TestingT) {
-			require.True(t, isDropped)
+	for _, isFormerHolderPresent := range []bool{true, false} {
+		simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+			id := c.saveFiles(1)[0]
+			disks := c.powerOff(servers[0])
+			c.sealImmediately(id)
+			c.moveReplica(id, servers[0], c.startReady(c.newAddress(), newDisk()))
+			returned := c.startReady(servers[0].address, disks...)
+			time.Sleep(repairTime)
+			if isFormerHolderPresent {
+				c.recoverAfterPowerLoss()
+			} else {
+				disks = c.powerOff(returned)
+				c.recoverAfterPowerLoss()
+				c.startReady(returned.address, disks...)
+			}
+			c.expect(http.StatusAccepted, http.MethodDelete, servers[1], id, "")
+			_, err := protocol.Pause.Call(c.t.Context(), c.admin, &protocol.PauseRequest{Compaction: new(bool)}) // A recovery pauses the drops.
+			require.NoError(c.t, err)
+			isDropped := c.isDroppedWithin(time.Minute, servers[1], id)
+			check := func(t require.TestingT) { require.True(t, isDropped) }
+			if isFormerHolderPresent {
+				check(c.t)
+			} else {
+				knownbug.ExpectFailure(c.t, "An empty volume can stay after a rebuild of the metadata", check)
+			}
 		})
-	})
+	}
 }
 
 // flipByte inverts the byte of a .data file that is at offset from the start of text.
