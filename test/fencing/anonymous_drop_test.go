@@ -9,7 +9,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/catalog"
 	"github.com/mosaic-lens/smalti/internal/diskguard"
-	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -26,33 +25,63 @@ func (c *cluster) removeSecretOfDrop(device disk, volume uint32) {
 	require.NoError(c.t, opened.SyncNow(func() *history.Position { return positions[0] }))
 }
 
+// recoverWithoutDrop rebuilds the metadata from two replicas that missed the drop of the volume of id. It returns the disks of the third.
+func (c *cluster) recoverWithoutDrop(servers []*server, hasSecret bool) (id string, witnessDisks []disk) {
+	id = c.saveContent(servers[0])
+	c.sealAndCompact(id)
+	outdated := [][]disk{servers[0].copyDisks(), servers[1].copyDisks()}
+	c.sendToAny(http.StatusAccepted, http.MethodDelete, id, "")
+	time.Sleep(5 * time.Second)
+	_, disks := c.powerOffAll()
+	if !hasSecret {
+		c.removeSecretOfDrop(disks[2][0], c.parseVolume(id))
+	}
+	c.wipeMetadataNodes(0, 1, 2)
+	c.restartAll(servers[:2], outdated)
+	c.recoverMetadata()
+	return id, disks[2]
+}
+
 func TestReturningReplicaEndsTheReadsOfAVolumeThatItSawDropped(t *testing.T) {
-	for _, hasSecret := range []bool{true, false} {
+	for hasSecret, expectedStatus := range map[bool]int{true: http.StatusNotFound, false: http.StatusServiceUnavailable} {
 		simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-			id := c.saveFiles(1)[0]
-			parsed, err := fileid.Parse(id)
-			require.NoError(c.t, err)
-			c.sealAndCompact(id)
-			outdated := [][]disk{servers[0].copyDisks(), servers[1].copyDisks()}
+			id, disks := c.recoverWithoutDrop(servers, hasSecret)
+			c.startReady(servers[2].address, disks...)
+			time.Sleep(5 * time.Second)
+			c.expectEverywhere(expectedStatus, id, "")
+
+			c.restartAll(c.powerOffAll())
+			time.Sleep(5 * time.Second)
+			c.expectEverywhere(expectedStatus, id, "")
+
 			c.sendToAny(http.StatusAccepted, http.MethodDelete, id, "")
-			time.Sleep(5 * time.Second)
-			_, disks := c.powerOffAll()
-			if !hasSecret {
-				c.removeSecretOfDrop(disks[2][0], parsed.Volume)
-			}
-			c.wipeMetadataNodes(0, 1, 2)
-			c.restartAll(servers[:2], outdated)
-			c.recoverMetadata()
-			c.startReady(servers[2].address, disks[2]...)
-			time.Sleep(5 * time.Second)
-			status, _ := c.send(http.MethodGet, servers[0].address, id, "")
-			if hasSecret {
-				require.Equal(c.t, http.StatusNotFound, status)
-				return
-			}
-			knownbug.ExpectFailure(c.t, "A rebuild that sees only replicas which missed the deletes of a volume can serve its files again", func(t require.TestingT) {
-				require.NotEqual(t, http.StatusOK, status)
-			})
+			c.expectEverywhere(http.StatusNotFound, id, "")
 		})
 	}
+}
+
+func TestFilesOfADropWithoutASecretAreKeptUntilItsReplicaIsMoved(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id, disks := c.recoverWithoutDrop(servers, false)
+		witness := c.startReady(servers[2].address, disks...)
+		time.Sleep(repairTime)
+		c.expectEverywhere(http.StatusServiceUnavailable, id, "smalti admin move")
+		c.moveReplica(id, witness, c.startReady(c.newAddress(), newDisk()))
+		require.Equal(c.t, savedContent, c.expect(http.StatusOK, http.MethodGet, servers[0], id, ""))
+	})
+}
+
+func TestDropWithoutASecretOutlastsARestartWhileItsReplicaIsDown(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id, disks := c.recoverWithoutDrop(servers, false)
+		witness := c.startReady(servers[2].address, disks...)
+		time.Sleep(5 * time.Second)
+		c.powerOff(witness)
+		c.restartAll(c.powerOffAll())
+		time.Sleep(5 * time.Second)
+		status, _ := c.send(http.MethodGet, servers[0].address, id, "")
+		knownbug.ExpectFailure(c.t, "A rebuild that sees only replicas which missed the deletes of a volume can serve its files again", func(t require.TestingT) {
+			require.NotEqual(t, http.StatusOK, status)
+		})
+	})
 }
