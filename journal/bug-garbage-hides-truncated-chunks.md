@@ -15,6 +15,10 @@ On real processes, the truncated file was then fetched again after the start, wh
 
 **What remains.** That watermark does not cover the files that were indexed before the finalize, until a compaction or a later long upload to their volume.
 
+**Failed attempt for that.** A start read every header of a replica without a watermark. That found the truncation. But an intact replica of 200 chunked files took 200 reads in place of 16, at each of three starts, because
+cluster version 2 cannot store the result. Those reads are not throttled, and precede the replica's repair, so every restart would delay the third copies. It was not kept.
+No cheaper check is exact: the data of earlier releases has the locations of chunks only in the headers, and any unread one may name the last chunk.
+
 **Tests.** `TestGarbageDoesNotHideATruncatedChunkFile`, `TestLateCommitsDoNotHideATruncatedChunkFile`.
 
 **Cost.** Up to 16 small reads for each segment with chunks, in the background after a start. Unmeasured. The index's header has 16 more bytes.
