@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -306,6 +307,8 @@ func (c *compactCommand) Run(ctx context.Context, s *adminSession) error {
 	}
 	request.DryRun = false
 	remaining := plan.Targets
+	var failedCount uint32
+	var firstFailure *protocol.Compaction
 	// Each call starts as many compactions as the limits per disk allow.
 	return s.waitForCompletion(ctx, func() (progress, error) {
 		request.Targets = remaining[:min(len(remaining), maxCompactionTargetCount)]
@@ -315,6 +318,11 @@ func (c *compactCommand) Run(ctx context.Context, s *adminSession) error {
 		}
 		unsent := remaining[len(request.Targets):]
 		remaining = append(response.Targets, unsent...)
+		failedCount, firstFailure = failedCount+response.FailedCount, cmp.Or(firstFailure, response.FirstFailure)
+		if len(remaining) == 0 && failedCount > 0 {
+			return progress{}, rpc.Errorf(rpc.Conflict, "replicas that failed to compact: %d, such as that of volume %d at %s; its server's log has the cause",
+				failedCount, firstFailure.Volume, firstFailure.Server)
+		}
 		return progress{remainingCount: int(response.RemainingCount) + len(unsent), description: humanize.IBytes(response.GarbageBytes) + " of garbage"}, nil
 	})
 }

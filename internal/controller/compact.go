@@ -41,6 +41,7 @@ func (c *Controller) compact(ctx context.Context, request *protocol.CompactReque
 			}
 		}
 		if response.RemainingCount == previousCount {
+			c.addCompactionFailures(response, status, target.LastGrant)
 			continue
 		}
 		response.Targets = append(response.Targets, target)
@@ -51,6 +52,16 @@ func (c *Controller) compact(ctx context.Context, request *protocol.CompactReque
 	// The caller's next request repeats the grants that fail.
 	c.proposeChanges(ctx, planner.NewCommand(grants), false)
 	return response, nil
+}
+
+func (c *Controller) addCompactionFailures(response *protocol.CompactResponse, status metadata.VolumeStatus, lastGrant uint64) {
+	for index, report := range status.Statuses {
+		if report.CompactionFailed && report.FinishedCompactionGrant > lastGrant && report.GarbageBytes > 0 {
+			if response.FailedCount++; response.FirstFailure == nil {
+				response.FirstFailure = c.describeCompaction(status, index)
+			}
+		}
+	}
 }
 
 // listCompactionTargets starts a pass, unless request continues one.

@@ -48,7 +48,7 @@ func (s *Service) scheduleCompaction(t *task) {
 		s.update(func() {
 			if c.cancel = nil; !isInterrupted {
 				c.finishedGrant = max(grant, s.getPendingGrant(t))
-				t.replica.FinishCompaction(c.finishedGrant)
+				t.replica.FinishCompaction(c.finishedGrant, err != nil)
 			}
 		})
 	})

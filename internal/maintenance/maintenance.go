@@ -52,7 +52,7 @@ type Target interface {
 	DeferOpenFiles(keys []uint32) []uint32
 	IsMissingCountKnown() bool
 	SetMissingCount(count uint32)
-	FinishCompaction(grant uint64)
+	FinishCompaction(grant uint64, hasFailed bool)
 	RecordComparison(uncommitted storage.Bitmap, isComplete bool) error
 }
 

@@ -74,15 +74,15 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	})
 }
 
-func (f *fixture) ListReplicas() []*fixture        { return []*fixture{f} }
-func (f *fixture) Changed() <-chan struct{}        { return f.changed }
-func (f *fixture) IsCompactionPaused() bool        { return f.isPaused.Load() }
-func (f *fixture) Volume() *protocol.Volume        { return f.volume.Load() }
-func (f *fixture) Store() *storage.ReplicaStore    { return f.store }
-func (f *fixture) TakeRepairHint() bool            { return f.hasHint.Swap(false) }
-func (f *fixture) TakeCorruptKeys() storage.Bitmap { return nil }
-func (f *fixture) SetMissingCount(count uint32)    { f.missingCount.Store(count) }
-func (f *fixture) FinishCompaction(grant uint64)   { f.finishedGrant.Store(grant) }
+func (f *fixture) ListReplicas() []*fixture              { return []*fixture{f} }
+func (f *fixture) Changed() <-chan struct{}              { return f.changed }
+func (f *fixture) IsCompactionPaused() bool              { return f.isPaused.Load() }
+func (f *fixture) Volume() *protocol.Volume              { return f.volume.Load() }
+func (f *fixture) Store() *storage.ReplicaStore          { return f.store }
+func (f *fixture) TakeRepairHint() bool                  { return f.hasHint.Swap(false) }
+func (f *fixture) TakeCorruptKeys() storage.Bitmap       { return nil }
+func (f *fixture) SetMissingCount(count uint32)          { f.missingCount.Store(count) }
+func (f *fixture) FinishCompaction(grant uint64, _ bool) { f.finishedGrant.Store(grant) }
 
 func (f *fixture) RecordComparison(uncommitted storage.Bitmap, _ bool) error {
 	f.uncommitted.Store(&uncommitted)

@@ -68,6 +68,7 @@ type ReplicaReport struct {
 	FinishedCompactionGrant       uint64
 	FileCount, MissingCount       uint32
 	Uploading, MayHaveUncommitted bool
+	CompactionFailed              bool
 	// RestartCount is the highest of any status.
 	RestartCount uint32
 }
@@ -174,7 +175,7 @@ func (c *contents) joinHeartbeat(heartbeat *protocol.HeartbeatRequest) {
 			replica.report = ReplicaReport{
 				Version: version, SizeBytes: status.SizeBytes, GarbageBytes: status.GarbageBytes,
 				FinishedCompactionGrant: status.FinishedCompactionGrant, MayHaveUncommitted: status.MayHaveUncommitted,
-				FileCount: status.FileCount, MissingCount: status.MissingCount, Uploading: status.Uploading,
+				FileCount: status.FileCount, MissingCount: status.MissingCount, Uploading: status.Uploading, CompactionFailed: status.CompactionFailed,
 			}
 		}
 		replica.report.RestartCount = restartCount

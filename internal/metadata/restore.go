@@ -148,7 +148,8 @@ func (r *restorer) putVolume(id uint32, value []byte) error {
 		entry.ensureReplica(report.Replica).report = ReplicaReport{
 			Version: Version{report.Registration, report.Sequence}, SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes,
 			FinishedCompactionGrant: report.FinishedCompactionGrant, MayHaveUncommitted: report.MayHaveUncommitted, RestartCount: report.RestartCount,
-			FileCount: report.FileCount, MissingCount: report.MissingCount, Uploading: report.Uploading,
+			CompactionFailed: report.CompactionFailed,
+			FileCount:        report.FileCount, MissingCount: report.MissingCount, Uploading: report.Uploading,
 		}
 	}
 	if record.Ordered == nil {

@@ -1258,6 +1258,7 @@ type ReportRecord struct {
 	FinishedCompactionGrant uint64                 `protobuf:"varint,9,opt,name=finished_compaction_grant,json=finishedCompactionGrant,proto3" json:"finished_compaction_grant,omitempty"`
 	RestartCount            uint32                 `protobuf:"varint,11,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	MayHaveUncommitted      bool                   `protobuf:"varint,13,opt,name=may_have_uncommitted,json=mayHaveUncommitted,proto3" json:"may_have_uncommitted,omitempty"`
+	CompactionFailed        bool                   `protobuf:"varint,14,opt,name=compaction_failed,json=compactionFailed,proto3" json:"compaction_failed,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1365,6 +1366,13 @@ func (x *ReportRecord) GetRestartCount() uint32 {
 func (x *ReportRecord) GetMayHaveUncommitted() bool {
 	if x != nil {
 		return x.MayHaveUncommitted
+	}
+	return false
+}
+
+func (x *ReportRecord) GetCompactionFailed() bool {
+	if x != nil {
+		return x.CompactionFailed
 	}
 	return false
 }
@@ -1486,7 +1494,7 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"HeldRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xa1\x03\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xce\x03\n" +
 	"\fReportRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -1500,7 +1508,8 @@ const file_internal_metadata_snapshot_proto_rawDesc = "" +
 	"\tuploading\x18\b \x01(\bR\tuploading\x12:\n" +
 	"\x19finished_compaction_grant\x18\t \x01(\x04R\x17finishedCompactionGrant\x12#\n" +
 	"\rrestart_count\x18\v \x01(\rR\frestartCount\x120\n" +
-	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommittedB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
+	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommitted\x12+\n" +
+	"\x11compaction_failed\x18\x0e \x01(\bR\x10compactionFailedB1Z/github.com/mosaic-lens/smalti/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_snapshot_proto_rawDescOnce sync.Once

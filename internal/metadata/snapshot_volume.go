@@ -88,7 +88,7 @@ func (e *volumeEncoder) encodeVolume(entry *volumeEntry, volume *Volume) *Volume
 				Replica: entry.replicas[index].id, Registration: report.Version.Registration, Sequence: report.Version.Sequence,
 				SizeBytes: report.SizeBytes, GarbageBytes: report.GarbageBytes, FileCount: report.FileCount,
 				MissingCount: report.MissingCount, Uploading: report.Uploading, FinishedCompactionGrant: report.FinishedCompactionGrant,
-				MayHaveUncommitted: report.MayHaveUncommitted, RestartCount: report.RestartCount,
+				MayHaveUncommitted: report.MayHaveUncommitted, RestartCount: report.RestartCount, CompactionFailed: report.CompactionFailed,
 			}
 		}
 	}

@@ -1670,7 +1670,10 @@ type CompactResponse struct {
 	GarbageBytes   uint64        `protobuf:"varint,2,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	Compactions    []*Compaction `protobuf:"bytes,3,rep,name=compactions,proto3" json:"compactions,omitempty"`
 	// The volumes of all those replicas.
-	Targets       []*CompactionTarget `protobuf:"bytes,4,rep,name=targets,proto3" json:"targets,omitempty"`
+	Targets []*CompactionTarget `protobuf:"bytes,4,rep,name=targets,proto3" json:"targets,omitempty"`
+	// The replicas of the request's other volumes whose compaction failed in this pass, and the first of them.
+	FailedCount   uint32      `protobuf:"varint,5,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	FirstFailure  *Compaction `protobuf:"bytes,6,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1729,6 +1732,20 @@ func (x *CompactResponse) GetCompactions() []*Compaction {
 func (x *CompactResponse) GetTargets() []*CompactionTarget {
 	if x != nil {
 		return x.Targets
+	}
+	return nil
+}
+
+func (x *CompactResponse) GetFailedCount() uint32 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
+func (x *CompactResponse) GetFirstFailure() *Compaction {
+	if x != nil {
+		return x.FirstFailure
 	}
 	return nil
 }
@@ -1945,12 +1962,14 @@ const file_internal_protocol_admin_proto_rawDesc = "" +
 	"\x10CompactionTarget\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x1d\n" +
 	"\n" +
-	"last_grant\x18\x02 \x01(\x04R\tlastGrant\"\xdb\x01\n" +
+	"last_grant\x18\x02 \x01(\x04R\tlastGrant\"\xc0\x02\n" +
 	"\x0fCompactResponse\x12'\n" +
 	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\x12#\n" +
 	"\rgarbage_bytes\x18\x02 \x01(\x04R\fgarbageBytes\x12=\n" +
 	"\vcompactions\x18\x03 \x03(\v2\x1b.smalti.protocol.CompactionR\vcompactions\x12;\n" +
-	"\atargets\x18\x04 \x03(\v2!.smalti.protocol.CompactionTargetR\atargets\"j\n" +
+	"\atargets\x18\x04 \x03(\v2!.smalti.protocol.CompactionTargetR\atargets\x12!\n" +
+	"\ffailed_count\x18\x05 \x01(\rR\vfailedCount\x12@\n" +
+	"\rfirst_failure\x18\x06 \x01(\v2\x1b.smalti.protocol.CompactionR\ffirstFailure\"j\n" +
 	"\fPauseRequest\x12#\n" +
 	"\n" +
 	"compaction\x18\x01 \x01(\bH\x00R\n" +
@@ -2014,11 +2033,12 @@ var file_internal_protocol_admin_proto_depIdxs = []int32{
 	18, // 12: smalti.protocol.CompactRequest.targets:type_name -> smalti.protocol.CompactionTarget
 	6,  // 13: smalti.protocol.CompactResponse.compactions:type_name -> smalti.protocol.Compaction
 	18, // 14: smalti.protocol.CompactResponse.targets:type_name -> smalti.protocol.CompactionTarget
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 15: smalti.protocol.CompactResponse.first_failure:type_name -> smalti.protocol.Compaction
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_admin_proto_init() }

@@ -1790,8 +1790,10 @@ type ReplicaStatus struct {
 	RestartCount uint32 `protobuf:"varint,9,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	// Cleared once the volume is sealed, and every stored file is found to be committed or deleted.
 	MayHaveUncommitted bool `protobuf:"varint,13,opt,name=may_have_uncommitted,json=mayHaveUncommitted,proto3" json:"may_have_uncommitted,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The compaction of finished_compaction_grant failed. From cluster version 3.
+	CompactionFailed bool `protobuf:"varint,14,opt,name=compaction_failed,json=compactionFailed,proto3" json:"compaction_failed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1890,6 +1892,13 @@ func (x *ReplicaStatus) GetRestartCount() uint32 {
 func (x *ReplicaStatus) GetMayHaveUncommitted() bool {
 	if x != nil {
 		return x.MayHaveUncommitted
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetCompactionFailed() bool {
+	if x != nil {
+		return x.CompactionFailed
 	}
 	return false
 }
@@ -3135,7 +3144,7 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\n" +
 	"is_blocked\x18\v \x01(\bR\tisBlocked\x12\x14\n" +
 	"\x05nonce\x18\f \x01(\x06R\x05nonce\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xfa\x02\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xa7\x03\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x1d\n" +
@@ -3148,7 +3157,8 @@ const file_internal_protocol_metadata_proto_rawDesc = "" +
 	"\x19finished_compaction_grant\x18\a \x01(\x04R\x17finishedCompactionGrant\x12#\n" +
 	"\rmissing_count\x18\b \x01(\rR\fmissingCount\x12#\n" +
 	"\rrestart_count\x18\t \x01(\rR\frestartCount\x120\n" +
-	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommitted\"\xa9\x02\n" +
+	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommitted\x12+\n" +
+	"\x11compaction_failed\x18\x0e \x01(\bR\x10compactionFailed\"\xa9\x02\n" +
 	"\x11HeartbeatResponse\x127\n" +
 	"\achanges\x18\x01 \x01(\v2\x1d.smalti.protocol.SyncResponseR\achanges\x12\x1d\n" +
 	"\n" +

@@ -8,6 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/session"
 	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/version"
 )
 
 // uploadLinger is how long a replica reports an upload after it has ended.
@@ -50,6 +51,7 @@ func (m *Manager) DescribeReplicas() []session.ReplicaStatus {
 			SizeBytes: uint64(stats.SizeBytes), GarbageBytes: uint64(stats.GarbageBytes), FileCount: uint32(stats.FileCount),
 			IsUploading: now.Before(r.uploadingUntil), FinishedCompactionGrant: r.finishedGrant.Load(), MissingCount: r.getMissingCount(),
 			MayHaveUncommitted: r.mayHaveUncommitted(), RestartCount: restartCount,
+			CompactionFailed: r.compactionFailed.Load() && m.config.Version.Get() >= version.Cluster3,
 		}
 	}
 	return statuses

@@ -53,7 +53,9 @@ type Replica struct {
 	missingCount    atomic.Uint32
 	missed          missedKeys
 	finishedGrant   atomic.Uint64
-	unreported      []uint32 // Guarded by the mutex of Manager.reports.
+	// compactionFailed is stored before finishedGrant, and loaded after it.
+	compactionFailed atomic.Bool
+	unreported       []uint32 // Guarded by the mutex of Manager.reports.
 	// Only DescribeReplicas uses these.
 	uploadingUntil, announcedUntil time.Time
 	hintedRestartCount             uint32
@@ -121,7 +123,8 @@ func (r *Replica) IsIssued(id fileid.ID) bool { return r.signer.Verify(id) }
 func (r *Replica) SetMissingCount(count uint32) { r.missingCount.Store(count) }
 
 // FinishCompaction reports that the replica has used or given up a compaction grant.
-func (r *Replica) FinishCompaction(grant uint64) {
+func (r *Replica) FinishCompaction(grant uint64, hasFailed bool) {
+	r.compactionFailed.Store(hasFailed)
 	r.finishedGrant.Store(grant)
 	r.manager.session.RequestHeartbeat()
 }

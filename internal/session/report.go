@@ -18,6 +18,7 @@ type ReplicaStatus struct {
 	FileCount, MissingCount         uint32
 	RestartCount                    uint32
 	IsUploading, MayHaveUncommitted bool
+	CompactionFailed                bool
 	FinishedCompactionGrant         uint64
 }
 
@@ -25,7 +26,7 @@ func (s *ReplicaStatus) encode() *protocol.ReplicaStatus {
 	return &protocol.ReplicaStatus{
 		Volume: s.Volume, Replica: s.Replica, SizeBytes: s.SizeBytes, GarbageBytes: s.GarbageBytes, FileCount: s.FileCount,
 		Uploading: s.IsUploading, FinishedCompactionGrant: s.FinishedCompactionGrant, MissingCount: s.MissingCount,
-		MayHaveUncommitted: s.MayHaveUncommitted, RestartCount: s.RestartCount,
+		MayHaveUncommitted: s.MayHaveUncommitted, RestartCount: s.RestartCount, CompactionFailed: s.CompactionFailed,
 	}
 }
 
