@@ -6,9 +6,13 @@
 
 **Cause.** The process remembered that the key was verified, but not with which content. It read its lineage only at the start.
 
-**Fix.** Each read compares the copy's digest with the [commit mark](../docs/identity.md#commit-marks) in memory. A replica that is verified after its seal has no marks, so the server also reads
-`lineage.json` every 5 s. If that has another generation, the disk fails, and is opened again as an outdated copy. Such a replica can be wrong for those 5 s. A block device that is
-rolled back under a mounted file system hides the lineage behind the page cache.
+**Fix.** Each read compares the copy's digest with the [commit mark](../docs/identity.md#commit-marks) in memory. The server also reads
+`lineage.json` every 5 s. If that has another generation, the disk fails, and is opened again as an outdated copy.
+
+That check is late, and the page cache hides the rollback of a block device from it. So a verified replica keeps its marks unless no other copy of its disk can have taken uploads. In that case, it
+has pinned the saved digest of any failed upload that it replaced.
+
+**What remains.** [Volumes from before cluster version 3](bug-earlier-volumes-lack-marks.md), until their files are marked.
 
 **Tests.** `TestRollbackUnderARunningProcessDoesNotServeAFailedUpload` and `TestRollbackOfAVerifiedReplicaUnderARunningProcessIsDetected` in `test/fencing`.
 

@@ -17,10 +17,19 @@ Found by a model tester of the documented limits.
 **What remains.**
 - One witness is restored too, and the other is down. Every running node then has exactly the disks of a power loss at the time of the copy, with one server still down, in which reads are promised. No rule can answer the two differently.
   The same holds if the lost time replaced two replicas, and only those return, or replaced one, which returns with a replica that missed both the move's end and the delete.
-- The witnesses are given up, so that the last copy can be served. Likewise, `admin seal --immediate` ends the repeats, and a copy without a mark then equals that of a failed upload, which must not get 503 forever.
-- Before cluster version 3 the log cannot record confirmations, since 0.2.0 must still be able to open it.
+- The witnesses are given up. If their disks are lost, all remaining state equals that of a power loss at the time of the copy, which destroyed those disks. A rule either serves the last copy in both histories or in neither.
+  We tried the latter, by awaiting drained and missing disks too. After a plain outage, the last copy then kept its 503 although its peers were replaced: `TestLastReplicaIsServedAfterAnOutageOnceTheOthersAreGivenUp` failed.
+  The wrong answers returned with `--declare-loss`, the only way out. A drain that began before the restart also counts as giving up.
+- The repeats of an upload without a mark fail until the routine seal. We tried answering 503 for every unrepeated copy after the seal too. That removed the 404, but a failed upload then
+  kept its 503 after a plain restart: `TestUploadThatCannotBeRepeatedDoesNotPreventTheSeal` failed. The two histories differ only on the absent disk. An [immediate seal](bug-immediate-seal-ends-repeats.md) is fixed.
+- Cluster version 2 has no confirmations. We enabled them there, and both of its tests got the right answers. But a server of 0.2.0 never confirms: on real processes, a restart of upgraded metadata nodes
+  left a lookup at 503 until the servers were upgraded. Nodes of the two releases would also apply one command differently.
+- Cluster version 1 has no positions. We enabled them there, and the 404 was gone. But after a rollback of the metadata nodes to 0.1.0, on real processes, the upgraded servers
+  [refused them](bug-restore-to-first-release.md), and all reads and uploads failed until the servers were rolled back too.
 
-**Tests.** `test/fencing/restore_test.go`, `test/disaster/restore_test.go` and `test/disaster/confirmation_test.go`. The three remaining cases are expected failures in
+The last two could start only once every node is upgraded and none will roll back, which is what `admin finalize` states.
+
+**Tests.** `test/fencing/restore_test.go`, `test/disaster/restore_test.go` and `test/disaster/confirmation_test.go`. The remaining cases are expected failures in `test/fencing/restore_limits_test.go`,
 `TestRestoreOfTheMetadataAndOfAWitnessServesNoDeletedFile`, `TestFileWhoseCommitWasLostIsNotErased` and `TestRestoreBeforeTheFinalizeDeniesNoFileWhileItsWitnessesAreDown`.
 
 **Cost.** After a restart of a majority, a volume with two absent replicas gets 503 until one returns or both are given up. Every replica loads its file states once more, and a read that precedes their reports
