@@ -97,6 +97,9 @@ func (c *Client) deleteAt(ctx context.Context, server string, needle fileid.Need
 	// Only the text tells a wrong cookie in an erasure-coded volume.
 	case answer.status == http.StatusBadRequest || isRefused && bytes.Contains(answer.body, []byte("Deletion Failed: unexpected cookie")):
 		return 0, rpc.Errorf(rpc.InvalidArgument, "file id %s was never assigned: %w", needle, errWrongCookie)
+	// The servers of the shards with the cookie have not answered this one.
+	case isRefused && bytes.Contains(answer.body, []byte("Deletion Failed: ReadEcShardIntervals")):
+		return 0, rpc.Errorf(rpc.Unavailable, "%w: %.200s", ErrUnanswered, answer.body)
 	case isRefused:
 		return 0, rpc.Errorf(rpc.Unavailable, "%w: %.200s", ErrRefused, answer.body)
 	case answer.status == http.StatusNotFound:

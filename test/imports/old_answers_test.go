@@ -54,6 +54,9 @@ func testCookiesOfEncodedVolume(s *site, old *oldCluster) {
 	for _, forged.Cookie = range []uint32{0, 1} {
 		s.requireStatus(http.StatusBadRequest, http.MethodDelete, "/"+forged.String())
 	}
+	old.changeVolume(4, func(v *oldVolume) { v.lacksShards = true })
+	s.requireDeleteIsRefused(forged, "check the cookie")
+	old.changeVolume(4, func(v *oldVolume) { v.lacksShards = false })
 	s.requireContent(needle, "content")
 	s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+needle.String())
 }

@@ -32,6 +32,8 @@ type oldVolume struct {
 	isReadOnly bool
 	// isEncoded selects the deletes of an erasure-coded volume, and failsChecksums those of needles that 4.18 cannot verify.
 	isEncoded, failsChecksums bool
+	// lacksShards selects the deletes of an erasure-coded volume whose other servers are down.
+	lacksShards bool
 	// isUntyped omits the name and the type, which a GET then detects in the range.
 	isUntyped bool
 	// beforeRequest, unless nil, runs once, when the next request for a file arrives.
@@ -149,6 +151,8 @@ func (v *oldVolume) apply(method string, needle fileid.Needle) (status int, cont
 	for stored, content := range v.files {
 		switch {
 		case stored.Key != needle.Key:
+		case v.lacksShards:
+			return http.StatusInternalServerError, `{"error":"Deletion Failed: ReadEcShardIntervals: cannot recover"}`
 		case method != http.MethodDelete && stored == needle:
 			if method == http.MethodHead && v.afterHead != nil {
 				v.afterHead()
