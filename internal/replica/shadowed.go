@@ -19,7 +19,7 @@ func (m *Manager) serveShadowedCopy(ctx context.Context, request *protocol.ReadC
 		if err == nil {
 			return nil
 		}
-		openErr = fmt.Errorf("%w; replica %d: %v", openErr, r.id, err)
+		openErr = fmt.Errorf("%w; replica %d: %s", openErr, r.id, err.Error())
 	}
 	return openErr
 }
