@@ -157,6 +157,12 @@ func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) 
 		access = accessContent
 	}
 	remote, err := r.openRemote(ctx, f.key, record, access)
+	if err != nil && errors.Is(localErr, storage.ErrNotFound) {
+		if f.local = r.openJournaledCopy(ctx, f.key); f.local != nil {
+			f.Info = f.local.Info()
+			return nil
+		}
+	}
 	if err != nil {
 		return f.explainMissingCopies(ctx, err)
 	}

@@ -41,6 +41,21 @@ func (f *File) openHedged(ctx context.Context) (isLocal bool, err error) {
 	return true, local.err
 }
 
+// openJournaledCopy returns the verified copy of key that is only in a retained journal, or nil.
+func (r *Replica) openJournaledCopy(ctx context.Context, key uint32) *storage.Reader {
+	reader := r.store.OpenJournaledFile(key)
+	if reader == nil {
+		return nil
+	}
+	r.waitUntilLoaded(ctx)
+	// IsKeyFree is last: an upload or a repair may store other content under key, and then mark key as verified.
+	if !r.isVerified(key, reader.Info().Digest) || !r.store.IsKeyFree(key) {
+		reader.Close()
+		return nil
+	}
+	return reader
+}
+
 // readLocal returns a prefix of the range from the local copy. If that is unusable or too
 // slow, it returns no content, and this and later reads go to other replicas.
 func (f *File) readLocal(ctx context.Context, offset, length int64) (content []byte, err error) {

@@ -286,6 +286,11 @@ func (r *Replica) serveCopy(ctx context.Context, request *protocol.ReadCopyReque
 	r.addOpenCount(request.Key, 1)
 	defer r.addOpenCount(request.Key, -1)
 	local, err := r.store.Open(request.Key)
+	if errors.Is(err, storage.ErrNotFound) {
+		if local = r.openJournaledCopy(ctx, request.Key); local != nil {
+			err = nil
+		}
+	}
 	if err != nil {
 		if errors.Is(err, storage.ErrCorrupt) {
 			r.startRepair(request.Key, err)

@@ -39,6 +39,7 @@ type ReplicaStore struct {
 	releasesTombstones atomic.Bool
 	freeKeys           atomic.Pointer[freeKeys]
 	retainedFiles      sync.Map // From key to *record; see retention.go.
+	journaledFiles     sync.Map // From key to record; see OpenJournaledFile.
 
 	mutex  sync.RWMutex
 	closed bool

@@ -77,12 +77,47 @@ func (d *Disk) appendRetainedFiles(path string) error {
 		if r == nil {
 			continue
 		}
-		if err := r.committer.commitAll(r.listSalvageRequests(entries)); err != nil {
-			return err
-		}
-		r.hasLostFiles.Store(true) // The files must be compared with the metadata.
+		err = cmp.Or(err, r.salvageEntries(entries))
+	}
+	if err != nil {
+		return err
 	}
 	return d.options.FS.Remove(path)
+}
+
+// salvageEntries appends the files of entries whose keys have no entry. If that fails, it keeps them for OpenJournaledFile.
+func (r *ReplicaStore) salvageEntries(entries []journalEntry) error {
+	requests := r.listSalvageRequests(entries)
+	err := r.committer.commitAll(requests)
+	for _, q := range requests {
+		key := q.header.key()
+		if err == nil {
+			r.journaledFiles.Delete(key)
+		} else if r.IsKeyFree(key) {
+			r.journaledFiles.LoadOrStore(key, record{header: slices.Clone(q.header), prefetched: slices.Concat(q.payload...)})
+		}
+	}
+	if err == nil {
+		r.hasLostFiles.Store(true) // The files must be compared with the metadata.
+	}
+	return err
+}
+
+// IsKeyFree reports whether key is known to have neither a file nor a tombstone.
+func (r *ReplicaStore) IsKeyFree(key uint32) bool {
+	e, err := r.findEntry(key)
+	return err == nil && e.state == stateFree
+}
+
+// OpenJournaledFile returns a reader for the file of key that a retained journal has yet to append, or nil.
+// That file is the replica's copy only while IsKeyFree(key).
+func (r *ReplicaStore) OpenJournaledFile(key uint32) *Reader {
+	value, _ := r.journaledFiles.Load(key)
+	file, found := value.(record)
+	if !found {
+		return nil
+	}
+	return &Reader{replica: r, key: key, info: file.header.getFileInfo(), file: file}
 }
 
 // listSalvageRequests returns a request for each file record of entries, the latest first.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/vfs"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestJournalIsReplayedSoonAfterSpaceIsFreed(t *testing.T) {
@@ -23,15 +23,20 @@ func TestJournalIsReplayedSoonAfterSpaceIsFreed(t *testing.T) {
 		r = openReplica(t, crashed)
 		time.Sleep(10 * time.Minute)
 		require.Error(t, r.disk.CheckJournalsReplayed())
-		knownbug.ExpectFailure(t, "After a power loss, a full disk cannot serve its last small files", func(t require.TestingT) {
-			for key := range journaled {
-				_, err := r.Stat(key)
-				require.NoError(t, err)
-			}
-		})
+		for key, expected := range journaled {
+			reader := r.OpenJournaledFile(key)
+			require.NotNil(t, reader)
+			content, err := io.ReadAll(io.NewSectionReader(reader, 0, reader.Info().Size))
+			require.NoError(t, err)
+			require.Equal(t, expected, content)
+			require.NoError(t, reader.Close())
+		}
 		crashed.SetCapacity(1 << 30)
 		time.Sleep(6 * time.Second)
 		require.NoError(t, r.disk.CheckJournalsReplayed())
 		requireFiles(t, r, journaled)
+		for key := range journaled {
+			require.Nil(t, r.OpenJournaledFile(key))
+		}
 	})
 }

@@ -49,6 +49,8 @@ type cluster struct {
 	metadataEndpoints []*endpoint
 	metadataNodes     []*metadataNode
 	addressCount      int
+	// extraCapacityBytes is added to the disk capacity of the servers that start from now on.
+	extraCapacityBytes uint64
 
 	mutex   sync.Mutex
 	servers []*server // The running ones.
@@ -189,7 +191,7 @@ func (c *cluster) start(address string, disks ...disk) *server {
 	s := &server{mounts: system, process: c.startProcess(address, func(environment node.Environment) (node.Service, error) {
 		return volumeserver.New(volumeserver.Config{
 			ClusterID: clusterID, Address: address, MetadataAddresses: c.metadataAddresses,
-			FileSystem: system, Directories: directories, DiskCapacity: 60 << 20,
+			FileSystem: system, Directories: directories, DiskCapacity: 60<<20 + c.extraCapacityBytes,
 		}, environment)
 	})}
 	c.mutex.Lock()
