@@ -14,5 +14,4 @@
 
 **Cost.** While the disk is full, its retained journal of 8 MiB is read every 5 s. Not measured.
 
-**Open.** Until then, the files that are only in the journal are not served from that disk. A model tester of disks saw 9 to 39 of the last 400 files get 503 when all three disks were in that state,
-and they stayed so after a rollback to 0.2.0, until the next upgrade. Reading from the journal would end the first; we did not try it. The same test shows it as an expected failure.
+**Later.** Until the replay, the files that were only in the journal [were not served](bug-full-disk-hides-journaled-files.md).
