@@ -7,7 +7,10 @@ import (
 	"time"
 )
 
-// ErrFileDeadline means that the file of a form has not started by Upload.FileDeadline.
+// maxFormPrefixSize covers a first part that bufferField takes for the file, its headers, and the parser's read-ahead.
+const maxFormPrefixSize = maxFormOverhead + 4*maxPartHeaderSize
+
+// ErrFileDeadline means that the file of a form has not started by Upload.FileDeadline, or within maxFormPrefixSize bytes.
 var ErrFileDeadline = errors.New("the file of the form has not started by its deadline")
 
 // prefixRecorder keeps the bytes of a body up to its file, so that OpenRawForm can return them.
@@ -24,7 +27,7 @@ func (r *prefixRecorder) Read(buffer []byte) (int, error) {
 	if r.deadline.IsZero() {
 		return r.body.Read(buffer)
 	}
-	if r.err == nil && !time.Now().Before(r.deadline) {
+	if r.err == nil && (len(r.prefix) > maxFormPrefixSize || !time.Now().Before(r.deadline)) {
 		r.err = ErrFileDeadline
 	}
 	if r.err != nil {
