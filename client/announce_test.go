@@ -64,3 +64,20 @@ func TestPutStreamsSlowContentBeforeItsTokenEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestPutThatStreamsEarlyKeepsItsFirst8MiBWithoutASpool(t *testing.T) {
+	for size, spoolLimit := range map[int]int64{maxHedgedSize: -1, maxHedgedSize + 1<<20: 1 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			content, store := newContent(size), &Client{spoolBudget: spoolBudget{limitBytes: spoolLimit}}
+			body, err := store.newAnnouncedSource(t.Context(), Assignment{}, pacedReader{bytes.NewReader(content), 10_000})
+			require.NoError(t, err)
+			defer body.close()
+			require.NotNil(t, body.tail)
+			for range 2 {
+				sent, err := io.ReadAll(&sourceReader{source: body})
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(content, sent))
+			}
+		})
+	}
+}

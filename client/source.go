@@ -97,6 +97,7 @@ func (c *Client) newSourceWith(ctx context.Context, content io.Reader, fillBuffe
 	switch err := fillBuffer(s.buffered, content, bufferedSize); err {
 	case nil:
 		s.tail = newSpool(content, &c.spoolBudget)
+		s.tail.prefixLimit = bufferedSize - s.buffered.Size() // It is positive only if fillBuffer ended early.
 		if form != nil && s.size < 0 {
 			s.form = &formEncoder{stream: form}
 		}

@@ -22,11 +22,15 @@ type spool struct {
 	readBytes int64
 	streamErr error
 
+	// prefix has the first prefixLimit bytes of the stream, which precede those in file.
+	prefix      []byte
+	prefixLimit int
+
 	budget *spoolBudget
 	file   *os.File // nil before the first bytes, and after a loss.
 	// isLinked is set on systems that cannot remove an open file.
 	isLinked bool
-	// spooledBytes is the prefix of the stream that the file has.
+	// spooledBytes is the size of the file.
 	spooledBytes int64
 	// loss is why bytes have been read that the file does not have.
 	loss atomic.Pointer[error]
@@ -44,6 +48,10 @@ func (s *spool) readAt(buffer []byte, offset int64) (int, error) {
 	if loss := s.getLoss(); loss != nil {
 		return 0, loss
 	}
+	if offset < int64(len(s.prefix)) {
+		return copy(buffer, s.prefix[offset:]), nil
+	}
+	offset -= int64(len(s.prefix))
 	count, err := s.file.ReadAt(buffer[:min(s.spooledBytes-offset, int64(len(buffer)))], offset)
 	if err == io.EOF { // The file is shorter than what was written to it.
 		err = io.ErrUnexpectedEOF
@@ -56,8 +64,10 @@ func (s *spool) readStream(buffer []byte) (count int, err error) {
 		count, s.streamErr = s.stream.Read(buffer)
 	}
 	s.readBytes += int64(count)
-	if count > 0 && s.getLoss() == nil {
-		if err := s.appendToFile(buffer[:count]); err != nil {
+	prefixCount := min(count, s.prefixLimit-len(s.prefix))
+	s.prefix = append(s.prefix, buffer[:prefixCount]...)
+	if count > prefixCount && s.getLoss() == nil {
+		if err := s.appendToFile(buffer[prefixCount:count]); err != nil {
 			s.loss.Store(&err)
 			s.close() // Frees the space for others.
 		}
