@@ -31,3 +31,5 @@ A move's sources that were given up can undo a delete after a restore if only th
 
 **Also in that run.** Eight downloads broke off at servers of 0.2.0, which end a download when its file is deleted. A lighter run had four such downloads, each with a delete in its course.
 The check now excuses that, only for a request to a server that runs the previous release.
+
+**Rerun.** At about 150 uploads/s on 5 cores, the same seed and upgrade passed at `d95c261`: 12 minutes, 210 faults, and a longest commit of 0.82 s.
