@@ -13,3 +13,7 @@ Found by a model tester of the fixes. Release 0.2.0 has the bug too.
 **Test.** `TestRetiredTargetKeepsAFileThatIsCorruptOnEveryOtherReplica`.
 
 **Cost.** When any replica that a move created is retired, another replica reads the volume's live files once. `--repair-rate` does not limit that read, and the space is freed after it. Unmeasured.
+
+**Failed attempt at a rate.** The retired replica waited after each page, for 32 MiB/s. On real processes, its 382 MiB were then erased after 17.9 s instead of 0.3 s, and so was a dropped volume on the same disk:
+one goroutine erases them all. A second goroutine, which we did not build, would still leave a full source waiting as long again as the move took, or longer after parallel moves.
+The check therefore only waits for its own disk's idle time. `TestComparisonForARetiredTargetKeepsTheRepairRate` shows it as an expected failure.

@@ -75,6 +75,7 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 		return failure
 	}
 	failure = m.removeMatchedCopies(volume, local, verifiesContent, timeout, bytes.Equal)
+	m.removeDeletedKeys(d, volume.Id, local)
 	if len(local) > 0 && failure != nil {
 		m.offerStoredCopies(volume, local, false)
 	}
@@ -99,6 +100,17 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 		return newUnmatchedError(offerErr, local)
 	}
 	return nil
+}
+
+// removeDeletedKeys removes from local the keys that were deleted during the comparison. After a failed lookup, the remaining keys stay.
+func (m *Manager) removeDeletedKeys(d *disk, volume uint32, local map[uint32]contentID) {
+	for key := range local {
+		if isDeleted, err := m.isDeletedFromOwnVolume(m.ctx, d, volume, key); err != nil {
+			return
+		} else if isDeleted {
+			delete(local, key)
+		}
+	}
 }
 
 // unmatchedError is the failure of a comparison, with the keys for which no replica has shown a copy.
