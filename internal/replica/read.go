@@ -47,6 +47,11 @@ func (r *Replica) Open(ctx context.Context, key uint32) (*File, error) {
 // OpenAfter is Open for a call that began before barrier, so that several files can share one. With nil, it waits for its own.
 func (r *Replica) OpenAfter(ctx context.Context, key uint32, barrier *session.Barrier) (*File, error) {
 	if r.IsDeleted(key) { // Reads of a deleted file do not keep it open.
+		if barrier == nil { // A recovery that this server has not yet seen may have voided the tombstone.
+			if _, err := r.manager.session.WaitForBarrier(ctx, time.Now().Add(session.RequestTimeout)); err != nil {
+				return nil, err
+			}
+		}
 		return nil, newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
 	}
 	if err := r.checkAnonymousDrop(); err != nil {
