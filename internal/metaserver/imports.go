@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/scheduler"
 	"github.com/mosaic-lens/smalti/internal/version"
 )
 
@@ -135,7 +136,11 @@ func (s *Server) buildImportCommand(ctx context.Context, request *protocol.Chang
 		return nil, rpc.Errorf(rpc.InvalidArgument, `restoring the map of volume %d needs cluster version %d: run "smalti admin finalize"`, request.Source, version.Cluster3)
 	case state == nil || request.Action == protocol.ChangeImportRequest_ADD_PART:
 		if command.NewPart, err = s.controller.PlanPart(request.PartSizeBytes); err != nil {
-			return nil, rpc.Errorf(rpc.NoSpace, "place %d bytes of volume %d: %w", request.PartSizeBytes, request.Source, err)
+			code := rpc.NoSpace
+			if errors.Is(err, scheduler.ErrTargetsUnreachable) {
+				code = rpc.Unavailable
+			}
+			return nil, rpc.Errorf(code, "place %d bytes of volume %d: %w", request.PartSizeBytes, request.Source, err)
 		}
 	case request.Action == protocol.ChangeImportRequest_RECORD_DELETE && len(state.DeletedKeys) >= metadata.MaxRecordedDeleteCount && s.state.ClusterVersion() >= version.Cluster3:
 		command.NewPart, _ = s.controller.PlanPart(0) // The list has room until an archive can be placed.

@@ -1,6 +1,14 @@
 package scheduler
 
-import "github.com/mosaic-lens/smalti/internal/metadata"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/metadata"
+)
+
+// ErrTargetsUnreachable is an ErrNoTarget that may end when servers return.
+var ErrTargetsUnreachable = fmt.Errorf("%w, but unreachable ones may", ErrNoTarget)
 
 // PlanPart returns a part of an imported volume, without its secret, or ErrNoTarget.
 // Like a move, it may take the space that writable volumes have not used yet.
@@ -33,11 +41,20 @@ func (p *Planner) PlanPart(sizeBytes uint64) (*metadata.NewVolume, error) {
 			}
 		}
 		if chosen == nil {
-			return nil, ErrNoTarget
+			return nil, p.explainUnplacedPart(sizeBytes)
 		}
 		disks, part.Replicas = append(disks, chosen), append(part.Replicas, chosen.reserve(sizeBytes, chosen.pendingUploadBytes))
 	}
 	return part, nil
+}
+
+func (p *Planner) explainUnplacedPart(sizeBytes uint64) error {
+	isAwaited := func(d *disk) bool { return d.health == Unreachable }
+	mayHaveRoom := func(d *disk) bool { return d.health != Dead && d.getBytesAvailableForMove() >= sizeBytes }
+	if slices.ContainsFunc(p.disks, isAwaited) && len(p.extendCopyset(nil, mayHaveRoom)) == metadata.ReplicaCount {
+		return ErrTargetsUnreachable
+	}
+	return ErrNoTarget
 }
 
 // awaitsImportedFiles reports whether a part stays unsealed for a pass that runs or is still to come.

@@ -51,5 +51,7 @@ func TestPartNeedsRoomOnTwoReachableDisks(t *testing.T) {
 	require.EqualValues(t, 1, part.Replicas[2].Server)
 	f.health[2] = Unreachable
 	_, err = f.newPlanner().PlanPart(gibibyte)
-	require.ErrorIs(t, err, ErrNoTarget)
+	require.ErrorIs(t, err, ErrTargetsUnreachable)
+	_, err = f.newPlanner().PlanPart(diskSize)
+	require.Equal(t, ErrNoTarget, err)
 }
