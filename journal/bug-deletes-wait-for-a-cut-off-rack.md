@@ -19,6 +19,8 @@ and an absent target is not rolled back until then.
 
 **Failed attempt.** At first an absent target only discounted its source. A model tester of client histories drained the other replica that had acknowledged a delete, so nothing was awaited,
 and a restore brought the file back. A target is now awaited itself, unless all three replicas confirm.
+The second version let a source confirm alone once its target was out of service. A model tester of this fix returned the source's old disk in place of the target's, and the deleted files
+were served while the other witness was merely down. That witness is now awaited too (`TestRestoreUndoesNoDeleteWhenTheDiskOfASourceReturns`).
 
 **Rejected.** A warning in the status until the move ends leaves the 503. A sync of the unopened replica's catalog does not help when its server is the absent one. An early seal fails uploads.
 

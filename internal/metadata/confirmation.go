@@ -51,7 +51,7 @@ func (s *State) HasConfirmationQuorum(volume *Volume, hasConfirmed func(replicaI
 	var sourceCount, confirmedCount, awaitedCount int
 	for index, replica := range volume.Replicas {
 		if !hasConfirmed(index) {
-			if s.IsWitnessAwaited(volume, replica) {
+			if s.isWitnessAwaited(volume, replica) {
 				awaitedCount++
 			}
 		} else if replica.Replaces == 0 {
@@ -65,15 +65,15 @@ func (s *State) HasConfirmationQuorum(volume *Volume, hasConfirmed func(replicaI
 	return confirmedCount >= ConfirmationQuorum || awaitedCount == 0 || sourceCount == ReplicaCount
 }
 
-// IsWitnessAwaited reports whether a confirmation of volume may wait for replica.
-func (s *State) IsWitnessAwaited(volume *Volume, replica ReplicaPlacement) bool {
+// isWitnessAwaited reports whether a confirmation of volume may wait for replica.
+func (s *State) isWitnessAwaited(volume *Volume, replica ReplicaPlacement) bool {
 	return !s.isOutOfService(volume, replica) && s.Server(replica.Server).ProcessID != ""
 }
 
 func (s *State) awaitsTarget(volume *Volume, sourceID uint32, hasConfirmed func(replicaIndex int) bool) bool {
 	for index, target := range volume.Replicas {
 		if target.Replaces == sourceID {
-			return !hasConfirmed(index) && s.IsWitnessAwaited(volume, target) || s.awaitsTarget(volume, target.ID, hasConfirmed)
+			return !hasConfirmed(index) || s.awaitsTarget(volume, target.ID, hasConfirmed)
 		}
 	}
 	return false

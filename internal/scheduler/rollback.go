@@ -13,7 +13,7 @@ func (v *volumePlanner) canRollBack(targetIndex int) bool {
 	target := v.Replicas[targetIndex]
 	d := v.getDisk(target)
 	// The target may be a witness of deletes that the log has lost.
-	if !d.isAvailable() && v.state.IsWitnessAwaited(v.Volume, target) && !v.state.IsVolumeConfirmed(v.VolumeStatus) &&
+	if !d.isAvailable() && !v.state.IsVolumeConfirmed(v.VolumeStatus) &&
 		v.Statuses[targetIndex].RestartCount < v.state.GetLastRestart().GetCount() {
 		return false
 	}

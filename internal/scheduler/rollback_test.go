@@ -125,5 +125,7 @@ func TestDeadTargetStaysWhileAConfirmationAwaitsIt(t *testing.T) {
 	}
 	require.Empty(t, selectMoves(f.settle(volume)))
 	require.Nil(t, f.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 4}))
+	require.Empty(t, selectMoves(f.settle(volume)), "server 3 may have acknowledged deletes with the target")
+	require.Nil(t, f.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 3}))
 	require.Equal(t, []string{"REMOVE_REPLICA"}, selectMoves(f.settle(volume)))
 }

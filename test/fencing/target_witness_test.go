@@ -126,3 +126,29 @@ func TestTargetWithoutStorageDelaysNoConfirmation(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoreUndoesNoDeleteWhenTheDiskOfASourceReturns(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.saveBatch(2)[0]
+		sourceDisks := c.powerOff(servers[0])
+		// A second disk keeps the server's id.
+		sourceDisks = c.powerOff(c.startReady(servers[0].address, sourceDisks[0], newDisk()))
+		target := c.startReady(servers[0].address, sourceDisks[1], newDisk())
+		c.waitUntil("the moves have started", func() bool { return len(c.getStatus().Moves) > 0 })
+		time.Sleep(2 * time.Second)
+		otherDisks := c.powerOff(servers[2])
+		time.Sleep(time.Second)
+		backups := c.backUpMetadata()
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[1], id, "")
+		witnessDisks := c.powerOff(servers[1])
+		c.powerOff(target)
+		c.restoreMetadata(backups)
+		running := []*server{c.start(servers[0].address, sourceDisks[0]), c.start(servers[2].address, otherDisks...)}
+		for range 20 {
+			time.Sleep(time.Second)
+			require.Equal(c.t, []int{http.StatusServiceUnavailable}, c.listStatuses(id, running...))
+		}
+		c.startReady(servers[1].address, witnessDisks...)
+		c.waitForOnlyStatus(http.StatusNotFound, id)
+	})
+}
