@@ -20,6 +20,8 @@ type formEncoder struct {
 	stream     formStream
 	boundary   string
 	partHeader textproto.MIMEHeader
+	// trailerSize is stream.TrailerSize() after the last read.
+	trailerSize int64
 }
 
 // moveAttributes moves the name and type of the file from the request's header to the part's. It precedes copyContent.
@@ -41,13 +43,16 @@ func (e *formEncoder) copyContent(output io.Writer, content io.Reader, buffer []
 	closeForm := sync.OnceValue(form.Close)
 	for epilogueSize := int64(0); err == nil; {
 		count, readErr := content.Read(buffer)
+		if readErr == nil { // After a cancellation, the read may still be running.
+			e.trailerSize = e.stream.TrailerSize()
+		}
 		if count > 0 && epilogueSize > 0 {
 			return size, &sourceError{errors.New("content follows the trailer of the form")}
 		} else if count > 0 {
 			size += int64(count)
 			_, err = part.Write(buffer[:count])
-		} else if readErr == nil && e.stream.TrailerSize() > epilogueSize {
-			epilogue := buffer[:min(e.stream.TrailerSize()-epilogueSize, int64(len(buffer)))]
+		} else if readErr == nil && e.trailerSize > epilogueSize {
+			epilogue := buffer[:min(e.trailerSize-epilogueSize, int64(len(buffer)))]
 			clear(epilogue)
 			epilogueSize += int64(len(epilogue))
 			if err = closeForm(); err == nil {

@@ -179,7 +179,11 @@ func (r *putRequest) writeRequest(c *connection, accepted async.Signal) error {
 	defer buffer.Release()
 	content := monitoredReader{&sourceReader{source: r.body}, c.socket.monitor}
 	if !r.body.isHedgeable() {
-		defer func() { r.body.sends.lastOffset = content.offset }()
+		defer func() {
+			if r.body.sends.lastOffset = content.offset; r.body.form != nil {
+				r.body.sends.lastOffset += r.body.form.trailerSize
+			}
+		}()
 	}
 	if r.body.size >= 0 {
 		_, err := io.CopyBuffer(tlsbatch.Writer{Conn: c.stream}, content, buffer.Bytes)

@@ -44,9 +44,6 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 	if err != nil {
 		return blobapi.FileInfo{}, err
 	}
-	if !s.canRenewTokens() {
-		upload.FileDeadline = auth.GetExpiry(upload.Token)
-	}
 	// A routine seal waits only for the uploads that a replica knows of, so a slow one must reach it before its id expires.
 	bufferingTime := max(time.Until(auth.GetExpiry(upload.Token))-httpapi.StallTimeout, minBufferingTime)
 	buffering := context.Background()
@@ -55,6 +52,14 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 		defer stop()
 		// A replica would take the pauses of the decoded content for a stall. The stream must still start while the token is accepted.
 		buffering, bufferingTime = supported, s.extendBufferingTime(bufferingTime, auth.GetExpiry(upload.Token))
+	}
+	if !s.canRenewTokens() && hasEncodedBody(upload.Request) {
+		streamDeadline := auth.GetExpiry(upload.Token).Add(auth.MaxClockSkew - httpapi.StallTimeout)
+		upload.FileDeadline = streamDeadline.Add(-httpapi.StallTimeout) // The last read before it can block for that long.
+		// bufferingTime starts at the first byte of the file, so slow fields could move its end past that of the token.
+		var cancel context.CancelFunc
+		buffering, cancel = context.WithTimeout(buffering, max(time.Until(streamDeadline), minBufferingTime))
+		defer cancel()
 	}
 	info, err := s.uploader.forwardContent(buffering, upload, bufferingTime, func(content io.Reader, attributes client.Attributes) (client.FileInfo, error) {
 		return s.client.PutWithRenewal(ctx, client.Assignment{ID: upload.ID.String(), Token: token.text}, content, attributes, token.renew)
