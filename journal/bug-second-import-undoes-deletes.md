@@ -9,6 +9,11 @@
 **Fix.** A catalog copies the tombstones of a switched part when it finds that the rebuilt log lacks the part, or has another map. Its server translates them with the first map, and deletes those ids again.
 It reads that map from its own disk if the metadata lacks it. In the same run, all 200 now got 404 after the return, and the 100 other files 200, at cluster versions 2 and 3.
 
+**Second case,** from another model tester. If all three servers of a part returned, its 10 recorded deletes stayed undone until another rebuild: the catalog copied only the tombstones of a part that the log lacked.
+It now copies the recorded deletes too, also those of an unswitched part or an archive. They have their own keys and cookies, so they need no map.
+`TestReturningPartRepeatsItsRecordedDeletes` in `test/imports` shows it, and that a record with a wrong cookie deletes nothing. An earlier test relied on the bug to check that a rebuild applies
+such records, which `TestRebuildAppliesTheRecordedDeletesOfALostPartToTheSecondImport` now does.
+
 **Rejected.** Comparing both maps with the part's current tombstones. The second importer deletes the first one's files as unpublished ones, so that would delete live ids.
 For the same reason, a dropped part does not count as deletes, and a deleted map is not used: its successor's importer also deletes the files that it replaced.
 

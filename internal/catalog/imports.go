@@ -54,19 +54,31 @@ func (e *Entry) keepPartTombstones() bool {
 	if !state.GetIsSwitched() || len(e.Deleted) == 0 {
 		return false
 	}
-	tombstones := &protocol.ImportState{Source: state.Source, MapFile: state.MapFile, PartTombstones: slices.Clone(e.Deleted)}
-	isNew := !slices.ContainsFunc(e.MissedImports, func(kept *protocol.ImportState) bool { return proto.Equal(kept, tombstones) })
+	return e.addMissedImport(&protocol.ImportState{Source: state.Source, MapFile: state.MapFile, PartTombstones: slices.Clone(e.Deleted)})
+}
+
+// keepRecordedDeletes is keepPartTombstones for the recorded deletes of any part or archive. They need no map.
+func (e *Entry) keepRecordedDeletes() bool {
+	state := e.GetVolume().GetImport()
+	return len(state.GetDeletedKeys()) > 0 &&
+		e.addMissedImport(&protocol.ImportState{Source: state.Source, DeletedKeys: state.DeletedKeys, DeletedCookies: state.DeletedCookies})
+}
+
+// addMissedImport reports whether e.MissedImports lacked missed.
+func (e *Entry) addMissedImport(missed *protocol.ImportState) bool {
+	isNew := !slices.ContainsFunc(e.MissedImports, func(kept *protocol.ImportState) bool { return proto.Equal(kept, missed) })
 	if isNew {
-		e.MissedImports = append(slices.Clip(e.MissedImports), tombstones)
+		e.MissedImports = append(slices.Clip(e.MissedImports), missed)
 	}
 	return isNew
 }
 
-// KeepPartTombstones adds to Entry.MissedImports the tombstones of a volume that the metadata lacks, if it is a switched part.
+// KeepPartTombstones adds to Entry.MissedImports the recorded deletes of a volume that the metadata lacks, and its tombstones if it is a switched part.
 func (c *Catalog) KeepPartTombstones(volume uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.entries[volume].keepPartTombstones() {
+	entry := c.entries[volume]
+	if hasNewTombstones := entry.keepPartTombstones(); entry.keepRecordedDeletes() || hasNewTombstones {
 		c.unsynced[volume] = true
 	}
 }

@@ -95,6 +95,8 @@ func (s *Service) repeatDelete(ctx context.Context, needle fileid.Needle, wasRec
 	switch {
 	case err != nil || volume.IsDeleted:
 		return err
+	case volume.State == nil && volume.Settings.GetIsFinished() && !volume.MayHaveAbsentParts:
+		return nil // No file of the volume is served, and a record would create a part.
 	case !volume.State.GetIsSwitched():
 		return s.sendRecord(ctx, needle, volume.State, true)
 	}

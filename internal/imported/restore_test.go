@@ -1,6 +1,7 @@
 package imported
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,4 +66,20 @@ func TestTombstonesAreRepeatedWithoutTheirMap(t *testing.T) {
 	missed := &protocol.ImportState{Source: testNeedle.Volume, MapFile: protocol.PackFile(testPart+1, 2), PartTombstones: storage.NewBitmap([]uint32{50})}
 	require.ErrorIs(t, service.RestoreState(t.Context(), testPart, missed), protocol.ErrPartLost, "the catalog must keep the tombstones")
 	knownbug.ExpectFailure(t, "A second import after a declared loss undoes the deletes of the first", func(t require.TestingT) { require.Equal(t, 1, deleteCount) })
+}
+
+// finishedCluster has a finished import, and no part.
+type finishedCluster struct{ fakeCluster }
+
+func (*finishedCluster) LookupImport(context.Context, *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
+	return &protocol.LookupImportResponse{Settings: &protocol.ImportSettings{IsFinished: true}}, nil
+}
+
+func TestRecordedDeleteCreatesNoPartAfterTheImportIsFinished(t *testing.T) {
+	c := new(finishedCluster)
+	service := New(c, c, nil)
+	t.Cleanup(service.Close)
+	missed := &protocol.ImportState{Source: testNeedle.Volume, DeletedKeys: []uint64{testNeedle.Key}, DeletedCookies: []uint32{testNeedle.Cookie}}
+	require.NoError(t, service.RestoreState(t.Context(), testPart, missed))
+	require.Empty(t, c.records)
 }

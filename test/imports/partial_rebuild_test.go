@@ -107,6 +107,7 @@ func TestRebuildKeepsTheImportThatFollowedADeclaredLoss(t *testing.T) {
 	s, old := startForwardingSite(t, false)
 	early, late, recorded, kept := newNeedle(3, 1), newNeedle(3, 2), newNeedle(3, 3), newNeedle(3, 4)
 	old.putFile(early, "content")
+	old.putFile(recorded, "content")
 	cluster.Stop(s.VolumeServers[2])
 	s.importFiles(3, map[fileid.Needle]string{early: "content", late: "content"})
 	require.NoError(t, s.store.Delete(t.Context(), early.String()))
@@ -119,12 +120,13 @@ func TestRebuildKeepsTheImportThatFollowedADeclaredLoss(t *testing.T) {
 	})
 	cluster.Restart(s.VolumeServers[:2]...)
 	s.waitUntilAbsent(early)
+	s.waitUntilAbsent(recorded)
 	second := s.open(3)
 	require.ErrorIs(t, s.trySave(second, early, "content"), importclient.ErrDeleted)
+	require.ErrorIs(t, s.trySave(second, recorded, "content"), importclient.ErrDeleted)
 	require.NoError(t, second.Close())
-	s.importFiles(3, map[fileid.Needle]string{late: "content", recorded: "content", kept: "content"})
+	s.importFiles(3, map[fileid.Needle]string{late: "content", kept: "content"})
 	require.NoError(t, s.store.Delete(t.Context(), late.String()))
-	s.requireContent(recorded, "content") // Every server caches the state.
 
 	require.Contains(t, string(s.rebuildMetadata("--accept-loss")), "imported again while their switch was on absent disks: 1, such as [3]")
 	s.requireContent(kept, "content")
@@ -170,5 +172,47 @@ func TestSecondImportGetsOnlyTheDeletesOfClients(t *testing.T) {
 	s.requireContent(kept, "content")
 	s.rebuildMetadata("--accept-loss")
 	s.requireAbsent(deleted)
+	s.requireContent(kept, "content")
+}
+
+func TestReturningPartRepeatsItsRecordedDeletes(t *testing.T) {
+	checkRecordedDeletesOfLostPart(t, func(s *site, absent []*cluster.Node, recorded fileid.Needle) {
+		cluster.Restart(absent...)
+		s.waitUntilAbsent(recorded)
+	})
+}
+
+func TestRebuildAppliesTheRecordedDeletesOfALostPartToTheSecondImport(t *testing.T) {
+	checkRecordedDeletesOfLostPart(t, func(s *site, absent []*cluster.Node, recorded fileid.Needle) {
+		cluster.Kill(s.MetadataNodes...)
+		cluster.Launch(absent...)
+		for _, node := range absent {
+			s.waitForAnswer(http.MethodGet, node.URL("/healthz"))
+		}
+		s.rebuildMetadata("--accept-loss")
+		s.requireAbsent(recorded)
+	})
+}
+
+// checkRecordedDeletesOfLostPart calls checkReturn after a second import. A record with a wrong cookie must delete nothing.
+func checkRecordedDeletesOfLostPart(t *testing.T, checkReturn func(s *site, absent []*cluster.Node, recorded fileid.Needle)) {
+	t.Parallel()
+	s := newSite(t, cluster.Start(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 6, ExtraArguments: []string{fmt.Sprint("--first-volume-id=", firstVolumeID)}}))
+	old := startOldCluster(t)
+	old.markReadOnly(1)
+	s.RunCommand("admin", "forward", old.URL)
+	recorded, kept := newNeedle(1, 1), newNeedle(1, 2)
+	for _, needle := range []fileid.Needle{{Volume: 1, Key: kept.Key, Cookie: kept.Cookie + 1}, recorded} {
+		s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+needle.String())
+	}
+	absent := s.locate(s.lookUpImport(1).Parts[0].Volume)
+	cluster.Stop(absent...)
+	s.rebuildMetadata("--accept-loss")
+	cluster.WaitUntilReady(s.listRunningNodes()...)
+	s.RunCommand("admin", "recover", "--declare-loss")
+	s.importFiles(1, map[fileid.Needle]string{recorded: "content", kept: "content"})
+	s.requireContent(recorded, "content") // Every server caches the state.
+
+	checkReturn(s, absent, recorded)
 	s.requireContent(kept, "content")
 }
