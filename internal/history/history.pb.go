@@ -44,7 +44,7 @@ type Position struct {
 	ImportDigest uint64 `protobuf:"fixed64,9,opt,name=import_digest,json=importDigest,proto3" json:"import_digest,omitempty"`
 	// The disks that may have a part which a recovery lacked, until a recovery has them or their loss is declared.
 	UnseenDisks []*UnseenDisks `protobuf:"bytes,10,rep,name=unseen_disks,json=unseenDisks,proto3" json:"unseen_disks,omitempty"`
-	// With import_count: the recovery_count of the last log in which a loss was declared. No part that this log lacked is counted.
+	// If ids are reserved for imports: the recovery_count of the last log in which a loss was declared. No part that this log lacked is counted.
 	LossRecoveryCount uint32 `protobuf:"varint,11,opt,name=loss_recovery_count,json=lossRecoveryCount,proto3" json:"loss_recovery_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

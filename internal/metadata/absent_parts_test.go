@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/history"
 	"github.com/mosaic-lens/smalti/internal/metadata"
 	"github.com/mosaic-lens/smalti/internal/metadata/metadatatest"
 	"github.com/mosaic-lens/smalti/internal/protocol"
@@ -27,6 +28,22 @@ func TestFinalizeDoesNotChangeMayHaveAbsentParts(t *testing.T) {
 		require.Equal(t, expected, c.MayHaveAbsentParts(1))
 		require.True(t, c.HasUnseenVolumes())
 	}
+}
+
+// Another rebuild may precede the next part.
+func TestPositionHasADeclaredLossWhileNoPartExists(t *testing.T) {
+	c := metadatatest.New(t)
+	records := dumpState(t, c.State)
+	recovered := metadata.RecoveredCluster{
+		Version: version.Cluster3, NextVolume: 10, UnknownVolumes: []*metadata.VolumeRange{{First: 2, Last: 9}},
+		ImportSettings: &protocol.ImportSettings{FirstReserved: 1, EndReserved: 2},
+	}
+	require.NoError(t, recovered.WriteTo(records))
+	records.restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
+	require.Nil(t, c.Apply(&metadata.ConfigureCluster{DeclaresLoss: true}))
+	position := &history.Position{RecoveryCount: 3}
+	c.DescribeImports(position)
+	require.EqualValues(t, 3, position.LossRecoveryCount)
 }
 
 func TestImportCountHasEachReservedVolumeOnce(t *testing.T) {

@@ -126,7 +126,7 @@ func (s *State) DescribeImports(position *history.Position) {
 		position.ImportDigest, position.UnseenDisks = c.importDigest.Load()+absent.GetImportDigest(), absent.GetUnseenDisks()
 		position.LossRecoveryCount = absent.GetLossRecoveryCount()
 		// A declaration marks all ranges, and the first is from the recovery.
-		if unknown := c.listUnknownVolumes(); position.ImportCount > 0 && len(unknown) > 0 && unknown[0].IsLost && !unknown[0].IsUnused {
+		if unknown := c.listUnknownVolumes(); c.importSettings.Load() != nil && len(unknown) > 0 && unknown[0].IsLost && !unknown[0].IsUnused {
 			position.LossRecoveryCount = position.RecoveryCount
 		}
 	}

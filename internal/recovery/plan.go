@@ -140,11 +140,11 @@ func (p *planner) assessAbsentParts() {
 	// Only volumes name absent servers.
 	mayLackServers := len(unseen) > 0 || p.summary.VolumeCount == 0 && p.summary.UnknownVolumeCount > 0
 	mayLackParts := p.cluster.AbsentImportCount > 0 || mayLackServers && p.cluster.ImportSettings != nil
-	if mayLackParts && p.cluster.Version >= version.Cluster3 {
-		p.cluster.AbsentParts = &metadata.AbsentPartsRecord{UnseenDisks: truncateUnseenDisks(unseen)}
+	// A lost part can return after any number of recoveries, so each one keeps the declaration.
+	if lossRecoveryCount := p.newestPosition.GetLossRecoveryCount(); (mayLackParts || lossRecoveryCount > 0) && p.cluster.Version >= version.Cluster3 {
+		p.cluster.AbsentParts = &metadata.AbsentPartsRecord{UnseenDisks: truncateUnseenDisks(unseen), LossRecoveryCount: lossRecoveryCount}
 		if p.cluster.AbsentImportCount > 0 {
 			p.cluster.AbsentParts.ImportDigest = p.computeAbsentImportDigest()
-			p.cluster.AbsentParts.LossRecoveryCount = p.newestPosition.GetLossRecoveryCount()
 		}
 	}
 	for _, ids := range p.cluster.UnknownVolumes {

@@ -199,13 +199,25 @@ func TestRebuildListsASecondImportWhoseFirstSwitchWasInAKnownPart(t *testing.T) 
 }
 
 func TestLostPartDoesNotOffsetAPartThatTwoRebuildsLack(t *testing.T) {
+	checkLostPartOffsetsNothing(t, func(c *cluster) { c.recordFirstNeedleDelete(sourceWithoutPart) })
+}
+
+func TestDeclaredLossOutlastsARebuildThatLacksNoCountedPart(t *testing.T) {
+	checkLostPartOffsetsNothing(t, func(c *cluster) {
+		c.recordFirstNeedleDelete(sourceWithoutPart)
+		c.rebuildFromRunningServers()
+	})
+}
+
+// checkLostPartOffsetsNothing calls createPart after a declared loss. That must record a delete in sourceWithoutPart.
+func checkLostPartOffsetsNothing(t *testing.T, createPart func(*cluster)) {
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		c.startMigration()
 		lost, lostDisks := c.replaceAllServers()
 		require.True(c.t, c.rebuildFromRunningServers().MayLackParts)
 		_, err := protocol.DeclareLoss.Call(c.t.Context(), c.admin, new(protocol.Empty))
 		require.NoError(c.t, err)
-		c.recordFirstNeedleDelete(sourceWithoutPart)
+		createPart(c)
 		absent, absentDisks := c.replaceAllServers()
 		require.True(c.t, c.rebuildFromRunningServers().MayLackParts)
 
