@@ -7,6 +7,7 @@ Found by a model tester of the commands and clients.
 **Cause.** An emptied node copies the log of a survivor, and then has a position, although it cannot vote.
 
 **Fix.** The count omits the nodes that are recovering. Their copies remain evidence for the rebuild. An absent node was never counted: the command refuses to run.
+Another model tester found that this also omitted nodes that were restored from a backup, which are recovering too. The plan now counts both kinds in a row of their own.
 
 **Tests.** `TestRecoveryPlanCountsNoEmptiedNode`.
 

@@ -70,9 +70,13 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 }
 
 func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
-	text := fmt.Sprintf("Found\n  Metadata nodes with a log  %d\n  Volume servers             %d, with %d disks\n"+
+	text := fmt.Sprintf("Found\n  Metadata nodes with a log  %d\n", len(plan.SurvivingNodes))
+	if plan.RecoveringNodeCount > 0 {
+		text += fmt.Sprintf("  Emptied or restored nodes  %d, whose logs are used too if they have any\n", plan.RecoveringNodeCount)
+	}
+	text += fmt.Sprintf("  Volume servers             %d, with %d disks\n"+
 		"  Volumes                    %d\n  Files                      %d live, %d deleted\n",
-		len(plan.SurvivingNodes), plan.ServerCount, plan.DiskCount, plan.VolumeCount, plan.LiveFileCount, plan.DeletedFileCount)
+		plan.ServerCount, plan.DiskCount, plan.VolumeCount, plan.LiveFileCount, plan.DeletedFileCount)
 	unseenStatus, disputedOutcome := 503, `served; repeat the deletes that were meant for them with "smalti rm"`
 	if version.Cluster(plan.ClusterVersion) < version.Cluster3 {
 		unseenStatus, disputedOutcome = 404, "deleted"

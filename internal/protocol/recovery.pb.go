@@ -876,8 +876,10 @@ type RecoveryPlan struct {
 	MayLackParts bool `protobuf:"varint,18,opt,name=may_lack_parts,json=mayLackParts,proto3" json:"may_lack_parts,omitempty"`
 	// Reserved volumes that were switched, and imported again by a log that lacked that map.
 	DivergedImports []uint32 `protobuf:"varint,19,rep,packed,name=diverged_imports,json=divergedImports,proto3" json:"diverged_imports,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The metadata nodes that were emptied or restored, and cannot vote yet. Their logs, copied or their own, are evidence too.
+	RecoveringNodeCount uint32 `protobuf:"varint,20,opt,name=recovering_node_count,json=recoveringNodeCount,proto3" json:"recovering_node_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
@@ -1041,6 +1043,13 @@ func (x *RecoveryPlan) GetDivergedImports() []uint32 {
 		return x.DivergedImports
 	}
 	return nil
+}
+
+func (x *RecoveryPlan) GetRecoveringNodeCount() uint32 {
+	if x != nil {
+		return x.RecoveringNodeCount
+	}
+	return 0
 }
 
 type CheckPositionsRequest struct {
@@ -1443,7 +1452,7 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\x10verifies_content\x18\a \x01(\bR\x0fverifiesContent\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
-	"\x05marks\x18\x02 \x03(\aR\x05marks\"\x87\x06\n" +
+	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xbb\x06\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1465,7 +1474,8 @@ const file_internal_protocol_recovery_proto_rawDesc = "" +
 	"\fdisputed_ids\x18\x10 \x03(\tR\vdisputedIds\x12'\n" +
 	"\x0fcluster_version\x18\x11 \x01(\rR\x0eclusterVersion\x12$\n" +
 	"\x0emay_lack_parts\x18\x12 \x01(\bR\fmayLackParts\x12)\n" +
-	"\x10diverged_imports\x18\x13 \x03(\rR\x0fdivergedImports\"O\n" +
+	"\x10diverged_imports\x18\x13 \x03(\rR\x0fdivergedImports\x122\n" +
+	"\x15recovering_node_count\x18\x14 \x01(\rR\x13recoveringNodeCount\"O\n" +
 	"\x15CheckPositionsRequest\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\"7\n" +
 	"\x16CheckPositionsResponse\x12\x1d\n" +

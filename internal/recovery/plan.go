@@ -201,7 +201,9 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		}
 	}
 	for _, member := range nodes {
-		if len(member.Positions) > 0 && !member.IsRecovering { // An emptied node copies the log of a survivor.
+		if member.IsRecovering { // An emptied node copies the log of a survivor, and then looks like a restored one.
+			p.summary.RecoveringNodeCount++
+		} else if len(member.Positions) > 0 {
 			p.summary.SurvivingNodes = append(p.summary.SurvivingNodes, member.client.Address())
 		}
 		if slices.ContainsFunc(member.Positions, func(position *history.Position) bool { return position.Incarnation != incarnation }) {

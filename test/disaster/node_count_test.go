@@ -13,5 +13,7 @@ func TestRecoveryPlanCountsNoEmptiedNode(t *testing.T) {
 	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3})
 	s.saveFiles(1)
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[:2]...)
-	require.Contains(t, string(s.RunCommand("admin", "recover")), "Metadata nodes with a log  1\n")
+	plan := string(s.RunCommand("admin", "recover"))
+	require.Contains(t, plan, "Metadata nodes with a log  1\n")
+	require.Contains(t, plan, "Emptied or restored nodes  2,")
 }
