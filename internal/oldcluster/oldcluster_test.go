@@ -21,6 +21,9 @@ import (
 
 const writeToken = "BEARER token"
 
+// malformedHeadStatus selects a server that accepts deletes, and answers a HEAD with a control character in a header.
+const malformedHeadStatus = 999
+
 // startServer answers with status, or closes the connection if that is 0. A delete needs writeToken.
 // With a negated status, it answers only reads.
 func startServer(t *testing.T, status int) *httptest.Server {
@@ -32,6 +35,12 @@ func startServer(t *testing.T, status int) *httptest.Server {
 			return
 		} else if r.Method == http.MethodDelete && r.Header.Get("Authorization") != writeToken {
 			w.WriteHeader(http.StatusUnauthorized)
+			return
+		} else if status == malformedHeadStatus {
+			if r.Method == http.MethodHead {
+				w.Header().Set("Content-Type", "a/\x01")
+			}
+			w.WriteHeader(http.StatusAccepted)
 			return
 		}
 		w.WriteHeader(max(status, -status))
@@ -154,4 +163,13 @@ func TestDeleteAtHangingServersIsUnansweredOnlyWithACheckedCookie(t *testing.T) 
 		})
 	}
 	group.Wait()
+}
+
+func TestDeleteNeedsNoParsableReplyToItsHead(t *testing.T) {
+	masters, place := startMasters(t)
+	c := New()
+	defer c.Close()
+	place(malformedHeadStatus)
+	_, err := c.Delete(t.Context(), masters, fileid.Needle{Volume: 2})
+	require.NoError(t, err)
 }
