@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/needlemap"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -50,6 +51,8 @@ type tombstones struct {
 	parts map[uint32]storage.Bitmap
 	// lastPart is the newest part. Later ones have no known tombstone.
 	lastPart uint32
+	// lastRebuiltPart is the newest part that precedes a recovery, or 0.
+	lastRebuiltPart uint32
 }
 
 type recordedDelete struct {
@@ -62,6 +65,9 @@ func newTombstones(response *protocol.LookupImportResponse) tombstones {
 	t.addRecorded(response.State)
 	for _, part := range response.Parts {
 		t.parts[part.Volume], t.lastPart = part.Deleted, part.Volume
+		if part.NextKey == fileid.KeyLimit {
+			t.lastRebuiltPart = part.Volume
+		}
 	}
 	return t
 }
@@ -106,14 +112,16 @@ func (t *tombstones) describe(entry needlemap.Entry) Entry {
 	return described
 }
 
-// listGuardedRemovals returns the keys of the Removed entries that still have a guard.
-func (t *tombstones) listGuardedRemovals(entries []needlemap.Entry) (keys []uint64) {
+// listReleasableGuards returns the Removed entries that still have a guard, and the Live ones whose guard precedes a recovery.
+// A pass that the recovery missed may have deleted that as garbage, and its tombstone returns with its disks.
+func (t *tombstones) listReleasableGuards(entries []needlemap.Entry) (guarded []needlemap.Entry) {
 	for _, entry := range entries {
-		if entry.Guard != 0 && t.describe(entry).State == Removed {
-			keys = append(keys, entry.Key)
+		part, _ := protocol.UnpackFile(entry.Guard)
+		if entry.Guard != 0 && (entry.File == 0 || part <= t.lastRebuiltPart) && t.describe(entry).State != Deleted {
+			guarded = append(guarded, entry)
 		}
 	}
-	return keys
+	return guarded
 }
 
 // Snapshot is the published map of a volume, with the deletes that preceded Load.
