@@ -12,9 +12,9 @@ In the same run, all 10 now got 200, also after another rebuild.
 
 **Rejected.** Saving without a guard would undo a delete between the save and the publication. Omitting the repeat of the tombstones would not last: the next rebuild unites them.
 
-**What remains.** Disks that return between a publication and its read of the tombstones still cause the loss.
+**What remains.** Disks that return after the first checkpoint of that pass, and before it has released such a file, still cause the loss: a tombstone does not say who sent it.
 If they return before the next pass, they delete the outdated map, so the volume gets 503 until a rebuild has the part with the later one. A replica with that tombstone cannot serve the old map.
 
-**Tests.** `TestGarbageOfALostPassDeletesNoFileOfTheNext` and `TestGuardFromBeforeARebuildKeepsAConcurrentDelete` in `test/imports`. `TestReturnOfALostPassKeepsItsVolumeReadable` is an expected failure.
+**Tests.** `TestGarbageOfALostPassDeletesNoFileOfTheNext` and `TestGuardFromBeforeARebuildKeepsAConcurrentDelete` in `test/imports`. `TestReturnOfALostPassKeepsItsVolumeReadable` and `TestReturnOfALostPassDuringTheNextDeletesNoFile` are expected failures.
 
 **Cost.** One more map for each commit that has such guards. Unmeasured.

@@ -3,6 +3,7 @@ package imports
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,11 +75,29 @@ func TestReturnOfALostPassKeepsItsVolumeReadable(t *testing.T) {
 	overwritten, kept := newNeedle(1, 1), newNeedle(1, 2)
 	s, absent := loseSecondPass(t, overwritten, kept)
 	s.requireContent(kept, "first")
-	cluster.Restart(absent...)
-	cluster.WaitUntil(t, 30*time.Second, "the tombstones of the lost pass are repeated", func() bool { return len(s.lookUpImport(1).Parts[0].Deleted) > 0 })
+	s.restartLostServers(absent)
 	status, _ := cluster.SendRequest(http.MethodGet, s.VolumeServers[3].URL("/"+kept.String()), nil, "")
 	knownbug.ExpectFailure(t, "A switched volume gets 503 when a lost pass returns", func(t require.TestingT) { require.Equal(t, http.StatusOK, status) })
 	s.rebuildMetadata("--accept-loss")
 	s.requireContent(overwritten, "second")
 	s.requireContent(kept, "first")
+}
+
+func TestReturnOfALostPassDuringTheNextDeletesNoFile(t *testing.T) {
+	t.Parallel()
+	overwritten := newNeedle(1, 1)
+	s, absent := loseSecondPass(t, overwritten, newNeedle(1, 2))
+	s.importFiles(1, map[fileid.Needle]string{newNeedle(1, 3): "a checkpoint"})
+	s.requireContent(overwritten, "first")
+	s.restartLostServers(absent)
+	err := s.trySave(s.open(1), overwritten, "second")
+	knownbug.ExpectFailure(t, "Lost disks that return during an unfinished pass can delete a live id", func(t require.TestingT) {
+		require.NotErrorIs(t, err, importclient.ErrDeleted)
+	})
+}
+
+func (s *site) restartLostServers(absent []*cluster.Node) {
+	previous := s.lookUpImport(1).Parts[0].Deleted
+	cluster.Restart(absent...)
+	cluster.WaitUntil(s.t, 30*time.Second, "the tombstones of the lost pass are repeated", func() bool { return !slices.Equal(previous, s.lookUpImport(1).Parts[0].Deleted) })
 }
