@@ -118,11 +118,11 @@ func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) 
 	}
 	// A recovery takes the keys of a verified replica for all files of its volume.
 	if !r.disk.catalog.IsVerified(r.volumeID, r.id) {
-		if err := r.store.PersistKeys(); err != nil {
+		if err = r.store.PersistKeys(); err != nil && !errors.Is(err, storage.ErrNoSpace) {
 			return err
 		}
 	}
-	r.recordVerification()
+	r.recordVerification(err == nil)
 	return nil
 }
 

@@ -85,17 +85,17 @@ func (r *Replica) queueMissingMarksLocked(held storage.Bitmap) {
 
 // recordVerification records that the replica is verified, which may replace its marks. It first compares
 // them with the copies that an earlier process stored, since those may be from another backup than the catalog.
-func (r *Replica) recordVerification() {
+func (r *Replica) recordVerification(isIndexDurable bool) {
 	r.mutex.RLock()
 	keys := r.unchecked.Subtract(r.deleted)
 	r.mutex.RUnlock()
 	if keys.Count() == 0 || !r.needsMarks() || r.disk.catalog.IsVerified(r.volumeID, r.id) {
-		r.storeVerification()
+		r.storeVerification(isIndexDurable)
 	} else if r.isCheckingMarks.CompareAndSwap(false, true) {
 		r.manager.workers.Go(func() {
 			defer r.isCheckingMarks.Store(false)
 			if err := r.repairContradictedCopies(r.manager.ctx, keys); err == nil {
-				r.storeVerification()
+				r.storeVerification(isIndexDurable)
 			} else if async.Sleep(r.manager.ctx, erasureRetryInterval) {
 				r.SetRepairHint()
 			}
@@ -105,8 +105,9 @@ func (r *Replica) recordVerification() {
 
 // storeVerification keeps the marks of a replica without a linear history. Another copy of its disk may have taken a
 // failed upload, and only the marks can refute the data files of that copy if they are restored beside this catalog.
-func (r *Replica) storeVerification() {
-	if r.needsMarks() && (!r.hasLinearHistory || r.needsLateMarks()) {
+// Unless isIndexDurable is set, it also keeps them as the only evidence of a key whose record header is damaged later.
+func (r *Replica) storeVerification(isIndexDurable bool) {
+	if r.needsMarks() && (!r.hasLinearHistory || r.needsLateMarks() || !isIndexDurable) {
 		r.disk.catalog.MarkVerifiedWithMarks(r.volumeID, r.id)
 	} else {
 		r.disk.catalog.MarkVerified(r.volumeID, r.id)

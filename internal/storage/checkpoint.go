@@ -111,8 +111,8 @@ func (r *ReplicaStore) tryCheckpoint(write func(map[uint32]entry, checkpoint) er
 	return err
 }
 
-// PersistKeys makes the index durable, so that a record whose header is damaged later stays in ListKeys. On a full disk it only syncs the log.
-func (r *ReplicaStore) PersistKeys() error { return r.saveCheckpoint() }
+// PersistKeys makes the index durable, so that a record whose header is damaged later stays in ListKeys.
+func (r *ReplicaStore) PersistKeys() error { return r.syncCheckpoint() }
 
 // saveCheckpoint is syncCheckpoint for a caller that then destroys only records which later ones supersede.
 // On a full disk it only syncs the log.
