@@ -8,7 +8,7 @@ Found by a model tester of the fixes. Release 0.2.0 has the bug too.
 
 **Fix.** The request of a retired target sets `verifies_content`. The other replica then reads each file, and omits the digest of one that it cannot read. The target keeps such a file as a displaced copy. Nothing repairs the other replicas from that copy.
 
-**Not covered.** Earlier releases ignore the field. A verified original replica is still erased without a comparison, since its move ended only after the target had read every file.
+**Not covered.** Earlier releases ignore the field. For original replicas, see [a later fix](bug-replaced-source-erases-last-copy.md).
 
 **Test.** `TestRetiredTargetKeepsAFileThatIsCorruptOnEveryOtherReplica`.
 

@@ -184,6 +184,7 @@ func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
 		}
 	}
 	v.committed.AddAll(verified)
+	retired := slices.Clone(v.retired)
 	v.reinstateRetired()
 	for _, holder := range v.members {
 		unproven.AddAll(holder.stored.Subtract(holder.verified.Subtract(pinned)))
@@ -196,7 +197,7 @@ func (v *mergedVolume) decideFiles(ctx context.Context, disks diskSet) error {
 	for _, holder := range v.members {
 		unproven.AddAll(holder.lost)
 	}
-	for _, holder := range v.retired {
+	for _, holder := range retired {
 		if holder.isVerified && v.absentCount < 2 { // Two absent members may have the only tombstones of its files.
 			holder.verified = holder.stored.Subtract(v.committed)
 			unproven.AddAll(holder.verified)

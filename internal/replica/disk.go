@@ -31,6 +31,8 @@ type disk struct {
 	displacementMutex sync.Mutex
 	// unmatchedKeys are those that failed the last comparison of a retired replica. Only runErasure uses it.
 	unmatchedKeys map[storage.ReplicaID][]uint32
+	// observedRetirements has the storage.ReplicaID of each unerased replica that was in service until its retirement.
+	observedRetirements sync.Map
 
 	// The remaining fields are guarded by Manager.mutex.
 	generation uint64           // 0 until the disk may be offered.

@@ -57,8 +57,7 @@ func (m *Manager) keepDisplacedCopy(d *disk, store *storage.ReplicaStore, scheme
 func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, keys []uint32) error {
 	scheme, local := digest.NewScheme(volume.FormatVersion(), volume.Secret), map[uint32]contentID{}
 	timeout := comparisonTimeout
-	// A rolled-back target has no successor that has just read the files, and a corrupt copy keeps its stored digest.
-	verifiesContent := store.ID().Replica > originalCount
+	verifiesContent := d.mayHaveLastCopy(store) // A corrupt copy keeps its stored digest.
 	var failure error
 	for _, key := range keys {
 		if found, err := identifyCopy(scheme, store, key); err == nil {
@@ -81,7 +80,11 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 	}
 	var offerErr error
 	if verifiesContent {
-		offerErr = m.offerUnidentifiedCopies(volume, maps.Clone(local), timeout)
+		saved := maps.Clone(local)
+		if store.ID().Replica <= originalCount {
+			maps.DeleteFunc(saved, func(key uint32, found contentID) bool { return !d.isSavedContent(store, key, found.getDigest()) })
+		}
+		offerErr = m.offerUnidentifiedCopies(volume, saved, timeout)
 	}
 	if len(local) > 0 && failure != nil {
 		return newUnmatchedError(failure, local)

@@ -22,6 +22,9 @@ const erasureRetryInterval = 30 * time.Second
 // failedErasureDelay is the wait after an error, such as a replica that did not answer a comparison.
 const failedErasureDelay = 5 * time.Second
 
+// maxRetirementLag is the longest gap between heartbeats after which a server still assumes that a move has only just ended.
+const maxRetirementLag = 5 * time.Second
+
 // A comparison asks for the digests of this many files at a time, and waits up to maxComparisonDelay for an idle disk in between.
 const (
 	comparisonPageLength = 64
@@ -68,6 +71,8 @@ func (m *Manager) runErasure(ctx context.Context, d *disk) {
 				failed = append(failed, store)
 			} else if m.uncommitted.subtract(store, nil) || slices.Contains(d.ListReplicas(), store) {
 				kept = append(kept, store)
+			} else {
+				d.observedRetirements.Delete(store.ID())
 			}
 		}
 	}
@@ -147,9 +152,9 @@ func (m *Manager) checkOtherCopies(volume *protocol.Volume, live storage.Bitmap)
 }
 
 // compareRetired keeps the copies of live files that have other content, if the replica took uploads and was never verified.
-// It also compares the target of a move, which may have been rolled back while it was silent, and have the last copy of a file by now.
+// It also compares each replica for which mayHaveLastCopy holds.
 func (m *Manager) compareRetired(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, live storage.Bitmap) error {
-	if id := store.ID(); id.Replica <= originalCount && (d.catalog.IsVerified(id.Volume, id.Replica) || m.config.Version.Get() < version.Cluster2) {
+	if d.hasOnlySavedFiles(store) && !d.mayHaveLastCopy(store) || store.ID().Replica <= originalCount && m.config.Version.Get() < version.Cluster2 {
 		return nil
 	}
 	// While the files that failed the last attempt still fail, no replica reads the whole volume again.
@@ -157,6 +162,13 @@ func (m *Manager) compareRetired(d *disk, store *storage.ReplicaStore, volume *p
 		return err
 	}
 	return m.compareKeys(d, store, volume, live)
+}
+
+// mayHaveLastCopy reports whether the retired store may lack a successor that has just read its files: it is the target
+// of a move, which may have been rolled back, or it was replaced while it was out of service.
+func (d *disk) mayHaveLastCopy(store *storage.ReplicaStore) bool {
+	_, isObserved := d.observedRetirements.Load(store.ID())
+	return store.ID().Replica > originalCount || !isObserved
 }
 
 // compareKeys calls keepUniqueCopies for each page of live, and replaces the store's entry in d.unmatchedKeys.

@@ -125,7 +125,11 @@ func (m *Manager) ApplyVolume(volume *protocol.Volume) {
 	if current != nil {
 		for _, member := range current.Volume().Replicas {
 			if d := m.findUsableDiskLocked(member.Disk); d != nil && isRetired(volume, member.Id) && m.matchesCatalog(d, volume) {
-				d.retireLocked(storage.ReplicaID{Volume: volume.Id, Replica: member.Id})
+				id := storage.ReplicaID{Volume: volume.Id, Replica: member.Id}
+				if !current.mayBeReinstated && m.session.HasSyncedWithin(maxRetirementLag) {
+					d.observedRetirements.Store(id, nil)
+				}
+				d.retireLocked(id)
 			}
 		}
 	}
@@ -178,6 +182,8 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 		replica.isOriginal.Store(isOriginal)
 		replica.isOpenSinceCreation.Store(isOriginal)
 		replica.hasLinearHistory = d.lineage.takeClosedVolume(volume.Id) && !replica.isDiverged || isOriginal
+		replica.mayBeReinstated = volume.IsRebuilt() &&
+			slices.ContainsFunc(volume.Replicas, func(member *protocol.VolumeMember) bool { return member.Replaces == id.Replica })
 		if mayLackFiles {
 			// This precedes the replica's publication, or it could overwrite the result of a comparison.
 			replica.SetMissingCount(protocol.UnknownMissingCount)

@@ -34,6 +34,8 @@ type Replica struct {
 	isMoveSynced        atomic.Bool
 	// hasLinearHistory is set if no other copy of the disk has taken an upload to this replica. It never changes.
 	hasLinearHistory bool
+	// mayBeReinstated is set if a recovery may have made the replica the source of a move that had already ended.
+	mayBeReinstated bool
 	// isOpenSinceCreation is the initial isOriginal, which no vote clears.
 	isOpenSinceCreation atomic.Bool
 	isOriginal          atomic.Bool

@@ -46,10 +46,10 @@ func TestReadFaultDelaysTheErasureOfACopy(t *testing.T) {
 		store, volume := createStoreWithFile(t, memory, []byte("the only copy")), &protocol.Volume{Id: 7, Secret: make([]byte, fileid.SecretSize)}
 		memory.SetHook(failReads)
 		require.ErrorIs(t, m.keepDisplacedCopy(nil, store, nil, 1), syscall.EIO)
-		require.ErrorIs(t, m.keepUniqueCopies(nil, store, volume, []uint32{1}), syscall.EIO)
+		require.ErrorIs(t, m.keepUniqueCopies(new(disk), store, volume, []uint32{1}), syscall.EIO)
 		time.Sleep(5 * time.Minute)
 		require.NoError(t, m.keepDisplacedCopy(nil, store, nil, 1))
-		require.NoError(t, m.keepUniqueCopies(nil, store, volume, []uint32{1}))
+		require.NoError(t, m.keepUniqueCopies(new(disk), store, volume, []uint32{1}))
 	})
 }
 

@@ -34,6 +34,8 @@ type heartbeatState struct {
 	isDuplicate atomic.Bool
 	// importSettings are the newest in any response.
 	importSettings atomic.Pointer[protocol.ImportSettings]
+	// lastSyncTime is the start of the last heartbeat whose changes were applied.
+	lastSyncTime atomic.Pointer[time.Time]
 
 	// registration is that of the last heartbeat.
 	registration uint64
@@ -55,6 +57,12 @@ func DrawHeartbeatInterval(wasDeferred bool) time.Duration {
 
 // RequestHeartbeat sends the next heartbeat early. It does not block.
 func (s *Session) RequestHeartbeat() { s.heartbeats.wake.Notify() }
+
+// HasSyncedWithin reports whether a heartbeat that started less than maxAge ago has succeeded, and its changes are applied.
+func (s *Session) HasSyncedWithin(maxAge time.Duration) bool {
+	syncTime := s.heartbeats.lastSyncTime.Load()
+	return syncTime != nil && time.Since(*syncTime) < maxAge
+}
 
 // Leave asks the metadata nodes to assign no more ids to this server, and waits for that to take effect.
 func (s *Session) Leave(ctx context.Context) {
@@ -88,6 +96,8 @@ func (s *Session) runHeartbeats(ctx context.Context) {
 		}
 		if lastErr = err; err != nil {
 			s.metrics.heartbeatFailures.Inc()
+		} else {
+			s.heartbeats.lastSyncTime.Store(&startTime)
 		}
 		select {
 		case <-time.After(DrawHeartbeatInterval(s.heartbeats.wasDeferred) - time.Since(startTime)):
