@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -39,7 +40,7 @@ func (s *endlessTrailerStream) TrailerSize() int64 { return s.trailerSize }
 
 func (s *endlessTrailerStream) Read(buffer []byte) (int, error) {
 	count, err := s.statedStream.Read(buffer)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		time.Sleep(time.Millisecond)
 		s.trailerSize, err = s.trailerSize+1000, nil
 	}
