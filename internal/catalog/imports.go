@@ -38,6 +38,9 @@ func (e *Entry) keepMissedImport(next *protocol.Volume) {
 			missed.DeletedKeys, missed.DeletedCookies = append(missed.DeletedKeys, key), append(missed.DeletedCookies, cookie)
 		}
 	}
+	if missed.MapVersion > next.Import.GetMapVersion() {
+		missed.PartTombstones = slices.Clone(e.Deleted)
+	}
 	if len(missed.DeletedKeys) > 0 || missed.MapVersion > next.Import.GetMapVersion() || missed.ArchiveCount > next.Import.GetArchiveCount() ||
 		missed.IsSwitchSupersededBy(next.Import) {
 		e.MissedImports = append(slices.Clip(e.MissedImports), missed)

@@ -39,6 +39,7 @@ func TestMissedImportHasOnlyTheTombstonesOfItsOwnLog(t *testing.T) {
 	c.AddTombstones(part, []uint32{2})
 	missed := c.ListMissedImports()[part]
 	require.Len(t, missed, 2)
+	require.Equal(t, []uint64{1 << 1}, missed[0].PartTombstones)
 	require.Equal(t, []uint64{1 << 1}, missed[1].PartTombstones)
 	c.RemoveMissedImport(part, missed[1])
 	require.Equal(t, missed[:1], c.ListMissedImports()[part])

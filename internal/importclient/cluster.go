@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/mosaic-lens/smalti/client"
@@ -36,14 +35,13 @@ type Cluster struct {
 	store  *client.Client
 	hedger rpc.Hedger
 
-	mutex sync.Mutex
 	// leases has what Open last saw of the volumes that were busy.
-	leases map[uint32]observedLease
+	leases protocol.LeaseObserver
 }
 
 // New returns the cluster that store calls.
 func New(store *client.Client) *Cluster {
-	return &Cluster{store: store, hedger: rpc.Hedger{MinDelay: minHedgeDelay}, leases: map[uint32]observedLease{}}
+	return &Cluster{store: store, hedger: rpc.Hedger{MinDelay: minHedgeDelay}}
 }
 
 // callMetadata retries a call while the cluster is unavailable.

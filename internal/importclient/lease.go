@@ -18,28 +18,9 @@ import (
 const (
 	renewalInterval = 2 * time.Second
 	// LeaseTimeout is how long a lease must go without a renewal before another owner takes it.
-	LeaseTimeout = 10 * time.Second
+	LeaseTimeout = protocol.LeaseTimeout
 	closeTimeout = 2 * time.Second
 )
-
-// observedLease is a lease that has not changed since a time.
-type observedLease struct {
-	session      uint64
-	renewalCount uint32
-	since        time.Time
-}
-
-// isAbandoned reports whether the calls for a volume have seen no renewal for LeaseTimeout.
-func (c *Cluster) isAbandoned(state *protocol.ImportState) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	observed := c.leases[state.Source]
-	if observed.session != state.Session || observed.renewalCount != state.RenewalCount {
-		c.leases[state.Source] = observedLease{state.Session, state.RenewalCount, time.Now()}
-		return false
-	}
-	return time.Since(observed.since) >= LeaseTimeout
-}
 
 // lease is the right to change one volume.
 type lease struct {
@@ -54,7 +35,7 @@ func (c *Cluster) acquireLease(ctx context.Context, volume uint32, options Optio
 		return nil, err
 	}
 	state := response.State
-	if state.GetSession() != 0 && state.Owner != options.Owner && !c.isAbandoned(state) {
+	if state.GetSession() != 0 && state.Owner != options.Owner && !c.leases.IsAbandoned(state) {
 		return nil, fmt.Errorf("volume %d: %w: %s", volume, ErrBusy, state.Owner)
 	}
 	l := &lease{cluster: c, volume: volume, session: rand.Uint64() | 1}

@@ -62,6 +62,9 @@ type Service struct {
 	old      *oldcluster.Client
 	// volumes has a *switchedVolume by reserved id, for those of which this server had a part.
 	volumes sync.Map
+	leases  protocol.LeaseObserver
+	// refusedMaps has, by map file, the ImportState.Revision at which checkRestorable found garbage in it.
+	refusedMaps sync.Map
 
 	// versionMutex guards the last result of Metadata.HasMetadataNodeBelow.
 	versionMutex     sync.Mutex

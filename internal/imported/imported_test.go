@@ -27,6 +27,7 @@ type fakeCluster struct {
 	state *protocol.ImportState
 	// encoded is the content of every file.
 	encoded      []byte
+	tombstones   []uint64
 	afterDelete  func()
 	recordErr    error
 	absenceErr   error
@@ -51,7 +52,7 @@ func (c *fakeCluster) publish(entries ...needlemap.Entry) {
 }
 
 func (c *fakeCluster) LookupImport(context.Context, *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
-	return &protocol.LookupImportResponse{State: c.state, Parts: []*protocol.ImportPart{{Volume: testPart, Secret: make([]byte, fileid.SecretSize)}}}, nil
+	return &protocol.LookupImportResponse{State: c.state, Parts: []*protocol.ImportPart{{Volume: testPart, Deleted: c.tombstones, Secret: make([]byte, fileid.SecretSize)}}}, nil
 }
 
 func (c *fakeCluster) ChangeImport(_ context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error) {

@@ -20,7 +20,7 @@ import (
 
 // RestoreState repeats an element of the catalog.Entry.MissedImports of part: its recorded deletes and its map, or its tombstones.
 func (s *Service) RestoreState(ctx context.Context, part uint32, missed *protocol.ImportState) error {
-	if len(missed.PartTombstones) > 0 {
+	if len(missed.PartTombstones) > 0 && missed.MapVersion == 0 {
 		needles, err := s.listDeletedNeedles(ctx, part, missed)
 		if err != nil {
 			return fmt.Errorf("list the deleted files of part %d, which may need another rebuild of the metadata: %w", part, err)
@@ -32,7 +32,7 @@ func (s *Service) RestoreState(ctx context.Context, part uint32, missed *protoco
 		needles[index] = fileid.Needle{Volume: missed.Source, Key: key, Cookie: missed.DeletedCookies[index]}
 	}
 	// A delete in a switched volume may need the restored map.
-	return errors.Join(s.repeatDeletes(ctx, needles, true), s.restoreMap(ctx, missed))
+	return errors.Join(s.repeatDeletes(ctx, needles, true), s.restoreMap(ctx, part, missed))
 }
 
 // listDeletedNeedles translates missed.PartTombstones with missed.MapFile. It returns nothing if that is deleted:
@@ -111,7 +111,7 @@ func (s *Service) repeatDelete(ctx context.Context, needle fileid.Needle, wasRec
 	return err
 }
 
-func (s *Service) restoreMap(ctx context.Context, missed *protocol.ImportState) error {
+func (s *Service) restoreMap(ctx context.Context, part uint32, missed *protocol.ImportState) error {
 	volume, err := s.lookUpImport(ctx, &protocol.LookupImportRequest{Source: missed.Source})
 	if err != nil || missed.MapVersion <= volume.State.GetMapVersion() && missed.ArchiveCount <= volume.State.GetArchiveCount() && !missed.IsSwitchSupersededBy(volume.State) {
 		return err
@@ -120,6 +120,12 @@ func (s *Service) restoreMap(ctx context.Context, missed *protocol.ImportState) 
 		Action: protocol.ChangeImportRequest_RESTORE, Source: missed.Source, ArchiveCount: missed.ArchiveCount,
 		MapFile: missed.MapFile, MapVersion: missed.MapVersion, Switches: missed.IsSwitched, Completes: missed.IsComplete,
 	}}
+	// After the import is finished, a volume that is not switched has no file to lose.
+	if volume.State.AcceptsRestoredMap(requests[0]) && (volume.State.GetIsSwitched() || !volume.Settings.GetIsFinished()) {
+		if err := s.checkRestorable(ctx, part, missed, volume.State); err != nil {
+			return errors.Join(err, s.restoreMap(ctx, part, &protocol.ImportState{Source: missed.Source, ArchiveCount: missed.ArchiveCount}))
+		}
+	}
 	if s.metadata.GetClusterVersion() < version.Cluster3 && missed.IsSwitched && volume.State.AcceptsRestoredMap(requests[0]) {
 		requests = buildSwitchRequests(volume.State, missed)
 	}

@@ -3,6 +3,8 @@ package imported
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,7 +29,11 @@ func TestMissedSwitchIsRestoredAtClusterVersion2(t *testing.T) {
 		c.version = version.Cluster2
 		c.state, _ = log.GetImport(testNeedle.Volume)
 		missed := &protocol.ImportState{Source: testNeedle.Volume, IsSwitched: true, MapVersion: 3, MapFile: protocol.PackFile(testPart, 9)}
-		require.NoError(t, service.RestoreState(t.Context(), testPart, missed))
+		synctest.Test(t, func(t *testing.T) {
+			require.ErrorIs(t, service.RestoreState(t.Context(), testPart, missed), errLeaseHeld)
+			time.Sleep(protocol.LeaseTimeout)
+			require.NoError(t, service.RestoreState(t.Context(), testPart, missed))
+		})
 		for _, request := range c.records {
 			require.NotEqual(t, protocol.ChangeImportRequest_RESTORE, request.Action)
 			log.TryImport(request)
@@ -82,4 +88,30 @@ func TestRecordedDeleteCreatesNoPartAfterTheImportIsFinished(t *testing.T) {
 	missed := &protocol.ImportState{Source: testNeedle.Volume, DeletedKeys: []uint64{testNeedle.Key}, DeletedCookies: []uint32{testNeedle.Cookie}}
 	require.NoError(t, service.RestoreState(t.Context(), testPart, missed))
 	require.Empty(t, c.records)
+}
+
+func TestMissedMapIsRestoredOnlyIfItDeletesNoLiveFile(t *testing.T) {
+	tombstones := storage.NewBitmap([]uint32{50})
+	for name, test := range map[string]struct {
+		current                   *protocol.ImportState
+		tombstones, ownTombstones []uint64
+		mapPartOffset             uint32
+		expectedErr               error
+	}{
+		"held lease":             {current: &protocol.ImportState{Session: 1}, expectedErr: errLeaseHeld},
+		"garbage":                {current: &protocol.ImportState{}, tombstones: tombstones, expectedErr: errMapHasGarbage},
+		"garbage after a switch": {current: &protocol.ImportState{IsSwitched: true, MapFile: protocol.PackFile(testPart, 49)}, tombstones: tombstones, expectedErr: errMapHasGarbage},
+		"lost map":               {current: &protocol.ImportState{}, mapPartOffset: 1, expectedErr: protocol.ErrPartLost},
+		"earlier delete":         {current: &protocol.ImportState{}, tombstones: tombstones, ownTombstones: tombstones},
+		"later delete":           {current: &protocol.ImportState{IsSwitched: true, MapFile: protocol.PackFile(testPart, 51)}, tombstones: tombstones},
+		"recorded delete":        {current: &protocol.ImportState{DeletedKeys: []uint64{testNeedle.Key}, DeletedCookies: []uint32{testNeedle.Cookie}}, tombstones: tombstones},
+	} {
+		for _, clusterVersion := range []version.Cluster{version.Cluster2, version.Cluster3} {
+			service, c := startService(t, liveEntry)
+			c.version, c.state, c.tombstones, c.absenceErr = clusterVersion, test.current, test.tombstones, protocol.ErrPartLost
+			missed := &protocol.ImportState{IsSwitched: true, MapVersion: 1, MapFile: protocol.PackFile(testPart+test.mapPartOffset, 60), PartTombstones: test.ownTombstones}
+			require.ErrorIs(t, service.RestoreState(t.Context(), testPart, missed), test.expectedErr, name)
+			require.Equal(t, test.expectedErr == nil, len(c.records) > 0, name)
+		}
+	}
 }
