@@ -19,7 +19,7 @@ On real processes, 10 of 10 such files of sealed volumes got 503 after the retur
 
 **What remains.** The present replicas may have no trace of the key: no mark, because the volume is verified or from before cluster version 3, and no index entry, because the index was lost too or never synced.
 A corrupt header at the end of a log is then the same as a torn append, which any power loss leaves. To doubt those would give 503 to every unsaved id after an ordinary rebuild with one absent server.
-So the file gets 404 until a rebuild with its intact copy. That copy is kept.
+So the file gets 404 until a rebuild with its intact copy. That copy is kept, [also on a retired replica](bug-drop-erases-missed-file.md).
 
 **Tests.** `test/fencing/corrupt_header_test.go`, with two expected failures for what remains.
 

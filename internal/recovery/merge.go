@@ -41,6 +41,8 @@ type mergedVolume struct {
 	hasSeal bool
 	// hasFinalFiles is set if a source knew all files of the sealed volume.
 	hasFinalFiles bool
+	// hasFinalCommits is set if that source was a metadata node, whose list no damage to a replica shortens.
+	hasFinalCommits bool
 	// disputed has Volume.DisputedKeys of all evidence.
 	disputed storage.Bitmap
 	// hasVoidTombstone is set if any source has one.
@@ -110,7 +112,18 @@ func (v *mergedVolume) mayLackFiles() bool {
 
 // hasEveryDisk reports whether the disk of each replica that the volume has ever had gave evidence.
 func (v *mergedVolume) hasEveryDisk() bool {
-	return v.absentCount == 0 && len(v.Replicas)+v.formerDiskCount == int(v.NextReplica-1)
+	return v.absentCount == 0 && v.hasEveryFormerDisk()
+}
+
+func (v *mergedVolume) hasEveryFormerDisk() bool {
+	return len(v.Replicas)+v.formerDiskCount == int(v.NextReplica-1)
+}
+
+// mayHaveUncommitted reports whether a replica may store a saved file that the recovery does not commit. An absent
+// retired replica may have the last copy of a file of which damage has left no trace on the members.
+func (v *mergedVolume) mayHaveUncommitted() bool {
+	return v.KeepsUncommitted && !v.hasEveryDisk() || v.absentCount > 0 && !v.hasFinalFiles || !v.hasEveryFormerDisk() && !v.hasFinalCommits ||
+		v.stored.Subtract(v.committed).Subtract(v.deleted).Count() > 0
 }
 
 func (v *mergedVolume) findMember(id uint32, disk uint64) *member {
@@ -142,7 +155,9 @@ func (v *mergedVolume) addEvidence(evidence *protocol.Evidence) {
 	}
 	for _, held := range evidence.Held {
 		v.hasSeal = v.hasSeal || evidence.Volume.State == metadata.Sealed
-		v.hasFinalFiles = v.hasFinalFiles || evidence.Volume.State == metadata.Sealed && !evidence.Volume.KeepsUncommitted
+		if evidence.Volume.State == metadata.Sealed && !evidence.Volume.KeepsUncommitted {
+			v.hasFinalFiles, v.hasFinalCommits = true, true
+		}
 		if holder := v.findMember(held.Replica, held.Disk); holder != nil {
 			holder.reported.AddAll(held.Keys)
 		}
@@ -331,7 +346,7 @@ func (v *mergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 	sealed := &metadata.RecoveredVolume{
 		Volume: metadata.Volume{
 			ID: v.Id, State: metadata.Sealed, Epoch: epoch, Secret: [fileid.SecretSize]byte(v.Secret), Format: v.FormatVersion(),
-			KeepsUncommitted: v.KeepsUncommitted && !v.hasEveryDisk() || v.absentCount > 0 && !v.hasFinalFiles || v.stored.Subtract(v.committed).Subtract(v.deleted).Count() > 0,
+			KeepsUncommitted: v.mayHaveUncommitted(),
 			SizeLimitBytes:   v.SizeLimitBytes, NextKey: fileid.KeyLimit, NextReplica: v.NextReplica, Import: v.Import,
 			MayLackFiles: v.mayLackFiles(), DisputedKeys: slices.Collect(v.disputed.Keys()), UnconfirmedKeys: v.unconfirmedKeys,
 		},

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
 func TestSourceThatMissedItsReplacementSuppliesTheLastIntactCopy(t *testing.T) {
@@ -75,5 +77,30 @@ func TestRecoveryCommitsAMissedFileOfAReplicaThatWasReplacedSince(t *testing.T) 
 		time.Sleep(5 * time.Second)
 		require.EqualValues(c.t, 1, c.recoverAfterPowerLoss().LiveFileCount)
 		c.waitUntilCopiesAreRepaired(id)
+	})
+}
+
+func TestMissedFileOfAnAbsentRetiredSourceOutlastsTheOtherFiles(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		ids := c.assignBatch(2)
+		deletedID, missedID := ids[0], ids[1]
+		c.expect(http.StatusCreated, http.MethodPut, servers[0], deletedID, deletedID)
+		c.expect(http.StatusCreated, http.MethodPut, servers[0], missedID, savedContent)
+		c.sealImmediately(missedID)
+		time.Sleep(repairTime)
+		intact := c.powerOff(servers[2])
+		c.moveReplica(missedID, servers[2], c.startReady(c.newAddress(), newDisk()))
+		c.loseMetadataAndHeaders(true)
+		require.EqualValues(c.t, 1, c.recoverMetadata().LiveFileCount)
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], deletedID, "")
+		_, err := protocol.Pause.Call(c.t.Context(), c.admin, &protocol.PauseRequest{Compaction: new(bool)}) // A recovery pauses the drops.
+		require.NoError(c.t, err)
+		require.False(c.t, c.isDroppedWithin(30*time.Second, servers[0], deletedID))
+
+		c.startReady(servers[2].address, intact...)
+		time.Sleep(5 * time.Second)
+		require.EqualValues(c.t, 1, c.recoverAfterPowerLoss().LiveFileCount)
+		c.waitUntilCopiesAreRepaired(missedID)
+		c.expect(http.StatusNotFound, http.MethodGet, servers[0], deletedID, "")
 	})
 }
