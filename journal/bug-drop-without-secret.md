@@ -23,4 +23,4 @@ A delete of the files ends the doubt one way, and a move of that replica the oth
 
 **Tests.** `test/fencing/anonymous_drop_test.go`, with an expected failure for what remains.
 
-**Cost.** Three messages a second for each such volume, and a new procedure, which 0.2.0 lacks. In the second case above, saved files get 503 until the move. The status does not show it; the error names the command.
+**Cost.** Three messages a second for each such volume, and a new procedure, which 0.2.0 lacks. In the second case above, saved files get 503 until the move. [The status shows it](bug-status-hides-drop-without-secret.md), and the error names the command.

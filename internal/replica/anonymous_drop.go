@@ -53,3 +53,18 @@ func (r *Replica) checkAnonymousDrop() error {
 	return rpc.Errorf(rpc.Unavailable, "%[2]s has recorded a drop of volume %[1]d, so its files are probably deleted; delete them again, or keep them with: smalti admin move %[1]d %[2]s",
 		r.volumeID, witness.Location.GetAddress())
 }
+
+// addAnonymousDropBytes adds to DiskStatus.UnknownBytes the size of each replica that has files and fails checkAnonymousDrop.
+func (m *Manager) addAnonymousDropBytes(statuses []*protocol.DiskStatus) {
+	for _, r := range m.ListReplicas() {
+		if r.checkAnonymousDrop() == nil {
+			continue
+		}
+		stats := r.store.GetStats()
+		for _, status := range statuses {
+			if status.Disk == r.disk.ID() && stats.FileCount > 0 {
+				status.UnknownBytes += uint64(stats.SizeBytes)
+			}
+		}
+	}
+}

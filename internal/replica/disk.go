@@ -88,6 +88,7 @@ func (m *Manager) DescribeDisks() []*protocol.DiskStatus {
 		status.UncommittedBytes = byteCounts[status.Disk]
 		m.addUnknownBytes(status)
 	}
+	m.addAnonymousDropBytes(statuses)
 	return statuses
 }
 

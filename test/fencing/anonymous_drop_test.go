@@ -15,6 +15,8 @@ import (
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
+const anonymousDropIssue = "A rebuild that sees only replicas which missed the deletes of a volume can serve its files again"
+
 // removeSecretOfDrop leaves the entry that a rewrite by release 0.2.0 does.
 func (c *cluster) removeSecretOfDrop(device disk, volume uint32) {
 	opened, positions, err := catalog.Open(diskguard.New(device, "/data"), "/data")
@@ -80,8 +82,54 @@ func TestDropWithoutASecretOutlastsARestartWhileItsReplicaIsDown(t *testing.T) {
 		c.restartAll(c.powerOffAll())
 		time.Sleep(5 * time.Second)
 		status, _ := c.send(http.MethodGet, servers[0].address, id, "")
-		knownbug.ExpectFailure(c.t, "A rebuild that sees only replicas which missed the deletes of a volume can serve its files again", func(t require.TestingT) {
+		knownbug.ExpectFailure(c.t, anonymousDropIssue, func(t require.TestingT) {
 			require.NotEqual(t, http.StatusOK, status)
 		})
+	})
+}
+
+func (c *cluster) sumUnknownBytes() (byteCount uint64) {
+	for _, described := range c.getStatus().Servers {
+		for _, device := range described.Disks {
+			byteCount += device.UnknownBytes
+		}
+	}
+	return byteCount
+}
+
+func TestStatusReportsADropWithoutASecretWhileItsFilesGet503(t *testing.T) {
+	for _, isMoved := range []bool{true, false} {
+		simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+			id, disks := c.recoverWithoutDrop(servers, false)
+			witness := c.startReady(servers[2].address, disks...)
+			time.Sleep(5 * time.Second)
+			require.NotZero(c.t, c.sumUnknownBytes())
+			if isMoved {
+				c.moveReplica(id, witness, c.startReady(c.newAddress(), newDisk()))
+			} else {
+				c.sendToAny(http.StatusAccepted, http.MethodDelete, id, "")
+				time.Sleep(5 * time.Second)
+			}
+			require.Zero(c.t, c.sumUnknownBytes())
+		})
+	}
+}
+
+func TestFilesThatAMoveKeptAfterADropWithoutASecretOutlastAnotherRecovery(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id, disks := c.recoverWithoutDrop(servers, false)
+		c.moveReplica(id, c.startReady(servers[2].address, disks...), c.startReady(c.newAddress(), newDisk()))
+		c.expect(http.StatusOK, http.MethodGet, servers[0], id, "")
+		c.recoverAfterPowerLoss()
+		status, _ := c.send(http.MethodGet, servers[0].address, id, "")
+		knownbug.ExpectFailure(c.t, anonymousDropIssue, func(t require.TestingT) { require.Equal(t, http.StatusOK, status) })
+
+		for _, s := range c.listServers() {
+			if s.address == servers[2].address {
+				c.powerOff(s)
+			}
+		}
+		c.recoverAfterPowerLoss()
+		c.expect(http.StatusOK, http.MethodGet, servers[0], id, "")
 	})
 }

@@ -136,13 +136,7 @@ func TestFileThatARecoveryMissedIsNoFailedUpload(t *testing.T) {
 				listed, err := protocol.ListUncommittedFiles.Call(c.t.Context(), c.admin, new(protocol.ListFilesRequest))
 				require.NoError(c.t, err)
 				require.Empty(c.t, listed.Volumes)
-				var unknownBytes uint64
-				for _, described := range c.getStatus().Servers {
-					for _, device := range described.Disks {
-						unknownBytes += device.UnknownBytes
-					}
-				}
-				require.EqualValues(c.t, len(savedContent), unknownBytes)
+				require.EqualValues(c.t, len(savedContent), c.sumUnknownBytes())
 
 				require.EqualValues(c.t, 1, c.recoverAfterPowerLoss().LiveFileCount)
 				c.waitUntilCopiesAreRepaired(id)
