@@ -20,3 +20,7 @@ The status also does not know of retained journals. The step is now to wait unti
 **Tests.** `TestFullDiskServesFilesFromItsRetainedJournal`, `TestFailedUploadIsNotServedFromARetainedJournal` and `TestJournalIsReplayedSoonAfterSpaceIsFreed`.
 
 **Cost.** The records of up to 8 MiB for each retained journal stay in memory. Until the replay, the status can say that reads fail although they work.
+
+**A regression, fixed.** A model tester of this fix repeated a failed upload with other content in the 5 s between freed space and the replay, and then caused a second power loss on a full disk.
+Of the two retained journals, the one whose random name came first served its content, in 3 of 3 runs the failed upload. Now no journal opens while one is retained (`TestNoJournalOpensWhileOneIsRetained`).
+So a disk whose journal has a bad sector syncs each replica separately until that file is removed. That cost is not measured.

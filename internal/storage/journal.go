@@ -74,7 +74,8 @@ func (b *batch) measureForJournal() int {
 func (j *journal) countBatch() {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if j.isBusy || j.closed || j.disk.options.DisableJournal {
+	// Retained journals have no order, so there must be only one.
+	if j.isBusy || j.closed || j.disk.options.DisableJournal || j.disk.CheckJournalsReplayed() != nil {
 		return
 	}
 	if now := time.Now(); now.Sub(j.periodStart) > journalPeriod {

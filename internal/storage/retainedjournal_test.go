@@ -40,3 +40,28 @@ func TestJournalIsReplayedSoonAfterSpaceIsFreed(t *testing.T) {
 		}
 	})
 }
+
+// Retained journals have no order, so a second one could let a failed upload win over the saved one.
+func TestNoJournalOpensWhileOneIsRetained(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewMemory(1)
+		r := openReplica(t, memory)
+		mustStore(t, r, 100, 100)
+		openJournal(t, r.disk)
+		storeFiles(t, r, 10, 5000)
+		crashed := crashClone(memory, vfs.DropUnsynced)
+		crashed.SetCapacity(0)
+		r = openReplica(t, crashed)
+		time.Sleep(time.Minute)
+		crashed.SetCapacity(1 << 30)
+		for _, isReplayed := range []bool{false, true} {
+			for range minJournalBatchCount {
+				r.disk.journal.countBatch()
+			}
+			synctest.Wait()
+			require.Equal(t, isReplayed, r.disk.CheckJournalsReplayed() == nil)
+			require.Equal(t, isReplayed, hasJournal(crashed))
+			time.Sleep(6 * time.Second)
+		}
+	})
+}
