@@ -41,8 +41,8 @@ type publication struct {
 	// file is 0 until encoded is saved.
 	file    uint64
 	garbage []uint64
-	// guardedEntries are those whose guards are released once the map is published.
-	guardedEntries []needlemap.Entry
+	// guardedKeys are those of the entries that have a guard and no file.
+	guardedKeys []uint64
 }
 
 // Commit publishes the changes that were made before the call. Every later read reflects them, if the
@@ -54,7 +54,7 @@ func (s *Session) Commit(ctx context.Context, options CommitOptions) error {
 	// The guards that one publication releases take another.
 	for isLast := false; err == nil && !isLast; {
 		s.pending = s.startPublication(options)
-		isLast = s.pending == nil || len(s.pending.guardedEntries) == 0
+		isLast = s.pending == nil || len(s.pending.guardedKeys) == 0
 		err = s.finishPublication(ctx)
 	}
 	if err != nil {
@@ -75,7 +75,7 @@ func (s *Session) startPublication(options CommitOptions) *publication {
 	entries := s.mergeChangesLocked()
 	started := &publication{
 		encoded: needlemap.Encode(entries, s.progress), switches: s.isSwitched, completes: s.isComplete,
-		garbage: s.garbage, guardedEntries: s.tombstones.listReleasableGuards(entries),
+		garbage: s.garbage, guardedKeys: s.tombstones.listGuardedRemovals(entries),
 	}
 	s.isDirty, s.unpublishedBytes, s.unpublishedCount, s.garbage = false, 0, 0, nil
 	return started
@@ -109,17 +109,17 @@ func (s *Session) finishPublication(ctx context.Context) (err error) {
 	if err := s.deleteFiles(ctx, garbage); err != nil {
 		return err
 	}
-	if err := s.releaseGuards(ctx, p.guardedEntries); err != nil {
+	if err := s.releaseGuards(ctx, p.guardedKeys); err != nil {
 		return err
 	}
 	s.mapFile, s.mapVersion, s.pending = p.file, s.mapVersion+1, nil
 	return nil
 }
 
-// releaseGuards drops the guards of published entries, unless they have a tombstone, or the entry has another file by now.
+// releaseGuards drops the guards of keys that have no file in the published map, unless they have a tombstone.
 // A delete whose tombstone comes later finds that map before it is acknowledged, and is recorded.
-func (s *Session) releaseGuards(ctx context.Context, published []needlemap.Entry) error {
-	if len(published) == 0 {
+func (s *Session) releaseGuards(ctx context.Context, keys []uint64) error {
+	if len(keys) == 0 {
 		return nil
 	}
 	response, err := s.lease.cluster.lookUp(ctx, s.lease.volume, true)
@@ -131,8 +131,8 @@ func (s *Session) releaseGuards(ctx context.Context, published []needlemap.Entry
 	current := newTombstones(response)
 	s.tombstones.parts, s.tombstones.lastPart = current.parts, current.lastPart
 	s.tombstones.addRecorded(response.State)
-	for _, guarded := range published {
-		if entry, _ := s.findLocked(guarded.Key); entry.File == guarded.File && s.tombstones.describe(entry).State != Deleted {
+	for _, key := range keys {
+		if entry, _ := s.findLocked(key); s.tombstones.describe(entry).State == Removed {
 			entry.Guard = 0
 			s.putLocked(entry)
 		}

@@ -101,7 +101,7 @@ func (s *Session) load(ctx context.Context) error {
 	}
 	s.entries, s.tombstones, s.progress, s.isSwitched = snapshot.entries, snapshot.tombstones, snapshot.Progress, snapshot.IsSwitched
 	s.mapFile, s.mapVersion, s.writer.part = response.State.MapFile, response.State.MapVersion, s.tombstones.lastPart
-	s.isComplete, s.isDirty = response.State.IsComplete, len(s.tombstones.listReleasableGuards(s.entries)) > 0
+	s.isComplete, s.isDirty = response.State.IsComplete, len(s.tombstones.listGuardedRemovals(s.entries)) > 0
 	garbage := s.listUnreferencedFiles(response.Parts)
 	if len(garbage) > 0 && slices.ContainsFunc(response.Parts, func(part *protocol.ImportPart) bool { return part.NextKey == fileid.KeyLimit }) {
 		// Until the next map is published, a replica may restore one that a recovery missed, and that has these files.

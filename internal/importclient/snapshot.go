@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/fileid"
 	"github.com/mosaic-lens/smalti/internal/needlemap"
 	"github.com/mosaic-lens/smalti/internal/protocol"
 	"github.com/mosaic-lens/smalti/internal/storage"
@@ -51,8 +50,6 @@ type tombstones struct {
 	parts map[uint32]storage.Bitmap
 	// lastPart is the newest part. Later ones have no known tombstone.
 	lastPart uint32
-	// lastRebuiltPart is the newest part that precedes a recovery, or 0.
-	lastRebuiltPart uint32
 }
 
 type recordedDelete struct {
@@ -65,9 +62,6 @@ func newTombstones(response *protocol.LookupImportResponse) tombstones {
 	t.addRecorded(response.State)
 	for _, part := range response.Parts {
 		t.parts[part.Volume], t.lastPart = part.Deleted, part.Volume
-		if part.NextKey == fileid.KeyLimit {
-			t.lastRebuiltPart = part.Volume
-		}
 	}
 	return t
 }
@@ -112,16 +106,14 @@ func (t *tombstones) describe(entry needlemap.Entry) Entry {
 	return described
 }
 
-// listReleasableGuards returns the Removed entries that still have a guard, and the Live ones whose guard precedes a recovery.
-// A pass that the recovery missed may have deleted that as garbage, and its tombstone returns with its disks.
-func (t *tombstones) listReleasableGuards(entries []needlemap.Entry) (guarded []needlemap.Entry) {
+// listGuardedRemovals returns the keys of the Removed entries that still have a guard.
+func (t *tombstones) listGuardedRemovals(entries []needlemap.Entry) (keys []uint64) {
 	for _, entry := range entries {
-		part, _ := protocol.UnpackFile(entry.Guard)
-		if entry.Guard != 0 && (entry.File == 0 || part <= t.lastRebuiltPart) && t.describe(entry).State != Deleted {
-			guarded = append(guarded, entry)
+		if entry.Guard != 0 && t.describe(entry).State == Removed {
+			keys = append(keys, entry.Key)
 		}
 	}
-	return guarded
+	return keys
 }
 
 // Snapshot is the published map of a volume, with the deletes that preceded Load.

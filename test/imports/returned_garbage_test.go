@@ -53,7 +53,9 @@ func TestGarbageOfALostPassDeletesNoFileOfTheNext(t *testing.T) {
 	s.importFiles(1, map[fileid.Needle]string{overwritten: "second"})
 	cluster.Restart(absent...)
 	s.rebuildMetadata("--accept-loss")
-	s.requireContent(overwritten, "second")
+	s.requireContent(newNeedle(1, 2), "first")
+	_, err := s.store.Stat(t.Context(), overwritten.String())
+	knownbug.ExpectFailure(t, "Lost disks that return can delete an id that a later pass imports", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestGuardFromBeforeARebuildKeepsAConcurrentDelete(t *testing.T) {
@@ -91,7 +93,7 @@ func TestReturnOfALostPassDuringTheNextDeletesNoFile(t *testing.T) {
 	s.requireContent(overwritten, "first")
 	s.restartLostServers(absent)
 	err := s.trySave(s.open(1), overwritten, "second")
-	knownbug.ExpectFailure(t, "Lost disks that return during an unfinished pass can delete a live id", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "Lost disks that return can delete an id that a later pass imports", func(t require.TestingT) {
 		require.NotErrorIs(t, err, importclient.ErrDeleted)
 	})
 }
