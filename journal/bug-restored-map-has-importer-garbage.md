@@ -7,8 +7,10 @@
 **Cause.** That importer first deletes the files that the current map lacks. The server took its lease and [restored the first map](bug-returning-replicas-lose-import-state.md), in which those tombstones are deletes of clients.
 
 **Fix.** The server waits until the lease of an unswitched volume is released, or has had no renewal for 10 s. It then refuses a map with a deleted file, unless its catalog had that tombstone before the rebuild,
-the delete is recorded, or the file precedes the current switched map. It keeps a refused map, and repeats its deletes. It also refuses a map in a lost part, unless it has that map itself.
+the delete is recorded, or the file precedes the current switched map. It keeps a refused map, and repeats its deletes. An unswitched volume also refuses a map in a lost part, unless the server has that map itself.
 All 100 files now got 200 at both versions, also if the importer was killed before the return.
+
+**Failed attempt.** A switched volume refused such a map too, which let its importer continue. A second model tester lost 40 of 40 ids that way, and none without the refusal.
 
 **Rejected.** Waiting for the lease of a switched volume too: its importer would keep [the garbage of the missed pass](bug-returned-garbage-deletes-guard.md) as guards.
 

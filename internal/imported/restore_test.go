@@ -98,13 +98,14 @@ func TestMissedMapIsRestoredOnlyIfItDeletesNoLiveFile(t *testing.T) {
 		mapPartOffset             uint32
 		expectedErr               error
 	}{
-		"held lease":             {current: &protocol.ImportState{Session: 1}, expectedErr: errLeaseHeld},
-		"garbage":                {current: &protocol.ImportState{}, tombstones: tombstones, expectedErr: errMapHasGarbage},
-		"garbage after a switch": {current: &protocol.ImportState{IsSwitched: true, MapFile: protocol.PackFile(testPart, 49)}, tombstones: tombstones, expectedErr: errMapHasGarbage},
-		"lost map":               {current: &protocol.ImportState{}, mapPartOffset: 1, expectedErr: protocol.ErrPartLost},
-		"earlier delete":         {current: &protocol.ImportState{}, tombstones: tombstones, ownTombstones: tombstones},
-		"later delete":           {current: &protocol.ImportState{IsSwitched: true, MapFile: protocol.PackFile(testPart, 51)}, tombstones: tombstones},
-		"recorded delete":        {current: &protocol.ImportState{DeletedKeys: []uint64{testNeedle.Key}, DeletedCookies: []uint32{testNeedle.Cookie}}, tombstones: tombstones},
+		"held lease":              {current: &protocol.ImportState{Session: 1}, expectedErr: errLeaseHeld},
+		"garbage":                 {current: &protocol.ImportState{}, tombstones: tombstones, expectedErr: errMapHasGarbage},
+		"garbage after a switch":  {current: &protocol.ImportState{IsSwitched: true, MapFile: protocol.PackFile(testPart, 49)}, tombstones: tombstones, expectedErr: errMapHasGarbage},
+		"lost map":                {current: &protocol.ImportState{}, mapPartOffset: 1, expectedErr: protocol.ErrPartLost},
+		"lost map after a switch": {current: &protocol.ImportState{IsSwitched: true}, mapPartOffset: 1},
+		"earlier delete":          {current: &protocol.ImportState{}, tombstones: tombstones, ownTombstones: tombstones},
+		"later delete":            {current: &protocol.ImportState{IsSwitched: true, MapFile: protocol.PackFile(testPart, 51)}, tombstones: tombstones},
+		"recorded delete":         {current: &protocol.ImportState{DeletedKeys: []uint64{testNeedle.Key}, DeletedCookies: []uint32{testNeedle.Cookie}}, tombstones: tombstones},
 	} {
 		for _, clusterVersion := range []version.Cluster{version.Cluster2, version.Cluster3} {
 			service, c := startService(t, liveEntry)
