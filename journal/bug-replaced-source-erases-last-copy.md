@@ -16,3 +16,5 @@ Any other original replica has the members verify their content, and offers the 
 **Test.** `TestSourceThatMissedItsReplacementSuppliesTheLastIntactCopy`. On real processes, all 30 reads get 200, with and without a rebuild.
 
 **Cost.** A returning server frees each replaced replica only after another has read the volume's live files, which `repair-rate` does not limit; not measured. The move of a running source is unchanged.
+
+**On a full disk,** the source could not write its displaced copy, and so never offered it. A model tester of this fix saw the file at 503 for 75 s. It is now offered from the store, and that run repaired it within 60 s.

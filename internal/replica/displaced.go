@@ -96,7 +96,8 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 			}
 		}
 		if err := m.keepDisplacedCopy(d, store, scheme, key); err != nil {
-			return err
+			m.offerStoredCopies(volume, local, false) // The store stays, so a repair can read it without a displaced copy.
+			return newUnmatchedError(err, local)
 		}
 	}
 	if offerErr != nil {

@@ -3,21 +3,26 @@ package fencing
 import (
 	"net/http"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/vfs"
 
 	"github.com/mosaic-lens/smalti/internal/protocol"
 )
 
 func TestSourceThatMissedItsReplacementSuppliesTheLastIntactCopy(t *testing.T) {
 	for name, test := range map[string]struct {
-		corruptOffset                    int
-		isOpen, isPartitioned, isRebuilt bool
+		corruptOffset                            int
+		isOpen, isPartitioned, isRebuilt, isFull bool
 	}{
 		"corrupt headers":              {corruptOffset: headerByteOffset},
 		"corrupt content":              {},
+		"full disk":                    {isFull: true},
 		"partition":                    {corruptOffset: headerByteOffset, isPartitioned: true},
 		"rebuild":                      {isRebuilt: true},
 		"open volume, corrupt headers": {corruptOffset: headerByteOffset, isOpen: true},
@@ -50,6 +55,14 @@ func TestSourceThatMissedItsReplacementSuppliesTheLastIntactCopy(t *testing.T) {
 						c.flipByte(member.mounts[0].Load(), savedContent, test.corruptOffset)
 					}
 					if c.network.restoreLinks(); !test.isPartitioned {
+						if test.isFull {
+							device.SetHook(func(operation vfs.Operation, name string) error {
+								if operation == vfs.OperationWrite && strings.Contains(name, "displaced") {
+									return syscall.ENOSPC
+								}
+								return nil
+							})
+						}
 						c.startReady(source.address, device)
 					}
 				}
