@@ -22,4 +22,4 @@ The CPU profile of a volume server had no dominant function. This release works 
 
 **Fix.** None, since we found no timer or loop to change.
 
-**Test.** Only that run shows it.
+**Test.** Only that run shows it. The same seed passed at `cee42de` on another machine, with a longest commit of 0.76 s.
