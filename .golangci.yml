@@ -8,6 +8,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - intrange
@@ -18,6 +19,134 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    # Each group of packages imports only the listed parts of this module.
+    depguard:
+      rules:
+        base:
+          list-mode: lax
+          files: ["**/internal/base/**", "!$test"]
+          deny: &project
+            - pkg: github.com/mosaic-lens/smalti/
+              desc: imports follow the layers in docs/architecture.md
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+        net:
+          list-mode: lax
+          files: ["**/internal/net/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/net
+            - github.com/mosaic-lens/smalti/internal/cluster/fileid
+            - github.com/mosaic-lens/smalti/internal/api/httpapi
+            - github.com/mosaic-lens/smalti/internal/process/accesslog
+        log:
+          list-mode: lax
+          files: ["**/internal/log/**", "!**/internal/log/simulator/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/log
+            - github.com/mosaic-lens/smalti/internal/net/rpc
+        cluster:
+          list-mode: lax
+          files: ["**/internal/cluster/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/cluster
+            - github.com/mosaic-lens/smalti/internal/net/rpc
+            - github.com/mosaic-lens/smalti/internal/log/history
+        disk:
+          list-mode: lax
+          files: ["**/internal/disk/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/cluster
+            - github.com/mosaic-lens/smalti/internal/disk
+            - github.com/mosaic-lens/smalti/internal/log/history
+        process:
+          list-mode: lax
+          files: ["**/internal/process/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/cluster
+            - github.com/mosaic-lens/smalti/internal/net
+            - github.com/mosaic-lens/smalti/internal/process
+            - github.com/mosaic-lens/smalti/internal/api/httpapi
+        api:
+          list-mode: lax
+          files: ["**/internal/api/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/cluster
+            - github.com/mosaic-lens/smalti/internal/net
+            - github.com/mosaic-lens/smalti/internal/process
+            - github.com/mosaic-lens/smalti/internal/api
+            - github.com/mosaic-lens/smalti/internal/disk/readcache
+            - github.com/mosaic-lens/smalti/client
+        meta:
+          list-mode: lax
+          files: ["**/internal/meta/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/cluster
+            - github.com/mosaic-lens/smalti/internal/net
+            - github.com/mosaic-lens/smalti/internal/log
+            - github.com/mosaic-lens/smalti/internal/process
+            - github.com/mosaic-lens/smalti/internal/meta
+            - github.com/mosaic-lens/smalti/internal/api/httpapi
+            - github.com/mosaic-lens/smalti/internal/disk/catalog
+            - github.com/mosaic-lens/smalti/internal/disk/storage
+        volume:
+          list-mode: lax
+          files: ["**/internal/volume/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/cluster
+            - github.com/mosaic-lens/smalti/internal/net
+            - github.com/mosaic-lens/smalti/internal/process
+            - github.com/mosaic-lens/smalti/internal/disk
+            - github.com/mosaic-lens/smalti/internal/volume
+            - github.com/mosaic-lens/smalti/internal/log/history
+            - github.com/mosaic-lens/smalti/internal/api/httpapi
+            - github.com/mosaic-lens/smalti/internal/api/blobapi
+            - github.com/mosaic-lens/smalti/internal/seaweed/serve
+        seaweed:
+          list-mode: lax
+          files: ["**/internal/seaweed/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/cluster
+            - github.com/mosaic-lens/smalti/internal/net
+            - github.com/mosaic-lens/smalti/internal/seaweed
+            - github.com/mosaic-lens/smalti/internal/api/blobapi
+            - github.com/mosaic-lens/smalti/internal/disk/storage
+            - github.com/mosaic-lens/smalti/internal/volume/metaclient
+            - github.com/mosaic-lens/smalti/internal/volume/replica
+            - github.com/mosaic-lens/smalti/client
+        client:
+          list-mode: lax
+          files: ["${base-path}/client/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/cluster
+            - github.com/mosaic-lens/smalti/internal/net
+        pure:
+          files: ["**/internal/log/consensus/**", "!$test"]
+          deny:
+            - {pkg: "context$", desc: "a pure package has no goroutine or I/O"}
+            - {pkg: "net$", desc: "a pure package has no goroutine or I/O"}
+            - {pkg: "os$", desc: "a pure package has no goroutine or I/O"}
+            - {pkg: "sync$", desc: "a pure package has no goroutine or I/O"}
+            - {pkg: "github.com/mosaic-lens/smalti/internal/net", desc: "a pure package has no goroutine or I/O"}
     misspell:
       locale: US
     nolintlint:

@@ -3,7 +3,7 @@
 .DEFAULT_GOAL := build
 
 # The go command records the commit by itself, except in a linked worktree.
-BUILD_FLAGS = -trimpath -ldflags "-X github.com/mosaic-lens/smalti/internal/version.commit=$(shell git rev-parse HEAD)"
+BUILD_FLAGS = -trimpath -ldflags "-X github.com/mosaic-lens/smalti/internal/cluster/version.commit=$(shell git rev-parse HEAD)"
 
 # The build tags of the tests that need other programs.
 TEST_TAGS = browser,npm,programs,promtool

@@ -23,10 +23,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/dial"
-	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/internal/rpc"
-	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/net/dial"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 const (

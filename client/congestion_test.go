@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/async"
-	"github.com/mosaic-lens/smalti/internal/dial"
-	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/dial"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // simulateCongestion reports a queue of 2 s to the link of store, until the test ends.

@@ -15,9 +15,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/async"
-	"github.com/mosaic-lens/smalti/internal/dial"
-	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/net/dial"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 const (

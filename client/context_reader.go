@@ -4,8 +4,8 @@ import (
 	"context"
 	"io"
 
-	"github.com/mosaic-lens/smalti/internal/async"
-	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 )
 
 // boundedStream is a reader whose reads end by themselves, and must not outlive the call.

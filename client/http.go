@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/fileid"
-	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 var errNoReplica = rpc.Errorf(rpc.Unavailable, "the volume has no replica")

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 )
 
 // prefetchSimulation answers each fetch at once, with ids of volumes 0 and 1 in turn.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/dial"
+	"github.com/mosaic-lens/smalti/internal/net/dial"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/dial"
+	"github.com/mosaic-lens/smalti/internal/net/dial"
 )
 
 func TestTransferIsBoundedByItsOwnProgress(t *testing.T) {

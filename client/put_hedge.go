@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/async"
-	"github.com/mosaic-lens/smalti/internal/dial"
-	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/net/dial"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 const (

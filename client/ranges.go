@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // OpenRanges is for the packages of this module. It sends rangeHeader, which lists several ranges, in one request, so that a delete

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // minSendCount is how often long content is sent without getting further, whatever the retry timeout: once for each replica.

@@ -9,8 +9,8 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/mosaic-lens/smalti/internal/bufferpool"
-	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
 // maxHedgedSize is the largest content that may be sent to two replicas at once.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 func TestRepeatedCallSavesTheWholeContent(t *testing.T) {

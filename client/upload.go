@@ -6,9 +6,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/bufferpool"
-	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // attemptsPerID is how often Upload tries the replicas of one id before it

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/dial"
-	"github.com/mosaic-lens/smalti/internal/rpc"
-	"github.com/mosaic-lens/smalti/internal/timeouts"
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/net/dial"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // minWindowBytes is the initial size of the window. minWindowCount uploads run whatever their size.

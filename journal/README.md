@@ -110,4 +110,4 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 
 ## Bugs
 
-Each file `bug-*.md` has one bug: who found it, how it showed, its cause, the fix, failed attempts, its test and the fix's cost.
+[`bugs/`](bugs/README.md) has one file for each bug: who found it, how it showed, its cause, the fix, failed attempts, its test and the fix's cost.

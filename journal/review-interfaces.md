@@ -49,5 +49,5 @@ volume is still sealing. `TestBitmapOfALaggingNodeDiscardsNoSavedFile` and
 - An RPC connection without a token has no idle or read timeout, may hold a 1 MiB request and 16 MiB of replies, and its one-way
   calls do not count toward the limit of calls in flight. This is from reading the code.
 - `Range: bytes=-0` gets an empty 206, and an unknown range unit 416 instead of 200. Both are `http.ServeContent`'s.
-- A form's fields are ignored even if they are named like refused parameters, such as `ttl`. This was [fixed later](bug-form-ignores-ttl.md).
+- A form's fields are ignored even if they are named like refused parameters, such as `ttl`. This was [fixed later](bugs/form-ignores-ttl.md).
 - `application/octet-stream` is stored as the type of a file that arrives in one RPC frame, and counts as no type over HTTP.

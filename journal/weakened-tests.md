@@ -6,7 +6,7 @@ A model that had written none of these changes judged each. "Read" means that th
 
 | Change | Verdict | Now |
 |---|---|---|
-| The fault check restarted a metadata node after a full disk | The system was wrong, and [is fixed](bug-full-disk-stops-metadata-node.md) | No restart, and an exit fails the check. Five runs of only that fault passed |
+| The fault check restarted a metadata node after a full disk | The system was wrong, and [is fixed](bugs/full-disk-stops-metadata-node.md) | No restart, and an exit fails the check. Five runs of only that fault passed |
 | `72df503`: the source of a move may keep uncommitted uploads | The old test was wrong: [such a copy may be a saved file](erasure.md). But the replacement never required its erasure | The test also deletes those ids, and then requires that the source has no file of the volume. Five runs passed, three with such ids |
 | `acdb8cd`: `TestGuide` bounds the space only at full size | The old bound of twice the initial size was wrong. It ignored the uploads during the run, and that a chunked file is stored three times for a while. It failed one of two runs, at 311 MiB for 155. But nothing replaced it | 1.75 times at every size, with those two terms added. Five runs peaked at 70 to 85% of that. A guide with one batch for all volumes failed it |
 | `aeb8094`: `go test ./...` does not check the second | A bound in real time is wrong on shared cores. But the replacement is behind a flag that CI does not set | `test/fencing` checks both bounds in simulated time, with three metadata nodes. `/submit` and real processes still need `make test-faults-short` |
@@ -38,7 +38,7 @@ A model that had written none of these changes judged each. "Read" means that th
 
 | Change | Reason | Now |
 |---|---|---|
-| `87b454b`: `TestClusterResumesWithHalfOfItsServers` picks two servers that both have the file | It had also required 200 when only one of them had it. One replica [cannot rule out a lost delete](bug-undetected-restore.md), so that case now gets 503. The old test was right for its time: this is a loss of availability | `TestVolumeWithOneReplicaAmongHalfOfTheServersAwaitsASecond` requires that 503, and 200 once a second replica returns |
+| `87b454b`: `TestClusterResumesWithHalfOfItsServers` picks two servers that both have the file | It had also required 200 when only one of them had it. One replica [cannot rule out a lost delete](bugs/undetected-restore.md), so that case now gets 503. The old test was right for its time: this is a loss of availability | `TestVolumeWithOneReplicaAmongHalfOfTheServersAwaitsASecond` requires that 503, and 200 once a second replica returns |
 
 ## The changes since 0.2.0
 
@@ -46,7 +46,7 @@ Another model, which had written none of them, read every changed or removed lin
 
 | Change | Verdict |
 |---|---|
-| `a3b83ec`: the fault check accepted 202 for a wrong cookie after a timeout of the old cluster | It was weaker, and is reverted: the system was wrong, and [is fixed](bug-fault-check-rejects-unchecked-cookie.md) |
+| `a3b83ec`: the fault check accepted 202 for a wrong cookie after a timeout of the old cluster | It was weaker, and is reverted: the system was wrong, and [is fixed](bugs/fault-check-rejects-unchecked-cookie.md) |
 | `ec89596`: `outvoteSavedContent` stops the holder before it syncs its mark | **Narrower timing,** which keeps the case without a proof. `TestRecoveryChoosesTheContentWithACommitMark` has the later stop, and requires the saved content |
 | `73e918b`: after a finalize, a volume server of 0.2.0 may start | As documented: it must be refused, and not be ready. The check of 0.1.0 is unchanged, and `make test-upgrade` runs both |
 | `cf81b42`: the fault check forces the end of the forwarding | Its ids have a gap. `TestForwardingStopsOnlyAfterTheLastVolume` checks the refusal |

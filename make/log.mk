@@ -13,9 +13,9 @@ FUZZ_TIME ?= 10m
 
 .PHONY: fuzz-log
 fuzz-log: ## Fuzz the parsers of the write-ahead log, snapshots and their transfer, for FUZZ_TIME each
-	go test ./internal/wal -run '^$$' -fuzz FuzzOpen -fuzztime $(FUZZ_TIME)
-	go test ./internal/replog/snapshot -run '^$$' -fuzz FuzzDecode -fuzztime $(FUZZ_TIME)
-	go test ./internal/replog -run '^$$' -fuzz FuzzReceive -fuzztime $(FUZZ_TIME)
+	go test ./internal/log/wal -run '^$$' -fuzz FuzzOpen -fuzztime $(FUZZ_TIME)
+	go test ./internal/log/replog/snapshot -run '^$$' -fuzz FuzzDecode -fuzztime $(FUZZ_TIME)
+	go test ./internal/log/replog -run '^$$' -fuzz FuzzReceive -fuzztime $(FUZZ_TIME)
 
 .PHONY: test-log-recovery
 test-log-recovery: ## Run test/logrecovery with partitions and the limits of one second (Linux, root, nft)

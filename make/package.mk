@@ -1,4 +1,4 @@
-VERSION = $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/version/version.go)
+VERSION = $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/cluster/version/version.go)
 GOARCH ?= $(shell go env GOARCH)
 
 .PHONY: package

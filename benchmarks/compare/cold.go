@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/async"
-	"github.com/mosaic-lens/smalti/internal/vfs"
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
 )
 
 // evictionInterval is short enough that the disk cannot read a tenth of a cold scenario's files within it.

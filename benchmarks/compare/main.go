@@ -19,7 +19,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/mosaic-lens/smalti/client"
-	"github.com/mosaic-lens/smalti/internal/bench"
+	"github.com/mosaic-lens/smalti/internal/command/bench"
 )
 
 type command struct {

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
 )
 
 // maxCommitDelay is the promised bound on a commit at a healthy node.

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/replog"
-	"github.com/mosaic-lens/smalti/internal/rpc"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // A put is | key 8 | version 8 | rest of the value |, and a get is | key 8 |. Each reply is a

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/mosaic-lens/smalti/internal/replog"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
 )
 
 // store is the replicated state: for each key, the value with the highest version. A put is

@@ -20,11 +20,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/async"
-	"github.com/mosaic-lens/smalti/internal/auth"
-	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/internal/rpc"
-	"github.com/mosaic-lens/smalti/internal/session"
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/auth"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/test/metadataload"
 )
 
@@ -125,7 +125,7 @@ func runServer(ctx context.Context, group *rpc.Group, syncCalls *metadataload.La
 			})
 		})
 	}
-	for sequence := uint64(1); async.Sleep(ctx, session.DrawHeartbeatInterval(false)); sequence++ {
+	for sequence := uint64(1); async.Sleep(ctx, metaclient.DrawHeartbeatInterval(false)); sequence++ {
 		// A failed heartbeat is replaced by the next.
 		response, _ := protocol.Heartbeat.CallAny(ctx, group, &protocol.HeartbeatRequest{
 			Server: registered.Server, Registration: registered.Registration, Sequence: sequence, Disks: request.Disks, Cursor: cursor.Load(),

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/client"
-	"github.com/mosaic-lens/smalti/internal/cli"
-	"github.com/mosaic-lens/smalti/internal/config"
-	"github.com/mosaic-lens/smalti/internal/gateway"
-	"github.com/mosaic-lens/smalti/internal/node"
+	"github.com/mosaic-lens/smalti/internal/api/gateway"
+	"github.com/mosaic-lens/smalti/internal/command/cli"
+	"github.com/mosaic-lens/smalti/internal/process/config"
+	"github.com/mosaic-lens/smalti/internal/process/node"
 )
 
 const minGatewayMemory = config.Size(4 << 20)

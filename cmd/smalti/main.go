@@ -11,12 +11,12 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/mosaic-lens/smalti/internal/bench"
-	"github.com/mosaic-lens/smalti/internal/cli"
-	"github.com/mosaic-lens/smalti/internal/config"
-	"github.com/mosaic-lens/smalti/internal/devcluster"
-	"github.com/mosaic-lens/smalti/internal/setup"
-	"github.com/mosaic-lens/smalti/internal/version"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/command/bench"
+	"github.com/mosaic-lens/smalti/internal/command/cli"
+	"github.com/mosaic-lens/smalti/internal/command/devcluster"
+	"github.com/mosaic-lens/smalti/internal/command/setup"
+	"github.com/mosaic-lens/smalti/internal/process/config"
 )
 
 type commands struct {

@@ -6,8 +6,8 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/async"
-	"github.com/mosaic-lens/smalti/internal/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 )
 
 const (

@@ -14,16 +14,16 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/cli"
-	"github.com/mosaic-lens/smalti/internal/config"
-	"github.com/mosaic-lens/smalti/internal/gateway"
-	"github.com/mosaic-lens/smalti/internal/maintenance"
-	"github.com/mosaic-lens/smalti/internal/metadata"
-	"github.com/mosaic-lens/smalti/internal/metaserver"
-	"github.com/mosaic-lens/smalti/internal/node"
-	"github.com/mosaic-lens/smalti/internal/statuspage"
-	"github.com/mosaic-lens/smalti/internal/version"
-	"github.com/mosaic-lens/smalti/internal/volumeserver"
+	"github.com/mosaic-lens/smalti/internal/api/gateway"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/command/cli"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
+	"github.com/mosaic-lens/smalti/internal/meta/statuspage"
+	"github.com/mosaic-lens/smalti/internal/process/config"
+	"github.com/mosaic-lens/smalti/internal/process/node"
+	"github.com/mosaic-lens/smalti/internal/volume/maintenance"
+	"github.com/mosaic-lens/smalti/internal/volume/volumeserver"
 )
 
 const metadataGCPercent = 50

@@ -7,8 +7,8 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/maintenance"
-	"github.com/mosaic-lens/smalti/internal/volumeserver"
+	"github.com/mosaic-lens/smalti/internal/volume/maintenance"
+	"github.com/mosaic-lens/smalti/internal/volume/volumeserver"
 )
 
 // A flag's default is text in a tag, and overrides the default that the package's tests measure.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/vfs"
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
 )
 
 func TestReplicaThatIsSealedOnAFullDiskKeepsItsMarks(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/mosaic-lens/smalti/internal/timeouts"
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 )
 
 func TestSlowUploadSucceedsAfterItsHedgeWasSaved(t *testing.T) {

@@ -18,34 +18,34 @@ var mutations = []struct {
 	edits             []overlay.Edit
 }{
 	{"a superseded process takes a new id and keeps its replicas", deletedFileServed, []overlay.Edit{
-		newEdit("session/registration.go", "Server: s.ServerID(), ", ""),
-		newEdit("session/registration.go", "offer.WasGranted = state.wasGranted", ""),
-		newEdit("session/registration.go", "case s.ServerID() != 0 && response.Server != s.ServerID():", "case false:"),
-		newEdit("session/registration.go", "r.grants = grants", `r.grants = grants
+		newEdit("volume/metaclient/registration.go", "Server: s.ServerID(), ", ""),
+		newEdit("volume/metaclient/registration.go", "offer.WasGranted = state.wasGranted", ""),
+		newEdit("volume/metaclient/registration.go", "case s.ServerID() != 0 && response.Server != s.ServerID():", "case false:"),
+		newEdit("volume/metaclient/registration.go", "r.grants = grants", `r.grants = grants
 			if s.IsStarted() && s.ServerID() != response.Server {
 				r.server.Store(response.Server); r.slot.Store(response.Registration); r.listingIndex = 0
 				return
 			}`),
 	}},
 	{"commits are not fenced", twoContents, []overlay.Edit{
-		newEdit("metadata/fencing.go", "case token < current:", "case false:"),
+		newEdit("meta/metadata/fencing.go", "case token < current:", "case false:"),
 	}},
 	{"an outdated disk trusts its held bits", twoContents, []overlay.Edit{
-		newEdit("metadata/transition_registration.go", "disk.DivergenceSlot = t.slot", ""),
+		newEdit("meta/metadata/transition_registration.go", "disk.DivergenceSlot = t.slot", ""),
 	}},
 	{"an outdated disk votes with an unproven copy", twoContents, []overlay.Edit{
-		newEdit("replica/vote.go", "case !r.isDiverged || r.verified.Contains(key):", "case true:"),
+		newEdit("volume/replica/vote.go", "case !r.isDiverged || r.verified.Contains(key):", "case true:"),
 	}},
 	{"a refused commit reports the state of its file", twoContents, []overlay.Edit{
-		newEdit("metaserver/commit.go", "isSuperseded && state != metadata.Deleted", "isSuperseded && state == metadata.NotSaved"),
+		newEdit("meta/metaserver/commit.go", "isSuperseded && state != metadata.Deleted", "isSuperseded && state == metadata.NotSaved"),
 	}},
 	{"a restored replica votes again for a committed key", twoContents, []overlay.Edit{
-		newEdit("replica/vote.go", "r.verified.Contains(key) || key < keyFloor", "false && key < keyFloor"),
+		newEdit("volume/replica/vote.go", "r.verified.Contains(key) || key < keyFloor", "false && key < keyFloor"),
 	}},
 }
 
 // holderCheckEdit removes a second defense against two contents, which hides most effects of those bugs.
-var holderCheckEdit = newEdit("metaserver/commit.go", "fileState == metadata.Saved &&", "false &&")
+var holderCheckEdit = newEdit("meta/metaserver/commit.go", "fileState == metadata.Saved &&", "false &&")
 
 // findScriptedFailure returns the first scripted test that fails, or "". It skips the test of the holder check.
 func findScriptedFailure(binary string) (testName string) {

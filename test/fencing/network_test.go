@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/base/async"
 )
 
 // network is TCP in memory, with seeded latencies. A link that is cut holds its data until it is restored.

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/node"
-	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/internal/rpc"
-	"github.com/mosaic-lens/smalti/internal/vfs"
-	"github.com/mosaic-lens/smalti/internal/volumeserver"
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/process/node"
+	"github.com/mosaic-lens/smalti/internal/volume/volumeserver"
 )
 
 func TestRecoveryKeepsImportSettingsThatChangedNoVolume(t *testing.T) {

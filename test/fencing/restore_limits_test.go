@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/metaserver"
+	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 

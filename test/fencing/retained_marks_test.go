@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/catalog"
-	"github.com/mosaic-lens/smalti/internal/diskguard"
+	"github.com/mosaic-lens/smalti/internal/disk/catalog"
+	"github.com/mosaic-lens/smalti/internal/disk/diskguard"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 

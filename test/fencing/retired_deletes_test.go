@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/vfs"
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
 )
 
 func TestDeletesDoNotRestartTheComparisonOfARetiredTarget(t *testing.T) {

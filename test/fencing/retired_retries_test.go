@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/metaserver"
-	"github.com/mosaic-lens/smalti/internal/vfs"
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
 )
 
 func TestRetiredTargetRetriesOnlyTheFilesThatAwaitARepair(t *testing.T) {

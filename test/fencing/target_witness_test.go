@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
 // moveStarters start a move of volume that awaits the seal. Afterwards three servers run, and none opens the source.

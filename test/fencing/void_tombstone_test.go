@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/mosaic-lens/smalti/internal/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
 // A recovery may have voided the tombstone of a server that cannot reach the metadata nodes.

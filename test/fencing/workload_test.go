@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/base/async"
 )
 
 // The wrong answers that a workload reports.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/auth"
-	"github.com/mosaic-lens/smalti/internal/fileid"
-	"github.com/mosaic-lens/smalti/internal/httpapi"
-	"github.com/mosaic-lens/smalti/internal/scheduler"
+	"github.com/mosaic-lens/smalti/internal/api/httpapi"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
+	"github.com/mosaic-lens/smalti/internal/net/auth"
 )
 
 func (f file) beginForm(token, form string) net.Conn {

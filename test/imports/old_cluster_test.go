@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 )
 
 var modifiedAt = time.Unix(1_600_000_000, 0)

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/client"
-	"github.com/mosaic-lens/smalti/internal/fileid"
-	"github.com/mosaic-lens/smalti/internal/importclient"
-	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/internal/storage"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/bench"
-	"github.com/mosaic-lens/smalti/internal/maintenance"
+	"github.com/mosaic-lens/smalti/internal/command/bench"
+	"github.com/mosaic-lens/smalti/internal/volume/maintenance"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/mosaic-lens/smalti/internal/protocol"
-	"github.com/mosaic-lens/smalti/internal/rpc"
-	"github.com/mosaic-lens/smalti/internal/session"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 	"github.com/mosaic-lens/smalti/test/metadataload"
 )
 
@@ -74,7 +74,7 @@ func (s *simulatedServer) run(ctx context.Context, group *rpc.Group) {
 		}
 		s.isCurrent.Store(err == nil && !s.needsListing && len(s.unreported) == 0 && !s.hasWrongDigest)
 		select {
-		case <-time.After(session.DrawHeartbeatInterval(s.wasDeferred) - time.Since(start)):
+		case <-time.After(metaclient.DrawHeartbeatInterval(s.wasDeferred) - time.Since(start)):
 		case <-ctx.Done():
 		}
 	}

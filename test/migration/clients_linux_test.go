@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mosaic-lens/smalti/internal/async"
+	"github.com/mosaic-lens/smalti/internal/base/async"
 )
 
 const chunkSize = 4 << 20

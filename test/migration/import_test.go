@@ -14,13 +14,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/cli"
-	"github.com/mosaic-lens/smalti/internal/importer"
+	"github.com/mosaic-lens/smalti/internal/command/cli"
+	"github.com/mosaic-lens/smalti/internal/seaweed/importer"
 	"github.com/mosaic-lens/smalti/test/cluster"
 	"github.com/mosaic-lens/smalti/test/oldvolume"
 )
 
-const fixtures = "../../internal/seaweedfs/testdata/"
+const fixtures = "../../internal/seaweed/format/testdata/"
 
 func TestImport(t *testing.T) {
 	t.Parallel()

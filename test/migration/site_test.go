@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/importer"
+	"github.com/mosaic-lens/smalti/internal/seaweed/importer"
 	"github.com/mosaic-lens/smalti/test/cluster"
 	"github.com/mosaic-lens/smalti/test/oldvolume"
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/client"
-	"github.com/mosaic-lens/smalti/internal/auth"
+	"github.com/mosaic-lens/smalti/internal/net/auth"
 )
 
 var deleteCountPattern = regexp.MustCompile(`(?m)^smalti_metadata_deletes_total .*$`)

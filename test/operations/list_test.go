@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/cli"
+	"github.com/mosaic-lens/smalti/internal/command/cli"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 

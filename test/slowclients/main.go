@@ -24,9 +24,9 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/mosaic-lens/smalti/client"
-	"github.com/mosaic-lens/smalti/internal/async"
-	"github.com/mosaic-lens/smalti/internal/cli"
-	"github.com/mosaic-lens/smalti/internal/config"
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/command/cli"
+	"github.com/mosaic-lens/smalti/internal/process/config"
 )
 
 const (

@@ -7,7 +7,7 @@ set -eu
 work=$(mktemp -d)
 git -C "$(git rev-parse --show-toplevel)" archive "$1" | tar -x -C "$work"
 # Lower limits give a snapshot and a truncated log from little data. They change no format.
-sed -i 's/Bytes, 4<<20)/Bytes, 32<<10)/' "$work/internal/replog/config.go"
+sed -i 's/Bytes, 4<<20)/Bytes, 32<<10)/' "$work/internal/log/replog/config.go"
 go build -C "$work" -o smalti ./cmd/smalti
 PATH=$work:$PATH
 cluster=$work/cluster

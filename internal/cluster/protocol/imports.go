@@ -1,0 +1,136 @@
+package protocol
+
+import (
+	"errors"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// The procedures of imports, numbered 200 to 219. PersistImport is served by a volume server, the others by a metadata node.
+var (
+	ConfigureImports = rpc.Declare[ConfigureImportsRequest, ImportSettings](200, "ConfigureImports", rpc.RoleAdmin)
+	LookupImport     = rpc.Declare[LookupImportRequest, LookupImportResponse](201, "LookupImport", rpc.RoleAdmin)
+	ChangeImport     = rpc.Declare[ChangeImportRequest, ChangeImportResponse](202, "ChangeImport", rpc.RoleAdmin)
+	ListImports      = rpc.Declare[ListImportsRequest, ListImportsResponse](203, "ListImports", rpc.RoleAdmin)
+	// DeletePartFiles is Delete for an importer.
+	DeletePartFiles = rpc.Declare[DeleteRequest, Empty](204, "DeletePartFiles", rpc.RoleAdmin)
+	PersistImport   = rpc.Declare[PersistImportRequest, PersistResponse](205, "PersistImport", rpc.RoleNode)
+)
+
+// IsReserved reports whether a volume id is reserved for imports. The receiver may be nil.
+func (x *ImportSettings) IsReserved(volume uint32) bool {
+	return x.GetFirstReserved() <= volume && volume < x.GetEndReserved()
+}
+
+// SelectNewer returns the settings with the higher revision, or x if those are equal. Either may be nil.
+func (x *ImportSettings) SelectNewer(other *ImportSettings) *ImportSettings {
+	if other.GetRevision() > x.GetRevision() {
+		return other
+	}
+	return x
+}
+
+// HasDeleted reports whether the delete of a file is recorded. The receiver may be nil.
+func (x *ImportState) HasDeleted(needleKey uint64, cookie uint32) bool {
+	for index, key := range x.GetDeletedKeys() {
+		if key == needleKey && x.DeletedCookies[index] == cookie {
+			return true
+		}
+	}
+	return false
+}
+
+// CloneWithoutDeletes returns a copy that lacks DeletedKeys and DeletedCookies. The receiver may be nil.
+func (x *ImportState) CloneWithoutDeletes() *ImportState {
+	return &ImportState{
+		Source: x.GetSource(), Revision: x.GetRevision(), ArchiveCount: x.GetArchiveCount(), MissedSwitchFile: x.GetMissedSwitchFile(),
+		Session: x.GetSession(), Owner: x.GetOwner(), RenewalCount: x.GetRenewalCount(), SwitchesEarly: x.GetSwitchesEarly(),
+		MapFile: x.GetMapFile(), MapVersion: x.GetMapVersion(), IsSwitched: x.GetIsSwitched(), IsComplete: x.GetIsComplete(),
+	}
+}
+
+// IsSwitchSupersededBy reports whether x is switched, and current, which may be nil, has its map in a later part.
+func (x *ImportState) IsSwitchSupersededBy(current *ImportState) bool {
+	part, _ := UnpackFile(x.MapFile)
+	currentPart, _ := UnpackFile(current.GetMapFile())
+	return x.IsSwitched && part < currentPart
+}
+
+// AcceptsRestoredMap reports whether the map of a RESTORE request replaces that of x, which may be nil.
+// A map that was published after the recovery is in a higher part, and stays.
+func (x *ImportState) AcceptsRestoredMap(request *ChangeImportRequest) bool {
+	currentPart, _ := UnpackFile(x.GetMapFile())
+	part, _ := UnpackFile(request.MapFile)
+	return part >= currentPart && request.MapVersion > x.GetMapVersion() && (request.Switches || !x.GetIsSwitched())
+}
+
+// ErrPartAbsent describes a part that is neither present nor known to be dropped, and ErrPartLost one that will not return.
+var (
+	ErrPartAbsent = errors.New(`was absent from a rebuild of the metadata: rebuild with its volume servers, or run "smalti admin recover --declare-loss"`)
+	ErrPartLost   = errors.New("is lost")
+)
+
+// CheckPartDropped takes the result of a Lookup of a part that is not among those of its volume. It returns
+// nil only if the part was dropped, which proves that all its files are deleted.
+func CheckPartDropped(part uint32, response *LookupResponse, err error) error {
+	switch {
+	case response.GetDropped():
+		return nil
+	case rpc.CodeOf(err) == rpc.NotFound:
+		return rpc.Errorf(rpc.NotFound, "part %d %w", part, ErrPartLost)
+	case err == nil:
+		return rpc.Errorf(rpc.Unavailable, "part %d has just returned", part)
+	}
+	return rpc.Errorf(rpc.Unavailable, "look up part %d: %v", part, err)
+}
+
+// IsForwarded reports whether the old cluster serves the volume.
+func (x *LookupImportResponse) IsForwarded() bool {
+	return !x.GetState().GetIsSwitched() && !x.GetMayHaveAbsentParts() && len(x.GetSettings().GetOldMasters()) > 0
+}
+
+// AwaitsImport reports whether the volume has no files, but an import may still bring some.
+func (x *LookupImportResponse) AwaitsImport() bool {
+	return x.State == nil && !x.MayHaveAbsentParts && !x.IsForwarded() && !x.Settings.GetIsFinished()
+}
+
+// CheckServed returns why neither the old cluster nor the map serves the volume with the id source, or nil.
+func (x *LookupImportResponse) CheckServed(source uint32) error {
+	switch {
+	case x.IsForwarded() || x.State.GetIsSwitched():
+		return nil
+	case x.MayHaveAbsentParts:
+		return rpc.Errorf(rpc.Unavailable, "volume %d is not imported, or its part %w", source, ErrPartAbsent)
+	case x.State != nil && !x.Settings.GetIsFinished():
+		return rpc.Errorf(rpc.Unavailable, "the import of volume %d has not finished, and requests are not forwarded to the old cluster", source)
+	}
+	return NewNotImportedError(source)
+}
+
+// NewNotImportedError returns the error of a read or a lookup in a reserved volume whose import has not begun.
+func NewNotImportedError(source uint32) error {
+	return rpc.Errorf(rpc.NotFound, "volume id %d not found: it is reserved, and has not been imported", source)
+}
+
+// PartSigners sign the ids of the files in the parts of a volume.
+type PartSigners map[uint32]fileid.Signer
+
+// NewPartSigners returns the signers of parts.
+func NewPartSigners(parts []*ImportPart) PartSigners {
+	signers := make(PartSigners, len(parts))
+	for _, part := range parts {
+		signers[part.Volume] = fileid.NewSigner(part.Volume, part.Secret)
+	}
+	return signers
+}
+
+// Sign returns the id of a packed file, or NotFound if its part is dropped or absent from a recovery.
+func (s PartSigners) Sign(file uint64) (fileid.ID, error) {
+	part, key := UnpackFile(file)
+	signer, found := s[part]
+	if !found {
+		return fileid.ID{}, rpc.Errorf(rpc.NotFound, "the file is deleted")
+	}
+	return signer.Sign(key, 1), nil
+}

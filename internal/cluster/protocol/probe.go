@@ -1,0 +1,34 @@
+package protocol
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// ProbeUpload is a procedure of a volume server.
+var ProbeUpload = rpc.Declare[ProbeUploadRequest, Empty](160, "ProbeUpload", rpc.RoleNode)
+
+// CheckInbound is a procedure of a metadata node. Releases before 0.3.0 answer Unimplemented.
+var CheckInbound = rpc.Declare[CheckInboundRequest, CheckInboundResponse](165, "CheckInbound", rpc.RoleNode)
+
+// Echo is a procedure of a volume server.
+var Echo = rpc.Declare[Padding, Padding](166, "Echo", rpc.RoleNode)
+
+// ServeEcho is the handler of Echo.
+func ServeEcho(_ context.Context, request *Padding) (*Padding, error) {
+	return &Padding{Content: make([]byte, len(request.Content))}, nil
+}
+
+// ErrCoordinatorSilent means that a dry run did not reach its coordinator, which other callers may reach.
+var ErrCoordinatorSilent = errors.New("this node gets no answer")
+
+// CallProbeUpload calls ProbeUpload. A server of release 0.1.0 lacks it, and passes if it answers.
+func CallProbeUpload(ctx context.Context, peers *rpc.Pool, address string, request *ProbeUploadRequest) error {
+	if _, err := ProbeUpload.Call(ctx, peers.Client(address), request); err != nil && rpc.CodeOf(err) != rpc.Unimplemented {
+		return fmt.Errorf("%s: %w", address, err)
+	}
+	return nil
+}

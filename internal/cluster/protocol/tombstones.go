@@ -1,0 +1,71 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// PersistTombstones is a procedure of a volume server. It succeeds once the metadata nodes have told that server of
+// the deletes, and the catalogs of its replicas have synced them. Releases before 0.3.0 lack it.
+// It fails with NotFound if the only tombstones that it lacks are of files that a full disk has never stored.
+var PersistTombstones = rpc.Declare[DeleteRequest, PersistResponse](175, "PersistTombstones", rpc.RoleNode)
+
+// PersistAllTombstones is PersistTombstones for every file of a sealed volume, and precedes its drop.
+// Only the request's volume and replica are set. Releases before 0.3.0 lack it.
+var PersistAllTombstones = rpc.Declare[GetFileStatesRequest, Empty](176, "PersistAllTombstones", rpc.RoleNode)
+
+// PersistMove is a procedure of a volume server. It succeeds once the catalog of its replica
+// of the volume has synced the addition of the requested replica. Releases before 0.3.0 lack it.
+var PersistMove = rpc.Declare[VolumeReplica, PersistResponse](178, "PersistMove", rpc.RoleNode)
+
+// HasDeleteQuorum reports whether replicaIDs, which are from PersistResponses, include a replica
+// that is no target of a move, and another that does not replace it.
+func (v *Volume) HasDeleteQuorum(replicaIDs []uint32) bool {
+	var sourceIDs []uint32
+	hasSource := false
+	for _, id := range replicaIDs {
+		source := v.FindMember(id)
+		for source.GetReplaces() != 0 {
+			source = v.FindMember(source.Replaces)
+		}
+		if source != nil {
+			sourceIDs, hasSource = append(sourceIDs, source.Id), hasSource || source.Id == id
+		}
+	}
+	return hasSource && len(slices.Compact(sourceIDs)) > 1
+}
+
+// HasWitnessAt reports whether address has a replica of v, and no target of a move.
+// A server with both answers for the target while the other replica's disk is missing.
+func (v *Volume) HasWitnessAt(address string) (hasWitness bool) {
+	for _, member := range v.GetReplicas() {
+		if member.Location.GetAddress() == address {
+			if member.Replaces != 0 {
+				return false
+			}
+			hasWitness = true
+		}
+	}
+	return hasWitness
+}
+
+// ListWitnessAddresses returns the distinct addresses for which HasWitnessAt holds.
+func (v *Volume) ListWitnessAddresses() (addresses []string) {
+	for _, member := range v.GetReplicas() {
+		if address := member.Location.GetAddress(); v.HasWitnessAt(address) && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// FindNewestDiskAt returns the disk of the replica at address that was added last, or 0.
+func (v *Volume) FindNewestDiskAt(address string) uint64 {
+	for _, member := range slices.Backward(v.GetReplicas()) {
+		if member.Location.GetAddress() == address {
+			return member.Disk
+		}
+	}
+	return 0
+}

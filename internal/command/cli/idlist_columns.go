@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"iter"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/api/httpapi"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+const (
+	// idSeparatorSyntax matches what follows a volume id, also with the escapes of URLs, JSON and SQL dumps.
+	idSeparatorSyntax = `(?:\\?[,/]|%2[CcFf])`
+	// idSyntax matches every spelling of a file id.
+	idSyntax = `(\d+)` + idSeparatorSyntax + `([[:xdigit:]]{9,24}(?:_\d+)?)`
+	// quotedSyntax matches a quoted column of put's output, or of a CSV file.
+	quotedSyntax = `"(?:[^"\\]|\\.|"")*"`
+)
+
+var (
+	idPattern           = regexp.MustCompile(idSyntax)
+	quotedColumnPattern = regexp.MustCompile(`^ *` + quotedSyntax)
+	// firstColumnPattern matches the first column and its separator, in a line without tabs.
+	firstColumnPattern = regexp.MustCompile(`^ *(` + quotedSyntax + `|[^\s",;|?]*?` + idSyntax + `(?:\.\w+)?) *[,;|]`)
+	// originPattern matches the scheme and the host of a URL. The fileUrl of /submit has a host and no scheme.
+	originPattern = regexp.MustCompile(`^(?i:https?://(?:[\w.:%~-]+@)?)?(?:[\pL\d][\pL\w.-]*|\[[\w:.%]+\])(?::\d+)?/`)
+)
+
+// splitFirstColumn returns the first column of line, the separator of its columns, and the text after that.
+// The separator is a tab if the line has one, and otherwise the comma, semicolon or bar that follows the id.
+func splitFirstColumn(line string) (column, separator, rest string) {
+	line = strings.TrimPrefix(line, "\uFEFF")
+	if column, rest, found := strings.Cut(line, "\t"); found {
+		return unquoteColumn(column), "\t", rest
+	}
+	if match := firstColumnPattern.FindStringSubmatch(line); match != nil {
+		end := len(match[0])
+		return unquoteColumn(match[1]), line[end-1 : end], line[end:]
+	}
+	return unquoteColumn(line), "\t", ""
+}
+
+// unquoteColumn removes the spaces and the quotes around a column. It decodes backslashes only in text that put could have printed.
+func unquoteColumn(text string) string {
+	text = strings.TrimSpace(text)
+	if unquoted, err := strconv.Unquote(text); err == nil && quoteText(unquoted) == text {
+		return unquoted
+	}
+	if strings.HasPrefix(text, `"`) && quotedColumnPattern.FindString(text) == text {
+		return strings.ReplaceAll(text[1:len(text)-1], `""`, `"`)
+	}
+	return text
+}
+
+// extractID returns the file id in an argument or in the first column of a line. Every form of a
+// file's URL is accepted too. It returns other text unchanged, for the client to refuse.
+func extractID(text string) string {
+	if strings.ContainsAny(strings.TrimSpace(text), "\r\n") {
+		return text
+	}
+	column, _, _ := splitFirstColumn(text)
+	if id, err := parseColumnID(column); err == nil {
+		return id.String()
+	}
+	return column
+}
+
+// parseColumnID parses a file id or a file's URL.
+func parseColumnID(column string) (fileid.ID, error) {
+	path, _, _ := strings.Cut(column, "?")
+	for _, candidate := range []string{path, path[len(originPattern.FindString(path)):]} {
+		candidate, _ = url.PathUnescape(candidate) // After an error it is empty, and no id.
+		if id, _, err := httpapi.ParseFilePath(candidate); err == nil && !strings.HasPrefix(path, "//") {
+			return id, nil
+		}
+	}
+	return fileid.ParseAny(column)
+}
+
+// parseRowID returns the id of the one file that a line names. Other ids may follow only after a tab,
+// since the line could otherwise be a list of files as well as a row.
+func parseRowID(line string) (fileid.ID, error) {
+	if id, err := fileid.ParseAny(line); err == nil {
+		return id, nil
+	}
+	column, _, _ := splitFirstColumn(line)
+	id, err := parseColumnID(column)
+	if err != nil {
+		return id, rpc.Errorf(rpc.InvalidArgument, "the first column is not a file id or a file's URL: %w", err)
+	}
+	beforeTab, _, _ := strings.Cut(line, "\t")
+	for other := range findIDs(beforeTab) {
+		// Columns of numbers, such as a size and a time, can be spelled like an id of SeaweedFS.
+		if other.Needle() != id.Needle() && (!other.IsNeedle || id.IsNeedle && strings.ContainsAny(other.String(), "abcdef")) {
+			return id, rpc.Errorf(rpc.InvalidArgument, "the file ids %s and %s share a line without a tab between them; expected one id on each line", id, other)
+		}
+	}
+	return id, nil
+}
+
+// findIDs returns everything in text that is spelled like a file id.
+func findIDs(text string) iter.Seq[fileid.ID] {
+	return func(yield func(fileid.ID) bool) {
+		for _, match := range idPattern.FindAllStringSubmatch(text, -1) {
+			if id, err := fileid.ParseAny(match[1] + "," + match[2]); err == nil && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+// extractRelativePath returns the path in the second column of a line, or else id. As tar
+// does, it removes a leading slash and refuses a path that leaves the directory.
+func extractRelativePath(line, id string) (string, error) {
+	_, separator, rest := splitFirstColumn(line)
+	quoted := quotedColumnPattern.FindString(rest)
+	unquoted, _, _ := strings.Cut(rest[len(quoted):], separator)
+	path := unquoteColumn(quoted + unquoted)
+	if path == "" || path == "-" {
+		return id, nil
+	}
+	relative := strings.TrimLeft(path, "/")
+	if !filepath.IsLocal(relative) || filepath.Clean(relative) == "." {
+		return "", rpc.Errorf(rpc.InvalidArgument, "%s: path %q is not inside the output directory", id, path)
+	}
+	return relative, nil
+}

@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/process/config"
+)
+
+// ListCommand is "smalti ls".
+type ListCommand struct {
+	Except      []string `env:"-" sep:"none" type:"rawpath" placeholder:"FILE" help:"Omit the files whose ids, in any spelling or column, are in this list; - is standard input. It may be repeated."`
+	Uncommitted bool     `env:"-" help:"List instead what failed uploads have left in sealed volumes. It gets 404, and keeps its space until it is deleted."`
+	config.Connection
+}
+
+// Help returns the details for --help.
+func (*ListCommand) Help() string {
+	return `It needs an admin token. A file of a batch is listed under its entry of the assign's "fids", not as fid or fid_N, so find orphans with --except and not by comparing text.
+
+Examples:
+
+    smalti ls | smalti get - -o backup/
+    smalti ls --except known-ids.txt > orphans.txt
+    smalti ls --uncommitted --except known-ids.txt | smalti rm -`
+}
+
+// Run prints the ids.
+func (c *ListCommand) Run(ctx context.Context) error {
+	s, err := openSession(ctx, &c.Connection)
+	if err != nil {
+		return err
+	}
+	defer s.pool.Close()
+	listing, err := listImports(ctx, s)
+	if err != nil {
+		return err
+	}
+	if len(listing.Settings.GetOldMasters()) > 0 && !c.Uncommitted {
+		fmt.Fprintln(os.Stderr, "Requests are forwarded to SeaweedFS, so the list lacks the files of the volumes that are not switched yet.")
+	}
+	omitted, err := c.readOmittedFiles(listing.Settings)
+	if err == nil {
+		err = omitted.verifyIDs(ctx, &c.Connection, listing.Imports)
+	}
+	switch {
+	case err != nil || c.Uncommitted:
+	case len(c.Except) > 0 && len(listing.Imports) > 0 && !listing.Settings.IsFinished:
+		fmt.Fprintln(os.Stderr, `Imported files are omitted until "smalti admin finish-import": any of them may be a chunk of a file that is not imported yet.`)
+	default:
+		err = listImportedFiles(ctx, &c.Connection, listing.Imports, omitted)
+	}
+	if err != nil {
+		return err
+	}
+	procedure := protocol.ListFiles
+	if c.Uncommitted {
+		procedure = protocol.ListUncommittedFiles
+	}
+	var text []byte
+	for request := new(protocol.ListFilesRequest); ; text = text[:0] {
+		page, err := callProcedure(ctx, s, procedure, request)
+		if err != nil {
+			return err
+		}
+		for _, address := range page.AbsentServers {
+			fmt.Fprintf(os.Stderr, "The volume server %s does not answer, so the list may lack its files.\n", address)
+		}
+		for _, listed := range page.Volumes {
+			for index, key := range listed.Keys {
+				if id := (fileid.ID{Volume: listed.Volume, BaseKey: key, BatchCount: 1, MAC: listed.Macs[index]}); !omitted.contains(id) {
+					text = append(id.Append(text), '\n')
+				}
+			}
+		}
+		if _, err := os.Stdout.Write(text); err != nil || page.NextStart == 0 {
+			return err
+		}
+		request.Start = page.NextStart
+	}
+}
+
+func (c *ListCommand) readOmittedFiles(settings *protocol.ImportSettings) (*fileSet, error) {
+	files := &fileSet{words: map[uint64]uint64{}, needleKeys: map[uint32][]uint64{}, needleCookies: map[uint32][]uint32{}}
+	for _, path := range c.Except {
+		if err := files.addList(path, settings); err != nil {
+			return nil, MarkUsageError(fmt.Errorf("--except %s: %w", path, err))
+		}
+	}
+	return files, nil
+}
+
+// addList adds the ids of every column. It refuses a line that does not start with an id, since its file would be listed as an orphan.
+func (s *fileSet) addList(path string, settings *protocol.ImportSettings) (err error) {
+	file := os.Stdin
+	if path != "-" {
+		if file, err = os.Open(path); err != nil {
+			return err
+		}
+		defer file.Close()
+	}
+	addID := func(id fileid.ID) {
+		if settings.IsReserved(id.Volume) {
+			s.needleKeys[id.Volume] = append(s.needleKeys[id.Volume], id.Needle().Key)
+			s.needleCookies[id.Volume] = append(s.needleCookies[id.Volume], id.Needle().Cookie)
+		} else if !id.IsNeedle {
+			s.add(id)
+		}
+	}
+	input, lastRow, lastID := newLineReader(file), listRow{}, fileid.ID{}
+	for row := range input.listRows {
+		id, err := parseRowID(row.text)
+		if err == nil && id.IsNeedle && !settings.IsReserved(id.Volume) {
+			err = id.NewNeedleError()
+		}
+		if err = cmp.Or(err, checkTruncatedIDs(row.text, settings)); err != nil {
+			return row.annotateError(err)
+		}
+		if input.isUnterminated {
+			if err := s.checkUnterminatedLine(row.text); err != nil {
+				return row.annotateError(err)
+			}
+		}
+		addID(id)
+		lastRow, lastID = row, id
+		for other := range findIDs(row.text) {
+			if other != id {
+				addID(other)
+			}
+		}
+	}
+	if _, digits, _ := strings.Cut(lastID.String(), ","); !settings.IsReserved(lastID.Volume) && !strings.Contains(strings.ToLower(lastRow.text), digits) {
+		s.shortLastIDs = append(s.shortLastIDs, lastID)
+	}
+	if lastRow.lineNumber == 0 && input.Err() == nil {
+		// A failed export leaves an empty list, and all of its files would be listed as orphans.
+		return errors.New("the list has no file id; omit the flag if that is intended")
+	}
+	return input.Err()
+}
+
+type fileSet struct {
+	// words has one word for 64 consecutive keys, because the keys of a volume are dense.
+	words map[uint64]uint64
+	// needleKeys has the keys of imported files, by volume.
+	needleKeys map[uint32][]uint64
+	// needleCookies is parallel to needleKeys until the listing sorts those.
+	needleCookies map[uint32][]uint32
+	// shortLastIDs are the ids that end a list and have fewer than 24 digits.
+	shortLastIDs []fileid.ID
+}
+
+func (s *fileSet) add(id fileid.ID) {
+	s.words[protocol.PackFile(id.Volume, id.Key()/64)] |= 1 << (id.Key() % 64)
+}
+
+func (s *fileSet) contains(id fileid.ID) bool {
+	return s.words[protocol.PackFile(id.Volume, id.Key()/64)]>>(id.Key()%64)&1 != 0
+}

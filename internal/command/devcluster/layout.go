@@ -1,0 +1,203 @@
+package devcluster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/process/config"
+)
+
+const (
+	volumePortOffset   = config.DefaultVolumePort - config.DefaultMetadataPort
+	gatewayPortOffset  = config.DefaultGatewayPort - config.DefaultMetadataPort
+	maxGatewayCount    = volumePortOffset - gatewayPortOffset
+	addressesPerSubnet = 250
+	maxMetadataCount   = 9
+	minVolumeCount     = 3
+)
+
+// Layout is the shape of a cluster. It is stored in the cluster's directory, so a flag that a later run
+// omits keeps its value. The zero value of a field means that the flag was omitted.
+type Layout struct {
+	MetadataNodes     int           `json:"metadata_nodes" placeholder:"5" help:"Number of metadata nodes."`
+	VolumeServers     int           `json:"volume_servers" placeholder:"6" help:"Number of volume servers."`
+	Gateways          *int          `json:"gateways" placeholder:"1" help:"Number of gateways. The first listens 47 ports above --base-port."`
+	Racks             int           `json:"racks" placeholder:"N" help:"Number of racks to spread the volume servers over. Default: no racks."`
+	VolumeSize        config.Size   `json:"volume_size" placeholder:"1GiB" help:"Size at which a volume stops taking uploads. Small disks lower it."`
+	DiskSize          config.Size   `json:"disk_size" placeholder:"SIZE" help:"Capacity of each volume server. Default: the file system's free space."`
+	BasePort          int           `json:"base_port" placeholder:"9333" help:"Port of the first metadata node. Volume servers start 67 ports higher."`
+	DistinctAddresses *bool         `json:"distinct_addresses" help:"Give each node its own loopback address, so that a firewall rule can cut any link (Linux)."`
+	RepairGracePeriod time.Duration `json:"repair_grace_period" placeholder:"DURATION" help:"As for the metadata command."`
+	GarbageThreshold  float64       `json:"garbage_threshold" placeholder:"FRACTION" help:"As for the metadata command."`
+	FirstVolumeID     uint32        `json:"first_volume_id" placeholder:"1" help:"Id of the first volume. The lower ones are reserved for \"smalti import\"."`
+	Threads           int           `json:"threads" placeholder:"N" help:"Threads of each node. Default: by the number of cores and nodes."`
+
+	ClusterID string `json:"cluster_id" kong:"-"`
+}
+
+// Node is one entry of cluster.json.
+type Node struct {
+	Role        string   `json:"role"`
+	Index       int      `json:"index"`
+	HTTPAddress string   `json:"http_address"`
+	PID         int      `json:"pid"`
+	DataDir     string   `json:"data_dir,omitempty"`
+	Command     []string `json:"command"`
+}
+
+func (n Node) getName() string { return n.Role + "-" + strconv.Itoa(n.Index) }
+
+// resolveLayout fills the omitted fields of flags from the stored layout, or else from the defaults.
+func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, err error) {
+	stored := Layout{
+		MetadataNodes: 5, VolumeServers: 6, VolumeSize: 1 << 30, BasePort: config.DefaultMetadataPort,
+		Gateways: new(1), DistinctAddresses: new(false), ClusterID: "dev-" + strings.ToLower(rand.Text()[:12]),
+	}
+	path := filepath.Join(directory, layoutFileName)
+	text, err := os.ReadFile(path)
+	if isNew = errors.Is(err, fs.ErrNotExist); !isNew {
+		if err := cmp.Or(err, json.Unmarshal(text, &stored)); err != nil {
+			return Layout{}, false, fmt.Errorf("read %s: %w", path, err)
+		}
+	}
+	layout = Layout{
+		MetadataNodes:     cmp.Or(flags.MetadataNodes, stored.MetadataNodes),
+		VolumeServers:     cmp.Or(flags.VolumeServers, stored.VolumeServers),
+		Gateways:          cmp.Or(flags.Gateways, stored.Gateways),
+		Racks:             cmp.Or(flags.Racks, stored.Racks),
+		VolumeSize:        cmp.Or(flags.VolumeSize, stored.VolumeSize),
+		DiskSize:          cmp.Or(flags.DiskSize, stored.DiskSize),
+		BasePort:          cmp.Or(flags.BasePort, stored.BasePort),
+		DistinctAddresses: cmp.Or(flags.DistinctAddresses, stored.DistinctAddresses),
+		RepairGracePeriod: cmp.Or(flags.RepairGracePeriod, stored.RepairGracePeriod),
+		GarbageThreshold:  cmp.Or(flags.GarbageThreshold, stored.GarbageThreshold),
+		FirstVolumeID:     cmp.Or(flags.FirstVolumeID, stored.FirstVolumeID, 1),
+		Threads:           cmp.Or(flags.Threads, stored.Threads),
+		ClusterID:         stored.ClusterID,
+	}
+	if !isNew && layout.MetadataNodes != stored.MetadataNodes {
+		return Layout{}, false, fmt.Errorf("--metadata-nodes is %d, but the cluster in %s was created with %d",
+			layout.MetadataNodes, directory, stored.MetadataNodes)
+	}
+	if first := cmp.Or(stored.FirstVolumeID, 1); !isNew && layout.FirstVolumeID != first {
+		return Layout{}, false, fmt.Errorf(`--first-volume-id is %d, but the cluster in %s was created with %d; see "smalti admin reserve"`,
+			layout.FirstVolumeID, directory, first)
+	}
+	return layout, isNew, layout.validate()
+}
+
+func (l Layout) validate() error {
+	switch {
+	case l.MetadataNodes < 1 || l.MetadataNodes > maxMetadataCount:
+		return fmt.Errorf("--metadata-nodes is %d, expected 1 to %d", l.MetadataNodes, maxMetadataCount)
+	case l.VolumeServers < minVolumeCount:
+		return fmt.Errorf("--volume-servers is %d, but three replicas need at least %d", l.VolumeServers, minVolumeCount)
+	case *l.Gateways < 0 || *l.Gateways > maxGatewayCount:
+		return fmt.Errorf("--gateways is %d, expected 0 to %d", *l.Gateways, maxGatewayCount)
+	case !(l.GarbageThreshold >= 0 && l.GarbageThreshold <= 1):
+		return fmt.Errorf("--garbage-threshold is %v, expected 0 to 1", l.GarbageThreshold)
+	case l.RepairGracePeriod < 0:
+		return fmt.Errorf("--repair-grace-period is %v, expected a positive duration", l.RepairGracePeriod)
+	case l.Racks < 0:
+		return fmt.Errorf("--racks is %d, expected a positive number", l.Racks)
+	case l.BasePort < 1 || l.VolumeServers > math.MaxUint16+1-volumePortOffset-l.BasePort:
+		return fmt.Errorf("--base-port %d with %d volume servers needs ports outside 1 to 65535", l.BasePort, l.VolumeServers)
+	}
+	return nil
+}
+
+// planNodes returns the metadata nodes, then the volume servers.
+func (l Layout) planNodes(executable, directory string) (metadata, volumes []Node) {
+	var addresses []string
+	for i := range l.MetadataNodes {
+		addresses = append(addresses, l.formatAddress(fmt.Sprintf("127.1.0.%d", i+1), i))
+	}
+	newNode := func(role string, index int, address string, threadCount int, arguments ...string) Node {
+		node := Node{Role: role, Index: index, HTTPAddress: address}
+		node.DataDir = filepath.Join(directory, node.getName())
+		node.Command = append([]string{
+			executable, role, "--cluster-id", l.ClusterID, "--address", address, "--metadata", strings.Join(addresses, ","),
+			"--data-dir", node.DataDir, "--threads", strconv.Itoa(threadCount),
+		}, arguments...)
+		return node
+	}
+	metadataThreadCount, volumeThreadCount := l.countThreads(runtime.GOMAXPROCS(0))
+	for i, address := range addresses {
+		arguments := []string{"--volume-size", l.VolumeSize.String()}
+		if l.RepairGracePeriod != 0 {
+			arguments = append(arguments, "--repair-grace-period="+l.RepairGracePeriod.String())
+		}
+		if l.GarbageThreshold != 0 {
+			arguments = append(arguments, fmt.Sprint("--garbage-threshold=", l.GarbageThreshold))
+		}
+		metadata = append(metadata, newNode("metadata", i, address, metadataThreadCount, arguments...))
+	}
+	const sharedHeadroomMiB, sharedReadCacheMiB, defaultReadCacheMiB = 2048, 8192, 128
+	headroom := config.Size(min(max(sharedHeadroomMiB/l.VolumeServers, 4), 32)) << 20
+	memoryLimit := config.GetDefaultMemoryLimit(l.VolumeServers)
+	for j := range l.VolumeServers {
+		// With distinct addresses too, the servers share the cores of one machine.
+		arguments := []string{"--host", "localhost", "--gc-headroom", headroom.String(), "--memory-limit", memoryLimit.String()}
+		if cacheMiB := sharedReadCacheMiB / l.VolumeServers; cacheMiB < defaultReadCacheMiB {
+			arguments = append(arguments, "--read-cache-size", (config.Size(cacheMiB) << 20).String())
+		}
+		if l.DiskSize != 0 {
+			arguments = append(arguments, "--disk-size", l.DiskSize.String())
+		}
+		if l.Racks != 0 {
+			arguments = append(arguments, "--rack", "rack-"+strconv.Itoa(j%l.Racks))
+		}
+		host := fmt.Sprintf("127.2.%d.%d", j/addressesPerSubnet, j%addressesPerSubnet+1)
+		volumes = append(volumes, newNode("volume", j, l.formatAddress(host, volumePortOffset+j), volumeThreadCount, arguments...))
+	}
+	return metadata, volumes
+}
+
+func (l Layout) planGateways(metadata []Node) (gateways []Node) {
+	var addresses []string
+	for _, node := range metadata {
+		addresses = append(addresses, node.HTTPAddress)
+	}
+	_, threadCount := l.countThreads(runtime.GOMAXPROCS(0))
+	for i := range *l.Gateways {
+		address := l.formatAddress(fmt.Sprintf("127.3.0.%d", i+1), gatewayPortOffset+i)
+		gateways = append(gateways, Node{Role: "gateway", Index: i, HTTPAddress: address, Command: []string{
+			metadata[0].Command[0], "gateway", "--listen", address, "--metadata", strings.Join(addresses, ","), "--threads", strconv.Itoa(threadCount),
+		}})
+	}
+	return gateways
+}
+
+// countThreads divides the cores of the machine among the nodes (journal/upload-tail.md). Idle threads cost
+// CPU for their wake-ups, so the metadata nodes get two fifths of the cores. A few volume servers take all uploads, and
+// their syncs block threads, so each gets the share of one in busyServerCount, unless there are so many that
+// the threads' memory matters. Every node has at least two, so that a system call does not stall it.
+func (l Layout) countThreads(coreCount int) (metadataThreadCount, volumeThreadCount int) {
+	const busyServerCount, maxServersPerCore = 12, 4
+	divideCores := func(shareCount int) int { return cmp.Or(l.Threads, max((coreCount+shareCount-1)/shareCount, 2)) }
+	volumeShareCount := l.VolumeServers
+	if l.VolumeServers <= maxServersPerCore*coreCount {
+		volumeShareCount = min(l.VolumeServers, busyServerCount)
+	}
+	return divideCores(5 * l.MetadataNodes / 2), divideCores(volumeShareCount)
+}
+
+func (l Layout) formatAddress(distinctHost string, portOffset int) string {
+	host := "127.0.0.1"
+	if *l.DistinctAddresses {
+		host = distinctHost
+	}
+	return net.JoinHostPort(host, strconv.Itoa(l.BasePort+portOffset))
+}

@@ -1,0 +1,35 @@
+package catalog
+
+import (
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/log/history"
+)
+
+// GetGeneration returns the last Update.Generation, or 0.
+func (c *Catalog) GetGeneration() uint64 {
+	c.fileMutex.Lock()
+	defer c.fileMutex.Unlock()
+	return c.syncedGeneration
+}
+
+// StartGeneration records the disk's new generation. If the file has an earlier one, the call
+// syncs it. Otherwise the first sync under cluster version 3 does.
+func (c *Catalog) StartGeneration(generation uint64) error {
+	c.fileMutex.Lock()
+	c.generation = generation
+	position := c.loadedPosition
+	c.fileMutex.Unlock()
+	if c.GetGeneration() == 0 {
+		return nil
+	}
+	c.Version.Raise(version.Cluster3)
+	return c.SyncNow(func() *history.Position { return position })
+}
+
+// encodeGeneration returns Update.Generation. It requires fileMutex.
+func (c *Catalog) encodeGeneration() uint64 {
+	if c.Version.Get() < version.Cluster3 {
+		return 0
+	}
+	return c.generation
+}

@@ -1,0 +1,186 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/log/history"
+)
+
+const (
+	// reserveSize is the least number of zeros after the last frame, into which a full disk can still append tombstones.
+	reserveSize = 64 << 10
+	// rewriteRetryDelay follows a rewrite that found no space.
+	rewriteRetryDelay = 10 * time.Second
+)
+
+// Sync is SyncNow, but may leave changes other than those of entries to a call after minTombstoneSyncGap.
+func (c *Catalog) Sync(getPosition func() *history.Position) error {
+	return c.syncAfterGap(getPosition, minTombstoneSyncGap)
+}
+
+// SyncNow makes all earlier changes durable, with the position that getPosition returns after them.
+func (c *Catalog) SyncNow(getPosition func() *history.Position) error {
+	return c.syncAfterGap(getPosition, 0)
+}
+
+func (c *Catalog) syncAfterGap(getPosition func() *history.Position, minGap time.Duration) error {
+	c.fileMutex.Lock()
+	defer c.fileMutex.Unlock()
+	isRewrite := c.needsRewrite() && (c.hasDamagedTail || !c.isRewriteLarge())
+	update := c.takeUnsynced(isRewrite || time.Since(c.syncTime) >= minGap)
+	if update == nil && !isRewrite {
+		return nil
+	}
+	c.syncTime = time.Now()
+	var err error
+	if isRewrite {
+		if err = c.rewrite(getPosition); vfs.ClassifyError(err) == vfs.ClassNoSpace {
+			c.rewriteRetryTime, isRewrite, err = time.Now().Add(rewriteRetryDelay), false, nil
+		}
+	}
+	if !isRewrite && update != nil {
+		update.Position = getPosition()
+		frame := encodeFrame(update)
+		if err = c.extendReserve(len(frame)); err == nil || vfs.ClassifyError(err) == vfs.ClassNoSpace {
+			err = c.appendFrame(frame, update.countEntries(), 0, true)
+		}
+	}
+	if err != nil {
+		c.restoreUnsynced(cmp.Or(update, new(Update)))
+		c.recordFailure(err)
+		return err
+	}
+	c.syncedGeneration = cmp.Or(update.GetGeneration(), c.syncedGeneration)
+	c.removeDropMarkers()
+	return nil
+}
+
+func (c *Catalog) recordFailure(err error) {
+	c.hasDamagedTail = c.hasDamagedTail || vfs.ClassifyError(err) != vfs.ClassNoSpace
+}
+
+func (c *Catalog) needsRewrite() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	markCount, entryCount := c.marks.getCount(), c.sumWeightsLocked()
+	return len(c.entries) > 0 && c.pendingRewrite == nil && !time.Now().Before(c.rewriteRetryTime) &&
+		(c.hasDamagedTail || c.fileEntryCount > 2*entryCount+markCount/marksPerEntry+minRewriteCount || c.fileMarkCount > 2*markCount+minRewriteMarkCount)
+}
+
+// isRewriteLarge reports whether a sync leaves the rewrite of an intact file to Compact, which needs cluster version 3.
+func (c *Catalog) isRewriteLarge() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	markCount := c.marks.getCount()
+	if c.Version.Get() >= version.Cluster3 {
+		markCount += c.sumWeightsLocked() * marksPerEntry
+	}
+	return markCount > maxBlockingRewriteMarkCount
+}
+
+func (c *Catalog) sumWeightsLocked() (entryCount int) {
+	for _, entry := range c.entries {
+		entryCount += entry.getWeight()
+	}
+	return entryCount
+}
+
+// startRewrite gives each entry its own frame, so damage takes only the entries that it touches.
+func (c *Catalog) startRewrite(getPosition func() *history.Position) *rewriteState {
+	var updates []*Update
+	c.mutex.Lock()
+	for volume := range c.entries {
+		updates = append(updates, &Update{Entries: []*Entry{c.entries[volume].clone()}})
+	}
+	if c.importSettings != nil {
+		updates = append(updates, &Update{ImportSettings: c.importSettings})
+	}
+	c.mutex.Unlock()
+	var content []byte
+	entryCount := 0
+	for _, update := range setRewritePosition(updates, getPosition()) {
+		update.Generation = c.encodeGeneration()
+		c.omitRecoveryCounts(update)
+		content, entryCount = append(content, encodeFrame(update)...), entryCount+update.countEntries()
+	}
+	c.pendingRewrite = &rewriteState{content: content, entryCount: entryCount}
+	return c.pendingRewrite
+}
+
+// extendReserve makes room for a frame of frameSize bytes and for reserveSize more.
+func (c *Catalog) extendReserve(frameSize int) error {
+	missingSize := c.fileSize + int64(frameSize) + reserveSize - c.paddedSize
+	if missingSize <= 0 {
+		return nil
+	}
+	zeros := make([]byte, missingSize+reserveSize/4)
+	err := c.volumesFile.writeAt(zeros, c.paddedSize, false)
+	if err == nil {
+		c.paddedSize += int64(len(zeros))
+	}
+	return err
+}
+
+func (c *Catalog) appendFrame(frame []byte, entryCount, markCount int, shouldSync bool) error {
+	err := c.volumesFile.writeAt(frame, c.fileSize, shouldSync)
+	if err == nil {
+		c.fileSize, c.fileEntryCount = c.fileSize+int64(len(frame)), c.fileEntryCount+entryCount
+		c.paddedSize, c.hasUnsyncedFrames = max(c.paddedSize, c.fileSize), !shouldSync
+		c.fileMarkCount += markCount
+		if state := c.pendingRewrite; state != nil {
+			state.tail, state.tailEntryCount, state.tailMarkCount = append(state.tail, frame...), state.tailEntryCount+entryCount, state.tailMarkCount+markCount
+		}
+	}
+	return err
+}
+
+// takeUnsynced returns the changes to append, or nil. Unless isDue is set, only a changed entry causes an append.
+func (c *Catalog) takeUnsynced(isDue bool) *Update {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	generation, pins := c.encodeGeneration(), c.takeUnsyncedPinsLocked()
+	if len(c.unsynced) == 0 && len(pins) == 0 && c.unsyncedImportSettings == nil && (generation == 0 || generation == c.syncedGeneration) &&
+		(!isDue || len(c.unsyncedTombstones) == 0 && !c.hasUnsyncedFrames) {
+		return nil
+	}
+	// An entry has its own tombstones, and may have voided earlier ones.
+	update := &Update{Generation: generation, PinnedDigests: pins, DeletedFiles: slices.DeleteFunc(c.unsyncedTombstones, func(file uint64) bool {
+		volume, _ := protocol.UnpackFile(file)
+		return c.unsynced[volume]
+	})}
+	for _, volume := range slices.Sorted(maps.Keys(c.unsynced)) {
+		update.Entries = append(update.Entries, c.entries[volume].clone())
+	}
+	c.omitRecoveryCounts(update)
+	clear(c.unsynced)
+	c.unsyncedTombstones = nil
+	update.ImportSettings, c.unsyncedImportSettings = c.unsyncedImportSettings, nil
+	return update
+}
+
+// restoreUnsynced leaves the volumes of an update that failed to the next sync.
+func (c *Catalog) restoreUnsynced(update *Update) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, entry := range update.Entries {
+		c.unsynced[entry.Volume.Id] = true
+	}
+	c.unsyncedTombstones = append(update.DeletedFiles, c.unsyncedTombstones...)
+	c.unsyncedPins = slices.AppendSeq(c.unsyncedPins, maps.Keys(update.PinnedDigests))
+	c.unsyncedImportSettings = cmp.Or(c.unsyncedImportSettings, update.ImportSettings)
+}
+
+// omitRecoveryCounts clears Entry.RecoveryCount and Entry.PinnedDigests unless the cluster version stores them.
+func (c *Catalog) omitRecoveryCounts(update *Update) {
+	if c.Version.Get() < version.Cluster3 {
+		for _, entry := range update.Entries {
+			entry.RecoveryCount, entry.PinnedDigests = 0, nil
+		}
+	}
+}

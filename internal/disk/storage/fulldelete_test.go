@@ -1,0 +1,106 @@
+package storage
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+)
+
+func TestDeleteIsDurableOnAFullDisk(t *testing.T) {
+	for _, indexedCount := range []uint32{100, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			memory := vfs.NewMemory(1)
+			r := openReplica(t, memory)
+			files := storeFiles(t, r, indexedCount, sectorSize-fixedHeaderSize-checksumSize)
+			require.NoError(t, r.checkpoint())
+			for key := indexedCount; key < 200; key++ {
+				files[key] = mustStore(t, r, key, len(files[0]))
+			}
+			time.Sleep(3 * journalPeriod) // The journal is removed.
+			memory.SetCapacity(0)
+			for _, key := range []uint32{5, 150, 150, 199} {
+				require.NoError(t, r.PersistDelete(key))
+				delete(files, key)
+				recovered := openReplica(t, crashClone(memory, vfs.DropUnsynced))
+				requireReadError(t, recovered, key, ErrDeleted)
+				requireFiles(t, recovered, files)
+			}
+		})
+	}
+}
+
+func TestDeleteWithNoRecordToOverwriteIsDurableOnAFullDisk(t *testing.T) {
+	const fileCount, oneByteKey, unusedKey = 200, 200, 201
+	for _, key := range []uint32{oneByteKey, unusedKey} {
+		synctest.Test(t, func(t *testing.T) {
+			memory := vfs.NewMemory(1)
+			r := openReplica(t, memory)
+			r.disk.options.ClusterVersion.Raise(version.Cluster3)
+			storeFiles(t, r, fileCount, 100)
+			mustStore(t, r, oneByteKey, 1)
+			time.Sleep(3 * journalPeriod) // The journal is removed.
+			memory.SetCapacity(0)
+			require.NoError(t, r.PersistDelete(0))
+			err := r.PersistDelete(key)
+			requireReadError(t, r, key, ErrDeleted)
+			recovered := openReplica(t, crashClone(memory, vfs.DropUnsynced))
+			if key == unusedKey {
+				require.ErrorIs(t, err, ErrNoRecord)
+				requireReadError(t, recovered, key, ErrNotFound)
+			} else {
+				require.NoError(t, err)
+				requireReadError(t, recovered, key, ErrDeleted)
+			}
+		})
+	}
+}
+
+func TestRetainedFileOutlastsItsDurableTombstone(t *testing.T) {
+	for _, size := range []int{100 << 10, MaxAppendSize + 100} {
+		synctest.Test(t, func(t *testing.T) {
+			const key = 200
+			memory := vfs.NewMemory(1)
+			r := openReplica(t, memory)
+			storeFiles(t, r, key, 100)
+			content := mustStore(t, r, key, size)
+			time.Sleep(3 * journalPeriod) // The journal is removed.
+			memory.SetCapacity(0)
+			r.RetainFile(key)
+			require.NoError(t, r.PersistDelete(key))
+			requireReadError(t, openReplica(t, crashClone(memory, vfs.DropUnsynced)), key, ErrDeleted)
+			for _, capacity := range []int64{0, 1 << 30} {
+				memory.SetCapacity(capacity)
+				require.Error(t, r.Compact(t.Context(), nil))
+				require.NoError(t, checkFile(r, key, content))
+			}
+			r.ReleaseFile(key)
+			requireReadError(t, r, key, ErrDeleted)
+			require.NoError(t, r.Compact(t.Context(), nil))
+			require.Less(t, r.GetStats().SizeBytes, int64(size))
+		})
+	}
+}
+
+func TestFullDiskOpensWithAJournal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewMemory(1)
+		r := openReplica(t, memory)
+		synced := mustStore(t, r, 100, 100)
+		openJournal(t, r.disk)
+		journaled := storeFiles(t, r, 10, 5000)
+		crashed := crashClone(memory, vfs.DropUnsynced)
+		crashed.SetCapacity(0)
+		r = openReplica(t, crashed)
+		require.NoError(t, checkFile(r, 100, synced))
+		require.Error(t, r.disk.CheckJournalsReplayed())
+		crashed.SetCapacity(1 << 30)
+		time.Sleep(time.Minute)
+		require.NoError(t, r.disk.CheckJournalsReplayed())
+		requireFiles(t, r, journaled)
+	})
+}

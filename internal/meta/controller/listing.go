@@ -1,0 +1,46 @@
+package controller
+
+import (
+	"context"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+// filePageSize ids take about a millisecond to sign.
+const filePageSize = 32 << 10
+
+func (c *Controller) listFiles(ctx context.Context, request *protocol.ListFilesRequest) (*protocol.ListFilesResponse, error) {
+	if err := c.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	startVolume, startKey := protocol.UnpackFile(request.Start)
+	response, remainingCount := new(protocol.ListFilesResponse), filePageSize
+	volumes := c.state.ListVolumes(max(startVolume, 1)-1, volumePageSize)
+	for _, volume := range volumes {
+		if volume.Import != nil {
+			continue // Only its map has the ids of its files.
+		}
+		if volume.ID != startVolume {
+			startKey = 0
+		}
+		keys := c.state.ListLiveKeys(volume.ID, startKey, remainingCount)
+		if len(keys) == 0 {
+			continue
+		}
+		listed, signer := &protocol.ListedFiles{Volume: volume.ID, Keys: keys, Macs: make([]uint64, len(keys))}, fileid.NewSigner(volume.ID, volume.Secret[:])
+		for index, key := range keys {
+			listed.Macs[index] = signer.Sign(key, 1).MAC
+		}
+		response.Volumes = append(response.Volumes, listed)
+		remainingCount -= len(keys)
+		if remainingCount == 0 {
+			response.NextStart = protocol.PackFile(volume.ID, keys[len(keys)-1]+1)
+			return response, nil
+		}
+	}
+	if len(volumes) == volumePageSize {
+		response.NextStart = protocol.PackFile(volumes[len(volumes)-1].ID+1, 0)
+	}
+	return response, nil
+}

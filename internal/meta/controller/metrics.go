@@ -1,0 +1,95 @@
+package controller
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+)
+
+type metrics struct {
+	roundDuration prometheus.Histogram
+	changes       *prometheus.CounterVec
+}
+
+func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "smalti_controller_queued_volumes", Help: "Volumes that wait to be planned.",
+	}, func() float64 { return float64(c.queue.getLength()) })
+	registerer.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+		collectStatus(c.GetClusterStatus(), output)
+	}))
+	return &metrics{
+		roundDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "smalti_controller_planning_seconds", Help: "Time to plan one round, without its proposals.",
+			Buckets: prometheus.ExponentialBuckets(0.0001, 4, 8),
+		}),
+		changes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "smalti_controller_volume_changes_total", Help: "Volume changes that this node proposed, by action and result.",
+		}, []string{"action", "result"}),
+	}
+}
+
+func (m *metrics) countChanges(action string, err error, count int) {
+	result := "rejected"
+	switch {
+	case err == nil:
+		result = "applied"
+	case errors.Is(err, metadata.ErrConflict), errors.Is(err, metadata.ErrVolumeDropped):
+		result = "lost_race"
+	}
+	m.changes.WithLabelValues(strings.ToLower(action), result).Add(float64(count))
+}
+
+func collectStatus(status *protocol.ClusterStatus, output chan<- prometheus.Metric) {
+	var unreachableCount, missingDiskCount, stuckDrainCount, capacityBytes, freeBytes uint64
+	for _, server := range status.Servers {
+		if !server.Reachable {
+			unreachableCount++
+		}
+		if server.Drain.GetStuckReason() != "" {
+			stuckDrainCount++
+		}
+		for _, disk := range server.Disks {
+			if disk.Missing && disk.ReplicaCount > 0 {
+				missingDiskCount++
+			} else if !disk.Missing && server.Reachable && !disk.Draining && !server.Draining {
+				capacityBytes += disk.CapacityBytes
+				freeBytes += disk.FreeBytes
+			}
+		}
+	}
+	for _, gauge := range []struct {
+		name, help string
+		value      uint64
+	}{
+		{"servers", "Registered volume servers.", uint64(len(status.Servers))},
+		{"unreachable_servers", "Volume servers without a recent heartbeat.", unreachableCount},
+		{"missing_disks", "Failed or wiped disks whose replicas have not been replaced yet.", missingDiskCount},
+		{"capacity_bytes", "Capacity of the available disks that are not draining.", capacityBytes},
+		{"free_bytes", "Free space of the available disks that are not draining.", freeBytes},
+		{"stored_bytes", "Size of the replicas, as last reported.", status.StoredBytes},
+		{"garbage_bytes", "Bytes that compaction of the available replicas would free.", status.GarbageBytes},
+		{"live_files", "Files that are saved and not deleted.", status.LiveFileCount},
+		{"missing_copies", "Copies of live files that available replicas lack.", status.MissingCopyCount},
+		{"writable_volumes", "Volumes that get assigns.", status.WritableVolumeCount},
+		{"draining_volumes", "Volumes that wait for their assigned ids to expire.", status.DrainingVolumeCount},
+		{"sealed_volumes", "Volumes that refuse commits.", status.SealedVolumeCount},
+		{"unavailable_replicas", "Replicas on unreachable servers and missing disks.", status.UnavailableReplicaCount},
+		{"degraded_volumes", "Volumes without three available, up-to-date replicas.", status.DegradedVolumeCount},
+		{"two_copy_volumes", "Volumes with live files and two complete, available replicas.", status.Redundancy.TwoCopyVolumeCount},
+		{"one_copy_volumes", "Volumes with live files and one complete, available replica.", status.Redundancy.OneCopyVolumeCount},
+		{"no_copy_volumes", "Volumes with live files and no complete, available replica.", status.Redundancy.NoCopyVolumeCount},
+		{"stuck_drains", "Draining servers none of whose replicas can move.", stuckDrainCount},
+		{"moves", "Replicas that are being moved or replaced.", uint64(status.MoveCount)},
+		{"compactions", "Replicas that hold a compaction grant.", uint64(status.CompactionCount)},
+	} {
+		description := prometheus.NewDesc("smalti_cluster_"+gauge.name, gauge.help, nil, nil)
+		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(gauge.value))
+	}
+}

@@ -1,0 +1,33 @@
+package controller
+
+import (
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
+)
+
+// sumFreeBytes returns the space that new replicas can use. The disks on one file system share its free space.
+func (c *Controller) sumFreeBytes(servers []*metadata.Server) (totalBytes uint64) {
+	type fileSystem struct {
+		host   string
+		device uint64
+	}
+	countedBytes := make(map[fileSystem]uint64)
+	for _, server := range servers {
+		if server.Draining || !c.health.isReachable(server.ID) {
+			continue
+		}
+		for _, disk := range server.Disks {
+			if disk.Missing || disk.Draining {
+				continue
+			}
+			freeBytes := scheduler.GetFreeBytes(c.state, server.ID, disk)
+			if reported := findDiskStatus(c.state.LastHeartbeat(server.ID), disk.ID); reported.GetFileSystemDevice() != 0 {
+				key := fileSystem{server.Host, reported.FileSystemDevice}
+				freeBytes = min(freeBytes, reported.FileSystemFreeBytes-min(reported.FileSystemFreeBytes, countedBytes[key]))
+				countedBytes[key] += freeBytes
+			}
+			totalBytes += freeBytes
+		}
+	}
+	return totalBytes
+}

@@ -1,0 +1,148 @@
+package metadata
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/log/history"
+)
+
+// A reserved volume id never belongs to a Volume. The files of the SeaweedFS volume with that id
+// are in parts: volumes with ordinary ids, whose Import names the reserved one.
+
+var errVolumeReserved = fmt.Errorf(`%w: its id is reserved, and "smalti admin imports" lists the parts that have its files`, ErrUnknownVolume)
+
+// ImportSettingsConflictKey is the conflict key of ConfigureImports. No volume has its id.
+var ImportSettingsConflictKey = VolumeConflictKey(1<<32 - 1)
+
+// ImportSettings returns the settings, which must not be modified, or nil if no id is reserved.
+func (s *State) ImportSettings() *protocol.ImportSettings {
+	return s.current.Load().importSettings.Load()
+}
+
+// HasCreatedVolumes reports whether the cluster has ever had a volume.
+func (s *State) HasCreatedVolumes() bool {
+	settings := s.ImportSettings()
+	return s.NextVolumeID() > 1+settings.GetEndReserved()-settings.GetFirstReserved()
+}
+
+// HasUnseenVolumes reports whether any id gets ErrUnseenVolume.
+func (s *State) HasUnseenVolumes() bool {
+	return slices.ContainsFunc(s.current.Load().listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost })
+}
+
+// MayHaveAbsentParts reports whether a reserved volume has no part, but a recovery may have missed some.
+func (s *State) MayHaveAbsentParts(source uint32) bool {
+	state, _ := s.GetImport(source)
+	return state == nil && s.MayLackParts()
+}
+
+// MayLackParts reports whether a recovery may have missed a part of any reserved volume, also of one that has other parts.
+// It is false before cluster version 3, without which an operator cannot declare their loss.
+func (s *State) MayLackParts() bool {
+	return s.ClusterVersion() >= version.Cluster3 &&
+		slices.ContainsFunc(s.current.Load().listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost && !ids.HasNoParts })
+}
+
+// GetImport returns the state of a reserved volume and its parts in id order, or nil if it has none. It omits the archives.
+func (s *State) GetImport(source uint32) (*protocol.ImportState, []*Volume) {
+	return s.current.Load().getImport(source)
+}
+
+func (c *contents) getImport(source uint32) (state *protocol.ImportState, parts []*Volume) {
+	parts = slices.DeleteFunc(c.resolveVolumes(c.listParts(source)), func(part *Volume) bool { return part.Import.IsArchive })
+	// The copies differ while a command is applied, and may after a recovery.
+	for _, part := range parts {
+		if part.Import.Revision > state.GetRevision() {
+			state = part.Import
+		}
+	}
+	return state, parts
+}
+
+// ListImportSources returns, in ascending order, up to limit reserved ids above afterSource that have a part.
+func (s *State) ListImportSources(afterSource uint32, limit int) (sources []uint32) {
+	for source := range s.current.Load().importParts.from(afterSource) {
+		if len(sources) == limit {
+			break
+		}
+		if source > afterSource {
+			sources = append(sources, source)
+		}
+	}
+	return sources
+}
+
+func (c *contents) listParts(source uint32) idSet {
+	if ids := c.importParts.get(source); ids != nil {
+		return *ids
+	}
+	return nil
+}
+
+// indexPart adds or removes a volume, if it is a part.
+func (c *contents) indexPart(volume *Volume, isMember bool) {
+	source := volume.Import.GetSource()
+	if source == 0 {
+		return
+	}
+	previous := c.listParts(source)
+	current := slices.Clone(previous).update(volume.ID, isMember)
+	c.importParts.set(source, &current)
+	// A restore may not have set nextVolume yet, which lookUpVolume needs.
+	isOtherPart := func(id uint32) bool { return id != volume.ID && !c.volumes.get(id).ordered.Load().Import.IsArchive }
+	if change := len(current) - len(previous); change != 0 && !volume.Import.IsArchive && !slices.ContainsFunc(current, isOtherPart) {
+		c.importCount.Add(int32(change))
+		c.importDigest.Add(uint64(change) * HashImportSource(source))
+	}
+}
+
+// GetImportCount returns history.Position.ImportCount. It includes the volumes that a recovery lacked, until their loss is declared.
+func (s *State) GetImportCount() uint32 {
+	c := s.current.Load()
+	if c.version.Get() < version.Cluster3 {
+		return 0
+	}
+	return uint32(c.importCount.Load()) + c.absentImportCount.Load()
+}
+
+// GetAbsentImportCount returns history.Position.AbsentImportCount.
+func (s *State) GetAbsentImportCount() uint32 { return s.current.Load().absentImportCount.Load() }
+
+// HashImportSource returns the term of a reserved id in history.Position.ImportDigest.
+func HashImportSource(source uint32) uint64 {
+	return xxh3.Hash(binary.LittleEndian.AppendUint32(nil, source))
+}
+
+// DescribeImports sets ImportDigest, LossRecoveryCount and UnseenDisks of position. The last must not be modified.
+func (s *State) DescribeImports(position *history.Position) {
+	if c := s.current.Load(); c.version.Get() >= version.Cluster3 {
+		absent := c.absentParts.Load()
+		position.ImportDigest, position.UnseenDisks = c.importDigest.Load()+absent.GetImportDigest(), absent.GetUnseenDisks()
+		position.LossRecoveryCount = absent.GetLossRecoveryCount()
+		// A declaration marks all ranges, and the first is from the recovery.
+		if unknown := c.listUnknownVolumes(); c.importSettings.Load() != nil && len(unknown) > 0 && unknown[0].IsLost && !unknown[0].IsUnused {
+			position.LossRecoveryCount = position.RecoveryCount
+		}
+	}
+}
+
+// AreImportsBlocked reports whether MayLackParts stops the forwarding and the importers of an unfinished import.
+func (s *State) AreImportsBlocked() bool {
+	settings := s.ImportSettings()
+	return settings != nil && !settings.IsFinished && s.MayLackParts()
+}
+
+// TakesImportedFiles reports whether an importer may be granted keys of a part.
+func (v *Volume) TakesImportedFiles() bool {
+	return v.State == Draining && !v.KeepsUncommitted && v.NextReplica == ReplicaCount+1 && v.SizeLimitBytes > 0
+}
+
+// KeepsImportState reports whether v is a part whose drop could lose the state of its import.
+// Once there is a map, its file keeps one part from being dropped.
+func (v *Volume) KeepsImportState() bool { return v.Import != nil && v.Import.MapVersion == 0 }

@@ -1,0 +1,202 @@
+package metadata
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+)
+
+const (
+	// MaxFirstVolumeID leaves half of the volume ids unreserved.
+	MaxFirstVolumeID = math.MaxInt32
+	// MaxRecordedDeleteCount bounds ImportState.DeletedKeys, which every change of a part sends to its servers.
+	// From cluster version 3 on, a list of this length is archived, and may reach twice that meanwhile.
+	MaxRecordedDeleteCount = 4096
+)
+
+var (
+	// ErrTooManyRecordedDeletes reports that ImportState.DeletedKeys is full.
+	ErrTooManyRecordedDeletes = errors.New("the volume has too many deletes of files that are not imported")
+	// ErrImportsFinished refuses an importer while ImportSettings.IsFinished is set.
+	ErrImportsFinished = errors.New(`the import was declared finished; "smalti admin finish-import --undo" permits further passes`)
+)
+
+// ImportResult is the result of ChangeImport.
+type ImportResult struct {
+	State    *protocol.ImportState
+	LastPart uint32
+	// Batch is the id of the keys that were granted.
+	Batch fileid.ID
+	Err   error
+}
+
+// reserveVolumeIDs reserves the unused ids just below end, and raises the id of the next volume to end.
+func (c *contents) reserveVolumeIDs(settings *protocol.ImportSettings, end uint32) {
+	settings.FirstReserved, settings.EndReserved = c.findFirstReservableID(end), end
+	// A reader that saw only the counter would take the reserved ids for dropped ones.
+	c.importSettings.Store(settings)
+	c.nextVolume.Store(max(end, c.nextVolume.Load()))
+}
+
+func (t transition) configureImports(command *ConfigureImports) error {
+	request, previous := command.GetRequest(), t.importSettings.Load()
+	settings := &protocol.ImportSettings{
+		Revision: max(previous.GetRevision(), command.GetBaseRevision()) + 1, FirstReserved: previous.GetFirstReserved(), EndReserved: previous.GetEndReserved(),
+		OldMasters: previous.GetOldMasters(), IsFinished: *cmp.Or(request.IsFinished, new(previous.GetIsFinished())),
+	}
+	if request.SetsOldMasters {
+		settings.OldMasters = request.OldMasters
+	}
+	switch end := request.GetEndReserved(); {
+	case t.version.Get() < version.Cluster2:
+		return newInvalidError("imports need cluster version %d", version.Cluster2)
+	case request.EndReserved == nil && previous == nil:
+		return newInvalidError("no volume ids are reserved for imports")
+	case settings.IsFinished && len(settings.OldMasters) > 0:
+		return newInvalidError(`forwarding and a finished import exclude each other: first run "admin forward --stop" or "admin finish-import --undo"`)
+	case request.EndReserved == nil || previous != nil && end == previous.EndReserved:
+		t.importSettings.Store(settings)
+	case previous != nil:
+		return newInvalidError("the ids from %d to %d are already reserved, and a cluster has one such range", previous.FirstReserved, previous.EndReserved-1)
+	case end <= t.findFirstReservableID(end) || end > MaxFirstVolumeID:
+		return newInvalidError("the first volume id is %d, expected above the next volume's %d and up to %d", end, t.nextVolume.Load(), MaxFirstVolumeID)
+	default:
+		t.reserveVolumeIDs(settings, end)
+	}
+	// A new epoch carries the settings to the catalogs of nearly all disks, from which a recovery reads them.
+	for _, volume := range t.resolveVolumes(t.writable) {
+		t.publishVolume(volume, volume.cloneNextEpoch())
+	}
+	return nil
+}
+
+func (t transition) changeImport(command *ChangeImport) ImportResult {
+	request := command.GetRequest()
+	if !t.importSettings.Load().IsReserved(request.GetSource()) {
+		return ImportResult{Err: newInvalidError("volume id %d is not reserved for imports", request.GetSource())}
+	}
+	if t.importSettings.Load().IsFinished && !request.RestoresRecord &&
+		request.Action != protocol.ChangeImportRequest_CLOSE && request.Action != protocol.ChangeImportRequest_RESTORE {
+		if request.Action == protocol.ChangeImportRequest_RECORD_DELETE {
+			return ImportResult{} // No pass can bring the file.
+		}
+		return ImportResult{Err: ErrImportsFinished}
+	}
+	previous, parts := t.getImport(request.Source)
+	archives, canArchive := t.getDeleteArchives(request.Source), t.version.Get() >= version.Cluster3
+	state, err := applyImportAction(previous, request)
+	if err == nil && request.Action == protocol.ChangeImportRequest_RECORD_DELETE {
+		err = recordDelete(state, request, archives, canArchive)
+	}
+	if errors.Is(err, ErrTooManyRecordedDeletes) && canArchive && command.NewPart != nil {
+		// A recovery unites the lists of several logs, which may exceed the limit.
+		t.archiveDeletes(state, command.NewPart)
+		err = recordDelete(state, request, archives, canArchive)
+	}
+	if err != nil {
+		return ImportResult{Err: err}
+	}
+	// A recovery may have found an archive that is newer than the state.
+	state.ArchiveCount = max(state.ArchiveCount, uint32(len(archives)))
+	if canArchive && command.NewPart != nil && len(state.DeletedKeys) > max(len(previous.GetDeletedKeys()), MaxRecordedDeleteCount) {
+		t.archiveDeletes(state, command.NewPart)
+	}
+	result := ImportResult{State: state}
+	if len(parts) > 0 {
+		result.LastPart = parts[len(parts)-1].ID
+	}
+	if len(parts) == 0 || request.Action == protocol.ChangeImportRequest_ADD_PART && request.Part >= result.LastPart {
+		if result.Err = t.createVolume(command.NewPart, state); result.Err != nil {
+			return result
+		}
+		result.LastPart = t.nextVolume.Load() - 1
+	}
+	for _, part := range parts {
+		updated := part.cloneNextEpoch()
+		if updated.Import = state; state.Revision != part.Import.Revision {
+			t.publishVolume(part, updated)
+		} else {
+			// A renewal concerns no volume server, and must not fail the scheduler's compare-and-swap.
+			updated.Epoch = part.Epoch
+			t.storeVolume(part.ID, updated)
+		}
+	}
+	if request.Action == protocol.ChangeImportRequest_GRANT_KEYS {
+		result.Batch, result.Err = t.grantPartKeys(request.Source, request.Part)
+	}
+	return result
+}
+
+// applyImportAction returns the state after request, without the delete that it may record. previous may be nil.
+func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeImportRequest) (*protocol.ImportState, error) {
+	state := previous.CloneWithoutDeletes()
+	state.Source, state.Revision, state.DeletedKeys, state.DeletedCookies = request.Source, state.Revision+1, previous.GetDeletedKeys(), previous.GetDeletedCookies()
+	switch action := request.Action; {
+	case action == protocol.ChangeImportRequest_RECORD_DELETE:
+	case action == protocol.ChangeImportRequest_RESTORE:
+		restoreImportState(state, request)
+	case action == protocol.ChangeImportRequest_OPEN && state.Session == request.PreviousSession:
+		state.Session, state.Owner, state.SwitchesEarly = request.Session, request.Owner, request.Switches
+	case request.Session == 0 || state.Session != request.Session:
+		return nil, fmt.Errorf("%w: another importer has opened volume %d", ErrConflict, request.Source)
+	case action == protocol.ChangeImportRequest_CLOSE:
+		state.Session, state.Owner, state.SwitchesEarly = 0, "", false
+	case action == protocol.ChangeImportRequest_PUBLISH && request.MapVersion == state.MapVersion+1:
+		state.MapFile, state.MapVersion = request.MapFile, request.MapVersion
+		state.IsSwitched, state.IsComplete = state.IsSwitched || request.Switches, state.IsComplete || request.Completes
+	case action == protocol.ChangeImportRequest_PUBLISH && request.MapFile != state.MapFile:
+		return nil, fmt.Errorf("%w: volume %d has map version %d", ErrConflict, request.Source, state.MapVersion)
+	default:
+		state.Revision, state.RenewalCount = previous.Revision, state.RenewalCount+1
+	}
+	return state, nil
+}
+
+// restoreImportState ends the lease if it changes the map.
+func restoreImportState(state *protocol.ImportState, request *protocol.ChangeImportRequest) {
+	state.ArchiveCount = max(state.ArchiveCount, request.ArchiveCount)
+	currentPart, _ := protocol.UnpackFile(state.MapFile)
+	if part, _ := protocol.UnpackFile(request.MapFile); state.AcceptsRestoredMap(request) {
+		state.MapFile, state.MapVersion, state.IsSwitched, state.IsComplete = request.MapFile, request.MapVersion, request.Switches, request.Completes
+		state.Session, state.Owner, state.SwitchesEarly = 0, "", false
+	} else if request.Switches && part < currentPart {
+		state.MissedSwitchFile = max(state.MissedSwitchFile, request.MapFile)
+	}
+}
+
+// recordDelete appends to slices that it shares with earlier states, which never read beyond their lengths.
+func recordDelete(state *protocol.ImportState, request *protocol.ChangeImportRequest, archives DeleteArchives, canArchive bool) error {
+	switch {
+	// A volume server reads the records only when it learns of a map.
+	case state.IsSwitched && (!request.Switches || request.MapVersion != state.MapVersion):
+		return fmt.Errorf("%w: volume %d is switched, with map version %d", ErrConflict, state.Source, state.MapVersion)
+	case state.HasDeleted(request.NeedleKey, request.Cookie) || archives.HasDeleted(request.NeedleKey, request.Cookie):
+		state.Revision--
+	case len(state.DeletedKeys) >= 2*MaxRecordedDeleteCount || len(state.DeletedKeys) >= MaxRecordedDeleteCount && !canArchive:
+		return ErrTooManyRecordedDeletes
+	default:
+		state.DeletedKeys, state.DeletedCookies = append(state.DeletedKeys, request.NeedleKey), append(state.DeletedCookies, request.Cookie)
+	}
+	return nil
+}
+
+func (t transition) grantPartKeys(source, id uint32) (fileid.ID, error) {
+	previous, _, err := t.lookUpVolume(id)
+	if err != nil || previous.Import.GetSource() != source || !previous.TakesImportedFiles() || previous.NextKey > fileid.KeyLimit-fileid.MaxBatchCount {
+		return fileid.ID{}, ErrVolumeSealed
+	}
+	part := *previous
+	part.NextKey += fileid.MaxBatchCount
+	t.storeVolume(id, &part)
+	return fileid.NewSigner(id, part.Secret[:]).Sign(previous.NextKey, fileid.MaxBatchCount), nil
+}
+
+// changesImportLookups reports whether an action changes which cluster serves a file, or how.
+func changesImportLookups(action protocol.ChangeImportRequest_Action) bool {
+	return action != protocol.ChangeImportRequest_RENEW && action != protocol.ChangeImportRequest_GRANT_KEYS
+}

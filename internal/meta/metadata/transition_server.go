@@ -1,0 +1,93 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+)
+
+func (t transition) replaceDisks(s *Server, working []*protocol.DiskStatus) {
+	for index := range s.Disks {
+		s.Disks[index].Missing = true
+	}
+	for _, status := range working {
+		if s.FindDisk(status.Disk) == nil {
+			s.Disks = append(s.Disks, Disk{ID: status.Disk})
+		}
+		disk := s.FindDisk(status.Disk)
+		disk.Missing, disk.CapacityBytes = false, status.CapacityBytes
+	}
+	t.forgetUnusedDisks(s)
+}
+
+// displaceServer revokes a server whose address a new one has taken.
+func (t transition) displaceServer(s *Server) {
+	if !s.Draining || s.CountReplicas() > 0 || t.version.Get() < version.Cluster3 {
+		t.replaceDisks(s, nil)
+		t.revokeServer(s)
+		return
+	}
+	// A drained server keeps its disks, which identify it if it returns.
+	for index := range s.Disks {
+		s.Disks[index].Missing = true
+	}
+	s.RevocationSlot, s.Removed = t.slot, true
+	t.publishServer(s)
+}
+
+// forgetUnusedDisks is forgetEmptyMissingDisks, but from cluster version 3 on it ends no drain: the disk or the server may return.
+func (t transition) forgetUnusedDisks(s *Server) {
+	var drainedDisks []Disk
+	for _, disk := range s.Disks {
+		if disk.Draining && disk.Missing && disk.ReplicaCount == 0 {
+			drainedDisks = append(drainedDisks, disk)
+		}
+	}
+	wasDraining := s.Draining
+	s.forgetEmptyMissingDisks()
+	if t.version.Get() >= version.Cluster3 {
+		s.Disks, s.Draining = append(s.Disks, drainedDisks...), wasDraining
+	}
+}
+
+// forgetEmptyMissingDisks also removes a server that others have left without a disk.
+func (s *Server) forgetEmptyMissingDisks() {
+	s.Disks = slices.DeleteFunc(s.Disks, func(disk Disk) bool { return disk.Missing && disk.ReplicaCount == 0 })
+	if s.IsRevoked() && len(s.Disks) == 0 {
+		s.Removed, s.Draining = true, false
+	}
+}
+
+func (t transition) configureServer(command *ConfigureServer) error {
+	previous := t.getServer(command.Server)
+	if previous == nil {
+		return fmt.Errorf("server %d: %w", command.Server, ErrUnknownServer)
+	}
+	server := previous.clone()
+	switch command.Action {
+	case ConfigureServer_DRAIN, ConfigureServer_UNDRAIN:
+		draining := &server.Draining
+		if command.Disk != 0 {
+			disk := server.FindDisk(command.Disk)
+			if disk == nil {
+				return newInvalidError("server %d has no disk %016x", server.ID, command.Disk)
+			}
+			draining = &disk.Draining
+		}
+		*draining = command.Action == ConfigureServer_DRAIN
+		if t.version.Get() >= version.Cluster3 {
+			t.forgetUnusedDisks(server)
+		}
+	case ConfigureServer_REMOVE:
+		if volumeCount := len(t.serverVolumes[server.ID]); volumeCount > 0 {
+			return newInvalidError("server %d still has replicas of %d volumes; drain it first", server.ID, volumeCount)
+		}
+		server.Removed, server.Draining = true, false
+	default:
+		return t.state.refuseUnknown(fmt.Sprintf("server action %d", command.Action))
+	}
+	t.publishServer(server)
+	return nil
+}

@@ -1,0 +1,194 @@
+package metadata
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+)
+
+func (t transition) createVolumes(command *CreateVolumes) CreateResult {
+	result := CreateResult{FirstVolume: t.nextVolume.Load()}
+	if command.ExpectedNextVolume != result.FirstVolume {
+		result.Err = ErrConflict
+		return result
+	}
+	for _, request := range command.Volumes {
+		if result.Err = t.createVolume(request, nil); result.Err != nil {
+			break
+		}
+		result.CreatedCount++
+	}
+	return result
+}
+
+// createVolume creates a part if imported is not nil.
+func (t transition) createVolume(request *NewVolume, imported *protocol.ImportState) error {
+	id := t.nextVolume.Load()
+	if id == math.MaxUint32 {
+		return newInvalidError("all volume ids are used")
+	}
+	if len(request.GetSecret()) != fileid.SecretSize || len(request.Replicas) != ReplicaCount {
+		return newInvalidError("new volume has %d replicas and a secret of %d bytes, expected %d and %d",
+			len(request.GetReplicas()), len(request.GetSecret()), ReplicaCount, fileid.SecretSize)
+	}
+	volume := &Volume{
+		ID: id, Epoch: 1, Secret: [fileid.SecretSize]byte(request.Secret), SizeLimitBytes: request.SizeLimitBytes,
+		Format: t.version.Get(), NextReplica: 1, Replicas: make([]ReplicaPlacement, 0, ReplicaCount),
+	}
+	if imported != nil {
+		volume.State, volume.Import = Draining, imported
+	}
+	for _, target := range request.Replicas {
+		if err := t.appendReplica(volume, target, ReplicaPlacement{ReservedBytes: request.SizeLimitBytes}); err != nil {
+			return err
+		}
+	}
+	t.publishVolume(nil, volume)
+	return nil
+}
+
+// appendReplica places replica at target, if its reservation fits there.
+func (t transition) appendReplica(volume *Volume, target *Placement, replica ReplicaPlacement) error {
+	server := t.getServer(target.GetServer())
+	if !server.HasDisk(target.GetDisk()) || server.Removed {
+		return newInvalidError("server %d has no working disk %016x", target.GetServer(), target.GetDisk())
+	}
+	for _, other := range volume.Replicas {
+		if other.Server == server.ID && server.HasDisk(other.Disk) {
+			return newInvalidError("server %d already has replica %d of volume %d", server.ID, other.ID, volume.ID)
+		}
+	}
+	disk := server.FindDisk(target.Disk)
+	if disk.ReservedBytes+replica.ReservedBytes+target.HeadroomBytes > disk.CapacityBytes+target.OvercommitBytes {
+		return fmt.Errorf("reserve %d bytes on disk %016x of server %d: %w", replica.ReservedBytes, disk.ID, server.ID, ErrNoSpace)
+	}
+	replica.ID, replica.Server, replica.Disk = volume.NextReplica, server.ID, target.Disk
+	volume.Replicas = append(volume.Replicas, replica)
+	volume.NextReplica++
+	return nil
+}
+
+func (t transition) grantKeyRanges(command *GrantKeyRanges) []KeyRange {
+	ranges := make([]KeyRange, 0, len(command.Requests))
+	for _, request := range command.Requests {
+		previous, _, err := t.lookUpVolume(request.Volume)
+		limit := min(cmp.Or(request.KeyLimit, fileid.KeyLimit), fileid.KeyLimit)
+		if err != nil || previous.State != Writable || previous.NextKey >= limit || request.Count == 0 {
+			continue
+		}
+		granted := KeyRange{Volume: previous.ID, FirstKey: previous.NextKey, Count: min(request.Count, limit-previous.NextKey)}
+		ranges = append(ranges, granted)
+		// The epoch stays, or grants would make every compare-and-swap on a busy volume fail.
+		volume := *previous
+		volume.NextKey += granted.Count
+		t.storeVolume(volume.ID, &volume)
+	}
+	return ranges
+}
+
+func (t transition) changeVolumes(command *ChangeVolumes) []error {
+	results := make([]error, len(command.Changes))
+	expected := command.ExpectedStartedMoveCount
+	mayStartMoves := expected == nil || *expected == t.startedMoveCount.Load()
+	var startedCount uint64
+	for index, change := range command.Changes {
+		isMove := change.Action == VolumeChange_ADD_REPLICA
+		if isMove && !mayStartMoves {
+			results[index] = ErrConflict
+		} else if results[index] = t.changeVolume(change); isMove && results[index] == nil {
+			startedCount++
+		}
+	}
+	// A reader that sees the new count also sees all the moves.
+	t.startedMoveCount.Add(startedCount)
+	return results
+}
+
+func (t transition) changeVolume(change *VolumeChange) error {
+	previous, _, err := t.lookUpVolume(change.Volume)
+	if err != nil {
+		return err
+	}
+	if change.Epoch != previous.Epoch {
+		return ErrConflict
+	}
+	volume := previous.cloneNextEpoch()
+	switch change.Action {
+	case VolumeChange_DRAIN:
+		volume.State = max(volume.State, Draining)
+	case VolumeChange_SEAL:
+		if volume.State < Sealing {
+			volume.State = Sealing
+			t.withdraw(Withdrawal_SEAL, volume.ID, 0)
+		}
+	case VolumeChange_FINISH_COMPACTION:
+		volume.CompactingReplica = 0
+	case VolumeChange_RESERVE:
+		for index := range volume.Replicas {
+			volume.Replicas[index].ReservedBytes = change.SizeBytes
+		}
+	case VolumeChange_DROP:
+		if volume.State != Sealed {
+			return newInvalidError("volume %d cannot be dropped before its seal is final", volume.ID)
+		}
+		t.withdraw(Withdrawal_DROP, volume.ID, 0)
+		volume = nil
+	default:
+		if err := t.changeReplica(volume, change); err != nil {
+			return err
+		}
+	}
+	t.publishVolume(previous, volume)
+	return nil
+}
+
+// changeReplica applies the actions that name a replica.
+func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
+	replica := volume.FindReplica(change.Replica)
+	if replica == nil {
+		return fmt.Errorf("replica %d of volume %d: %w", change.Replica, volume.ID, ErrUnknownReplica)
+	}
+	switch change.Action {
+	case VolumeChange_ADD_REPLICA:
+		if replica.Replaces != 0 && t.version.Get() < version.Cluster3 || volume.FindSuccessor(replica.ID) != nil {
+			return newInvalidError("replica %d of volume %d is already part of a move", replica.ID, volume.ID)
+		}
+		volume.State = max(volume.State, Draining)
+		return t.appendReplica(volume, change.Target,
+			ReplicaPlacement{KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes})
+	case VolumeChange_REMOVE_REPLICA:
+		volume.KeepsUncommitted = volume.KeepsUncommitted || change.KeepsUncommitted && t.version.Get() >= version.Cluster2
+		return t.removeReplica(volume, *replica)
+	case VolumeChange_START_COMPACTION:
+		volume.CompactingReplica = replica.ID
+		volume.CompactionGrant++
+	default:
+		return t.state.refuseUnknown(fmt.Sprintf("volume action %d", change.Action))
+	}
+	return nil
+}
+
+// removeReplica ends a move: removing the source completes it, and removing the
+// target rolls it back. No other replica can be removed, so ReplicaCount remain.
+// The successor of a removed target takes over its move.
+func (t transition) removeReplica(volume *Volume, replica ReplicaPlacement) error {
+	if successor := volume.FindSuccessor(replica.ID); successor != nil {
+		if volume.State != Sealed && replica.Replaces == 0 {
+			return newInvalidError("replica %d of volume %d cannot be removed before the seal is final", replica.ID, volume.ID)
+		}
+		successor.Replaces = replica.Replaces
+	} else if replica.Replaces == 0 {
+		return newInvalidError("replica %d of volume %d has no replacement", replica.ID, volume.ID)
+	}
+	volume.Replicas = slices.DeleteFunc(volume.Replicas, func(other ReplicaPlacement) bool { return other.ID == replica.ID })
+	if volume.CompactingReplica == replica.ID {
+		volume.CompactingReplica = 0
+	}
+	t.withdraw(Withdrawal_REMOVE_REPLICA, volume.ID, replica.ID)
+	return nil
+}

@@ -1,0 +1,66 @@
+package metaserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// persistCatalogsTimeout exceeds that of the volume servers, whose errors name the disk.
+const persistCatalogsTimeout = 12 * time.Second
+
+func (s *Server) listReachableServers() []*metadata.Server {
+	return slices.DeleteFunc(slices.Clone(s.state.Servers()), func(server *metadata.Server) bool { return !s.liveness.IsReachable(server.ID) })
+}
+
+// persistImportSettings returns once two volume servers have the settings, or one if no other is reachable.
+// A recovery takes the newest settings of any server.
+func (s *Server) persistImportSettings(ctx context.Context) error {
+	servers := s.state.Servers()
+	requiredCount := min(metadata.ReplicaCount-1, len(servers), max(len(s.listReachableServers()), 1))
+	if err := s.persistCatalogs(ctx, servers, requiredCount); err != nil {
+		return rpc.Errorf(rpc.Conflict, "the settings are in effect, but a recovery may undo them; repeat the command, since %v", err)
+	}
+	return nil
+}
+
+// persistCatalogs returns nil once requiredCount of servers have stored the current cluster version and import settings.
+func (s *Server) persistCatalogs(ctx context.Context, servers []*metadata.Server, requiredCount int) error {
+	cluster := s.state.ClusterVersion()
+	request := &protocol.PersistCatalogsRequest{ClusterVersion: uint32(cluster), ImportRevision: s.state.ImportSettings().GetRevision()}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, persistCatalogsTimeout)
+	defer cancel()
+	results := make(chan error, len(servers))
+	for _, server := range servers {
+		calls.Go(func() {
+			_, err := protocol.PersistCatalogs.Call(ctx, s.environment.Peers.Client(server.Location.Address), request)
+			// A server of release 0.2.0 cannot be asked.
+			if err == nil || rpc.CodeOf(err) == rpc.Unimplemented && cluster < version.Cluster3 {
+				results <- nil
+			} else {
+				results <- fmt.Errorf("%s: %w", server.Location.Address, err)
+			}
+		})
+	}
+	var failures []error
+	for receivedCount := 0; receivedCount-len(failures) < requiredCount; receivedCount++ {
+		if receivedCount == len(servers) {
+			return fmt.Errorf("%d of %d volume servers have not synced their catalogs:\n%w",
+				len(failures), len(servers), errors.Join(failures[:min(len(failures), maxListedNodeCount)]...))
+		}
+		if err := <-results; err != nil {
+			failures = append(failures, err)
+		}
+	}
+	return nil
+}

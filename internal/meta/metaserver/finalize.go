@@ -1,0 +1,86 @@
+package metaserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+const (
+	versionCheckTimeout = 5 * time.Second
+	// maxListedNodeCount bounds the nodes that a refusal names.
+	maxListedNodeCount = 10
+)
+
+func (s *Server) serveFinalize(ctx context.Context, _ *protocol.Empty) (*protocol.FinalizeResponse, error) {
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	command := &metadata.RaiseVersion{ClusterVersion: uint32(version.MaxCluster), CheckedIndex: s.state.Index()}
+	response := &protocol.FinalizeResponse{PreviousClusterVersion: uint32(s.state.ClusterVersion()), ClusterVersion: command.ClusterVersion}
+	if response.PreviousClusterVersion == response.ClusterVersion {
+		return response, s.persistClusterVersion(ctx, s.listReachableServers())
+	}
+	if err := s.checkNodeVersions(ctx); err != nil {
+		return nil, err
+	}
+	// No earlier release can read a log with the command, so a refusal must precede it.
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(s.state.Servers(), func(server *metadata.Server) bool { return server.Registration > command.CheckedIndex }) {
+		return nil, rpc.Errorf(rpc.Unavailable, "a volume server registered while the versions were checked; try again")
+	}
+	if _, err := s.log.Propose(ctx, metadata.NewProposal(command)); err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "the upgrade may or may not be finalized; repeat the command, and do not roll back: %w", err)
+	}
+	return response, s.persistClusterVersion(ctx, s.state.Servers())
+}
+
+// persistClusterVersion returns once a recovery can use the disks of servers. With the code Conflict, the caller tries no other node.
+func (s *Server) persistClusterVersion(ctx context.Context, servers []*metadata.Server) error {
+	if err := s.persistCatalogs(ctx, servers, len(servers)); err != nil {
+		return rpc.Errorf(rpc.Conflict, "the cluster version is %d, so do not roll back; but repeat the command, since %v", s.state.ClusterVersion(), err)
+	}
+	return nil
+}
+
+// checkNodeVersions returns nil if every metadata node and volume server supports version.MaxCluster.
+func (s *Server) checkNodeVersions(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, versionCheckTimeout)
+	defer cancel()
+	addresses := s.listMembers()
+	for _, server := range s.state.Servers() {
+		addresses = append(addresses, server.Location.Address)
+	}
+	failures := make([]error, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() { failures[index] = s.checkNodeVersion(ctx, address) })
+	}
+	calls.Wait()
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) == 0 {
+		return nil
+	}
+	return rpc.Errorf(rpc.Conflict, "%d of %d nodes are not ready for cluster version %d:\n%w",
+		len(failures), len(addresses), version.MaxCluster, errors.Join(failures[:min(len(failures), maxListedNodeCount)]...))
+}
+
+func (s *Server) checkNodeVersion(ctx context.Context, address string) error {
+	response, err := protocol.GetNodeVersion.Call(ctx, s.environment.Peers.Client(address), new(protocol.Empty))
+	if err != nil && rpc.CodeOf(err) != rpc.Unimplemented {
+		return fmt.Errorf("%s does not answer; start it, or remove it if it is a volume server that is permanently lost: %w", address, err)
+	}
+	if supported := version.DecodeCluster(response.GetMaxClusterVersion()); supported < version.MaxCluster {
+		return fmt.Errorf("%s supports cluster versions up to %d; upgrade it", address, supported)
+	}
+	return nil
+}

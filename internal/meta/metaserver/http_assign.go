@@ -1,0 +1,48 @@
+package metaserver
+
+import (
+	"net/http"
+
+	"github.com/mosaic-lens/smalti/internal/api/httpapi"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/meta/metaserver/keypool"
+	"github.com/mosaic-lens/smalti/internal/net/auth"
+)
+
+func (s *Server) serveHTTPAssign(w http.ResponseWriter, r *http.Request) error {
+	if !httpapi.RequireMethod(w, r, http.MethodGet, http.MethodPost) {
+		return nil
+	}
+	if err := s.environment.Auth.Authorize(r, auth.ScopeAssign); err != nil {
+		return err
+	}
+	parameters, err := httpapi.ParseAssign(r)
+	if err != nil {
+		return err
+	}
+	if err := s.assignLimiter.Admit(r.Context()); err != nil {
+		return err
+	}
+	var buffer [1]keypool.Run
+	runs, expiresAt, err := s.assign(r.Context(), buffer[:0], assignRequest{1, parameters.Count, parameters.Rack})
+	if err != nil {
+		return err
+	}
+	run := runs[0]
+	reply := httpapi.AssignReply{
+		FileID: run.Signer.Sign(run.FirstKey, uint8(parameters.Count)).String(), Count: parameters.Count,
+		ExpiresAt: expiresAt, EncodedLocations: run.EncodedLocations,
+	}
+	if parameters.Count > 1 && s.canSignSeparately() {
+		for index := range parameters.Count {
+			reply.FileIDs = append(reply.FileIDs, run.Signer.Sign(run.FirstKey+index, 1).String())
+		}
+	}
+	reply.Token = parameters.Limits.Restrict(s.issueBatchToken(run.Volume, run.FirstKey, parameters.Count, expiresAt))
+	reply.Write(w, r)
+	return nil
+}
+
+func encodeLocations(locations []*protocol.Location) []byte {
+	return httpapi.EncodeLocations(convertLocations(locations))
+}

@@ -1,0 +1,265 @@
+package metaserver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+const (
+	// importTokenLifetime covers a batch of videos.
+	importTokenLifetime = time.Hour
+	importsPerPage      = 4096
+	// persistTimeout is several times the delay with which an idle volume server learns of a change.
+	persistTimeout = 3 * time.Second
+)
+
+func (s *Server) registerImportProcedures(server *rpc.Server) {
+	protocol.ConfigureImports.Handle(server, s.serveConfigureImports)
+	protocol.LookupImport.Handle(server, s.serveLookupImport)
+	protocol.ChangeImport.Handle(server, s.serveChangeImport)
+	protocol.ListImports.Handle(server, s.serveListImports)
+	protocol.DeletePartFiles.Handle(server, s.serveDelete)
+}
+
+func (s *Server) serveConfigureImports(ctx context.Context, request *protocol.ConfigureImportsRequest) (*protocol.ImportSettings, error) {
+	if err := s.catchUpConfirmed(ctx); err != nil {
+		return nil, err
+	}
+	// A node of release 0.1.0 would stop at the command.
+	if s.state.ClusterVersion() < version.Cluster2 {
+		return nil, rpc.Errorf(rpc.InvalidArgument, `imports need cluster version %d: run "smalti admin finalize"`, version.Cluster2)
+	}
+	command := &metadata.ConfigureImports{Request: request}
+	if s.state.ClusterVersion() >= version.Cluster3 {
+		command.BaseRevision = uint64(s.log.History().GetPosition().GetRecoveryCount()) * protocol.EpochsPerRecovery
+	}
+	result, err := s.log.Propose(ctx, metadata.NewProposal(command))
+	if err != nil {
+		return nil, err
+	}
+	if err, isRefused := result.Value.(error); isRefused {
+		return nil, convertImportError(err)
+	}
+	return s.state.ImportSettings(), s.persistImportSettings(ctx)
+}
+
+func (s *Server) catchUpConfirmed(ctx context.Context) error {
+	read, err := s.runReadRound(ctx)
+	if err != nil {
+		return err
+	}
+	return read.waitForAll(ctx)
+}
+
+func convertImportError(err error) error {
+	switch {
+	case errors.Is(err, metadata.ErrConflict):
+		return rpc.Errorf(rpc.Conflict, "%w", err)
+	case errors.Is(err, metadata.ErrVolumeSealed):
+		return rpc.Errorf(rpc.Sealed, "the part takes no more files")
+	case errors.Is(err, metadata.ErrTooManyRecordedDeletes):
+		return rpc.Errorf(rpc.TooLarge, "%w", err)
+	case errors.Is(err, metadata.ErrInvalid) || errors.Is(err, metadata.ErrImportsFinished):
+		return rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	}
+	return rpc.Errorf(rpc.Unavailable, "%w", err)
+}
+
+func (s *Server) serveChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error) {
+	command, err := s.buildImportCommand(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if request.Action == protocol.ChangeImportRequest_RECORD_DELETE && !request.RestoresRecord && s.state.ImportSettings().GetIsFinished() {
+		return new(protocol.ChangeImportResponse), nil // The command would change nothing.
+	}
+	proposed, err := s.log.Propose(ctx, metadata.NewProposal(command))
+	if err != nil {
+		return nil, err
+	}
+	result := proposed.Value.(metadata.ImportResult)
+	if command.NewPart != nil && errors.Is(result.Err, metadata.ErrInvalid) {
+		return nil, rpc.Errorf(rpc.Unavailable, "a disk changed while a part was placed: %w", result.Err)
+	} else if result.Err != nil {
+		return nil, convertImportError(result.Err)
+	}
+	response := &protocol.ChangeImportResponse{LastPart: result.LastPart}
+	switch batch := result.Batch; request.Action {
+	case protocol.ChangeImportRequest_GRANT_KEYS:
+		response.Batch = batch.String()
+		response.Token = s.environment.Auth.IssueUploadToken(batch.Volume, batch.BaseKey, time.Now().Add(importTokenLifetime))
+	case protocol.ChangeImportRequest_PUBLISH:
+		response.State, err = result.State, s.persistMap(ctx, request)
+	case protocol.ChangeImportRequest_RECORD_DELETE:
+		err = s.persistRecord(ctx, request, result)
+	}
+	return response, err
+}
+
+func (s *Server) buildImportCommand(ctx context.Context, request *protocol.ChangeImportRequest) (*metadata.ChangeImport, error) {
+	read, err := s.runReadRound(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := read.waitForImport(ctx, request.Source); err != nil {
+		return nil, err
+	}
+	command := &metadata.ChangeImport{Request: request}
+	if request.RestoresRecord && s.state.ClusterVersion() < version.Cluster3 {
+		command.Request = proto.CloneOf(request)
+		command.Request.RestoresRecord = false
+	}
+	switch state, parts := s.state.GetImport(request.Source); {
+	case !s.state.ImportSettings().IsReserved(request.Source):
+		return nil, rpc.Errorf(rpc.InvalidArgument, "volume id %d is not reserved for imports", request.Source)
+	case s.state.MayHaveAbsentParts(request.Source):
+		// A new part would hide that the deletes of the volume are unknown.
+		return nil, rpc.Errorf(rpc.InvalidArgument, "volume %d may have deletes in a part that %w", request.Source, protocol.ErrPartAbsent)
+	case request.Action == protocol.ChangeImportRequest_OPEN && slices.ContainsFunc(parts, func(part *metadata.Volume) bool { return part.MayLackFiles }):
+		// The absent replicas may have a later map, and the tombstones of its files.
+		return nil, rpc.Errorf(rpc.InvalidArgument, "volume %d may have a later map on a replica that %w", request.Source, protocol.ErrPartAbsent)
+	case request.Action == protocol.ChangeImportRequest_OPEN && s.state.MayLackParts():
+		// Only the newest part is certain to have the last state, and an earlier one need not know of it.
+		return nil, rpc.Errorf(rpc.InvalidArgument, "volume %d may have a later map in a part that %w", request.Source, protocol.ErrPartAbsent)
+	case request.Action == protocol.ChangeImportRequest_RESTORE && s.state.ClusterVersion() < version.Cluster3:
+		return nil, rpc.Errorf(rpc.InvalidArgument, `restoring the map of volume %d needs cluster version %d: run "smalti admin finalize"`, request.Source, version.Cluster3)
+	case state == nil || request.Action == protocol.ChangeImportRequest_ADD_PART:
+		if command.NewPart, err = s.controller.PlanPart(request.PartSizeBytes); err != nil {
+			code := rpc.NoSpace
+			if errors.Is(err, scheduler.ErrTargetsUnreachable) {
+				code = rpc.Unavailable
+			}
+			return nil, rpc.Errorf(code, "place %d bytes of volume %d: %w", request.PartSizeBytes, request.Source, err)
+		}
+	case request.Action == protocol.ChangeImportRequest_RECORD_DELETE && len(state.DeletedKeys) >= metadata.MaxRecordedDeleteCount && s.state.ClusterVersion() >= version.Cluster3:
+		command.NewPart, _ = s.controller.PlanPart(0) // The list has room until an archive can be placed.
+	case request.Action == protocol.ChangeImportRequest_GRANT_KEYS && s.countReachableReplicas(request.Part) < metadata.ReplicaCount-1:
+		return nil, convertImportError(metadata.ErrVolumeSealed)
+	}
+	return command, nil
+}
+
+func (s *Server) countReachableReplicas(id uint32) (replicaCount int) {
+	if volume := s.state.Volume(id); volume != nil {
+		for _, replica := range volume.Replicas {
+			if s.liveness.IsReachable(replica.Server) && s.state.Server(replica.Server).HasDisk(replica.Disk) {
+				replicaCount++
+			}
+		}
+	}
+	return replicaCount
+}
+
+// persistMap returns once two disks have a published map in their catalogs. Only then may the previous map be
+// deleted, and the old cluster's copy, because a recovery finds the map through the catalogs.
+func (s *Server) persistMap(ctx context.Context, request *protocol.ChangeImportRequest) error {
+	id, _ := protocol.UnpackFile(request.MapFile)
+	return s.persistState(ctx, request.Source, &protocol.PersistImportRequest{Part: id, MapVersion: request.MapVersion})
+}
+
+// persistRecord returns once two disks have a recorded delete in their catalogs, so that a recovery does not undo it.
+func (s *Server) persistRecord(ctx context.Context, request *protocol.ChangeImportRequest, result metadata.ImportResult) error {
+	if result.State == nil && request.RestoresRecord {
+		return rpc.Errorf(rpc.InvalidArgument, `restoring a delete of a finished import needs cluster version %d: run "smalti admin finalize"`, version.Cluster3)
+	} else if result.State == nil {
+		return nil // The import is finished.
+	}
+	expected := &protocol.PersistImportRequest{Part: result.LastPart, Revision: result.State.Revision}
+	if !result.State.HasDeleted(request.NeedleKey, request.Cookie) {
+		expected = &protocol.PersistImportRequest{Part: s.state.FindDeleteArchive(request.Source, request.NeedleKey, request.Cookie)}
+	}
+	return s.persistState(ctx, request.Source, expected)
+}
+
+// persistState counts the same replicas as a delete does: any two of them can confirm the part.
+func (s *Server) persistState(ctx context.Context, source uint32, request *protocol.PersistImportRequest) (err error) {
+	for previous := []string(nil); ; {
+		part := s.state.Volume(request.Part)
+		if part == nil {
+			return rpc.Errorf(rpc.Conflict, "part %d of volume %d was dropped", request.Part, source)
+		}
+		// The calls are repeated only if a move has started or ended during them.
+		encoded := s.state.EncodeVolume(part)
+		addresses := encoded.ListWitnessAddresses()
+		if err != nil && slices.Equal(addresses, previous) {
+			return err
+		}
+		if err = s.persistStateAt(ctx, encoded, source, request); err == nil {
+			return nil
+		}
+		previous = addresses
+	}
+}
+
+func (s *Server) persistStateAt(ctx context.Context, part *protocol.Volume, source uint32, request *protocol.PersistImportRequest) error {
+	var addresses []string
+	for _, member := range part.Replicas {
+		addresses = append(addresses, member.Location.GetAddress())
+	}
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, persistTimeout)
+	defer cancel()
+	type result struct {
+		isWitness bool
+		replicaID uint32
+		err       error
+	}
+	results := make(chan result, len(addresses))
+	for _, address := range addresses {
+		calls.Go(func() {
+			request := proto.CloneOf(request)
+			request.ExpectedDisk = part.FindNewestDiskAt(address)
+			response, err := protocol.PersistImport.Call(ctx, s.environment.Peers.Client(address), request)
+			results <- result{part.HasWitnessAt(address), response.GetReplicas()[part.Id], err}
+		})
+	}
+	var failures []error
+	var replicaIDs []uint32
+	witnessCount := 0
+	for range addresses {
+		answer := <-results
+		if answer.err != nil {
+			failures = append(failures, answer.err)
+		} else if answer.isWitness {
+			witnessCount++
+		}
+		if replicaIDs = append(replicaIDs, answer.replicaID); witnessCount == metadata.ReplicaCount-1 || part.HasDeleteQuorum(replicaIDs) {
+			return nil
+		}
+	}
+	return rpc.Errorf(rpc.Unavailable, "fewer than two replicas have stored the state of volume %d, counting a move as one: %v", source, errors.Join(failures...))
+}
+
+func (s *Server) serveListImports(ctx context.Context, request *protocol.ListImportsRequest) (*protocol.ListImportsResponse, error) {
+	if err := s.catchUpConfirmed(ctx); err != nil {
+		return nil, err
+	}
+	response := &protocol.ListImportsResponse{Settings: s.state.ImportSettings(), AreImportsBlocked: s.state.AreImportsBlocked()}
+	for _, source := range s.state.ListImportSources(request.AfterSource, importsPerPage) {
+		state, parts := s.state.GetImport(source)
+		summary := &protocol.ImportSummary{
+			Volume: source, IsSwitched: state.GetIsSwitched(), RecordedDeleteCount: uint32(len(state.GetDeletedKeys())), Importer: state.GetOwner(),
+		}
+		for _, archive := range s.state.GetDeleteArchives(source) {
+			summary.RecordedDeleteCount += uint32(len(archive.DeletedKeys))
+		}
+		for _, part := range parts {
+			summary.Parts = append(summary.Parts, part.ID)
+		}
+		response.Imports = append(response.Imports, summary)
+	}
+	return response, nil
+}

@@ -1,0 +1,120 @@
+package metaserver
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRequest) (*protocol.RegisterResponse, error) {
+	if !s.liveness.WaitUntil(ctx, func() bool { return s.areOwnersKnown(request) }) {
+		return nil, rpc.Errorf(rpc.Unavailable, "this node does not know yet whether the last server of a disk is still running")
+	}
+	disksInUse := s.removeDisksInUse(request)
+	response := new(protocol.RegisterResponse)
+	if len(request.Disks) > 0 || len(disksInUse) == 0 || request.Server != 0 {
+		var err error
+		if response, err = s.proposeRegistration(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	response.DisksInUse, response.ClusterVersion = disksInUse, uint32(s.state.ClusterVersion())
+	response.History = s.log.History().GetPosition()
+	return response, nil
+}
+
+// wouldTakeDisk reports whether request would take a disk from server, which has another address.
+func wouldTakeDisk(request *protocol.RegisterRequest, server *metadata.Server, disk uint64) bool {
+	return server.Location.Address != request.Location.GetAddress() && server.HasDisk(disk) && !request.FindOffer(disk).GetWasGranted()
+}
+
+// areOwnersKnown reports whether the reachability of each server from which request would take a disk is known.
+func (s *Server) areOwnersKnown(request *protocol.RegisterRequest) bool {
+	return !slices.ContainsFunc(s.state.Servers(), func(server *metadata.Server) bool {
+		return !s.liveness.IsKnown(server.ID) &&
+			slices.ContainsFunc(request.Disks, func(status *protocol.DiskStatus) bool { return wouldTakeDisk(request, server, status.Disk) })
+	})
+}
+
+// removeDisksInUse removes from request, and returns, the disks that it would take from a server that
+// sends heartbeats from another address. Safety does not depend on this: it only keeps an outdated
+// copy of a disk from displacing the original.
+func (s *Server) removeDisksInUse(request *protocol.RegisterRequest) (disksInUse []*protocol.DiskInUse) {
+	for _, server := range s.state.Servers() {
+		if !s.liveness.IsRunning(server.ID) {
+			continue
+		}
+		request.Disks = slices.DeleteFunc(request.Disks, func(status *protocol.DiskStatus) bool {
+			isInUse := wouldTakeDisk(request, server, status.Disk)
+			if isInUse {
+				disksInUse = append(disksInUse, &protocol.DiskInUse{Disk: status.Disk, Address: server.Location.Address})
+			}
+			return isInUse
+		})
+	}
+	return disksInUse
+}
+
+func (s *Server) proposeRegistration(ctx context.Context, request *protocol.RegisterRequest) (*protocol.RegisterResponse, error) {
+	proposal := metadata.NewProposal(&metadata.RegisterServer{Request: request})
+	proposal.Validate = func() ([]byte, error) { return nil, s.checkUnfencedRenewal(request) }
+	result, err := s.log.Propose(ctx, proposal)
+	if err != nil {
+		return nil, err
+	}
+	switch err, _ := result.Value.(error); {
+	case errors.Is(err, metadata.ErrConflict):
+		return &protocol.RegisterResponse{RetryIndex: result.Slot}, nil
+	case errors.Is(err, metadata.ErrSuperseded):
+		return nil, rpc.Errorf(rpc.Conflict, "%w", err)
+	case err != nil:
+		return nil, rpc.Errorf(rpc.InvalidArgument, "register %s: %w", request.Location.GetAddress(), err)
+	}
+	return s.state.EncodeRegistration(result.Value.(*metadata.Server)), nil
+}
+
+// checkUnfencedRenewal refuses a superseded process under cluster version 1, whose state machine does
+// not. A registration from the same address may be the delayed request of a stopped process.
+func (s *Server) checkUnfencedRenewal(request *protocol.RegisterRequest) error {
+	server := s.state.Server(request.Server)
+	if s.state.ClusterVersion() > version.Cluster1 || server == nil || server.Location.Address == request.Location.GetAddress() {
+		return nil
+	}
+	return s.checkProcess(request.Server, request.ObservedIndex, request.ProcessId)
+}
+
+// checkProcess fails with Conflict if another process has registered as a server after registration.
+// A server of release 0.1.0 sends no process id.
+func (s *Server) checkProcess(serverID uint32, registration uint64, processID []byte) error {
+	if server := s.state.Server(serverID); server != nil && server.Registration > registration && len(processID) > 0 {
+		if err := server.CheckProcess(processID); err != nil {
+			return rpc.Errorf(rpc.Conflict, "%w", err)
+		}
+	}
+	return nil
+}
+
+// findPendingTakeover returns the highest slot of round that is not applied, and may take a disk
+// from the sender of request, or 0.
+func (s *Server) findPendingTakeover(round *replog.ReadRound, request *protocol.SyncRequest) (slot uint64) {
+	for _, conflict := range round.Conflicts {
+		if !metadata.IsDiskConflictKey(conflict.Key) {
+			break
+		}
+		if conflict.Slot <= max(request.Registration, s.state.Index()) {
+			continue
+		}
+		server := s.state.Server(request.Server)
+		if server == nil || server.Registration < request.Registration ||
+			slices.ContainsFunc(server.Disks, func(disk metadata.Disk) bool { return metadata.DiskConflictKey(disk.ID) == conflict.Key }) {
+			slot = max(slot, conflict.Slot)
+		}
+	}
+	return slot
+}

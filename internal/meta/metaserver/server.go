@@ -1,0 +1,190 @@
+// Package metaserver is a metadata node. It serves the calls of clients and
+// volume servers from a metadata.State that a replog.Log replicates. All nodes
+// run the same code, and none has a special role.
+//
+// No step of an upload waits for the total order: an assign takes prefetched
+// keys (package keypool), and a commit is a commutative command. Reads are made
+// linearizable by a read round, and wait only for the commands that conflict.
+package metaserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/meta/controller"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/metaserver/changefeed"
+	"github.com/mosaic-lens/smalti/internal/meta/metaserver/keypool"
+	"github.com/mosaic-lens/smalti/internal/meta/metaserver/liveness"
+	"github.com/mosaic-lens/smalti/internal/meta/recovery"
+	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
+	"github.com/mosaic-lens/smalti/internal/net/admission"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/process/node"
+)
+
+// Server is the node.Service of a metadata node.
+type Server struct {
+	config      Config
+	policy      scheduler.Config
+	environment node.Environment
+	metrics     metrics
+
+	state      *metadata.State
+	log        *replog.Log
+	feed       *changefeed.Feed
+	liveness   *liveness.Tracker
+	keys       *keypool.Set
+	controller *controller.Controller
+	recovery   *recovery.Service
+
+	recentSeals   sealList
+	heartbeats    *heartbeatQueue
+	witnesses     witnessSet
+	reports       reportSchedule
+	refusals      refusalTable
+	assignLimiter *admission.AssignLimiter
+	bulkReads     chan struct{}
+	importHedger  rpc.Hedger
+}
+
+var _ node.Service = (*Server)(nil)
+
+// New restores the node's state from config.Directory, and registers its procedures.
+func New(config Config, environment node.Environment) (*Server, error) {
+	policy, err := scheduler.Config{
+		VolumeSizeBytes: config.VolumeSizeBytes, GarbageThreshold: config.GarbageThreshold, RepairGracePeriod: config.RepairGracePeriod,
+	}.Resolve()
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		config: config, policy: policy, environment: environment, state: metadata.New(replog.DefaultWindow),
+		heartbeats: newHeartbeatQueue(), reports: make(reportSchedule), bulkReads: make(chan struct{}, maxBulkReadCount),
+	}
+	s.state.AddObserver(metadata.Observer{VersionRaised: environment.Version.Raise, VolumeChanged: s.recentSeals.observeVolume})
+	s.feed, s.liveness = changefeed.New(s.state), liveness.NewTracker(s.state)
+
+	logConfig := config.newLogConfig()
+	logConfig.RPC, logConfig.Peers = environment.RPC, environment.Peers
+	logConfig.Logger, logConfig.Metrics = environment.Logger, environment.Metrics
+	logConfig.KeepsHistory = s.state.KeepsHistory
+	if s.log, err = replog.Open(logConfig, s.feed); err != nil {
+		return nil, fmt.Errorf("open the log in %s: %w", config.Directory, err)
+	}
+	s.recovery = recovery.NewService(s.state, s.log, environment)
+	s.keys = keypool.NewSet(keypool.Config{
+		State: s.state, Log: s.log, IsReachable: s.liveness.IsReachable,
+		EncodeLocations: encodeLocations, NodeCount: len(config.Addresses),
+	})
+	environment.Admission.ExpectFailover()
+	s.assignLimiter = admission.NewAssignLimiter(admission.AssignConfig{
+		ListCoordinators: s.keys.Unconstrained.ListCoordinators, GetUploadRate: s.keys.Unconstrained.GetCommitRatePerNode, Metrics: environment.Metrics,
+	})
+	controllerConfig := controller.Config{
+		NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy, ListRequestedRacks: s.keys.ListRacks,
+		IsReachabilityKnown: s.liveness.IsKnown, IsAwaitedAsWitness: s.isAwaitedAsWitness, PersistAllTombstones: s.persistAllTombstones,
+		IsHistoryConfirmed: s.isConfirmed,
+	}
+	if s.controller, err = controller.New(controllerConfig, s.state, confirmedLog{s.log}, s.liveness.IsReachable, environment); err != nil {
+		return nil, err
+	}
+	s.registerMetrics()
+	s.registerProcedures()
+	return s, nil
+}
+
+func (s *Server) registerProcedures() {
+	server := s.environment.RPC
+	s.registerImportProcedures(server)
+	protocol.Assign.Handle(server, s.serveAssign)
+	protocol.Lookup.HandleInline(server, s.serveLookup)
+	protocol.ConfirmVolume.Handle(server, s.serveConfirmVolume)
+	protocol.VerifyToken.Handle(server, s.serveVerifyToken)
+	protocol.IssueUploadToken.Handle(server, s.serveIssueUploadToken)
+	protocol.RenewUploadToken.Handle(server, s.serveRenewUploadToken)
+	protocol.Members.Handle(server, s.serveMembers)
+	protocol.GetNodeVersion.Handle(server, protocol.ServeNodeVersion)
+	protocol.CheckInbound.Handle(server, s.serveCheckInbound)
+	protocol.Finalize.Handle(server, s.serveFinalize)
+	protocol.ListUncommittedFiles.Handle(server, s.serveListUncommittedFiles)
+	protocol.Register.Handle(server, requireHistory(s, s.serveRegister))
+	protocol.Heartbeat.HandleInline(server, s.serveWitnessedHeartbeat)
+	protocol.Sync.HandleInline(server, requireHistoryInline(s, s.serveSync))
+	protocol.ListVolumes.Handle(server, requireHistory(s, s.serveListVolumes))
+	protocol.Commit.HandleInline(server, requireHistoryInline(s, s.serveCommit))
+	protocol.Delete.Handle(server, requireHistory(s, s.serveDelete))
+	protocol.GetLastDisks.Handle(server, s.serveGetLastDisks)
+	protocol.ReportRefusal.Handle(server, s.refusals.serveReport)
+	protocol.ReportHeld.Handle(server, requireHistory(s, s.serveReportHeld))
+	protocol.LookupFiles.Handle(server, requireHistory(s, s.serveLookupFiles))
+	protocol.GetFileStates.Handle(server, requireHistory(s, s.serveGetFileStates))
+	protocol.ReportDelay.HandleInline(server, s.serveReportDelay)
+}
+
+// Run serves the log and the background work until ctx ends or the disk fails.
+func (s *Server) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.runLog(ctx) })
+	group.Go(func() error { return s.runHeartbeats(ctx) })
+	group.Go(func() error { return s.liveness.Run(ctx, s.catchUp) })
+	if s.confirmHistory(ctx) {
+		group.Go(func() error { return s.keys.Run(ctx) })
+		group.Go(func() error { return s.controller.Run(ctx) })
+	}
+	return group.Wait()
+}
+
+// runLog restarts a node whose keys another copy of its process may have issued.
+func (s *Server) runLog(ctx context.Context) error {
+	err := s.recovery.RunLog(ctx)
+	if errors.Is(err, replog.ErrRolledBack) {
+		s.environment.Logger.Warn("discarding the state in memory", "reason", err)
+		return node.ErrRestart
+	}
+	return err
+}
+
+// CheckReady returns nil if the node reaches a majority and has caught up with it. It needs no
+// volume server, so that an operator may start those afterwards.
+func (s *Server) CheckReady(ctx context.Context) error {
+	if problem := s.log.Status().Problem; problem != "" {
+		return rpc.Errorf(rpc.Unavailable, "%s", problem)
+	}
+	read, err := s.runUnconfirmedRound(ctx)
+	if err != nil {
+		return err
+	}
+	if !s.log.Status().Voting {
+		return rpc.Errorf(rpc.Unavailable, "the node is recovering its disk, and does not vote yet")
+	}
+	return read.waitForAll(ctx)
+}
+
+// Drain does nothing: callers hedge to the other nodes, and those
+// fill this node's lane.
+func (s *Server) Drain(context.Context) {}
+
+func (s *Server) serveReportDelay(request *protocol.ReportDelayRequest, responder rpc.Responder[protocol.Empty]) {
+	s.assignLimiter.RecordDelay(request.Address, time.Duration(request.DelayMicroseconds)*time.Microsecond)
+	responder.Reply(new(protocol.Empty), nil)
+}
+
+func (s *Server) serveMembers(context.Context, *protocol.Empty) (*protocol.MembersResponse, error) {
+	return &protocol.MembersResponse{Members: s.listMembers(), ClusterVersion: uint32(s.state.ClusterVersion())}, nil
+}
+
+func (s *Server) listMembers() []string {
+	members := s.log.Status().Members
+	addresses := make([]string, len(members))
+	for index, member := range members {
+		addresses[index] = member.Address
+	}
+	return addresses
+}

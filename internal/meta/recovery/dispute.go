@@ -1,0 +1,105 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/log/history"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// Diverged histories may both have issued a key. A key is disputed if one of them saved a file under it, and only
+// the other, which never had its commit, deleted it. That delete may be of an unused id, so the file is kept.
+
+func (s *Service) checkPositions(_ context.Context, request *protocol.CheckPositionsRequest) (*protocol.CheckPositionsResponse, error) {
+	response := new(protocol.CheckPositionsResponse)
+	for _, position := range request.Positions {
+		response.IsLacking = append(response.IsLacking, s.log.History().Compare(position) > history.Replaced)
+	}
+	return response, nil
+}
+
+// findDivergedSources sets divergedSources of each node. Unless a node has halted, one that lacks a position only lags.
+func findDivergedSources(ctx context.Context, nodes, servers []*source) error {
+	survivors := slices.DeleteFunc(slices.Clone(nodes), func(member *source) bool { return len(member.Positions) == 0 })
+	if !slices.ContainsFunc(survivors, func(member *source) bool { return !member.IsIntact && !member.IsRecovering }) {
+		return nil
+	}
+	request, owners := new(protocol.CheckPositionsRequest), []*source(nil)
+	for _, described := range slices.Concat(nodes, servers) {
+		for _, position := range described.Positions {
+			request.Positions, owners = append(request.Positions, position), append(owners, described)
+		}
+	}
+	return callSources(ctx, survivors, func(ctx context.Context, target *source) error {
+		response, err := protocol.CheckPositions.Call(ctx, target.client, request)
+		target.divergedSources = map[*source]bool{}
+		for index, isLacking := range response.GetIsLacking() {
+			if isLacking {
+				target.divergedSources[owners[index]] = true
+			}
+		}
+		if rpc.CodeOf(err) == rpc.Unimplemented {
+			return rpc.Errorf(rpc.Conflict, "upgrade this metadata node, which cannot compare histories: %w", err)
+		}
+		return err
+	})
+}
+
+// findDisputes returns further evidence, whose volumes have only a secret and disputed keys.
+func findDisputes(all []*protocol.Evidence, origins map[*protocol.Evidence]*source) (disputes []*protocol.Evidence) {
+	for _, deleter := range all {
+		diverged := origins[deleter].divergedSources
+		if len(diverged) == 0 || len(deleter.Volume.GetSecret()) == 0 {
+			continue
+		}
+		var saved, storedOnce, deleted storage.Bitmap
+		for _, evidence := range all {
+			if !diverged[origins[evidence]] || !bytes.Equal(evidence.Volume.GetSecret(), deleter.Volume.Secret) {
+				continue
+			}
+			saved.AddAll(evidence.Committed)
+			deleted.AddAll(evidence.Deleted)
+			for _, replica := range evidence.Replicas {
+				saved.AddAll(replica.VerifiedKeys)
+				saved.AddAll(storedOnce.Intersect(replica.Stored))
+				storedOnce.AddAll(replica.Stored)
+			}
+		}
+		if keys := slices.Collect(saved.Subtract(deleted).Intersect(deleter.Deleted).Subtract(deleter.Committed).Keys()); len(keys) > 0 {
+			disputes = append(disputes, &protocol.Evidence{Volume: &protocol.Volume{Secret: deleter.Volume.Secret, DisputedKeys: keys}})
+		}
+	}
+	return disputes
+}
+
+// listVoidTombstones returns the tombstones of disputed keys in evidence, unless it follows the recovery that found the dispute.
+func (v *mergedVolume) listVoidTombstones(evidence *protocol.Evidence) storage.Bitmap {
+	return v.disputed.Subtract(storage.NewBitmap(evidence.Volume.GetDisputedKeys())).Intersect(evidence.Deleted)
+}
+
+// renewMembers gives a new replica id to each member whose storage has a void tombstone, and so refuses that file.
+// Its disk then copies all files again, so a member that alone holds one is left as it is.
+func (v *mergedVolume) renewMembers() {
+	for _, renewed := range v.members {
+		// An absent member may have one too. It is left as it is if its return may decide a file.
+		mayHaveVoidTombstone := v.hasVoidTombstone && !renewed.isPresent && v.absentCount == 1 && len(v.undecidedKeys) == 0 && !v.mayLackFiles()
+		if !renewed.hasVoidTombstone && !mayHaveVoidTombstone {
+			continue
+		}
+		unique, isInMove := renewed.held.Subtract(v.deleted), renewed.Replaces != 0
+		for _, other := range v.members {
+			if isInMove = isInMove || other.Replaces == renewed.Id; other != renewed && other.isPresent {
+				unique = unique.Subtract(other.held)
+			}
+		}
+		if unique.Count() == 0 && !isInMove {
+			renewed.Id, renewed.held = v.NextReplica, nil
+			v.NextReplica++
+		}
+	}
+	v.sortMembers()
+}

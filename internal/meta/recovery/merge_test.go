@@ -1,0 +1,282 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/disk/catalog"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+)
+
+// The states of a replica's copy of key 0, other than a content such as 'X'.
+const (
+	absentDisk = '?'
+	noCopy     = '-'
+	unreadable = '!'
+)
+
+var keyZero = []uint64{1}
+
+// testDisks has one state for each of the disks 1, 2 and 3, which have the replicas 1, 2 and 3.
+type testDisks string
+
+func (d testDisks) isPresent(disk uint64) bool { return d[disk-1] != absentDisk }
+
+func (d testDisks) listDigests(_ context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
+	if state := d[request.Disk-1]; state != unreadable {
+		return &protocol.ListStoredDigestsResponse{Digests: [][]byte{{state}}}, nil
+	}
+	return &protocol.ListStoredDigestsResponse{Digests: [][]byte{nil}}, nil
+}
+
+func newTestVolume(secret byte) *protocol.Volume {
+	return &protocol.Volume{
+		Id: 7, Epoch: 1, NextReplica: 4, Secret: bytes.Repeat([]byte{secret}, fileid.SecretSize),
+		Replicas: []*protocol.VolumeMember{{Id: 1, Disk: 1}, {Id: 2, Disk: 2}, {Id: 3, Disk: 3}},
+	}
+}
+
+func (d testDisks) listEvidence() (all []*protocol.Evidence) {
+	for index, state := range d {
+		replica := &protocol.StoredReplica{Id: uint32(index + 1), Disk: uint64(index + 1), Provenance: protocol.Provenance_PROVENANCE_CURRENT}
+		if state != noCopy {
+			replica.Stored = keyZero
+		}
+		if state != absentDisk {
+			all = append(all, &protocol.Evidence{VolumeId: 7, Volume: newTestVolume(1), Replicas: []*protocol.StoredReplica{replica}})
+		}
+	}
+	return all
+}
+
+func (d testDisks) merge(t *testing.T, all ...*protocol.Evidence) *mergedVolume {
+	volume, err := mergeVolume(t.Context(), d, all)
+	require.NoError(t, err)
+	return volume
+}
+
+// describeOutcome returns "uncommitted", or the states of the holders' copies.
+func (d testDisks) describeOutcome(volume *mergedVolume) string {
+	if !volume.committed.Contains(0) {
+		return "uncommitted"
+	}
+	outcome := []byte("---")
+	for index, holder := range volume.members {
+		if holder.held.Contains(0) {
+			outcome[index] = d[index]
+		}
+	}
+	return string(outcome)
+}
+
+func TestFileIsCommittedIfItMayHaveHadTwoVotes(t *testing.T) {
+	for disks, expected := range map[testDisks]string{
+		"XXX": "XXX", "XX-": "XX-", "YXX": "-XX", "XX?": "XX-",
+		"XY-": "uncommitted", "XYZ": "uncommitted", "--?": "uncommitted",
+		"X--": "X--", "X-?": "X--", "X!-": "X--", "XY?": "---", "XY!": "---", "!!-": "---",
+	} {
+		volume := disks.merge(t, disks.listEvidence()...)
+		require.Equal(t, expected, disks.describeOutcome(volume), disks)
+		require.Equal(t, expected == "---", len(volume.undecidedKeys) == 1, disks)
+		if expected == "uncommitted" {
+			require.True(t, volume.seal(1, func(*protocol.VolumeMember) uint32 { return 1 }).KeepsUncommitted, disks)
+		}
+	}
+}
+
+func TestCopyOnADiskThatMayBeRestoredIsNoVote(t *testing.T) {
+	for _, test := range []struct {
+		disks             testDisks
+		unknown, outdated string // The outcome with that provenance of the first disk, which lacks its last token.
+	}{
+		{"XYX", "---", "---"}, {"XY-", "---", "---"}, {"YXX", "-XX", "-XX"},
+		{"XX-", "XX-", "XX-"}, {"X?X", "X-X", "---"}, {"-?X", "--X", "---"},
+	} {
+		for provenance, expected := range map[protocol.Provenance]string{
+			protocol.Provenance_PROVENANCE_UNKNOWN: test.unknown, protocol.Provenance_PROVENANCE_OUTDATED: test.outdated,
+		} {
+			all := test.disks.listEvidence()
+			all[0].Replicas[0].Provenance, all[1].Volume.Replicas[0].Token = provenance, 9
+			require.Equal(t, expected, test.disks.describeOutcome(test.disks.merge(t, all...)), "%s %v", test.disks, provenance)
+		}
+	}
+}
+
+func TestProofOutweighsTheCopyOnARestoredDisk(t *testing.T) {
+	const disks testDisks = "XYX"
+	for name, addProof := range map[string]func(all []*protocol.Evidence){
+		"a running server has verified its copy": func(all []*protocol.Evidence) { all[1].Replicas[0].VerifiedKeys = keyZero },
+		"a node has the held bits": func(all []*protocol.Evidence) {
+			all[1].Held = []*protocol.HeldBitmap{{Replica: 1, Disk: 1, Keys: keyZero}, {Replica: 2, Disk: 2, Keys: keyZero}}
+		},
+	} {
+		all := disks.listEvidence()
+		all[0].Replicas[0].Provenance, all[1].Volume.Replicas[0].Token = protocol.Provenance_PROVENANCE_UNKNOWN, 9
+		addProof(all)
+		require.Equal(t, "-Y-", disks.describeOutcome(disks.merge(t, all...)), name)
+	}
+}
+
+func TestCopiesThatDifferStayUnsavedIfASourceSawTheSealWithoutTheirCommit(t *testing.T) {
+	sealed := newTestVolume(1)
+	sealed.State, sealed.KeepsUncommitted = metadata.Sealed, true
+	for _, evidence := range []*protocol.Evidence{{UncommittedKeys: []uint32{0}}, {Volume: sealed, Held: []*protocol.HeldBitmap{{Replica: 1, Disk: 1}}}} {
+		for disks, expected := range map[testDisks]string{"XY?": "uncommitted", "XX?": "XX-"} {
+			require.Equal(t, expected, disks.describeOutcome(disks.merge(t, append(disks.listEvidence(), evidence)...)))
+		}
+	}
+}
+
+func TestSurvivingNodeDecidesBetweenCopies(t *testing.T) {
+	held := &protocol.Evidence{Volume: newTestVolume(1), Committed: keyZero, Held: []*protocol.HeldBitmap{
+		{Replica: 2, Disk: 2, Keys: keyZero}, {Replica: 3, Disk: 3, Keys: keyZero},
+	}}
+	for disks, expected := range map[testDisks]string{"XY?": "-Y?", "X??": "-??", "XY-": "-Y-"} {
+		require.Equal(t, expected, disks.describeOutcome(disks.merge(t, append(disks.listEvidence(), held)...)), disks)
+	}
+	const disks testDisks = "XY?"
+	pinned := &protocol.Evidence{PinnedDigests: []*protocol.PinnedDigest{{Digest: []byte("X")}}}
+	require.Equal(t, "X--", disks.describeOutcome(disks.merge(t, append(disks.listEvidence(), pinned)...)))
+}
+
+func TestOnlyVerifiedReplicaIsNotTheOnlyHolder(t *testing.T) {
+	for disks, expected := range map[testDisks]string{"XXX": "XXX", "XYX": "X-X", "XX?": "XX-", "!XX": "!XX", "!X-": "!--", "!XY": "!--"} {
+		all := disks.listEvidence()
+		all[0].Replicas[0].IsVerified = true
+		require.Equal(t, expected, disks.describeOutcome(disks.merge(t, all...)), disks)
+	}
+}
+
+// markedDisks are testDisks whose second disk has the commit mark of 'Y'.
+type markedDisks struct{ testDisks }
+
+func (d markedDisks) listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
+	response, err := d.testDisks.listDigests(ctx, request)
+	if response.Digests[0] = bytes.Repeat(response.Digests[0], 4); request.Disk == 2 {
+		response.Marks = []uint32{uint32(catalog.ComputeMark([]byte("YYYY")))}
+	}
+	return response, err
+}
+
+func TestVerifiedReplicaDoesNotHoldContradictedContent(t *testing.T) {
+	addPin := func(evidence *protocol.Evidence, digest string) {
+		evidence.PinnedDigests = []*protocol.PinnedDigest{{Digest: []byte(digest)}}
+	}
+	for name, test := range map[string]struct {
+		disks    testDisks
+		hasMark  bool
+		addProof func(all []*protocol.Evidence)
+		expected string
+	}{
+		"two votes":                      {disks: "XYY", expected: "---"},
+		"a mark":                         {disks: "XY?", hasMark: true, expected: "-Y-"},
+		"the mark of an unreadable copy": {disks: "X!?", hasMark: true, expected: "---"},
+		"a mark that agrees":             {disks: "Y!X", hasMark: true, expected: "Y--"},
+		"a running server":               {disks: "XYY", expected: "-YY", addProof: func(all []*protocol.Evidence) { all[1].Replicas[0].VerifiedKeys = keyZero }},
+		"a pin beside other verified replicas": {disks: "XYY", expected: "-YY", addProof: func(all []*protocol.Evidence) {
+			all[1].Replicas[0].IsVerified, all[2].Replicas[0].IsVerified = true, true
+			addPin(all[0], "Y")
+		}},
+		"pins that differ": {disks: "XYY", expected: "-YY", addProof: func(all []*protocol.Evidence) {
+			addPin(all[0], "X")
+			addPin(all[1], "Y")
+			addPin(all[2], "X")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			all, disks := test.disks.listEvidence(), diskSet(test.disks)
+			if all[0].Replicas[0].IsVerified = true; test.hasMark {
+				disks = markedDisks{test.disks}
+			} else if test.addProof != nil {
+				test.addProof(all)
+			}
+			volume, err := mergeVolume(t.Context(), disks, all)
+			require.NoError(t, err)
+			require.Equal(t, test.expected, test.disks.describeOutcome(volume))
+			require.Equal(t, test.expected == "---", len(volume.undecidedKeys) == 1)
+		})
+	}
+}
+
+func TestVerifiedReplicaNeedsNoOther(t *testing.T) {
+	for disks, mayLackFiles := range map[testDisks]bool{"X??": true, "XYZ": false} {
+		all := disks.listEvidence()
+		require.Equal(t, mayLackFiles, disks.merge(t, all...).mayLackFiles())
+		all[0].Replicas[0].IsVerified = true
+		volume := disks.merge(t, all...)
+		require.Equal(t, "X--", disks.describeOutcome(volume))
+		require.False(t, volume.mayLackFiles())
+	}
+}
+
+// The log had lost the commit of key 0, so the replicas 4 and 5 replaced 1 and 2 without copying it.
+func TestRetiredReplicaBecomesTheSourceOfItsUncommittedFiles(t *testing.T) {
+	for disks, expectedHolders := range map[testDisks][]uint32{"XX---": {1, 2}, "XXY--": {1, 2}, "X?---": {1}, "??X--": {3}} {
+		all, described := disks.listEvidence(), newTestVolume(1)
+		described.KeepsUncommitted, described.NextReplica = true, 6
+		described.Replicas = []*protocol.VolumeMember{{Id: 3, Disk: 3}, {Id: 4, Disk: 4}, {Id: 5, Disk: 5}}
+		all[len(all)-1].Volume = described
+		sealed := disks.merge(t, all...).seal(1, func(*protocol.VolumeMember) uint32 { return 1 })
+		var holders []uint32
+		for index, replica := range sealed.Replicas {
+			if storage.Bitmap(sealed.Held[index]).Contains(0) {
+				holders = append(holders, replica.ID)
+			}
+			require.Equal(t, replica.ID < 3, sealed.FindSuccessor(replica.ID) != nil, disks)
+		}
+		require.Equal(t, expectedHolders, holders, disks)
+		require.Equal(t, keyZero, sealed.Committed, disks)
+	}
+}
+
+func TestOneSourceIsEnoughForADeleteOrADrop(t *testing.T) {
+	const disks testDisks = "X-?"
+	all := disks.listEvidence()
+	all[1].Deleted = keyZero
+	require.True(t, disks.merge(t, all...).deleted.Contains(0))
+	all[1] = &protocol.Evidence{Volume: metadata.EncodeDroppedVolume(7)}
+	// Without a secret, the drop may be another volume's. It erases nothing, but no file is served either.
+	volume, err := mergeVolume(t.Context(), disks, all)
+	require.ErrorIs(t, err, errAmbiguousDrop)
+	require.Nil(t, volume)
+	all[1].Volume.Secret = all[0].Volume.Secret
+	require.True(t, disks.merge(t, all...).isDropped())
+}
+
+func TestTwoVolumesWithOneID(t *testing.T) {
+	const disks testDisks = "XXX"
+	other := &protocol.Evidence{VolumeId: 7, Volume: newTestVolume(2), Deleted: keyZero, Replicas: []*protocol.StoredReplica{{Id: 1, Disk: 9}}}
+	other.Volume.Epoch = 5
+	require.Equal(t, "XXX", disks.describeOutcome(disks.merge(t, append(disks.listEvidence(), other)...)))
+	// A volume whose only stored key is deleted has no file. Its tombstone must not apply to the other volume.
+	other.Replicas[0].Stored = keyZero
+	for _, all := range [][]*protocol.Evidence{append(disks.listEvidence(), other), append([]*protocol.Evidence{other}, disks.listEvidence()...)} {
+		volume := disks.merge(t, all...)
+		require.Equal(t, newTestVolume(1).Secret, volume.Secret)
+		require.Equal(t, "XXX", disks.describeOutcome(volume))
+		require.False(t, volume.deleted.Contains(0))
+	}
+	other.Deleted = nil
+	_, err := mergeVolume(t.Context(), disks, append(disks.listEvidence(), other))
+	require.ErrorContains(t, err, "two volumes with files have the id 7")
+}
+
+func TestKeepsUncommittedEndsOnlyIfEveryFormerDiskHasNoSuchFile(t *testing.T) {
+	for disks, keepsUncommitted := range map[testDisks]bool{"--XXX": false, "X-XXX": false, "?-XXX": true, "--XX?": true} {
+		all := disks.listEvidence()
+		for _, evidence := range all {
+			evidence.Volume.KeepsUncommitted, evidence.Volume.NextReplica = true, 6
+			evidence.Volume.Replicas = []*protocol.VolumeMember{{Id: 3, Disk: 3}, {Id: 4, Disk: 4}, {Id: 5, Disk: 5}}
+			evidence.Disk = evidence.Replicas[0].Disk
+		}
+		ofNode := &protocol.Evidence{Volume: all[0].Volume}
+		sealed := disks.merge(t, append(all, ofNode)...).seal(1, func(*protocol.VolumeMember) uint32 { return 1 })
+		require.Equal(t, keepsUncommitted, sealed.KeepsUncommitted, disks)
+	}
+}

@@ -1,0 +1,32 @@
+package scheduler
+
+import (
+	"errors"
+
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+)
+
+// The errors of CheckCreation.
+var (
+	ErrTooFewDomains = errors.New("fewer than three failure domains have a disk that is neither failed nor draining")
+	ErrNoVolumeSpace = errors.New("fewer than three failure domains have space for a new volume")
+)
+
+// CheckCreation returns why no volume could be created even if every server were reachable, or nil.
+func (p *Planner) CheckCreation() error {
+	canPlace := func(isEligible func(*disk) bool) bool {
+		return len(p.extendCopyset(nil, isEligible)) == metadata.ReplicaCount
+	}
+	switch {
+	case !canPlace((*disk).isInService):
+		return ErrTooFewDomains
+	case !canPlace((*disk).canTakeVolume):
+		return ErrNoVolumeSpace
+	}
+	return nil
+}
+
+// IsOutOfSpace reports whether space is the only reason that no volume is writable.
+func (p *Planner) IsOutOfSpace() bool {
+	return len(p.writable) == 0 && errors.Is(p.CheckCreation(), ErrNoVolumeSpace)
+}

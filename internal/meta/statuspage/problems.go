@@ -1,0 +1,128 @@
+package statuspage
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+const (
+	// lowSpaceFraction is the fraction of free bytes below which a disk is a problem.
+	lowSpaceFraction = 0.05
+	// minCertificateLifetime is the remaining validity below which a certificate is a problem.
+	minCertificateLifetime = 24 * time.Hour
+	maxNamesPerProblem     = 5
+)
+
+type problemList []string
+
+func (p *problemList) add(isPresent bool, text string) {
+	if isPresent {
+		*p = append(*p, text)
+	}
+}
+
+// addEach adds one problem for the items for which getName returns a name.
+func addEach[Item any](problems *problemList, description string, items []Item, getName func(Item) (name string, isAffected bool)) {
+	var names []string
+	for _, item := range items {
+		if name, isAffected := getName(item); isAffected {
+			names = append(names, name)
+		}
+	}
+	text := description + ": " + strings.Join(names[:min(len(names), maxNamesPerProblem)], ", ")
+	if len(names) > maxNamesPerProblem {
+		text += fmt.Sprintf(" and %d more", len(names)-maxNamesPerProblem)
+	}
+	problems.add(len(names) > 0, text)
+}
+
+// findProblems lists what needs an operator's attention: the verdicts, and then their causes.
+func (o *Overview) findProblems() []string {
+	problems := problemList{}
+	for _, question := range o.ListQuestions() {
+		problems.add(question.Level != LevelOK, question.String())
+	}
+	problems.add(!o.hasMajority(), "No majority: none of the metadata nodes that "+o.Address+" reaches is ready")
+	problems.add(o.isUnconfirmed, "Unconfirmed history: too few volume servers have answered since the metadata nodes last had no majority; "+
+		`start the absent nodes, or run "smalti admin drain --no-wait" for the lost servers`)
+	problems.add(o.IsCurrent && o.unconfirmedVolumeCount > 0, "Unconfirmed volumes: they await a replica from before the restart of the metadata nodes, even after a repair; "+
+		"start the unreachable servers or, if they are lost, run smalti admin drain --no-wait for each")
+	addEach(&problems, "Metadata nodes that do not answer", o.Metadata, func(node MetadataNode) (string, bool) {
+		return node.Address, node.Report == nil
+	})
+	addEach(&problems, "Metadata nodes that are not ready", o.Metadata, func(node MetadataNode) (string, bool) {
+		if node.Report == nil {
+			return "", false
+		}
+		return node.Address + " (" + node.Report.NotReady + ")", !node.isReady()
+	})
+	addEach(&problems, "Metadata nodes whose certificate has expired or expires within a day", o.Metadata, func(node MetadataNode) (string, bool) {
+		return node.Address, node.HasExpiredCertificate || node.Report != nil && isExpiring(node.Report.CertificateExpiryUnix)
+	})
+	addEach(&problems, "Refused volume servers", slices.Sorted(maps.Keys(o.RefusedServers)), func(address string) (string, bool) {
+		return address + " (" + o.RefusedServers[address] + ")", true
+	})
+	if o.IsCurrent {
+		problems.addStorageProblems(o.Storage.ClusterStatus)
+	}
+	return problems
+}
+
+func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus) {
+	type namedDisk struct {
+		*protocol.DiskDetail
+		name string
+	}
+	var disks []namedDisk
+	for _, server := range storage.Servers {
+		for _, disk := range server.Disks {
+			if server.Reachable && (isFailed(disk) || isSlow(disk) || isLowOnSpace(disk) || disk.UnknownBytes > 0) {
+				name := server.Location.GetAddress() + " " + cmp.Or(disk.Path, fmt.Sprintf("disk 0x%016x", disk.Id))
+				if disk.Reason != "" {
+					name += " (" + disk.Reason + ")"
+				}
+				disks = append(disks, namedDisk{disk, name})
+			}
+		}
+	}
+	addEach(p, "Unreachable volume servers", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
+		return server.Location.GetAddress(), !server.Reachable && server.ReplacedBy == 0
+	})
+	addEach(p, "Volume servers that returned without their disks", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
+		hasReplicas := slices.ContainsFunc(server.Disks, func(disk *protocol.DiskDetail) bool { return disk.ReplicaCount > 0 })
+		return server.Location.GetAddress(), server.ReplacedBy != 0 && hasReplicas
+	})
+	addEach(p, "Volume servers with a failed or missing disk", disks, func(disk namedDisk) (string, bool) { return disk.name, isFailed(disk.DiskDetail) })
+	addEach(p, "Volume servers with a slow disk", disks, func(disk namedDisk) (string, bool) { return disk.name, isSlow(disk.DiskDetail) })
+	addEach(p, "Volume servers with a nearly full disk", disks, func(disk namedDisk) (string, bool) { return disk.name, isLowOnSpace(disk.DiskDetail) })
+	addEach(p, "Disks with drops or files that the metadata lacks (see docs/recovery.md#after-a-recovery)", disks, func(disk namedDisk) (string, bool) {
+		return disk.name + " (" + humanize.IBytes(disk.UnknownBytes) + ")", disk.UnknownBytes > 0
+	})
+	addEach(p, "Volume servers whose certificate has expired or expires within a day", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
+		return server.Location.GetAddress(), isExpiring(server.CertificateExpiryUnix)
+	})
+	addEach(p, "Drains that are stuck", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
+		reason := server.Drain.GetStuckReason()
+		return server.Location.GetAddress() + " (" + reason + ")", reason != ""
+	})
+	p.add(storage.StalledMoveCount > 0, fmt.Sprintf("Moves that make no progress: %d; the logs of their targets have the cause", storage.StalledMoveCount))
+	p.add(storage.RepairPaused, "Repair is paused")
+	p.add(storage.CompactionPaused, "Compaction is paused")
+}
+
+func isLowOnSpace(disk *protocol.DiskDetail) bool {
+	return disk.Health == protocol.DiskHealth_DISK_HEALTH_HEALTHY && float64(disk.FreeBytes) < lowSpaceFraction*float64(disk.CapacityBytes)
+}
+
+// isExpiring is false for 0, which means that there is no certificate.
+func isExpiring(expiryUnix int64) bool {
+	return expiryUnix != 0 && time.Until(time.Unix(expiryUnix, 0)) < minCertificateLifetime
+}

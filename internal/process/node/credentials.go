@@ -1,0 +1,170 @@
+package node
+
+import (
+	"bufio"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/net/auth"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// credentials are the node's token keys and TLS configurations. A reload also closes the RPC connections
+// whose tokens it revokes.
+type credentials struct {
+	authority auth.Authority
+	// serverTLS is nil in a cluster without credentials. Its first certificate is the node's.
+	serverTLS atomic.Pointer[tls.Config]
+	// publicTLS has only the public certificate, and is nil unless serverTLS has both.
+	publicTLS atomic.Pointer[tls.Config]
+	// tokenConnections maps each net.Conn that a token has authorized to that token.
+	tokenConnections sync.Map
+}
+
+// load reads the files that c names. If one is invalid, it changes nothing.
+func (s *credentials) load(c *Config) error {
+	if !c.hasCredentials() {
+		return nil
+	}
+	var public []tls.Certificate
+	if c.PublicCertFile != "" {
+		certificate, err := auth.ReadKeyPair(c.PublicCertFile, c.PublicKeyFile)
+		if err != nil {
+			return fmt.Errorf("read %s and %s: %w", c.PublicCertFile, c.PublicKeyFile, err)
+		}
+		public = append(public, certificate)
+	}
+	// Each TLS record is a system call and a packet, and dynamic sizing makes four of a 4 KiB response.
+	publicTLS := &tls.Config{Certificates: public, NextProtos: []string{"http/1.1"}, DynamicRecordSizingDisabled: true}
+	if !c.isMember() {
+		s.authority.SetCertificateExpiry(public)
+		s.serverTLS.Store(publicTLS)
+		return nil
+	}
+	keys, err := auth.ReadKeys(c.TokenKeyFile)
+	if err != nil {
+		return err
+	}
+	authorities, err := auth.ReadCertificatePool(c.CAFile)
+	if err != nil {
+		return err
+	}
+	certificate, err := auth.ReadKeyPair(c.CertFile, c.KeyFile)
+	if err != nil {
+		return fmt.Errorf("read %s and %s: %w", c.CertFile, c.KeyFile, err)
+	}
+	host, _, _ := net.SplitHostPort(c.Address)
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: authorities, DNSName: host}); err != nil {
+		return fmt.Errorf("peers would refuse %s for --address %s and --ca-file %s: %w", c.CertFile, c.Address, c.CAFile, err)
+	}
+	served := append([]tls.Certificate{certificate}, public...)
+	s.authority.SetKeys(keys)
+	s.authority.SetCertificateExpiry(served)
+	if public != nil {
+		s.publicTLS.Store(publicTLS)
+	}
+	s.serverTLS.Store(&tls.Config{
+		Certificates: served,
+		// Nodes and clients share the port. Only nodes have certificates.
+		ClientAuth: tls.VerifyClientCertIfGiven,
+		ClientCAs:  authorities,
+		NextProtos: publicTLS.NextProtos, DynamicRecordSizingDisabled: true,
+	})
+	for conn, token := range s.tokenConnections.Range {
+		s.closeIfRevoked(conn.(net.Conn), token.(string))
+	}
+	return nil
+}
+
+// selectServerTLS requests no client certificate under a name that only the public certificate has,
+// because a browser would prompt its user for one.
+func (s *credentials) selectServerTLS(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	hasName := func(config *tls.Config) bool {
+		return config.Certificates[0].Leaf.VerifyHostname(hello.ServerName) == nil
+	}
+	own, public := s.serverTLS.Load(), s.publicTLS.Load()
+	if public != nil && hasName(public) && !hasName(own) {
+		return public, nil
+	}
+	return own, nil
+}
+
+func (s *credentials) closeIfRevoked(conn net.Conn, token string) {
+	if _, _, err := s.authority.InspectToken(token); err != nil && !errors.Is(err, auth.ErrExpired) { // The grant ends at the expiry.
+		go conn.Close() // Closing a TLS connection writes to it.
+	}
+}
+
+// trackConnections wraps the handler that upgrades RPC connections and serves them until they close.
+func (s *credentials) trackConnections(upgrade http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if token := auth.GetToken(r); token != "" && s.authority.Enabled() {
+			tracker := &hijackTracker{ResponseWriter: w, credentials: s, token: token}
+			defer func() { s.tokenConnections.Delete(tracker.conn) }()
+			w = tracker
+		}
+		upgrade.ServeHTTP(w, r)
+	})
+}
+
+type hijackTracker struct {
+	http.ResponseWriter
+	credentials *credentials
+	token       string
+	conn        net.Conn
+}
+
+func (t *hijackTracker) Hijack() (conn net.Conn, buffers *bufio.ReadWriter, err error) {
+	if t.conn, buffers, err = http.NewResponseController(t.ResponseWriter).Hijack(); err == nil {
+		t.credentials.tokenConnections.Store(t.conn, t.token)
+		t.credentials.closeIfRevoked(t.conn, t.token) // A reload may have run since the authorization.
+	}
+	return t.conn, buffers, err
+}
+
+// newClientTLS returns the configuration for dialing nodes, or nil in a cluster without credentials.
+func (s *credentials) newClientTLS() *tls.Config {
+	if !s.authority.Enabled() {
+		return nil
+	}
+	config := auth.NewReloadableTLS(func() *x509.CertPool { return s.serverTLS.Load().ClientCAs })
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &s.serverTLS.Load().Certificates[0], nil
+	}
+	return config
+}
+
+const expiredTokenRecheckInterval = 5 * time.Second
+
+// authorizeConnection returns the privilege of an RPC connection.
+func (s *credentials) authorizeConnection(r *http.Request) (rpc.Grant, error) {
+	if !s.authority.Enabled() || r.TLS != nil && len(r.TLS.VerifiedChains) > 0 {
+		return rpc.Grant{Role: rpc.RoleNode}, nil
+	}
+	token := auth.GetToken(r)
+	if token == "" {
+		return rpc.Grant{Role: rpc.RoleAnonymous}, nil
+	}
+	scope, expiresAt, err := s.authority.InspectToken(token)
+	if errors.Is(err, auth.ErrExpired) {
+		// Reads need no token. The grant is short, because this node's clock may be wrong.
+		return rpc.Grant{Role: rpc.RoleAnonymous, ExpiresAt: time.Now().Add(expiredTokenRecheckInterval), Refusal: err}, nil
+	}
+	grant := rpc.Grant{Role: rpc.RoleAnonymous, ExpiresAt: expiresAt}
+	switch scope {
+	case auth.ScopeAssign:
+		grant.Role = rpc.RoleAssigner
+	case auth.ScopeAPI:
+		grant.Role = rpc.RoleClient
+	case auth.ScopeAdmin:
+		grant.Role = rpc.RoleAdmin
+	}
+	return grant, err
+}

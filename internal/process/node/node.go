@@ -1,0 +1,190 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/net/admission"
+	"github.com/mosaic-lens/smalti/internal/net/httpserver"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/process/accesslog"
+)
+
+// refusalDelay is how long a shutdown still accepts requests, whose clients may have just been sent to this node.
+const refusalDelay = 2 * time.Second
+
+// Node is one process of a cluster.
+type Node struct {
+	// Config must be normalized.
+	Config *Config
+	Logger *slog.Logger
+	// NewService is called once, before the node accepts connections.
+	NewService func(Environment) (Service, error)
+	// Reload makes the node read its certificates and token keys again.
+	Reload <-chan os.Signal
+
+	credentials    credentials
+	shutdownSocket net.Listener
+	accessLog      *accesslog.Log // nil without Config.AccessLog.
+}
+
+// Run serves until ctx is canceled, then shuts down gracefully. It returns early if the service fails.
+func (n *Node) Run(ctx context.Context) error {
+	if err := n.credentials.load(n.Config); err != nil {
+		return err
+	}
+	n.waitForPredecessor(ctx)
+	defer n.releaseSuccessors()
+	// The address is checked before the disks are touched. While they load, which can take many seconds, the
+	// port is closed: the kernel would otherwise accept connections, and their clients would wait for that long.
+	listener, err := listen(n.Config)
+	if err != nil {
+		return err
+	}
+	if err := listener.Close(); err != nil {
+		return err
+	}
+
+	registry := n.newRegistry()
+	if n.Config.AccessLog != "" {
+		if n.accessLog, err = accesslog.Open(n.Config.AccessLog, registry); err != nil {
+			return err
+		}
+		defer n.accessLog.Close()
+	}
+	source, clientTLS := getSourceAddress(listener), n.credentials.newClientTLS()
+	environment := Environment{
+		Version:       new(version.Active),
+		Logger:        n.Logger,
+		Metrics:       registry,
+		Gatherer:      registry,
+		RPC:           rpc.NewServer(n.Config.ClusterID, n.credentials.authorizeConnection),
+		Peers:         rpc.NewPool(rpc.Dialer{ClusterID: n.Config.ClusterID, TLS: clientTLS, LocalAddress: source, Control: configureOutgoingSocket}),
+		HTTP:          newHTTPClient(source, clientTLS),
+		SourceAddress: source,
+		ClientTLS:     clientTLS,
+		Auth:          &n.credentials.authority,
+		Admission: admission.NewController(admission.Config{
+			MaxConnections: n.Config.MaxConnections, ThreadCount: runtime.GOMAXPROCS(0), Metrics: registry,
+		}),
+	}
+	defer environment.HTTP.CloseIdleConnections()
+	defer environment.Peers.Close()
+	defer environment.RPC.Close()
+	service, err := n.NewService(environment)
+	if err != nil {
+		return err
+	}
+	h := &handler{
+		service: service, authorizer: environment.Auth, corsOrigins: n.Config.CORSOrigins, clusterID: n.Config.ClusterID,
+		metrics: promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}),
+	}
+	if authorizer, isAuthorizer := service.(Authorizer); isAuthorizer {
+		h.authorizer = authorizer
+	}
+	if n.Config.isMember() {
+		h.upgrade = n.credentials.trackConnections(environment.RPC)
+	}
+	if listener, err = listen(n.Config); err != nil {
+		return err
+	}
+	defer listener.Close()
+	return n.serve(ctx, listener, environment, h)
+}
+
+func (n *Node) reopenAccessLog() {
+	if n.accessLog == nil {
+		return
+	}
+	if err := n.accessLog.Reopen(); err != nil {
+		n.Logger.Error("reopening the access log failed", "error", err)
+	}
+}
+
+func (n *Node) reloadCredentials(service Service) error {
+	err := n.credentials.load(n.Config)
+	if reloader, isReloader := service.(Reloader); isReloader && err == nil {
+		return reloader.Reload()
+	}
+	return err
+}
+
+func (n *Node) serve(ctx context.Context, listener net.Listener, environment Environment, h *handler) error {
+	server := n.newHTTPServer(h, environment.Admission)
+	defer server.Close()
+	serviceCtx, stopService := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopService()
+	serviceResult, serverResult := make(chan error, 1), make(chan error, 1)
+	go func() { serviceResult <- h.service.Run(serviceCtx) }()
+	go func() { serverResult <- server.Serve(listener) }()
+	go n.diagnoseStartup(serviceCtx, h.service, environment.Peers)
+	n.Logger.Info("listening", "address", listener.Addr(), "cluster", n.Config.ClusterID,
+		"tls", n.Config.hasCredentials(), "version", version.Get())
+
+	for {
+		select {
+		case <-n.Reload:
+			n.reopenAccessLog()
+			if err := n.reloadCredentials(h.service); err != nil {
+				n.Logger.Error("reload failed; the previous credentials stay in use", "error", err)
+			} else {
+				n.Logger.Info("reloaded the credentials")
+			}
+		case err := <-serviceResult:
+			return err
+		case err := <-serverResult:
+			stopService()
+			serviceErr := <-serviceResult
+			return errors.Join(fmt.Errorf("accept connections: %w", err), serviceErr)
+		case <-ctx.Done():
+			n.drain(h, server)
+			stopService()
+			if err := <-serviceResult; !errors.Is(err, context.Canceled) {
+				return err
+			}
+			return nil
+		}
+	}
+}
+
+// drain steers new requests to other nodes, and waits for those in progress.
+func (n *Node) drain(h *handler, server *httpserver.Server) {
+	n.Logger.Info("shutting down")
+	n.announceShutdown()
+	ctx, cancel := context.WithTimeout(context.Background(), n.Config.ShutdownTimeout)
+	defer cancel()
+	h.isDraining.Store(true)
+	// Drain can wait for long transfers of peers, and a request that started meanwhile would lack the time to finish.
+	defer time.AfterFunc(refusalDelay, func() { h.isRefusing.Store(true) }).Stop()
+	h.service.Drain(ctx)
+	if err := server.Shutdown(ctx); err != nil {
+		n.Logger.Warn("aborting the requests in progress", "timeout", n.Config.ShutdownTimeout, "error", err)
+		_ = server.Close()
+	}
+}
+
+func (n *Node) newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(registry)
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "smalti_build_info", Help: "Always 1; the labels identify the binary and the cluster.",
+		ConstLabels: prometheus.Labels{"version": version.Get(), "cluster": n.Config.ClusterID},
+	}).Set(1)
+	if n.Config.hasCredentials() {
+		registry.MustRegister(&n.credentials)
+	}
+	return registry
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"crypto/tls"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/api/httpapi"
+	"github.com/mosaic-lens/smalti/internal/net/admission"
+	"github.com/mosaic-lens/smalti/internal/net/httpserver"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+const (
+	maxHeaderBytes = 16 << 10
+	headerTimeout  = 10 * time.Second
+	idleTimeout    = 30 * time.Second
+)
+
+func (n *Node) newHTTPServer(handler http.Handler, controller *admission.Controller) *httpserver.Server {
+	config := httpserver.Config{
+		Handler: handler, Logger: n.Logger, AccessLog: n.accessLog,
+		Admission: controller, Prioritize: n.prioritizeRequest, MaxHeaderBytes: maxHeaderBytes,
+		HeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, StallTimeout: httpapi.StallTimeout,
+	}
+	if n.credentials.serverTLS.Load() != nil {
+		config.TLS = &tls.Config{GetConfigForClient: n.credentials.selectServerTLS}
+	}
+	return httpserver.New(config)
+}
+
+func (n *Node) prioritizeRequest(r *http.Request) admission.Priority {
+	switch path := r.URL.Path; {
+	case path == rpc.Path, path == "/healthz", path == "/readyz", path == "/metrics", path == "/cluster/healthz", strings.HasPrefix(path, pprofPrefix):
+		return admission.PriorityCritical
+	case !n.Config.isMember() && r.ContentLength != 0 && path != "/submit" && !strings.HasPrefix(path, "/dir/"):
+		// A gateway serves both steps of an upload, and refuses the first, which is the cheaper.
+		return admission.PriorityHigh
+	}
+	return admission.PriorityDefault
+}

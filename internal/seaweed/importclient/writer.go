@@ -1,0 +1,118 @@
+package importclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+const (
+	// maxUploadAttemptCount bounds the ids that one file tries. The client retries each of them.
+	maxUploadAttemptCount = 6
+	// minPartSize leaves room for a map.
+	minPartSize = 1 << 20
+)
+
+func getPartSize(expectedBytes uint64) uint64 { return max(expectedBytes, minPartSize) }
+
+// partWriter uploads files to the newest part of a volume, and adds a part when that takes no more. It is safe for concurrent use.
+type partWriter struct {
+	lease *lease
+	// remainingBytes is what the pass is still expected to save.
+	remainingBytes atomic.Int64
+
+	// mutex is held during a grant, which all uploads need.
+	mutex  sync.Mutex
+	part   uint32
+	isFull bool
+	// next is the next id of the last grant, and is used up once its index reaches its count.
+	next  fileid.ID
+	token string
+}
+
+// upload returns the packed file. It calls abandon for each file whose upload failed but may be committed.
+func (w *partWriter) upload(
+	ctx context.Context, content *io.SectionReader, attributes client.Attributes, abandon func(file uint64),
+) (file uint64, info client.FileInfo, err error) {
+	for range maxUploadAttemptCount {
+		id, token, grantErr := w.takeID(ctx, content.Size())
+		if grantErr != nil {
+			return 0, info, grantErr
+		}
+		file = protocol.PackFile(id.Volume, id.Key())
+		info, err = w.lease.cluster.store.Put(ctx, client.Assignment{ID: id.String(), Token: token}, io.NewSectionReader(content, 0, content.Size()), attributes)
+		if err == nil {
+			w.remainingBytes.Add(-content.Size())
+			return file, info, nil
+		}
+		abandon(file)
+		if ctx.Err() != nil || !dependsOnID(err) {
+			break
+		}
+		w.discardGrant(id, errors.Is(err, client.ErrNoSpace))
+	}
+	return 0, info, err
+}
+
+func dependsOnID(err error) bool {
+	for _, kind := range []error{client.ErrSealed, client.ErrNoSpace, client.ErrDeleted, client.ErrConflict, client.ErrUnauthorized, client.ErrUnavailable} {
+		if errors.Is(err, kind) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *partWriter) discardGrant(failed fileid.ID, isFull bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isFull = w.isFull || isFull && failed.Volume == w.part
+	if failed.Volume == w.next.Volume && (isFull || failed.BaseKey == w.next.BaseKey) {
+		w.next = fileid.ID{}
+	}
+}
+
+func (w *partWriter) takeID(ctx context.Context, size int64) (id fileid.ID, token string, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.next.BatchIndex == w.next.BatchCount {
+		if err := w.grantKeys(ctx, size); err != nil {
+			return id, "", fmt.Errorf("get keys for volume %d: %w", w.lease.volume, err)
+		}
+	}
+	id = w.next
+	w.next.BatchIndex++
+	return id, w.token, nil
+}
+
+func (w *partWriter) grantKeys(ctx context.Context, size int64) (err error) {
+	for range maxUploadAttemptCount {
+		var response *protocol.ChangeImportResponse
+		if w.isFull {
+			response, err = w.lease.change(ctx, &protocol.ChangeImportRequest{
+				Action: protocol.ChangeImportRequest_ADD_PART, Part: w.part, PartSizeBytes: getPartSize(uint64(max(w.remainingBytes.Load(), size))),
+			})
+			if err != nil {
+				return err
+			}
+			w.part = response.LastPart
+		}
+		response, err = w.lease.change(ctx, &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_GRANT_KEYS, Part: w.part})
+		if w.isFull = rpc.CodeOf(err) == rpc.Sealed; err == nil {
+			w.token = response.Token
+			w.next, err = fileid.Parse(response.Batch)
+		}
+		if !w.isFull {
+			break
+		}
+	}
+	return err
+}

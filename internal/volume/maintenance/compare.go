@@ -1,0 +1,83 @@
+package maintenance
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+)
+
+// difference is how a replica differs from the metadata.
+type difference struct {
+	isSealed bool
+	// live are the committed files that are not deleted.
+	live storage.Bitmap
+	// absent are the live files without a local copy.
+	absent storage.Bitmap
+	// lost are those of them that the replica has held.
+	lost storage.Bitmap
+	// unheld adds those whose copy the metadata does not know to be the committed content.
+	unheld         storage.Bitmap
+	committedCount int
+}
+
+// compare returns what the replica lacks, and turns its deleted files into garbage.
+func (s *Service) compare(ctx context.Context, t *task) (d difference, err error) {
+	// A slot of the server is not held during disk I/O, or one hung disk would stop all comparisons.
+	err = t.limits.checkSlots.run(ctx, func() error {
+		var states *protocol.GetFileStatesResponse
+		err := s.checkSlots.run(ctx, func() (err error) {
+			if err = s.checkRate.wait(ctx, 1); err == nil {
+				states, err = t.replica.LoadStates(ctx)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if d, err = s.compareStore(t, states); err != nil {
+			t.replica.SetMissingCount(protocol.UnknownMissingCount)
+			s.update(func() { t.reconciliation.request(time.Now().Add(maxRetryDelay)) })
+		}
+		return err
+	})
+	return d, err
+}
+
+func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse) (difference, error) {
+	store := t.replica.Store()
+	stored, tombstones, err := store.ListKeys()
+	if err != nil {
+		return difference{}, err
+	}
+	committed, deleted := storage.Bitmap(states.Committed), storage.Bitmap(states.Deleted)
+	d := difference{isSealed: isSealed(states.Volume), live: committed.Subtract(deleted), committedCount: committed.Count()}
+	// A delete may have reached the disk after the states were read. Its file is not lost.
+	var deletedSince storage.Bitmap
+	for key := range d.live.Intersect(tombstones).Keys() {
+		if t.replica.IsDeleted(key) {
+			deletedSince.Add(key)
+		}
+	}
+	d.live = d.live.Subtract(deletedSince)
+	d.absent, d.unheld = d.live.Subtract(stored), d.live.Subtract(stored.Intersect(states.Held))
+	d.lost = d.absent.Intersect(states.Held)
+
+	unmarked := deleted.Subtract(tombstones)
+	if d.isSealed {
+		// No upload can claim a key, so only a record needs a tombstone.
+		store.ReleaseTombstones()
+		unmarked = deleted.Intersect(stored)
+	}
+	if keys := t.replica.DeferOpenFiles(slices.Collect(unmarked.Keys())); len(keys) > 0 {
+		if err := store.Delete(keys); err != nil {
+			return d, err
+		}
+	}
+	if d.isSealed {
+		err = t.replica.RecordComparison(stored.Subtract(committed).Subtract(deleted), d.unheld.Count() == 0)
+	}
+	return d, err
+}

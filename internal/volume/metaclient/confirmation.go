@@ -1,0 +1,22 @@
+package metaclient
+
+import (
+	"context"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// GetRestartCount returns protocol.SyncResponse.RestartCount, as of the last barrier or later.
+func (s *Session) GetRestartCount() uint32 { return s.feed.restartCount.Load() }
+
+// ConfirmVolume calls protocol.ConfirmVolume, and returns within a second. key may be nil.
+func (s *Session) ConfirmVolume(ctx context.Context, volume uint32, key *uint32) (mayBeSaved bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	response, err := s.metadata.confirmVolume.callOnce(ctx, &protocol.ConfirmRequest{Volume: volume, Key: key})
+	if err != nil {
+		return false, rpc.Errorf(rpc.Unavailable, "%v", err)
+	}
+	return response.MayBeSaved, nil
+}

@@ -1,0 +1,22 @@
+package metaclient
+
+import (
+	"context"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+// LookupImport returns the linearizable state of a reserved volume. It retries until ctx ends.
+func (s *Session) LookupImport(ctx context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
+	return s.metadata.lookupImport.call(ctx, request)
+}
+
+// ChangeImport changes the state of a reserved volume. It tries each metadata node once.
+func (s *Session) ChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error) {
+	return s.metadata.changeImport.callOnce(ctx, request)
+}
+
+// GetImportSettings returns the newest settings that a heartbeat has received, or nil. They must not be modified.
+func (s *Session) GetImportSettings() *protocol.ImportSettings {
+	return s.heartbeats.importSettings.Load()
+}

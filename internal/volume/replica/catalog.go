@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/disk/catalog"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/log/history"
+)
+
+// catalogInterval bounds how far the history position on a disk lags after a crash of the process.
+// A tombstone is synced within two intervals.
+const catalogInterval = async.TickInterval
+
+// openCatalog reads the catalog of a disk, and adds its positions to those that the metadata nodes must have.
+func (m *Manager) openCatalog(d *storage.Disk) *catalog.Catalog {
+	opened, positions, err := catalog.Open(d.Guard(), d.Directory())
+	if err != nil {
+		// Without its history, the disk could be used with metadata that is older than its files.
+		m.config.Logger.Error("read the catalog", "disk", d.Directory(), "error", d.Guard().Fail(err))
+	}
+	for _, position := range positions {
+		// A log that has checked the disk stands for those that it replaced.
+		if !slices.ContainsFunc(positions, func(other *history.Position) bool { return other.RecoveryCount > position.RecoveryCount }) {
+			m.witness.AddStored(position)
+		}
+	}
+	return opened
+}
+
+// recordVolumeLocked adds volume to the catalogs of the disks that have or had a replica of it.
+func (m *Manager) recordVolumeLocked(volume *protocol.Volume) {
+	for _, d := range m.listGrantedDisksLocked() {
+		isMember := slices.ContainsFunc(volume.Replicas, func(member *protocol.VolumeMember) bool { return member.Disk == d.ID() })
+		if !isMember && !d.catalog.HasVolume(volume.Id) {
+			continue
+		}
+		// The entry of another volume with this id stays as long as its files.
+		if m.matchesCatalog(d, volume) || isMember && !d.hasStoreLocked(volume.Id) {
+			m.putVolume(d, volume)
+		}
+	}
+}
+
+func (m *Manager) putVolume(d *disk, volume *protocol.Volume) {
+	d.catalog.PutVolume(volume)
+	d.catalog.SetRecoveryCount(volume, m.witness.GetRecoveryCount())
+}
+
+// syncCatalog precedes the creation and the erasure of a replica, so the disk refuses metadata that lacks the cause.
+func (m *Manager) syncCatalog(d *disk) error {
+	if m.config.Version.Get() < version.Cluster2 {
+		return nil
+	}
+	d.catalog.Version.Raise(m.config.Version.Get())
+	if m.config.Version.Get() >= version.Cluster3 {
+		d.catalog.PutImportSettings(m.session.GetImportSettings())
+	}
+	return d.catalog.Sync(m.witness.GetNewest)
+}
+
+func (m *Manager) createReplica(d *disk, id storage.ReplicaID) (*storage.ReplicaStore, error) {
+	if err := m.syncCatalog(d); err != nil {
+		return nil, err
+	}
+	return d.CreateReplica(id)
+}
+
+// runCatalog writes the changes of the disk's catalog, and the newest position.
+func (m *Manager) runCatalog(ctx context.Context, d *disk) {
+	m.workers.Go(func() { m.runCatalogCompactions(ctx, d) })
+	var lastErr error
+	for isRunning := true; isRunning && d.Err() == nil; {
+		isRunning = async.SleepUntilTick(ctx, catalogInterval)
+		position := m.witness.GetNewest()
+		if position == nil {
+			continue
+		}
+		err := errors.Join(d.catalog.StorePosition(position), m.syncCatalog(d))
+		if err != nil && lastErr == nil {
+			m.config.Logger.Warn("write the catalog", "disk", d.Directory(), "error", err)
+		}
+		lastErr = err
+	}
+}
+
+func (m *Manager) runCatalogCompactions(ctx context.Context, d *disk) {
+	for async.SleepUntilTick(ctx, catalogInterval) && d.Err() == nil {
+		// Until a sync has raised the catalog's version, a rewrite would omit fields.
+		if m.witness.GetNewest() == nil || d.catalog.Version.Get() < version.Cluster3 {
+			continue
+		}
+		if err := d.catalog.Compact(m.witness.GetNewest); err != nil && vfs.ClassifyError(err) != vfs.ClassNoSpace {
+			m.config.Logger.Warn("compact the catalog", "disk", d.Directory(), "error", err)
+		}
+	}
+}
+
+// RecordComparison takes the result of comparing the replica with its sealed volume: the stored keys
+// that are neither committed nor deleted, and whether it has the committed content of every live file.
+func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) error {
+	uncommitted, err := r.discardAbandoned(uncommitted)
+	if err != nil {
+		return err
+	}
+	r.manager.uncommitted.put(r.store, uncommitted)
+	r.disk.catalog.SetUncommitted(r.volumeID, uncommitted)
+	r.isComparedAfterSeal.Store(true)
+	if !isComplete || uncommitted.Count() > 0 || r.Volume().MayLackFiles {
+		return nil
+	}
+	// A recovery takes the keys of a verified replica for all files of its volume.
+	if !r.disk.catalog.IsVerified(r.volumeID, r.id) {
+		if err = r.store.PersistKeys(); err != nil && !errors.Is(err, storage.ErrNoSpace) {
+			return err
+		}
+	}
+	r.recordVerification(err == nil)
+	return nil
+}
+
+// loadFileStates is session.GetFileStates, after it has repeated the deletes, or the drop, that a recovery missed because the disk was absent.
+// It also repeats those that the metadata disks have lost unnoticed.
+func (m *Manager) loadFileStates(ctx context.Context, d *disk, id storage.ReplicaID) (*protocol.GetFileStatesResponse, error) {
+	states, err := m.session.GetFileStates(ctx, id.Volume, id.Replica)
+	// A restart of a majority drains the volumes. In a writable one, a history that lacks a delete may have issued its id again.
+	if volume := states.GetVolume(); len(volume.GetReplicas()) == 0 || volume.State == protocol.VolumeState_VOLUME_STATE_WRITABLE {
+		return states, err
+	}
+	missed := d.catalog.ListTombstonesExcept(id.Volume, states.Deleted)
+	if !states.Volume.IsRebuilt() {
+		if states.RestartCount == 0 || !acceptsRepeats(states.Volume) {
+			missed = missed.Intersect(states.Committed) // The log may lack the grant of any other key.
+		}
+	} else if recorded := d.catalog.GetVolume(id.Volume); recorded.IsDropped() && bytes.Equal(recorded.Secret, states.Volume.Secret) {
+		missed = storage.Bitmap(states.Committed).Subtract(states.Deleted)
+	}
+	var files []uint64
+	for key := range missed.Keys() {
+		files = append(files, protocol.PackFile(id.Volume, key))
+	}
+	for page := range slices.Chunk(files, maxReportLength) {
+		if err := m.session.DeleteFiles(ctx, page); err != nil {
+			return nil, err
+		}
+	}
+	(*storage.Bitmap)(&states.Deleted).AddAll(missed)
+	return states, nil
+}

@@ -1,0 +1,214 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/digest"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/disk/catalog"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/log/history"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/process/node"
+)
+
+// RegisterRecovery registers the procedures with which a metadata node collects the server's evidence.
+func (m *Manager) RegisterRecovery() {
+	protocol.DescribeSource.Handle(m.config.RPC, m.describeSource)
+	protocol.ListEvidence.Handle(m.config.RPC, m.listEvidence)
+	protocol.ListStoredDigests.Handle(m.config.RPC, m.listStoredDigests)
+	protocol.PersistCatalogs.Handle(m.config.RPC, m.persistCatalogs)
+}
+
+// AwaitRecovery announces the server while its history does not advance, since metadata nodes that have
+// lost their disks know no address. It returns node.ErrRestart after a recovery, and nil when ctx ends.
+func (m *Manager) AwaitRecovery(ctx context.Context) error {
+	m.refreshDisks() // Run may not have started.
+	var previous []*history.Position
+	for async.SleepUntilTick(ctx, protocol.AnnouncementInterval) {
+		if m.witness.IsReplaced() {
+			return node.ErrRestart
+		}
+		positions := m.witness.ListPositions()
+		if len(positions) > 0 && slices.Equal(positions, previous) {
+			m.session.Announce()
+		}
+		previous = positions
+	}
+	return nil
+}
+
+func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.RecoverySource, error) {
+	if _, isComplete := m.OfferDisks(); !isComplete {
+		return nil, rpc.Errorf(rpc.Unavailable, "a disk is still being loaded; try again")
+	}
+	source := m.session.DescribeSource()
+	source.ImportSettings = m.session.GetImportSettings()
+	for _, d := range m.listLoadedDisks() {
+		source.ImportSettings = source.ImportSettings.SelectNewer(d.catalog.GetImportSettings())
+		source.Disks = append(source.Disks, &protocol.DiskStatus{Disk: d.ID(), CapacityBytes: uint64(d.GetSpace().CapacityBytes)})
+	}
+	return source, nil
+}
+
+// diskVolume is what one disk has of a volume.
+type diskVolume struct {
+	disk   *disk
+	id     uint32
+	entry  *catalog.Entry
+	stores []*storage.ReplicaStore
+}
+
+// listDiskVolumes returns the volumes from firstID on, in id order.
+func (m *Manager) listDiskVolumes(firstID uint32) (volumes []diskVolume) {
+	for _, d := range m.listLoadedDisks() {
+		byID := map[uint32]diskVolume{}
+		for _, entry := range d.catalog.ListEntries() {
+			byID[entry.Volume.Id] = diskVolume{disk: d, id: entry.Volume.Id, entry: entry}
+		}
+		for _, store := range d.ListReplicas() {
+			id := store.ID().Volume
+			byID[id] = diskVolume{d, id, byID[id].entry, append(byID[id].stores, store)}
+		}
+		for id, volume := range byID {
+			if id >= firstID {
+				volumes = append(volumes, volume)
+			}
+		}
+	}
+	slices.SortFunc(volumes, func(a, b diskVolume) int { return cmp.Compare(a.id, b.id) })
+	return volumes
+}
+
+func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidenceRequest) (*protocol.ListEvidenceResponse, error) {
+	response, size := new(protocol.ListEvidenceResponse), 0
+	volumes := m.listDiskVolumes(request.FirstVolume)
+	for index, volume := range volumes {
+		if volume.id >= request.EndVolume || size >= protocol.RecoveryPageBytes && volume.id != volumes[index-1].id {
+			response.NextVolume = volume.id
+			break
+		}
+		evidence, err := m.collectEvidence(volume)
+		if err != nil {
+			return nil, err
+		}
+		response.Evidence, size = append(response.Evidence, evidence), size+evidence.SizeVT()
+	}
+	// The coordinator would treat a disk that has failed meanwhile as one without files.
+	for _, id := range request.Disks {
+		if m.findLoadedDisk(id) == nil {
+			return nil, rpc.Errorf(rpc.Unavailable, "disk %016x has failed; try again", id)
+		}
+	}
+	return response, nil
+}
+
+func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error) {
+	evidence := &protocol.Evidence{VolumeId: volume.id, Volume: volume.entry.GetVolume(), UncommittedKeys: volume.entry.GetUncommittedKeys()}
+	evidence.Disk, evidence.RecoveryCount = volume.disk.ID(), volume.entry.GetRecoveryCount()
+	if evidence.Volume.GetEpoch() == 0 {
+		evidence.Volume = nil // Damage has left only tombstones.
+	}
+	var deleted storage.Bitmap
+	deleted.AddAll(volume.entry.GetDeleted())
+	for _, store := range volume.stores {
+		stored, tombstones, err := listEvidenceKeys(store)
+		if err != nil {
+			return nil, err
+		}
+		// Only the catalog tells a later delete of a disputed key from its void tombstone.
+		deleted.AddAll(tombstones.Subtract(storage.NewBitmap(evidence.Volume.GetDisputedKeys())))
+		described := &protocol.StoredReplica{
+			Id: store.ID().Replica, Disk: store.Disk().ID(), Stored: stored, SizeBytes: uint64(store.GetStats().SizeBytes),
+			IsVerified: store.ID().Replica == volume.entry.GetVerifiedReplica(), Provenance: m.getProvenance(volume, store.ID().Replica),
+		}
+		if described.Id <= originalCount { // The marks beside an added replica are those of an erased one.
+			described.LostKeys = storage.NewBitmap(volume.disk.catalog.ListMarkedKeys(volume.id)).Subtract(stored).Subtract(deleted)
+		}
+		if open := m.Get(volume.id); open != nil && open.store == store {
+			open.addProofs(evidence, described)
+		}
+		evidence.Replicas = append(evidence.Replicas, described)
+	}
+	// The entry of an erased replica gets no further pins, so it may contradict a later recovery.
+	if len(volume.stores) > 0 {
+		for key, pinned := range volume.entry.GetPinnedDigests() {
+			evidence.PinnedDigests = append(evidence.PinnedDigests, &protocol.PinnedDigest{Key: key, Digest: pinned})
+		}
+	}
+	evidence.Deleted = deleted
+	return evidence, nil
+}
+
+func (m *Manager) getProvenance(volume diskVolume, replicaID uint32) protocol.Provenance {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	switch {
+	case volume.disk.lineage.isDiverged(volume.id), volume.disk.lineage.lacksDivergence(volume.entry.GetVolume().FindMember(replicaID).GetDivergenceSlot()):
+		return protocol.Provenance_PROVENANCE_OUTDATED
+	case volume.disk.grant != nil:
+		return protocol.Provenance_PROVENANCE_CURRENT
+	}
+	return protocol.Provenance_PROVENANCE_UNKNOWN
+}
+
+// addProofs adds what this process learned from the lost metadata about the content of its copies.
+func (r *Replica) addProofs(evidence *protocol.Evidence, described *protocol.StoredReplica) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for key, pinned := range r.pinned {
+		evidence.PinnedDigests = append(evidence.PinnedDigests, &protocol.PinnedDigest{Key: key, Digest: pinned})
+	}
+	if !described.IsVerified {
+		described.VerifiedKeys = slices.Clone(r.verified)
+	}
+}
+
+func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
+	var stores []*storage.ReplicaStore
+	d := m.findLoadedDisk(request.Disk)
+	if d != nil {
+		stores = d.ListReplicas()
+	}
+	id := storage.ReplicaID{Volume: request.Volume, Replica: request.Replica}
+	index := slices.IndexFunc(stores, func(store *storage.ReplicaStore) bool { return store.ID() == id })
+	if index < 0 {
+		return nil, rpc.Errorf(rpc.Unavailable, "no working disk %016x has replica %v", request.Disk, id)
+	}
+	response := &protocol.ListStoredDigestsResponse{Digests: make([][]byte, len(request.Keys))}
+	scheme := digest.NewScheme(version.DecodeCluster(request.Format), request.Secret)
+	needsRead := request.VerifiesContent && !scheme.IsWeak() // Under a weak scheme, identifyCopy reads the content.
+	for position, key := range request.Keys {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if found, err := identifyCopy(scheme, stores[index], key); err == nil && (!needsRead || isCopyIntact(stores[index], key)) {
+			response.Digests[position] = found
+		} else if r := m.Get(request.Volume); request.VerifiesContent && errors.Is(err, storage.ErrCorrupt) && r != nil && r.store == stores[index] {
+			r.startRepair(key, err) // The caller keeps its store until then.
+		}
+		response.Marks = append(response.Marks, uint32(d.catalog.GetMark(request.Volume, key)))
+	}
+	return response, stores[index].Disk().Err()
+}
+
+// listLoadedDisks returns the working disks whose catalog is open, with or without a grant.
+func (m *Manager) listLoadedDisks() []*disk {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(m.disks), func(d *disk) bool { return d.catalog == nil || d.Err() != nil })
+}
+
+func (m *Manager) findLoadedDisk(id uint64) *disk {
+	for _, d := range m.listLoadedDisks() {
+		if d.ID() == id {
+			return d
+		}
+	}
+	return nil
+}

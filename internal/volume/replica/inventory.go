@@ -1,0 +1,266 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
+)
+
+// uploadLinger is how long a replica reports an upload after it has ended.
+const uploadLinger = 2 * time.Second
+
+// placement is a replica that the metadata places on this server, and that has no storage.
+type placement struct {
+	id   storage.ReplicaID
+	disk *disk // nil if the disk is not usable.
+	// attempted is closed by endAttempt, when no first attempt to create the storage is pending.
+	attempted  chan struct{}
+	endAttempt func()
+
+	// Guarded by Manager.mutex.
+	volume *protocol.Volume
+	// mayLackFiles is set if the replica may have missed uploads, or lost them with its disk.
+	mayLackFiles bool
+}
+
+// DescribeReplicas implements session.Inventory.
+func (m *Manager) DescribeReplicas() []metaclient.ReplicaStatus {
+	m.refreshDisks()
+	replicas, now := m.ListReplicas(), time.Now()
+	statuses := make([]metaclient.ReplicaStatus, len(replicas))
+	for index, r := range replicas {
+		restartCount := r.restartCount.Load() // Before the announcement that precedes its change.
+		if current := m.session.GetRestartCount(); max(restartCount, r.hintedRestartCount) < current {
+			r.hintedRestartCount = current
+			r.SetRepairHint() // The comparison loads the states.
+		}
+		if r.sawAnnouncement.Swap(false) {
+			r.announcedUntil = now.Add(protocol.UploadAnnouncementLifetime)
+		}
+		if r.sawUpload.Swap(false) || r.uploadCount.Load() > 0 || now.Before(r.announcedUntil) {
+			r.uploadingUntil = now.Add(uploadLinger)
+		}
+		stats := r.store.GetStats()
+		statuses[index] = metaclient.ReplicaStatus{
+			Volume: r.volumeID, Replica: r.id,
+			SizeBytes: uint64(stats.SizeBytes), GarbageBytes: uint64(stats.GarbageBytes), FileCount: uint32(stats.FileCount),
+			IsUploading: now.Before(r.uploadingUntil), FinishedCompactionGrant: r.finishedGrant.Load(), MissingCount: r.getMissingCount(),
+			MayHaveUncommitted: r.mayHaveUncommitted(), RestartCount: restartCount,
+			CompactionFailed: r.compactionFailed.Load() && m.config.Version.Get() >= version.Cluster3,
+		}
+	}
+	return statuses
+}
+
+// ListStoredVolumes implements session.Inventory.
+func (m *Manager) ListStoredVolumes() (volumes []uint32) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	for _, d := range m.listGrantedDisksLocked() {
+		for id := range d.stores {
+			volumes = append(volumes, id.Volume)
+		}
+	}
+	return volumes
+}
+
+// SetCompactionPaused implements session.Inventory.
+func (m *Manager) SetCompactionPaused(isPaused bool) {
+	if m.compactionPaused.Swap(isPaused) != isPaused {
+		m.changed.Notify()
+	}
+}
+
+// ApplyTombstones implements session.Inventory. A replica that is opened later loads them with its states.
+func (m *Manager) ApplyTombstones(volume uint32, keys []uint32) {
+	if replica := m.Get(volume); replica != nil {
+		replica.markDeleted(keys)
+	}
+}
+
+// ApplyListing implements session.Inventory.
+func (m *Manager) ApplyListing(volumes map[uint32]*protocol.Volume, index uint64) {
+	for _, replica := range m.ListReplicas() {
+		replica.discardStates()
+	}
+	for id, volume := range volumes {
+		if volume == nil {
+			m.config.Logger.Warn("keeping a replica of a volume that the metadata does not have", "volume", id)
+		} else {
+			m.ApplyVolume(volume)
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, d := range m.listGrantedDisksLocked() {
+		for id := range d.stores {
+			if volume := volumes[id.Volume]; isRetired(volume, id.Replica) && m.matchesCatalog(d, volume) {
+				d.retireLocked(id)
+			}
+		}
+		d.isUsable = d.isUsable || index >= d.listingIndex
+	}
+	m.placeAllLocked()
+}
+
+// ApplyVolume implements session.Inventory. It opens, updates or retires the server's replica of volume.
+func (m *Manager) ApplyVolume(volume *protocol.Volume) {
+	volume = copyVolume(volume)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.recordVolumeLocked(volume)
+	current, unopened := m.replicas[volume.Id], m.unopened[volume.Id]
+	if current != nil && volume.Epoch <= current.Volume().Epoch || unopened != nil && volume.Epoch < unopened.volume.Epoch {
+		return
+	}
+	// The feed repeats epochs, and only the catalog remembers that of a retired replica.
+	if id, d := m.findLocalMemberLocked(volume); current == nil && d != nil && isRetired(d.catalog.FindLaterVolume(volume, m.witness.GetRecoveryCount()), id.Replica) {
+		return
+	}
+	if current != nil {
+		for _, member := range current.Volume().Replicas {
+			if d := m.findUsableDiskLocked(member.Disk); d != nil && isRetired(volume, member.Id) && m.matchesCatalog(d, volume) {
+				id := storage.ReplicaID{Volume: volume.Id, Replica: member.Id}
+				if !current.mayBeReinstated && m.session.HasSyncedWithin(maxRetirementLag) {
+					d.observedRetirements.Store(id, nil)
+				}
+				d.retireLocked(id)
+			}
+		}
+	}
+	m.placeLocked(volume, false)
+	m.changed.Notify()
+}
+
+// isRetired reports whether volume, which may be nil, has permanently removed a replica.
+func isRetired(volume *protocol.Volume, replicaID uint32) bool {
+	return replicaID < volume.GetNextReplica() &&
+		!slices.ContainsFunc(volume.Replicas, func(member *protocol.VolumeMember) bool { return member.Id == replicaID })
+}
+
+// copyVolume returns a deep copy. A decoded message refers to the bytes of its whole response.
+func copyVolume(volume *protocol.Volume) *protocol.Volume {
+	encoded, _ := volume.MarshalVT() // Neither step fails for a message that was decoded.
+	copied := new(protocol.Volume)
+	_ = copied.UnmarshalVT(encoded)
+	return copied
+}
+
+// placeLocked opens the server's replica of volume, if it has one, or has its storage created. It closes any other.
+func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
+	m.closeShadowedReplicasLocked(volume.Id)
+	id, d := m.findLocalMemberLocked(volume)
+	if current := m.replicas[volume.Id]; current != nil {
+		if current.id == id.Replica && current.disk == d {
+			current.volume.Store(volume)
+			return
+		}
+		current.isClosed.Store(true)
+		m.incarnation.Add(1)
+		delete(m.replicas, volume.Id)
+		mayLackFiles = true
+	}
+	defer m.session.RequestHeartbeat()
+	placed := m.unopened[volume.Id]
+	mayLackFiles = mayLackFiles || placed != nil && placed.mayLackFiles
+	hasStorage := d != nil && d.stores[id] != nil
+	// Any other placement has come from a listing, or has waited for its disk.
+	isOriginal := placed != nil && placed.id == id && placed.disk == d && !mayLackFiles && id.Replica <= originalCount
+	if placed != nil && (hasStorage || placed.id != id || placed.disk != d) {
+		delete(m.unopened, volume.Id)
+		placed.endAttempt()
+		placed = nil
+	}
+	switch {
+	case hasStorage:
+		replica := newReplica(m, volume, d, d.stores[id])
+		replica.isOriginal.Store(isOriginal)
+		replica.isOpenSinceCreation.Store(isOriginal)
+		replica.hasLinearHistory = d.lineage.takeClosedVolume(volume.Id) && !replica.isDiverged || isOriginal
+		replica.mayBeReinstated = volume.IsRebuilt() &&
+			slices.ContainsFunc(volume.Replicas, func(member *protocol.VolumeMember) bool { return member.Replaces == id.Replica })
+		if mayLackFiles {
+			// This precedes the replica's publication, or it could overwrite the result of a comparison.
+			replica.SetMissingCount(protocol.UnknownMissingCount)
+		}
+		m.replicas[volume.Id] = replica
+		if replica.hasFencedEarlierVotes() {
+			replica.startLoading()
+		}
+		if replica.isMoveTarget() {
+			m.workers.Go(func() { replica.runMoveSync(m.ctx) })
+		}
+	case placed != nil:
+		placed.volume = volume
+	case id.Replica != 0:
+		placed = &placement{id: id, disk: d, attempted: make(chan struct{}), volume: volume, mayLackFiles: mayLackFiles || d == nil}
+		placed.endAttempt = sync.OnceFunc(func() { close(placed.attempted) })
+		m.unopened[volume.Id] = placed
+		if d == nil {
+			placed.endAttempt()
+		} else {
+			d.wakeCreation.Notify()
+		}
+	}
+}
+
+// findLocalMemberLocked returns the server's replica of volume, or a zero id, and its disk if that is usable.
+// Of several, as after the move of a disk, it returns the first on a usable disk.
+func (m *Manager) findLocalMemberLocked(volume *protocol.Volume) (id storage.ReplicaID, d *disk) {
+	for _, member := range volume.Replicas {
+		if member.Server == m.session.ServerID() && d == nil {
+			id, d = storage.ReplicaID{Volume: volume.Id, Replica: member.Id}, m.findUsableDiskLocked(member.Disk)
+			if d != nil && !m.matchesCatalog(d, volume) {
+				d = nil
+			}
+		}
+	}
+	return id, d
+}
+
+// placeAllLocked follows a change of the usable disks.
+func (m *Manager) placeAllLocked() {
+	var volumes []*protocol.Volume
+	for _, replica := range m.replicas {
+		volumes = append(volumes, replica.Volume())
+	}
+	for _, placed := range m.unopened {
+		volumes = append(volumes, placed.volume)
+	}
+	for _, volume := range volumes {
+		m.placeLocked(volume, true)
+	}
+	m.changed.Notify()
+}
+
+func (m *Manager) listUnopened(d *disk) (unopened []*placement) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	for _, placed := range m.unopened {
+		if placed.disk == d {
+			unopened = append(unopened, placed)
+		}
+	}
+	return unopened
+}
+
+// finishCreation opens the replica of placed, unless it was retired meanwhile. store is nil after a failure.
+func (m *Manager) finishCreation(placed *placement, store *storage.ReplicaStore) {
+	defer placed.endAttempt()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if store == nil {
+		placed.mayLackFiles = true
+		return
+	}
+	placed.disk.stores[placed.id] = store // If it is retired, the next listing erases it.
+	if m.unopened[placed.id.Volume] == placed {
+		m.placeLocked(placed.volume, false)
+		m.changed.Notify()
+	}
+}

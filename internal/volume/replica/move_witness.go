@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
+)
+
+// The target of a move acknowledges deletes for its source once two other replicas have synced the move. Any two that confirm the
+// volume then include one that refuses metadata without the move, and metadata with it awaits the target; see metadata.State.HasConfirmationQuorum.
+
+const maxMoveSyncDelay = time.Second
+
+// runMoveSync sets isMoveSynced, unless the move to r ends first.
+func (r *Replica) runMoveSync(ctx context.Context) {
+	for delay := async.TickInterval; !r.isClosed.Load() && r.isMoveTarget(); delay = min(2*delay, maxMoveSyncDelay) {
+		if r.manager.config.Version.Get() >= version.Cluster3 && r.syncMove(ctx) {
+			r.isMoveSynced.Store(true)
+			return
+		}
+		if !async.Sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+func (r *Replica) isMoveTarget() bool { return r.Volume().FindMember(r.id).GetReplaces() != 0 }
+
+// syncMove reports whether tombstoneQuorum replicas that are no targets have synced the move to r.
+// One suffices if the others are out of service, as it does for a confirmation.
+func (r *Replica) syncMove(ctx context.Context) bool {
+	callContext, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)
+	defer cancel()
+	volume, addresses := r.Volume(), r.listAddresses()[1:]
+	replicaIDs := make(chan uint32, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			// After an error, the id is 0.
+			response, _ := protocol.PersistMove.Call(callContext, r.manager.config.Peers.Client(address), &protocol.VolumeReplica{Volume: r.volumeID, Replica: r.id})
+			replicaIDs <- response.GetReplicas()[r.volumeID]
+		}()
+	}
+	synced := map[uint32]bool{}
+	for range addresses {
+		if member := volume.FindMember(<-replicaIDs); member != nil && member.Replaces == 0 {
+			synced[member.Id] = true
+		}
+		if len(synced) == tombstoneQuorum {
+			return true
+		}
+	}
+	if len(synced) == 0 {
+		return false
+	}
+	states, err := r.manager.session.GetFileStates(ctx, r.volumeID, r.id)
+	return err == nil && !slices.ContainsFunc(states.GetVolume().GetReplicas(), func(member *protocol.VolumeMember) bool {
+		return member.Replaces == 0 && !member.OutOfService && !synced[member.Id]
+	})
+}
+
+// persistMove fails with the code Misdirected, so that the caller does not count this server as unresponsive.
+func (m *Manager) persistMove(ctx context.Context, target *protocol.VolumeReplica) (*protocol.PersistResponse, error) {
+	deadline := time.Now().Add(metaclient.RequestTimeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	r, err := m.Resolve(ctx, target.Volume)
+	if err == nil {
+		err = r.waitForMember(ctx, target.Replica, deadline)
+	}
+	if err == nil {
+		err = r.disk.tombstoneSyncs.waitForSync(ctx) // The catalog gets a volume before the replica does.
+	}
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Misdirected, "%v", err)
+	}
+	return newPersistResponse(r), nil
+}
+
+// waitForMember returns nil once Volume has, or has had, the replica with replicaID.
+func (r *Replica) waitForMember(ctx context.Context, replicaID uint32, deadline time.Time) error {
+	for r.Volume().NextReplica <= replicaID {
+		if _, err := r.manager.session.WaitForBarrier(ctx, deadline); err != nil {
+			return err
+		}
+		if r.isClosed.Load() || !async.Sleep(ctx, time.Millisecond) {
+			return fmt.Errorf("the server has not learned of replica %d of volume %d", replicaID, r.volumeID)
+		}
+	}
+	return nil
+}
+
+func newPersistResponse(replicas ...*Replica) *protocol.PersistResponse {
+	response := &protocol.PersistResponse{Replicas: make(map[uint32]uint32, len(replicas))}
+	for _, r := range replicas {
+		if r.manager.config.Version.Get() >= version.Cluster3 && (!r.isMoveTarget() || r.isMoveSynced.Load()) {
+			response.Replicas[r.volumeID] = r.id
+		}
+	}
+	return response
+}

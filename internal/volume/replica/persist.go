@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+const (
+	persistCatalogsTimeout = 10 * time.Second
+	settingsPollInterval   = 10 * time.Millisecond
+)
+
+// persistCatalogs fails with the code Misdirected, so that the caller does not count this server as unresponsive.
+func (m *Manager) persistCatalogs(ctx context.Context, request *protocol.PersistCatalogsRequest) (*protocol.Empty, error) {
+	ctx, cancel := context.WithTimeout(ctx, persistCatalogsTimeout)
+	defer cancel()
+	m.session.RequestHeartbeat()
+	for m.config.Version.Get() < version.DecodeCluster(request.ClusterVersion) || m.witness.GetNewest() == nil ||
+		m.session.GetImportSettings().GetRevision() < request.ImportRevision {
+		if !async.Sleep(ctx, settingsPollInterval) {
+			return nil, rpc.Errorf(rpc.Misdirected, "the server has not learned of cluster version %d and revision %d of the import settings", request.ClusterVersion, request.ImportRevision)
+		}
+	}
+	m.mutex.RLock()
+	disks := m.listGrantedDisksLocked()
+	m.mutex.RUnlock()
+	for _, d := range disks {
+		_, err := async.Await(ctx, func(done func(struct{}, error)) {
+			d.Tasks().Go(func() { done(struct{}{}, m.persistCatalog(d)) })
+		})
+		if err != nil {
+			return nil, rpc.Errorf(rpc.Misdirected, "sync the catalog in %s: %v", d.Directory(), err)
+		}
+	}
+	return new(protocol.Empty), nil
+}
+
+func (m *Manager) persistCatalog(d *disk) error {
+	position := m.witness.GetNewest()
+	if position == nil {
+		return errors.New("the metadata nodes have not checked the history of a new disk")
+	}
+	return errors.Join(d.catalog.StorePosition(position), m.syncCatalog(d))
+}

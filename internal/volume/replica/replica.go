@@ -1,0 +1,244 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/digest"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/disk/catalog"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+)
+
+// Replica is this server's replica of one volume. It is safe for concurrent use.
+type Replica struct {
+	manager      *Manager
+	volumeID, id uint32
+	token        uint64 // Of the disk's grant.
+	signer       fileid.Signer
+	digestScheme *digest.Scheme
+	disk         *disk
+	store        *storage.ReplicaStore
+	volume       atomic.Pointer[protocol.Volume]
+	// isClosed is set when the replica is retired or its disk loses its grant. From
+	// then on it gets no tombstones, so its states are stale.
+	isClosed            atomic.Bool
+	isComparedAfterSeal atomic.Bool
+	isCheckingMarks     atomic.Bool
+	isMoveSynced        atomic.Bool
+	// hasLinearHistory is set if no other copy of the disk has taken an upload to this replica. It never changes.
+	hasLinearHistory bool
+	// mayBeReinstated is set if a recovery may have made the replica the source of a move that had already ended.
+	mayBeReinstated bool
+	// isOpenSinceCreation is the initial isOriginal, which no vote clears.
+	isOpenSinceCreation atomic.Bool
+	isOriginal          atomic.Bool
+	pendingCommitCount  atomic.Int32
+	// dropWitness is the id of a replica for which hasAnonymousDrop is true, or 0.
+	dropWitness atomic.Uint32
+
+	// restartCount is that of protocol.ReplicaStatus. deleted has the tombstones that the other
+	// replicas repeated after the restart with confirmedRestartCount. Both are written under mutex.
+	restartCount, confirmedRestartCount atomic.Uint32
+	confirmations                       singleflight.Group
+
+	uploadCount     atomic.Int32
+	sawUpload       atomic.Bool
+	sawAnnouncement atomic.Bool
+	hasRepairHint   atomic.Bool
+	missingCount    atomic.Uint32
+	missed          missedKeys
+	finishedGrant   atomic.Uint64
+	// compactionFailed is stored before finishedGrant, and loaded after it.
+	compactionFailed atomic.Bool
+	unreported       []uint32 // Guarded by the mutex of Manager.reports.
+	// Only DescribeReplicas uses these.
+	uploadingUntil, announcedUntil time.Time
+	hintedRestartCount             uint32
+
+	// The sets hold facts that never change, so they only grow.
+	mutex   sync.RWMutex
+	deleted storage.Bitmap
+	// verified has the saved files whose local copy, if there is one, has the
+	// committed content, unless it contradicts pinned.
+	verified storage.Bitmap
+	// acknowledged has the keys that this replica has committed as a coordinator.
+	acknowledged storage.Bitmap
+	// pinned has the committed digests of files for which some replica had other content.
+	pinned map[uint32]contentID
+	// replacements has the digests that checkReplacedCopies has accepted.
+	replacements map[uint32]storage.Digest
+	// isLoaded is set while the sets include a GetFileStates response and every change since.
+	isLoaded bool
+	// wasLoaded is set by the first response. Commands with earlier tokens precede that.
+	wasLoaded bool
+	// committedEarlier has the committed keys of that response, if hasFencedEarlierVotes.
+	committedEarlier storage.Bitmap
+	// While isDiverged is set, the held bits of that response are in unproven; see lineage.
+	isDiverged bool
+	unproven   storage.Bitmap
+	// resetCount grows when the feed skips changes, which invalidates the loads in flight.
+	resetCount uint64
+	// loading is closed when the load that reads wait for ends.
+	loading chan struct{}
+	// votes has the marks of the uploads that await their commit, and unmarked the verified keys that await a mark.
+	votes    map[uint32]catalog.Mark
+	unmarked storage.Bitmap
+	// unchecked has the held keys whose marks an earlier process recorded.
+	unchecked storage.Bitmap
+	// interrupted is the last result of ListInterruptedUploads, which followed the restart with interruptedRestartCount.
+	interrupted             storage.Bitmap
+	interruptedRestartCount uint32
+}
+
+func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *storage.ReplicaStore) *Replica {
+	replica := &Replica{
+		manager: manager, volumeID: volume.Id, id: store.ID().Replica,
+		token: d.grant.Token, isDiverged: d.lineage.isDiverged(volume.Id),
+		signer: fileid.NewSigner(volume.Id, volume.Secret), disk: d, store: store,
+		digestScheme: digest.NewScheme(volume.FormatVersion(), volume.Secret),
+	}
+	replica.volume.Store(volume)
+	if replica.hasAnonymousDrop() {
+		replica.dropWitness.Store(replica.id)
+		manager.workers.Go(replica.runAnonymousDropReports)
+	}
+	return replica
+}
+
+// ID returns the replica's id within its volume.
+func (r *Replica) ID() uint32 { return r.id }
+
+// Volume returns the latest ordered state of the volume. The caller must not modify it.
+func (r *Replica) Volume() *protocol.Volume { return r.volume.Load() }
+
+// IsIssued reports whether the metadata tier issued id for this volume.
+func (r *Replica) IsIssued(id fileid.ID) bool { return r.signer.Verify(id) }
+
+// SetMissingCount sets the count of saved files without an intact copy that heartbeats report.
+func (r *Replica) SetMissingCount(count uint32) { r.missingCount.Store(count) }
+
+// FinishCompaction reports that the replica has used or given up a compaction grant.
+func (r *Replica) FinishCompaction(grant uint64, hasFailed bool) {
+	r.compactionFailed.Store(hasFailed)
+	r.finishedGrant.Store(grant)
+	r.manager.session.RequestHeartbeat()
+}
+
+// SetRepairHint notes that the replica probably lacks saved files, or has not reported them.
+func (r *Replica) SetRepairHint() {
+	r.hasRepairHint.Store(true)
+	r.manager.changed.Notify()
+}
+
+// TakeRepairHint returns and clears the hint of SetRepairHint.
+func (r *Replica) TakeRepairHint() bool { return r.hasRepairHint.Swap(false) }
+
+// BeginUpload delays a routine seal of the volume until the matching EndUpload.
+func (r *Replica) BeginUpload() { r.uploadCount.Add(1) }
+
+// EndUpload ends BeginUpload.
+func (r *Replica) EndUpload() {
+	r.sawUpload.Store(true)
+	r.uploadCount.Add(-1)
+}
+
+// AnnounceUpload delays a routine seal of the volume by protocol.UploadAnnouncementLifetime.
+func (r *Replica) AnnounceUpload() { r.sawAnnouncement.Store(true) }
+
+// IsDeleted reports whether the replica knows of a tombstone for key.
+func (r *Replica) IsDeleted(key uint32) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.deleted.Contains(key)
+}
+
+// MarkSaved records that the content which this process confirmed for key is
+// committed. If the commit did not name this replica, it reports the copy.
+func (r *Replica) MarkSaved(key uint32, isNamed bool) {
+	r.markVote(key)
+	if !isNamed {
+		r.manager.queueReport(r, key)
+	}
+}
+
+func (r *Replica) markVerified(key uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.verified.Add(key)
+	r.queueMarkLocked(key)
+}
+
+// markDeleted takes ownership of keys.
+func (r *Replica) markDeleted(keys []uint32) {
+	r.mutex.Lock()
+	keys = slices.DeleteFunc(keys, r.deleted.Contains)
+	for _, key := range keys {
+		r.deleted.Add(key)
+	}
+	r.mutex.Unlock()
+	if len(keys) > 0 {
+		r.disk.catalog.AddTombstones(r.volumeID, keys)
+	}
+	if keys = r.DeferOpenFiles(keys); len(keys) > 0 {
+		r.store.StartDelete(keys)
+	}
+}
+
+// pinLocked ignores a digest of the wrong length, which is an absent one.
+func (r *Replica) pinLocked(key uint32, digest []byte) {
+	if len(digest) != digestSize && len(digest) != 2*digestSize {
+		return
+	}
+	if r.pinned == nil {
+		r.pinned = map[uint32]contentID{}
+	}
+	r.pinned[key] = slices.Clone(digest)
+	r.disk.catalog.PinDigest(r.volumeID, key, digest)
+}
+
+// getPinned returns nil if key is not pinned.
+func (r *Replica) getPinned(key uint32) contentID {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.pinned[key]
+}
+
+// isVerified reports whether a local copy with the given digest is the committed content.
+// The caller read the copy first: repair pins a digest before it replaces a
+// copy, so a copy that was opened before the replacement is still refused.
+func (r *Replica) isVerified(key uint32, digest storage.Digest) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.isVerifiedLocked(key, digest)
+}
+
+func (r *Replica) isVerifiedLocked(key uint32, digest storage.Digest) bool {
+	if pinned, isPinned := r.pinned[key]; isPinned {
+		return r.isLoaded && pinned.getDigest() == digest && (len(pinned.getKeyed()) == 0 || r.verified.Contains(key))
+	}
+	if accepted, isReplaced := r.replacements[key]; isReplaced && accepted != digest {
+		return false
+	}
+	return r.isLoaded && r.verified.Contains(key) && !r.contradictsMark(key, digest)
+}
+
+// Delete commits a tombstone, and has two replicas sync it. It returns the size of the file, or 0 if no copy is left.
+func (r *Replica) Delete(ctx context.Context, key uint32) (size int64, err error) {
+	size = r.findSize(ctx, key)
+	if !r.IsDeleted(key) {
+		if err := r.manager.session.Delete(ctx, r.packFile(key)); err != nil {
+			return 0, err
+		}
+		r.markDeleted([]uint32{key})
+	}
+	return size, r.manager.ReplicateTombstone(ctx, r.packFile(key), r.Volume(), r.listAddresses())
+}
+
+func (r *Replica) packFile(key uint32) uint64 { return protocol.PackFile(r.volumeID, key) }

@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// RegisterRetiredProcedures registers the procedures about what retired replicas have kept.
+func (m *Manager) RegisterRetiredProcedures() {
+	protocol.ListUncommittedHolders.Handle(m.config.RPC, m.listUncommittedHolders)
+	protocol.OfferDisplacedCopy.Handle(m.config.RPC, m.recordOffer)
+	protocol.ReadDisplacedCopy.Handle(m.config.RPC, m.readDisplacedCopy)
+	protocol.ReportAnonymousDrop.Handle(m.config.RPC, m.recordAnonymousDrop)
+}
+
+func (m *Manager) listUncommittedHolders(context.Context, *protocol.Empty) (*protocol.VolumeReplicas, error) {
+	disks, response := m.listLoadedDisks(), new(protocol.VolumeReplicas)
+	isComplete := len(disks) == len(m.config.Disks.DescribeDisks())
+	for _, d := range disks {
+		for _, store := range d.ListReplicas() {
+			id := store.ID()
+			if r := m.Get(id.Volume); id.Replica <= originalCount && (r == nil || r.store != store || r.mayHaveUncommitted()) {
+				response.Replicas = append(response.Replicas, &protocol.VolumeReplica{Volume: id.Volume, Replica: id.Replica})
+			}
+		}
+		isComplete = isComplete && d.Err() == nil
+	}
+	// A disk that is closed at a shutdown lists no replica.
+	if !isComplete || m.ctx.Err() != nil {
+		// With this code, the caller does not count this server as unresponsive.
+		return nil, rpc.Errorf(rpc.Misdirected, "a disk is out of service")
+	}
+	return response, nil
+}

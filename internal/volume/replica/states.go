@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
+)
+
+// confirmGrant reports whether the replica had its disk's grant until the call. Only then do
+// held bits that were read before it describe this copy of the disk, and not its successor.
+func (r *Replica) confirmGrant(ctx context.Context) (isConfirmed bool, err error) {
+	_, err = r.manager.session.WaitForBarrier(ctx, time.Now().Add(metaclient.RequestTimeout))
+	return err == nil && !r.isClosed.Load(), err
+}
+
+// LookupFile returns the linearizable state of a file, within a second.
+func (r *Replica) LookupFile(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)
+	defer cancel()
+	record, err := r.manager.session.LookupFile(ctx, r.packFile(key))
+	if err == nil {
+		r.applyRecords(ctx, []uint32{key}, []*protocol.FileRecord{record})
+	}
+	return record, err
+}
+
+// verifyCopy is isVerified after the metadata has been asked. A caller's lookup
+// does not suffice: the held bit that it found may be that of another copy of the disk.
+func (r *Replica) verifyCopy(ctx context.Context, key uint32, digest storage.Digest) bool {
+	if r.waitUntilLoaded(ctx) && !r.isVerified(key, digest) {
+		_, _ = r.LookupFile(ctx, key) // After a failure, the copy is still not verified.
+	}
+	return r.isVerified(key, digest)
+}
+
+// applyRecords adds the facts in the results of a lookup of keys.
+func (r *Replica) applyRecords(ctx context.Context, keys []uint32, records []*protocol.FileRecord) {
+	var deleted, held []uint32
+	r.mutex.Lock()
+	for index, record := range records {
+		key := keys[index]
+		r.pinLocked(key, record.PinnedDigest)
+		delete(r.votes, key) // A repair may follow, and replace the copy.
+		if record.State == protocol.FileState_FILE_STATE_DELETED {
+			deleted = append(deleted, key)
+		} else if !r.verified.Contains(key) && len(record.PinnedDigest) == 0 && slices.ContainsFunc(record.Holders, r.isMember) {
+			held = append(held, key)
+		}
+	}
+	r.mutex.Unlock()
+	r.markDeleted(deleted)
+	for index, record := range records {
+		r.verifyContent(keys[index], contentID(record.PinnedDigest).getKeyed())
+	}
+	r.verifyHeldKeys(ctx, held)
+	for index, record := range records {
+		r.verifyByMark(keys[index], record)
+	}
+}
+
+func (r *Replica) verifyHeldKeys(ctx context.Context, held []uint32) {
+	if len(held) == 0 {
+		return
+	}
+	if isConfirmed, _ := r.confirmGrant(ctx); !isConfirmed {
+		return // The copies are compared with another holder's instead.
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, key := range held {
+		if r.getDisplacedDigests()[key] != nil {
+			continue // LoadStates reads the copy first.
+		}
+		if !r.isDiverged || r.wasLoaded && !r.unproven.Contains(key) {
+			r.verified.Add(key)
+			r.queueMarkLocked(key)
+		}
+	}
+}
+
+// isMember reports whether member is this replica, on this server.
+func (r *Replica) isMember(member *protocol.VolumeMember) bool {
+	return member.Id == r.id && member.Server == r.manager.session.ServerID()
+}
+
+// LoadStates returns the linearizable file states of the volume, without the held bits that
+// prove nothing about this copy of the disk. It does not write tombstones to storage.
+func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesResponse, error) {
+	r.mutex.RLock()
+	resetCount := r.resetCount
+	r.mutex.RUnlock()
+	states, err := r.manager.loadFileStates(ctx, r.disk, r.store.ID())
+	if err != nil {
+		return nil, err
+	}
+	isConfirmed, err := r.confirmGrant(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A dropped volume has no bitmaps, and the feed may not have retired this replica yet.
+	if !isConfirmed || !slices.ContainsFunc(states.GetVolume().GetReplicas(), r.isMember) {
+		states.Held = nil
+		return states, nil
+	}
+	unproven := r.checkReplacedCopies(states)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.wasLoaded && r.hasFencedEarlierVotes() {
+		r.committedEarlier.AddAll(states.Committed)
+	}
+	if !r.wasLoaded && r.isDiverged {
+		r.unproven.AddAll(states.Held)
+	}
+	r.wasLoaded, r.isLoaded = true, r.isLoaded || resetCount == r.resetCount
+	unproven.AddAll(r.unproven)
+	for _, pin := range states.PinnedDigests {
+		r.pinLocked(pin.Key, pin.Digest)
+		unproven.Add(pin.Key) // The disk may have been rolled back to the content that lost.
+	}
+	states.Held = storage.Bitmap(states.Held).Subtract(unproven.Subtract(r.verified))
+	r.disk.catalog.AddTombstones(r.volumeID, slices.Collect(storage.Bitmap(states.Deleted).Subtract(r.deleted).Keys()))
+	r.deleted.AddAll(states.Deleted)
+	r.queueMissingMarksLocked(states.Held)
+	r.verified.AddAll(states.Held)
+	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED {
+		r.votes = nil
+	}
+	r.updateDivergenceLocked()
+	r.recordRestartCountsLocked(states)
+	return states, nil
+}
+
+// updateDivergenceLocked trusts the held bits again, once all that were unproven are verified or deleted.
+func (r *Replica) updateDivergenceLocked() {
+	if r.isDiverged && r.wasLoaded && r.unproven.Subtract(r.verified).Subtract(r.deleted).Count() == 0 {
+		r.isDiverged, r.unproven = false, nil
+		r.disk.lineage.clearDiverged(r.volumeID)
+	}
+}
+
+// IsMissingCountKnown reports whether the last count that was set is not protocol.UnknownMissingCount.
+func (r *Replica) IsMissingCountKnown() bool {
+	return r.missingCount.Load() != protocol.UnknownMissingCount
+}
+
+// getMissingCount returns the count for heartbeats. A diverged replica is not intact, even if it lacks no file.
+func (r *Replica) getMissingCount() uint32 {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if count := r.missingCount.Load(); count > 0 || !r.isDiverged {
+		return count
+	}
+	return protocol.UnknownMissingCount
+}
+
+func (r *Replica) discardStates() {
+	r.mutex.Lock()
+	r.isLoaded = false
+	r.resetCount++
+	r.mutex.Unlock()
+	r.SetRepairHint()
+}
+
+// startLoading returns nil if the states are loaded, and otherwise a channel
+// that is closed after an attempt to load them.
+func (r *Replica) startLoading() <-chan struct{} {
+	r.mutex.RLock()
+	isLoaded := r.isLoaded
+	r.mutex.RUnlock()
+	if isLoaded && r.restartCount.Load() >= r.manager.session.GetRestartCount() {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.loading == nil {
+		r.loading = make(chan struct{})
+		r.manager.workers.Go(func() {
+			_, _ = r.LoadStates(r.manager.ctx) // The waiters see that isLoaded is not set.
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			close(r.loading)
+			r.loading = nil
+		})
+	}
+	return r.loading
+}
+
+// waitUntilLoaded returns when the states are loaded, an attempt has failed, or ctx ends.
+func (r *Replica) waitUntilLoaded(ctx context.Context) (isLoaded bool) {
+	if loading := r.startLoading(); loading != nil {
+		select {
+		case <-loading:
+		case <-ctx.Done():
+		}
+	}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.isLoaded
+}

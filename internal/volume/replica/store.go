@@ -1,0 +1,31 @@
+package replica
+
+import "github.com/mosaic-lens/smalti/internal/disk/storage"
+
+// Store returns the replica's storage, for maintenance. Requests use the other methods of this file.
+func (r *Replica) Store() *storage.ReplicaStore { return r.store }
+
+// DiskID returns the id of the replica's disk.
+func (r *Replica) DiskID() uint64 { return r.disk.ID() }
+
+// GetFreeBytes returns the space that uploads can still use on the replica's disk.
+func (r *Replica) GetFreeBytes() int64 { return r.disk.GetSpace().FreeBytes }
+
+// GetStats describes the replica's files, without I/O.
+func (r *Replica) GetStats() storage.Stats { return r.store.GetStats() }
+
+// StatCopy describes the local copy of key, which may not be the saved content.
+func (r *Replica) StatCopy(key uint32) (storage.FileInfo, error) { return r.store.Stat(key) }
+
+// StartAppend is storage.ReplicaStore.StartAppend. CheckVote precedes it.
+func (r *Replica) StartAppend(upload storage.Upload, content [][]byte, done func(storage.FileInfo, error)) {
+	r.store.StartAppend(upload, content, func(info storage.FileInfo, err error) {
+		if err == nil && r.needsMarks() {
+			r.recordVote(upload.Key, info.Digest)
+		}
+		done(info, err)
+	})
+}
+
+// NewWriter is storage.ReplicaStore.NewWriter. CheckVote precedes it.
+func (r *Replica) NewWriter() *storage.Writer { return r.store.NewWriter() }

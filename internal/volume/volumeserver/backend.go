@@ -1,0 +1,52 @@
+package volumeserver
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/mosaic-lens/smalti/internal/api/blobapi"
+	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/net/auth"
+	"github.com/mosaic-lens/smalti/internal/volume/upload"
+)
+
+func convertInfo(info *storage.FileInfo) blobapi.FileInfo {
+	return blobapi.FileInfo{Attributes: blobapi.Attributes(info.Attributes), Size: info.Size, Checksum: info.Checksum}
+}
+
+// AuthorizeDelete implements blobapi.Backend.
+func (s *Server) AuthorizeDelete(r *http.Request, id fileid.ID) error {
+	return s.auth.VerifyDeleteToken(auth.GetToken(r), id)
+}
+
+// SaveFile implements blobapi.Backend.
+func (s *Server) SaveFile(ctx context.Context, request *blobapi.Upload) (info blobapi.FileInfo, err error) {
+	local, err := s.admitUpload(ctx, request.ID, request.Token)
+	if err != nil {
+		return info, err
+	}
+	share := bufferpool.ShareRequest
+	if request.Request.ContentLength > protocol.MaxInlineSize {
+		share = bufferpool.ShareStream
+	}
+	if err := s.uploadBuffers.Reserve(upload.RequestOverhead, share); err != nil {
+		return info, err
+	}
+	defer s.uploadBuffers.Unreserve(upload.RequestOverhead)
+	local.BeginUpload()
+	defer local.EndUpload()
+	s.session.BeginUpload(request.ID.Volume)
+	defer s.session.EndUpload(request.ID.Volume)
+
+	content, err := request.OpenContent()
+	if err != nil {
+		return info, err
+	}
+	saved, err := s.replicator.Upload(ctx, makeTarget(local, request.ID, content.Attributes), content, content.SizeHint)
+	info = convertInfo(&saved)
+	info.ID = signSeparately(local, request.ID)
+	return info, s.confirmDeleted(ctx, request.ID.Volume, err)
+}

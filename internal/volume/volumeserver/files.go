@@ -1,0 +1,102 @@
+package volumeserver
+
+import (
+	"context"
+	"errors"
+
+	"github.com/mosaic-lens/smalti/internal/api/blobapi"
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+	"github.com/mosaic-lens/smalti/internal/volume/replica"
+	"github.com/mosaic-lens/smalti/internal/volume/upload"
+)
+
+// This file has the rules that the HTTP and RPC forms of the API share.
+
+// openFile does not distinguish an id that was never issued from a file that was never saved.
+func (s *Server) openFile(ctx context.Context, id fileid.ID) (*replica.File, error) {
+	local, err := s.manager.Resolve(ctx, id.Volume)
+	if err != nil {
+		return nil, err
+	}
+	if !local.IsIssued(id) {
+		return nil, newNotIssuedError(rpc.NotFound, id)
+	}
+	return local.Open(ctx, id.Key())
+}
+
+func newNotIssuedError(code rpc.Code, id fileid.ID) error {
+	if id.IsNeedle {
+		return rpc.Errorf(rpc.InvalidArgument, "%w", id.NewNeedleError())
+	}
+	return rpc.Errorf(code, "file id %v was never assigned: its signature is invalid", id)
+}
+
+func (s *Server) resolveForWrite(ctx context.Context, id fileid.ID) (*replica.Replica, error) {
+	local, err := s.manager.Resolve(ctx, id.Volume)
+	if err == nil && !local.IsIssued(id) {
+		return nil, newNotIssuedError(rpc.InvalidArgument, id)
+	}
+	return local, err
+}
+
+// admitUpload checks all that does not depend on the content. It does not block if the manager has the volume.
+func (s *Server) admitUpload(ctx context.Context, id fileid.ID, token string) (*replica.Replica, error) {
+	if err := s.auth.VerifyUploadToken(token, id.Volume, id.BaseKey); err != nil {
+		return nil, err
+	}
+	local, err := s.resolveForWrite(ctx, id)
+	if errors.Is(err, replica.ErrDropped) {
+		// A drop keeps no tombstones, so the id is not known to be deleted.
+		return nil, rpc.Errorf(rpc.Sealed, "%v: %s", err, rpc.SealedMarker)
+	}
+	return local, err
+}
+
+// confirmDeleted replaces the Gone of an upload whose volume was dropped before this server learned of it.
+// The metadata nodes report every id of such a volume as deleted.
+func (s *Server) confirmDeleted(ctx context.Context, volume uint32, uploadErr error) error {
+	if rpc.CodeOf(uploadErr) != rpc.Gone {
+		return uploadErr
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	response, err := s.session.LookupVolume(ctx, volume)
+	switch {
+	case err != nil:
+		return err
+	case response.Dropped:
+		return rpc.Errorf(rpc.Sealed, "volume %d was dropped: %s", volume, rpc.SealedMarker)
+	}
+	return uploadErr
+}
+
+// makeTarget takes normalized attributes.
+func makeTarget(local *replica.Replica, id fileid.ID, attributes blobapi.Attributes) upload.Target {
+	return upload.Target{Replica: local, Key: id.Key(), Attributes: storage.Attributes(attributes)}
+}
+
+// signSeparately returns the id of the same file that gives access to no other file of its batch.
+func signSeparately(local *replica.Replica, id fileid.ID) fileid.ID {
+	if id.BatchCount == 1 {
+		return id
+	}
+	return fileid.NewSigner(id.Volume, local.Volume().Secret).Sign(id.Key(), 1)
+}
+
+// DeleteFile implements blobapi.Backend.
+func (s *Server) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error) {
+	local, err := s.resolveForWrite(ctx, id)
+	if errors.Is(err, replica.ErrDropped) {
+		return 0, nil
+	}
+	if errors.Is(err, replica.ErrReserved) {
+		return s.imported.Delete(ctx, id.Needle())
+	}
+	if err != nil {
+		return 0, err
+	}
+	return local.Delete(ctx, id.Key())
+}

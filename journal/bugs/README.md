@@ -1,0 +1,267 @@
+# Bugs
+
+One entry for each bug, grouped by the code that its fix changed most.
+
+## The log
+
+- [A node with a corrupt snapshot layer never caught up](corrupt-shared-layer.md)
+- [A metadata node exited when its disk was full](full-disk-stops-metadata-node.md)
+- [Two slow peers and a starved third stalled the log](repeated-requests-stall-the-log.md)
+
+## Metadata nodes
+
+- [With two racks, volumes ended up in one](all-replicas-in-one-rack.md)
+- [A reconnected node assigned ids that were sealed before they expired](assign-from-lagging-node.md)
+- [Two commands grew past the size limit with the cluster](commands-exceed-size-limit.md)
+- [A volume with a lost file stayed at two copies](dead-target-stops-repair.md)
+- [Forwarded deletes get 503 before the finalize (open)](deletes-fail-before-finalize.md)
+- [Deletes hid a stalled move](deletes-hide-a-stalled-move.md)
+- [A drain was refused although it had a target](drain-overlooks-source-of-move.md)
+- [A server with replicas was reported as drained](drain-reported-done.md)
+- [The old disk of a drained server drained the server that replaced it](drained-disk-drains-replacement.md)
+- [A drained disk lost its drain when it failed once](drained-disk-returns.md)
+- [A drop counted absent replicas, or waited for them forever](drop-counts-absent-replicas.md)
+- [A drop counted the target of a move, so deleted files returned](drop-counts-move-target.md)
+- [A drop erased the last copy of a file that a rebuild had missed](drop-erases-missed-file.md)
+- [The moves of an emptied volume on two dead servers never ended](emptied-volume-move-never-ends.md)
+- [The forwarded deletes of all old volumes depended on three disks](empty-parts-share-three-disks.md)
+- [A dead server beside a nearly full disk created volumes without end](endless-volume-creation.md)
+- [One failing compaction kept a full disk from compacting its other volumes](failing-compaction-starves-volumes.md)
+- [Commands reported success before a rebuild would keep their effect](finalize-precedes-catalogs.md)
+- [An immediate seal made a saved file get 404 after an undetected restore](immediate-seal-ends-repeats.md)
+- [One unrecoverable file ended the repair of its volume](lost-file-stops-repair.md)
+- [A volume whose disks are all lost cannot be removed](lost-volume-is-never-dropped.md)
+- [An empty volume was never dropped after a move](moved-empty-volume-not-dropped.md)
+- [Short pauses of a stalled target kept another disk from taking over](pauses-hide-stalled-target.md)
+- [A rebuild compared the revisions of two logs](rebuild-compares-revisions-of-two-logs.md)
+- [After a rebuild, a damaged replica served a failed upload](rebuild-forgets-replaced-content.md)
+- [After a complete rebuild, one failed replica made intact files unreadable](rebuild-leaves-one-holder.md)
+- [Later rebuilds misjudged absent parts](rebuilds-misjudge-absent-parts.md)
+- [The drain that ends a wait for witnesses was refused](recommended-drain-is-refused.md)
+- [A bulk delete during a migration stopped volume servers](recorded-deletes-stop-volume-servers.md)
+- [`admin recover` counted emptied nodes as having a log](recovery-counts-emptied-nodes.md)
+- [A refused finalize ended the rollback](refused-finalize.md)
+- [An upload that got 507 can turn out saved](refused-upload-is-repeated.md)
+- [The repetition of an interrupted upload kept its volume unsealed](repeated-upload-prevents-seal.md)
+- [A replayed heartbeat passed for a recent one](replayed-heartbeats.md)
+- [A large copy that kept failing never counted as stalled](restarting-copy-never-stalls.md)
+- [A returned part offset an absent one](returned-part-offsets-absent-part.md)
+- [One ordinary fault sealed a volume under its long uploads](seal-under-upload.md)
+- [A sealed part hid an absent later one](sealed-part-hides-absent-part.md)
+- [One start without its disk left an unreachable server](second-server-at-address.md)
+- [Three locations after moves were reported as stale](stale-locations.md)
+- [Moves and repairs that could not progress never ended](stalled-moves.md)
+- [The status stated what its node could not know](status-claims-without-evidence.md)
+- [The status page showed wrong figures](status-figures.md)
+- [The status was healthy while two copies shared a rack](status-healthy-with-two-copies-in-a-rack.md)
+- [An id of an unknown volume got 503 with "no majority"](unknown-volume-blames-majority.md)
+- [A verified replica was trusted with the data files of another copy](verified-replica-with-older-files.md)
+
+## Volume servers
+
+- [A long upload never learned a replica's new address](address-change-fails-long-upload.md)
+- [`admin compact` called a failure done, or hung beside it](admin-compact-hides-failures.md)
+- [409 for an id without content, and 410 for one that nobody deleted](conflict-and-gone-without-evidence.md)
+- [A replication stream on a dead connection had no timeout](dead-replication-streams.md)
+- [A repeated upload got 503 if its file was deleted just then](delete-during-comparison-gets-503.md)
+- [A delete ended a download that needed a further request, or was on a full disk](delete-ends-later-requests.md)
+- [With one server down, a delete got 503 when its volume's move ended](delete-fails-when-move-ends.md)
+- [A delete truncated a download in progress](delete-truncates-download.md)
+- [Some deletes got 503 on two completely full disks](delete-without-a-record-on-full-disks.md)
+- [Deletes kept a moved replica from being erased](deletes-restart-a-retired-comparison.md)
+- [A backlog of deletes made three times as many calls](deletes-saturate-the-servers.md)
+- [Deletes waited for one absent server while a move had lost its source](deletes-wait-for-a-cut-off-rack.md)
+- [The last intact copy of a file was kept, but not used](displaced-copy-is-not-used.md)
+- [A displaced file with the saved content made an intact copy unusable](displaced-file-hides-intact-copy.md)
+- [An upload to a dropped volume still got 410](dropped-volume-answers-gone.md)
+- [The status said that uploads work at servers without free memory](dry-run-skips-memory-limit.md)
+- [Some empty volumes were never dropped](empty-volume-never-dropped.md)
+- [Failed uploads delayed a seal for minutes](failed-uploads-delay-seal.md)
+- [A foreign volume disk halted metadata nodes](foreign-disk-halts.md)
+- [Another history's drop erased a live volume](foreign-drop.md)
+- [A seal on a full disk dropped the commit marks beside an empty index](full-disk-seal-drops-marks.md)
+- [The status reported missing files after an immediate seal](immediate-seal-reports-missing-files.md)
+- [The target of a move acknowledged a delete, but was no witness of it](move-target-acknowledges-delete.md)
+- [A server of 0.2.0 counts as having synced a tombstone (open)](previous-release-counts-as-synced.md)
+- [A read fault hid an upload whose commit was lost](read-fault-hides-interrupted-upload.md)
+- [A rebuild answered 404 for the files of absent servers](rebuild-answers-404.md)
+- [A complete rebuild did not restore a missed file of a replaced replica](rebuild-ignores-reinstated-proof.md)
+- [A rebuild would have lowered the cluster version](rebuild-lowers-version.md)
+- [A rebuild took a saved file for a failed upload](rebuild-misses-file-with-corrupt-headers.md)
+- [Deleted files were served after every replica had returned](rebuild-revives-deletes.md)
+- [A rebuild revived dropped volumes](rebuild-revives-dropped-volumes.md)
+- [A rebuild of the metadata undid acknowledged deletes](rebuild-undoes-deletes.md)
+- [A recovery missed running servers after a node was replaced](recovery-misses-servers.md)
+- [The delete of a reissued id destroyed a saved file](reissued-id-delete.md)
+- [A replica that was replaced while it was down erased the last intact copy](replaced-source-erases-last-copy.md)
+- [A resumed server retired its replicas twice](replica-retired-twice.md)
+- [The replication quotas deadlocked, and spread one fault to other disks and servers](replication-quotas-block-photos.md)
+- [A restart on a full disk outlasted the shortage](restart-on-full-disk.md)
+- [Restarts after a stream's last extent failed the upload](restarts-before-last-chunk.md)
+- [Restored metadata skipped its confirmation](restore-skips-confirmation.md)
+- [Metadata that was restored to 0.1.0 was obeyed](restore-to-first-release.md)
+- [At cluster version 1, a rolled-back target erased the last intact copy](retired-target-at-cluster-version-1.md)
+- [A retired target had its whole volume read every 5 seconds](retired-target-rereads-its-volume.md)
+- [A rolled-back target erased the last intact copy of a file](retired-target-trusts-corrupt-copies.md)
+- [A disk that was rolled back under a running process served a failed upload](rollback-under-running-process.md)
+- [A second recovery issued the first one's volume ids](second-recovery-ids.md)
+- [The holder on a moved disk was never read](shadowed-holder-is-never-read.md)
+- [A slow upload got 503 after its hedge was saved](stale-lookup-fails-hedged-upload.md)
+- [The status was healthy while a drop without a secret gave a volume 503](status-hides-drop-without-secret.md)
+- [The target of a move still counted: at its source's address, and for the state of an import](targets-count-as-replicas.md)
+- [Two hung disks delayed the photos for a third](two-hung-disks-delay-photos.md)
+- [An undetected restore denied saved files and served deleted ones](undetected-restore.md)
+- [No disk recorded which content was committed](unproven-content.md)
+- [On full disks, the delete of an unused id failed other deletes](unused-id-fails-other-deletes.md)
+- [A file that a rebuild kept got 404 just after it](void-tombstone-answers-404.md)
+
+## Disks
+
+- [A write into an unreadable last page failed a start](bad-last-page-fails-start.md)
+- [One bad sector took a disk out of service](bad-sector-fails-disk.md)
+- [Forwarded deletes used up nearly full disks, and then got 503](bulk-deletes-on-full-disks.md)
+- [Compaction filled disks, and failed uploads](compaction-fills-disk.md)
+- [Deletes and starts failed on full disks](deletes-fail-on-full-disks.md)
+- [Deletes got 503 while the catalog rewrote its commit marks](deletes-rewrite-marks.md)
+- [Deletes rewrote every tombstone bitmap of a disk](deletes-rewrite-tombstone-bitmaps.md)
+- [A rebuild can serve the files of a volume that release 0.2.0 dropped](drop-without-secret.md)
+- [A dropped volume was not erased while its disk's catalog had no space](dropped-volume-waits-for-catalog.md)
+- [A finalize blocked the catalog of a full disk](finalize-blocks-catalog-on-full-disk.md)
+- [After a power loss, a full disk did not serve its last small files](full-disk-hides-journaled-files.md)
+- [Full disks erased acknowledged tombstones, and a rebuild served the files](full-disks-erase-tombstones.md)
+- [Garbage hid a truncated chunk file](garbage-hides-truncated-chunks.md)
+- [One hung or slow disk blocked its server](hung-disk-blocks-server.md)
+- [An open journal kept over 1 MB, and made a memory test fail now and then](journal-keeps-memory.md)
+- [A disk that opened late lost its replicas](late-disk-loses-replicas.md)
+- [Saved files kept getting 503 after a full disk was freed](late-journal-replay-after-full-disk.md)
+- [A lost segment of an unfinished compaction was not noticed](lost-old-segment-is-unnoticed.md)
+- [Commit marks of deleted files were never reclaimed](marks-of-deleted-files.md)
+- [Read errors made recovery erase saved files](read-errors-erase-files.md)
+- [A rebuild of the metadata took a read fault for the absence of a file](recovery-takes-read-fault-for-absence.md)
+- [Two corrupt copies started an endless repair](repair-loop.md)
+- [A replay restored refused and discarded uploads](replay-revives-refused-upload.md)
+- [The mount point of an unmounted disk became a disk](unmounted-disk-is-written.md)
+
+## HTTP API and gateway
+
+- [A form field named `ttl` was ignored](form-ignores-ttl.md)
+- [Valid forms were refused or altered, and some request fields ignored](form-parsing.md)
+- [A gateway refused a form with slow fields](gateway-refuses-slow-fields.md)
+- [A gateway failed slow forms, and could not renew a token without the api scope](slow-forms-at-gateway.md)
+- [A gateway without a token refused forms that started late](tokenless-gateway-refuses-late-forms.md)
+- [Two checks of an upload used the wrong header](upload-header-checks.md)
+
+## Imports
+
+- [A part that a rebuild lacked counted as dropped](absent-part-counts-as-dropped.md)
+- [Two changes between the passes of an import were missed](changes-between-import-passes.md)
+- [Files that were deleted during a vacuum of SeaweedFS returned after the switch](deletes-during-vacuum-return.md)
+- [Old disks that were mounted in turn let one replica delete files](disks-mounted-in-turn-lose-files.md)
+- [A forwarded delete with a wrong cookie got 202](fault-check-rejects-unchecked-cookie.md)
+- [A finished import dropped the deletes that returning replicas repeated](finished-import-drops-repeated-deletes.md)
+- [Deletes during a migration got 202, and the import brought the files back](forwarded-deletes-return.md)
+- [Forwarded reads got 404 or 503 for files that the old cluster had](forwarded-reads-fail.md)
+- [An import followed old replicas that had lost requests](import-follows-outdated-replicas.md)
+- [A file that no old replica had any more was served after the switch](import-keeps-file-of-replaced-replica.md)
+- [A volume switched before all its replicas were imported](import-miscounts-replicas.md)
+- [A killed import of tiny files started over](import-of-tiny-files-starts-over.md)
+- [An import took an earlier version of a key for the later one](import-orders-versions-wrongly.md)
+- [An import took unreachable servers for full disks](import-takes-silence-for-full-disks.md)
+- [An import trusted what one damaged replica said](import-trusts-damaged-replica.md)
+- [An import undid a conditional delete that got 404](import-undoes-conditional-delete.md)
+- [An import can undo a request that one old replica has lost](import-undoes-lost-request.md)
+- [An import undid a delete that one of two old replicas had lost](lost-tombstone-at-equal-revisions.md)
+- [After a lowered replication, one old replica could delete files](lowered-replication-loses-files.md)
+- [A rebuild forgot the reserved ids and the forwarding](rebuild-forgets-import-settings.md)
+- [After a rebuild, SeaweedFS served deleted files](rebuild-forwards-deleted-files.md)
+- [A restored map named files that a later importer had deleted](restored-map-has-importer-garbage.md)
+- [The garbage of a lost pass deleted live ids](returned-garbage-deletes-guard.md)
+- [Returning replicas lost a volume's switch and its recorded deletes](returning-replicas-lose-import-state.md)
+- [A routine vacuum caused lasting refusals](routine-vacuum-stops-import.md)
+- [The tombstones of a second old cluster deleted the first one's files](second-cluster-tombstones-delete-files.md)
+- [One equal file let a second old cluster pass for the first](second-cluster-with-equal-file.md)
+- [A rebuild did not list a volume that was imported again](second-import-is-not-listed.md)
+- [A second import undid the deletes of the first for good](second-import-undoes-deletes.md)
+- [Skipped volume ids stopped the forwarding and the import](skipped-ids-stop-forwarding.md)
+- [The status was healthy while all forwarded files got 503](status-misses-blocked-imports.md)
+- [A file with a control character in its type could not be deleted](unparsable-head-blocks-delete.md)
+- [Before cluster version 3, an import could undo a forwarded delete](unrecorded-deletes-before-finalize.md)
+- [An import missed a delete at SeaweedFS after a vacuum](vacuum-hides-direct-deletes.md)
+
+## Connections and overload
+
+- [The accept limit kept nodes and health checks from connecting](accept-limit-drops-peers.md)
+- [A server without free descriptors left connections in its backlog](accept-without-descriptors.md)
+- [A client can take a bad link for a failed node](bad-link-looks-like-failed-node.md)
+- [A client used a node of another cluster](client-in-foreign-cluster.md)
+- [A dead metadata node hid the cause of a refusal](dead-node-hides-the-cause.md)
+- [A gateway lent its token to callers behind a proxy](gateway-lends-token.md)
+- [With tokens, a gateway did not hide faults](gateway-token-failures.md)
+- [A starting or busy node did not refuse within a second](loading-node-holds-connections.md)
+- [A node depended on the reader of its log](log-reader-stops-node.md)
+- [Harmless packet loss turned failover off](loss-disables-failover.md)
+- [A metadata node's fault fails direct HTTPS uploads](metadata-fault-fails-direct-uploads.md)
+- [In an overload, a paused server delayed the Go client's calls past a second](paused-server-in-overload.md)
+- [Callers that reconnect stopped all uploads, also after the overload](reconnections-sustain-overload.md)
+- [A reload kept the old token, and accepted damaged files](reload-of-credentials.md)
+- [A stopping server accepted downloads and then cut them](shutdown-accepts-requests.md)
+- [Stalled downloads stayed open, and slow ones were cut](stalled-downloads.md)
+- [/submit did not follow replaced metadata nodes](submit-after-replacements.md)
+- [Closing a TLS connection waited 5 s for a blocked batch](tls-close-waits.md)
+- [Slow uploads exceeded the memory limit, and refused ones took the reserve connections](uploads-exceed-limits.md)
+
+## Go client
+
+- [A client with an `assign` token left the files of failed uploads](assign-token-leaves-failed-uploads.md)
+- [The Go client confirmed an empty file](client-saves-empty-file.md)
+- [With one replica down, a gateway did not renew an upload token](dead-replica-prevents-renewal.md)
+- [A failed dial hid another node's overload](failed-dial-hides-overload.md)
+- [A failed renewal ended an upload whose token was valid](failed-renewal-ends-upload.md)
+- [A server of 0.1.0 saved a gateway's form with its framing](form-framing-is-saved.md)
+- [A gateway refused a short burst of uploads](gateway-refuses-burst.md)
+- [`put` of many photos saved nothing on a slow link](put-of-photos-saves-nothing.md)
+- [A resumed download had the bytes of two versions](resumed-download-mixes-versions.md)
+- [Without a spool, slow fields after a long file got 503](slow-fields-without-spool.md)
+- [A slow `Put` got `ErrSealed`](slow-put-is-sealed.md)
+- [The client's timeouts ignored the state of its link](timeouts-ignore-the-link.md)
+
+## Commands and deployment
+
+- [Abandoned ids stayed live after an outage](abandoned-ids-stay-live.md)
+- [A name or type failed only uploads of over 256 KiB](attribute-fails-large-upload.md)
+- [A client that filled its link aborted its own uploads](client-aborts-on-full-link.md)
+- [A client's transfer on a dead connection waited for 15 minutes](client-hangs-on-dead-connection.md)
+- [One unavailable volume stopped a whole backup](dead-volume-stops-batch.md)
+- [`dev` could not resume a full cluster](dev-full-cluster.md)
+- [`admin rebalance` printed "Done." from a cut-off node's state](done-from-stale-node.md)
+- [`ls --except` accepted a truncated id](except-accepts-truncated-id.md)
+- [`ls --except` listed known files as orphans](except-lists-known-files.md)
+- [A failed download matched `io.EOF`](failed-download-matches-eof.md)
+- [An upload trusted the size of a file](file-with-a-wrong-size.md)
+- [`admin finalize` succeeded at a node that was not upgraded](finalize-at-older-node.md)
+- [`get` wrote to the wrong place after a symbolic link](get-and-symbolic-links.md)
+- [`get -` overwrote its own downloads, and followed links out of its directory](get-overwrites-downloads.md)
+- [The retries of long uploads ended too early or too late](long-upload-retries.md)
+- [The migration finished without the volumes of a stopped old server](migration-skips-stopped-server.md)
+- [A missing file hid the other failures of a batch](missing-file-hides-exit-code.md)
+- [The clean-up of orphans deleted the chunks of known files](orphan-list-has-needed-chunks.md)
+- [A path that is not UTF-8 named another file](paths-that-are-not-utf-8.md)
+- [The example proxy configurations failed assigns and logged tokens](proxy-examples.md)
+- [`put` saved other content than its arguments named](put-saves-other-content.md)
+- [`rm -` deleted the file of another column](rm-wrong-column.md)
+- [A client never learned the new replicas of a volume](stale-cached-locations.md)
+- [A metadata node without a majority accepted /submit](submit-in-a-minority.md)
+
+## Other
+
+- [A server that could not be called was never replaced, and a copy could displace it](blocked-server-stays.md)
+- [A process that was cloned or resumed with its memory went unnoticed](duplicated-process.md)
+- [Volumes from before cluster version 3 could serve a failed upload](earlier-volumes-lack-marks.md)
+- [The fault check left a disk full](fault-check-leaves-disk-full.md)
+- [A key rotation failed slow forms at a gateway](key-rotation-fails-slow-forms.md)
+- [Late answers after a cold start, and failed long transfers](late-answers-after-a-cold-start.md)
+- [Answers were late in the overlapping check](late-answers-in-the-overlapping-check.md)
+- [Uploads were late just after an outage](late-uploads-after-an-outage.md)
+- [A plain stream without a spool was sent as a form](plain-stream-sent-as-form.md)
+- [A rebuild forgot the mount points of a server without a mounted disk](rebuild-forgets-mount-points.md)
+- [A test corrupted an unused copy](test-corrupts-unused-copy.md)
