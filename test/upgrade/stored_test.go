@@ -63,8 +63,9 @@ func TestOpensTheDataOfEachRelease(t *testing.T) {
 			require.NoError(t, err, "%s", output)
 			c := cluster.Start(t, cluster.Options{Directory: directory, MetadataNodeCount: 3, VolumeServerCount: 3})
 			requireStoredFiles(t, c)
-			storedVersion := clusterVersions[strings.TrimSuffix(filepath.Base(archive), ".tar.gz")]
-			require.Contains(t, string(c.RunCommand("admin", "finalize")), fmt.Sprintf("from %d to %d", storedVersion, version.MaxCluster))
+			if storedVersion, isOlder := clusterVersions[strings.TrimSuffix(filepath.Base(archive), ".tar.gz")]; isOlder {
+				require.Contains(t, string(c.RunCommand("admin", "finalize")), fmt.Sprintf("from %d to %d", storedVersion, version.MaxCluster))
+			}
 			cluster.Restart(c.Nodes()...)
 			requireStoredFiles(t, c)
 			c.RunCommand("put", archive)
