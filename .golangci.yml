@@ -140,7 +140,7 @@ linters:
             - github.com/mosaic-lens/smalti/internal/cluster
             - github.com/mosaic-lens/smalti/internal/net
         pure:
-          files: ["**/internal/log/consensus/**", "!$test"]
+          files: ["**/internal/log/consensus/**", "**/internal/cluster/replicaset/**", "!$test"]
           deny:
             - {pkg: "context$", desc: "a pure package has no goroutine or I/O"}
             - {pkg: "net$", desc: "a pure package has no goroutine or I/O"}
