@@ -26,7 +26,7 @@ import (
 const waitTimeout = 3 * time.Minute
 
 // clusterVersions has the cluster version of each earlier release.
-var clusterVersions = map[string]version.Cluster{"0.1.0": version.Cluster1, "0.2.0": version.Cluster2}
+var clusterVersions = map[string]version.Cluster{"0.1.0": version.Cluster1, "0.2.0": version.Cluster2, "0.3.0": version.Cluster3}
 
 // upgrade is a cluster under the load of testdata/load.
 type upgrade struct {

@@ -12,8 +12,12 @@ const (
 	Cluster2 Cluster = 2
 	// Cluster3 has the formats of release 0.3.0.
 	Cluster3 Cluster = 3
+	// Cluster4 has the formats of release 0.4.0.
+	Cluster4 Cluster = 4
+	// MinServing is the lowest version at which this binary serves clients.
+	MinServing = Cluster3
 	// MaxCluster is the highest version that this binary supports, and that of a new cluster.
-	MaxCluster = Cluster3
+	MaxCluster = Cluster4
 )
 
 // DecodeCluster returns the version in a protobuf field. Release 0.1.0 leaves such fields at 0.

@@ -74,7 +74,8 @@ func TestSnapshotFormatVersions(t *testing.T) {
 	require.NoError(t, putVersion(3))
 	require.NoError(t, putVersion(4))
 	require.NoError(t, putVersion(5))
-	require.ErrorContains(t, putVersion(6), "format version is 6, but this binary reads versions 3 to 5")
+	require.NoError(t, putVersion(6))
+	require.ErrorContains(t, putVersion(7), "format version is 7, but this binary reads versions 3 to 6")
 }
 
 // FuzzRestore checks that a record is refused, or else restored to a state whose

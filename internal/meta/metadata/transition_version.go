@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -21,6 +22,18 @@ func NewInitialState(firstVolumeID uint32) replog.Changes {
 
 // ClusterVersion returns the version of the formats that are in force.
 func (s *State) ClusterVersion() version.Cluster { return s.current.Load().version.Get() }
+
+// ErrNotFinalized refuses an operation that needs the formats of version.Cluster4.
+var ErrNotFinalized = errors.New(`the operation needs cluster version 4; run "smalti admin finalize" first`)
+
+// CheckFinalized returns ErrNotFinalized below version.Cluster4. It must precede the proposal of a
+// command or field of that version: release 0.3.0 stops at an unknown command, and ignores an unknown field.
+func (s *State) CheckFinalized() error {
+	if s.ClusterVersion() < version.Cluster4 {
+		return ErrNotFinalized
+	}
+	return nil
+}
 
 // KeepsHistory is replog.Config.KeepsHistory.
 func (s *State) KeepsHistory() bool { return s.ClusterVersion() >= version.Cluster2 }
