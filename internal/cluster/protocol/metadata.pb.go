@@ -458,9 +458,11 @@ func (x *AssignedRun) GetAbandonTokens() []string {
 // a saved file. It fails with NotFound for an unknown volume and for a file id
 // that is forged, deleted or was never saved.
 type LookupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	FileId        string                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	FileId string                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	// With volume: the caller only routes a request to a replica, which decides it. So the volume may be unconfirmed.
+	IsForRouting  bool `protobuf:"varint,3,opt,name=is_for_routing,json=isForRouting,proto3" json:"is_for_routing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +509,13 @@ func (x *LookupRequest) GetFileId() string {
 		return x.FileId
 	}
 	return ""
+}
+
+func (x *LookupRequest) GetIsForRouting() bool {
+	if x != nil {
+		return x.IsForRouting
+	}
+	return false
 }
 
 type LookupResponse struct {
@@ -976,10 +985,12 @@ type Volume struct {
 	// A retired replica may have files that are not committed, or the volume took commits when a
 	// majority of the metadata nodes restarted. Such a file may be saved, with a commit that was lost.
 	KeepsUncommitted bool `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
-	// A recovery saw fewer than two of its replicas, so a key without a commit may be a saved file. From cluster version 3 on.
+	// A rebuild lacked one of its disks, so a key without a commit may be a saved file. From cluster version 3 on.
 	MayLackFiles bool `protobuf:"varint,10,opt,name=may_lack_files,json=mayLackFiles,proto3" json:"may_lack_files,omitempty"`
 	// Saved files whose ids a diverged history deleted. Their tombstones from before the recovery are void. From cluster version 3 on.
-	DisputedKeys  []uint32 `protobuf:"varint,11,rep,packed,name=disputed_keys,json=disputedKeys,proto3" json:"disputed_keys,omitempty"`
+	DisputedKeys []uint32 `protobuf:"varint,11,rep,packed,name=disputed_keys,json=disputedKeys,proto3" json:"disputed_keys,omitempty"`
+	// An operator has waived the promises for the volume, so its disputed keys are served. From cluster version 4 on.
+	IsWaived      bool `protobuf:"varint,16,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1119,6 +1130,13 @@ func (x *Volume) GetDisputedKeys() []uint32 {
 	return nil
 }
 
+func (x *Volume) GetIsWaived() bool {
+	if x != nil {
+		return x.IsWaived
+	}
+	return false
+}
+
 type VolumeMember struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1137,7 +1155,9 @@ type VolumeMember struct {
 	Token          uint64 `protobuf:"varint,13,opt,name=token,proto3" json:"token,omitempty"`
 	DivergenceSlot uint64 `protobuf:"varint,14,opt,name=divergence_slot,json=divergenceSlot,proto3" json:"divergence_slot,omitempty"`
 	// The replica that this one is taking over from, or 0.
-	Replaces      uint32 `protobuf:"varint,15,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces uint32 `protobuf:"varint,15,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// The disk is declared lost, and an operator has accepted the loss of what only it had. From cluster version 4 on.
+	IsWaived      bool `protobuf:"varint,16,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1267,13 @@ func (x *VolumeMember) GetReplaces() uint32 {
 		return x.Replaces
 	}
 	return 0
+}
+
+func (x *VolumeMember) GetIsWaived() bool {
+	if x != nil {
+		return x.IsWaived
+	}
+	return false
 }
 
 // SyncRequest asks for what changed for a server after the log index cursor.
@@ -2864,10 +2891,14 @@ func (x *ConfirmRequest) GetRestartCount() uint32 {
 
 type ConfirmResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A replica has a copy of the key whose commit the log may have lost.
-	MayBeSaved    bool `protobuf:"varint,1,opt,name=may_be_saved,json=mayBeSaved,proto3" json:"may_be_saved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For ConfirmVolume, the key may have got 201. For ConfirmReplica, the replica has a copy or a commit mark of it.
+	MayBeSaved bool `protobuf:"varint,1,opt,name=may_be_saved,json=mayBeSaved,proto3" json:"may_be_saved,omitempty"`
+	// Only for ConfirmReplica: the replica has no proof that its copy was committed.
+	LacksProof bool `protobuf:"varint,2,opt,name=lacks_proof,json=lacksProof,proto3" json:"lacks_proof,omitempty"`
+	// Only for ConfirmReplica: the replica's memory has every key that it has acknowledged, and lacks this one.
+	IsUnacknowledged bool `protobuf:"varint,3,opt,name=is_unacknowledged,json=isUnacknowledged,proto3" json:"is_unacknowledged,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfirmResponse) Reset() {
@@ -2903,6 +2934,20 @@ func (*ConfirmResponse) Descriptor() ([]byte, []int) {
 func (x *ConfirmResponse) GetMayBeSaved() bool {
 	if x != nil {
 		return x.MayBeSaved
+	}
+	return false
+}
+
+func (x *ConfirmResponse) GetLacksProof() bool {
+	if x != nil {
+		return x.LacksProof
+	}
+	return false
+}
+
+func (x *ConfirmResponse) GetIsUnacknowledged() bool {
+	if x != nil {
+		return x.IsUnacknowledged
 	}
 	return false
 }
@@ -3020,10 +3065,11 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\tlocations\x18\x04 \x03(\v2\x19.smalti.protocol.LocationR\tlocations\x12\x16\n" +
 	"\x06tokens\x18\x05 \x03(\tR\x06tokens\x12\x19\n" +
 	"\bkey_macs\x18\x06 \x03(\x06R\akeyMacs\x12%\n" +
-	"\x0eabandon_tokens\x18\a \x03(\tR\rabandonTokens\"@\n" +
+	"\x0eabandon_tokens\x18\a \x03(\tR\rabandonTokens\"f\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x17\n" +
-	"\afile_id\x18\x02 \x01(\tR\x06fileId\"\xd2\x01\n" +
+	"\afile_id\x18\x02 \x01(\tR\x06fileId\x12$\n" +
+	"\x0eis_for_routing\x18\x03 \x01(\bR\fisForRouting\"\xd2\x01\n" +
 	"\x0eLookupResponse\x127\n" +
 	"\tlocations\x18\x01 \x03(\v2\x19.smalti.protocol.LocationR\tlocations\x12\x18\n" +
 	"\adropped\x18\x02 \x01(\bR\adropped\x12%\n" +
@@ -3067,7 +3113,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x12file_system_device\x18\b \x01(\x04R\x10fileSystemDevice\x123\n" +
 	"\x16file_system_free_bytes\x18\t \x01(\x04R\x13fileSystemFreeBytes\x12+\n" +
 	"\x11uncommitted_bytes\x18\r \x01(\x04R\x10uncommittedBytes\x12#\n" +
-	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\"\xec\x04\n" +
+	"\runknown_bytes\x18\x0e \x01(\x04R\funknownBytes\"\x89\x05\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
@@ -3084,7 +3130,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\x12$\n" +
 	"\x0emay_lack_files\x18\n" +
 	" \x01(\bR\fmayLackFiles\x12#\n" +
-	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\"\xe1\x02\n" +
+	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\x12\x1b\n" +
+	"\tis_waived\x18\x10 \x01(\bR\bisWaived\"\xfe\x02\n" +
 	"\fVolumeMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
@@ -3096,7 +3143,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x12mount_point_length\x18\b \x01(\rR\x10mountPointLength\x12\x14\n" +
 	"\x05token\x18\r \x01(\x04R\x05token\x12'\n" +
 	"\x0fdivergence_slot\x18\x0e \x01(\x04R\x0edivergenceSlot\x12\x1a\n" +
-	"\breplaces\x18\x0f \x01(\rR\breplaces\"\xbd\x01\n" +
+	"\breplaces\x18\x0f \x01(\rR\breplaces\x12\x1b\n" +
+	"\tis_waived\x18\x10 \x01(\bR\bisWaived\"\xbd\x01\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\"\n" +
@@ -3228,10 +3276,13 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\rH\x00R\x03key\x88\x01\x01\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\rR\areplica\x12#\n" +
 	"\rrestart_count\x18\x04 \x01(\rR\frestartCountB\x06\n" +
-	"\x04_key\"3\n" +
+	"\x04_key\"\x81\x01\n" +
 	"\x0fConfirmResponse\x12 \n" +
 	"\fmay_be_saved\x18\x01 \x01(\bR\n" +
-	"mayBeSaved\"T\n" +
+	"mayBeSaved\x12\x1f\n" +
+	"\vlacks_proof\x18\x02 \x01(\bR\n" +
+	"lacksProof\x12+\n" +
+	"\x11is_unacknowledged\x18\x03 \x01(\bR\x10isUnacknowledged\"T\n" +
 	"\x0fMembersResponse\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"\a\n" +

@@ -95,8 +95,11 @@ const (
 	VolumeChange_FINISH_COMPACTION VolumeChange_Action = 6
 	// Sets the reservation of every replica to size_bytes.
 	VolumeChange_RESERVE VolumeChange_Action = 7
-	// Retires a sealed volume without live files; final one window later.
+	// Retires a sealed volume that has no live files, or only lost disks; final one window later.
 	VolumeChange_DROP VolumeChange_Action = 8
+	// From cluster version 4 on: an operator's waiver. It sets is_waived of the volume and of waived_replicas,
+	// clears may_lack_files, and counts every removed initial voter as cleared.
+	VolumeChange_ACCEPT_LOSS VolumeChange_Action = 9
 )
 
 // Enum value maps for VolumeChange_Action.
@@ -111,6 +114,7 @@ var (
 		6: "FINISH_COMPACTION",
 		7: "RESERVE",
 		8: "DROP",
+		9: "ACCEPT_LOSS",
 	}
 	VolumeChange_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -122,6 +126,7 @@ var (
 		"FINISH_COMPACTION":  6,
 		"RESERVE":            7,
 		"DROP":               8,
+		"ACCEPT_LOSS":        9,
 	}
 )
 
@@ -1192,8 +1197,10 @@ type VolumeChange struct {
 	Target    *Placement             `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
 	// With REMOVE_REPLICA, from cluster version 2 on: sets the volume's keeps_uncommitted.
 	KeepsUncommitted bool `protobuf:"varint,13,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With ACCEPT_LOSS: the replicas whose disks are declared lost.
+	WaivedReplicas []uint32 `protobuf:"varint,14,rep,packed,name=waived_replicas,json=waivedReplicas,proto3" json:"waived_replicas,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VolumeChange) Reset() {
@@ -1273,6 +1280,13 @@ func (x *VolumeChange) GetKeepsUncommitted() bool {
 		return x.KeepsUncommitted
 	}
 	return false
+}
+
+func (x *VolumeChange) GetWaivedReplicas() []uint32 {
+	if x != nil {
+		return x.WaivedReplicas
+	}
+	return nil
 }
 
 // ConfigureCluster changes the settings that are present.
@@ -1661,7 +1675,7 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rChangeVolumes\x127\n" +
 	"\achanges\x18\x01 \x03(\v2\x1d.smalti.metadata.VolumeChangeR\achanges\x12B\n" +
 	"\x1bexpected_started_move_count\x18\x02 \x01(\x04H\x00R\x18expectedStartedMoveCount\x88\x01\x01B\x1e\n" +
-	"\x1c_expected_started_move_count\"\xb5\x03\n" +
+	"\x1c_expected_started_move_count\"\xef\x03\n" +
 	"\fVolumeChange\x12<\n" +
 	"\x06action\x18\x01 \x01(\x0e2$.smalti.metadata.VolumeChange.ActionR\x06action\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\rR\x06volume\x12\x14\n" +
@@ -1670,7 +1684,8 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x122\n" +
 	"\x06target\x18\x06 \x01(\v2\x1a.smalti.metadata.PlacementR\x06target\x12+\n" +
-	"\x11keeps_uncommitted\x18\r \x01(\bR\x10keepsUncommitted\"\x9e\x01\n" +
+	"\x11keeps_uncommitted\x18\r \x01(\bR\x10keepsUncommitted\x12'\n" +
+	"\x0fwaived_replicas\x18\x0e \x03(\rR\x0ewaivedReplicas\"\xaf\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\b\n" +
@@ -1680,7 +1695,8 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x10START_COMPACTION\x10\x05\x12\x15\n" +
 	"\x11FINISH_COMPACTION\x10\x06\x12\v\n" +
 	"\aRESERVE\x10\a\x12\b\n" +
-	"\x04DROP\x10\b\"\xa2\x02\n" +
+	"\x04DROP\x10\b\x12\x0f\n" +
+	"\vACCEPT_LOSS\x10\t\"\xa2\x02\n" +
 	"\x10ConfigureCluster\x120\n" +
 	"\x11compaction_paused\x18\x01 \x01(\bH\x00R\x10compactionPaused\x88\x01\x01\x12(\n" +
 	"\rrepair_paused\x18\x02 \x01(\bH\x01R\frepairPaused\x88\x01\x01\x12%\n" +

@@ -53,6 +53,11 @@ type Volume struct {
 	// MayLackFiles and DisputedKeys are as in protocol.Volume.
 	MayLackFiles bool
 	DisputedKeys []uint32
+	// IsWaived is as in protocol.Volume.
+	IsWaived bool
+	// ClearedVoterCount is the number of initial voters that were removed without an uncommitted copy, or with a waiver.
+	// Removals below cluster version 4 are not counted.
+	ClearedVoterCount uint32
 	// UnconfirmedKeys is sorted; see protocol.FileRecord.Candidates.
 	UnconfirmedKeys []uint32
 	// SizeLimitBytes is the size at which the volume is drained.
@@ -81,6 +86,8 @@ type ReplicaPlacement struct {
 	// Replaces is the replica that this one is taking over from, or 0.
 	Replaces      uint32
 	ReservedBytes uint64
+	// IsWaived is as in protocol.VolumeMember.
+	IsWaived bool
 }
 
 // FindReplica returns the current replica with the given id, or nil.

@@ -138,7 +138,7 @@ func (s *State) EncodeVolume(volume *Volume) *protocol.Volume {
 		NextReplica: volume.NextReplica, CompactingReplica: volume.CompactingReplica,
 		CompactionGrant: volume.CompactionGrant, SizeLimitBytes: volume.SizeLimitBytes, Import: volume.Import, ImportSettings: s.ImportSettings(),
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: make([]*protocol.VolumeMember, len(volume.Replicas)),
-		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys,
+		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, IsWaived: volume.IsWaived,
 	}
 	for index, replica := range volume.Replicas {
 		encoded.Replicas[index] = s.encodeReplica(replica)
@@ -162,6 +162,6 @@ func EncodeDroppedVolume(id uint32) *protocol.Volume {
 func (s *State) encodeReplica(replica ReplicaPlacement) *protocol.VolumeMember {
 	return &protocol.VolumeMember{
 		Id: replica.ID, Server: replica.Server, Disk: replica.Disk, KeyFloor: replica.KeyFloor, Replaces: replica.Replaces,
-		Location: s.Server(replica.Server).Location,
+		Location: s.Server(replica.Server).Location, IsWaived: replica.IsWaived,
 	}
 }

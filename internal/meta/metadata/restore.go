@@ -229,6 +229,7 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		CompactingReplica: record.CompactingReplica, CompactionGrant: record.CompactionGrant,
 		Format: version.DecodeCluster(record.Format), KeepsUncommitted: record.KeepsUncommitted, Replicas: make([]ReplicaPlacement, len(record.Replicas)),
 		MayLackFiles: record.MayLackFiles, DisputedKeys: record.DisputedKeys, UnconfirmedKeys: record.UnconfirmedKeys,
+		IsWaived: record.IsWaived, ClearedVoterCount: record.ClearedVoterCount,
 	}
 	if record.Import != nil {
 		// The record aliases the buffer of the snapshot.
@@ -238,7 +239,7 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 	for index, replica := range record.Replicas {
 		volume.Replicas[index] = ReplicaPlacement{
 			ID: replica.Id, Server: replica.Server, Disk: replica.Disk,
-			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes,
+			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes, IsWaived: replica.IsWaived,
 		}
 	}
 	return volume, nil

@@ -962,8 +962,11 @@ type OrderedVolumeRecord struct {
 	Import           *protocol.ImportState `protobuf:"bytes,12,opt,name=import,proto3" json:"import,omitempty"`
 	KeepsUncommitted bool                  `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
 	Format           uint32                `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// These two are set from cluster version 4 on.
+	IsWaived          bool   `protobuf:"varint,17,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	ClearedVoterCount uint32 `protobuf:"varint,18,opt,name=cleared_voter_count,json=clearedVoterCount,proto3" json:"cleared_voter_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OrderedVolumeRecord) Reset() {
@@ -1101,6 +1104,20 @@ func (x *OrderedVolumeRecord) GetFormat() uint32 {
 	return 0
 }
 
+func (x *OrderedVolumeRecord) GetIsWaived() bool {
+	if x != nil {
+		return x.IsWaived
+	}
+	return false
+}
+
+func (x *OrderedVolumeRecord) GetClearedVoterCount() uint32 {
+	if x != nil {
+		return x.ClearedVoterCount
+	}
+	return 0
+}
+
 type ReplicaRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1109,6 +1126,8 @@ type ReplicaRecord struct {
 	KeyFloor      uint32                 `protobuf:"varint,4,opt,name=key_floor,json=keyFloor,proto3" json:"key_floor,omitempty"`
 	Replaces      uint32                 `protobuf:"varint,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	ReservedBytes uint64                 `protobuf:"varint,6,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	// From cluster version 4 on.
+	IsWaived      bool `protobuf:"varint,7,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1183,6 +1202,13 @@ func (x *ReplicaRecord) GetReservedBytes() uint64 {
 		return x.ReservedBytes
 	}
 	return 0
+}
+
+func (x *ReplicaRecord) GetIsWaived() bool {
+	if x != nil {
+		return x.IsWaived
+	}
+	return false
 }
 
 type HeldRecord struct {
@@ -1465,7 +1491,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xe6\x04\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xb3\x05\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -1482,14 +1508,17 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x10unconfirmed_keys\x18\x10 \x03(\rR\x0funconfirmedKeys\x124\n" +
 	"\x06import\x18\f \x01(\v2\x1c.smalti.protocol.ImportStateR\x06import\x12+\n" +
 	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\x12\x16\n" +
-	"\x06format\x18\x0f \x01(\rR\x06format\"\xab\x01\n" +
+	"\x06format\x18\x0f \x01(\rR\x06format\x12\x1b\n" +
+	"\tis_waived\x18\x11 \x01(\bR\bisWaived\x12.\n" +
+	"\x13cleared_voter_count\x18\x12 \x01(\rR\x11clearedVoterCount\"\xc8\x01\n" +
 	"\rReplicaRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12\x1b\n" +
 	"\tkey_floor\x18\x04 \x01(\rR\bkeyFloor\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\rR\breplaces\x12%\n" +
-	"\x0ereserved_bytes\x18\x06 \x01(\x04R\rreservedBytes\"V\n" +
+	"\x0ereserved_bytes\x18\x06 \x01(\x04R\rreservedBytes\x12\x1b\n" +
+	"\tis_waived\x18\a \x01(\bR\bisWaived\"V\n" +
 	"\n" +
 	"HeldRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +

@@ -105,11 +105,12 @@ func (e *volumeEncoder) encodeOrdered(volume *Volume) *OrderedVolumeRecord {
 		CompactingReplica: volume.CompactingReplica, CompactionGrant: volume.CompactionGrant, Import: volume.Import,
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: e.ordered.Replicas[:0],
 		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, UnconfirmedKeys: volume.UnconfirmedKeys,
+		IsWaived: volume.IsWaived, ClearedVoterCount: volume.ClearedVoterCount,
 	}
 	for _, replica := range volume.Replicas {
 		*appendReused(&e.ordered.Replicas) = ReplicaRecord{
 			Id: replica.ID, Server: replica.Server, Disk: replica.Disk,
-			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes,
+			KeyFloor: replica.KeyFloor, Replaces: replica.Replaces, ReservedBytes: replica.ReservedBytes, IsWaived: replica.IsWaived,
 		}
 	}
 	return &e.ordered

@@ -138,6 +138,8 @@ func (t transition) changeVolume(change *VolumeChange) error {
 		}
 		t.withdraw(Withdrawal_DROP, volume.ID, 0)
 		volume = nil
+	case VolumeChange_ACCEPT_LOSS:
+		volume.acceptLoss(change.WaivedReplicas)
 	default:
 		if err := t.changeReplica(volume, change); err != nil {
 			return err
@@ -163,6 +165,9 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 			ReplicaPlacement{KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes})
 	case VolumeChange_REMOVE_REPLICA:
 		volume.KeepsUncommitted = volume.KeepsUncommitted || change.KeepsUncommitted && t.version.Get() >= version.Cluster2
+		if replica.ID <= ReplicaCount && (!change.KeepsUncommitted || replica.IsWaived) && t.version.Get() >= version.Cluster4 {
+			volume.ClearedVoterCount++
+		}
 		return t.removeReplica(volume, *replica)
 	case VolumeChange_START_COMPACTION:
 		volume.CompactingReplica = replica.ID
