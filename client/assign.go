@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -172,15 +171,16 @@ type assignResult struct {
 	err    error
 }
 
-// Each caller has its own channel: thousands that select on one contend for its lock.
-var assignChannels = sync.Pool{New: func() any { return make(chan assignResult, 1) }}
-
 func (c *Client) assign(ctx context.Context) (target, error) {
-	results := assignChannels.Get().(chan assignResult)
+	// Each caller has its own channel: thousands that select on one contend for its lock.
+	results, isPooled := c.assignChannels.Get().(chan assignResult)
+	if !isPooled {
+		results = make(chan assignResult, 1)
+	}
 	c.assigns.add(results)
 	select {
 	case result := <-results:
-		assignChannels.Put(results)
+		c.assignChannels.Put(results)
 		return result.target, result.err
 	case <-ctx.Done():
 		return target{}, ctx.Err()

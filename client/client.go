@@ -21,6 +21,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -113,6 +114,9 @@ type Client struct {
 	prefetcher prefetcher
 	locations  locationCache
 	abandoned  abandonedSet
+
+	// assignChannels is per client, because a channel must not cross synctest bubbles.
+	assignChannels sync.Pool
 
 	connections connectionPool
 	readSizes   sizePredictor

@@ -27,14 +27,15 @@ type session struct {
 	current   int
 }
 
-// openSession learns all metadata nodes from the ones that flags lists.
+// openSession learns all metadata nodes from the ones that flags lists. The session ends with ctx.
 func openSession(ctx context.Context, flags *config.Connection) (*session, error) {
 	clientConfig, err := NewClientConfig(flags)
 	if err != nil {
 		return nil, err
 	}
-	s := &session{dialer: rpc.Dialer{Seeds: clientConfig.Addresses, Token: clientConfig.Token, TLS: clientConfig.TLS}, addresses: clientConfig.Addresses}
-	s.pool = rpc.NewPool(s.dialer)
+	dialer := rpc.Dialer{Seeds: clientConfig.Addresses, Token: clientConfig.Token, TLS: clientConfig.TLS, LocalAddress: clientConfig.LocalAddress}
+	s := &session{pool: rpc.NewPool(dialer), dialer: dialer, addresses: clientConfig.Addresses}
+	context.AfterFunc(ctx, s.pool.Close)
 	response, err := callProcedure(ctx, s, protocol.Members, &protocol.Empty{})
 	if err != nil {
 		s.pool.Close()

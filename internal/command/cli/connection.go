@@ -8,7 +8,7 @@ import (
 // NewClientConfig returns the Go client's form of the connection flags.
 func NewClientConfig(flags *config.Connection) (client.Config, error) {
 	addresses, token, tlsConfig, err := flags.Resolve()
-	return client.Config{Addresses: addresses, Token: token, TLS: tlsConfig}, MarkUsageError(err)
+	return client.Config{Addresses: addresses, Token: token, TLS: tlsConfig, LocalAddress: flags.LocalAddress}, MarkUsageError(err)
 }
 
 func openClient(flags *config.Connection) (*client.Client, error) {

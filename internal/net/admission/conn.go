@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
@@ -26,9 +27,17 @@ const (
 	requestSuspended
 )
 
-// Conn is an accepted connection. It embeds the concrete type, which keeps writev and sendfile available.
+// Socket is the part of *net.TCPConn that a node uses.
+type Socket interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+	SetLinger(seconds int) error
+}
+
+// Conn is an accepted connection.
 type Conn struct {
-	*net.TCPConn
+	Socket
 	controller       *Controller
 	isTLS, isReserve bool
 	// counter is the count of the controller that includes the connection, or nil after Close.
@@ -130,7 +139,7 @@ func (c *Conn) resumeRequest() {
 
 func (c *Conn) Read(buffer []byte) (int, error) {
 	c.suspendRequest()
-	count, err := c.TCPConn.Read(buffer)
+	count, err := c.Socket.Read(buffer)
 	c.resumeRequest()
 	if c.phase != phaseEstablished && !c.advanceHandshake(buffer[:count]) {
 		c.checkAbandonment()
@@ -162,7 +171,7 @@ func (c *Conn) advanceHandshake(data []byte) bool {
 }
 
 func (c *Conn) admitFirstData(data []byte) bool {
-	isDisconnected, dataAge := inspectSocket(c.TCPConn)
+	isDisconnected, dataAge := inspectSocket(c.Socket)
 	c.controller.acceptDelay.Store(int64(dataAge))
 	c.controller.accepts.recordAccept(dataAge, isDisconnected)
 	c.isPeer = bytes.Contains(data, []byte(rpc.ALPNProtocol)) // The Upgrade header has that name too.
@@ -183,15 +192,18 @@ func (c *Conn) Write(data []byte) (int, error) {
 		c.phase = phaseAwaitingReply
 		c.controller.handshakes.recordComputation(time.Since(c.computationStart))
 	}
-	return c.TCPConn.Write(data)
+	return c.Socket.Write(data)
 }
+
+// WriteBuffers implements tlsbatch.BuffersWriter. net.Buffers cannot find writev through the Socket interface.
+func (c *Conn) WriteBuffers(buffers *net.Buffers) (int64, error) { return buffers.WriteTo(c.Socket) }
 
 // Close closes the socket. It may be called more than once.
 func (c *Conn) Close() error {
 	if counter := c.counter.Swap(nil); counter != nil {
 		counter.Add(-1)
 	}
-	return c.TCPConn.Close()
+	return c.Socket.Close()
 }
 
 // reset closes the socket with one packet, and leaves no state in the kernel.
@@ -201,7 +213,7 @@ func (c *Conn) reset() {
 }
 
 func (c *Conn) isDisconnected() bool {
-	isDisconnected, _ := inspectSocket(c.TCPConn)
+	isDisconnected, _ := inspectSocket(c.Socket)
 	return isDisconnected
 }
 

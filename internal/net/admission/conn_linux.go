@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"net"
 	"syscall"
 	"time"
 
@@ -9,7 +8,7 @@ import (
 )
 
 // inspectSocket reports whether the client has closed its side, and how long ago its last data arrived.
-func inspectSocket(conn *net.TCPConn) (isDisconnected bool, dataAge time.Duration) {
+func inspectSocket(conn Socket) (isDisconnected bool, dataAge time.Duration) {
 	info, isClosed := getTCPInfo(conn)
 	if info == nil {
 		return isClosed, 0
@@ -19,7 +18,7 @@ func inspectSocket(conn *net.TCPConn) (isDisconnected bool, dataAge time.Duratio
 
 // GetAcknowledgedBytes returns how many bytes the client's TCP has acknowledged, or 0 if that is unknown.
 func (c *Conn) GetAcknowledgedBytes() uint64 {
-	if info, _ := getTCPInfo(c.TCPConn); info != nil {
+	if info, _ := getTCPInfo(c.Socket); info != nil {
 		return info.Bytes_acked
 	}
 	return 0

@@ -3,11 +3,10 @@
 package admission
 
 import (
-	"net"
 	"time"
 )
 
-func inspectSocket(*net.TCPConn) (isDisconnected bool, dataAge time.Duration) { return false, 0 }
+func inspectSocket(Socket) (isDisconnected bool, dataAge time.Duration) { return false, 0 }
 
 // GetAcknowledgedBytes returns 0, because only Linux reports it.
 func (c *Conn) GetAcknowledgedBytes() uint64 { return 0 }

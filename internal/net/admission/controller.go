@@ -15,7 +15,6 @@
 package admission
 
 import (
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -81,8 +80,8 @@ func NewController(config Config) *Controller {
 
 // Accept returns the connection through which socket must be used, below TLS if isTLS. It closes
 // socket and returns nil if too many are open.
-func (c *Controller) Accept(socket *net.TCPConn, isTLS bool) *Conn {
-	conn := &Conn{TCPConn: socket, controller: c, isTLS: isTLS}
+func (c *Controller) Accept(socket Socket, isTLS bool) *Conn {
+	conn := &Conn{Socket: socket, controller: c, isTLS: isTLS}
 	if uploads := c.uploads.Load(); uploads != nil {
 		uploads.advanceWindow()
 	}

@@ -23,8 +23,19 @@ var systemResolver = resolver{lookUpHost: net.DefaultResolver.LookupHost}
 // Dialer is a net.Dialer whose Timeout bounds only the attempt at each IP address.
 type Dialer net.Dialer
 
+// Connector is a source address on a simulated network. As Dialer.LocalAddr, it replaces TCP and the resolver.
+type Connector interface {
+	net.Addr
+	Connect(ctx context.Context, address string) (net.Conn, error)
+}
+
 // DialContext connects to the first IP address of address, which is host:port, that accepts.
 func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if connector, isConnector := d.LocalAddr.(Connector); isConnector {
+		ctx, cancel := context.WithTimeout(ctx, d.Timeout)
+		defer cancel()
+		return connector.Connect(ctx, address)
+	}
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err

@@ -95,11 +95,11 @@ func (s *Server) Serve(listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil && !spare.acquire():
-			_ = socket.(*net.TCPConn).SetLinger(0) // The client may have reset it already.
+			_ = socket.(admission.Socket).SetLinger(0) // The client may have reset it already.
 			_ = socket.Close()
 			spare.acquire()
 		case err == nil:
-			if conn := s.config.Admission.Accept(socket.(*net.TCPConn), s.config.TLS != nil); conn != nil {
+			if conn := s.config.Admission.Accept(socket.(admission.Socket), s.config.TLS != nil); conn != nil {
 				s.startConnection(conn)
 			}
 		case s.isClosing.Load():

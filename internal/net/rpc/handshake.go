@@ -66,10 +66,10 @@ func (d *Dialer) connect(ctx context.Context, address, stream string) (net.Conn,
 	dialer := dial.Dialer{Timeout: connectTimeout + d.Link.GetConnectDelay(address), LocalAddr: d.LocalAddress, Control: d.Control}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	d.probeAfterTimeout(ctx, address, err)
-	if err == nil && stream == "" {
+	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP && stream == "" {
 		// Calls on a closed connection have failed. Without this, the kernel would
 		// still deliver them, seconds late, when a partition heals.
-		_ = socket.(*net.TCPConn).SetLinger(0)
+		_ = tcpSocket.SetLinger(0)
 	}
 	return socket, err
 }

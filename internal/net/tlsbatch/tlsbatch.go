@@ -32,11 +32,20 @@ type batchingConn struct {
 // Wrap returns socket in a form that lets Write batch the records of a tls.Conn on it.
 func Wrap(socket net.Conn) net.Conn { return &batchingConn{Conn: socket} }
 
+// BuffersWriter is a wrapper of a socket that passes buffers to the socket's writev.
+type BuffersWriter interface {
+	WriteBuffers(buffers *net.Buffers) (int64, error)
+}
+
 // Write is buffers.WriteTo(conn), for any conn. No other Write on conn may be in progress.
 func Write(conn net.Conn, buffers *net.Buffers) (err error) {
 	var socket *batchingConn
-	if secured, isSecured := conn.(*tls.Conn); isSecured {
-		socket, _ = secured.NetConn().(*batchingConn)
+	switch conn := conn.(type) {
+	case *tls.Conn:
+		socket, _ = conn.NetConn().(*batchingConn)
+	case BuffersWriter:
+		_, err = conn.WriteBuffers(buffers)
+		return err
 	}
 	if socket == nil {
 		_, err = buffers.WriteTo(conn)

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 
@@ -17,6 +18,8 @@ type Connection struct {
 	CAFile    string   `group:"Connection" type:"path" placeholder:"FILE" help:"Certificate authority of the cluster. Enables TLS."`
 	TokenFile string   `group:"Connection" type:"path" placeholder:"FILE" help:"File that contains the token."`
 	Token     string   `group:"Connection" help:"The token itself; overrides --token-file. Other users can read a command line, so prefer the environment."`
+	// LocalAddress, unless nil, is the source address of connections.
+	LocalAddress net.Addr `kong:"-"`
 }
 
 // Resolve returns the addresses of the metadata nodes, the token or "", and the TLS configuration or nil.

@@ -13,6 +13,13 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
+func (n *Node) openListener() (net.Listener, error) {
+	if n.Listen != nil {
+		return n.Listen()
+	}
+	return listen(n.Config)
+}
+
 // listen refuses an address beyond loopback unless the node has credentials.
 func listen(c *Config) (net.Listener, error) {
 	address, err := net.ResolveTCPAddr("tcp", c.Listen)
@@ -30,6 +37,9 @@ func listen(c *Config) (net.Listener, error) {
 // getSourceAddress returns the source of outgoing connections, or nil to let the kernel choose.
 // On loopback the kernel would always choose 127.0.0.1, and a firewall could not tell nodes apart.
 func getSourceAddress(listener net.Listener) net.Addr {
+	if connector, isConnector := listener.Addr().(dial.Connector); isConnector {
+		return connector
+	}
 	ip := listener.Addr().(*net.TCPAddr).IP
 	if !ip.IsLoopback() || ip.To4() == nil || ip.Equal(net.IPv4(127, 0, 0, 1)) {
 		return nil

@@ -34,6 +34,8 @@ type Node struct {
 	NewService func(Environment) (Service, error)
 	// Reload makes the node read its certificates and token keys again.
 	Reload <-chan os.Signal
+	// Listen, if not nil, replaces the TCP listener. The node then opens no socket of the kernel.
+	Listen func() (net.Listener, error)
 
 	credentials    credentials
 	shutdownSocket net.Listener
@@ -49,7 +51,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer n.releaseSuccessors()
 	// The address is checked before the disks are touched. While they load, which can take many seconds, the
 	// port is closed: the kernel would otherwise accept connections, and their clients would wait for that long.
-	listener, err := listen(n.Config)
+	listener, err := n.openListener()
 	if err != nil {
 		return err
 	}
@@ -97,7 +99,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if n.Config.isMember() {
 		h.upgrade = n.credentials.trackConnections(environment.RPC)
 	}
-	if listener, err = listen(n.Config); err != nil {
+	if listener, err = n.openListener(); err != nil {
 		return err
 	}
 	defer listener.Close()

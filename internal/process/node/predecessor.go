@@ -21,7 +21,7 @@ func (c *Config) getShutdownSocketName() string {
 
 // announceShutdown makes successors wait until releaseSuccessors.
 func (n *Node) announceShutdown() {
-	if hasAbstractSockets {
+	if hasAbstractSockets && n.Listen == nil {
 		n.shutdownSocket, _ = net.Listen("unix", n.Config.getShutdownSocketName()) // Without it, an early successor fails.
 	}
 }
@@ -34,6 +34,9 @@ func (n *Node) releaseSuccessors() {
 
 // waitForPredecessor returns when no process at the node's address is shutting down, or ctx ends.
 func (n *Node) waitForPredecessor(ctx context.Context) {
+	if n.Listen != nil {
+		return
+	}
 	conn, err := net.Dial("unix", n.Config.getShutdownSocketName())
 	if err != nil {
 		return
