@@ -11,20 +11,15 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
 	"testing"
-	"testing/cryptotest"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
@@ -33,6 +28,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/node"
 	"github.com/mosaic-lens/smalti/internal/volume/volumeserver"
+	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
 
 const clusterID = "simulated"
@@ -80,20 +76,15 @@ func simulate(t *testing.T, seed uint64, diskCounts []int, test func(c *cluster,
 }
 
 func simulateBootstrap(t *testing.T, seed uint64, diskCounts []int, bootstrap func(metaserver.Config) error, test func(c *cluster, servers []*server)) {
-	cryptotest.SetGlobalRandom(t, seed)
-	synctest.Test(t, func(t *testing.T) {
-		// Package variables hold the real time at which the process started.
-		time.Sleep(time.Until(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)))
-		async.SetTickOrigin(time.Now().Add(time.Duration(rand.New(rand.NewPCG(seed, seed)).Int64N(int64(time.Minute)))))
+	harness.RunBubble(t, seed, func(t *testing.T) {
 		c := &cluster{t: t, network: newNetwork(seed), metadataAddresses: []string{"m0:1", "m1:1", "m2:1"}}
 		clientEndpoint := c.network.listen("client:1")
-		c.client = newHTTPClient(clientEndpoint)
+		c.client = clientEndpoint.NewHTTPClient()
 		pool := rpc.NewPool(rpc.Dialer{ClusterID: clusterID, Connect: clientEndpoint.connect})
 		c.admin = pool.Client(c.metadataAddresses[0])
 		t.Cleanup(func() {
 			pool.Close()
 			_ = clientEndpoint.Close()
-			time.Sleep(time.Minute) // The clock stops with the test, and goroutines may be sleeping.
 		})
 		nodeCount := len(c.metadataAddresses)
 		c.metadata, c.metadataEndpoints, c.metadataNodes = make([]*metaserver.Server, nodeCount), make([]*endpoint, nodeCount), make([]*metadataNode, nodeCount)
@@ -115,15 +106,6 @@ func simulateBootstrap(t *testing.T, seed uint64, diskCounts []int, bootstrap fu
 	})
 }
 
-func newHTTPClient(source *endpoint) *http.Client {
-	return &http.Client{
-		Timeout: 10 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return source.connect(ctx, address)
-		}},
-	}
-}
-
 func (c *cluster) startProcess(address string, newService func(node.Environment) (node.Service, error)) *process {
 	p, registry, logger := &process{endpoint: c.network.listen(address)}, prometheus.NewRegistry(), slog.New(slog.DiscardHandler)
 	if *showsLogs {
@@ -132,7 +114,7 @@ func (c *cluster) startProcess(address string, newService func(node.Environment)
 	p.environment = node.Environment{
 		Logger: logger, Metrics: registry, Gatherer: registry, Auth: new(auth.Authority), Version: new(version.Active),
 		RPC:   rpc.NewServer(clusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil }),
-		Peers: rpc.NewPool(rpc.Dialer{ClusterID: clusterID, Connect: p.connect}), HTTP: newHTTPClient(p.endpoint),
+		Peers: rpc.NewPool(rpc.Dialer{ClusterID: clusterID, Connect: p.connect}), HTTP: p.NewHTTPClient(),
 		Admission: admission.NewController(admission.Config{MaxConnections: 1000, ThreadCount: 1}),
 	}
 	var err error
@@ -218,7 +200,7 @@ func (c *cluster) powerOff(s *server) []disk {
 	return disks
 }
 
-func (s *server) copyDisks() []disk { return copyDisks(s.mounts.listDisks()...) }
+func (s *server) copyDisks() []disk { return copyDisks(s.mounts.ListDisks()...) }
 
 func (s *server) checkReady() error { return s.service.CheckReady(context.Background()) }
 

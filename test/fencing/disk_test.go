@@ -2,13 +2,10 @@ package fencing
 
 import (
 	"bytes"
-	"fmt"
-	"io"
 	"slices"
-	"strings"
-	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
 
 // disk is a device with one data directory.
@@ -35,53 +32,6 @@ func listFilesWith(device disk, text string) []string {
 	})
 }
 
-// mounts is a file system in which disk i, of at most 10, is mounted at /i.
-type mounts []atomic.Pointer[vfs.Memory]
+type mounts = harness.Mounts
 
-func mountDisks(disks []disk) (system mounts, directories []string) {
-	system = make(mounts, len(disks))
-	for index, device := range disks {
-		system[index].Store(device)
-		directories = append(directories, fmt.Sprintf("/%d/data", index))
-	}
-	return system, directories
-}
-
-func (m mounts) listDisks() (disks []disk) {
-	for index := range m {
-		disks = append(disks, m[index].Load())
-	}
-	return disks
-}
-
-func (m mounts) getDisk(path string) disk { return m[path[1]-'0'].Load() }
-
-func trimMountPoint(path string) string { return "/" + strings.TrimPrefix(path[2:], "/") }
-
-func (m mounts) OpenFile(path string, flags int) (vfs.File, error) {
-	return m.getDisk(path).OpenFile(trimMountPoint(path), flags)
-}
-
-func (m mounts) Rename(from, to string) error {
-	return m.getDisk(from).Rename(trimMountPoint(from), trimMountPoint(to))
-}
-
-func (m mounts) ReadDir(path string) ([]string, error) {
-	return m.getDisk(path).ReadDir(trimMountPoint(path))
-}
-
-func (m mounts) Lock(path string) (io.Closer, error) {
-	return m.getDisk(path).Lock(trimMountPoint(path))
-}
-
-func (m mounts) GetSpace(path string) (vfs.Space, error) {
-	return m.getDisk(path).GetSpace(trimMountPoint(path))
-}
-
-func (m mounts) GetMount(path string) (vfs.Mount, error) {
-	return m.getDisk(path).GetMount(trimMountPoint(path))
-}
-
-func (m mounts) Remove(path string) error   { return m.getDisk(path).Remove(trimMountPoint(path)) }
-func (m mounts) MkdirAll(path string) error { return m.getDisk(path).MkdirAll(trimMountPoint(path)) }
-func (m mounts) SyncDir(path string) error  { return m.getDisk(path).SyncDir(trimMountPoint(path)) }
+var mountDisks = harness.MountDisks

@@ -52,7 +52,7 @@ func (c *cluster) saveFiles(count int) (ids []string) {
 // saveFilesOnEachDisk is saveFiles for one file on each disk of s.
 func (c *cluster) saveFilesOnEachDisk(s *server) (ids []string) {
 	c.t.Helper()
-	for _, device := range s.mounts.listDisks() {
+	for _, device := range s.mounts.ListDisks() {
 		var id string
 		c.waitUntil("an id is assigned to the disk", func() bool {
 			id = c.assign()

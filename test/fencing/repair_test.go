@@ -22,7 +22,7 @@ func TestReplicaThatMissesAnUploadFetchesItWithinASecond(t *testing.T) {
 		simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 			c.saveFiles(1)
 			id := c.assign()
-			device := servers[0].mounts.listDisks()[0]
+			device := servers[0].mounts.ListDisks()[0]
 			device.SetHook(func(operation vfs.Operation, _ string) error {
 				if operation == vfs.OperationWrite {
 					return syscall.ENOSPC
@@ -78,7 +78,7 @@ func TestSmallFilesAreRepairedTogetherFromDisksThatAreNeverIdle(t *testing.T) {
 		// The repair's own reads keep the sources busy.
 		var firstReadTime atomic.Pointer[time.Time]
 		for _, source := range servers[1:] {
-			source.mounts.listDisks()[0].SetHook(func(operation vfs.Operation, name string) error {
+			source.mounts.ListDisks()[0].SetHook(func(operation vfs.Operation, name string) error {
 				if operation == vfs.OperationRead && strings.HasSuffix(name, ".data") {
 					firstReadTime.CompareAndSwap(nil, new(time.Now()))
 					time.Sleep(readDuration)

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Edit replaces the only occurrence of Original in the file at Path.
+// Edit replaces the only occurrence of Original in the file at Path. With an empty Original, it adds that file.
 type Edit struct {
 	Path, Original, Replacement string
 }
@@ -25,7 +25,9 @@ func Write(t *testing.T, edits []Edit) string {
 		path, err := filepath.Abs(edit.Path)
 		require.NoError(t, err)
 		source, err := os.ReadFile(cmp.Or(replacements[path], path))
-		require.NoError(t, err)
+		if edit.Original != "" {
+			require.NoError(t, err)
+		}
 		require.Equal(t, 1, strings.Count(string(source), edit.Original), "occurrences of %q in %s", edit.Original, edit.Path)
 		replacements[path] = filepath.Join(directory, strconv.Itoa(index)+".go")
 		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), edit.Original, edit.Replacement, 1)), 0o600))
