@@ -49,7 +49,7 @@ func (c *cluster) wipeMetadataNodes(indexes ...int) {
 func (c *cluster) recoverMetadata() *protocol.RecoveryPlan {
 	c.t.Helper()
 	time.Sleep(2 * time.Second)
-	plan, err := protocol.PlanRecovery.Call(c.t.Context(), c.admin, new(protocol.Empty))
+	plan, err := protocol.PlanRecovery.Call(c.t.Context(), c.admin, new(protocol.PlanRecoveryRequest))
 	require.NoError(c.t, err)
 	_, err = protocol.ApplyRecovery.Call(c.t.Context(), c.admin, &protocol.ApplyRecoveryRequest{Plan: plan.Id})
 	require.NoError(c.t, err)

@@ -19,13 +19,15 @@ var (
 	ListStoredDigests = rpc.Declare[ListStoredDigestsRequest, ListStoredDigestsResponse](115, "ListStoredDigests", rpc.RoleNode)
 
 	// PlanRecovery changes nothing. ApplyRecovery goes to the same node.
-	PlanRecovery     = rpc.Declare[Empty, RecoveryPlan](116, "PlanRecovery", rpc.RoleAdmin)
+	PlanRecovery     = rpc.Declare[PlanRecoveryRequest, RecoveryPlan](116, "PlanRecovery", rpc.RoleAdmin)
 	ApplyRecovery    = rpc.Declare[ApplyRecoveryRequest, Empty](117, "ApplyRecovery", rpc.RoleAdmin)
 	InstallRecovery  = rpc.Declare[InstallRecoveryRequest, Empty](118, "InstallRecovery", rpc.RoleNode)
 	ReadRecoveryPage = rpc.Declare[ReadRecoveryPageRequest, RecoveryPage](119, "ReadRecoveryPage", rpc.RoleNode)
 
 	// CheckPositions is served by a metadata node in any state, and halts none.
 	CheckPositions = rpc.Declare[CheckPositionsRequest, CheckPositionsResponse](125, "CheckPositions", rpc.RoleNode)
+	// GetServerList is served by a metadata node from its local state.
+	GetServerList = rpc.Declare[GetServerListRequest, ServerList](127, "GetServerList", rpc.RoleNode)
 	// DeclareLoss makes the files that restarts and recoveries could not see count as never saved.
 	DeclareLoss = rpc.Declare[Empty, Empty](126, "DeclareLoss", rpc.RoleAdmin)
 )

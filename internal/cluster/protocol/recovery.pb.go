@@ -80,8 +80,12 @@ func (Provenance) EnumDescriptor() ([]byte, []int) {
 type RecoverySource struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Positions []*history.Position    `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
-	// The highest cluster version that it knows to be in force. Release 0.2.0 sends 0.
+	// The highest cluster version that it knows to be in force.
 	ClusterVersion uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The highest cluster version that its program supports. Releases before 0.4.0 send 0.
+	MaxClusterVersion uint32 `protobuf:"varint,14,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// The newest that it has.
+	ServerList *ServerList `protobuf:"bytes,15,opt,name=server_list,json=serverList,proto3" json:"server_list,omitempty"`
 	// The newest that it knows.
 	ImportSettings *ImportSettings `protobuf:"bytes,12,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
 	// Of a volume server.
@@ -98,7 +102,9 @@ type RecoverySource struct {
 	// The addresses of the volume servers that are announcing themselves to it.
 	AnnouncedServers []string `protobuf:"bytes,11,rep,name=announced_servers,json=announcedServers,proto3" json:"announced_servers,omitempty"`
 	// Of a metadata node that is not intact, although it has not halted.
-	IsRecovering  bool `protobuf:"varint,13,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	IsRecovering bool `protobuf:"varint,13,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// Of a metadata node whose process started without a log. Any position is that of a log which it has copied since.
+	StartedEmpty  bool `protobuf:"varint,16,opt,name=started_empty,json=startedEmpty,proto3" json:"started_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +151,20 @@ func (x *RecoverySource) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *RecoverySource) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *RecoverySource) GetServerList() *ServerList {
+	if x != nil {
+		return x.ServerList
+	}
+	return nil
 }
 
 func (x *RecoverySource) GetImportSettings() *ImportSettings {
@@ -224,6 +244,237 @@ func (x *RecoverySource) GetIsRecovering() bool {
 	return false
 }
 
+func (x *RecoverySource) GetStartedEmpty() bool {
+	if x != nil {
+		return x.StartedEmpty
+	}
+	return false
+}
+
+// ServerList has the volume servers that had replicas at a position. Every disk stores one, from cluster version 4 on.
+type ServerList struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *history.Position      `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The hash of servers.
+	Digest        uint64          `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Servers       []*ListedServer `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServerList) Reset() {
+	*x = ServerList{}
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServerList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServerList) ProtoMessage() {}
+
+func (x *ServerList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServerList.ProtoReflect.Descriptor instead.
+func (*ServerList) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ServerList) GetPosition() *history.Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ServerList) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *ServerList) GetServers() []*ListedServer {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+type ListedServer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// One of its disks with replicas, which identifies the server at any address.
+	Disk          uint64 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedServer) Reset() {
+	*x = ListedServer{}
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedServer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedServer) ProtoMessage() {}
+
+func (x *ListedServer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedServer.ProtoReflect.Descriptor instead.
+func (*ListedServer) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListedServer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ListedServer) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+type GetServerListRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The call fails unless the node's log may have these.
+	Positions []*history.Position `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	// The response omits the servers if they have this ServerList.digest.
+	KnownDigest   uint64 `protobuf:"fixed64,2,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetServerListRequest) Reset() {
+	*x = GetServerListRequest{}
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetServerListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetServerListRequest) ProtoMessage() {}
+
+func (x *GetServerListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetServerListRequest.ProtoReflect.Descriptor instead.
+func (*GetServerListRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetServerListRequest) GetPositions() []*history.Position {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *GetServerListRequest) GetKnownDigest() uint64 {
+	if x != nil {
+		return x.KnownDigest
+	}
+	return 0
+}
+
+// PlanRecoveryRequest has addresses of volume servers, as host:port.
+type PlanRecoveryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All servers, according to the operator.
+	Inventory []string `protobuf:"bytes,1,rep,name=inventory,proto3" json:"inventory,omitempty"`
+	// The servers without which the operator wants to rebuild.
+	AbsentServers []string `protobuf:"bytes,2,rep,name=absent_servers,json=absentServers,proto3" json:"absent_servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanRecoveryRequest) Reset() {
+	*x = PlanRecoveryRequest{}
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanRecoveryRequest) ProtoMessage() {}
+
+func (x *PlanRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*PlanRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PlanRecoveryRequest) GetInventory() []string {
+	if x != nil {
+		return x.Inventory
+	}
+	return nil
+}
+
+func (x *PlanRecoveryRequest) GetAbsentServers() []string {
+	if x != nil {
+		return x.AbsentServers
+	}
+	return nil
+}
+
 // GrantedDisk is the last grant of a disk, by which an outdated copy of it is recognized.
 type GrantedDisk struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -237,7 +488,7 @@ type GrantedDisk struct {
 
 func (x *GrantedDisk) Reset() {
 	*x = GrantedDisk{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[1]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +500,7 @@ func (x *GrantedDisk) String() string {
 func (*GrantedDisk) ProtoMessage() {}
 
 func (x *GrantedDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[1]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +513,7 @@ func (x *GrantedDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantedDisk.ProtoReflect.Descriptor instead.
 func (*GrantedDisk) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GrantedDisk) GetDisk() uint64 {
@@ -306,7 +557,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[2]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +569,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[2]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +582,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListEvidenceRequest) GetFirstVolume() uint32 {
@@ -366,7 +617,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +629,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +642,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -433,7 +684,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +696,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +709,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Evidence) GetVolumeId() uint32 {
@@ -550,7 +801,7 @@ type StoredReplica struct {
 
 func (x *StoredReplica) Reset() {
 	*x = StoredReplica{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +813,7 @@ func (x *StoredReplica) String() string {
 func (*StoredReplica) ProtoMessage() {}
 
 func (x *StoredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +826,7 @@ func (x *StoredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReplica.ProtoReflect.Descriptor instead.
 func (*StoredReplica) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredReplica) GetId() uint32 {
@@ -645,7 +896,7 @@ type HeldBitmap struct {
 
 func (x *HeldBitmap) Reset() {
 	*x = HeldBitmap{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[6]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +908,7 @@ func (x *HeldBitmap) String() string {
 func (*HeldBitmap) ProtoMessage() {}
 
 func (x *HeldBitmap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[6]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +921,7 @@ func (x *HeldBitmap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldBitmap.ProtoReflect.Descriptor instead.
 func (*HeldBitmap) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeldBitmap) GetReplica() uint32 {
@@ -711,7 +962,7 @@ type ListStoredDigestsRequest struct {
 
 func (x *ListStoredDigestsRequest) Reset() {
 	*x = ListStoredDigestsRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[7]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +974,7 @@ func (x *ListStoredDigestsRequest) String() string {
 func (*ListStoredDigestsRequest) ProtoMessage() {}
 
 func (x *ListStoredDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[7]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +987,7 @@ func (x *ListStoredDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoredDigestsRequest.ProtoReflect.Descriptor instead.
 func (*ListStoredDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListStoredDigestsRequest) GetDisk() uint64 {
@@ -800,7 +1051,7 @@ type ListStoredDigestsResponse struct {
 
 func (x *ListStoredDigestsResponse) Reset() {
 	*x = ListStoredDigestsResponse{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[8]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +1063,7 @@ func (x *ListStoredDigestsResponse) String() string {
 func (*ListStoredDigestsResponse) ProtoMessage() {}
 
 func (x *ListStoredDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[8]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +1076,7 @@ func (x *ListStoredDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoredDigestsResponse.ProtoReflect.Descriptor instead.
 func (*ListStoredDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListStoredDigestsResponse) GetDigests() [][]byte {
@@ -850,13 +1101,13 @@ type RecoveryPlan struct {
 	SurvivingNodes []string `protobuf:"bytes,2,rep,name=surviving_nodes,json=survivingNodes,proto3" json:"surviving_nodes,omitempty"`
 	ServerCount    uint32   `protobuf:"varint,3,opt,name=server_count,json=serverCount,proto3" json:"server_count,omitempty"`
 	DiskCount      uint32   `protobuf:"varint,4,opt,name=disk_count,json=diskCount,proto3" json:"disk_count,omitempty"`
-	// The last known addresses of the disks that have replicas and did not answer.
+	// The last known addresses of the servers that did not answer, or that lack a disk with replicas.
 	AbsentServers    []string `protobuf:"bytes,5,rep,name=absent_servers,json=absentServers,proto3" json:"absent_servers,omitempty"`
 	AbsentDiskCount  uint32   `protobuf:"varint,6,opt,name=absent_disk_count,json=absentDiskCount,proto3" json:"absent_disk_count,omitempty"`
 	VolumeCount      uint64   `protobuf:"varint,7,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
 	LiveFileCount    uint64   `protobuf:"varint,8,opt,name=live_file_count,json=liveFileCount,proto3" json:"live_file_count,omitempty"`
 	DeletedFileCount uint64   `protobuf:"varint,9,opt,name=deleted_file_count,json=deletedFileCount,proto3" json:"deleted_file_count,omitempty"`
-	// Volumes whose files or deletes may be only on absent replicas.
+	// Volumes whose files or deletes may be only on absent replicas. They get 503.
 	IncompleteVolumes []uint32 `protobuf:"varint,10,rep,packed,name=incomplete_volumes,json=incompleteVolumes,proto3" json:"incomplete_volumes,omitempty"`
 	// Files for which nothing proves which content was saved.
 	UndecidedFileCount uint64 `protobuf:"varint,11,opt,name=undecided_file_count,json=undecidedFileCount,proto3" json:"undecided_file_count,omitempty"`
@@ -878,13 +1129,23 @@ type RecoveryPlan struct {
 	DivergedImports []uint32 `protobuf:"varint,19,rep,packed,name=diverged_imports,json=divergedImports,proto3" json:"diverged_imports,omitempty"`
 	// The metadata nodes that were emptied or restored, and cannot vote yet. Their logs, copied or their own, are evidence too.
 	RecoveringNodeCount uint32 `protobuf:"varint,20,opt,name=recovering_node_count,json=recoveringNodeCount,proto3" json:"recovering_node_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The metadata nodes that started on an empty directory.
+	EmptiedNodes []string `protobuf:"bytes,21,rep,name=emptied_nodes,json=emptiedNodes,proto3" json:"emptied_nodes,omitempty"`
+	// The metadata nodes that started on an outdated or damaged log. It is evidence too.
+	RestoredNodes []string `protobuf:"bytes,22,rep,name=restored_nodes,json=restoredNodes,proto3" json:"restored_nodes,omitempty"`
+	// Why ApplyRecovery refuses this plan, and what to do; or empty.
+	Refusal string `protobuf:"bytes,23,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The number of volumes with Volume.may_lack_files.
+	PartialVolumeCount uint64 `protobuf:"varint,24,opt,name=partial_volume_count,json=partialVolumeCount,proto3" json:"partial_volume_count,omitempty"`
+	// Descriptions of the sources that were left out because their loss was declared.
+	ExcludedSources []string `protobuf:"bytes,25,rep,name=excluded_sources,json=excludedSources,proto3" json:"excluded_sources,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1157,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[9]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1170,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoveryPlan) GetId() uint64 {
@@ -1052,6 +1313,41 @@ func (x *RecoveryPlan) GetRecoveringNodeCount() uint32 {
 	return 0
 }
 
+func (x *RecoveryPlan) GetEmptiedNodes() []string {
+	if x != nil {
+		return x.EmptiedNodes
+	}
+	return nil
+}
+
+func (x *RecoveryPlan) GetRestoredNodes() []string {
+	if x != nil {
+		return x.RestoredNodes
+	}
+	return nil
+}
+
+func (x *RecoveryPlan) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *RecoveryPlan) GetPartialVolumeCount() uint64 {
+	if x != nil {
+		return x.PartialVolumeCount
+	}
+	return 0
+}
+
+func (x *RecoveryPlan) GetExcludedSources() []string {
+	if x != nil {
+		return x.ExcludedSources
+	}
+	return nil
+}
+
 type CheckPositionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Positions     []*history.Position    `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
@@ -1061,7 +1357,7 @@ type CheckPositionsRequest struct {
 
 func (x *CheckPositionsRequest) Reset() {
 	*x = CheckPositionsRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1369,7 @@ func (x *CheckPositionsRequest) String() string {
 func (*CheckPositionsRequest) ProtoMessage() {}
 
 func (x *CheckPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[10]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1382,7 @@ func (x *CheckPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPositionsRequest.ProtoReflect.Descriptor instead.
 func (*CheckPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckPositionsRequest) GetPositions() []*history.Position {
@@ -1106,7 +1402,7 @@ type CheckPositionsResponse struct {
 
 func (x *CheckPositionsResponse) Reset() {
 	*x = CheckPositionsResponse{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1414,7 @@ func (x *CheckPositionsResponse) String() string {
 func (*CheckPositionsResponse) ProtoMessage() {}
 
 func (x *CheckPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[11]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1427,7 @@ func (x *CheckPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPositionsResponse.ProtoReflect.Descriptor instead.
 func (*CheckPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckPositionsResponse) GetIsLacking() []bool {
@@ -1150,7 +1446,7 @@ type ApplyRecoveryRequest struct {
 
 func (x *ApplyRecoveryRequest) Reset() {
 	*x = ApplyRecoveryRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1458,7 @@ func (x *ApplyRecoveryRequest) String() string {
 func (*ApplyRecoveryRequest) ProtoMessage() {}
 
 func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[12]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1471,7 @@ func (x *ApplyRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ApplyRecoveryRequest) GetPlan() uint64 {
@@ -1201,7 +1497,7 @@ type InstallRecoveryRequest struct {
 
 func (x *InstallRecoveryRequest) Reset() {
 	*x = InstallRecoveryRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1509,7 @@ func (x *InstallRecoveryRequest) String() string {
 func (*InstallRecoveryRequest) ProtoMessage() {}
 
 func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[13]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1522,7 @@ func (x *InstallRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*InstallRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InstallRecoveryRequest) GetPlan() uint64 {
@@ -1281,7 +1577,7 @@ type ReadRecoveryPageRequest struct {
 
 func (x *ReadRecoveryPageRequest) Reset() {
 	*x = ReadRecoveryPageRequest{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1589,7 @@ func (x *ReadRecoveryPageRequest) String() string {
 func (*ReadRecoveryPageRequest) ProtoMessage() {}
 
 func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[14]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1602,7 @@ func (x *ReadRecoveryPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecoveryPageRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecoveryPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadRecoveryPageRequest) GetPlan() uint64 {
@@ -1334,7 +1630,7 @@ type RecoveryPage struct {
 
 func (x *RecoveryPage) Reset() {
 	*x = RecoveryPage{}
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1642,7 @@ func (x *RecoveryPage) String() string {
 func (*RecoveryPage) ProtoMessage() {}
 
 func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[15]
+	mi := &file_internal_cluster_protocol_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1655,7 @@ func (x *RecoveryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPage.ProtoReflect.Descriptor instead.
 func (*RecoveryPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_protocol_recovery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoveryPage) GetKeys() []uint64 {
@@ -1380,11 +1676,14 @@ var File_internal_cluster_protocol_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xc2\x04\n" +
+	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xd5\x05\n" +
 	"\x0eRecoverySource\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12'\n" +
 	"\x0fcluster_version\x18\n" +
-	" \x01(\rR\x0eclusterVersion\x12H\n" +
+	" \x01(\rR\x0eclusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18\x0e \x01(\rR\x11maxClusterVersion\x12<\n" +
+	"\vserver_list\x18\x0f \x01(\v2\x1b.smalti.protocol.ServerListR\n" +
+	"serverList\x12H\n" +
 	"\x0fimport_settings\x18\f \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x125\n" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x12\n" +
@@ -1395,7 +1694,22 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x0fpending_deletes\x18\b \x03(\x06R\x0ependingDeletes\x12A\n" +
 	"\rgranted_disks\x18\t \x03(\v2\x1c.smalti.protocol.GrantedDiskR\fgrantedDisks\x12+\n" +
 	"\x11announced_servers\x18\v \x03(\tR\x10announcedServers\x12#\n" +
-	"\ris_recovering\x18\r \x01(\bR\fisRecovering\"\x80\x01\n" +
+	"\ris_recovering\x18\r \x01(\bR\fisRecovering\x12#\n" +
+	"\rstarted_empty\x18\x10 \x01(\bR\fstartedEmpty\"\x93\x01\n" +
+	"\n" +
+	"ServerList\x124\n" +
+	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x127\n" +
+	"\aservers\x18\x03 \x03(\v2\x1d.smalti.protocol.ListedServerR\aservers\"<\n" +
+	"\fListedServer\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04disk\x18\x02 \x01(\x06R\x04disk\"q\n" +
+	"\x14GetServerListRequest\x126\n" +
+	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12!\n" +
+	"\fknown_digest\x18\x02 \x01(\x06R\vknownDigest\"Z\n" +
+	"\x13PlanRecoveryRequest\x12\x1c\n" +
+	"\tinventory\x18\x01 \x03(\tR\tinventory\x12%\n" +
+	"\x0eabsent_servers\x18\x02 \x03(\tR\rabsentServers\"\x80\x01\n" +
 	"\vGrantedDisk\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x1e\n" +
@@ -1452,7 +1766,7 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x10verifies_content\x18\a \x01(\bR\x0fverifiesContent\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
-	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xbb\x06\n" +
+	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xfe\a\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1475,7 +1789,12 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x11 \x01(\rR\x0eclusterVersion\x12$\n" +
 	"\x0emay_lack_parts\x18\x12 \x01(\bR\fmayLackParts\x12)\n" +
 	"\x10diverged_imports\x18\x13 \x03(\rR\x0fdivergedImports\x122\n" +
-	"\x15recovering_node_count\x18\x14 \x01(\rR\x13recoveringNodeCount\"O\n" +
+	"\x15recovering_node_count\x18\x14 \x01(\rR\x13recoveringNodeCount\x12#\n" +
+	"\remptied_nodes\x18\x15 \x03(\tR\femptiedNodes\x12%\n" +
+	"\x0erestored_nodes\x18\x16 \x03(\tR\rrestoredNodes\x12\x18\n" +
+	"\arefusal\x18\x17 \x01(\tR\arefusal\x120\n" +
+	"\x14partial_volume_count\x18\x18 \x01(\x04R\x12partialVolumeCount\x12)\n" +
+	"\x10excluded_sources\x18\x19 \x03(\tR\x0fexcludedSources\"O\n" +
 	"\x15CheckPositionsRequest\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\"7\n" +
 	"\x16CheckPositionsResponse\x12\x1d\n" +
@@ -1515,50 +1834,58 @@ func file_internal_cluster_protocol_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_protocol_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_cluster_protocol_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_cluster_protocol_recovery_proto_goTypes = []any{
 	(Provenance)(0),                   // 0: smalti.protocol.Provenance
 	(*RecoverySource)(nil),            // 1: smalti.protocol.RecoverySource
-	(*GrantedDisk)(nil),               // 2: smalti.protocol.GrantedDisk
-	(*ListEvidenceRequest)(nil),       // 3: smalti.protocol.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),      // 4: smalti.protocol.ListEvidenceResponse
-	(*Evidence)(nil),                  // 5: smalti.protocol.Evidence
-	(*StoredReplica)(nil),             // 6: smalti.protocol.StoredReplica
-	(*HeldBitmap)(nil),                // 7: smalti.protocol.HeldBitmap
-	(*ListStoredDigestsRequest)(nil),  // 8: smalti.protocol.ListStoredDigestsRequest
-	(*ListStoredDigestsResponse)(nil), // 9: smalti.protocol.ListStoredDigestsResponse
-	(*RecoveryPlan)(nil),              // 10: smalti.protocol.RecoveryPlan
-	(*CheckPositionsRequest)(nil),     // 11: smalti.protocol.CheckPositionsRequest
-	(*CheckPositionsResponse)(nil),    // 12: smalti.protocol.CheckPositionsResponse
-	(*ApplyRecoveryRequest)(nil),      // 13: smalti.protocol.ApplyRecoveryRequest
-	(*InstallRecoveryRequest)(nil),    // 14: smalti.protocol.InstallRecoveryRequest
-	(*ReadRecoveryPageRequest)(nil),   // 15: smalti.protocol.ReadRecoveryPageRequest
-	(*RecoveryPage)(nil),              // 16: smalti.protocol.RecoveryPage
-	(*history.Position)(nil),          // 17: smalti.history.Position
-	(*ImportSettings)(nil),            // 18: smalti.protocol.ImportSettings
-	(*Location)(nil),                  // 19: smalti.protocol.Location
-	(*DiskStatus)(nil),                // 20: smalti.protocol.DiskStatus
-	(*Volume)(nil),                    // 21: smalti.protocol.Volume
-	(*PinnedDigest)(nil),              // 22: smalti.protocol.PinnedDigest
+	(*ServerList)(nil),                // 2: smalti.protocol.ServerList
+	(*ListedServer)(nil),              // 3: smalti.protocol.ListedServer
+	(*GetServerListRequest)(nil),      // 4: smalti.protocol.GetServerListRequest
+	(*PlanRecoveryRequest)(nil),       // 5: smalti.protocol.PlanRecoveryRequest
+	(*GrantedDisk)(nil),               // 6: smalti.protocol.GrantedDisk
+	(*ListEvidenceRequest)(nil),       // 7: smalti.protocol.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),      // 8: smalti.protocol.ListEvidenceResponse
+	(*Evidence)(nil),                  // 9: smalti.protocol.Evidence
+	(*StoredReplica)(nil),             // 10: smalti.protocol.StoredReplica
+	(*HeldBitmap)(nil),                // 11: smalti.protocol.HeldBitmap
+	(*ListStoredDigestsRequest)(nil),  // 12: smalti.protocol.ListStoredDigestsRequest
+	(*ListStoredDigestsResponse)(nil), // 13: smalti.protocol.ListStoredDigestsResponse
+	(*RecoveryPlan)(nil),              // 14: smalti.protocol.RecoveryPlan
+	(*CheckPositionsRequest)(nil),     // 15: smalti.protocol.CheckPositionsRequest
+	(*CheckPositionsResponse)(nil),    // 16: smalti.protocol.CheckPositionsResponse
+	(*ApplyRecoveryRequest)(nil),      // 17: smalti.protocol.ApplyRecoveryRequest
+	(*InstallRecoveryRequest)(nil),    // 18: smalti.protocol.InstallRecoveryRequest
+	(*ReadRecoveryPageRequest)(nil),   // 19: smalti.protocol.ReadRecoveryPageRequest
+	(*RecoveryPage)(nil),              // 20: smalti.protocol.RecoveryPage
+	(*history.Position)(nil),          // 21: smalti.history.Position
+	(*ImportSettings)(nil),            // 22: smalti.protocol.ImportSettings
+	(*Location)(nil),                  // 23: smalti.protocol.Location
+	(*DiskStatus)(nil),                // 24: smalti.protocol.DiskStatus
+	(*Volume)(nil),                    // 25: smalti.protocol.Volume
+	(*PinnedDigest)(nil),              // 26: smalti.protocol.PinnedDigest
 }
 var file_internal_cluster_protocol_recovery_proto_depIdxs = []int32{
-	17, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
-	18, // 1: smalti.protocol.RecoverySource.import_settings:type_name -> smalti.protocol.ImportSettings
-	19, // 2: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
-	20, // 3: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
-	2,  // 4: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
-	5,  // 5: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
-	21, // 6: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
-	6,  // 7: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
-	7,  // 8: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
-	22, // 9: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	0,  // 10: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
-	17, // 11: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	21, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
+	2,  // 1: smalti.protocol.RecoverySource.server_list:type_name -> smalti.protocol.ServerList
+	22, // 2: smalti.protocol.RecoverySource.import_settings:type_name -> smalti.protocol.ImportSettings
+	23, // 3: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
+	24, // 4: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
+	6,  // 5: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
+	21, // 6: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
+	3,  // 7: smalti.protocol.ServerList.servers:type_name -> smalti.protocol.ListedServer
+	21, // 8: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
+	9,  // 9: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
+	25, // 10: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
+	10, // 11: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
+	11, // 12: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
+	26, // 13: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	0,  // 14: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
+	21, // 15: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_recovery_proto_init() }
@@ -1574,7 +1901,7 @@ func file_internal_cluster_protocol_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_recovery_proto_rawDesc), len(file_internal_cluster_protocol_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

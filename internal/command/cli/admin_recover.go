@@ -38,7 +38,7 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 	// The calls have no timeout, since their time grows with the cluster.
 	coordinator := s.pool.Client(s.addresses[s.current])
 	fmt.Fprintln(os.Stderr, "Reading the volumes of all servers...")
-	plan, err := protocol.PlanRecovery.Call(ctx, coordinator, &protocol.Empty{})
+	plan, err := protocol.PlanRecovery.Call(ctx, coordinator, new(protocol.PlanRecoveryRequest))
 	if err != nil {
 		return err
 	}

@@ -86,7 +86,7 @@ func (s *Service) coordinate(step func() error) error {
 	return nil
 }
 
-func (s *Service) planRecovery(ctx context.Context, _ *protocol.Empty) (summary *protocol.RecoveryPlan, err error) {
+func (s *Service) planRecovery(ctx context.Context, _ *protocol.PlanRecoveryRequest) (summary *protocol.RecoveryPlan, err error) {
 	err = s.coordinate(func() error {
 		s.plan.Store(nil)
 		if _, err := s.describeStoppedNodes(ctx); err != nil {

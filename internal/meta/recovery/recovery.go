@@ -39,6 +39,9 @@ type Service struct {
 	log     *replog.Log
 	peers   *rpc.Pool
 	process uint64
+	// startedEmpty is RecoverySource.StartedEmpty.
+	startedEmpty bool
+	serverLists  serverListCache
 
 	announcementMutex sync.Mutex
 	announcementTimes map[string]time.Time // By address.
@@ -57,15 +60,10 @@ type Service struct {
 // NewService registers the procedures of a recovery.
 func NewService(state *metadata.State, log *replog.Log, environment node.Environment) *Service {
 	s := &Service{
-		state: state, log: log, peers: environment.Peers, process: rand.Uint64(),
+		state: state, log: log, peers: environment.Peers, process: rand.Uint64(), startedEmpty: log.History().GetPosition() == nil,
 		announcementTimes: map[string]time.Time{}, activated: async.NewSignal(),
 	}
-	log.History().GetNextVolume = func() uint32 {
-		if state.ClusterVersion() < version.Cluster3 {
-			return 0
-		}
-		return state.NextVolumeID()
-	}
+	log.History().GetNextVolume = state.NextVolumeID
 	log.History().GetImportCount, log.History().GetAbsentImportCount = state.GetImportCount, state.GetAbsentImportCount
 	log.History().DescribeImports = state.DescribeImports
 	protocol.AnnounceServer.Handle(environment.RPC, s.recordAnnouncement)
@@ -73,6 +71,7 @@ func NewService(state *metadata.State, log *replog.Log, environment node.Environ
 	protocol.ListEvidence.Handle(environment.RPC, func(_ context.Context, request *protocol.ListEvidenceRequest) (*protocol.ListEvidenceResponse, error) {
 		return state.ListEvidence(request), nil
 	})
+	protocol.GetServerList.Handle(environment.RPC, s.getServerList)
 	protocol.CheckPositions.Handle(environment.RPC, s.checkPositions)
 	protocol.DeclareLoss.Handle(environment.RPC, s.declareLoss)
 	protocol.PlanRecovery.Handle(environment.RPC, s.planRecovery)
@@ -121,6 +120,7 @@ func (s *Service) describeSource(ctx context.Context, _ *protocol.Empty) (*proto
 	source := &protocol.RecoverySource{
 		IsIntact: s.log.Status().Intact, Process: s.process, ImportSettings: s.state.ImportSettings(),
 		ClusterVersion: uint32(s.state.ClusterVersion()), AnnouncedServers: s.listAnnouncedServers(),
+		MaxClusterVersion: uint32(version.MaxCluster), StartedEmpty: s.startedEmpty, ServerList: s.buildServerList(),
 		PendingDeletes: slices.DeleteFunc(keys, func(key uint64) bool { return !metadata.IsDeleteConflictKey(key) }),
 	}
 	source.IsRecovering = !source.IsIntact && !s.log.IsHalted()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
@@ -29,6 +30,11 @@ func (m *Manager) RegisterRecovery() {
 // lost their disks know no address. It returns node.ErrRestart after a recovery, and nil when ctx ends.
 func (m *Manager) AwaitRecovery(ctx context.Context) error {
 	m.refreshDisks() // Run may not have started.
+	ctx, cancel := context.WithCancel(ctx)
+	var updates sync.WaitGroup
+	defer updates.Wait()
+	defer cancel()
+	updates.Go(func() { m.runServerListUpdates(ctx) })
 	var previous []*history.Position
 	for async.SleepUntilTick(ctx, protocol.AnnouncementInterval) {
 		if m.witness.IsReplaced() {
@@ -48,9 +54,15 @@ func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.Re
 		return nil, rpc.Errorf(rpc.Unavailable, "a disk is still being loaded; try again")
 	}
 	source := m.session.DescribeSource()
+	source.MaxClusterVersion = uint32(version.MaxCluster)
 	source.ImportSettings = m.session.GetImportSettings()
 	for _, d := range m.listLoadedDisks() {
 		source.ImportSettings = source.ImportSettings.SelectNewer(d.catalog.GetImportSettings())
+		servers, err := d.catalog.ReadServerList()
+		if err != nil {
+			return nil, rpc.Errorf(rpc.Unavailable, "read the server list in %s: %w", d.Directory(), err)
+		}
+		source.ServerList = source.ServerList.SelectNewer(servers)
 		source.Disks = append(source.Disks, &protocol.DiskStatus{Disk: d.ID(), CapacityBytes: uint64(d.GetSpace().CapacityBytes)})
 	}
 	return source, nil

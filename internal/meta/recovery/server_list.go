@@ -1,0 +1,56 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/log/history"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// A disk's volumes name only the servers that share one with it. Every disk therefore also stores the
+// list of all servers with replicas, so a rebuild notices an absent server that no present volume names.
+
+// serverListCache makes the cost of a call independent of the number of servers.
+type serverListCache struct {
+	mutex     sync.Mutex
+	list      *protocol.ServerList
+	buildTime time.Time
+}
+
+func (s *Service) buildServerList() *protocol.ServerList {
+	list := &protocol.ServerList{Position: s.log.History().GetPosition()}
+	for _, server := range s.state.Servers() {
+		if index := slices.IndexFunc(server.Disks, func(disk metadata.Disk) bool { return disk.ReplicaCount > 0 }); index >= 0 {
+			listed := &protocol.ListedServer{Address: server.Location.Address, Disk: server.Disks[index].ID}
+			list.Servers = append(list.Servers, listed)
+			list.Digest += xxh3.HashStringSeed(listed.Address, listed.Disk)
+		}
+	}
+	return list
+}
+
+func (s *Service) getServerList(_ context.Context, request *protocol.GetServerListRequest) (*protocol.ServerList, error) {
+	// The list of an emptied or restored node must not replace the one on the disks.
+	relation := s.log.History().Compare(request.Positions...)
+	if !s.log.Status().Voting || relation != history.Contained && relation != history.AheadInEra {
+		return nil, rpc.Errorf(rpc.Unavailable, "this metadata node lacks the caller's history")
+	}
+	cache := &s.serverLists
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if time.Since(cache.buildTime) > async.TickInterval {
+		cache.list, cache.buildTime = s.buildServerList(), time.Now()
+	}
+	if cache.list.Digest == request.KnownDigest {
+		return &protocol.ServerList{Digest: request.KnownDigest}, nil
+	}
+	return cache.list, nil
+}
