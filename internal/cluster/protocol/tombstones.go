@@ -19,21 +19,9 @@ var PersistAllTombstones = rpc.Declare[GetFileStatesRequest, Empty](176, "Persis
 // of the volume has synced the addition of the requested replica. Releases before 0.3.0 lack it.
 var PersistMove = rpc.Declare[VolumeReplica, PersistResponse](178, "PersistMove", rpc.RoleNode)
 
-// HasDeleteQuorum reports whether replicaIDs, which are from PersistResponses, include a replica
-// that is no target of a move, and another that does not replace it.
+// HasDeleteQuorum reports whether replicaIDs, which are from PersistResponses, are a delete quorum of v.
 func (v *Volume) HasDeleteQuorum(replicaIDs []uint32) bool {
-	var sourceIDs []uint32
-	hasSource := false
-	for _, id := range replicaIDs {
-		source := v.FindMember(id)
-		for source.GetReplaces() != 0 {
-			source = v.FindMember(source.Replaces)
-		}
-		if source != nil {
-			sourceIDs, hasSource = append(sourceIDs, source.Id), hasSource || source.Id == id
-		}
-	}
-	return hasSource && len(slices.Compact(sourceIDs)) > 1
+	return v.ReplicaSet().HasDeleteQuorum(func(index int) bool { return slices.Contains(replicaIDs, v.Replicas[index].Id) })
 }
 
 // HasWitnessAt reports whether address has a replica of v, and no target of a move.
@@ -41,7 +29,7 @@ func (v *Volume) HasDeleteQuorum(replicaIDs []uint32) bool {
 func (v *Volume) HasWitnessAt(address string) (hasWitness bool) {
 	for _, member := range v.GetReplicas() {
 		if member.Location.GetAddress() == address {
-			if member.Replaces != 0 {
+			if member.IsLearner() {
 				return false
 			}
 			hasWitness = true

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -125,7 +126,7 @@ func TestCompactPassEndsWhileFilesAreDeleted(t *testing.T) {
 	s.Delete(volume, 0)
 	s.runFor(time.Second)
 	request := new(protocol.CompactRequest)
-	for range metadata.ReplicaCount {
+	for range replicaset.VoterCount {
 		response, err := s.controllers[0].compact(t.Context(), request)
 		require.NoError(t, err)
 		require.Len(t, response.Targets, 1)

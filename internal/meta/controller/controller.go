@@ -20,6 +20,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
@@ -278,10 +279,10 @@ func (c *Controller) planVolumes(ctx context.Context, planner *scheduler.Planner
 	}
 	slices.SortFunc(ids, c.failures.compareVolumes)
 	// The volumes with the fewest copies get the first choice of disks.
-	var byAvailableCount [metadata.ReplicaCount + 1][]metadata.VolumeStatus
+	var byAvailableCount [replicaset.VoterCount + 1][]metadata.VolumeStatus
 	for _, id := range slices.Compact(ids) {
 		if status, found := c.state.GetVolumeStatus(id); found {
-			count := min(planner.CountAvailableReplicas(status.Volume), metadata.ReplicaCount)
+			count := min(planner.CountAvailableReplicas(status.Volume), replicaset.VoterCount)
 			byAvailableCount[count] = append(byAvailableCount[count], status)
 		} else {
 			delete(c.ages, id)

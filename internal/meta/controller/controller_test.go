@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
@@ -87,7 +88,7 @@ func TestDeletesReclaimSpaceWithinSeconds(t *testing.T) {
 	require.Nil(t, s.Volume(volumes[0]))
 	status := s.getStatus()
 	require.EqualValues(t, 39*2, status.LiveFileCount)
-	require.Equal(t, status.LiveFileCount*fileSize*metadata.ReplicaCount, status.StoredBytes)
+	require.Equal(t, status.LiveFileCount*fileSize*replicaset.VoterCount, status.StoredBytes)
 	require.Zero(t, status.CompactionCount)
 }
 

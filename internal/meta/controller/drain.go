@@ -92,7 +92,7 @@ func (c *Controller) predictDepartures(planner *scheduler.Planner, server uint32
 				continue
 			}
 			for _, replica := range status.Replicas {
-				if replica.Server == server && isDraining(replica.Disk) && replica.Replaces == 0 && !yield(predictDeparture(planner, status, replica)) {
+				if replica.Server == server && isDraining(replica.Disk) && replica.IsVoter() && !yield(predictDeparture(planner, status, replica)) {
 					return
 				}
 			}

@@ -12,9 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
-// Every delete in a dropped volume gets 202, so a drop needs what a delete does: two replicas other than targets that have synced the tombstones.
 const (
-	dropQuorum = metadata.ReplicaCount - 1
 	// dropCheckTimeout is also the period of the attempts.
 	dropCheckTimeout = 2 * time.Second
 	// maxDropCallCount bounds the calls in progress.
@@ -48,13 +46,8 @@ func (d *dropChecks) recordReports(_ context.Context, request *protocol.VolumeRe
 	return new(protocol.Empty), nil
 }
 
-func (c *Controller) countSyncedReplicas(check *dropCheck, volume *metadata.Volume) (replicaCount int) {
-	for _, replica := range volume.Replicas {
-		if replica.Replaces == 0 && check.synced[replica.ID] {
-			replicaCount++
-		}
-	}
-	return replicaCount
+func (c *dropCheck) hasQuorum(volume *metadata.Volume) bool {
+	return c.epoch == volume.Epoch && volume.ReplicaSet().HasDropQuorum(func(index int) bool { return c.synced[volume.Replicas[index].ID] })
 }
 
 // withholdUnsyncedDrop returns changes, or nil if they drop a volume whose tombstones are not known to be synced. It does not block.
@@ -70,7 +63,7 @@ func (c *Controller) withholdUnsyncedDrop(ctx context.Context, status metadata.V
 		maps.DeleteFunc(c.drops.byVolume, func(_ uint32, check *dropCheck) bool { return now.Sub(check.deadline) > time.Minute })
 	}
 	check := c.drops.byVolume[status.ID]
-	if check != nil && check.epoch == status.Epoch && c.countSyncedReplicas(check, status.Volume) >= dropQuorum {
+	if check != nil && check.hasQuorum(status.Volume) {
 		return changes
 	}
 	if (check == nil || now.After(check.deadline)) && c.drops.callCount.Load() < maxDropCallCount {

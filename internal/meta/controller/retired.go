@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -44,7 +45,7 @@ func (c *Controller) excludeRetiredReplicas(ctx context.Context, status metadata
 	checks := c.retired
 	// A recovery has forgotten the servers that were absent and had only retired replicas.
 	isRebuilt := status.Epoch >= protocol.EpochsPerRecovery
-	if status.State != metadata.Sealed || status.LiveCount > 0 || !status.KeepsUncommitted || status.NextReplica <= metadata.ReplicaCount+1 || isRebuilt || checks.peers == nil {
+	if status.State != metadata.Sealed || status.LiveCount > 0 || !status.KeepsUncommitted || !replicaset.HasAddedReplica(status.NextReplica) || isRebuilt || checks.peers == nil {
 		return status.Volume
 	}
 	if checks.emptyTimes[status.ID].IsZero() {

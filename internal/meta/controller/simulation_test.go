@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata/metadatatest"
@@ -143,7 +144,7 @@ func (s *simulation) runReplica(volume *metadata.Volume, id uint32) {
 		}
 	}
 	status.FileCount, status.SizeBytes = uint32(len(model.stored)), uint64(len(model.stored))*fileSize
-	if replica := volume.FindReplica(id); replica.Server == s.isolatedServer && replica.Replaces != 0 {
+	if replica := volume.FindReplica(id); replica.Server == s.isolatedServer && replica.IsLearner() {
 		status.SizeBytes += s.tombstoneBytes
 	}
 	if model.reported == nil || model.reported.String() != status.String() {
@@ -181,7 +182,7 @@ func (s *simulation) getStatus() *protocol.ClusterStatus { return s.controllers[
 
 func (s *simulation) countAddedReplicas() (replicaCount int) {
 	for _, volume := range s.ListVolumes(0, math.MaxInt) {
-		replicaCount += int(volume.NextReplica) - 1 - metadata.ReplicaCount
+		replicaCount += int(volume.NextReplica) - 1 - replicaset.VoterCount
 	}
 	return replicaCount
 }

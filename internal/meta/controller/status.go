@@ -27,7 +27,7 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 		StoredBytes:         sums.storedBytes, GarbageBytes: sums.garbageBytes, MissingCopyCount: sums.missingCopyCount,
 		DegradedVolumeCount: sums.degradedVolumeCount, Redundancy: &sums.redundancy, UnavailableReplicaCount: sums.unavailableReplicaCount,
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
-		FailureDomain: scheduler.GetFailureDomain(servers, c.state.ClusterVersion()), UnavailableCopyCount: sums.unavailableCopyCount, FreeBytes: c.sumFreeBytes(servers),
+		FailureDomain: scheduler.GetFailureDomain(servers), UnavailableCopyCount: sums.unavailableCopyCount, FreeBytes: c.sumFreeBytes(servers),
 		AreImportsBlocked: c.state.AreImportsBlocked(),
 	}
 	if err := c.creationError.Load(); err != nil {
@@ -82,7 +82,7 @@ func findDiskStatus(heartbeat *protocol.HeartbeatRequest, disk uint64) *protocol
 
 func (c *Controller) addJobs(status *protocol.ClusterStatus, volume metadata.VolumeStatus, departureCounts map[uint64]departureCount) {
 	for index, replica := range volume.Replicas {
-		if replica.Replaces != 0 {
+		if replica.IsLearner() {
 			sourceDisk := volume.FindReplica(replica.Replaces).Disk
 			count := departureCounts[sourceDisk]
 			count.total++

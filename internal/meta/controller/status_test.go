@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
@@ -25,7 +26,7 @@ func TestStatusCountsCopiesWithoutWaitingForARound(t *testing.T) {
 	for server, expected := range [][4]uint64{{2: 5}, {1: 5}, {0: 5}} {
 		s.unreachable[uint32(server+1)] = true
 		require.Equal(t, expected, s.listCopyCounts())
-		require.EqualValues(t, 5*filesPerVolume*fileSize*metadata.ReplicaCount, s.getStatus().StoredBytes)
+		require.EqualValues(t, 5*filesPerVolume*fileSize*replicaset.VoterCount, s.getStatus().StoredBytes)
 	}
 	clear(s.unreachable)
 	s.Restart(1, false)

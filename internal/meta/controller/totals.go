@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -57,8 +58,8 @@ func (c *Controller) sumVolumes(volumes []*metadata.Volume) *volumeTotals {
 }
 
 func (t *volumeTotals) addVolume(status metadata.VolumeStatus, assessor *replicaAssessor) {
-	copies, verifiedCopies := make(copySet, 0, metadata.ReplicaCount), make(copySet, 0, metadata.ReplicaCount)
-	availableCount, domains := 0, make([]int, 0, metadata.ReplicaCount)
+	copies, verifiedCopies := make(copySet, 0, replicaset.VoterCount), make(copySet, 0, replicaset.VoterCount)
+	availableCount, domains := 0, make([]int, 0, replicaset.VoterCount)
 	for index, replica := range status.Replicas {
 		report, condition := &status.Statuses[index], assessor.assessReplica(status, index)
 		if _, isRegistered := assessor.disks[replica.Disk]; isRegistered {
@@ -76,14 +77,14 @@ func (t *volumeTotals) addVolume(status metadata.VolumeStatus, assessor *replica
 		}
 		if copies = append(copies, condition.missed); condition.isVerified {
 			verifiedCopies = append(verifiedCopies, condition.missed)
-			if domain := assessor.disks[replica.Disk].failureDomain; !slices.Contains(domains, domain) && (replica.Replaces == 0 || len(condition.missed) == 0) {
+			if domain := assessor.disks[replica.Disk].failureDomain; !slices.Contains(domains, domain) && (replica.IsVoter() || len(condition.missed) == 0) {
 				domains = append(domains, domain)
 			}
 		}
 	}
-	t.unavailableCopyCount += uint64(status.LiveCount) * uint64(max(metadata.ReplicaCount-availableCount, 0))
-	if verifiedCopies.countCopies() >= metadata.ReplicaCount {
-		if len(domains) < metadata.ReplicaCount {
+	t.unavailableCopyCount += uint64(status.LiveCount) * uint64(max(replicaset.VoterCount-availableCount, 0))
+	if verifiedCopies.countCopies() >= replicaset.VoterCount {
+		if len(domains) < replicaset.VoterCount {
 			t.redundancy.SharedDomainVolumeCount++
 		}
 		return

@@ -114,7 +114,7 @@ type observation struct {
 
 func (a ageTracker) observe(status metadata.VolumeStatus, now time.Time) scheduler.Ages {
 	volume := status.Volume
-	isMoveTarget := func(replica metadata.ReplicaPlacement) bool { return replica.Replaces != 0 }
+	isMoveTarget := func(replica metadata.ReplicaPlacement) bool { return replica.IsLearner() }
 	if volume.State == metadata.Sealed && volume.CompactingReplica == 0 && !slices.ContainsFunc(volume.Replicas, isMoveTarget) {
 		delete(a, volume.ID)
 		return scheduler.Ages{}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -29,7 +30,7 @@ func (s *Server) ProbeUploads(ctx context.Context) []error {
 		replicas := slices.DeleteFunc(slices.Clone(volume.Replicas), func(replica metadata.ReplicaPlacement) bool {
 			return !s.liveness.IsReachable(replica.Server) || s.state.GetDiskHealth(replica.Server, replica.Disk) == metadata.DiskFailed
 		})
-		if len(replicas) < metadata.ReplicaCount-1 {
+		if !replicaset.HasUploadQuorum(len(replicas)) {
 			continue
 		}
 		results = append(results, nil)

@@ -3,7 +3,7 @@ package scheduler
 import (
 	"errors"
 
-	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
 
 // The errors of CheckCreation.
@@ -15,7 +15,7 @@ var (
 // CheckCreation returns why no volume could be created even if every server were reachable, or nil.
 func (p *Planner) CheckCreation() error {
 	canPlace := func(isEligible func(*disk) bool) bool {
-		return len(p.extendCopyset(nil, isEligible)) == metadata.ReplicaCount
+		return len(p.extendCopyset(nil, isEligible)) == replicaset.VoterCount
 	}
 	switch {
 	case !canPlace((*disk).isInService):

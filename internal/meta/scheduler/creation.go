@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -51,7 +52,7 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 		if !slices.ContainsFunc(status.Replicas, func(replica metadata.ReplicaPlacement) bool { return !p.getDisk(replica).takesUploads() }) {
 			healthyCount++
 		}
-		if p.CountAvailableReplicas(status.Volume) >= metadata.ReplicaCount-1 {
+		if replicaset.HasUploadQuorum(p.CountAvailableReplicas(status.Volume)) {
 			usableCount++
 		}
 	}
@@ -72,12 +73,12 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 			break
 		}
 		disks = p.chooseCopyset(nil, Reachable)
-		if len(disks) == metadata.ReplicaCount {
+		if len(disks) == replicaset.VoterCount {
 			if healthyCount >= targetCount && disks[0].writableCount > 0 {
 				break
 			}
 			healthyCount++
-		} else if len(disks) == metadata.ReplicaCount-1 && usableCount < targetCount {
+		} else if replicaset.HasUploadQuorum(len(disks)) && usableCount < targetCount {
 			// Two replicas can save files. The third catches up when it returns.
 			disks = p.chooseCopyset(disks, Unreachable)
 			// A replica on a dead server moves at once if it can, which drains the volume.
@@ -85,7 +86,7 @@ func (p *Planner) PlanCreations(spareCount int, requiredRacks ...string) *metada
 				disks = p.chooseCopyset(disks, Dead)
 			}
 		}
-		if len(disks) < metadata.ReplicaCount {
+		if len(disks) < replicaset.VoterCount {
 			break
 		}
 		usableCount++
@@ -120,10 +121,10 @@ func (p *Planner) chooseDisjointCopyset() []*disk {
 		return nil
 	}
 	disks := p.extendCopyset(nil, func(d *disk) bool { return isIdle(d) && d.getPlacementHealth() == Reachable && d.canTakeVolume() })
-	if len(disks) < metadata.ReplicaCount {
+	if len(disks) < replicaset.VoterCount {
 		return nil
 	}
-	const last = metadata.ReplicaCount - 1
+	const last = replicaset.VoterCount - 1
 	peers := disks[:last:last]
 	if best := p.chooseCopyset(peers, Reachable)[last]; countSingleDomainLevels(best, peers) < countSingleDomainLevels(disks[last], peers) {
 		return nil
@@ -142,7 +143,7 @@ func (p *Planner) chooseRackCopyset(rack string) []*disk {
 	if first == nil {
 		return nil
 	}
-	if disks := p.chooseCopyset([]*disk{first}, Reachable); len(disks) == metadata.ReplicaCount {
+	if disks := p.chooseCopyset([]*disk{first}, Reachable); len(disks) == replicaset.VoterCount {
 		return disks
 	}
 	return nil
@@ -182,7 +183,7 @@ func (p *Planner) chooseCopyset(disks []*disk, health Health) []*disk {
 // It prefers the fewest writable volumes, then the lowest utilization.
 func (p *Planner) extendCopyset(disks []*disk, isEligible func(*disk) bool) []*disk {
 	getLoad := func(d *disk) float64 { return float64(d.writableCount) + d.getUtilization() }
-	for len(disks) < metadata.ReplicaCount {
+	for len(disks) < replicaset.VoterCount {
 		mustSpread := p.mustSpread(disks, (*disk).canTakeVolume)
 		chosen := p.chooseDisk(p.disks, disks, func(d *disk) bool { return isEligible(d) && (!mustSpread || !p.isConfined(d, disks)) }, getLoad)
 		if chosen == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -44,13 +45,13 @@ func TestTinyVolumesOfALargeClusterShareCopysets(t *testing.T) {
 	}
 	volumes := f.createVolumes(0)
 	require.Len(t, volumes, minGroupCount*maxGroupLength)
-	require.Equal(t, minGroupCount*metadata.ReplicaCount, countServers(volumes))
+	require.Equal(t, minGroupCount*replicaset.VoterCount, countServers(volumes))
 	require.Empty(t, f.createVolumes(0))
 
 	// Later groups go to the emptiest disks.
 	spares := f.createVolumes(305)
 	require.Len(t, spares, 3*maxGroupLength)
-	require.Equal(t, (minGroupCount+3)*metadata.ReplicaCount, countServers(slices.Concat(volumes, spares)))
+	require.Equal(t, (minGroupCount+3)*replicaset.VoterCount, countServers(slices.Concat(volumes, spares)))
 }
 
 func TestGroupIsNoLargerThanAVolumeMayBe(t *testing.T) {
@@ -87,7 +88,7 @@ func TestServersThatRegisterOneByOneGetDisjointCopysets(t *testing.T) {
 				used = append(used, servers...)
 			}
 		}
-		require.Len(t, used, serverCount/metadata.ReplicaCount*metadata.ReplicaCount)
+		require.Len(t, used, serverCount/replicaset.VoterCount*replicaset.VoterCount)
 	}
 }
 
@@ -121,7 +122,7 @@ func TestReplicasAreInDistinctRacks(t *testing.T) {
 		volumes := f.createVolumes(0)
 		require.GreaterOrEqual(t, len(volumes), minWritableCount)
 		for _, volume := range volumes {
-			require.Equal(t, min(rackCount, metadata.ReplicaCount), f.countRacks(volume))
+			require.Equal(t, min(rackCount, replicaset.VoterCount), f.countRacks(volume))
 		}
 	}
 }
@@ -131,20 +132,20 @@ func TestFailureDomainFallsBackToHostThenServer(t *testing.T) {
 	for index := range 4 {
 		f.AddServer("a", fmt.Sprint(index/2), diskSize)
 	}
-	require.Equal(t, "server", GetFailureDomain(f.Servers(), f.ClusterVersion()))
+	require.Equal(t, "server", GetFailureDomain(f.Servers()))
 	lone := f.AddServer("a", "2", diskSize)
-	require.Equal(t, "host", GetFailureDomain(f.Servers(), f.ClusterVersion()))
+	require.Equal(t, "host", GetFailureDomain(f.Servers()))
 	require.Equal(t, len(f.createVolumes(0)), f.countReplicas(lone))
 }
 
 func TestFailureDomainIsALevelThatServersName(t *testing.T) {
 	for _, expected := range []string{"rack", "host", "server"} {
 		f := newFixture(t, 0)
-		for index := range metadata.ReplicaCount {
+		for index := range replicaset.VoterCount {
 			names := map[string]string{expected: fmt.Sprint(index)}
 			f.AddServer(names["rack"], names["host"], diskSize)
 		}
-		require.Equal(t, expected, GetFailureDomain(f.Servers(), f.ClusterVersion()))
+		require.Equal(t, expected, GetFailureDomain(f.Servers()))
 	}
 }
 

@@ -1,6 +1,9 @@
 package scheduler
 
-import "github.com/mosaic-lens/smalti/internal/meta/metadata"
+import (
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+)
 
 // disk is the planner's view of a disk.
 type disk struct {
@@ -10,7 +13,7 @@ type disk struct {
 	Observation
 	// isLeaving is set if the server has itself reported that it is out of service. Its reports are then complete.
 	isLeaving bool
-	domains   [domainLevelCount]int
+	domains   replicaset.Domains
 	// These are set by assessDiskFaults.
 	isAvoided, needsReplacement bool
 
@@ -53,11 +56,12 @@ func newAbsentDisk() *disk {
 }
 
 func listDisks(servers []*metadata.Server) []*disk {
-	disks := make([]*disk, 0, len(servers))
+	disks, topology := make([]*disk, 0, len(servers)), make(replicaset.Topology, len(servers))
 	for _, server := range servers {
+		domains := topology.AddServer(server.ID, replicaset.DomainNames{replicaset.RackLevel: server.Rack, replicaset.HostLevel: server.Host})
 		for _, ordered := range server.Disks {
 			ordered.Draining = ordered.Draining || server.Draining
-			disks = append(disks, &disk{Disk: ordered, server: server})
+			disks = append(disks, &disk{Disk: ordered, server: server, domains: domains})
 		}
 	}
 	return disks

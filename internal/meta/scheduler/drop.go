@@ -1,17 +1,8 @@
 package scheduler
 
-import "github.com/mosaic-lens/smalti/internal/meta/metadata"
-
-// canRecordDrop reports whether two replicas other than targets are available. Every delete
-// in a dropped volume gets 202, so a recovery must find the drop with any one replica absent.
+// canRecordDrop reports whether the available replicas are a drop quorum, or the volume has no tombstone to record.
 func (v *volumePlanner) canRecordDrop() bool {
-	witnessCount := 0
-	for _, replica := range v.Replicas {
-		if replica.Replaces == 0 && v.getDisk(replica).isAvailable() {
-			witnessCount++
-		}
-	}
-	return v.CommittedCount == 0 || witnessCount >= metadata.ReplicaCount-1
+	return v.CommittedCount == 0 || v.ReplicaSet().HasDropQuorum(func(index int) bool { return v.getDisk(v.Replicas[index]).isAvailable() })
 }
 
 // isAbandoned reports whether a volume never had a file, and lies on servers whose addresses others have taken, as

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -36,7 +37,7 @@ func (p *Planner) chooseGrouping() grouping {
 	if length < 2 || diskCount < minGroupingDiskCount {
 		return grouping{}
 	}
-	return grouping{length, (diskCount - diskCount/idleDiskDivisor) / metadata.ReplicaCount}
+	return grouping{length, (diskCount - diskCount/idleDiskDivisor) / replicaset.VoterCount}
 }
 
 // planGroups returns the groups that raise healthyCount to the usual number of writable volumes plus spareCount.
@@ -45,7 +46,7 @@ func (p *Planner) planGroups(healthyCount, spareCount int) (volumes []*metadata.
 	targetCount := max(p.grouping.volumeCount+spareCount, minGroupCount*length)
 	for length > 0 && healthyCount+len(volumes) < targetCount && len(volumes)+length <= p.getCreationLimit() {
 		disks := p.chooseCopyset(nil, Reachable)
-		if len(disks) < metadata.ReplicaCount {
+		if len(disks) < replicaset.VoterCount {
 			break
 		}
 		for range length {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -19,12 +20,12 @@ func (p *Planner) PlanPart(sizeBytes uint64) (*metadata.NewVolume, error) {
 		// An empty part changes no utilization, so all would get the same disks. The random order of p.disks spreads them.
 		getLoad = func(*disk) float64 { return 0 }
 	}
-	for range metadata.ReplicaCount {
+	for range replicaset.VoterCount {
 		chosen := p.chooseDisk(p.disks, disks, func(d *disk) bool { return d.canTakeMove(sizeBytes) }, getLoad)
 		if chosen != nil && p.isConfined(chosen, disks) && p.mustSpread(disks, func(d *disk) bool { return d.getBytesAvailableForMove() > sizeBytes }) {
 			chosen = nil
 		}
-		if chosen == nil && len(disks) == metadata.ReplicaCount-1 {
+		if chosen == nil && replicaset.HasUploadQuorum(len(disks)) {
 			// Two replicas can save files. The third catches up when it returns.
 			chosen = p.chooseDisk(p.disks, disks, func(d *disk) bool {
 				return d.getPlacementHealth() == Unreachable && d.getBytesAvailableForMove() > sizeBytes
@@ -33,7 +34,7 @@ func (p *Planner) PlanPart(sizeBytes uint64) (*metadata.NewVolume, error) {
 		if chosen == nil && sizeBytes == 0 {
 			// An empty part only records deletes, which must work on full disks, and with one dead server.
 			isEligible := func(d *disk) bool {
-				return d.getPlacementHealth() == Reachable || len(disks) == metadata.ReplicaCount-1
+				return d.getPlacementHealth() == Reachable || replicaset.HasUploadQuorum(len(disks))
 			}
 			if chosen = p.chooseDisk(p.disks, disks, isEligible, getLoad); chosen != nil {
 				disks, part.Replicas = append(disks, chosen), append(part.Replicas, chosen.reserve(0, chosen.ReservedBytes+chosen.headroomBytes))
@@ -51,7 +52,7 @@ func (p *Planner) PlanPart(sizeBytes uint64) (*metadata.NewVolume, error) {
 func (p *Planner) explainUnplacedPart(sizeBytes uint64) error {
 	isAwaited := func(d *disk) bool { return d.health == Unreachable }
 	mayHaveRoom := func(d *disk) bool { return d.health != Dead && d.getBytesAvailableForMove() >= sizeBytes }
-	if slices.ContainsFunc(p.disks, isAwaited) && len(p.extendCopyset(nil, mayHaveRoom)) == metadata.ReplicaCount {
+	if slices.ContainsFunc(p.disks, isAwaited) && len(p.extendCopyset(nil, mayHaveRoom)) == replicaset.VoterCount {
 		return ErrTargetsUnreachable
 	}
 	return ErrNoTarget

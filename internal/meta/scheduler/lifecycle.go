@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -121,14 +122,14 @@ func (v *volumePlanner) planLifecycle() {
 // mayHaveUncommittedFiles reports whether a drop could erase a saved file whose commit the log has lost.
 // A retired replica keeps such files too, and reports nothing.
 func (v *volumePlanner) mayHaveUncommittedFiles() bool {
-	return v.MayLackFiles || v.KeepsUncommitted && v.NextReplica > metadata.ReplicaCount+1 ||
+	return v.MayLackFiles || v.KeepsUncommitted && replicaset.HasAddedReplica(v.NextReplica) ||
 		slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return v.mayHaveUncommittedCopy(replica.ID) })
 }
 
 // mayHaveUncommittedCopy is true of a replica that took uploads, until it reports otherwise.
 func (v *volumePlanner) mayHaveUncommittedCopy(replicaID uint32) bool {
 	report := &v.Statuses[slices.IndexFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return replica.ID == replicaID })]
-	return replicaID <= metadata.ReplicaCount && (report.Version == metadata.Version{} || report.MayHaveUncommitted)
+	return replicaset.IsInitial(replicaID) && (report.Version == metadata.Version{} || report.MayHaveUncommitted)
 }
 
 func (v *volumePlanner) hasFiles() bool {
@@ -184,7 +185,7 @@ func (v *volumePlanner) isUploading() bool {
 // false if no available replica has reported one.
 func (v *volumePlanner) getCurrentSize() (sizeBytes uint64, known bool) {
 	for index := range v.Statuses {
-		if report := &v.Statuses[index]; report.Version != (metadata.Version{}) && v.Replicas[index].Replaces == 0 && v.isAvailable(index) {
+		if report := &v.Statuses[index]; report.Version != (metadata.Version{}) && v.Replicas[index].IsVoter() && v.isAvailable(index) {
 			sizeBytes, known = max(sizeBytes, report.SizeBytes), true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -85,7 +86,7 @@ func TestReplicasAreCompactedOneAtATime(t *testing.T) {
 	f.ReportSize(volume, 1000, 249)
 	require.Empty(t, f.settle(volume))
 	f.ReportSize(volume, 1000, 250)
-	for replica := range uint32(metadata.ReplicaCount) {
+	for replica := range uint32(replicaset.VoterCount) {
 		require.Equal(t, []string{"START_COMPACTION"}, f.settle(volume))
 		require.Equal(t, replica+1, f.Volume(volume).CompactingReplica)
 		f.finishCompaction(volume, 750, 0)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -31,15 +32,15 @@ func (v *volumePlanner) planMoves() {
 	// expectedCount counts the replicas that work, or that an ordinary move will replace.
 	expectedCount, hasFailedTarget := 0, false
 	for index, replica := range v.Replicas {
-		if replica.Replaces == 0 {
-			if !v.getDisk(replica).needsReplacement || !v.isMoving(replica) {
+		if replica.IsVoter() {
+			if !v.getDisk(replica).needsReplacement || !v.ReplicaSet().IsMoving(replica) {
 				expectedCount++
 			}
 			continue
 		}
 		// The end of a move also depends on reachability, which changes no state.
 		v.revisitAfter(retryDelay)
-		if v.isIntact(index) && v.countIntactReplicas(replica.Replaces) >= metadata.ReplicaCount-1 {
+		if v.ReplicaSet().CanCompleteMove(index, v.isIntact) {
 			// The source may be a witness of commands that the log has lost.
 			if v.isComparisonPending(replica.Replaces) || !v.state.IsVolumeConfirmed(v.VolumeStatus) {
 				expectedCount++
@@ -59,12 +60,12 @@ func (v *volumePlanner) planMoves() {
 		hasFailedTarget = true
 	}
 	// While a failed target has to stay, the move of a working replica adds the missing copy.
-	needsCopy := hasFailedTarget && expectedCount < metadata.ReplicaCount
+	needsCopy := hasFailedTarget && expectedCount < replicaset.VoterCount
 	if v.settings.RepairPaused || v.CountAvailableReplicas(v.Volume) == 0 {
 		return
 	}
 	for index, replica := range v.Replicas {
-		if v.isMoving(replica) && (!needsCopy || !v.canMoveTarget(replica)) {
+		if v.ReplicaSet().IsMoving(replica) && (!needsCopy || !v.canMoveTarget(replica)) {
 			continue
 		}
 		d, isIncomplete := v.getDisk(replica), v.isIncomplete(index)
@@ -82,7 +83,7 @@ func (v *volumePlanner) planMoves() {
 			return
 		}
 		// The volumes with the fewest copies ask most often, and so get the next free disk.
-		v.revisitAfter(retryDelay >> (metadata.ReplicaCount - min(v.CountAvailableReplicas(v.Volume), metadata.ReplicaCount)))
+		v.revisitAfter(retryDelay >> (replicaset.VoterCount - min(v.CountAvailableReplicas(v.Volume), replicaset.VoterCount)))
 	}
 }
 
@@ -126,20 +127,11 @@ func (v *volumePlanner) isIntact(replicaIndex int) bool {
 	return status.Complete && v.isKnownAvailable(replicaIndex) && status.ConfirmsAllFiles(v.getDisk(v.Replicas[replicaIndex]).server)
 }
 
-func (v *volumePlanner) countIntactReplicas(excludedReplica uint32) (replicaCount int) {
-	for index, replica := range v.Replicas {
-		if replica.ID != excludedReplica && v.isIntact(index) {
-			replicaCount++
-		}
-	}
-	return replicaCount
-}
-
 // isRedundant reports whether another available replica holds every live file.
 // Otherwise replica id may have copied the last surviving copy of one.
 func (v *volumePlanner) isRedundant(id uint32) bool { return v.countCompleteReplicas(id) > 0 }
 
-// countCompleteReplicas is countIntactReplicas for a volume that need not be sealed.
+// countCompleteReplicas counts the replicas that would be intact if the volume were sealed.
 func (v *volumePlanner) countCompleteReplicas(excludedReplica uint32) (replicaCount int) {
 	for index, replica := range v.Replicas {
 		if replica.ID != excludedReplica && v.isKnownAvailable(index) && v.Statuses[index].ConfirmsAllFiles(v.getDisk(replica).server) &&
@@ -148,10 +140,6 @@ func (v *volumePlanner) countCompleteReplicas(excludedReplica uint32) (replicaCo
 		}
 	}
 	return replicaCount
-}
-
-func (v *volumePlanner) isMoving(replica metadata.ReplicaPlacement) bool {
-	return replica.Replaces != 0 || v.FindSuccessor(replica.ID) != nil
 }
 
 // isMisplaced reports whether a replica shares a failure domain with another, or one of two with both others. That
@@ -173,7 +161,7 @@ func (v *volumePlanner) hasRoomOn(d *disk) bool {
 
 // listPeerDisks returns the disks of the other replicas that stay.
 func (v *volumePlanner) listPeerDisks(excluded metadata.ReplicaPlacement) []*disk {
-	peers := make([]*disk, 0, metadata.ReplicaCount)
+	peers := make([]*disk, 0, replicaset.VoterCount)
 	for _, replica := range v.Replicas {
 		if d := v.disksByID[replica.Disk]; d != nil && !d.Missing && replica.ID != excluded.ID &&
 			v.FindSuccessor(replica.ID) == nil && !d.server.IsShadowed(v.Volume, replica.ID) {
@@ -245,7 +233,7 @@ func (v *volumePlanner) hasReplicaOn(server *metadata.Server) bool {
 // is 0, to the best server.
 func (p *Planner) PlanMove(status metadata.VolumeStatus, source metadata.ReplicaPlacement, targetServer uint32) (*metadata.VolumeChange, error) {
 	v := &volumePlanner{Planner: p, VolumeStatus: status}
-	if v.isMoving(source) {
+	if v.ReplicaSet().IsMoving(source) {
 		return nil, fmt.Errorf("replica %d of volume %d is already being moved", source.ID, v.ID)
 	}
 	if v.startMove(source, p.disks, func(d *disk) bool { return targetServer == 0 || d.server.ID == targetServer }) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
@@ -69,7 +70,7 @@ func TestNewVolumesUseAnUnreachableSecondRack(t *testing.T) {
 func TestServerWithoutARackIsNoThirdRack(t *testing.T) {
 	f := newRackFixture(t, "a", "a", "b", "b", "")
 	require.Nil(t, f.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3), CheckedIndex: f.Index()}))
-	require.Equal(t, "host", GetFailureDomain(f.Servers(), f.ClusterVersion()))
+	require.Equal(t, "host", GetFailureDomain(f.Servers()))
 	f.reportFreeBytes(5, 0)
 	require.NotEmpty(t, f.createVolumes(0))
 }
@@ -90,17 +91,11 @@ func TestDeadServerBesideANearlyFullDiskCreatesBoundedVolumes(t *testing.T) {
 
 func TestAbsentServersOfARecoveryAreNoHosts(t *testing.T) {
 	f := newFixture(t, 0)
-	for range metadata.ReplicaCount {
+	for range replicaset.VoterCount {
 		f.AddServer("", "host", diskSize)
 		f.health[f.AddServer("", "", 0)] = Unreachable
 	}
 	require.NotEmpty(t, f.createVolumes(0))
-}
-
-func TestServerWithoutARackIsARackForEarlierReleases(t *testing.T) {
-	f := newRackFixture(t, "a", "a", "b", "b", "")
-	require.Len(t, f.createVolumes(0), minWritableCount)
-	require.Equal(t, minWritableCount, f.countReplicas(5))
 }
 
 func TestNewVolumesLeaveARackThatWasSilentForTheGracePeriod(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -50,9 +51,9 @@ type Planner struct {
 	disks     []*disk // shuffled, which breaks ties
 	disksByID map[uint64]*disk
 	// level separates replicas now. It is narrower than fullLevel while too many domains are dead.
-	level, fullLevel domainLevel
+	level, fullLevel replicaset.Level
 	// spreadLevel is the widest level with two working domains. A volume uses both.
-	spreadLevel domainLevel
+	spreadLevel replicaset.Level
 	// The two counters are read before the rest, so that placements planned from
 	// an older view always fail their compare-and-swap.
 	nextVolume       uint32
@@ -97,7 +98,6 @@ func readState(
 	p.addDisks(getHealth)
 	p.assessDiskFaults(getFaultAge)
 	random.Shuffle(len(p.disks), func(i, j int) { p.disks[i], p.disks[j] = p.disks[j], p.disks[i] })
-	numberDomains(p.disks)
 	p.chooseLevels()
 	// Jobs come first, because isFull depends on the pending copies.
 	for _, volume := range state.BusyVolumes() {
@@ -150,7 +150,7 @@ func (p *Planner) addWritableVolume(status metadata.VolumeStatus) {
 	}
 	p.writable = append(p.writable, status)
 	markIfDisjoint(disks)
-	isBlocked := p.CountAvailableReplicas(status.Volume) < metadata.ReplicaCount-1
+	isBlocked := !replicaset.HasUploadQuorum(p.CountAvailableReplicas(status.Volume))
 	for index, d := range disks {
 		pendingBytes := subtractOrZero(status.Replicas[index].ReservedBytes, status.Statuses[index].SizeBytes)
 		d.writableCount++
@@ -168,7 +168,7 @@ func (p *Planner) addJobs(status metadata.VolumeStatus) {
 		if replica.ID == status.CompactingReplica && IsCompacting(status) {
 			d.compactions.add(sizeBytes)
 		}
-		if replica.Replaces == 0 {
+		if replica.IsVoter() {
 			continue
 		}
 		p.moveCount++

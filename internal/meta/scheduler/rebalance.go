@@ -69,7 +69,7 @@ func (p *Planner) PlanRebalance() (changes []*metadata.VolumeChange, balanced bo
 func (v *volumePlanner) startBalancingMove(source *disk, targets []*disk) (started bool) {
 	index := slices.IndexFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return replica.Disk == source.ID })
 	sizeBytes := v.getMoveSize()
-	if v.State == metadata.Writable || v.LiveCount == 0 || sizeBytes == 0 || index < 0 || v.isMoving(v.Replicas[index]) {
+	if v.State == metadata.Writable || v.LiveCount == 0 || sizeBytes == 0 || index < 0 || v.ReplicaSet().IsMoving(v.Replicas[index]) {
 		return false
 	}
 	sourceUtilization := float64(subtractOrZero(source.getSettledBytes(), sizeBytes)) / float64(source.CapacityBytes)

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
@@ -19,7 +20,7 @@ func (v *volumePlanner) canRollBack(targetIndex int) bool {
 	}
 	isEmpty := v.Statuses[targetIndex].FileCount == 0 && v.state.CountUnheldFiles(v.ID, target.ID) >= int(v.LiveCount)
 	isLost := d.health == Dead || d.Missing && d.needsReplacement
-	requiredCount := metadata.ReplicaCount - 1
+	requiredCount := replicaset.Quorum
 	if isEmpty || isLost || v.isOutOfSpace(target) || d.server.IsShadowed(v.Volume, target.ID) {
 		requiredCount = 1
 	}
@@ -31,14 +32,14 @@ func (v *volumePlanner) canRollBack(targetIndex int) bool {
 		return false
 	}
 	provenCount, possibleCount := v.countCoveringReplicas(target.ID)
-	return provenCount >= requiredCount && (isLost || possibleCount >= metadata.ReplicaCount)
+	return provenCount >= requiredCount && (isLost || possibleCount >= replicaset.VoterCount)
 }
 
 // canMoveTarget reports whether target has failed, and only a move of target itself can add a copy, since every replica is in a move.
 func (v *volumePlanner) canMoveTarget(target metadata.ReplicaPlacement) bool {
 	return v.state.ClusterVersion() >= version.Cluster3 && v.FindSuccessor(target.ID) == nil &&
 		(v.getDisk(target).needsReplacement || v.isOutOfSpace(target)) &&
-		!slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return !v.isMoving(replica) })
+		!slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return !v.ReplicaSet().IsMoving(replica) })
 }
 
 // countCoveringReplicas counts the available replicas that have every file in the held set of target. A replica reports

@@ -25,7 +25,7 @@ type PendingCopy struct {
 func (p *Planner) ListPendingCopies(status metadata.VolumeStatus) (copies []PendingCopy) {
 	v := &volumePlanner{Planner: p, VolumeStatus: status}
 	for index, replica := range v.Replicas {
-		isSealed, isTarget, report := v.State == metadata.Sealed, replica.Replaces != 0, &v.Statuses[index]
+		isSealed, isTarget, report := v.State == metadata.Sealed, replica.IsLearner(), &v.Statuses[index]
 		if isTarget && (isSealed || v.lacksFiles(index)) || v.isIncomplete(index) && v.lacksFiles(index) {
 			pending := PendingCopy{
 				Replica: replica.ID, Server: replica.Server, Progress: report.SizeBytes + uint64(report.FileCount), SizeBytes: report.SizeBytes,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -24,7 +25,7 @@ func (t *transfer) waitForQuorum() error {
 		if isWritten, err := t.waitForWrites(timeouts.Request - timeouts.Ping); isWritten || err != nil {
 			return err
 		}
-		if failures := t.listFailures(detectors); len(t.sinks)-len(failures) < quorum {
+		if failures := t.listFailures(detectors); !replicaset.HasUploadQuorum(len(t.sinks) - len(failures)) {
 			for voterIndex, failure := range failures {
 				t.recordVote(voterIndex, failure)
 			}
@@ -41,7 +42,7 @@ func (t *transfer) waitForQuorum() error {
 func (t *transfer) waitForWrites(timeout time.Duration) (isWritten bool, err error) {
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
-	for t.countCurrentSinks() < quorum {
+	for !replicaset.HasUploadQuorum(t.countCurrentSinks()) {
 		select {
 		case <-t.progress:
 		case err := <-t.outcome:

@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
 
@@ -225,7 +226,7 @@ func (t *transfer) countWritten(size int64) (count int) {
 func (t *transfer) trimWindow() {
 	t.window.trim(func(oldest *extent, windowSize int64) bool {
 		writtenCount := t.countWritten(oldest.end)
-		return writtenCount >= quorum && (writtenCount == len(t.sinks) || windowSize > maxWindowSize ||
+		return replicaset.HasUploadQuorum(writtenCount) && (writtenCount == len(t.sinks) || windowSize > maxWindowSize ||
 			time.Since(oldest.addedAt) > gracePeriod || !t.hasSpareMemory())
 	})
 }

@@ -11,13 +11,11 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
-
-// quorum is the number of replicas that fsync a file before it is committed.
-const quorum = 2
 
 var (
 	errDeleted  = rpc.Errorf(rpc.Gone, "the file is deleted, and its id cannot be used again")
@@ -141,15 +139,15 @@ func (u *upload) recordVote(index int, result vote) {
 		return
 	}
 	storedCount, awaitedCount := u.countVotes(protocol.Vote_VOTE_STORED)
-	var holders [quorum]metaclient.Holder
+	var holders [replicaset.Quorum]metaclient.Holder
 	var failure error
 	switch {
-	case storedCount == quorum:
+	case replicaset.HasUploadQuorum(storedCount):
 		u.phase, holders = phaseCommitting, u.nameHolders()
 		u.getEarlyLookup = nil // The commit may be refused because another upload has saved the file since.
 	case result.kind == protocol.Vote_VOTE_DELETED:
 		u.phase, failure = phaseFailed, errDeleted
-	case storedCount+awaitedCount < quorum:
+	case !replicaset.HasUploadQuorum(storedCount + awaitedCount):
 		u.phase, failure = phaseFailed, errNoQuorum
 	default:
 		u.mutex.Unlock()
@@ -187,7 +185,7 @@ func (u *upload) countVotes(kind protocol.Vote) (voteCount, awaitedCount int) {
 	return voteCount, awaitedCount
 }
 
-func (u *upload) nameHolders() (holders [quorum]metaclient.Holder) {
+func (u *upload) nameHolders() (holders [replicaset.Quorum]metaclient.Holder) {
 	named := holders[:0]
 	for index := range u.voters {
 		if v := &u.voters[index]; v.kind == protocol.Vote_VOTE_STORED {
@@ -302,11 +300,11 @@ func (u *upload) describeVotes() error {
 	}
 	detail := strings.Join(causes, "; ")
 	switch {
-	case count(protocol.Vote_VOTE_NO_SPACE) >= quorum:
+	case !replicaset.HasUploadQuorum(replicaset.VoterCount - count(protocol.Vote_VOTE_NO_SPACE)):
 		return rpc.Errorf(rpc.NoSpace, "no space for two copies (%s)", detail)
 	case u.Replica.Volume().State >= protocol.VolumeState_VOLUME_STATE_SEALING:
 		return errSealed
-	case count(protocol.Vote_VOTE_STORED) >= quorum:
+	case replicaset.HasUploadQuorum(count(protocol.Vote_VOTE_STORED)):
 		return rpc.Errorf(rpc.Unavailable, "a replica restarted or moved between its vote and the commit (%s)", detail)
 	case count(protocol.Vote_VOTE_CLOSED)+count(protocol.Vote_VOTE_NO_SPACE) > 0:
 		// A retry would get the same vote from that replica.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -118,9 +119,9 @@ func (p *Pool) rankCandidate(c *candidate) bool {
 		}
 	}
 	switch {
-	case availableCount < 2:
+	case !replicaset.HasUploadQuorum(availableCount):
 		c.rank = rankUnreachable
-	case availableCount < metadata.ReplicaCount:
+	case availableCount < replicaset.VoterCount:
 		c.rank = rankDegraded
 	case freeBytes == 0:
 		c.rank = rankFull
@@ -130,7 +131,7 @@ func (p *Pool) rankCandidate(c *candidate) bool {
 	outstandingLimit := 2 * p.config.NodeCount * p.demand.getTargetCount()
 	settledCount := max(int(c.CommittedCount+c.abandonedCount), int(c.NextKey)-outstandingLimit)
 	c.keyLimit = uint32(min(fileid.KeyLimit, float64(settledCount)+freeBytes/p.demand.fileSize+1))
-	return intactCount >= 2
+	return replicaset.HasUploadQuorum(intactCount)
 }
 
 func (p *Pool) hasSpace(replica metadata.ReplicaPlacement, sizeBytes uint64) bool {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
 
 // maxRangeCount bounds the remainders that batches leave in a holding.
@@ -40,7 +40,7 @@ type holding struct {
 	target *Target
 	ranges []keyRange
 	// backlogs has an element for each of target.routes.
-	backlogs [metadata.ReplicaCount]backlog
+	backlogs [replicaset.VoterCount]backlog
 	// routeIndex is that of the last run.
 	routeIndex int
 	// committedCount is the volume's at the last refresh.

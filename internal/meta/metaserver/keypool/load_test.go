@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -55,7 +56,7 @@ func TestReplicasOnOneHostTakeTurnsAsTheCoordinator(t *testing.T) {
 		c.runCoordinators(7, func(string) int { return 100 })
 		idCounts := c.runCoordinators(7, func(string) int { return 100 })
 		require.Len(t, c.pools[0].ListCoordinators(), minActiveCount, "a volume has one coordinator at a time")
-		require.Len(t, idCounts, minActiveCount*metadata.ReplicaCount)
+		require.Len(t, idCounts, minActiveCount*replicaset.VoterCount)
 		for _, idCount := range idCounts {
 			require.Less(t, idCount, 2200, "a fixed coordinator gets 3500")
 		}

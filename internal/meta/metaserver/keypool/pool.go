@@ -15,6 +15,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
@@ -165,7 +166,7 @@ func (p *Pool) takeFromSource(position int, idCount, batchCount uint32) (run Run
 // getRouteRange returns the range of h.target.routes that is in use. A coordinator does most of an upload's
 // work. A single one batches small files best, but leaves the cores of the other replicas' hosts idle.
 func (p *Pool) getRouteRange(h *holding) (first, end int) {
-	routeCount := min(len(h.target.routes), metadata.ReplicaCount)
+	routeCount := min(len(h.target.routes), replicaset.VoterCount)
 	if p.needsAllCoordinators || h.target.spansHosts {
 		return 0, routeCount
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata/metadatatest"
@@ -215,7 +216,7 @@ func TestAllNodesUseTheSameFewVolumes(t *testing.T) {
 		c.createVolumes(40, 30<<30)
 		c.update(func() {})
 		fileCounts, _ := c.runUploads(1000, 100*time.Millisecond)
-		require.Len(t, fileCounts, testServerCount/metadata.ReplicaCount, "a light load uses every disk")
+		require.Len(t, fileCounts, testServerCount/replicaset.VoterCount, "a light load uses every disk")
 		c.runUploads(3000, time.Second)
 		fileCounts, _ = c.runUploads(3000, time.Second)
 		require.Len(t, fileCounts, minActiveCount)
@@ -285,7 +286,7 @@ func TestKeysBelowARestartedServersFloorAreDiscarded(t *testing.T) {
 // filled them. Volume 5 has no grant yet, and must not get the whole load for that.
 func TestRestartOfAllServersKeepsTheLoadSpread(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
-		const filesPerVolume, spreadCount = 16384, testServerCount / metadata.ReplicaCount
+		const filesPerVolume, spreadCount = 16384, testServerCount / replicaset.VoterCount
 		c.waitsForRefresh = true // The race can shift a few ids between volumes, and the bound is exact.
 		c.createVolumes(spreadCount, filesPerVolume*testFileSize)
 		c.update(func() { c.onlyPool = c.pools[0] })
