@@ -1,9 +1,9 @@
 package storage
 
-// NewBitmap returns the set of keys.
-func NewBitmap(keys []uint32) (b Bitmap) {
-	for _, key := range keys {
-		b.Add(key)
-	}
-	return b
-}
+import "github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+
+// Bitmap is an alias for the callers that do not import package bitmap yet.
+type Bitmap = bitmap.Bitmap
+
+// NewBitmap is bitmap.New.
+func NewBitmap(keys []uint32) Bitmap { return bitmap.New(keys) }

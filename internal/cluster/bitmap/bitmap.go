@@ -1,4 +1,5 @@
-package storage
+// Package bitmap has the dense set of file keys that nodes exchange and store as a list of words.
+package bitmap
 
 import (
 	"iter"
@@ -7,6 +8,14 @@ import (
 
 // Bitmap is a set of keys: key k is bit k%64 of word k/64.
 type Bitmap []uint64
+
+// New returns the set of keys.
+func New(keys []uint32) (b Bitmap) {
+	for _, key := range keys {
+		b.Add(key)
+	}
+	return b
+}
 
 // Contains reports whether key is in the set.
 func (b Bitmap) Contains(key uint32) bool {
