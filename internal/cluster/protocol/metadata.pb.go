@@ -723,18 +723,19 @@ func (x *RegisterRequest) GetSeenHistory() []*history.Position {
 
 type RegisterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 if the request had no effect: retry_index is set, or all disks are in use.
+	// 0 if the request had no effect: retry_index is set, or all disks are in use or fenced.
 	Server uint32 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
 	// The slot of the registration: the major version of this process's
 	// heartbeats, and the lowest index at which its key floors are known.
 	Registration uint64 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
-	// An offered disk that is in neither list has passed to another process.
+	// An offered disk that is in no list has passed to another process.
 	Grants     []*DiskGrant `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
 	DisksInUse []*DiskInUse `protobuf:"bytes,4,rep,name=disks_in_use,json=disksInUse,proto3" json:"disks_in_use,omitempty"`
 	// The log index after which no command has a token that the grants superseded.
 	FinalIndex uint64 `protobuf:"varint,5,opt,name=final_index,json=finalIndex,proto3" json:"final_index,omitempty"`
 	// The observed_index with which to send the request again.
-	RetryIndex uint64 `protobuf:"varint,6,opt,name=retry_index,json=retryIndex,proto3" json:"retry_index,omitempty"`
+	RetryIndex  uint64        `protobuf:"varint,6,opt,name=retry_index,json=retryIndex,proto3" json:"retry_index,omitempty"`
+	FencedDisks []*FencedDisk `protobuf:"bytes,7,rep,name=fenced_disks,json=fencedDisks,proto3" json:"fenced_disks,omitempty"`
 	// As in SyncResponse.
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// See WitnessResponse.
@@ -813,6 +814,13 @@ func (x *RegisterResponse) GetRetryIndex() uint64 {
 		return x.RetryIndex
 	}
 	return 0
+}
+
+func (x *RegisterResponse) GetFencedDisks() []*FencedDisk {
+	if x != nil {
+		return x.FencedDisks
+	}
+	return nil
 }
 
 func (x *RegisterResponse) GetClusterVersion() uint32 {
@@ -3087,7 +3095,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x06server\x18\a \x01(\rR\x06server\x12%\n" +
 	"\x0eobserved_index\x18\b \x01(\x04R\robservedIndex\x12.\n" +
 	"\x13max_cluster_version\x18\x0f \x01(\rR\x11maxClusterVersion\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xdf\x02\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\x9f\x03\n" +
 	"\x10RegisterResponse\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x122\n" +
@@ -3097,7 +3105,8 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\vfinal_index\x18\x05 \x01(\x04R\n" +
 	"finalIndex\x12\x1f\n" +
 	"\vretry_index\x18\x06 \x01(\x04R\n" +
-	"retryIndex\x12'\n" +
+	"retryIndex\x12>\n" +
+	"\ffenced_disks\x18\a \x03(\v2\x1b.smalti.protocol.FencedDiskR\vfencedDisks\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
 	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xaa\x03\n" +
 	"\n" +
@@ -3360,8 +3369,9 @@ var file_internal_cluster_protocol_metadata_proto_goTypes = []any{
 	(*history.Position)(nil),      // 38: smalti.history.Position
 	(*DiskGrant)(nil),             // 39: smalti.protocol.DiskGrant
 	(*DiskInUse)(nil),             // 40: smalti.protocol.DiskInUse
-	(*ImportState)(nil),           // 41: smalti.protocol.ImportState
-	(*ImportSettings)(nil),        // 42: smalti.protocol.ImportSettings
+	(*FencedDisk)(nil),            // 41: smalti.protocol.FencedDisk
+	(*ImportState)(nil),           // 42: smalti.protocol.ImportState
+	(*ImportSettings)(nil),        // 43: smalti.protocol.ImportSettings
 }
 var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	6,  // 0: smalti.protocol.AssignResponse.runs:type_name -> smalti.protocol.AssignedRun
@@ -3373,44 +3383,45 @@ var file_internal_cluster_protocol_metadata_proto_depIdxs = []int32{
 	38, // 6: smalti.protocol.RegisterRequest.seen_history:type_name -> smalti.history.Position
 	39, // 7: smalti.protocol.RegisterResponse.grants:type_name -> smalti.protocol.DiskGrant
 	40, // 8: smalti.protocol.RegisterResponse.disks_in_use:type_name -> smalti.protocol.DiskInUse
-	38, // 9: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
-	0,  // 10: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
-	1,  // 11: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
-	13, // 12: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
-	41, // 13: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
-	42, // 14: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
-	3,  // 15: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
-	38, // 16: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
-	12, // 17: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
-	38, // 18: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
-	38, // 19: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 20: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
-	38, // 21: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
-	11, // 22: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
-	19, // 23: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
-	38, // 24: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
-	15, // 25: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
-	42, // 26: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
-	38, // 27: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
-	2,  // 28: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
-	38, // 29: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
-	38, // 30: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
-	26, // 31: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
-	38, // 32: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
-	27, // 33: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	38, // 34: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
-	30, // 35: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
-	2,  // 36: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
-	13, // 37: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
-	13, // 38: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
-	38, // 39: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
-	12, // 40: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
-	27, // 41: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	41, // 9: smalti.protocol.RegisterResponse.fenced_disks:type_name -> smalti.protocol.FencedDisk
+	38, // 10: smalti.protocol.RegisterResponse.history:type_name -> smalti.history.Position
+	0,  // 11: smalti.protocol.DiskStatus.health:type_name -> smalti.protocol.DiskHealth
+	1,  // 12: smalti.protocol.Volume.state:type_name -> smalti.protocol.VolumeState
+	13, // 13: smalti.protocol.Volume.replicas:type_name -> smalti.protocol.VolumeMember
+	42, // 14: smalti.protocol.Volume.import:type_name -> smalti.protocol.ImportState
+	43, // 15: smalti.protocol.Volume.import_settings:type_name -> smalti.protocol.ImportSettings
+	3,  // 16: smalti.protocol.VolumeMember.location:type_name -> smalti.protocol.Location
+	38, // 17: smalti.protocol.SyncRequest.seen_history:type_name -> smalti.history.Position
+	12, // 18: smalti.protocol.SyncResponse.volumes:type_name -> smalti.protocol.Volume
+	38, // 19: smalti.protocol.SyncResponse.history:type_name -> smalti.history.Position
+	38, // 20: smalti.protocol.ListVolumesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 21: smalti.protocol.ListVolumesResponse.volumes:type_name -> smalti.protocol.Volume
+	38, // 22: smalti.protocol.ListVolumesResponse.history:type_name -> smalti.history.Position
+	11, // 23: smalti.protocol.HeartbeatRequest.disks:type_name -> smalti.protocol.DiskStatus
+	19, // 24: smalti.protocol.HeartbeatRequest.replicas:type_name -> smalti.protocol.ReplicaStatus
+	38, // 25: smalti.protocol.HeartbeatRequest.seen_history:type_name -> smalti.history.Position
+	15, // 26: smalti.protocol.HeartbeatResponse.changes:type_name -> smalti.protocol.SyncResponse
+	43, // 27: smalti.protocol.HeartbeatResponse.import_settings:type_name -> smalti.protocol.ImportSettings
+	38, // 28: smalti.protocol.CommitRequest.seen_history:type_name -> smalti.history.Position
+	2,  // 29: smalti.protocol.CommitResponse.states:type_name -> smalti.protocol.FileState
+	38, // 30: smalti.protocol.CommitResponse.history:type_name -> smalti.history.Position
+	38, // 31: smalti.protocol.DeleteRequest.seen_history:type_name -> smalti.history.Position
+	26, // 32: smalti.protocol.ReportHeldRequest.replicas:type_name -> smalti.protocol.HeldKeys
+	38, // 33: smalti.protocol.ReportHeldRequest.seen_history:type_name -> smalti.history.Position
+	27, // 34: smalti.protocol.HeldKeys.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	38, // 35: smalti.protocol.LookupFilesRequest.seen_history:type_name -> smalti.history.Position
+	30, // 36: smalti.protocol.LookupFilesResponse.records:type_name -> smalti.protocol.FileRecord
+	2,  // 37: smalti.protocol.FileRecord.state:type_name -> smalti.protocol.FileState
+	13, // 38: smalti.protocol.FileRecord.holders:type_name -> smalti.protocol.VolumeMember
+	13, // 39: smalti.protocol.FileRecord.candidates:type_name -> smalti.protocol.VolumeMember
+	38, // 40: smalti.protocol.GetFileStatesRequest.seen_history:type_name -> smalti.history.Position
+	12, // 41: smalti.protocol.GetFileStatesResponse.volume:type_name -> smalti.protocol.Volume
+	27, // 42: smalti.protocol.GetFileStatesResponse.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_metadata_proto_init() }

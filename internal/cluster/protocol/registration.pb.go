@@ -9,6 +9,7 @@
 package protocol
 
 import (
+	history "github.com/mosaic-lens/smalti/internal/log/history"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -23,6 +24,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type FenceReason int32
+
+const (
+	FenceReason_FENCE_REASON_NONE FenceReason = 0
+	// The disk was no source of the last rebuild. It may be one of the next.
+	FenceReason_FENCE_REASON_MISSED_REBUILD FenceReason = 1
+	// The disk missed a declaration of loss. It never registers, and no rebuild uses it.
+	FenceReason_FENCE_REASON_DECLARED_LOST FenceReason = 2
+)
+
+// Enum value maps for FenceReason.
+var (
+	FenceReason_name = map[int32]string{
+		0: "FENCE_REASON_NONE",
+		1: "FENCE_REASON_MISSED_REBUILD",
+		2: "FENCE_REASON_DECLARED_LOST",
+	}
+	FenceReason_value = map[string]int32{
+		"FENCE_REASON_NONE":           0,
+		"FENCE_REASON_MISSED_REBUILD": 1,
+		"FENCE_REASON_DECLARED_LOST":  2,
+	}
+)
+
+func (x FenceReason) Enum() *FenceReason {
+	p := new(FenceReason)
+	*p = x
+	return p
+}
+
+func (x FenceReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FenceReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_protocol_registration_proto_enumTypes[0].Descriptor()
+}
+
+func (FenceReason) Type() protoreflect.EnumType {
+	return &file_internal_cluster_protocol_registration_proto_enumTypes[0]
+}
+
+func (x FenceReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FenceReason.Descriptor instead.
+func (FenceReason) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_registration_proto_rawDescGZIP(), []int{0}
+}
+
 // DiskOffer identifies the copy of a disk that a process has opened.
 type DiskOffer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -31,7 +83,9 @@ type DiskOffer struct {
 	// These are the stored ones, oldest first, from the last that is known to have registered.
 	Generations []uint64 `protobuf:"fixed64,2,rep,packed,name=generations,proto3" json:"generations,omitempty"`
 	// The last generation has had a grant. It does not take the disk back from another.
-	WasGranted    bool `protobuf:"varint,3,opt,name=was_granted,json=wasGranted,proto3" json:"was_granted,omitempty"`
+	WasGranted bool `protobuf:"varint,3,opt,name=was_granted,json=wasGranted,proto3" json:"was_granted,omitempty"`
+	// The incarnation, recovery_count and loss_epoch that the disk has stored. It is absent for a new disk, and from release 0.3.0.
+	Position      *history.Position `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,6 +141,13 @@ func (x *DiskOffer) GetWasGranted() bool {
 	return false
 }
 
+func (x *DiskOffer) GetPosition() *history.Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 // DiskGrant lets one generation of a disk act as its replicas.
 type DiskGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -95,8 +156,10 @@ type DiskGrant struct {
 	Token uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
 	// The last slot at which a registration found the disk to be an outdated copy, or 0.
 	DivergenceSlot uint64 `protobuf:"varint,3,opt,name=divergence_slot,json=divergenceSlot,proto3" json:"divergence_slot,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A new disk starts with this Position.loss_epoch.
+	MinLossEpoch  uint64 `protobuf:"varint,4,opt,name=min_loss_epoch,json=minLossEpoch,proto3" json:"min_loss_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskGrant) Reset() {
@@ -150,6 +213,66 @@ func (x *DiskGrant) GetDivergenceSlot() uint64 {
 	return 0
 }
 
+func (x *DiskGrant) GetMinLossEpoch() uint64 {
+	if x != nil {
+		return x.MinLossEpoch
+	}
+	return 0
+}
+
+// FencedDisk is an offered disk whose history the metadata has not merged.
+type FencedDisk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disk          uint64                 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	Reason        FenceReason            `protobuf:"varint,2,opt,name=reason,proto3,enum=smalti.protocol.FenceReason" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FencedDisk) Reset() {
+	*x = FencedDisk{}
+	mi := &file_internal_cluster_protocol_registration_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FencedDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FencedDisk) ProtoMessage() {}
+
+func (x *FencedDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_registration_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FencedDisk.ProtoReflect.Descriptor instead.
+func (*FencedDisk) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_registration_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FencedDisk) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *FencedDisk) GetReason() FenceReason {
+	if x != nil {
+		return x.Reason
+	}
+	return FenceReason_FENCE_REASON_NONE
+}
+
 // DiskInUse is an offered disk that a running server at another address has.
 type DiskInUse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -161,7 +284,7 @@ type DiskInUse struct {
 
 func (x *DiskInUse) Reset() {
 	*x = DiskInUse{}
-	mi := &file_internal_cluster_protocol_registration_proto_msgTypes[2]
+	mi := &file_internal_cluster_protocol_registration_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -173,7 +296,7 @@ func (x *DiskInUse) String() string {
 func (*DiskInUse) ProtoMessage() {}
 
 func (x *DiskInUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_registration_proto_msgTypes[2]
+	mi := &file_internal_cluster_protocol_registration_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -186,7 +309,7 @@ func (x *DiskInUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskInUse.ProtoReflect.Descriptor instead.
 func (*DiskInUse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_registration_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_protocol_registration_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DiskInUse) GetDisk() uint64 {
@@ -215,7 +338,7 @@ type RefusedServer struct {
 
 func (x *RefusedServer) Reset() {
 	*x = RefusedServer{}
-	mi := &file_internal_cluster_protocol_registration_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_registration_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +350,7 @@ func (x *RefusedServer) String() string {
 func (*RefusedServer) ProtoMessage() {}
 
 func (x *RefusedServer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_registration_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_registration_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +363,7 @@ func (x *RefusedServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedServer.ProtoReflect.Descriptor instead.
 func (*RefusedServer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_registration_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_protocol_registration_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RefusedServer) GetAddress() string {
@@ -261,22 +384,32 @@ var File_internal_cluster_protocol_registration_proto protoreflect.FileDescripto
 
 const file_internal_cluster_protocol_registration_proto_rawDesc = "" +
 	"\n" +
-	",internal/cluster/protocol/registration.proto\x12\x0fsmalti.protocol\"b\n" +
+	",internal/cluster/protocol/registration.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\"\x98\x01\n" +
 	"\tDiskOffer\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12 \n" +
 	"\vgenerations\x18\x02 \x03(\x06R\vgenerations\x12\x1f\n" +
 	"\vwas_granted\x18\x03 \x01(\bR\n" +
-	"wasGranted\"^\n" +
+	"wasGranted\x124\n" +
+	"\bposition\x18\x04 \x01(\v2\x18.smalti.history.PositionR\bposition\"\x84\x01\n" +
 	"\tDiskGrant\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12'\n" +
-	"\x0fdivergence_slot\x18\x03 \x01(\x04R\x0edivergenceSlot\"9\n" +
+	"\x0fdivergence_slot\x18\x03 \x01(\x04R\x0edivergenceSlot\x12$\n" +
+	"\x0emin_loss_epoch\x18\x04 \x01(\x04R\fminLossEpoch\"V\n" +
+	"\n" +
+	"FencedDisk\x12\x12\n" +
+	"\x04disk\x18\x01 \x01(\x06R\x04disk\x124\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x1c.smalti.protocol.FenceReasonR\x06reason\"9\n" +
 	"\tDiskInUse\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"A\n" +
 	"\rRefusedServer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reasonB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\x06reason\x18\x02 \x01(\tR\x06reason*e\n" +
+	"\vFenceReason\x12\x15\n" +
+	"\x11FENCE_REASON_NONE\x10\x00\x12\x1f\n" +
+	"\x1bFENCE_REASON_MISSED_REBUILD\x10\x01\x12\x1e\n" +
+	"\x1aFENCE_REASON_DECLARED_LOST\x10\x02B9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_registration_proto_rawDescOnce sync.Once
@@ -290,19 +423,25 @@ func file_internal_cluster_protocol_registration_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_registration_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_registration_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_cluster_protocol_registration_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_cluster_protocol_registration_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_cluster_protocol_registration_proto_goTypes = []any{
-	(*DiskOffer)(nil),     // 0: smalti.protocol.DiskOffer
-	(*DiskGrant)(nil),     // 1: smalti.protocol.DiskGrant
-	(*DiskInUse)(nil),     // 2: smalti.protocol.DiskInUse
-	(*RefusedServer)(nil), // 3: smalti.protocol.RefusedServer
+	(FenceReason)(0),         // 0: smalti.protocol.FenceReason
+	(*DiskOffer)(nil),        // 1: smalti.protocol.DiskOffer
+	(*DiskGrant)(nil),        // 2: smalti.protocol.DiskGrant
+	(*FencedDisk)(nil),       // 3: smalti.protocol.FencedDisk
+	(*DiskInUse)(nil),        // 4: smalti.protocol.DiskInUse
+	(*RefusedServer)(nil),    // 5: smalti.protocol.RefusedServer
+	(*history.Position)(nil), // 6: smalti.history.Position
 }
 var file_internal_cluster_protocol_registration_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	6, // 0: smalti.protocol.DiskOffer.position:type_name -> smalti.history.Position
+	0, // 1: smalti.protocol.FencedDisk.reason:type_name -> smalti.protocol.FenceReason
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_registration_proto_init() }
@@ -315,13 +454,14 @@ func file_internal_cluster_protocol_registration_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_registration_proto_rawDesc), len(file_internal_cluster_protocol_registration_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   4,
+			NumEnums:      1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_cluster_protocol_registration_proto_goTypes,
 		DependencyIndexes: file_internal_cluster_protocol_registration_proto_depIdxs,
+		EnumInfos:         file_internal_cluster_protocol_registration_proto_enumTypes,
 		MessageInfos:      file_internal_cluster_protocol_registration_proto_msgTypes,
 	}.Build()
 	File_internal_cluster_protocol_registration_proto = out.File

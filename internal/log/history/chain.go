@@ -33,6 +33,8 @@ type Chain struct {
 	recentStart uint64
 	// GetNextVolume, unless nil, supplies Position.NextVolume. It must be set before any concurrent use.
 	GetNextVolume func() uint32
+	// DescribeLoss, unless nil, sets the loss epochs of a Position. It must be set before any concurrent use.
+	DescribeLoss func(*Position)
 	// GetImportCount is the same for Position.ImportCount, and GetAbsentImportCount for Position.AbsentImportCount. Both or neither are nil.
 	GetImportCount, GetAbsentImportCount func() uint32
 	// DescribeImports, unless nil, sets Position.ImportDigest and Position.UnseenDisks. It must be set before any concurrent use.
@@ -74,6 +76,9 @@ func (c *Chain) GetPosition() *Position {
 		return nil
 	}
 	position := &Position{Incarnation: r.Incarnation, RecoveryCount: r.RecoveryCount, Length: r.Length, Digest: r.Digest, Era: c.getCurrentEra()}
+	if c.DescribeLoss != nil {
+		c.DescribeLoss(position)
+	}
 	if c.GetNextVolume != nil {
 		position.NextVolume = c.GetNextVolume()
 	}

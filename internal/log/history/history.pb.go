@@ -46,8 +46,12 @@ type Position struct {
 	UnseenDisks []*UnseenDisks `protobuf:"bytes,10,rep,name=unseen_disks,json=unseenDisks,proto3" json:"unseen_disks,omitempty"`
 	// If ids are reserved for imports: the recovery_count of the last log in which a loss was declared. No part that this log lacked is counted.
 	LossRecoveryCount uint32 `protobuf:"varint,11,opt,name=loss_recovery_count,json=lossRecoveryCount,proto3" json:"loss_recovery_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From cluster version 4 on: the last declaration of loss that has begun or, on a volume server's disk, that has named it as a survivor.
+	LossEpoch uint64 `protobuf:"varint,12,opt,name=loss_epoch,json=lossEpoch,proto3" json:"loss_epoch,omitempty"`
+	// From cluster version 4 on: a disk with a lower loss_epoch is lost.
+	MinLossEpoch  uint64 `protobuf:"varint,13,opt,name=min_loss_epoch,json=minLossEpoch,proto3" json:"min_loss_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -153,6 +157,20 @@ func (x *Position) GetUnseenDisks() []*UnseenDisks {
 func (x *Position) GetLossRecoveryCount() uint32 {
 	if x != nil {
 		return x.LossRecoveryCount
+	}
+	return 0
+}
+
+func (x *Position) GetLossEpoch() uint64 {
+	if x != nil {
+		return x.LossEpoch
+	}
+	return 0
+}
+
+func (x *Position) GetMinLossEpoch() uint64 {
+	if x != nil {
+		return x.MinLossEpoch
 	}
 	return 0
 }
@@ -356,7 +374,7 @@ var File_internal_log_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_log_history_history_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/log/history/history.proto\x12\x0esmalti.history\"\x9e\x03\n" +
+	"\"internal/log/history/history.proto\x12\x0esmalti.history\"\xe3\x03\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x16\n" +
@@ -370,7 +388,10 @@ const file_internal_log_history_history_proto_rawDesc = "" +
 	"\rimport_digest\x18\t \x01(\x06R\fimportDigest\x12>\n" +
 	"\funseen_disks\x18\n" +
 	" \x03(\v2\x1b.smalti.history.UnseenDisksR\vunseenDisks\x12.\n" +
-	"\x13loss_recovery_count\x18\v \x01(\rR\x11lossRecoveryCount\"\x1f\n" +
+	"\x13loss_recovery_count\x18\v \x01(\rR\x11lossRecoveryCount\x12\x1d\n" +
+	"\n" +
+	"loss_epoch\x18\f \x01(\x04R\tlossEpoch\x12$\n" +
+	"\x0emin_loss_epoch\x18\r \x01(\x04R\fminLossEpoch\"\x1f\n" +
 	"\vUnseenDisks\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\"+\n" +
 	"\x03Era\x12\x0e\n" +

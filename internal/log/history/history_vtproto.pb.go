@@ -49,6 +49,16 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinLossEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinLossEpoch))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.LossEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossEpoch))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.LossRecoveryCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossRecoveryCount))
 		i--
@@ -331,6 +341,12 @@ func (m *Position) SizeVT() (n int) {
 	if m.LossRecoveryCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossRecoveryCount))
 	}
+	if m.LossEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossEpoch))
+	}
+	if m.MinLossEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinLossEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -611,6 +627,44 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LossRecoveryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossEpoch", wireType)
+			}
+			m.LossEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinLossEpoch", wireType)
+			}
+			m.MinLossEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinLossEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1280,6 +1334,44 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LossRecoveryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossEpoch", wireType)
+			}
+			m.LossEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinLossEpoch", wireType)
+			}
+			m.MinLossEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinLossEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,7 +40,7 @@ func (w *Witness) Advance(checked []*Position, position *Position) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.unchecked = slices.DeleteFunc(w.unchecked, func(stored *Position) bool { return slices.Contains(checked, stored) })
-	if w.newest == nil || cmp.Or(cmp.Compare(position.RecoveryCount, w.newest.RecoveryCount), cmp.Compare(position.Length, w.newest.Length)) > 0 {
+	if w.newest == nil || ComparePositions(position, w.newest) > 0 {
 		w.newest = position
 	}
 }

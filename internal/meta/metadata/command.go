@@ -31,6 +31,7 @@ func (x *ConfigureCluster) wrap() isCommand_Kind { return &Command_ConfigureClus
 func (x *RaiseVersion) wrap() isCommand_Kind     { return &Command_RaiseVersion{x} }
 func (x *RecordRestart) wrap() isCommand_Kind    { return &Command_RecordRestart{x} }
 func (x *ConfigureImports) wrap() isCommand_Kind { return &Command_ConfigureImports{x} }
+func (x *DeclareLoss) wrap() isCommand_Kind      { return &Command_DeclareLoss{x} }
 func (x *ChangeImport) wrap() isCommand_Kind     { return &Command_ChangeImport{x} }
 
 // Encode returns body as a command of the log.

@@ -157,6 +157,61 @@ func (VolumeChange_Action) EnumDescriptor() ([]byte, []int) {
 	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{14, 0}
 }
 
+type DeclareLoss_Step int32
+
+const (
+	DeclareLoss_STEP_UNSPECIFIED DeclareLoss_Step = 0
+	// Sets LossRecord.epoch, which must grow.
+	DeclareLoss_BEGIN DeclareLoss_Step = 1
+	// Every surviving disk has synced the epoch. Sets LossRecord.min_epoch, and fences disks.
+	DeclareLoss_FENCE DeclareLoss_Step = 2
+	// Every surviving disk has synced the minimum. The fenced disks and the unknown volume ids become lost.
+	DeclareLoss_COMPLETE DeclareLoss_Step = 3
+)
+
+// Enum value maps for DeclareLoss_Step.
+var (
+	DeclareLoss_Step_name = map[int32]string{
+		0: "STEP_UNSPECIFIED",
+		1: "BEGIN",
+		2: "FENCE",
+		3: "COMPLETE",
+	}
+	DeclareLoss_Step_value = map[string]int32{
+		"STEP_UNSPECIFIED": 0,
+		"BEGIN":            1,
+		"FENCE":            2,
+		"COMPLETE":         3,
+	}
+)
+
+func (x DeclareLoss_Step) Enum() *DeclareLoss_Step {
+	p := new(DeclareLoss_Step)
+	*p = x
+	return p
+}
+
+func (x DeclareLoss_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DeclareLoss_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_meta_metadata_command_proto_enumTypes[2].Descriptor()
+}
+
+func (DeclareLoss_Step) Type() protoreflect.EnumType {
+	return &file_internal_meta_metadata_command_proto_enumTypes[2]
+}
+
+func (x DeclareLoss_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DeclareLoss_Step.Descriptor instead.
+func (DeclareLoss_Step) EnumDescriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20, 0}
+}
+
 // Command is the envelope. A node stops at a kind that it does not know, so a
 // new kind needs a new cluster version.
 type Command struct {
@@ -177,6 +232,7 @@ type Command struct {
 	//	*Command_RecordRestart
 	//	*Command_ConfigureImports
 	//	*Command_ChangeImport
+	//	*Command_DeclareLoss
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -345,6 +401,15 @@ func (x *Command) GetChangeImport() *ChangeImport {
 	return nil
 }
 
+func (x *Command) GetDeclareLoss() *DeclareLoss {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DeclareLoss); ok {
+			return x.DeclareLoss
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -407,6 +472,10 @@ type Command_ChangeImport struct {
 	ChangeImport *ChangeImport `protobuf:"bytes,12,opt,name=change_import,json=changeImport,proto3,oneof"`
 }
 
+type Command_DeclareLoss struct {
+	DeclareLoss *DeclareLoss `protobuf:"bytes,20,opt,name=declare_loss,json=declareLoss,proto3,oneof"`
+}
+
 func (*Command_CommitFiles) isCommand_Kind() {}
 
 func (*Command_DeleteFiles) isCommand_Kind() {}
@@ -434,6 +503,8 @@ func (*Command_RecordRestart) isCommand_Kind() {}
 func (*Command_ConfigureImports) isCommand_Kind() {}
 
 func (*Command_ChangeImport) isCommand_Kind() {}
+
+func (*Command_DeclareLoss) isCommand_Kind() {}
 
 // CommitFiles sets committed bits, and the held bits of the two holders. The
 // arrays are parallel: bit b of words[i] is key 64*word_indexes[i] + b of volumes[i].
@@ -1295,7 +1366,7 @@ type ConfigureCluster struct {
 	CompactionPaused *bool                  `protobuf:"varint,1,opt,name=compaction_paused,json=compactionPaused,proto3,oneof" json:"compaction_paused,omitempty"`
 	RepairPaused     *bool                  `protobuf:"varint,2,opt,name=repair_paused,json=repairPaused,proto3,oneof" json:"repair_paused,omitempty"`
 	Rebalancing      *bool                  `protobuf:"varint,3,opt,name=rebalancing,proto3,oneof" json:"rebalancing,omitempty"`
-	// From cluster version 3 on: sets is_lost of all unknown ids, and clears may_lack_files of all volumes.
+	// Only in the logs of release 0.3.0: sets is_lost of all unknown ids, and clears may_lack_files of all volumes.
 	DeclaresLoss bool `protobuf:"varint,4,opt,name=declares_loss,json=declaresLoss,proto3" json:"declares_loss,omitempty"`
 	// From cluster version 3 on: sets is_unused of the unknown range that starts at this id.
 	FirstUnusedVolume uint32 `protobuf:"varint,5,opt,name=first_unused_volume,json=firstUnusedVolume,proto3" json:"first_unused_volume,omitempty"`
@@ -1594,11 +1665,81 @@ func (x *RecordRestart) GetExpectedNextVolume() uint32 {
 	return 0
 }
 
+// DeclareLoss is one step of a declaration of loss, from cluster version 4 on. Its result is nil or ErrConflict.
+type DeclareLoss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  DeclareLoss_Step       `protobuf:"varint,1,opt,name=step,proto3,enum=smalti.metadata.DeclareLoss_Step" json:"step,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// With FENCE: the absent disks, ascending. The step fails if a server has registered after checked_index.
+	Disks         []uint64 `protobuf:"fixed64,3,rep,packed,name=disks,proto3" json:"disks,omitempty"`
+	CheckedIndex  uint64   `protobuf:"varint,4,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLoss) Reset() {
+	*x = DeclareLoss{}
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLoss) ProtoMessage() {}
+
+func (x *DeclareLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_command_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLoss.ProtoReflect.Descriptor instead.
+func (*DeclareLoss) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_command_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DeclareLoss) GetStep() DeclareLoss_Step {
+	if x != nil {
+		return x.Step
+	}
+	return DeclareLoss_STEP_UNSPECIFIED
+}
+
+func (x *DeclareLoss) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *DeclareLoss) GetDisks() []uint64 {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+func (x *DeclareLoss) GetCheckedIndex() uint64 {
+	if x != nil {
+		return x.CheckedIndex
+	}
+	return 0
+}
+
 var File_internal_meta_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\"\x89\b\n" +
+	"$internal/meta/metadata/command.proto\x12\x0fsmalti.metadata\x1a'internal/cluster/protocol/imports.proto\x1a(internal/cluster/protocol/metadata.proto\"\xcc\b\n" +
 	"\aCommand\x12A\n" +
 	"\fcommit_files\x18\x01 \x01(\v2\x1c.smalti.metadata.CommitFilesH\x00R\vcommitFiles\x12A\n" +
 	"\fdelete_files\x18\x02 \x01(\v2\x1c.smalti.metadata.DeleteFilesH\x00R\vdeleteFiles\x12>\n" +
@@ -1617,7 +1758,8 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rraise_version\x18\r \x01(\v2\x1d.smalti.metadata.RaiseVersionH\x00R\fraiseVersion\x12G\n" +
 	"\x0erecord_restart\x18\x0e \x01(\v2\x1e.smalti.metadata.RecordRestartH\x00R\rrecordRestart\x12P\n" +
 	"\x11configure_imports\x18\v \x01(\v2!.smalti.metadata.ConfigureImportsH\x00R\x10configureImports\x12D\n" +
-	"\rchange_import\x18\f \x01(\v2\x1d.smalti.metadata.ChangeImportH\x00R\fchangeImportB\x06\n" +
+	"\rchange_import\x18\f \x01(\v2\x1d.smalti.metadata.ChangeImportH\x00R\fchangeImport\x12A\n" +
+	"\fdeclare_loss\x18\x14 \x01(\v2\x1c.smalti.metadata.DeclareLossH\x00R\vdeclareLossB\x06\n" +
 	"\x04kind\"\xac\x01\n" +
 	"\vCommitFiles\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\x12!\n" +
@@ -1718,7 +1860,17 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rRecordRestart\x12\x18\n" +
 	"\avolumes\x18\x01 \x03(\rR\avolumes\x120\n" +
 	"\x14skipped_volume_count\x18\x02 \x01(\rR\x12skippedVolumeCount\x120\n" +
-	"\x14expected_next_volume\x18\x03 \x01(\rR\x12expectedNextVolumeB6Z4github.com/mosaic-lens/smalti/internal/meta/metadatab\x06proto3"
+	"\x14expected_next_volume\x18\x03 \x01(\rR\x12expectedNextVolume\"\xd7\x01\n" +
+	"\vDeclareLoss\x125\n" +
+	"\x04step\x18\x01 \x01(\x0e2!.smalti.metadata.DeclareLoss.StepR\x04step\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05disks\x18\x03 \x03(\x06R\x05disks\x12#\n" +
+	"\rchecked_index\x18\x04 \x01(\x04R\fcheckedIndex\"@\n" +
+	"\x04Step\x12\x14\n" +
+	"\x10STEP_UNSPECIFIED\x10\x00\x12\t\n" +
+	"\x05BEGIN\x10\x01\x12\t\n" +
+	"\x05FENCE\x10\x02\x12\f\n" +
+	"\bCOMPLETE\x10\x03B6Z4github.com/mosaic-lens/smalti/internal/meta/metadatab\x06proto3"
 
 var (
 	file_internal_meta_metadata_command_proto_rawDescOnce sync.Once
@@ -1732,71 +1884,75 @@ func file_internal_meta_metadata_command_proto_rawDescGZIP() []byte {
 	return file_internal_meta_metadata_command_proto_rawDescData
 }
 
-var file_internal_meta_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_meta_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_meta_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_meta_metadata_command_proto_goTypes = []any{
 	(ConfigureServer_Action)(0),              // 0: smalti.metadata.ConfigureServer.Action
 	(VolumeChange_Action)(0),                 // 1: smalti.metadata.VolumeChange.Action
-	(*Command)(nil),                          // 2: smalti.metadata.Command
-	(*CommitFiles)(nil),                      // 3: smalti.metadata.CommitFiles
-	(*DeleteFiles)(nil),                      // 4: smalti.metadata.DeleteFiles
-	(*ReportHeld)(nil),                       // 5: smalti.metadata.ReportHeld
-	(*ReplicaName)(nil),                      // 6: smalti.metadata.ReplicaName
-	(*Heartbeats)(nil),                       // 7: smalti.metadata.Heartbeats
-	(*RegisterServer)(nil),                   // 8: smalti.metadata.RegisterServer
-	(*ConfigureServer)(nil),                  // 9: smalti.metadata.ConfigureServer
-	(*CreateVolumes)(nil),                    // 10: smalti.metadata.CreateVolumes
-	(*NewVolume)(nil),                        // 11: smalti.metadata.NewVolume
-	(*Placement)(nil),                        // 12: smalti.metadata.Placement
-	(*GrantKeyRanges)(nil),                   // 13: smalti.metadata.GrantKeyRanges
-	(*KeyRequest)(nil),                       // 14: smalti.metadata.KeyRequest
-	(*ChangeVolumes)(nil),                    // 15: smalti.metadata.ChangeVolumes
-	(*VolumeChange)(nil),                     // 16: smalti.metadata.VolumeChange
-	(*ConfigureCluster)(nil),                 // 17: smalti.metadata.ConfigureCluster
-	(*RaiseVersion)(nil),                     // 18: smalti.metadata.RaiseVersion
-	(*ConfigureImports)(nil),                 // 19: smalti.metadata.ConfigureImports
-	(*ChangeImport)(nil),                     // 20: smalti.metadata.ChangeImport
-	(*RecordRestart)(nil),                    // 21: smalti.metadata.RecordRestart
-	(*protocol.HeldKeys)(nil),                // 22: smalti.protocol.HeldKeys
-	(*protocol.HeartbeatRequest)(nil),        // 23: smalti.protocol.HeartbeatRequest
-	(*protocol.RegisterRequest)(nil),         // 24: smalti.protocol.RegisterRequest
-	(*protocol.ConfigureImportsRequest)(nil), // 25: smalti.protocol.ConfigureImportsRequest
-	(*protocol.ChangeImportRequest)(nil),     // 26: smalti.protocol.ChangeImportRequest
+	(DeclareLoss_Step)(0),                    // 2: smalti.metadata.DeclareLoss.Step
+	(*Command)(nil),                          // 3: smalti.metadata.Command
+	(*CommitFiles)(nil),                      // 4: smalti.metadata.CommitFiles
+	(*DeleteFiles)(nil),                      // 5: smalti.metadata.DeleteFiles
+	(*ReportHeld)(nil),                       // 6: smalti.metadata.ReportHeld
+	(*ReplicaName)(nil),                      // 7: smalti.metadata.ReplicaName
+	(*Heartbeats)(nil),                       // 8: smalti.metadata.Heartbeats
+	(*RegisterServer)(nil),                   // 9: smalti.metadata.RegisterServer
+	(*ConfigureServer)(nil),                  // 10: smalti.metadata.ConfigureServer
+	(*CreateVolumes)(nil),                    // 11: smalti.metadata.CreateVolumes
+	(*NewVolume)(nil),                        // 12: smalti.metadata.NewVolume
+	(*Placement)(nil),                        // 13: smalti.metadata.Placement
+	(*GrantKeyRanges)(nil),                   // 14: smalti.metadata.GrantKeyRanges
+	(*KeyRequest)(nil),                       // 15: smalti.metadata.KeyRequest
+	(*ChangeVolumes)(nil),                    // 16: smalti.metadata.ChangeVolumes
+	(*VolumeChange)(nil),                     // 17: smalti.metadata.VolumeChange
+	(*ConfigureCluster)(nil),                 // 18: smalti.metadata.ConfigureCluster
+	(*RaiseVersion)(nil),                     // 19: smalti.metadata.RaiseVersion
+	(*ConfigureImports)(nil),                 // 20: smalti.metadata.ConfigureImports
+	(*ChangeImport)(nil),                     // 21: smalti.metadata.ChangeImport
+	(*RecordRestart)(nil),                    // 22: smalti.metadata.RecordRestart
+	(*DeclareLoss)(nil),                      // 23: smalti.metadata.DeclareLoss
+	(*protocol.HeldKeys)(nil),                // 24: smalti.protocol.HeldKeys
+	(*protocol.HeartbeatRequest)(nil),        // 25: smalti.protocol.HeartbeatRequest
+	(*protocol.RegisterRequest)(nil),         // 26: smalti.protocol.RegisterRequest
+	(*protocol.ConfigureImportsRequest)(nil), // 27: smalti.protocol.ConfigureImportsRequest
+	(*protocol.ChangeImportRequest)(nil),     // 28: smalti.protocol.ChangeImportRequest
 }
 var file_internal_meta_metadata_command_proto_depIdxs = []int32{
-	3,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
-	4,  // 1: smalti.metadata.Command.delete_files:type_name -> smalti.metadata.DeleteFiles
-	5,  // 2: smalti.metadata.Command.report_held:type_name -> smalti.metadata.ReportHeld
-	7,  // 3: smalti.metadata.Command.heartbeats:type_name -> smalti.metadata.Heartbeats
-	8,  // 4: smalti.metadata.Command.register_server:type_name -> smalti.metadata.RegisterServer
-	9,  // 5: smalti.metadata.Command.configure_server:type_name -> smalti.metadata.ConfigureServer
-	10, // 6: smalti.metadata.Command.create_volumes:type_name -> smalti.metadata.CreateVolumes
-	13, // 7: smalti.metadata.Command.grant_key_ranges:type_name -> smalti.metadata.GrantKeyRanges
-	15, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
-	17, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
-	18, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
-	21, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
-	19, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
-	20, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
-	22, // 14: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
-	6,  // 15: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
-	23, // 16: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
-	24, // 17: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
-	0,  // 18: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
-	11, // 19: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
-	12, // 20: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
-	14, // 21: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
-	16, // 22: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
-	1,  // 23: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
-	12, // 24: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
-	25, // 25: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
-	26, // 26: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
-	11, // 27: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	4,  // 0: smalti.metadata.Command.commit_files:type_name -> smalti.metadata.CommitFiles
+	5,  // 1: smalti.metadata.Command.delete_files:type_name -> smalti.metadata.DeleteFiles
+	6,  // 2: smalti.metadata.Command.report_held:type_name -> smalti.metadata.ReportHeld
+	8,  // 3: smalti.metadata.Command.heartbeats:type_name -> smalti.metadata.Heartbeats
+	9,  // 4: smalti.metadata.Command.register_server:type_name -> smalti.metadata.RegisterServer
+	10, // 5: smalti.metadata.Command.configure_server:type_name -> smalti.metadata.ConfigureServer
+	11, // 6: smalti.metadata.Command.create_volumes:type_name -> smalti.metadata.CreateVolumes
+	14, // 7: smalti.metadata.Command.grant_key_ranges:type_name -> smalti.metadata.GrantKeyRanges
+	16, // 8: smalti.metadata.Command.change_volumes:type_name -> smalti.metadata.ChangeVolumes
+	18, // 9: smalti.metadata.Command.configure_cluster:type_name -> smalti.metadata.ConfigureCluster
+	19, // 10: smalti.metadata.Command.raise_version:type_name -> smalti.metadata.RaiseVersion
+	22, // 11: smalti.metadata.Command.record_restart:type_name -> smalti.metadata.RecordRestart
+	20, // 12: smalti.metadata.Command.configure_imports:type_name -> smalti.metadata.ConfigureImports
+	21, // 13: smalti.metadata.Command.change_import:type_name -> smalti.metadata.ChangeImport
+	23, // 14: smalti.metadata.Command.declare_loss:type_name -> smalti.metadata.DeclareLoss
+	24, // 15: smalti.metadata.ReportHeld.replicas:type_name -> smalti.protocol.HeldKeys
+	7,  // 16: smalti.metadata.ReportHeld.complete_replicas:type_name -> smalti.metadata.ReplicaName
+	25, // 17: smalti.metadata.Heartbeats.heartbeats:type_name -> smalti.protocol.HeartbeatRequest
+	26, // 18: smalti.metadata.RegisterServer.request:type_name -> smalti.protocol.RegisterRequest
+	0,  // 19: smalti.metadata.ConfigureServer.action:type_name -> smalti.metadata.ConfigureServer.Action
+	12, // 20: smalti.metadata.CreateVolumes.volumes:type_name -> smalti.metadata.NewVolume
+	13, // 21: smalti.metadata.NewVolume.replicas:type_name -> smalti.metadata.Placement
+	15, // 22: smalti.metadata.GrantKeyRanges.requests:type_name -> smalti.metadata.KeyRequest
+	17, // 23: smalti.metadata.ChangeVolumes.changes:type_name -> smalti.metadata.VolumeChange
+	1,  // 24: smalti.metadata.VolumeChange.action:type_name -> smalti.metadata.VolumeChange.Action
+	13, // 25: smalti.metadata.VolumeChange.target:type_name -> smalti.metadata.Placement
+	27, // 26: smalti.metadata.ConfigureImports.request:type_name -> smalti.protocol.ConfigureImportsRequest
+	28, // 27: smalti.metadata.ChangeImport.request:type_name -> smalti.protocol.ChangeImportRequest
+	12, // 28: smalti.metadata.ChangeImport.new_part:type_name -> smalti.metadata.NewVolume
+	2,  // 29: smalti.metadata.DeclareLoss.step:type_name -> smalti.metadata.DeclareLoss.Step
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_command_proto_init() }
@@ -1819,6 +1975,7 @@ func file_internal_meta_metadata_command_proto_init() {
 		(*Command_RecordRestart)(nil),
 		(*Command_ConfigureImports)(nil),
 		(*Command_ChangeImport)(nil),
+		(*Command_DeclareLoss)(nil),
 	}
 	file_internal_meta_metadata_command_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_meta_metadata_command_proto_msgTypes[15].OneofWrappers = []any{}
@@ -1827,8 +1984,8 @@ func file_internal_meta_metadata_command_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metadata_command_proto_rawDesc), len(file_internal_meta_metadata_command_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   20,
+			NumEnums:      3,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,7 +52,7 @@ func (s *State) EncodeRegistration(server *Server) *protocol.RegisterResponse {
 	}
 	for _, disk := range server.Disks {
 		if !disk.Missing {
-			response.Grants = append(response.Grants, &protocol.DiskGrant{Disk: disk.ID, Token: disk.Token, DivergenceSlot: disk.DivergenceSlot})
+			response.Grants = append(response.Grants, &protocol.DiskGrant{Disk: disk.ID, Token: disk.Token, DivergenceSlot: disk.DivergenceSlot, MinLossEpoch: s.GetMinLossEpoch()})
 		}
 	}
 	return response

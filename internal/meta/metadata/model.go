@@ -154,8 +154,9 @@ type Disk struct {
 	CapacityBytes uint64
 	// Missing disks were not in the latest registration: they failed, or were
 	// wiped or unmounted. Their replicas stay until they have been replaced.
-	Missing  bool
-	Draining bool
+	Missing   bool
+	Draining  bool
+	Admission DiskAdmission
 	// Generation identifies the opening of the disk that has its grant; see protocol.DiskOffer.
 	Generation uint64
 	// Token is the slot of that grant, or 0 if no earlier one needs fencing.

@@ -72,6 +72,7 @@ type RecoveredCluster struct {
 	UnknownVolumes []*VolumeRange
 	Settings       Settings
 	ImportSettings *protocol.ImportSettings
+	Loss           *LossRecord
 	// AbsentImportCount and AbsentParts are those of ClusterRecord.
 	AbsentImportCount uint32
 	AbsentParts       *AbsentPartsRecord
@@ -82,6 +83,7 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	c := newContents()
 	c.version.Raise(max(r.Version, version.Cluster2))
 	c.nextVolume.Store(r.NextVolume)
+	c.loss.Store(r.Loss)
 	c.settings.Store(&r.Settings)
 	c.importSettings.Store(r.ImportSettings)
 	c.absentImportCount.Store(r.AbsentImportCount)

@@ -101,6 +101,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.importSettings.Store(record.ImportSettings)
 	r.absentImportCount.Store(record.AbsentImportCount)
 	r.absentParts.Store(record.AbsentParts)
+	r.loss.Store(record.Loss)
 	r.lastRestart.Store(record.LastRestart)
 	r.startedMoveCount.Store(record.StartedMoveCount)
 	r.nextServer, r.withdrawals = record.NextServer, record.Withdrawals
@@ -126,7 +127,7 @@ func (r *restorer) putServer(id uint32, value []byte) error {
 		}
 		for _, disk := range ordered.Disks {
 			server.Disks = append(server.Disks, Disk{
-				ID: disk.Id, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining,
+				ID: disk.Id, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining, Admission: disk.Admission,
 				Generation: disk.Generation, Token: disk.Token, DivergenceSlot: disk.DivergenceSlot,
 				RecoveredPath: disk.RecoveredPath, RecoveredMountPointLength: disk.RecoveredMountPointLength,
 			})

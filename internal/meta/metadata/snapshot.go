@@ -117,7 +117,7 @@ func (c *contents) encodeCluster() *ClusterRecord {
 	return &ClusterRecord{
 		FormatVersion: uint32(c.version.Get()) + recordVersionOffset, NextVolume: c.nextVolume.Load(), NextServer: c.nextServer,
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
-		LastRestart: c.lastRestart.Load(),
+		LastRestart: c.lastRestart.Load(), Loss: c.loss.Load(),
 		Withdrawals: slices.Clone(c.withdrawals), StartedMoveCount: c.startedMoveCount.Load(), UnknownVolumes: c.listUnknownVolumes(),
 		ImportSettings: c.importSettings.Load(), AbsentImportCount: c.absentImportCount.Load(), AbsentParts: c.absentParts.Load(),
 	}
@@ -134,7 +134,7 @@ func encodeOrderedServer(server *Server) *OrderedServerRecord {
 	}
 	for _, disk := range server.Disks {
 		record.Disks = append(record.Disks, &DiskRecord{
-			Id: disk.ID, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining,
+			Id: disk.ID, CapacityBytes: disk.CapacityBytes, Missing: disk.Missing, Draining: disk.Draining, Admission: disk.Admission,
 			Generation: disk.Generation, Token: disk.Token, DivergenceSlot: disk.DivergenceSlot,
 			RecoveredPath: disk.RecoveredPath, RecoveredMountPointLength: disk.RecoveredMountPointLength,
 		})

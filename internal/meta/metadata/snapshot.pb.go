@@ -25,6 +25,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DiskAdmission int32
+
+const (
+	// The disk has registered with this log.
+	DiskAdmission_DISK_ADMISSION_ADMITTED DiskAdmission = 0
+	// The rebuild that started this log has read the disk, so it may register with a position of an earlier log.
+	DiskAdmission_DISK_ADMISSION_REBUILD_SOURCE DiskAdmission = 1
+	// The disk was absent from that rebuild, or from a declaration of loss that has not completed.
+	DiskAdmission_DISK_ADMISSION_FENCED DiskAdmission = 2
+	DiskAdmission_DISK_ADMISSION_LOST   DiskAdmission = 3
+)
+
+// Enum value maps for DiskAdmission.
+var (
+	DiskAdmission_name = map[int32]string{
+		0: "DISK_ADMISSION_ADMITTED",
+		1: "DISK_ADMISSION_REBUILD_SOURCE",
+		2: "DISK_ADMISSION_FENCED",
+		3: "DISK_ADMISSION_LOST",
+	}
+	DiskAdmission_value = map[string]int32{
+		"DISK_ADMISSION_ADMITTED":       0,
+		"DISK_ADMISSION_REBUILD_SOURCE": 1,
+		"DISK_ADMISSION_FENCED":         2,
+		"DISK_ADMISSION_LOST":           3,
+	}
+)
+
+func (x DiskAdmission) Enum() *DiskAdmission {
+	p := new(DiskAdmission)
+	*p = x
+	return p
+}
+
+func (x DiskAdmission) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskAdmission) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_meta_metadata_snapshot_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskAdmission) Type() protoreflect.EnumType {
+	return &file_internal_meta_metadata_snapshot_proto_enumTypes[0]
+}
+
+func (x DiskAdmission) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskAdmission.Descriptor instead.
+func (DiskAdmission) EnumDescriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{0}
+}
+
 type Withdrawal_Kind int32
 
 const (
@@ -62,11 +117,11 @@ func (x Withdrawal_Kind) String() string {
 }
 
 func (Withdrawal_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_meta_metadata_snapshot_proto_enumTypes[0].Descriptor()
+	return file_internal_meta_metadata_snapshot_proto_enumTypes[1].Descriptor()
 }
 
 func (Withdrawal_Kind) Type() protoreflect.EnumType {
-	return &file_internal_meta_metadata_snapshot_proto_enumTypes[0]
+	return &file_internal_meta_metadata_snapshot_proto_enumTypes[1]
 }
 
 func (x Withdrawal_Kind) Number() protoreflect.EnumNumber {
@@ -75,7 +130,7 @@ func (x Withdrawal_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Withdrawal_Kind.Descriptor instead.
 func (Withdrawal_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type ClusterRecord struct {
@@ -96,6 +151,8 @@ type ClusterRecord struct {
 	AbsentImportCount uint32 `protobuf:"varint,16,opt,name=absent_import_count,json=absentImportCount,proto3" json:"absent_import_count,omitempty"`
 	// From cluster version 3 on.
 	LastRestart *RestartRecord `protobuf:"bytes,20,opt,name=last_restart,json=lastRestart,proto3" json:"last_restart,omitempty"`
+	// From cluster version 4 on.
+	Loss *LossRecord `protobuf:"bytes,30,opt,name=loss,proto3" json:"loss,omitempty"`
 	// From cluster version 3 on.
 	AbsentParts   *AbsentPartsRecord `protobuf:"bytes,21,opt,name=absent_parts,json=absentParts,proto3" json:"absent_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -216,6 +273,13 @@ func (x *ClusterRecord) GetLastRestart() *RestartRecord {
 	return nil
 }
 
+func (x *ClusterRecord) GetLoss() *LossRecord {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
 func (x *ClusterRecord) GetAbsentParts() *AbsentPartsRecord {
 	if x != nil {
 		return x.AbsentParts
@@ -286,6 +350,68 @@ func (x *AbsentPartsRecord) GetLossRecoveryCount() uint32 {
 	return 0
 }
 
+// LossRecord describes the declarations of loss. The epochs are those of history.Position, and outlast a rebuild.
+type LossRecord struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	MinEpoch uint64                 `protobuf:"varint,2,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
+	// A declaration has completed in this log.
+	HasCompleted  bool `protobuf:"varint,3,opt,name=has_completed,json=hasCompleted,proto3" json:"has_completed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossRecord) Reset() {
+	*x = LossRecord{}
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossRecord) ProtoMessage() {}
+
+func (x *LossRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
+func (*LossRecord) Descriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LossRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LossRecord) GetMinEpoch() uint64 {
+	if x != nil {
+		return x.MinEpoch
+	}
+	return 0
+}
+
+func (x *LossRecord) GetHasCompleted() bool {
+	if x != nil {
+		return x.HasCompleted
+	}
+	return false
+}
+
 // RestartRecord describes a RecordRestart command.
 type RestartRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -299,7 +425,7 @@ type RestartRecord struct {
 
 func (x *RestartRecord) Reset() {
 	*x = RestartRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[2]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +437,7 @@ func (x *RestartRecord) String() string {
 func (*RestartRecord) ProtoMessage() {}
 
 func (x *RestartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[2]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +450,7 @@ func (x *RestartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
 func (*RestartRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestartRecord) GetCount() uint32 {
@@ -364,7 +490,7 @@ type VolumeRange struct {
 
 func (x *VolumeRange) Reset() {
 	*x = VolumeRange{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[3]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +502,7 @@ func (x *VolumeRange) String() string {
 func (*VolumeRange) ProtoMessage() {}
 
 func (x *VolumeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[3]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +515,7 @@ func (x *VolumeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRange.ProtoReflect.Descriptor instead.
 func (*VolumeRange) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VolumeRange) GetFirst() uint32 {
@@ -440,7 +566,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[4]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +578,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[4]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +591,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Withdrawal) GetKind() Withdrawal_Kind {
@@ -507,7 +633,7 @@ type ServerRecord struct {
 
 func (x *ServerRecord) Reset() {
 	*x = ServerRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[5]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +645,7 @@ func (x *ServerRecord) String() string {
 func (*ServerRecord) ProtoMessage() {}
 
 func (x *ServerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[5]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +658,7 @@ func (x *ServerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerRecord.ProtoReflect.Descriptor instead.
 func (*ServerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ServerRecord) GetOrdered() *OrderedServerRecord {
@@ -567,7 +693,7 @@ type OrderedServerRecord struct {
 
 func (x *OrderedServerRecord) Reset() {
 	*x = OrderedServerRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[6]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +705,7 @@ func (x *OrderedServerRecord) String() string {
 func (*OrderedServerRecord) ProtoMessage() {}
 
 func (x *OrderedServerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[6]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +718,7 @@ func (x *OrderedServerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedServerRecord.ProtoReflect.Descriptor instead.
 func (*OrderedServerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OrderedServerRecord) GetAddress() string {
@@ -677,13 +803,15 @@ type DiskRecord struct {
 	// From cluster version 3 on.
 	RecoveredPath             string `protobuf:"bytes,8,opt,name=recovered_path,json=recoveredPath,proto3" json:"recovered_path,omitempty"`
 	RecoveredMountPointLength uint32 `protobuf:"varint,9,opt,name=recovered_mount_point_length,json=recoveredMountPointLength,proto3" json:"recovered_mount_point_length,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// From cluster version 4 on.
+	Admission     DiskAdmission `protobuf:"varint,10,opt,name=admission,proto3,enum=smalti.metadata.DiskAdmission" json:"admission,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskRecord) Reset() {
 	*x = DiskRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[7]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +823,7 @@ func (x *DiskRecord) String() string {
 func (*DiskRecord) ProtoMessage() {}
 
 func (x *DiskRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[7]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +836,7 @@ func (x *DiskRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRecord.ProtoReflect.Descriptor instead.
 func (*DiskRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiskRecord) GetId() uint64 {
@@ -774,6 +902,13 @@ func (x *DiskRecord) GetRecoveredMountPointLength() uint32 {
 	return 0
 }
 
+func (x *DiskRecord) GetAdmission() DiskAdmission {
+	if x != nil {
+		return x.Admission
+	}
+	return DiskAdmission_DISK_ADMISSION_ADMITTED
+}
+
 // VolumeRecord has no ordered part before the volume's creation is applied, and
 // between its drop and the finality of the drop.
 type VolumeRecord struct {
@@ -786,7 +921,7 @@ type VolumeRecord struct {
 
 func (x *VolumeRecord) Reset() {
 	*x = VolumeRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[8]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +933,7 @@ func (x *VolumeRecord) String() string {
 func (*VolumeRecord) ProtoMessage() {}
 
 func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[8]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +946,7 @@ func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRecord.ProtoReflect.Descriptor instead.
 func (*VolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VolumeRecord) GetOrdered() *OrderedVolumeRecord {
@@ -842,7 +977,7 @@ type FilesRecord struct {
 
 func (x *FilesRecord) Reset() {
 	*x = FilesRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[9]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +989,7 @@ func (x *FilesRecord) String() string {
 func (*FilesRecord) ProtoMessage() {}
 
 func (x *FilesRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[9]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1002,7 @@ func (x *FilesRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilesRecord.ProtoReflect.Descriptor instead.
 func (*FilesRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FilesRecord) GetCommitted() []byte {
@@ -909,7 +1044,7 @@ type TombstonesRecord struct {
 
 func (x *TombstonesRecord) Reset() {
 	*x = TombstonesRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[10]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1056,7 @@ func (x *TombstonesRecord) String() string {
 func (*TombstonesRecord) ProtoMessage() {}
 
 func (x *TombstonesRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[10]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1069,7 @@ func (x *TombstonesRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRecord.ProtoReflect.Descriptor instead.
 func (*TombstonesRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TombstonesRecord) GetKeys() []uint32 {
@@ -971,7 +1106,7 @@ type OrderedVolumeRecord struct {
 
 func (x *OrderedVolumeRecord) Reset() {
 	*x = OrderedVolumeRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[11]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1118,7 @@ func (x *OrderedVolumeRecord) String() string {
 func (*OrderedVolumeRecord) ProtoMessage() {}
 
 func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[11]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1131,7 @@ func (x *OrderedVolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderedVolumeRecord.ProtoReflect.Descriptor instead.
 func (*OrderedVolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OrderedVolumeRecord) GetEpoch() uint64 {
@@ -1134,7 +1269,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[12]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1281,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[12]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1294,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaRecord) GetId() uint32 {
@@ -1222,7 +1357,7 @@ type HeldRecord struct {
 
 func (x *HeldRecord) Reset() {
 	*x = HeldRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[13]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1369,7 @@ func (x *HeldRecord) String() string {
 func (*HeldRecord) ProtoMessage() {}
 
 func (x *HeldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[13]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1382,7 @@ func (x *HeldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRecord.ProtoReflect.Descriptor instead.
 func (*HeldRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeldRecord) GetReplica() uint32 {
@@ -1291,7 +1426,7 @@ type ReportRecord struct {
 
 func (x *ReportRecord) Reset() {
 	*x = ReportRecord{}
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[14]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1438,7 @@ func (x *ReportRecord) String() string {
 func (*ReportRecord) ProtoMessage() {}
 
 func (x *ReportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[14]
+	mi := &file_internal_meta_metadata_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1451,7 @@ func (x *ReportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRecord.ProtoReflect.Descriptor instead.
 func (*ReportRecord) Descriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportRecord) GetReplica() uint32 {
@@ -1407,7 +1542,7 @@ var File_internal_meta_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xa4\x05\n" +
+	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xd5\x05\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1422,12 +1557,18 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12E\n" +
 	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\x12.\n" +
 	"\x13absent_import_count\x18\x10 \x01(\rR\x11absentImportCount\x12A\n" +
-	"\flast_restart\x18\x14 \x01(\v2\x1e.smalti.metadata.RestartRecordR\vlastRestart\x12E\n" +
+	"\flast_restart\x18\x14 \x01(\v2\x1e.smalti.metadata.RestartRecordR\vlastRestart\x12/\n" +
+	"\x04loss\x18\x1e \x01(\v2\x1b.smalti.metadata.LossRecordR\x04loss\x12E\n" +
 	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentParts\"\xa8\x01\n" +
 	"\x11AbsentPartsRecord\x12#\n" +
 	"\rimport_digest\x18\x01 \x01(\x06R\fimportDigest\x12>\n" +
 	"\funseen_disks\x18\x02 \x03(\v2\x1b.smalti.history.UnseenDisksR\vunseenDisks\x12.\n" +
-	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCount\"v\n" +
+	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCount\"d\n" +
+	"\n" +
+	"LossRecord\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tmin_epoch\x18\x02 \x01(\x04R\bminEpoch\x12#\n" +
+	"\rhas_completed\x18\x03 \x01(\bR\fhasCompleted\"v\n" +
 	"\rRestartRecord\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1468,7 +1609,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\aremoved\x18\b \x01(\bR\aremoved\x121\n" +
 	"\x05disks\x18\t \x03(\v2\x1b.smalti.metadata.DiskRecordR\x05disks\x12'\n" +
 	"\x0frevocation_slot\x18\n" +
-	" \x01(\x04R\x0erevocationSlot\"\xc0\x02\n" +
+	" \x01(\x04R\x0erevocationSlot\"\xfe\x02\n" +
 	"\n" +
 	"DiskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
@@ -1481,7 +1622,9 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x05token\x18\x06 \x01(\x04R\x05token\x12'\n" +
 	"\x0fdivergence_slot\x18\a \x01(\x04R\x0edivergenceSlot\x12%\n" +
 	"\x0erecovered_path\x18\b \x01(\tR\rrecoveredPath\x12?\n" +
-	"\x1crecovered_mount_point_length\x18\t \x01(\rR\x19recoveredMountPointLength\"\x87\x01\n" +
+	"\x1crecovered_mount_point_length\x18\t \x01(\rR\x19recoveredMountPointLength\x12<\n" +
+	"\tadmission\x18\n" +
+	" \x01(\x0e2\x1e.smalti.metadata.DiskAdmissionR\tadmission\"\x87\x01\n" +
 	"\fVolumeRecord\x12>\n" +
 	"\aordered\x18\x01 \x01(\v2$.smalti.metadata.OrderedVolumeRecordR\aordered\x127\n" +
 	"\areports\x18\x02 \x03(\v2\x1d.smalti.metadata.ReportRecordR\areports\"\xbc\x01\n" +
@@ -1538,7 +1681,12 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x19finished_compaction_grant\x18\t \x01(\x04R\x17finishedCompactionGrant\x12#\n" +
 	"\rrestart_count\x18\v \x01(\rR\frestartCount\x120\n" +
 	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommitted\x12+\n" +
-	"\x11compaction_failed\x18\x0e \x01(\bR\x10compactionFailedB6Z4github.com/mosaic-lens/smalti/internal/meta/metadatab\x06proto3"
+	"\x11compaction_failed\x18\x0e \x01(\bR\x10compactionFailed*\x83\x01\n" +
+	"\rDiskAdmission\x12\x1b\n" +
+	"\x17DISK_ADMISSION_ADMITTED\x10\x00\x12!\n" +
+	"\x1dDISK_ADMISSION_REBUILD_SOURCE\x10\x01\x12\x19\n" +
+	"\x15DISK_ADMISSION_FENCED\x10\x02\x12\x17\n" +
+	"\x13DISK_ADMISSION_LOST\x10\x03B6Z4github.com/mosaic-lens/smalti/internal/meta/metadatab\x06proto3"
 
 var (
 	file_internal_meta_metadata_snapshot_proto_rawDescOnce sync.Once
@@ -1552,55 +1700,59 @@ func file_internal_meta_metadata_snapshot_proto_rawDescGZIP() []byte {
 	return file_internal_meta_metadata_snapshot_proto_rawDescData
 }
 
-var file_internal_meta_metadata_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_meta_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_meta_metadata_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_meta_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
-	(Withdrawal_Kind)(0),              // 0: smalti.metadata.Withdrawal.Kind
-	(*ClusterRecord)(nil),             // 1: smalti.metadata.ClusterRecord
-	(*AbsentPartsRecord)(nil),         // 2: smalti.metadata.AbsentPartsRecord
-	(*RestartRecord)(nil),             // 3: smalti.metadata.RestartRecord
-	(*VolumeRange)(nil),               // 4: smalti.metadata.VolumeRange
-	(*Withdrawal)(nil),                // 5: smalti.metadata.Withdrawal
-	(*ServerRecord)(nil),              // 6: smalti.metadata.ServerRecord
-	(*OrderedServerRecord)(nil),       // 7: smalti.metadata.OrderedServerRecord
-	(*DiskRecord)(nil),                // 8: smalti.metadata.DiskRecord
-	(*VolumeRecord)(nil),              // 9: smalti.metadata.VolumeRecord
-	(*FilesRecord)(nil),               // 10: smalti.metadata.FilesRecord
-	(*TombstonesRecord)(nil),          // 11: smalti.metadata.TombstonesRecord
-	(*OrderedVolumeRecord)(nil),       // 12: smalti.metadata.OrderedVolumeRecord
-	(*ReplicaRecord)(nil),             // 13: smalti.metadata.ReplicaRecord
-	(*HeldRecord)(nil),                // 14: smalti.metadata.HeldRecord
-	(*ReportRecord)(nil),              // 15: smalti.metadata.ReportRecord
-	(*protocol.ImportSettings)(nil),   // 16: smalti.protocol.ImportSettings
-	(*history.UnseenDisks)(nil),       // 17: smalti.history.UnseenDisks
-	(*protocol.HeartbeatRequest)(nil), // 18: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 19: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 20: smalti.protocol.VolumeState
-	(*protocol.ImportState)(nil),      // 21: smalti.protocol.ImportState
+	(DiskAdmission)(0),                // 0: smalti.metadata.DiskAdmission
+	(Withdrawal_Kind)(0),              // 1: smalti.metadata.Withdrawal.Kind
+	(*ClusterRecord)(nil),             // 2: smalti.metadata.ClusterRecord
+	(*AbsentPartsRecord)(nil),         // 3: smalti.metadata.AbsentPartsRecord
+	(*LossRecord)(nil),                // 4: smalti.metadata.LossRecord
+	(*RestartRecord)(nil),             // 5: smalti.metadata.RestartRecord
+	(*VolumeRange)(nil),               // 6: smalti.metadata.VolumeRange
+	(*Withdrawal)(nil),                // 7: smalti.metadata.Withdrawal
+	(*ServerRecord)(nil),              // 8: smalti.metadata.ServerRecord
+	(*OrderedServerRecord)(nil),       // 9: smalti.metadata.OrderedServerRecord
+	(*DiskRecord)(nil),                // 10: smalti.metadata.DiskRecord
+	(*VolumeRecord)(nil),              // 11: smalti.metadata.VolumeRecord
+	(*FilesRecord)(nil),               // 12: smalti.metadata.FilesRecord
+	(*TombstonesRecord)(nil),          // 13: smalti.metadata.TombstonesRecord
+	(*OrderedVolumeRecord)(nil),       // 14: smalti.metadata.OrderedVolumeRecord
+	(*ReplicaRecord)(nil),             // 15: smalti.metadata.ReplicaRecord
+	(*HeldRecord)(nil),                // 16: smalti.metadata.HeldRecord
+	(*ReportRecord)(nil),              // 17: smalti.metadata.ReportRecord
+	(*protocol.ImportSettings)(nil),   // 18: smalti.protocol.ImportSettings
+	(*history.UnseenDisks)(nil),       // 19: smalti.history.UnseenDisks
+	(*protocol.HeartbeatRequest)(nil), // 20: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 21: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 22: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 23: smalti.protocol.ImportState
 }
 var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
-	5,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
-	16, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
-	4,  // 2: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
-	3,  // 3: smalti.metadata.ClusterRecord.last_restart:type_name -> smalti.metadata.RestartRecord
-	2,  // 4: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
-	17, // 5: smalti.metadata.AbsentPartsRecord.unseen_disks:type_name -> smalti.history.UnseenDisks
-	0,  // 6: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
-	7,  // 7: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	18, // 8: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
-	8,  // 9: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	12, // 10: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	15, // 11: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	14, // 12: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	19, // 13: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	20, // 14: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	13, // 15: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	21, // 16: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
+	18, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
+	6,  // 2: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
+	5,  // 3: smalti.metadata.ClusterRecord.last_restart:type_name -> smalti.metadata.RestartRecord
+	4,  // 4: smalti.metadata.ClusterRecord.loss:type_name -> smalti.metadata.LossRecord
+	3,  // 5: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
+	19, // 6: smalti.metadata.AbsentPartsRecord.unseen_disks:type_name -> smalti.history.UnseenDisks
+	1,  // 7: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
+	9,  // 8: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
+	20, // 9: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	10, // 10: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
+	0,  // 11: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
+	14, // 12: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	17, // 13: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	16, // 14: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	21, // 15: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	22, // 16: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	15, // 17: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	23, // 18: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_snapshot_proto_init() }
@@ -1613,8 +1765,8 @@ func file_internal_meta_metadata_snapshot_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metadata_snapshot_proto_rawDesc), len(file_internal_meta_metadata_snapshot_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   15,
+			NumEnums:      2,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,6 +65,7 @@ type contents struct {
 	// importDigest is the sum of HashImportSource over the ids that importCount counts.
 	importDigest atomic.Uint64
 	lastRestart  atomic.Pointer[RestartRecord]
+	loss         atomic.Pointer[LossRecord]
 
 	volumeCounts  [Sealed + 1]atomic.Int64 // by state
 	liveFileCount atomic.Int64
@@ -156,6 +157,8 @@ func (s *State) ApplyOrdered(slot uint64, _ replog.ProcessID, encoded []byte) an
 		return apply.configureImports(kind.ConfigureImports)
 	case *Command_ChangeImport:
 		return apply.changeImport(kind.ChangeImport)
+	case *Command_DeclareLoss:
+		return apply.advanceDeclaration(kind.DeclareLoss)
 	case *Command_RecordRestart:
 		apply.recordRestart(kind.RecordRestart)
 		apply.requireConfirmations(kind.RecordRestart)

@@ -25,6 +25,9 @@ func (t transition) registerServer(request *protocol.RegisterRequest) (*Server, 
 	if t.version.Get() == version.Cluster1 {
 		return t.registerUnfenced(request)
 	}
+	if t.hasFencedDisk(request) {
+		return nil, ErrConflict
+	}
 	previous, err := t.identifyServer(request)
 	if err != nil {
 		return nil, err

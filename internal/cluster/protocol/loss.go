@@ -1,0 +1,59 @@
+package protocol
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// The procedures of a declaration of loss.
+var (
+	// PlanLoss changes nothing.
+	PlanLoss = rpc.Declare[PlanLossRequest, LossPlan](230, "PlanLoss", rpc.RoleAdmin)
+	// ApplyLoss fences every disk that is not in service, permanently. After an error it may be repeated.
+	ApplyLoss = rpc.Declare[ApplyLossRequest, Empty](231, "ApplyLoss", rpc.RoleAdmin)
+	// PersistLossEpoch is served by volume servers.
+	PersistLossEpoch = rpc.Declare[PersistLossEpochRequest, Empty](232, "PersistLossEpoch", rpc.RoleNode)
+)
+
+// The values of FenceReason.
+const (
+	NotFenced     = FenceReason_FENCE_REASON_NONE
+	MissedRebuild = FenceReason_FENCE_REASON_MISSED_REBUILD
+	DeclaredLost  = FenceReason_FENCE_REASON_DECLARED_LOST
+)
+
+// Explain returns why a disk is fenced, and the remedy.
+func (x FenceReason) Explain() string {
+	const reuse = `stop its server, export its files with "smalti salvage" if you need them, and empty its directory`
+	if x == MissedRebuild {
+		return `fenced, since it was absent from the last rebuild of the metadata. To keep its files and deletes, ` +
+			`rebuild again with it ("smalti admin recover"; see docs/loss.md). Otherwise ` + reuse
+	}
+	return "fenced permanently, since it was absent from a declaration of loss, or is an earlier backup. To reuse it, " + reuse
+}
+
+// ListDiskIDs returns the ids of the absent disks, ascending.
+func (x *LossPlan) ListDiskIDs() (ids []uint64) {
+	for _, disk := range x.Disks {
+		ids = append(ids, disk.Disk)
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// CheckReturningServers fails with Conflict if a disk has MayReturn.
+func (x *LossPlan) CheckReturningServers() error {
+	var addresses []string
+	for _, disk := range x.Disks {
+		if disk.MayReturn {
+			addresses = append(addresses, disk.Address)
+		}
+	}
+	if len(addresses) == 0 {
+		return nil
+	}
+	return rpc.Errorf(rpc.Conflict, "nothing was changed, since some servers ran a short time ago and may only be restarting. "+
+		"Wait for them or, if they are lost, add --absent %s", strings.Join(slices.Compact(addresses), ","))
+}
