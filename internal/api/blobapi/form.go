@@ -91,10 +91,11 @@ func (f *formReader) readNextPart() (formPart, error) {
 // checkedFieldNames omits the unsupported parameters that an application's form may have for its own use, such as type and width.
 var checkedFieldNames = []string{"ttl", "replication", "dataCenter", "dataNode", "diskType"}
 
-// checkField refuses a field that asks for storage that the file would not get.
+// checkField refuses a field that asks for storage that the file would not get, or that shows the file to be one of several chunks.
 func (p *formPart) checkField() error {
 	_, parameters, _ := mime.ParseMediaType(p.header.Get("Content-Disposition"))
-	if !slices.Contains(checkedFieldNames, parameters["name"]) {
+	name := parameters["name"]
+	if !slices.Contains(checkedFieldNames, name) && chunkCountFields[name] == nil {
 		return nil
 	}
 	value, err := io.ReadAll(io.LimitReader(p.content, maxCheckedFieldSize))
@@ -102,7 +103,10 @@ func (p *formPart) checkField() error {
 		return describeBodyError(err)
 	}
 	p.content = io.MultiReader(bytes.NewReader(value), p.content)
-	return httpapi.CheckParameter(parameters["name"], string(value))
+	if err := checkMarkers(map[string][]string{name: {string(value)}}, chunkCountFields); err != nil {
+		return err
+	}
+	return httpapi.CheckParameter(name, string(value))
 }
 
 // findFile reads up to the first byte of the file.

@@ -37,6 +37,9 @@ func (h *Handler) ServeSubmit(w http.ResponseWriter, r *http.Request, submitter 
 	if query.Get("contentType") != "" {
 		return 0, rpc.Errorf(rpc.InvalidArgument, "parameter \"contentType\" is not supported: it restricts the token of /dir/assign; send the type as Content-Type")
 	}
+	if err := checkWholeUpload(r.Header, query); err != nil {
+		return 0, err
+	}
 	upload := &Upload{Request: r, handler: h, writer: w, query: query}
 	defer upload.content.memory.release()
 	info, publicAddress, err := submitter.SubmitFile(r.Context(), upload)

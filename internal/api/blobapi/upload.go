@@ -38,6 +38,9 @@ type uploadReply struct {
 }
 
 func (h *Handler) serveUpload(w http.ResponseWriter, r fileRequest) (int64, error) {
+	if err := checkWholeUpload(r.Header, r.query); err != nil {
+		return 0, err
+	}
 	upload := &Upload{Request: r.Request, ID: r.id, Token: auth.GetToken(r.Request), handler: h, writer: w, pathName: r.pathName, query: r.query}
 	defer upload.content.memory.release()
 	info, err := h.Backend.SaveFile(r.Context(), upload)

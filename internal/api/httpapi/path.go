@@ -1,11 +1,38 @@
 package httpapi
 
 import (
+	"net/url"
+	"path"
 	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
+
+// CleanPath removes the empty segments and the dot segments (RFC 3986, section 5.2.4) from the path of target.
+// An escaped slash separates no segments, and the name in the last form of ParseFilePath is left unchanged.
+func CleanPath(target *url.URL) {
+	if path.Clean(target.Path) == target.Path {
+		return
+	}
+	var segments []string
+	for rest := target.EscapedPath(); rest != ""; {
+		if isName := len(segments) == 2 && CheckFilePath("/"+segments[0]) == nil; isName {
+			segments = append(segments, rest)
+			break
+		}
+		var segment string
+		switch segment, rest, _ = strings.Cut(rest, "/"); segment {
+		case "", ".":
+		case "..":
+			segments = segments[:max(len(segments)-1, 0)]
+		default:
+			segments = append(segments, segment)
+		}
+	}
+	target.RawPath = "/" + strings.Join(segments, "/")
+	target.Path, _ = url.PathUnescape(target.RawPath) // EscapedPath returns only valid escapes.
+}
 
 // ParseFilePath parses the SeaweedFS forms of a file's URL path. name is empty except in the last form.
 //

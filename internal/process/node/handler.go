@@ -16,7 +16,8 @@ import (
 
 const (
 	readinessTimeout = timeouts.Request
-	pprofPrefix      = "/debug/pprof/"
+	pprofPath        = "/debug/pprof"
+	pprofPrefix      = pprofPath + "/"
 )
 
 var errShuttingDown = rpc.Errorf(rpc.Unavailable, "node is shutting down")
@@ -35,6 +36,7 @@ type handler struct {
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	httpapi.CleanPath(r.URL)
 	if len(h.corsOrigins) > 0 && h.applyCORS(w, r) {
 		return
 	}
@@ -47,7 +49,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		h.serveReadiness(w, r)
 	case path == "/metrics":
 		h.serveAuthorized(w, r, auth.ScopeMonitor, h.metrics.ServeHTTP)
-	case strings.HasPrefix(path, pprofPrefix):
+	case isProfilePath(path):
 		h.serveAuthorized(w, r, auth.ScopeAdmin, serveProfile)
 	default:
 		h.callService(w, r)
@@ -86,6 +88,10 @@ func (h *handler) serveReadiness(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	httpapi.WriteJSON(w, r, http.StatusOK, map[string]bool{"ready": true})
+}
+
+func isProfilePath(cleanPath string) bool {
+	return cleanPath == pprofPath || strings.HasPrefix(cleanPath, pprofPrefix)
 }
 
 func serveProfile(w http.ResponseWriter, r *http.Request) {

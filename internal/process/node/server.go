@@ -31,8 +31,9 @@ func (n *Node) newHTTPServer(handler http.Handler, controller *admission.Control
 }
 
 func (n *Node) prioritizeRequest(r *http.Request) admission.Priority {
+	httpapi.CleanPath(r.URL)
 	switch path := r.URL.Path; {
-	case path == rpc.Path, path == "/healthz", path == "/readyz", path == "/metrics", path == "/cluster/healthz", strings.HasPrefix(path, pprofPrefix):
+	case path == rpc.Path, path == "/healthz", path == "/readyz", path == "/metrics", path == "/cluster/healthz", isProfilePath(path):
 		return admission.PriorityCritical
 	case !n.Config.isMember() && r.ContentLength != 0 && path != "/submit" && !strings.HasPrefix(path, "/dir/"):
 		// A gateway serves both steps of an upload, and refuses the first, which is the cheaper.
