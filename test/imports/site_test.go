@@ -158,7 +158,7 @@ func (s *site) requireDeleteIsRefused(id fmt.Stringer, cause string) {
 
 // listIDs returns the output of ls for one volume.
 func (s *site) listIDs(volume uint32, arguments ...string) []string {
-	ids := strings.Fields(string(s.RunCommand(append([]string{"ls"}, arguments...)...)))
+	ids := strings.Fields(string(s.RunCommand(append([]string{"ls", "--allow-incomplete"}, arguments...)...)))
 	return slices.DeleteFunc(ids, func(id string) bool { return !strings.HasPrefix(id, fmt.Sprint(volume, ",")) })
 }
 

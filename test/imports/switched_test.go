@@ -115,11 +115,12 @@ func testSpellings(s *site) {
 	}
 	require.ElementsMatch(s.t, ids, s.listIDs(1))
 	require.Empty(s.t, s.listIDs(s.lookUpImport(1).MainPart))
+	candidates := s.writeListing()
 	known := filepath.Join(s.t.TempDir(), "known")
 	require.NoError(s.t, os.WriteFile(known, []byte("1,9deadbeef_33\n1,1234560389abcded01020304_2\n"), 0o600))
-	require.Empty(s.t, s.listIDs(1, "--except", known), "any file may be a chunk of one that is not imported yet")
+	require.Empty(s.t, s.listIDs(1, "--candidates", candidates, "--except", known), "any file may be a chunk of one that is not imported yet")
 	s.RunCommand("admin", "finish-import")
-	remaining := s.listIDs(1, "--except", known)
+	remaining := s.listIDs(1, "--candidates", candidates, "--except", known)
 	s.RunCommand("admin", "finish-import", "--undo")
 	require.ElementsMatch(s.t, ids, append(remaining, small.String(), snowflake.String()))
 }

@@ -22,26 +22,27 @@ func TestListsOfIDsLoseNoFile(t *testing.T) {
 		return requireExit(t, exitCode, command)
 	}
 	first, second := saveFile(), saveFile()
+	candidates := writeListing(t, c)
 
 	t.Run("ls with two lists", func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "a,b.txt")
 		require.NoError(t, os.WriteFile(path, []byte(first), 0o600))
-		output, _ := runWithInput(t, 0, second, "ls", "--except", path, "--except", "-")
+		output, _ := runWithInput(t, 0, second, "ls", "--candidates", candidates, "--except", path, "--except", "-")
 		require.Empty(t, output)
 	})
 	t.Run("ls with two columns", func(t *testing.T) {
-		output, _ := runWithInput(t, 0, first+"\t"+second, "ls", "--except", "-")
+		output, _ := runWithInput(t, 0, first+"\t"+second, "ls", "--candidates", candidates, "--except", "-")
 		require.Empty(t, output)
 	})
 	t.Run("ls with no id", func(t *testing.T) {
 		for _, path := range []string{"-", ""} {
-			output, _ := runWithInput(t, cli.ExitUsage, "", "ls", "--except", path)
+			output, _ := runWithInput(t, cli.ExitUsage, "", "ls", "--candidates", candidates, "--except", path)
 			require.Empty(t, output)
 		}
 	})
 	t.Run("ls with a truncated id", func(t *testing.T) {
 		for _, list := range []string{"http://host/" + first[:len(first)-1] + "\n" + second, "1,01002a01c4f1e9a07b3d552"} {
-			output, _ := runWithInput(t, cli.ExitUsage, list, "ls", "--except", "-")
+			output, _ := runWithInput(t, cli.ExitUsage, list, "ls", "--candidates", candidates, "--except", "-")
 			require.Empty(t, output)
 		}
 	})

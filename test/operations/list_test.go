@@ -37,7 +37,7 @@ func TestListFindsOrphansWhateverTheSpellingOfKnownIDs(t *testing.T) {
 	require.ElementsMatch(t, []string{batch.FIDs[2], strings.TrimSpace(orphan)}, strings.Fields(string(c.RunCommand("ls"))))
 
 	listExcept := func(exitCode int, list string) string {
-		command := c.NewCommand("ls", "--except", "-")
+		command := c.NewCommand("ls", "--candidates", writeListing(t, c), "--except", "-")
 		command.Stdin = strings.NewReader(list)
 		output, _ := requireExit(t, exitCode, command)
 		return output

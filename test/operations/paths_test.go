@@ -36,9 +36,10 @@ func TestUnusualPaths(t *testing.T) {
 			requireFileContent(t, expected, latin1Path)
 			requireFileContent(t, content, replacedPath)
 		}
+		candidates := writeListing(t, c)
 		require.NoError(t, os.WriteFile(latin1Path+",ids", []byte(id), 0o600))
 		require.NoError(t, os.WriteFile(latin1Path+".toml", nil, 0o600))
-		orphans, _ := requireExit(t, 0, c.NewCommand("ls", "--except", latin1Path+",ids", "--config", latin1Path+".toml"))
+		orphans, _ := requireExit(t, 0, c.NewCommand("ls", "--candidates", candidates, "--except", latin1Path+",ids", "--config", latin1Path+".toml"))
 		require.Equal(t, latin1ID, orphans)
 	})
 

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -59,7 +61,7 @@ func downloadFiles(ctx context.Context, store *client.Client, listing io.Reader,
 		}
 		return row.annotateError(err)
 	})
-	return joinErrors(err, input.Err())
+	return joinErrors(joinErrors(err, input.Err()), output.syncDirectories())
 }
 
 // outputDirectory writes files that stay inside it, and never replaces one of them with another.
@@ -72,10 +74,12 @@ type outputDirectory struct {
 	// idHashes has the hash of each written file's id, under the hashes of its path and of its inode. Links and
 	// case folding give a file several paths, and some file systems have no stable inode numbers.
 	idHashes map[uint64]uint64
+	// changedDirectories has the path of each directory that may have an unsynced entry.
+	changedDirectories map[string]bool
 }
 
 func openOutputDirectory(path string) (*outputDirectory, error) {
-	if err := os.MkdirAll(path, 0o777); err != nil {
+	if err := createDirectories(path); err != nil {
 		return nil, err
 	}
 	path, err := filepath.EvalSymlinks(path) // filepath.Join removes ".." as text, which names another directory after a link.
@@ -83,16 +87,17 @@ func openOutputDirectory(path string) (*outputDirectory, error) {
 		return nil, err
 	}
 	root, err := os.OpenRoot(path)
-	return &outputDirectory{root: root, seed: maphash.MakeSeed(), idHashes: map[uint64]uint64{}}, err
+	return &outputDirectory{root: root, seed: maphash.MakeSeed(), idHashes: map[uint64]uint64{}, changedDirectories: map[string]bool{}}, err
 }
 
-// createFile writes a new file directly and without a sync, as cp does. A temporary
+// createFile writes a new file directly. Its name is durable after syncDirectories. A temporary
 // name would take the lock of the directory three more times.
 func (d *outputDirectory) createFile(name, id string, content io.Reader, size int64) error {
 	name = filepath.Clean(name)
 	if err := d.root.MkdirAll(filepath.Dir(name), 0o777); err != nil {
 		return err
 	}
+	d.recordDirectories(name)
 	file, err := d.openNewFile(name, id)
 	if errors.Is(err, fs.ErrExist) {
 		return d.replaceOldFile(name, id, content)
@@ -100,11 +105,33 @@ func (d *outputDirectory) createFile(name, id string, content io.Reader, size in
 		return err
 	}
 	// The limit sizes the buffer of the copy.
-	_, err = io.Copy(file, io.LimitReader(content, size))
+	if _, err = io.Copy(file, io.LimitReader(content, size)); err == nil {
+		err = syncFile(file)
+	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(fmt.Errorf("write %s: %w", file.Name(), err), d.root.Remove(name))
 	}
 	return nil
+}
+
+// recordDirectories adds the directories from the root down to the file name to changedDirectories.
+func (d *outputDirectory) recordDirectories(name string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for name != "." {
+		name = filepath.Dir(name)
+		d.changedDirectories[filepath.Join(d.root.Name(), name)] = true
+	}
+}
+
+// syncDirectories must follow the last createFile.
+func (d *outputDirectory) syncDirectories() error {
+	var group errgroup.Group
+	group.SetLimit(parallelDownloadCount)
+	for path := range d.changedDirectories {
+		group.Go(func() error { return syncDirectory(path) })
+	}
+	return group.Wait()
 }
 
 func (d *outputDirectory) openNewFile(name, id string) (*os.File, error) {

@@ -8,8 +8,9 @@ import (
 	"io"
 	"regexp"
 	"strings"
+	"unicode"
 
-	"golang.org/x/text/encoding/unicode"
+	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -27,7 +28,7 @@ type lineReader struct {
 }
 
 func newLineReader(input io.Reader) *lineReader {
-	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	scanner := bufio.NewScanner(transform.NewReader(input, textunicode.BOMOverride(transform.Nop)))
 	reader := &lineReader{scanner: scanner}
 	scanner.Split(func(data []byte, atEOF bool) (advance int, line []byte, err error) {
 		if advance, line, err = scanLine(data, atEOF); advance > 0 {
@@ -46,7 +47,7 @@ func scanLine(data []byte, atEOF bool) (advance int, line []byte, err error) {
 	return bufio.ScanLines(data, atEOF)
 }
 
-// listLines skips blank lines. It ends at a quoted column that spans lines, whose text would be read as rows.
+// listLines skips lines that have only empty columns. It ends at a quoted column that spans lines, whose text would be read as rows.
 func (r *lineReader) listLines(yield func(string) bool) {
 	// After a read error, Scan still returns the incomplete last line, which can be another file's id.
 	for r.scanner.Scan() && r.scanner.Err() == nil {
@@ -56,10 +57,14 @@ func (r *lineReader) listLines(yield func(string) bool) {
 			r.quoteErr = rpc.Errorf(rpc.InvalidArgument, "line %d: a quoted column does not end on its line, so the rest of the list was not read", r.lineNumber)
 			return
 		}
-		if strings.TrimSpace(line) != "" && !yield(line) {
+		if strings.ContainsFunc(line, isColumnText) && !yield(line) {
 			return
 		}
 	}
+}
+
+func isColumnText(character rune) bool {
+	return !unicode.IsSpace(character) && !strings.ContainsRune(`,;|"`, character)
 }
 
 var (

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"fmt"
 	"iter"
 	"net/url"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
@@ -25,6 +27,8 @@ const (
 var (
 	idPattern           = regexp.MustCompile(idSyntax)
 	quotedColumnPattern = regexp.MustCompile(`^ *` + quotedSyntax)
+	// csvColumnPattern matches a quoted column of RFC 4180, in which a backslash is no escape.
+	csvColumnPattern = regexp.MustCompile(`^ *"(?:[^"]|"")*"`)
 	// firstColumnPattern matches the first column and its separator, in a line without tabs.
 	firstColumnPattern = regexp.MustCompile(`^ *(` + quotedSyntax + `|[^\s",;|?]*?` + idSyntax + `(?:\.\w+)?) *[,;|]`)
 	// originPattern matches the scheme and the host of a URL. The fileUrl of /submit has a host and no scheme.
@@ -36,14 +40,17 @@ var (
 func splitFirstColumn(line string) (column, separator, rest string) {
 	line = strings.TrimPrefix(line, "\uFEFF")
 	if column, rest, found := strings.Cut(line, "\t"); found {
-		return unquoteColumn(column), "\t", rest
+		return unquoteID(column), "\t", rest
 	}
 	if match := firstColumnPattern.FindStringSubmatch(line); match != nil {
 		end := len(match[0])
-		return unquoteColumn(match[1]), line[end-1 : end], line[end:]
+		return unquoteID(match[1]), line[end-1 : end], line[end:]
 	}
-	return unquoteColumn(line), "\t", ""
+	return unquoteID(line), "\t", ""
 }
+
+// unquoteID also removes the spaces inside the quotes, which no id has.
+func unquoteID(column string) string { return strings.TrimSpace(unquoteColumn(column)) }
 
 // unquoteColumn removes the spaces and the quotes around a column. It decodes backslashes only in text that put could have printed.
 func unquoteColumn(text string) string {
@@ -114,13 +121,36 @@ func findIDs(text string) iter.Seq[fileid.ID] {
 	}
 }
 
+// parsePathColumn returns the second column of a line. Only after a tab can it have the escapes of put.
+func parsePathColumn(line string) (string, error) {
+	_, separator, rest := splitFirstColumn(line)
+	pattern := csvColumnPattern
+	if separator == "\t" {
+		pattern = quotedColumnPattern
+	}
+	quoted := pattern.FindString(rest)
+	unquoted, _, _ := strings.Cut(rest[len(quoted):], separator)
+	switch column := strings.TrimSpace(quoted + unquoted); {
+	case !utf8.ValidString(column):
+		return "", fmt.Errorf("path %q is not UTF-8; save the list as UTF-8", column)
+	case separator == "\t":
+		return unquoteColumn(column), nil
+	case quoted == "":
+		return column, nil
+	case strings.TrimSpace(unquoted) != "":
+		return "", fmt.Errorf("path %q has text after its closing quote; double each quote inside a quoted column", column)
+	default:
+		return strings.ReplaceAll(column[1:len(column)-1], `""`, `"`), nil
+	}
+}
+
 // extractRelativePath returns the path in the second column of a line, or else id. As tar
 // does, it removes a leading slash and refuses a path that leaves the directory.
 func extractRelativePath(line, id string) (string, error) {
-	_, separator, rest := splitFirstColumn(line)
-	quoted := quotedColumnPattern.FindString(rest)
-	unquoted, _, _ := strings.Cut(rest[len(quoted):], separator)
-	path := unquoteColumn(quoted + unquoted)
+	path, err := parsePathColumn(line)
+	if err != nil {
+		return "", rpc.Errorf(rpc.InvalidArgument, "%s: %w", id, err)
+	}
 	if path == "" || path == "-" {
 		return id, nil
 	}

@@ -10,13 +10,16 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/config"
 )
 
 // ListCommand is "smalti ls".
 type ListCommand struct {
-	Except      []string `env:"-" sep:"none" type:"rawpath" placeholder:"FILE" help:"Omit the files whose ids, in any spelling or column, are in this list; - is standard input. It may be repeated."`
-	Uncommitted bool     `env:"-" help:"List instead what failed uploads have left in sealed volumes. It gets 404, and keeps its space until it is deleted."`
+	Except          []string `env:"-" sep:"none" type:"rawpath" placeholder:"FILE" help:"Omit the files whose ids, in any spelling or column, are in this list; - is standard input. It may be repeated, and needs --candidates."`
+	Candidates      string   `env:"-" type:"rawpath" placeholder:"FILE" help:"List only the files in this output of an earlier ls, which has ended before the export of the --except lists began."`
+	Uncommitted     bool     `env:"-" help:"List instead what failed uploads have left in sealed volumes. It gets 404, and keeps its space until it is deleted."`
+	AllowIncomplete bool     `env:"-" help:"Exit with 0 although the list may lack files."`
 	config.Connection
 }
 
@@ -27,12 +30,15 @@ func (*ListCommand) Help() string {
 Examples:
 
     smalti ls | smalti get - -o backup/
-    smalti ls --except known-ids.txt > orphans.txt
-    smalti ls --uncommitted --except known-ids.txt | smalti rm -`
+    smalti ls > candidates.txt    # An hour later, export the application's ids to known-ids.txt.
+    smalti ls --candidates candidates.txt --except known-ids.txt > orphans.txt`
 }
 
 // Run prints the ids.
 func (c *ListCommand) Run(ctx context.Context) error {
+	if err := c.checkListOrder(); err != nil {
+		return MarkUsageError(err)
+	}
 	s, err := openSession(ctx, &c.Connection)
 	if err != nil {
 		return err
@@ -42,23 +48,35 @@ func (c *ListCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(listing.Settings.GetOldMasters()) > 0 && !c.Uncommitted {
-		fmt.Fprintln(os.Stderr, "Requests are forwarded to SeaweedFS, so the list lacks the files of the volumes that are not switched yet.")
+	var filter listFilter
+	if filter.omitted, err = c.readOmittedFiles(listing.Settings); err != nil {
+		return err
 	}
-	omitted, err := c.readOmittedFiles(listing.Settings)
-	if err == nil {
-		err = omitted.verifyIDs(ctx, &c.Connection, listing.Imports)
+	if filter.candidates, err = c.readCandidates(listing.Settings); err != nil {
+		return MarkUsageError(fmt.Errorf("--candidates %s: %w", c.Candidates, err))
 	}
+	if err := filter.omitted.verifyIDs(ctx, &c.Connection, listing.Imports); err != nil {
+		return err
+	}
+	gaps := listGaps{}
 	switch {
-	case err != nil || c.Uncommitted:
+	case c.Uncommitted:
 	case len(c.Except) > 0 && len(listing.Imports) > 0 && !listing.Settings.IsFinished:
 		fmt.Fprintln(os.Stderr, `Imported files are omitted until "smalti admin finish-import": any of them may be a chunk of a file that is not imported yet.`)
 	default:
-		err = listImportedFiles(ctx, &c.Connection, listing.Imports, omitted)
+		gaps.addUnswitchedVolumes(listing.Settings, listing.Imports)
+		if err := listImportedFiles(ctx, &c.Connection, listing.Imports, filter); err != nil {
+			return err
+		}
 	}
-	if err != nil {
+	if err := c.listNativeFiles(ctx, s, filter, gaps); err != nil || len(gaps) == 0 || c.AllowIncomplete {
 		return err
 	}
+	return rpc.Errorf(rpc.Unavailable, "the list may be incomplete, for the reasons above; --allow-incomplete accepts that")
+}
+
+// listNativeFiles prints the ids that this cluster has assigned.
+func (c *ListCommand) listNativeFiles(ctx context.Context, s *session, filter listFilter, gaps listGaps) error {
 	procedure := protocol.ListFiles
 	if c.Uncommitted {
 		procedure = protocol.ListUncommittedFiles
@@ -69,12 +87,10 @@ func (c *ListCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, address := range page.AbsentServers {
-			fmt.Fprintf(os.Stderr, "The volume server %s does not answer, so the list may lack its files.\n", address)
-		}
+		gaps.addPage(page)
 		for _, listed := range page.Volumes {
 			for index, key := range listed.Keys {
-				if id := (fileid.ID{Volume: listed.Volume, BaseKey: key, BatchCount: 1, MAC: listed.Macs[index]}); !omitted.contains(id) {
+				if id := (fileid.ID{Volume: listed.Volume, BaseKey: key, BatchCount: 1, MAC: listed.Macs[index]}); filter.includesFile(id) {
 					text = append(id.Append(text), '\n')
 				}
 			}
@@ -87,7 +103,7 @@ func (c *ListCommand) Run(ctx context.Context) error {
 }
 
 func (c *ListCommand) readOmittedFiles(settings *protocol.ImportSettings) (*fileSet, error) {
-	files := &fileSet{words: map[uint64]uint64{}, needleKeys: map[uint32][]uint64{}, needleCookies: map[uint32][]uint32{}}
+	files := newFileSet()
 	for _, path := range c.Except {
 		if err := files.addList(path, settings); err != nil {
 			return nil, MarkUsageError(fmt.Errorf("--except %s: %w", path, err))
@@ -105,14 +121,6 @@ func (s *fileSet) addList(path string, settings *protocol.ImportSettings) (err e
 		}
 		defer file.Close()
 	}
-	addID := func(id fileid.ID) {
-		if settings.IsReserved(id.Volume) {
-			s.needleKeys[id.Volume] = append(s.needleKeys[id.Volume], id.Needle().Key)
-			s.needleCookies[id.Volume] = append(s.needleCookies[id.Volume], id.Needle().Cookie)
-		} else if !id.IsNeedle {
-			s.add(id)
-		}
-	}
 	input, lastRow, lastID := newLineReader(file), listRow{}, fileid.ID{}
 	for row := range input.listRows {
 		id, err := parseRowID(row.text)
@@ -127,11 +135,11 @@ func (s *fileSet) addList(path string, settings *protocol.ImportSettings) (err e
 				return row.annotateError(err)
 			}
 		}
-		addID(id)
+		s.add(id, settings)
 		lastRow, lastID = row, id
 		for other := range findIDs(row.text) {
 			if other != id {
-				addID(other)
+				s.add(other, settings)
 			}
 		}
 	}
@@ -156,8 +164,17 @@ type fileSet struct {
 	shortLastIDs []fileid.ID
 }
 
-func (s *fileSet) add(id fileid.ID) {
-	s.words[protocol.PackFile(id.Volume, id.Key()/64)] |= 1 << (id.Key() % 64)
+func newFileSet() *fileSet {
+	return &fileSet{words: map[uint64]uint64{}, needleKeys: map[uint32][]uint64{}, needleCookies: map[uint32][]uint32{}}
+}
+
+func (s *fileSet) add(id fileid.ID, settings *protocol.ImportSettings) {
+	if settings.IsReserved(id.Volume) {
+		s.needleKeys[id.Volume] = append(s.needleKeys[id.Volume], id.Needle().Key)
+		s.needleCookies[id.Volume] = append(s.needleCookies[id.Volume], id.Needle().Cookie)
+	} else if !id.IsNeedle {
+		s.words[protocol.PackFile(id.Volume, id.Key()/64)] |= 1 << (id.Key() % 64)
+	}
 }
 
 func (s *fileSet) contains(id fileid.ID) bool {

@@ -17,7 +17,7 @@ import (
 const concurrentMapCount = 16
 
 // listImportedFiles prints the SeaweedFS ids of the live files of the switched volumes.
-func listImportedFiles(ctx context.Context, connection *config.Connection, imports []*protocol.ImportSummary, omitted *fileSet) error {
+func listImportedFiles(ctx context.Context, connection *config.Connection, imports []*protocol.ImportSummary, filter listFilter) error {
 	imports = slices.DeleteFunc(imports, func(summary *protocol.ImportSummary) bool { return !summary.IsSwitched })
 	if len(imports) == 0 {
 		return nil
@@ -33,7 +33,7 @@ func listImportedFiles(ctx context.Context, connection *config.Connection, impor
 		group, ctx := errgroup.WithContext(ctx)
 		for index, summary := range batch {
 			group.Go(func() (err error) {
-				texts[index], err = formatImportedFiles(ctx, cluster, summary.Volume, omitted.needleKeys[summary.Volume])
+				texts[index], err = formatImportedFiles(ctx, cluster, summary.Volume, filter.newNeedleFilter(summary.Volume))
 				return err
 			})
 		}
@@ -49,14 +49,13 @@ func listImportedFiles(ctx context.Context, connection *config.Connection, impor
 	return nil
 }
 
-func formatImportedFiles(ctx context.Context, cluster *importclient.Cluster, volume uint32, omittedKeys []uint64) (text []byte, err error) {
+func formatImportedFiles(ctx context.Context, cluster *importclient.Cluster, volume uint32, includesKey func(uint64) bool) (text []byte, err error) {
 	snapshot, err := cluster.Load(ctx, volume)
 	if err != nil {
 		return nil, err
 	}
-	slices.Sort(omittedKeys)
 	for entry := range snapshot.Entries() {
-		if _, isOmitted := slices.BinarySearch(omittedKeys, entry.Key); entry.State == importclient.Live && !isOmitted {
+		if entry.State == importclient.Live && includesKey(entry.Key) {
 			text = append(fileid.Needle{Volume: volume, Key: entry.Key, Cookie: entry.Cookie}.Append(text), '\n')
 		}
 	}

@@ -14,7 +14,12 @@ import (
 // replaceFile leaves no partial file at path, or at the target of a link, even after a power loss.
 // A device or a pipe is written through instead.
 func replaceFile(path string, content io.Reader) error {
-	return replaceFileWith(path, content, os.Rename)
+	return replaceFileWith(path, content, func(temporaryPath, path string) error {
+		if err := os.Rename(temporaryPath, path); err != nil {
+			return err
+		}
+		return syncDirectory(getSiblingPath(path, "."))
+	})
 }
 
 // replaceFileWith is replaceFile with another function for its last step.
@@ -88,7 +93,7 @@ func writeFile(path string, content io.Reader, permissions os.FileMode, needsSyn
 		return err
 	}
 	if _, err = io.Copy(file, content); err == nil && needsSync {
-		err = file.Sync()
+		err = syncFile(file)
 	}
 	return errors.Join(err, file.Close())
 }

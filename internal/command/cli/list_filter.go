@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+// An export of the application's ids lacks every file that was saved after it began. So a file is
+// an orphan only if it is also in a listing from before the export. See journal/safe-defaults.md.
+
+const orphanProcedure = `save the output of "smalti ls" (with the same --uncommitted) in a file, wait until the application ` +
+	"has recorded the uploads that were in progress, export its ids, and pass that file as --candidates"
+
+// listFilter selects the files that ls prints.
+type listFilter struct {
+	// candidates is nil if every file is one.
+	candidates, omitted *fileSet
+}
+
+func (f listFilter) includesFile(id fileid.ID) bool {
+	return (f.candidates == nil || f.candidates.contains(id)) && !f.omitted.contains(id)
+}
+
+// newNeedleFilter returns includesFile for the keys of an imported volume. Calls for distinct volumes may be concurrent.
+func (f listFilter) newNeedleFilter(volume uint32) func(key uint64) bool {
+	slices.Sort(f.omitted.needleKeys[volume])
+	if f.candidates != nil {
+		slices.Sort(f.candidates.needleKeys[volume])
+	}
+	containsKey := func(files *fileSet, key uint64) bool {
+		_, found := slices.BinarySearch(files.needleKeys[volume], key)
+		return found
+	}
+	return func(key uint64) bool {
+		return (f.candidates == nil || containsKey(f.candidates, key)) && !containsKey(f.omitted, key)
+	}
+}
+
+// checkListOrder refuses --except unless --candidates names a file that is not newer than its lists.
+func (c *ListCommand) checkListOrder() error {
+	if len(c.Except) == 0 {
+		return nil
+	}
+	if c.Candidates == "" {
+		return errors.New("--except needs --candidates, or it would list the files that were saved after the export: " + orphanProcedure)
+	}
+	candidates, err := os.Stat(c.Candidates)
+	if err != nil {
+		return fmt.Errorf("--candidates: %w", err)
+	}
+	if !candidates.Mode().IsRegular() {
+		return fmt.Errorf("--candidates %s is not a regular file, so it may be newer than the export: %s", c.Candidates, orphanProcedure)
+	}
+	for _, path := range c.Except {
+		export, err := os.Stdin.Stat()
+		if path != "-" {
+			export, err = os.Stat(path)
+		}
+		if err != nil {
+			return fmt.Errorf("--except: %w", err)
+		}
+		if export.Mode().IsRegular() && candidates.ModTime().After(export.ModTime()) {
+			return fmt.Errorf("--candidates %s was modified after --except %s, so it may have files that were saved after the export: %s", c.Candidates, path, orphanProcedure)
+		}
+	}
+	return nil
+}
+
+// readCandidates returns the files in the first column of --candidates, or nil without that flag.
+func (c *ListCommand) readCandidates(settings *protocol.ImportSettings) (*fileSet, error) {
+	if c.Candidates == "" {
+		return nil, nil
+	}
+	file, err := os.Open(c.Candidates)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	candidates, input := newFileSet(), newLineReader(file)
+	for row := range input.listRows {
+		id, err := parseRowID(row.text)
+		// A truncated id can be the valid spelling of another key.
+		if err == nil && input.isUnterminated && (id.IsNeedle || !strings.Contains(row.text, id.String())) {
+			err = fmt.Errorf("%q may be a truncated file id; end a complete list with a line break", row.text)
+		}
+		if err != nil {
+			return nil, row.annotateError(err)
+		}
+		candidates.add(id, settings)
+	}
+	return candidates, input.Err()
+}

@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+// listGaps is the set of reasons why the output of ls may lack files.
+type listGaps map[string]bool
+
+// addReason prints reason to standard error, once.
+func (g listGaps) addReason(reason string) {
+	if !g[reason] {
+		g[reason] = true
+		fmt.Fprintln(os.Stderr, reason)
+	}
+}
+
+func (g listGaps) addUnswitchedVolumes(settings *protocol.ImportSettings, imports []*protocol.ImportSummary) {
+	isUnswitched := func(summary *protocol.ImportSummary) bool { return !summary.IsSwitched }
+	if len(settings.GetOldMasters()) > 0 {
+		g.addReason("Requests are forwarded to SeaweedFS, so the list lacks the files of the volumes that are not switched yet.")
+	} else if !settings.GetIsFinished() && slices.ContainsFunc(imports, isUnswitched) {
+		g.addReason(`The list lacks the files of the imported volumes that are not switched yet; see "smalti admin imports".`)
+	}
+}
+
+func (g listGaps) addPage(page *protocol.ListFilesResponse) {
+	for _, address := range page.AbsentServers {
+		g.addReason(fmt.Sprintf("The volume server %s does not answer, so the list may lack its files.", quoteText(address)))
+	}
+}
