@@ -93,6 +93,7 @@ type RecoverySource struct {
 	Rack     string        `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
 	Host     string        `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	Disks    []*DiskStatus `protobuf:"bytes,5,rep,name=disks,proto3" json:"disks,omitempty"`
+	Offers   []*DiskOffer  `protobuf:"bytes,30,rep,name=offers,proto3" json:"offers,omitempty"`
 	// Of a metadata node. An intact one has neither halted nor lost its disk.
 	IsIntact bool   `protobuf:"varint,6,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
 	Process  uint64 `protobuf:"fixed64,7,opt,name=process,proto3" json:"process,omitempty"`
@@ -198,6 +199,13 @@ func (x *RecoverySource) GetHost() string {
 func (x *RecoverySource) GetDisks() []*DiskStatus {
 	if x != nil {
 		return x.Disks
+	}
+	return nil
+}
+
+func (x *RecoverySource) GetOffers() []*DiskOffer {
+	if x != nil {
+		return x.Offers
 	}
 	return nil
 }
@@ -549,7 +557,7 @@ type ListEvidenceRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	FirstVolume uint32                 `protobuf:"varint,1,opt,name=first_volume,json=firstVolume,proto3" json:"first_volume,omitempty"`
 	EndVolume   uint32                 `protobuf:"varint,2,opt,name=end_volume,json=endVolume,proto3" json:"end_volume,omitempty"`
-	// The call fails unless all these disks work.
+	// The disks to read, also if they are fenced. The call fails unless all work. The default is those that have registered.
 	Disks         []uint64 `protobuf:"fixed64,3,rep,packed,name=disks,proto3" json:"disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -956,8 +964,10 @@ type ListStoredDigestsRequest struct {
 	Secret []byte `protobuf:"bytes,6,opt,name=secret,proto3" json:"secret,omitempty"`
 	// Read each file, so that a corrupt one gets no digest. Releases before 0.3.0 ignore it.
 	VerifiesContent bool `protobuf:"varint,7,opt,name=verifies_content,json=verifiesContent,proto3" json:"verifies_content,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The caller is a rebuild, so the disk need not have registered.
+	IsRebuild     bool `protobuf:"varint,30,opt,name=is_rebuild,json=isRebuild,proto3" json:"is_rebuild,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListStoredDigestsRequest) Reset() {
@@ -1035,6 +1045,13 @@ func (x *ListStoredDigestsRequest) GetSecret() []byte {
 func (x *ListStoredDigestsRequest) GetVerifiesContent() bool {
 	if x != nil {
 		return x.VerifiesContent
+	}
+	return false
+}
+
+func (x *ListStoredDigestsRequest) GetIsRebuild() bool {
+	if x != nil {
+		return x.IsRebuild
 	}
 	return false
 }
@@ -1676,7 +1693,7 @@ var File_internal_cluster_protocol_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xd5\x05\n" +
+	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a,internal/cluster/protocol/registration.proto\"\x89\x06\n" +
 	"\x0eRecoverySource\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12'\n" +
 	"\x0fcluster_version\x18\n" +
@@ -1688,7 +1705,8 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\blocation\x18\x02 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x121\n" +
-	"\x05disks\x18\x05 \x03(\v2\x1b.smalti.protocol.DiskStatusR\x05disks\x12\x1b\n" +
+	"\x05disks\x18\x05 \x03(\v2\x1b.smalti.protocol.DiskStatusR\x05disks\x122\n" +
+	"\x06offers\x18\x1e \x03(\v2\x1a.smalti.protocol.DiskOfferR\x06offers\x12\x1b\n" +
 	"\tis_intact\x18\x06 \x01(\bR\bisIntact\x12\x18\n" +
 	"\aprocess\x18\a \x01(\x06R\aprocess\x12'\n" +
 	"\x0fpending_deletes\x18\b \x03(\x06R\x0ependingDeletes\x12A\n" +
@@ -1755,7 +1773,7 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"HeldBitmap\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\x06R\x04keys\"\xcf\x01\n" +
+	"\x04keys\x18\x03 \x03(\x06R\x04keys\"\xee\x01\n" +
 	"\x18ListStoredDigestsRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\rR\x06volume\x12\x18\n" +
@@ -1763,7 +1781,9 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x04keys\x18\x04 \x03(\rR\x04keys\x12\x16\n" +
 	"\x06format\x18\x05 \x01(\rR\x06format\x12\x16\n" +
 	"\x06secret\x18\x06 \x01(\fR\x06secret\x12)\n" +
-	"\x10verifies_content\x18\a \x01(\bR\x0fverifiesContent\"K\n" +
+	"\x10verifies_content\x18\a \x01(\bR\x0fverifiesContent\x12\x1d\n" +
+	"\n" +
+	"is_rebuild\x18\x1e \x01(\bR\tisRebuild\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
 	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xfe\a\n" +
@@ -1861,8 +1881,9 @@ var file_internal_cluster_protocol_recovery_proto_goTypes = []any{
 	(*ImportSettings)(nil),            // 22: smalti.protocol.ImportSettings
 	(*Location)(nil),                  // 23: smalti.protocol.Location
 	(*DiskStatus)(nil),                // 24: smalti.protocol.DiskStatus
-	(*Volume)(nil),                    // 25: smalti.protocol.Volume
-	(*PinnedDigest)(nil),              // 26: smalti.protocol.PinnedDigest
+	(*DiskOffer)(nil),                 // 25: smalti.protocol.DiskOffer
+	(*Volume)(nil),                    // 26: smalti.protocol.Volume
+	(*PinnedDigest)(nil),              // 27: smalti.protocol.PinnedDigest
 }
 var file_internal_cluster_protocol_recovery_proto_depIdxs = []int32{
 	21, // 0: smalti.protocol.RecoverySource.positions:type_name -> smalti.history.Position
@@ -1870,22 +1891,23 @@ var file_internal_cluster_protocol_recovery_proto_depIdxs = []int32{
 	22, // 2: smalti.protocol.RecoverySource.import_settings:type_name -> smalti.protocol.ImportSettings
 	23, // 3: smalti.protocol.RecoverySource.location:type_name -> smalti.protocol.Location
 	24, // 4: smalti.protocol.RecoverySource.disks:type_name -> smalti.protocol.DiskStatus
-	6,  // 5: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
-	21, // 6: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
-	3,  // 7: smalti.protocol.ServerList.servers:type_name -> smalti.protocol.ListedServer
-	21, // 8: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
-	9,  // 9: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
-	25, // 10: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
-	10, // 11: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
-	11, // 12: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
-	26, // 13: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	0,  // 14: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
-	21, // 15: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	25, // 5: smalti.protocol.RecoverySource.offers:type_name -> smalti.protocol.DiskOffer
+	6,  // 6: smalti.protocol.RecoverySource.granted_disks:type_name -> smalti.protocol.GrantedDisk
+	21, // 7: smalti.protocol.ServerList.position:type_name -> smalti.history.Position
+	3,  // 8: smalti.protocol.ServerList.servers:type_name -> smalti.protocol.ListedServer
+	21, // 9: smalti.protocol.GetServerListRequest.positions:type_name -> smalti.history.Position
+	9,  // 10: smalti.protocol.ListEvidenceResponse.evidence:type_name -> smalti.protocol.Evidence
+	26, // 11: smalti.protocol.Evidence.volume:type_name -> smalti.protocol.Volume
+	10, // 12: smalti.protocol.Evidence.replicas:type_name -> smalti.protocol.StoredReplica
+	11, // 13: smalti.protocol.Evidence.held:type_name -> smalti.protocol.HeldBitmap
+	27, // 14: smalti.protocol.Evidence.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	0,  // 15: smalti.protocol.StoredReplica.provenance:type_name -> smalti.protocol.Provenance
+	21, // 16: smalti.protocol.CheckPositionsRequest.positions:type_name -> smalti.history.Position
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_recovery_proto_init() }
@@ -1895,6 +1917,7 @@ func file_internal_cluster_protocol_recovery_proto_init() {
 	}
 	file_internal_cluster_protocol_import_state_proto_init()
 	file_internal_cluster_protocol_metadata_proto_init()
+	file_internal_cluster_protocol_registration_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

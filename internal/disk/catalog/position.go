@@ -34,7 +34,7 @@ func (f *positionFile) load() (positions []*history.Position, err error) {
 		if decodeFrame(content[slot*slotSize:], position) == 0 {
 			continue
 		}
-		if len(positions) == 0 || position.Length > positions[0].Length {
+		if len(positions) == 0 || history.ComparePositions(position, positions[0]) > 0 {
 			f.nextSlot = int64(1 - slot)
 		}
 		positions = append(positions, position)
@@ -46,8 +46,20 @@ func (f *positionFile) load() (positions []*history.Position, err error) {
 func (c *Catalog) StorePosition(position *history.Position) error {
 	c.fileMutex.Lock()
 	defer c.fileMutex.Unlock()
-	f := &c.positionFile
-	isSyncDue := time.Since(f.syncTime) >= positionSyncInterval
+	return c.positionFile.store(position, time.Since(c.positionFile.syncTime) >= positionSyncInterval)
+}
+
+// SyncPosition makes position, or a later one, durable.
+func (c *Catalog) SyncPosition(position *history.Position) error {
+	c.fileMutex.Lock()
+	defer c.fileMutex.Unlock()
+	return c.positionFile.store(position, true)
+}
+
+func (f *positionFile) store(position *history.Position, isSyncDue bool) error {
+	if history.ComparePositions(position, f.written) < 0 {
+		position = f.written // Another caller has overtaken this one.
+	}
 	if position == f.written && (f.isSynced || !isSyncDue) {
 		return nil
 	}

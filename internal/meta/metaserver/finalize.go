@@ -24,25 +24,31 @@ func (s *Server) serveFinalize(ctx context.Context, _ *protocol.Empty) (*protoco
 	if err := s.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	command := &metadata.RaiseVersion{ClusterVersion: uint32(version.MaxCluster), CheckedIndex: s.state.Index()}
-	response := &protocol.FinalizeResponse{PreviousClusterVersion: uint32(s.state.ClusterVersion()), ClusterVersion: command.ClusterVersion}
+	response := &protocol.FinalizeResponse{PreviousClusterVersion: uint32(s.state.ClusterVersion()), ClusterVersion: uint32(version.MaxCluster)}
 	if response.PreviousClusterVersion == response.ClusterVersion {
 		return response, s.persistClusterVersion(ctx, s.listReachableServers())
 	}
-	if err := s.checkNodeVersions(ctx); err != nil {
-		return nil, err
+	checkedIndex := s.state.Index()
+	return response, s.raiseClusterVersion(ctx, s.state.Servers(), checkedIndex)
+}
+
+// raiseClusterVersion requires version.MaxCluster of all metadata nodes and of servers, which were read at or after checkedIndex.
+func (s *Server) raiseClusterVersion(ctx context.Context, servers []*metadata.Server, checkedIndex uint64) error {
+	command := &metadata.RaiseVersion{ClusterVersion: uint32(version.MaxCluster), CheckedIndex: checkedIndex}
+	if err := s.checkNodeVersions(ctx, servers); err != nil {
+		return err
 	}
 	// No earlier release can read a log with the command, so a refusal must precede it.
 	if err := s.catchUp(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	if slices.ContainsFunc(s.state.Servers(), func(server *metadata.Server) bool { return server.Registration > command.CheckedIndex }) {
-		return nil, rpc.Errorf(rpc.Unavailable, "a volume server registered while the versions were checked; try again")
+		return rpc.Errorf(rpc.Unavailable, "a volume server registered while the versions were checked; try again")
 	}
 	if _, err := s.log.Propose(ctx, metadata.NewProposal(command)); err != nil {
-		return nil, rpc.Errorf(rpc.Unavailable, "the upgrade may or may not be finalized; repeat the command, and do not roll back: %w", err)
+		return rpc.Errorf(rpc.Unavailable, "the upgrade may or may not be finalized; repeat the command, and do not roll back: %w", err)
 	}
-	return response, s.persistClusterVersion(ctx, s.state.Servers())
+	return s.persistClusterVersion(ctx, servers)
 }
 
 // persistClusterVersion returns once a recovery can use the disks of servers. With the code Conflict, the caller tries no other node.
@@ -53,12 +59,12 @@ func (s *Server) persistClusterVersion(ctx context.Context, servers []*metadata.
 	return nil
 }
 
-// checkNodeVersions returns nil if every metadata node and volume server supports version.MaxCluster.
-func (s *Server) checkNodeVersions(ctx context.Context) error {
+// checkNodeVersions returns nil if every metadata node and each of servers supports version.MaxCluster.
+func (s *Server) checkNodeVersions(ctx context.Context, servers []*metadata.Server) error {
 	ctx, cancel := context.WithTimeout(ctx, versionCheckTimeout)
 	defer cancel()
 	addresses := s.listMembers()
-	for _, server := range s.state.Servers() {
+	for _, server := range servers {
 		addresses = append(addresses, server.Location.Address)
 	}
 	failures := make([]error, len(addresses))

@@ -103,6 +103,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 func (s *Server) registerProcedures() {
 	server := s.environment.RPC
 	s.registerImportProcedures(server)
+	s.registerLossProcedures(server)
 	protocol.Assign.Handle(server, s.serveAssign)
 	protocol.Lookup.HandleInline(server, s.serveLookup)
 	protocol.ConfirmVolume.Handle(server, s.serveConfirmVolume)

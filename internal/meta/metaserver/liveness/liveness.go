@@ -204,3 +204,10 @@ func (t *Tracker) GetCatchUpTime() time.Time {
 	defer t.mutex.RUnlock()
 	return t.catchUpTime
 }
+
+// GetContactTime returns when this process observed the server's last heartbeat or registration, or the zero time.
+func (t *Tracker) GetContactTime(server uint32) time.Time {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.contacts[server].time
+}

@@ -1,0 +1,107 @@
+package metaserver
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// A plan waits up to reconnectionTime for running servers to register or to send a heartbeat, as after a rebuild.
+const reconnectionTime, reconnectionPollInterval = 3 * time.Second, 100 * time.Millisecond
+
+// lossPlan divides the disks of the state at checkedIndex into absent and surviving ones.
+type lossPlan struct {
+	summary      *protocol.LossPlan
+	checkedIndex uint64
+	// survivors are the running servers. Their disks survive, unless they are missing.
+	survivors []*metadata.Server
+	// hasSilentServers is set if a reconnection could shorten the list of absent disks.
+	hasSilentServers bool
+}
+
+func (s *Server) planLoss(ctx context.Context, namedAddresses []string) (plan lossPlan, err error) {
+	for deadline := time.Now().Add(reconnectionTime); ; async.Sleep(ctx, reconnectionPollInterval) {
+		if err := s.catchUp(ctx); err != nil {
+			return lossPlan{}, err
+		}
+		if plan = s.listAbsentDisks(namedAddresses); !plan.hasSilentServers || time.Now().After(deadline) {
+			break
+		}
+	}
+	if plan.hasSilentServers && !s.liveness.AreAllKnown() {
+		return lossPlan{}, rpc.Errorf(rpc.Unavailable, "this node does not know yet which volume servers are running")
+	}
+	for _, address := range namedAddresses {
+		if !slices.ContainsFunc(plan.summary.Disks, func(disk *protocol.AbsentDisk) bool { return disk.Address == address }) {
+			return lossPlan{}, rpc.Errorf(rpc.InvalidArgument, "no absent disk was last at %q", address)
+		}
+	}
+	s.countLostVolumes(plan.summary)
+	return plan, nil
+}
+
+// listAbsentDisks omits the disks that an earlier declaration has given up.
+func (s *Server) listAbsentDisks(namedAddresses []string) lossPlan {
+	plan := lossPlan{summary: &protocol.LossPlan{RaisesVersion: s.state.CheckFinalized() != nil}, checkedIndex: s.state.Index()}
+	for _, server := range s.state.Servers() {
+		isRunning, isNamed := s.liveness.IsRunning(server.ID), slices.Contains(namedAddresses, server.Location.Address)
+		if isRunning {
+			plan.survivors = append(plan.survivors, server)
+		}
+		for _, disk := range server.Disks {
+			if isRunning && !disk.Missing {
+				plan.summary.SurvivingDiskCount++
+			} else if disk.Admission != metadata.DiskLost {
+				status := s.state.FindLastDiskStatus(server.ID, disk.ID)
+				plan.hasSilentServers = plan.hasSilentServers || !disk.Missing && disk.Admission != metadata.DiskFenced
+				plan.summary.Disks = append(plan.summary.Disks, &protocol.AbsentDisk{
+					Disk: disk.ID, Address: server.Location.Address, Path: status.GetPath(), ReplicaCount: uint32(disk.ReplicaCount),
+					MayReturn: !isNamed && s.mayDiskReturn(server, disk, status),
+				})
+			}
+		}
+	}
+	slices.SortFunc(plan.summary.Disks, func(a, b *protocol.AbsentDisk) int {
+		return cmp.Or(strings.Compare(a.Address, b.Address), strings.Compare(a.Path, b.Path), cmp.Compare(a.Disk, b.Disk))
+	})
+	return plan
+}
+
+// mayDiskReturn reports whether the absence of a disk looks like a restart of its server, and no operator has given the disk up.
+func (s *Server) mayDiskReturn(server *metadata.Server, disk metadata.Disk, status *protocol.DiskStatus) bool {
+	switch {
+	case disk.Admission == metadata.DiskFenced || disk.Draining || server.Draining:
+		return false
+	case disk.Missing:
+		return status.GetReason() == protocol.DiskOpeningReason
+	}
+	hasYetToRegister := disk.Admission == metadata.DiskRebuildSource && server.ProcessID == ""
+	return hasYetToRegister || time.Since(s.liveness.GetContactTime(server.ID)) < s.policy.RepairGracePeriod
+}
+
+func (s *Server) countLostVolumes(summary *protocol.LossPlan) {
+	absentIDs := summary.ListDiskIDs()
+	for _, volume := range s.state.ListVolumes(0, math.MaxInt) {
+		survivorCount := 0
+		for _, replica := range volume.Replicas {
+			if _, isAbsent := slices.BinarySearch(absentIDs, replica.Disk); replica.IsVoter() && !isAbsent && !s.state.IsDiskLost(replica.Server, replica.Disk) {
+				survivorCount++
+			}
+		}
+		switch survivorCount {
+		case 0:
+			summary.LostVolumes = append(summary.LostVolumes, volume.ID)
+		case 1:
+			summary.SingleReplicaVolumes = append(summary.SingleReplicaVolumes, volume.ID)
+		}
+	}
+	summary.UnknownVolumeCount = s.state.CountUnseenVolumes()
+}
