@@ -233,27 +233,3 @@ func checkLostPartOffsetsNothing(t *testing.T, createPart func(*cluster)) {
 		require.True(c.t, c.lookUpFirstNeedle(sourceWithoutPart).IsDeleted)
 	})
 }
-
-func TestRebuildKeepsTheImportSettingsOfTheLastLogAtClusterVersion2(t *testing.T) {
-	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, _ []*server) {
-		setOldMaster := func(url string) {
-			_, err := protocol.ConfigureImports.Call(c.t.Context(), c.admin, &protocol.ConfigureImportsRequest{SetsOldMasters: true, OldMasters: []string{url}})
-			require.NoError(c.t, err)
-			c.saveFiles(1)
-			time.Sleep(2 * time.Second)
-		}
-		c.startMigration()
-		setOldMaster("http://first")
-		outdated, outdatedDisks := c.replaceAllServers()
-		setOldMaster("http://second")
-		setOldMaster("http://third")
-		absent, absentDisks := c.powerOffAll()
-		c.wipeMetadataNodes(0, 1, 2)
-		c.restartAll(outdated, outdatedDisks)
-		c.recoverMetadata()
-		setOldMaster("http://last")
-		c.restartAll(absent, absentDisks)
-		c.rebuildFromRunningServers()
-		require.Equal(c.t, []string{"http://last"}, c.lookUpFirstNeedle(sourceWithPart).Settings.OldMasters)
-	})
-}

@@ -144,14 +144,3 @@ func TestFileThatARecoveryMissedIsNoFailedUpload(t *testing.T) {
 		})
 	}
 }
-
-func TestRecoveryCommitsAnUnindexedFileWithTwoCorruptHeadersAtClusterVersion2(t *testing.T) {
-	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
-		c.saveContent(servers[0])
-		time.Sleep(6 * time.Second)
-		c.powerOff(servers[2])
-		c.loseMetadataAndHeaders(false)
-		plan := c.recoverMetadata()
-		knownbug.ExpectFailure(c.t, missedFileIssue, func(t require.TestingT) { require.EqualValues(t, 1, plan.LiveFileCount) })
-	})
-}

@@ -17,7 +17,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/diskguard"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func (c *cluster) sealImmediately(id string) {
@@ -30,55 +29,6 @@ func (c *cluster) findDataFile(device disk, text string) string {
 	names := slices.DeleteFunc(listFilesWith(device, text), func(name string) bool { return !strings.HasSuffix(name, ".data") })
 	require.Len(c.t, names, 1)
 	return names[0]
-}
-
-func TestUploadThatAnEarlierReleaseReplacedIsNotServedAfterARecovery(t *testing.T) {
-	for name, test := range map[string]struct{ isFinalized, hasDisplacedCopy bool }{
-		"cluster version 2":                            {false, true},
-		"cluster version 2 without the displaced copy": {false, false},
-		"cluster version 3":                            {true, true},
-		"cluster version 3 without the displaced copy": {true, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
-				c.saveFiles(1)
-				id := c.assign()
-				c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
-				c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "wrong")
-				backup := servers[0].copyDisks()[0]
-				c.expect(http.StatusCreated, http.MethodPut, servers[1], id, "saved")
-				c.network.restoreLinks()
-				time.Sleep(repairTime)
-				c.sealImmediately(id)
-				time.Sleep(repairTime)
-				if test.isFinalized {
-					c.finalizeUpgrade()
-				}
-				c.recoverAfterPowerLoss()
-				time.Sleep(repairTime)
-				c.expectEverywhere(http.StatusOK, id, "saved")
-
-				// An earlier release only appends a replacement, so the backup equals its data file after a truncation.
-				running, disks := c.powerOffAll()
-				c.overwriteFiles(disks[0][0], backup, c.findDataFile(backup, "wrong"))
-				for _, name := range listFilesWith(disks[0][0], "wrong") {
-					if strings.HasPrefix(name, "displaced-") && !test.hasDisplacedCopy {
-						require.NoError(c.t, disks[0][0].Remove("/data/"+name))
-						require.NoError(c.t, disks[0][0].SyncDir("/data"))
-					}
-				}
-				c.restartAll(running, disks)
-				time.Sleep(repairTime)
-				content := c.expect(http.StatusOK, http.MethodGet, servers[0], id, "")
-				check := func(t require.TestingT) { require.Equal(t, "saved", content) }
-				if test.isFinalized || test.hasDisplacedCopy {
-					check(c.t)
-				} else {
-					knownbug.ExpectFailure(c.t, "Damage can bring back a failed upload that an earlier release replaced", check)
-				}
-			})
-		})
-	}
 }
 
 // writeDisplacedCopy adds the displaced- file of id with content to the disk of a stopped server.

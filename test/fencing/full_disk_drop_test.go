@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // dropWithFullCatalogs returns a check that servers[0] has erased its replica.
@@ -31,10 +29,4 @@ func (c *cluster) dropWithFullCatalogs(servers []*server) (checkErasure func(req
 
 func TestDroppedVolumeIsErasedWithAFullCatalog(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) { c.dropWithFullCatalogs(servers)(c.t) })
-}
-
-func TestDroppedVolumeIsErasedWithAFullCatalogAtClusterVersion2(t *testing.T) {
-	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
-		knownbug.ExpectFailure(c.t, "Before cluster version 3, a dropped volume is not erased while its disk's catalog has no space", c.dropWithFullCatalogs(servers))
-	})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func bootstrapClusterVersion2(config metaserver.Config) error {
@@ -58,38 +57,4 @@ func TestEarlierVolumeRefutesOlderDataFilesAfterTheFinalize(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestRestoreBeforeTheFinalizeDeniesNoFileWhileItsWitnessesAreDown(t *testing.T) {
-	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
-		id, otherDisks, backups := c.assign(), c.powerOff(servers[2]), c.backUpMetadata()
-		c.sendToAny(http.StatusCreated, http.MethodPut, id, "saved")
-		c.powerOffAll()
-		c.restoreMetadata(backups)
-		statuses := c.listStatuses(id, c.startReady(servers[2].address, otherDisks...))
-		knownbug.ExpectFailure(c.t, "An undetected restore of the metadata answers wrongly", func(t require.TestingT) {
-			require.NotContains(t, statuses, http.StatusNotFound)
-		})
-	})
-}
-
-func TestRestoredDiskServesNoFailedUploadUnderClusterVersion1(t *testing.T) {
-	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion1, func(c *cluster, servers []*server) {
-		holder, id, backup := c.repairAfterFailedUpload(servers)
-		c.powerOff(holder)
-		content := c.expect(http.StatusOK, http.MethodGet, c.startReady(holder.address, backup), id, "")
-		knownbug.ExpectFailure(c.t, "Backups without commit marks can bring back a failed upload", func(t require.TestingT) {
-			require.Equal(t, "saved", content)
-		})
-	})
-}
-
-func TestTwoHoldersRestoredFromBeforeTheFinalizeDoNotServeTheirFailedUpload(t *testing.T) {
-	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
-		id := c.restoreFailedUploadOfTwoHolders(servers)
-		_, content := c.send(http.MethodGet, servers[0].address, id, "")
-		knownbug.ExpectFailure(c.t, "Backups without commit marks can bring back a failed upload", func(t require.TestingT) {
-			require.NotEqual(t, "failed", content)
-		})
-	})
 }

@@ -7,11 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
-
-func bootstrapClusterVersion1(config metaserver.Config) error { return bootstrapLog(config, nil) }
 
 // expectWrongStatus marks wrongStatus among statuses as the known issue of restored metadata.
 func (c *cluster) expectWrongStatus(wrongStatus int, statuses []int) {
@@ -46,43 +43,6 @@ func TestRestoredMetadataAnswersCorrectlyAfterItsWitnessesAreGivenUp(t *testing.
 				time.Sleep(time.Second)
 				c.expectWrongStatus(http.StatusNotFound, c.listStatuses(savedID, running))
 				c.expectWrongStatus(http.StatusOK, c.listStatuses(deletedID, running))
-			})
-		})
-	}
-}
-
-func TestRestoreBeforeTheFinalizeServesNoDeletedFileWhileItsWitnessesAreDown(t *testing.T) {
-	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
-		_, deletedID, running := c.restoreWithoutWitnesses(servers)
-		c.expectWrongStatus(http.StatusOK, c.listStatuses(deletedID, running))
-	})
-}
-
-func TestRestoreUnderClusterVersion1DeniesNoFile(t *testing.T) {
-	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion1, func(c *cluster, servers []*server) {
-		c.saveFiles(1)
-		id, backups := c.assign(), c.backUpMetadata()
-		c.expect(http.StatusCreated, http.MethodPut, servers[0], id, "saved")
-		time.Sleep(10 * time.Second) // Under a later version, every disk would sync a position that includes the commit.
-		servers, disks := c.powerOffAll()
-		c.restoreMetadata(backups)
-		c.restartAll(servers, disks)
-		time.Sleep(5 * time.Second)
-		c.expectWrongStatus(http.StatusNotFound, c.listStatuses(id, c.listServers()...))
-	})
-}
-
-func TestEarlierVolumeRefutesOlderDataFilesBeforeTheFinalize(t *testing.T) {
-	for name, isRunning := range map[string]bool{"under a running process": true, "beside a later catalog": false} {
-		t.Run(name, func(t *testing.T) {
-			simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
-				holder, id, backup := c.repairAfterFailedUpload(servers)
-				c.restoreDataFiles(holder, backup, isRunning)
-				status, content := c.send(http.MethodGet, holder.address, id, "")
-				require.NotZero(c.t, status, content)
-				knownbug.ExpectFailure(c.t, "Backups without commit marks can bring back a failed upload", func(t require.TestingT) {
-					require.NotEqual(t, "wrong", content)
-				})
 			})
 		})
 	}

@@ -103,21 +103,6 @@ func TestRetiredTargetSuppliesAFileThatNoReplicaIdentifies(t *testing.T) {
 	}
 }
 
-func TestRetiredTargetIsErasedAtClusterVersion1(t *testing.T) {
-	bootstrap := func(config metaserver.Config) error { return bootstrapLog(config, nil) }
-	simulateBootstrap(t, 1, threeServers, bootstrap, func(c *cluster, servers []*server) {
-		const content = "content of the moved file"
-		id := c.assign()
-		c.expect(http.StatusCreated, http.MethodPut, servers[0], id, content)
-		c.sealImmediately(id)
-		target := c.startReady(c.newAddress(), newDisk())
-		c.moveReplica(id, servers[0], target)
-		require.NotEmpty(c.t, listFilesWith(target.mounts[0].Load(), content))
-		c.moveReplica(id, target, servers[0])
-		require.Empty(c.t, listFilesWith(target.mounts[0].Load(), content))
-	})
-}
-
 // rollBackMove returns the address and disks of a stopped target that has copied the volume of id.
 func (c *cluster) rollBackMove(servers []*server, id, marker string) (string, []disk) {
 	target := c.startReady(c.newAddress(), newDisk())

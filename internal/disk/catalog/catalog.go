@@ -17,7 +17,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/diskguard"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/log/history"
@@ -42,9 +41,6 @@ const (
 
 // Catalog is safe for concurrent use. Only Open and the methods that take fileMutex wait for the disk.
 type Catalog struct {
-	// Version selects the fields that Sync writes.
-	Version version.Active
-
 	mutex    sync.Mutex
 	entries  map[uint32]*Entry // By volume.
 	unsynced map[uint32]bool

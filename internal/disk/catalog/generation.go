@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
@@ -13,7 +12,7 @@ func (c *Catalog) GetGeneration() uint64 {
 }
 
 // StartGeneration records the disk's new generation. If the file has an earlier one, the call
-// syncs it. Otherwise the first sync under cluster version 3 does.
+// syncs it. Otherwise the first sync does.
 func (c *Catalog) StartGeneration(generation uint64) error {
 	c.fileMutex.Lock()
 	c.generation = generation
@@ -22,14 +21,5 @@ func (c *Catalog) StartGeneration(generation uint64) error {
 	if c.GetGeneration() == 0 {
 		return nil
 	}
-	c.Version.Raise(version.Cluster3)
 	return c.SyncNow(func() *history.Position { return position })
-}
-
-// encodeGeneration returns Update.Generation. It requires fileMutex.
-func (c *Catalog) encodeGeneration() uint64 {
-	if c.Version.Get() < version.Cluster3 {
-		return 0
-	}
-	return c.generation
 }

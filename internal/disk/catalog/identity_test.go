@@ -8,7 +8,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
@@ -19,21 +18,18 @@ func syncNow(t *testing.T, c *Catalog) {
 }
 
 func TestDropMatchesOnlyInALogThatHadTheVolume(t *testing.T) {
-	for _, active := range []version.Cluster{version.Cluster2, version.Cluster3} {
-		disk, volume, drop := vfs.NewMemory(1), &protocol.Volume{Id: 7, Epoch: 1, Secret: []byte("first")}, metadata.EncodeDroppedVolume(7)
-		c, _ := openCatalog(t, disk)
-		c.Version.Raise(active)
-		c.PutVolume(volume)
-		c.SetRecoveryCount(volume, 1)
-		syncNow(t, c)
-		c, _ = openCatalog(t, disk)
-		require.Equal(t, active == version.Cluster3, c.MatchesVolume(drop, 1))
-		require.False(t, c.MatchesVolume(drop, 2))
-		require.False(t, c.MatchesVolume(&protocol.Volume{Id: 7, Epoch: 2, Secret: []byte("second")}, 1))
-		c.PutVolume(drop)
-		require.True(t, c.GetVolume(7).IsDropped())
-		require.Equal(t, volume.Secret, c.GetVolume(7).Secret)
-	}
+	disk, volume, drop := vfs.NewMemory(1), &protocol.Volume{Id: 7, Epoch: 1, Secret: []byte("first")}, metadata.EncodeDroppedVolume(7)
+	c, _ := openCatalog(t, disk)
+	c.PutVolume(volume)
+	c.SetRecoveryCount(volume, 1)
+	syncNow(t, c)
+	c, _ = openCatalog(t, disk)
+	require.True(t, c.MatchesVolume(drop, 1))
+	require.False(t, c.MatchesVolume(drop, 2))
+	require.False(t, c.MatchesVolume(&protocol.Volume{Id: 7, Epoch: 2, Secret: []byte("second")}, 1))
+	c.PutVolume(drop)
+	require.True(t, c.GetVolume(7).IsDropped())
+	require.Equal(t, volume.Secret, c.GetVolume(7).Secret)
 }
 
 func TestDamagedByteTakesOnlyItsFrame(t *testing.T) {

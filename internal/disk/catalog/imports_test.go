@@ -7,27 +7,23 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
 func TestMissedImportOutlastsARestart(t *testing.T) {
 	const part = 7
-	for _, clusterVersion := range []version.Cluster{version.Cluster2, version.Cluster3} {
-		disk := vfs.NewMemory(1)
-		c, _ := openCatalog(t, disk)
-		c.Version.Raise(clusterVersion)
-		c.PutVolume(&protocol.Volume{Id: part, Epoch: 9, Import: &protocol.ImportState{DeletedKeys: []uint64{1, 2}, DeletedCookies: []uint32{3, 4}}})
-		c.PutVolume(&protocol.Volume{Id: part, Epoch: protocol.EpochsPerRecovery, Import: &protocol.ImportState{DeletedKeys: []uint64{1}, DeletedCookies: []uint32{3}}})
-		require.NoError(t, c.SyncNow(func() *history.Position { return nil }))
+	disk := vfs.NewMemory(1)
+	c, _ := openCatalog(t, disk)
+	c.PutVolume(&protocol.Volume{Id: part, Epoch: 9, Import: &protocol.ImportState{DeletedKeys: []uint64{1, 2}, DeletedCookies: []uint32{3, 4}}})
+	c.PutVolume(&protocol.Volume{Id: part, Epoch: protocol.EpochsPerRecovery, Import: &protocol.ImportState{DeletedKeys: []uint64{1}, DeletedCookies: []uint32{3}}})
+	require.NoError(t, c.SyncNow(func() *history.Position { return nil }))
 
-		c, _ = openCatalog(t, disk)
-		missed := c.ListMissedImports()[part]
-		require.Len(t, missed, 1)
-		require.Equal(t, []uint64{2}, missed[0].DeletedKeys)
-		c.RemoveMissedImport(part, missed[0])
-		require.Empty(t, c.ListMissedImports())
-	}
+	c, _ = openCatalog(t, disk)
+	missed := c.ListMissedImports()[part]
+	require.Len(t, missed, 1)
+	require.Equal(t, []uint64{2}, missed[0].DeletedKeys)
+	c.RemoveMissedImport(part, missed[0])
+	require.Empty(t, c.ListMissedImports())
 }
 
 func TestMissedImportHasOnlyTheTombstonesOfItsOwnLog(t *testing.T) {

@@ -1,6 +1,6 @@
 package catalog
 
-// KeepMarks sets Entry.KeepsMarks of those volumes that have a verified replica. It needs cluster version 3. It
+// KeepMarks sets Entry.KeepsMarks of those volumes that have a verified replica. It
 // changes nothing unless the file has room for their entries beside the reserve, since no later sync could omit them.
 func (c *Catalog) KeepMarks(volumes []uint32) error {
 	c.fileMutex.Lock()

@@ -6,14 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
 func TestKeepMarksLeavesTheReserveOfAFullDiskToTombstones(t *testing.T) {
 	disk := vfs.NewMemory(1)
 	c, _ := openCatalog(t, disk)
-	c.Version.Raise(version.Cluster3)
 	getPosition := func() *history.Position { return &history.Position{Length: 1} }
 	var volumes []uint32
 	for id := uint32(1); id <= 5000; id++ {

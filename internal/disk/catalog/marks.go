@@ -51,7 +51,7 @@ func (s *markSet) getLocked(volume, key uint32) Mark {
 	return 0
 }
 
-// SetMark records a mark for the next WriteMarks. It needs cluster version 3.
+// SetMark records a mark for the next WriteMarks.
 func (c *Catalog) SetMark(volume, key uint32, mark Mark) {
 	c.marks.mutex.Lock()
 	defer c.marks.mutex.Unlock()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
@@ -35,15 +34,12 @@ func TestMarksLastUntilTheirReplicaIsVerified(t *testing.T) {
 	require.Less(t, c.fileSize, int64(1000))
 }
 
-func TestGenerationIsStoredFromClusterVersion3On(t *testing.T) {
-	for cluster, expected := range map[version.Cluster]uint64{version.Cluster2: 0, version.Cluster3: 7} {
-		disk := vfs.NewMemory(1)
-		c, _ := openCatalog(t, disk)
-		require.NoError(t, c.StartGeneration(7))
-		c.Version.Raise(cluster)
-		c.PutVolume(&protocol.Volume{Id: 1, Epoch: 1})
-		require.NoError(t, c.SyncNow(getNoPosition))
-		c, _ = openCatalog(t, disk)
-		require.Equal(t, expected, c.GetGeneration())
-	}
+func TestGenerationIsStored(t *testing.T) {
+	disk := vfs.NewMemory(1)
+	c, _ := openCatalog(t, disk)
+	require.NoError(t, c.StartGeneration(7))
+	c.PutVolume(&protocol.Volume{Id: 1, Epoch: 1})
+	require.NoError(t, c.SyncNow(getNoPosition))
+	c, _ = openCatalog(t, disk)
+	require.EqualValues(t, 7, c.GetGeneration())
 }

@@ -4,11 +4,10 @@ import (
 	"bytes"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
 
-// PinDigest adds to Entry.PinnedDigests of a volume that the catalog has. The first sync under cluster version 3 stores it.
+// PinDigest adds to Entry.PinnedDigests of a volume that the catalog has. The next sync stores it.
 func (c *Catalog) PinDigest(volume, key uint32, digest []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -37,7 +36,7 @@ func (c *Catalog) loadPins(pins map[uint64][]byte) {
 }
 
 func (c *Catalog) takeUnsyncedPinsLocked() map[uint64][]byte {
-	if len(c.unsyncedPins) == 0 || c.Version.Get() < version.Cluster3 {
+	if len(c.unsyncedPins) == 0 {
 		return nil
 	}
 	pins := map[uint64][]byte{}

@@ -7,11 +7,10 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
-func TestPinsOfLiveFilesAreStoredFromClusterVersion3On(t *testing.T) {
+func TestPinsOfLiveFilesAreStored(t *testing.T) {
 	disk := vfs.NewMemory(1)
 	c, _ := openCatalog(t, disk)
 	listStoredPins := func() map[uint32][]byte {
@@ -21,8 +20,6 @@ func TestPinsOfLiveFilesAreStoredFromClusterVersion3On(t *testing.T) {
 	}
 	c.PutVolume(&protocol.Volume{Id: 7, Epoch: 1, Replicas: []*protocol.VolumeMember{{Id: 2}}})
 	c.PinDigest(7, 1, []byte("first"))
-	require.Empty(t, listStoredPins())
-	c.Version.Raise(version.Cluster3)
 	require.Equal(t, map[uint32][]byte{1: []byte("first")}, listStoredPins())
 
 	c.PinDigest(7, 2, []byte("second"))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
@@ -73,15 +72,11 @@ func (c *Catalog) needsRewrite() bool {
 		(c.hasDamagedTail || c.fileEntryCount > 2*entryCount+markCount/marksPerEntry+minRewriteCount || c.fileMarkCount > 2*markCount+minRewriteMarkCount)
 }
 
-// isRewriteLarge reports whether a sync leaves the rewrite of an intact file to Compact, which needs cluster version 3.
+// isRewriteLarge reports whether a sync leaves the rewrite of an intact file to Compact.
 func (c *Catalog) isRewriteLarge() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	markCount := c.marks.getCount()
-	if c.Version.Get() >= version.Cluster3 {
-		markCount += c.sumWeightsLocked() * marksPerEntry
-	}
-	return markCount > maxBlockingRewriteMarkCount
+	return c.marks.getCount()+c.sumWeightsLocked()*marksPerEntry > maxBlockingRewriteMarkCount
 }
 
 func (c *Catalog) sumWeightsLocked() (entryCount int) {
@@ -105,8 +100,7 @@ func (c *Catalog) startRewrite(getPosition func() *history.Position) *rewriteSta
 	var content []byte
 	entryCount := 0
 	for _, update := range setRewritePosition(updates, getPosition()) {
-		update.Generation = c.encodeGeneration()
-		c.omitRecoveryCounts(update)
+		update.Generation = c.generation
 		content, entryCount = append(content, encodeFrame(update)...), entryCount+update.countEntries()
 	}
 	c.pendingRewrite = &rewriteState{content: content, entryCount: entryCount}
@@ -144,7 +138,7 @@ func (c *Catalog) appendFrame(frame []byte, entryCount, markCount int, shouldSyn
 func (c *Catalog) takeUnsynced(isDue bool) *Update {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	generation, pins := c.encodeGeneration(), c.takeUnsyncedPinsLocked()
+	generation, pins := c.generation, c.takeUnsyncedPinsLocked()
 	if len(c.unsynced) == 0 && len(pins) == 0 && c.unsyncedImportSettings == nil && (generation == 0 || generation == c.syncedGeneration) &&
 		(!isDue || len(c.unsyncedTombstones) == 0 && !c.hasUnsyncedFrames) {
 		return nil
@@ -157,7 +151,6 @@ func (c *Catalog) takeUnsynced(isDue bool) *Update {
 	for _, volume := range slices.Sorted(maps.Keys(c.unsynced)) {
 		update.Entries = append(update.Entries, c.entries[volume].clone())
 	}
-	c.omitRecoveryCounts(update)
 	clear(c.unsynced)
 	c.unsyncedTombstones = nil
 	update.ImportSettings, c.unsyncedImportSettings = c.unsyncedImportSettings, nil
@@ -174,13 +167,4 @@ func (c *Catalog) restoreUnsynced(update *Update) {
 	c.unsyncedTombstones = append(update.DeletedFiles, c.unsyncedTombstones...)
 	c.unsyncedPins = slices.AppendSeq(c.unsyncedPins, maps.Keys(update.PinnedDigests))
 	c.unsyncedImportSettings = cmp.Or(c.unsyncedImportSettings, update.ImportSettings)
-}
-
-// omitRecoveryCounts clears Entry.RecoveryCount and Entry.PinnedDigests unless the cluster version stores them.
-func (c *Catalog) omitRecoveryCounts(update *Update) {
-	if c.Version.Get() < version.Cluster3 {
-		for _, entry := range update.Entries {
-			entry.RecoveryCount, entry.PinnedDigests = 0, nil
-		}
-	}
 }

@@ -7,14 +7,12 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
 func TestLargeBitmapIsRewrittenRarelyAndInTheBackground(t *testing.T) {
 	c, _ := openCatalog(t, vfs.NewMemory(1))
 	getPosition := func() *history.Position { return nil }
-	c.Version.Raise(version.Cluster3)
 	c.PutVolume(&protocol.Volume{Id: 7, Epoch: 1, Replicas: []*protocol.VolumeMember{{Id: 2}}})
 	c.AddTombstones(7, []uint32{2_400_000})
 	rewriteCount := 0

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -21,7 +20,7 @@ func (c *Controller) waitForRepeatedUploads(ctx context.Context, id uint32) erro
 	ctx, cancel := context.WithTimeout(ctx, repeatTimeout)
 	defer cancel()
 	for {
-		isRestartPending := c.state.ClusterVersion() >= version.Cluster3 && c.config.IsHistoryConfirmed != nil && !c.config.IsHistoryConfirmed()
+		isRestartPending := c.config.IsHistoryConfirmed != nil && !c.config.IsHistoryConfirmed()
 		status, err := c.findVolume(id)
 		if err != nil || status.State > metadata.Draining || !isRestartPending && !c.newPlanner().MayRepeatUploads(status) {
 			return err

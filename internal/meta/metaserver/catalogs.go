@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -34,8 +33,7 @@ func (s *Server) persistImportSettings(ctx context.Context) error {
 
 // persistCatalogs returns nil once requiredCount of servers have stored the current cluster version and import settings.
 func (s *Server) persistCatalogs(ctx context.Context, servers []*metadata.Server, requiredCount int) error {
-	cluster := s.state.ClusterVersion()
-	request := &protocol.PersistCatalogsRequest{ClusterVersion: uint32(cluster), ImportRevision: s.state.ImportSettings().GetRevision()}
+	request := &protocol.PersistCatalogsRequest{ClusterVersion: uint32(s.state.ClusterVersion()), ImportRevision: s.state.ImportSettings().GetRevision()}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, persistCatalogsTimeout)
@@ -44,8 +42,7 @@ func (s *Server) persistCatalogs(ctx context.Context, servers []*metadata.Server
 	for _, server := range servers {
 		calls.Go(func() {
 			_, err := protocol.PersistCatalogs.Call(ctx, s.environment.Peers.Client(server.Location.Address), request)
-			// A server of release 0.2.0 cannot be asked.
-			if err == nil || rpc.CodeOf(err) == rpc.Unimplemented && cluster < version.Cluster3 {
+			if err == nil {
 				results <- nil
 			} else {
 				results <- fmt.Errorf("%s: %w", server.Location.Address, err)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -74,7 +73,7 @@ func (c *commitCall) buildCommand() (body metadata.Body, isBehind bool) {
 		firstToken, secondToken := c.request.GetTokens(index)
 		err := cmp.Or(state.CheckToken(volume, firstHolder, firstToken), state.CheckToken(volume, secondHolder, secondToken))
 		// A second pair of votes for a saved file is for the same content, unless one is from a duplicate of a process.
-		if err != nil || fileState == metadata.Saved && state.ClusterVersion() >= version.Cluster3 && !state.AreHolders(volume, key, firstHolder, secondHolder) {
+		if err != nil || fileState == metadata.Saved && !state.AreHolders(volume, key, firstHolder, secondHolder) {
 			c.supersededIndexes = append(c.supersededIndexes, index)
 		} else if err = state.CheckCommit(volume, key, firstHolder, secondHolder); err == nil {
 			files.Add(volume, key, firstHolder, secondHolder)

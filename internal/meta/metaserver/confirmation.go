@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -106,22 +105,20 @@ func (s *Server) attemptConfirmation(ctx context.Context) error {
 	if s.isConfirmed() || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if s.state.ClusterVersion() >= version.Cluster2 {
-		command := &metadata.RecordRestart{Volumes: s.listRecentlyOpenVolumes()}
-		if s.state.ClusterVersion() >= version.Cluster3 && counts.silentHolderCount > 0 {
-			command.ExpectedNextVolume, command.SkippedVolumeCount = s.state.NextVolumeID(), minSkippedVolumeCount+rand.Uint32N(skippedVolumeSpread)
-		}
-		volumeCount := len(command.Volumes)
-		for _, part := range splitRestart(command) {
-			if _, err := s.log.Propose(ctx, metadata.NewProposal(part)); err != nil {
-				return err
-			}
-		}
-		if command.SkippedVolumeCount > 0 {
-			go s.releaseSkippedVolumes(ctx, command.ExpectedNextVolume, marker.Slot, servers)
-		}
-		s.environment.Logger.Info("volume servers confirmed the history", "server_count", counts.heardCount, "drained_volume_count", volumeCount)
+	command := &metadata.RecordRestart{Volumes: s.listRecentlyOpenVolumes()}
+	if counts.silentHolderCount > 0 {
+		command.ExpectedNextVolume, command.SkippedVolumeCount = s.state.NextVolumeID(), minSkippedVolumeCount+rand.Uint32N(skippedVolumeSpread)
 	}
+	volumeCount := len(command.Volumes)
+	for _, part := range splitRestart(command) {
+		if _, err := s.log.Propose(ctx, metadata.NewProposal(part)); err != nil {
+			return err
+		}
+	}
+	if command.SkippedVolumeCount > 0 {
+		go s.releaseSkippedVolumes(ctx, command.ExpectedNextVolume, marker.Slot, servers)
+	}
+	s.environment.Logger.Info("volume servers confirmed the history", "server_count", counts.heardCount, "drained_volume_count", volumeCount)
 	return s.log.Confirm()
 }
 

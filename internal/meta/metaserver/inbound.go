@@ -37,9 +37,6 @@ func (s *Server) probeInbound(ctx context.Context, server *metadata.Server) erro
 	ctx, cancel := context.WithTimeout(ctx, inboundProbeTimeout)
 	defer cancel()
 	_, err := protocol.Echo.Call(ctx, s.environment.Peers.Client(server.Location.Address), &protocol.Padding{Content: make([]byte, inboundPaddingBytes)})
-	if rpc.CodeOf(err) == rpc.Unimplemented {
-		return nil
-	}
 	return err
 }
 

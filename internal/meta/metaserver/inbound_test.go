@@ -2,6 +2,8 @@ package metaserver
 
 import (
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -35,7 +37,12 @@ func TestInboundCheckFailsOnlyIfAnotherServerAnswers(t *testing.T) {
 	blocked := register(listener.Addr().String(), 1)
 	require.Empty(t, checkInbound(blocked))
 
-	working := register(c.nodes[1].address, 2)
+	procedures := rpc.NewServer(testClusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil })
+	protocol.Echo.Handle(procedures, protocol.ServeEcho)
+	volumeServer := httptest.NewServer(procedures)
+	defer volumeServer.Close()
+	defer procedures.Close()
+	working := register(volumeServer.Listener.Addr().String(), 2)
 	heartbeat := &protocol.HeartbeatRequest{Server: working.Server, Registration: working.Registration}
 	c.waitUntil("the check fails", func() bool {
 		heartbeat.Sequence++

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -62,9 +61,7 @@ func (s *Server) removeDisksInUse(request *protocol.RegisterRequest) (disksInUse
 }
 
 func (s *Server) proposeRegistration(ctx context.Context, request *protocol.RegisterRequest) (*protocol.RegisterResponse, error) {
-	proposal := metadata.NewProposal(&metadata.RegisterServer{Request: request})
-	proposal.Validate = func() ([]byte, error) { return nil, s.checkUnfencedRenewal(request) }
-	result, err := s.log.Propose(ctx, proposal)
+	result, err := s.log.Propose(ctx, metadata.NewProposal(&metadata.RegisterServer{Request: request}))
 	if err != nil {
 		return nil, err
 	}
@@ -79,18 +76,7 @@ func (s *Server) proposeRegistration(ctx context.Context, request *protocol.Regi
 	return s.state.EncodeRegistration(result.Value.(*metadata.Server)), nil
 }
 
-// checkUnfencedRenewal refuses a superseded process under cluster version 1, whose state machine does
-// not. A registration from the same address may be the delayed request of a stopped process.
-func (s *Server) checkUnfencedRenewal(request *protocol.RegisterRequest) error {
-	server := s.state.Server(request.Server)
-	if s.state.ClusterVersion() > version.Cluster1 || server == nil || server.Location.Address == request.Location.GetAddress() {
-		return nil
-	}
-	return s.checkProcess(request.Server, request.ObservedIndex, request.ProcessId)
-}
-
 // checkProcess fails with Conflict if another process has registered as a server after registration.
-// A server of release 0.1.0 sends no process id.
 func (s *Server) checkProcess(serverID uint32, registration uint64, processID []byte) error {
 	if server := s.state.Server(serverID); server != nil && server.Registration > registration && len(processID) > 0 {
 		if err := server.CheckProcess(processID); err != nil {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // GetLastDisks returns what the previous process of this server, which has diskIDs, last
@@ -16,9 +15,6 @@ func (s *Session) GetLastDisks(ctx context.Context, diskIDs []uint64) (disks []*
 		ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
 		defer cancel()
 		response, err := getLastDisks.call(ctx, &protocol.GetLastDisksRequest{Address: s.Address(), Disks: diskIDs})
-		if rpc.CodeOf(err) == rpc.Unimplemented {
-			return nil // Release 0.1.0 has recorded no directories.
-		}
 		disks = response.GetDisks()
 		return err
 	})

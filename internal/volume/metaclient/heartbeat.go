@@ -9,7 +9,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -121,12 +120,9 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 		Server: s.ServerID(), Registration: state.registration, Sequence: state.sequence,
 		Disks: s.inventory.DescribeDisks(), Cursor: s.feed.getCursor(), Leaving: state.isLeaving.Load() || state.isBlocked.Load(),
 		CertificateExpiryUnix: s.config.GetCertificateExpiry(),
+		Nonce:                 state.nonces.drawNonce(), DetachedUploadVolumes: state.uploads.listDetached(statuses),
 	}
-	if nonce := state.nonces.drawNonce(); s.config.Version.Get() >= version.Cluster3 {
-		request.Nonce = nonce
-		request.DetachedUploadVolumes = state.uploads.listDetached(statuses)
-		request.IsBlocked = request.Leaving && !state.isLeaving.Load()
-	}
+	request.IsBlocked = request.Leaving && !state.isLeaving.Load()
 	for _, status := range statuses {
 		request.ReplicaDigest ^= protocol.HashReplica(status.Volume, status.Replica)
 	}

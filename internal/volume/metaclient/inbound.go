@@ -6,7 +6,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // A heartbeat shows only that the server's own connections work. So the server also asks a metadata
@@ -27,7 +26,7 @@ func (s *Session) runInboundChecks(ctx context.Context) {
 		response, err := protocol.CheckInbound.Call(callCtx, nodes[nodeIndex%len(nodes)], &protocol.CheckInboundRequest{Server: s.ServerID()})
 		cancel()
 		switch {
-		case err != nil && rpc.CodeOf(err) != rpc.Unimplemented:
+		case err != nil:
 			nodeIndex++
 		case response.GetFailure() != "":
 			nodeIndex, failureCount, interval = nodeIndex+1, failureCount+1, inboundRetryInterval

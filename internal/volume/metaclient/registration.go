@@ -32,8 +32,6 @@ type registrationState struct {
 	wake         async.Signal
 
 	observedIndex uint64
-	// version is the cluster version that was known before the last request that succeeded.
-	version version.Cluster
 	// listingIndex, unless 0, is the log index at which the volumes have yet to be listed.
 	listingIndex uint64
 	// Both maps are by generation.
@@ -91,12 +89,6 @@ func (s *Session) selectOffers(offers []*protocol.DiskOffer) []*protocol.DiskOff
 	return slices.DeleteFunc(offers, func(offer *protocol.DiskOffer) bool {
 		state := r.offers[offer.Generation()]
 		offer.WasGranted = state.wasGranted
-		for generation, grant := range r.grants {
-			// Version 1 raises the key floors of a reopened disk only after a registration without it.
-			if r.version == version.Cluster1 && grant.Disk == offer.Disk && generation != offer.Generation() {
-				return true
-			}
-		}
 		return state.isRefused
 	})
 }
@@ -104,7 +96,7 @@ func (s *Session) selectOffers(offers []*protocol.DiskOffer) []*protocol.DiskOff
 func (s *Session) updateRegistration(ctx context.Context, offers []*protocol.DiskOffer) error {
 	r := &s.registration
 	lacksGrant := func(offer *protocol.DiskOffer) bool { return r.grants[offer.Generation()] == nil }
-	if r.needsRenewal.Load() || r.version != s.config.Version.Get() || len(offers) != len(r.grants) || slices.ContainsFunc(offers, lacksGrant) ||
+	if s.ServerID() == 0 || r.needsRenewal.Load() || len(offers) != len(r.grants) || slices.ContainsFunc(offers, lacksGrant) ||
 		s.hasCapacityGrown(offers) {
 		r.needsRenewal.Store(true) // A request that fails may take effect.
 		if err := s.register(ctx, offers); err != nil {
@@ -145,7 +137,6 @@ func (s *Session) hasCapacityGrown(offers []*protocol.DiskOffer) bool {
 }
 
 func (s *Session) register(ctx context.Context, offers []*protocol.DiskOffer) error {
-	knownVersion := s.config.Version.Get()
 	response, err := s.sendRegistration(ctx, offers)
 	switch {
 	case rpc.CodeOf(err) == rpc.Conflict && s.ServerID() != 0:
@@ -160,12 +151,8 @@ func (s *Session) register(ctx context.Context, offers []*protocol.DiskOffer) er
 			return s.halt(newCopyError(inUse))
 		}
 		return s.setRefusal(newDiskInUseError(inUse))
-	case s.ServerID() != 0 && response.Server != s.ServerID():
-		// Only version 1 does this. The feed of the new id lacks the tombstones of the open replicas.
-		return s.halt(newSupersededError(fmt.Errorf("the id of this server changed from %d to %d", s.ServerID(), response.Server)))
 	}
 	s.refusal.Store(nil)
-	s.registration.version = knownVersion
 	s.applyRegistration(offers, response)
 	return nil
 }

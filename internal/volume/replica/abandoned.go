@@ -35,7 +35,7 @@ func (r *Replica) discardAbandoned(uncommitted storage.Bitmap) (kept storage.Bit
 		request := &protocol.ListAcknowledgedKeysRequest{Volume: r.volumeID, Replica: member.Id}
 		response, err := protocol.ListAcknowledgedKeys.Call(ctx, r.manager.config.Peers.Client(member.Location.GetAddress()), request)
 		if err != nil {
-			if code := rpc.CodeOf(err); code != rpc.Gone && code != rpc.Unimplemented {
+			if rpc.CodeOf(err) != rpc.Gone {
 				r.SetRepairHint() // For another attempt.
 			}
 			return uncommitted, nil

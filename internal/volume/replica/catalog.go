@@ -9,7 +9,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/log/history"
@@ -56,13 +55,7 @@ func (m *Manager) putVolume(d *disk, volume *protocol.Volume) {
 
 // syncCatalog precedes the creation and the erasure of a replica, so the disk refuses metadata that lacks the cause.
 func (m *Manager) syncCatalog(d *disk) error {
-	if m.config.Version.Get() < version.Cluster2 {
-		return nil
-	}
-	d.catalog.Version.Raise(m.config.Version.Get())
-	if m.config.Version.Get() >= version.Cluster3 {
-		d.catalog.PutImportSettings(m.session.GetImportSettings())
-	}
+	d.catalog.PutImportSettings(m.session.GetImportSettings())
 	return d.catalog.Sync(m.witness.GetNewest)
 }
 
@@ -93,8 +86,7 @@ func (m *Manager) runCatalog(ctx context.Context, d *disk) {
 
 func (m *Manager) runCatalogCompactions(ctx context.Context, d *disk) {
 	for async.SleepUntilTick(ctx, catalogInterval) && d.Err() == nil {
-		// Until a sync has raised the catalog's version, a rewrite would omit fields.
-		if m.witness.GetNewest() == nil || d.catalog.Version.Get() < version.Cluster3 {
+		if m.witness.GetNewest() == nil {
 			continue
 		}
 		if err := d.catalog.Compact(m.witness.GetNewest); err != nil && vfs.ClassifyError(err) != vfs.ClassNoSpace {

@@ -10,7 +10,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -20,9 +19,6 @@ const dropReportInterval = 15 * time.Second
 // runDropReports reports the disk's emptied replicas, whose drop would otherwise need a call from a metadata node to this server.
 func (m *Manager) runDropReports(ctx context.Context, d *disk) {
 	for async.SleepUntilTick(ctx, dropReportInterval) {
-		if m.config.Version.Get() < version.Cluster2 {
-			continue // There is no catalog.
-		}
 		synced := new(protocol.VolumeReplicas)
 		for _, store := range d.ListReplicas() {
 			r := m.Get(store.ID().Volume)

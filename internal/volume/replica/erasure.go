@@ -10,7 +10,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -154,7 +153,7 @@ func (m *Manager) checkOtherCopies(volume *protocol.Volume, live storage.Bitmap)
 // compareRetired keeps the copies of live files that have other content, if the replica took uploads and was never verified.
 // It also compares each replica for which mayHaveLastCopy holds.
 func (m *Manager) compareRetired(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, live storage.Bitmap) error {
-	if d.hasOnlySavedFiles(store) && !d.mayHaveLastCopy(store) || store.ID().Replica <= originalCount && m.config.Version.Get() < version.Cluster2 {
+	if d.hasOnlySavedFiles(store) && !d.mayHaveLastCopy(store) {
 		return nil
 	}
 	// While the files that failed the last attempt still fail, no replica reads the whole volume again.

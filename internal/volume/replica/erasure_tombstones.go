@@ -8,7 +8,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
@@ -18,9 +17,6 @@ const tombstonePageLength = 128
 
 // syncTombstones makes the tombstones and drops durable that the catalog of d has in memory.
 func (m *Manager) syncTombstones(d *disk) error {
-	if m.config.Version.Get() < version.Cluster2 {
-		return nil // There is no catalog, and no rebuild.
-	}
 	ctx, cancel := context.WithTimeout(m.ctx, metaclient.RequestTimeout)
 	defer cancel()
 	return d.tombstoneSyncs.waitForSync(ctx)
@@ -55,7 +51,7 @@ func (m *Manager) preserveTombstones(d *disk, store *storage.ReplicaStore, state
 	}
 	syncErr := m.syncTombstones(d)
 	// The freed space may have refilled the file system's reserved blocks instead.
-	if syncErr != nil && vfs.ClassifyError(syncErr) == vfs.ClassNoSpace && m.config.Version.Get() >= version.Cluster3 {
+	if syncErr != nil && vfs.ClassifyError(syncErr) == vfs.ClassNoSpace {
 		syncErr = d.catalog.SyncDropMarker(store.ID().Volume)
 	}
 	if syncErr != nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
@@ -49,7 +48,7 @@ func (m *Manager) runCatalogChecks(ctx context.Context, d *disk) {
 	var formerCheckTime time.Time
 	for delay := catalogInterval; async.Sleep(ctx, delay); {
 		stores, isUsable := m.listClosedStores(d)
-		if !isUsable || m.config.Version.Get() < version.Cluster2 {
+		if !isUsable {
 			continue
 		}
 		includesFormer := time.Since(formerCheckTime) >= formerVolumeCheckInterval

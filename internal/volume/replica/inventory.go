@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
@@ -51,7 +50,7 @@ func (m *Manager) DescribeReplicas() []metaclient.ReplicaStatus {
 			SizeBytes: uint64(stats.SizeBytes), GarbageBytes: uint64(stats.GarbageBytes), FileCount: uint32(stats.FileCount),
 			IsUploading: now.Before(r.uploadingUntil), FinishedCompactionGrant: r.finishedGrant.Load(), MissingCount: r.getMissingCount(),
 			MayHaveUncommitted: r.mayHaveUncommitted(), RestartCount: restartCount,
-			CompactionFailed: r.compactionFailed.Load() && m.config.Version.Get() >= version.Cluster3,
+			CompactionFailed: r.compactionFailed.Load(),
 		}
 	}
 	return statuses

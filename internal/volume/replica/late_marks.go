@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 const lateMarkInterval = 5 * time.Second
@@ -17,7 +16,7 @@ func (r *Replica) needsLateMarks() bool { return !r.hasMarks() && r.id <= origin
 // runLateMarks is runMarkReads for those replicas. Its first pass can take hours, which the marks of new files must not wait for.
 func (m *Manager) runLateMarks(ctx context.Context, d *disk) {
 	for async.SleepUntilTick(ctx, lateMarkInterval) {
-		if d.catalog.Version.Get() < version.Cluster3 {
+		if m.witness.GetNewest() == nil {
 			continue
 		}
 		var replicas []*Replica

@@ -27,8 +27,7 @@ func (r *Replica) hasMarks() bool { return r.Volume().FormatVersion() >= version
 
 // needsMarks is false for a replica that can have only committed content: one that a move added, or that was verified with a linear history.
 func (r *Replica) needsMarks() bool {
-	return (r.hasMarks() || r.manager.config.Version.Get() >= version.Cluster3) && r.id <= originalCount &&
-		(r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
+	return r.id <= originalCount && (r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
 }
 
 // recordVote spares the mark of an upload a read of the disk.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
@@ -21,7 +20,7 @@ const maxMoveSyncDelay = time.Second
 // runMoveSync sets isMoveSynced, unless the move to r ends first.
 func (r *Replica) runMoveSync(ctx context.Context) {
 	for delay := async.TickInterval; !r.isClosed.Load() && r.isMoveTarget(); delay = min(2*delay, maxMoveSyncDelay) {
-		if r.manager.config.Version.Get() >= version.Cluster3 && r.syncMove(ctx) {
+		if r.syncMove(ctx) {
 			r.isMoveSynced.Store(true)
 			return
 		}
@@ -99,7 +98,7 @@ func (r *Replica) waitForMember(ctx context.Context, replicaID uint32, deadline 
 func newPersistResponse(replicas ...*Replica) *protocol.PersistResponse {
 	response := &protocol.PersistResponse{Replicas: make(map[uint32]uint32, len(replicas))}
 	for _, r := range replicas {
-		if r.manager.config.Version.Get() >= version.Cluster3 && (!r.isMoveTarget() || r.isMoveSynced.Load()) {
+		if !r.isMoveTarget() || r.isMoveSynced.Load() {
 			response.Replicas[r.volumeID] = r.id
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func newPeerProcedures() *rpc.Server {
@@ -76,13 +75,12 @@ func TestRefusedTombstoneFailsNoOtherDelete(t *testing.T) {
 
 func TestServersThatCannotSyncATombstoneAcknowledgeNoDelete(t *testing.T) {
 	m := newCallingManager(t)
-	m.config.Version.Raise(version.Cluster2)
 	var addresses []string
 	for range tombstoneQuorum {
-		peer := httptest.NewServer(newPeerProcedures()) // Release 0.2.0 lacks PersistTombstones.
+		peer := httptest.NewServer(newPeerProcedures()) // It lacks PersistTombstones.
 		t.Cleanup(peer.Close)
 		addresses = append(addresses, peer.Listener.Addr().String())
 	}
 	err := m.ReplicateTombstone(t.Context(), protocol.PackFile(1, 1), &protocol.Volume{Id: 1}, addresses)
-	knownbug.ExpectFailure(t, "A rebuild can undo the last deletes while a volume server runs 0.2.0", func(t require.TestingT) { require.Error(t, err) })
+	require.Error(t, err)
 }

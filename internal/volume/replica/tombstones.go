@@ -15,7 +15,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -73,7 +72,6 @@ func (m *Manager) runTombstoneSyncs(ctx context.Context, d *disk) {
 		queue.next = nil
 		queue.mutex.Unlock()
 		startTime := time.Now()
-		d.catalog.Version.Raise(m.config.Version.Get())
 		round.err = d.catalog.SyncNow(m.witness.GetNewest)
 		close(round.done)
 		async.Sleep(ctx, min(syncPauseFactor*time.Since(startTime), maxSyncPause))
@@ -84,9 +82,6 @@ func (m *Manager) runTombstoneSyncs(ctx context.Context, d *disk) {
 // the servers at addresses, which are those of volume, have synced the tombstone. It also does
 // if each server has either synced it or never stored the file, since a rebuild then finds no copy.
 func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *protocol.Volume, addresses []string) error {
-	if m.config.Version.Get() < version.Cluster2 {
-		return nil // There is no catalog, and no rebuild.
-	}
 	ctx, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)
 	defer cancel()
 	replicaCount, safeCount, witnessCount := max(len(addresses), len(volume.GetReplicas()), originalCount), 0, 0
@@ -175,9 +170,9 @@ func (m *Manager) listMemberAddresses(volume *protocol.Volume) []string {
 }
 
 // isWitness reports whether the server at address counts for a delete, whichever replica it answers for.
-// From cluster version 3 on, the target of a move counts only through protocol.Volume.HasDeleteQuorum.
+// The target of a move counts only through protocol.Volume.HasDeleteQuorum.
 func (m *Manager) isWitness(volume *protocol.Volume, address string) bool {
-	return m.config.Version.Get() < version.Cluster3 || slices.ContainsFunc(volume.GetReplicas(), func(member *protocol.VolumeMember) bool {
+	return slices.ContainsFunc(volume.GetReplicas(), func(member *protocol.VolumeMember) bool {
 		isLocal := member.Server == m.session.ServerID() && address == m.session.Address()
 		return (isLocal || member.Location.GetAddress() == address) && volume.HasWitnessAt(member.Location.GetAddress())
 	})
@@ -189,8 +184,7 @@ func (m *Manager) callPersistTombstones(ctx context.Context, address string, req
 	} else {
 		response, err = protocol.PersistTombstones.Call(ctx, m.config.Peers.Client(address), request)
 	}
-	// A server of release 0.2.0 syncs the tombstone within a second, and cannot be asked to do so earlier.
-	if err == nil || rpc.CodeOf(err) == rpc.Unimplemented && m.config.Version.Get() < version.Cluster3 {
+	if err == nil {
 		return response, nil
 	}
 	return nil, fmt.Errorf("%s: %w", address, err)
@@ -253,7 +247,7 @@ func (m *Manager) persistDeletes(ctx context.Context, files []uint64, expectedDi
 // checkExpectedDisk fails if a caller that has not learned of the move to r would count r as the move's source.
 func (r *Replica) checkExpectedDisk(expectedDisk uint64) error {
 	member := r.Volume().FindMember(r.id)
-	if expectedDisk != 0 && member.GetReplaces() != 0 && member.Disk != expectedDisk && r.manager.config.Version.Get() >= version.Cluster3 {
+	if expectedDisk != 0 && member.GetReplaces() != 0 && member.Disk != expectedDisk {
 		return rpc.Errorf(rpc.Misdirected, "replica %d of volume %d is the target of a move, and is not on disk %016x", r.id, r.volumeID, expectedDisk)
 	}
 	return nil

@@ -72,6 +72,9 @@ func newFakeMetadata(server *rpc.Server) *fakeMetadata {
 		return &protocol.ListVolumesResponse{Volumes: m.listChanges(m.truncatedIndex).Volumes, Index: m.index}
 	})
 	handleProcedure(m, server, "ReportDelay", protocol.ReportDelay, func(*protocol.ReportDelayRequest) *protocol.Empty { return new(protocol.Empty) })
+	handleProcedure(m, server, "GetLastDisks", protocol.GetLastDisks, func(*protocol.GetLastDisksRequest) *protocol.GetLastDisksResponse {
+		return new(protocol.GetLastDisksResponse)
+	})
 	handleProcedure(m, server, "Commit", protocol.Commit, m.commit)
 	handleProcedure(m, server, "Delete", protocol.Delete, func(request *protocol.DeleteRequest) *protocol.Empty {
 		for _, file := range request.Files {
