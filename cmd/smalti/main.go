@@ -31,10 +31,11 @@ type commands struct {
 	Stat cli.StatCommand   `cmd:"" group:"Files" help:"Describe a file."`
 	Ls   cli.ListCommand   `cmd:"" group:"Files" help:"Print the ids of all live files."`
 
-	Status cli.StatusCommand `cmd:"" group:"Operate" help:"Show the health of the cluster."`
-	Admin  cli.AdminCommand  `cmd:"" group:"Operate" help:"Move, drain, rebalance and compact."`
-	Import cli.ImportCommand `cmd:"" group:"Operate" help:"Import SeaweedFS volumes under their ids."`
-	Bench  benchCommand      `cmd:"" group:"Operate" help:"Generate load and verify every answer."`
+	Status  cli.StatusCommand  `cmd:"" group:"Operate" help:"Show the health of the cluster."`
+	Admin   cli.AdminCommand   `cmd:"" group:"Operate" help:"Move, drain, rebalance and compact."`
+	Import  cli.ImportCommand  `cmd:"" group:"Operate" help:"Import SeaweedFS volumes under their ids."`
+	Salvage cli.SalvageCommand `cmd:"" group:"Operate" help:"Export the files of disks that cannot rejoin the cluster."`
+	Bench   benchCommand       `cmd:"" group:"Operate" help:"Generate load and verify every answer."`
 
 	Init      setup.InitCommand      `cmd:"" group:"Set up" help:"Generate the keys, certificates and config files of a cluster."`
 	Bootstrap bootstrapCommand       `cmd:"" group:"Set up" help:"Initialize a founding metadata node of a new cluster."`

@@ -1,0 +1,145 @@
+// Package salvage reads the files and the tombstones of volume servers' disks, without a cluster and without changing the disks.
+package salvage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/disk/catalog"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
+)
+
+// State is what the disks prove about a Record.
+type State string
+
+// The states of a Record.
+const (
+	// Saved is the committed content of a file.
+	Saved State = "saved"
+	// Unproven is intact content that may be that of a failed upload.
+	Unproven State = "unproven"
+	// Damaged is a file without an intact copy, or a part of a disk that cannot be listed.
+	Damaged State = "damaged"
+	// Deleted is an id that a client deleted. It is not exported.
+	Deleted State = "deleted"
+	// Tombstoned has a tombstone that may be an importer's and not a client's. It is exported if its content remains.
+	Tombstoned State = "tombstoned"
+	// Dropped is a volume of which every file was deleted.
+	Dropped State = "dropped"
+)
+
+// Record describes a file, a tombstone or a dropped volume.
+type Record struct {
+	State State `json:"state"`
+	// ID is that of SeaweedFS for an imported file. It is empty if the disks lack the volume's secret, or the map of its import.
+	ID     string `json:"fid,omitempty"`
+	Volume uint32 `json:"volume"`
+	Key    uint32 `json:"key"`
+	// Path is that of the exported content.
+	Path        string `json:"path,omitempty"`
+	Name        string `json:"name,omitempty"`
+	ContentType string `json:"contentType,omitempty"`
+	Size        int64  `json:"size"`
+	// ModifiedAt is in Unix seconds.
+	ModifiedAt int64  `json:"modifiedAt,omitempty"`
+	Error      string `json:"error,omitempty"`
+}
+
+// Config holds the parameters of Run.
+type Config struct {
+	Source      vfs.Source
+	Directories []string
+	// ClusterID is as in storage.OpenDiskReadOnly.
+	ClusterID string
+	// OutputDirectory gets the contents. If it is empty, only the headers of the files are read.
+	OutputDirectory string
+	Logger          *slog.Logger
+	// Report is called for one record at a time, after its content is durable.
+	Report func(Record) error
+}
+
+type disk struct {
+	*storage.Disk
+	catalog *catalog.Catalog
+}
+
+// Run reports damage in records and continues. It fails if a directory cannot be opened, or the output cannot be written.
+func Run(ctx context.Context, config Config) (err error) {
+	var reportMutex sync.Mutex
+	report := func(record Record) error {
+		reportMutex.Lock()
+		defer reportMutex.Unlock()
+		return config.Report(record)
+	}
+	var disks []disk
+	for _, directory := range config.Directories {
+		opened, err := storage.OpenDiskReadOnly(config.Source, directory, config.ClusterID, config.Logger)
+		if err != nil {
+			return err
+		}
+		defer opened.Close()
+		entries, _, catalogErr := catalog.Open(opened.Guard(), directory)
+		if damage := errors.Join(catalogErr, opened.CheckJournalsReplayed()); damage != nil {
+			if err := report(Record{State: Damaged, Error: fmt.Sprintf("%s: %v", directory, damage)}); err != nil {
+				return err
+			}
+		}
+		disks = append(disks, disk{opened, entries})
+	}
+	volumes := groupVolumes(disks)
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(len(disks))
+	for _, v := range volumes {
+		workers.Go(func() error {
+			return (&exporter{volume: v, outputDirectory: config.OutputDirectory, report: report}).exportVolume(ctx, volumes)
+		})
+	}
+	return workers.Wait()
+}
+
+// volumeIdentity tells apart the volumes to which diverged histories gave one id. Without a secret, nothing shows that two disks have the same volume.
+type volumeIdentity struct {
+	id               uint32
+	secret           string
+	disk             uint64 // 0 unless the catalog has lost the secret.
+	precedesCatalogs bool
+}
+
+// groupVolumes merges what disks have of each volume, and sorts the result by id.
+func groupVolumes(disks []disk) []*volume {
+	volumes := map[volumeIdentity]*volume{}
+	for _, d := range disks {
+		findVolume := func(id uint32) *volume {
+			identity := volumeIdentity{id: id, secret: string(d.catalog.GetVolume(id).GetSecret())}
+			// Cluster version 1 had no catalogs, and neither rebuilds nor imports.
+			identity.precedesCatalogs = identity.secret == "" && d.HasFirstFormat()
+			if identity.secret == "" && !identity.precedesCatalogs {
+				identity.disk = d.ID()
+			}
+			if volumes[identity] == nil {
+				volumes[identity] = &volume{volumeIdentity: identity}
+			}
+			return volumes[identity]
+		}
+		for _, entry := range d.catalog.ListEntries() {
+			findVolume(entry.Volume.Id).addEntry(entry)
+		}
+		for _, store := range d.ListReplicas() {
+			v := findVolume(store.ID().Volume)
+			v.replicas = append(v.replicas, replica{store, d.catalog})
+		}
+	}
+	return slices.SortedFunc(maps.Values(volumes), func(a, b *volume) int {
+		return cmp.Or(cmp.Compare(a.id, b.id), strings.Compare(a.secret, b.secret), cmp.Compare(a.disk, b.disk))
+	})
+}

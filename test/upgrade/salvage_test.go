@@ -1,0 +1,66 @@
+package upgrade
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/command/salvage"
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+func TestSalvagesTheDisksOfEachRelease(t *testing.T) {
+	archives, err := filepath.Glob("testdata/*.tar.gz")
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			directory, outputDirectory := t.TempDir(), t.TempDir()
+			output, err := exec.Command("tar", "-xzf", archive, "-C", directory).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			disks, err := filepath.Glob(filepath.Join(directory, "volume-?"))
+			require.NoError(t, err)
+			output, err = exec.Command(cluster.BuildBinary(t), append([]string{"salvage", "--output", outputDirectory}, disks...)...).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+
+			manifest, err := os.ReadFile(filepath.Join(outputDirectory, "manifest.jsonl"))
+			require.NoError(t, err)
+			records := map[[2]uint32]salvage.Record{}
+			for line := range strings.Lines(string(manifest)) {
+				var record salvage.Record
+				require.NoError(t, json.Unmarshal([]byte(line), &record))
+				records[[2]uint32{record.Volume, record.Key}] = record
+			}
+			table, err := os.ReadFile(filepath.Join(directory, "files.tsv"))
+			require.NoError(t, err)
+			require.NotEmpty(t, table)
+			for line := range strings.Lines(string(table)) {
+				var id, state string
+				var size int
+				_, err := fmt.Sscan(line, &id, &size, &state)
+				require.NoError(t, err)
+				parsed, err := fileid.Parse(id)
+				require.NoError(t, err)
+				record := records[[2]uint32{parsed.Volume, parsed.Key()}]
+				if state == "deleted" {
+					require.Empty(t, record.Path, id)
+					continue
+				}
+				if hasSecrets := !strings.Contains(archive, "0.1.0"); hasSecrets {
+					require.Equal(t, id, record.ID)
+				}
+				content, err := os.ReadFile(record.Path)
+				require.NoError(t, err, id)
+				isEqual := string(content) == strings.Repeat(fmt.Sprintln(size), size)[:size]
+				require.True(t, isEqual, "content of %s", id)
+			}
+		})
+	}
+}
