@@ -47,9 +47,7 @@ func (c *Client) LookupVolume(ctx context.Context, volume uint32) ([]Location, e
 func (c *Client) findLocations(ctx context.Context, subject string, request *protocol.LookupRequest) ([]Location, error) {
 	var response *protocol.LookupResponse
 	err := c.retry(ctx, isTransient, func() (err error) {
-		if response, err = c.lookUp(ctx, request); response.GetAwaitsImport() {
-			return protocol.NewNotImportedError(request.Volume)
-		}
+		response, err = c.lookUp(ctx, request)
 		return err
 	})
 	if err != nil {

@@ -66,7 +66,7 @@ func (s *schedule) startMigration(seed uint64) (finish func()) {
 		running.Wait()
 		m.switchVolume(volume)
 		s.repeatCommand("admin", "forward", "--stop", "--force") // The reserved ids below firstOldVolumeID never existed.
-		s.repeatCommand("admin", "finish-import")
+		s.repeatCommand("admin", "finish-import", "--yes")
 		s.run.t.Logf("imported %d volumes", volume.ID-firstOldVolumeID+1)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
@@ -31,6 +32,10 @@ func (c *cluster) lookUpFirstNeedle(source uint32) *protocol.LookupImportRespons
 	response, err := protocol.LookupImport.Call(c.t.Context(), c.admin, &protocol.LookupImportRequest{Source: source, NeedleKey: new(uint64(1))})
 	require.NoError(c.t, err)
 	return response
+}
+
+func (c *cluster) isForwarded(source uint32) bool {
+	return importphase.Classify(source, c.lookUpFirstNeedle(source)).Phase == importphase.Forwarded
 }
 
 // rebuildFromRunningServers first waits until they have the newest position.
@@ -61,43 +66,10 @@ func TestCompleteRebuildsKeepForwardingAfterDisksWereReplaced(t *testing.T) {
 			require.Positive(c.t, plan.UnknownVolumeCount)
 			require.Equal(c.t, absentDiskCount, plan.AbsentDiskCount)
 			require.False(c.t, plan.MayLackParts)
-			require.True(c.t, c.lookUpFirstNeedle(sourceWithoutPart).IsForwarded())
+			require.True(c.t, c.isForwarded(sourceWithoutPart))
 			require.True(c.t, c.lookUpFirstNeedle(sourceWithPart).IsDeleted)
 		}
 	})
-}
-
-func TestRebuildNoticesAnAbsentPartWhoseServersNoDiskNames(t *testing.T) {
-	for _, isLossDeclared := range []bool{false, true} {
-		simulate(t, 1, threeServers, func(c *cluster, absent []*server) {
-			c.startMigration()
-			var absentDisks [][]disk
-			for _, s := range absent {
-				absentDisks = append(absentDisks, c.powerOff(s))
-			}
-			time.Sleep(3 * time.Second) // No new volume gets a replica on those servers.
-			c.startReady(c.newAddress(), newDisk())
-			require.True(c.t, c.rebuildFromRunningServers().MayLackParts)
-			for range 2 {
-				c.startReady(c.newAddress(), newDisk())
-			}
-			c.saveFiles(1)
-			plan := c.rebuildFromRunningServers()
-			require.Empty(c.t, plan.AbsentServers)
-			require.Positive(c.t, plan.VolumeCount)
-			require.False(c.t, c.lookUpFirstNeedle(sourceWithPart).IsForwarded())
-
-			if isLossDeclared {
-				_, err := protocol.DeclareLoss.Call(c.t.Context(), c.admin, new(protocol.Empty))
-				require.NoError(c.t, err)
-			} else {
-				c.restartAll(absent, absentDisks)
-			}
-			require.False(c.t, c.rebuildFromRunningServers().MayLackParts)
-			require.True(c.t, c.lookUpFirstNeedle(sourceWithoutPart).IsForwarded())
-			require.Equal(c.t, !isLossDeclared, c.lookUpFirstNeedle(sourceWithPart).IsDeleted)
-		})
-	}
 }
 
 // replaceAllServers starts three empty servers, and returns the previous ones with their disks.
@@ -136,7 +108,7 @@ func TestRebuildsRememberAbsentServersThatNoVolumeNames(t *testing.T) {
 				}
 			}
 			require.False(c.t, c.rebuildFromRunningServers().MayLackParts)
-			require.True(c.t, c.lookUpFirstNeedle(sourceWithoutPart).IsForwarded())
+			require.True(c.t, c.isForwarded(sourceWithoutPart))
 		})
 	}
 }
@@ -153,7 +125,7 @@ func TestRebuildNoticesAPartOfWhichNoPresentServerHasATrace(t *testing.T) {
 		c.restartAll(servers, disks)
 		c.recoverMetadata()
 		response := c.lookUpFirstNeedle(sourceWithoutPart)
-		isForwarded = response.IsForwarded() && !response.IsDeleted
+		isForwarded = c.isForwarded(sourceWithoutPart) && !response.IsDeleted
 	})
 	knownbug.ExpectFailure(t, "A rebuild may not notice an absent part of an import", func(t require.TestingT) { require.False(t, isForwarded) })
 }
@@ -195,41 +167,5 @@ func TestRebuildListsASecondImportWhoseFirstSwitchWasInAKnownPart(t *testing.T) 
 		time.Sleep(10 * time.Second)
 		require.Equal(c.t, []uint32{sourceWithPart}, c.rebuildFromRunningServers().DivergedImports)
 		require.Empty(c.t, c.rebuildFromRunningServers().DivergedImports)
-	})
-}
-
-func TestLostPartDoesNotOffsetAPartThatTwoRebuildsLack(t *testing.T) {
-	checkLostPartOffsetsNothing(t, func(c *cluster) { c.recordFirstNeedleDelete(sourceWithoutPart) })
-}
-
-func TestDeclaredLossOutlastsARebuildThatLacksNoCountedPart(t *testing.T) {
-	checkLostPartOffsetsNothing(t, func(c *cluster) {
-		c.recordFirstNeedleDelete(sourceWithoutPart)
-		c.rebuildFromRunningServers()
-	})
-}
-
-// checkLostPartOffsetsNothing calls createPart after a declared loss. That must record a delete in sourceWithoutPart.
-func checkLostPartOffsetsNothing(t *testing.T, createPart func(*cluster)) {
-	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
-		c.startMigration()
-		lost, lostDisks := c.replaceAllServers()
-		require.True(c.t, c.rebuildFromRunningServers().MayLackParts)
-		_, err := protocol.DeclareLoss.Call(c.t.Context(), c.admin, new(protocol.Empty))
-		require.NoError(c.t, err)
-		createPart(c)
-		absent, absentDisks := c.replaceAllServers()
-		require.True(c.t, c.rebuildFromRunningServers().MayLackParts)
-
-		c.restartAll(lost, lostDisks)
-		for range 2 {
-			plan := c.rebuildFromRunningServers()
-			require.Empty(c.t, plan.AbsentServers)
-			require.True(c.t, plan.MayLackParts)
-			require.False(c.t, c.lookUpFirstNeedle(sourceWithoutPart).IsForwarded())
-		}
-		c.restartAll(absent, absentDisks)
-		require.False(c.t, c.rebuildFromRunningServers().MayLackParts)
-		require.True(c.t, c.lookUpFirstNeedle(sourceWithoutPart).IsDeleted)
 	})
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/process/node"
 	"github.com/mosaic-lens/smalti/internal/volume/volumeserver"
 )
@@ -35,8 +35,7 @@ func TestRecoveryKeepsImportSettingsThatChangedNoVolume(t *testing.T) {
 			response, err := protocol.LookupImport.Call(ctx, c.admin, &protocol.LookupImportRequest{Source: 999})
 			require.NoError(c.t, err)
 			require.EqualExportedValues(c.t, expected, response.Settings)
-			require.Equal(c.t, isLossDeclared, response.IsForwarded())
-			require.Equal(c.t, !isLossDeclared, rpc.CodeOf(response.CheckServed(999)) == rpc.Unavailable)
+			require.Equal(c.t, isLossDeclared, importphase.Classify(999, response).Phase == importphase.Forwarded)
 			_, err = protocol.DeclareLoss.Call(ctx, c.admin, new(protocol.Empty))
 			require.NoError(c.t, err)
 		}

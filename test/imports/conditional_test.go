@@ -48,6 +48,6 @@ func TestConditionalDeleteGetsNo404WhileAnImportMayBringTheFile(t *testing.T) {
 	requireStatus(http.StatusServiceUnavailable, newNeedle(2, 2))
 
 	s.RunCommand("admin", "forward", "--stop", "--force")
-	s.RunCommand("admin", "finish-import")
+	s.RunCommand("admin", "finish-import", "--yes")
 	requireStatus(http.StatusNotFound, unmapped)
 }

@@ -118,7 +118,7 @@ func testEarlySwitch(s *site, old *oldCluster) {
 	finish := old.holdNextRequest(7, func() {
 		status, _ = cluster.SendRequest(http.MethodDelete, s.VolumeServers[0].URL("/"+held.String()), nil, "")
 	})
-	session, err := s.importer.Open(s.t.Context(), 7, importclient.Options{SwitchesEarly: true})
+	session, err := s.importer.Open(s.t.Context(), 7, importclient.Options{})
 	require.NoError(s.t, err)
 	defer session.Close()
 	s.save(session, held, "content")

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
@@ -86,21 +87,37 @@ func TestFinishedImportAnswersDeletesOfMissingFiles(t *testing.T) {
 	s.importFiles(1, map[fileid.Needle]string{kept: "kept"})
 	session := s.open(1)
 	s.RunCommand("admin", "forward", old.URL)
-	require.Error(t, s.NewCommand("admin", "finish-import").Run())
+	require.Error(t, s.NewCommand("admin", "finish-import", "--yes").Run())
 	s.RunCommand("admin", "forward", "--stop")
-	s.RunCommand("admin", "finish-import")
+	require.NoError(t, s.open(5).Close())
+	output, err := s.NewCommand("admin", "finish-import").CombinedOutput()
+	require.Error(t, err)
+	require.Regexp(t, `not switched: 5\s+import not begun: 2-4,6-999\n`, string(output))
+	s.requireDeleteIsRefused(unimported, "has not begun")
+	s.RunCommand("admin", "finish-import", "--yes")
 
 	for _, needle := range []fileid.Needle{newNeedle(1, 2), unimported} {
 		s.requireStatus(http.StatusNotFound, http.MethodDelete, "/"+needle.String())
 	}
 	require.Empty(t, s.lookUpImport(1).State.DeletedKeys)
 	require.ErrorContains(t, session.Commit(t.Context(), importclient.CommitOptions{Complete: true}), "declared finished")
-	_, err := s.importer.Open(t.Context(), 2, importclient.Options{})
+	_, err = s.importer.Open(t.Context(), 2, importclient.Options{})
 	require.ErrorContains(t, err, "declared finished")
 	s.requireContent(kept, "kept")
 
 	s.RunCommand("admin", "finish-import", "--undo")
+	_, err = s.importer.Open(t.Context(), 2, importclient.Options{})
+	require.ErrorContains(t, err, "accept-loss --imports")
+	s.requireContent(kept, "kept")
+	s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+unimported.String())
+	s.resumeImport()
+	require.ErrorIs(t, s.trySave(s.open(2), unimported, "deleted"), importclient.ErrDeleted)
 	s.importFiles(2, map[fileid.Needle]string{newNeedle(2, 2): "late"})
+}
+
+func (s *site) resumeImport() {
+	_, err := protocol.ConfigureImports.CallAny(s.t.Context(), s.store.MetadataNodes(), &protocol.ConfigureImportsRequest{IsSuspended: new(false)})
+	require.NoError(s.t, err)
 }
 
 func TestNodesWithDifferentReservationsHalt(t *testing.T) {

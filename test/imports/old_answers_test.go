@@ -23,7 +23,7 @@ func TestMisleadingAnswersOfTheOldCluster(t *testing.T) {
 	}
 	// Volume 4 has a recorded delete, and no map.
 	shared.RunCommand("admin", "forward", "--stop", "--force")
-	shared.RunCommand("admin", "finish-import")
+	shared.RunCommand("admin", "finish-import", "--yes")
 	shared.requireStatus(http.StatusNotFound, http.MethodDelete, "/"+newNeedle(4, 2).String())
 }
 

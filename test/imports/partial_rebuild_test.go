@@ -59,7 +59,7 @@ func TestSealedPartDoesNotHideAnAbsentLaterPart(t *testing.T) {
 	s.requireDeleteIsRefused(deleted, "--declare-loss")
 	status, body := cluster.SendRequest(http.MethodGet, s.VolumeServers[2].URL("/"+deleted.String()), nil, "")
 	require.Equal(t, http.StatusServiceUnavailable, status, body)
-	require.Contains(t, string(s.RunCommand("admin", "imports")), "The import and the forwarding are blocked")
+	require.Contains(t, string(s.RunCommand("admin", "imports")), "suspended")
 	cluster.WaitUntil(t, waitTimeout, "the status reports the refused reads", func() bool {
 		return strings.Contains(string(s.RunCommand("status")), "refused in the reserved volumes")
 	})
@@ -81,7 +81,7 @@ func TestFinishedImportKeepsTheDeletesOfReturningReplicas(t *testing.T) {
 		return status == http.StatusOK
 	})
 	s.RunCommand("admin", "forward", "--stop", "--force")
-	s.RunCommand("admin", "finish-import")
+	s.RunCommand("admin", "finish-import", "--yes")
 	s.requireDeleteIsRefused(deleted, "--declare-loss")
 
 	cluster.Restart(s.VolumeServers[:2]...)
@@ -93,7 +93,7 @@ func TestSettingsOfALaterLogOverrideThoseOfReturningServers(t *testing.T) {
 	s, old := startForwardingSite(t, false)
 	cluster.Stop(s.VolumeServers[2])
 	s.RunCommand("admin", "forward", "--stop", "--force")
-	s.RunCommand("admin", "finish-import")
+	s.RunCommand("admin", "finish-import", "--yes")
 	s.rebuildFromLastServer()
 	cluster.Restart(s.VolumeServers[:2]...)
 	s.RunCommand("admin", "forward", old.URL)

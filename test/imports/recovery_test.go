@@ -50,7 +50,6 @@ func TestBulkDeleteSurvivesRecoveryAndSwitch(t *testing.T) {
 	s.commit(session, false)
 	require.Equal(t, 2, s.countStoredFiles(1), "the map and one file")
 	require.EqualValues(t, 1, s.lookUpImport(1).State.ArchiveCount)
-	require.Len(t, s.lookUpImport(1).State.DeletedKeys, deleteCount, "a request without ReadsArchives")
 
 	s.rebuildMetadata()
 	s.requireAbsent(uncopied)
@@ -81,11 +80,9 @@ func TestPartThatARecoveryLacksIsNotTakenForDropped(t *testing.T) {
 	cluster.Stop(absent...)
 	s.rebuildMetadata("--accept-loss")
 	s.requireContent(newNeedle(1, 2), "content")
-	for _, needle := range []fileid.Needle{newNeedle(1, 1), newNeedle(3, 1)} {
-		s.requireDeleteIsRefused(needle, "part")
-		status, _ := cluster.SendRequest(http.MethodGet, present[0].URL("/"+needle.String()), nil, "")
-		require.Equal(t, http.StatusServiceUnavailable, status)
-	}
+	s.requireDeleteIsRefused(newNeedle(1, 1), "part")
+	s.requireRefusal(http.MethodGet, newNeedle(1, 1), "part")
+	s.requireRefusal(http.MethodGet, newNeedle(3, 1), "is suspended")
 	_, err := s.importer.Open(t.Context(), 2, importclient.Options{})
 	require.ErrorIs(t, err, importclient.ErrPartUnavailable)
 
@@ -157,7 +154,7 @@ func TestReturningReplicasRestoreTheSwitchAndTheRecordedDeletes(t *testing.T) {
 	s.waitForAnswer(http.MethodGet, outdated.URL("/healthz"))
 	s.rebuildMetadata("--accept-loss")
 	_, err := s.importer.Open(t.Context(), 1, importclient.Options{})
-	require.ErrorContains(t, err, "may have a later map")
+	require.ErrorContains(t, err, "is suspended")
 
 	cluster.Restart(absent...)
 	cluster.WaitUntil(t, 30*time.Second, "the state of both volumes is restored", func() bool {

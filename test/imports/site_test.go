@@ -140,16 +140,22 @@ func (s *site) requireAbsent(id fmt.Stringer) {
 	require.ErrorIs(s.t, err, client.ErrNotFound)
 }
 
-// requireDeleteIsRefused expects a retryable error with cause from every node and the Go client.
-func (s *site) requireDeleteIsRefused(id fmt.Stringer, cause string) {
+// requireRefusal expects 503 with cause from every node.
+func (s *site) requireRefusal(method string, id fmt.Stringer, cause string) {
 	s.t.Helper()
 	for _, node := range s.listRunningNodes() {
 		cluster.WaitUntil(s.t, waitTimeout, node.Name()+" names the cause", func() bool {
-			status, body := cluster.SendRequest(http.MethodDelete, node.URL("/"+id.String()), nil, "")
+			status, body := cluster.SendRequest(method, node.URL("/"+id.String()), nil, "")
 			require.Equal(s.t, http.StatusServiceUnavailable, status, body)
 			return strings.Contains(body, cause)
 		})
 	}
+}
+
+// requireDeleteIsRefused is requireRefusal, and expects a retryable error from the Go client too.
+func (s *site) requireDeleteIsRefused(id fmt.Stringer, cause string) {
+	s.t.Helper()
+	s.requireRefusal(http.MethodDelete, id, cause)
 	store, err := client.New(client.Config{Addresses: cluster.ListAddresses(s.MetadataNodes), RetryTimeout: time.Second})
 	require.NoError(s.t, err)
 	defer store.Close()

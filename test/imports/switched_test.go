@@ -119,9 +119,10 @@ func testSpellings(s *site) {
 	known := filepath.Join(s.t.TempDir(), "known")
 	require.NoError(s.t, os.WriteFile(known, []byte("1,9deadbeef_33\n1,1234560389abcded01020304_2\n"), 0o600))
 	require.Empty(s.t, s.listIDs(1, "--candidates", candidates, "--except", known), "any file may be a chunk of one that is not imported yet")
-	s.RunCommand("admin", "finish-import")
+	s.RunCommand("admin", "finish-import", "--yes")
 	remaining := s.listIDs(1, "--candidates", candidates, "--except", known)
 	s.RunCommand("admin", "finish-import", "--undo")
+	s.resumeImport()
 	require.ElementsMatch(s.t, ids, append(remaining, small.String(), snowflake.String()))
 }
 
@@ -171,11 +172,12 @@ func testDeletes(s *site) {
 
 func testUnimportedIDs(s *site) {
 	needle := newNeedle(3, 1)
-	s.requireAbsent(needle)
-	s.requireStatus(http.StatusNotFound, http.MethodGet, "/dir/lookup?volumeId=3")
-	_, err := s.store.LookupVolume(s.t.Context(), 3)
-	require.ErrorIs(s.t, err, client.ErrNotFound)
-	s.requireDeleteIsRefused(needle, "would undo the delete")
+	for _, path := range []string{"/" + needle.String(), "/dir/lookup?fileId=" + needle.String(), "/dir/lookup?volumeId=3"} {
+		status, body := cluster.SendRequest(http.MethodGet, s.MetadataNodes[0].URL(path), nil, "")
+		require.Equal(s.t, http.StatusServiceUnavailable, status, body)
+	}
+	s.requireRefusal(http.MethodGet, needle, "has not begun")
+	s.requireDeleteIsRefused(needle, "has not begun")
 
 	session := s.open(3)
 	s.save(session, needle, "content")
@@ -184,7 +186,7 @@ func testUnimportedIDs(s *site) {
 	require.Equal(s.t, http.StatusServiceUnavailable, status)
 	require.Empty(s.t, s.listIDs(3))
 
-	_, err = s.importer.Open(s.t.Context(), firstVolumeID, importclient.Options{})
+	_, err := s.importer.Open(s.t.Context(), firstVolumeID, importclient.Options{})
 	require.ErrorIs(s.t, err, importclient.ErrNotReserved)
 	native, err := s.store.Upload(s.t.Context(), strings.NewReader("native"), client.Attributes{})
 	require.NoError(s.t, err)

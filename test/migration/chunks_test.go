@@ -73,7 +73,7 @@ func TestChunksOfTheOldClusterAreVerified(t *testing.T) {
 			expected[id] = notFound
 		}
 	}
-	refusals := s.runImport(t, cli.ExitRefused, replica.directory, "--switch").refusals
+	refusals := s.runLiveImport(t, cli.ExitRefused, replica.directory, "--switch").refusals
 	s.requireFiles(t, expected)
 	require.Len(t, refusals, 1)
 	require.Contains(t, refusals[0].Cause, "the data has checksum")

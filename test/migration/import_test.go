@@ -39,6 +39,7 @@ func TestImport(t *testing.T) {
 		"reports changed attributes":     testChangedAttributes,
 		"names the cause of bad input":   testBadInput,
 		"waits for the chunks' volumes":  testMissingChunks,
+		"serves no writable volume":      testWritableSource,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -87,6 +88,8 @@ func testRefusals(t *testing.T, s *site) {
 	for _, expected := range []string{"refused/5: the volume has a TTL", "cold_7: the volume is erasure-coded", "6,32dddddddd in", `{"Owner":"alice"}`} {
 		require.Contains(t, fmt.Sprint(r.refusals), expected)
 	}
+	s.requireFiles(t, map[string]string{"6,31dddddddd": unavailable, "6,32dddddddd": unavailable})
+	s.runImport(t, cli.ExitRefused, fixtures+"refused", "--switch")
 	s.requireFiles(t, map[string]string{"6,31dddddddd": "kept\n", "6,32dddddddd": notFound, "6,33dddddddd": notFound})
 
 	a := s.createReplicas(t, 1)[0]
@@ -110,6 +113,18 @@ func testRefusals(t *testing.T, s *site) {
 	vacuumed.Vacuum()
 	require.Contains(t, s.runImport(t, cli.ExitRefused, otherCluster).refusals[0].Cause, "one cluster")
 	s.requireFiles(t, map[string]string{expiring: "b"})
+}
+
+func testWritableSource(t *testing.T, s *site) {
+	a := s.createReplicas(t, 1)[0]
+	kept, deleted := put(1, "kept", a), put(2, "deleted", a)
+	s.requireFiles(t, map[string]string{kept: unavailable})
+	require.Equal(t, importer.StateCopied, s.runLiveImport(t, cli.ExitRefused, a.directory).volumes[0].State)
+	a.Delete(2)
+	late := put(3, "late", a)
+	s.requireFiles(t, map[string]string{kept: unavailable, deleted: unavailable, late: unavailable})
+	require.Equal(t, 1, s.runLiveImport(t, 0, a.directory, "--source-stopped").summary.SavedCount)
+	s.requireFiles(t, map[string]string{kept: "kept", deleted: notFound, late: "late"})
 }
 
 func testLaterChanges(t *testing.T, s *site) {
@@ -156,12 +171,16 @@ func (s *site) forEachOrder(t *testing.T, prepare func(a, b oldReplica) map[stri
 	for _, passes := range [][][]int{{{0, 1}}, {{0}, {1}, {0}}, {{1}, {0}, {1}}} {
 		replicas := s.createReplicas(t, 2)
 		expected := prepare(replicas[0], replicas[1])
-		for _, indexes := range passes {
+		for passIndex, indexes := range passes {
 			var directories []string
 			for _, index := range indexes {
 				directories = append(directories, replicas[index].directory)
 			}
-			s.runImport(t, 0, directories...)
+			exitCode := 0
+			if passIndex == 0 && len(indexes) == 1 {
+				exitCode = cli.ExitRefused // The other replica is not imported yet.
+			}
+			require.Empty(t, s.runImport(t, exitCode, directories...).refusals)
 		}
 		s.requireFiles(t, expected)
 	}
@@ -207,12 +226,12 @@ func testUnequalRevisions(t *testing.T, s *site) {
 			replica.MarkReadOnly()
 		}
 		if len(passes) > 1 {
-			require.False(t, s.runImport(t, 0, replicas[passes[0][0]].directory).volumes[0].IsRemovable)
+			require.False(t, s.runImport(t, cli.ExitRefused, replicas[passes[0][0]].directory).volumes[0].IsRemovable)
 		}
 		for range 2 {
 			require.Equal(t, id, s.runImport(t, cli.ExitRefused, directories...).refusals[0].ID)
 		}
-		_ = s.NewCommand("rm", id).Run() // It exits with 3 for a file that is not imported.
+		s.RunCommand("rm", id)
 		require.True(t, s.runImport(t, 0, directories...).volumes[0].IsRemovable)
 		s.requireFiles(t, map[string]string{id: notFound, keptID: "kept"})
 	}
@@ -225,7 +244,8 @@ func testUnequalRevisions(t *testing.T, s *site) {
 	a.Vacuum()
 	b.Vacuum()
 	require.Equal(t, id, s.runImport(t, cli.ExitRefused, a.directory, stale.directory).refusals[0].ID)
-	require.Equal(t, id, s.runImport(t, 0, b.directory, stale.directory).warnings[0].ID)
+	require.Equal(t, id, s.runImport(t, cli.ExitRefused, b.directory, stale.directory).warnings[0].ID)
+	s.runImport(t, 0, a.directory)
 	s.requireFiles(t, map[string]string{id: notFound})
 
 	// No later key shows that the vacuumed replicas were in service for this upload.
@@ -244,10 +264,10 @@ func testDamage(t *testing.T, s *site) {
 	a.Damage(1)
 	b.Damage(2)
 	require.Equal(t, first, s.runImport(t, cli.ExitRefused, a.directory).refusals[0].ID)
-	s.requireFiles(t, map[string]string{first: notFound, second: "two"})
+	s.requireFiles(t, map[string]string{first: unavailable, second: unavailable})
 	require.NoError(t, os.Truncate(c.BasePath+".dat", 0))
 	s.runImport(t, cli.ExitRefused, c.directory)
-	require.Len(t, s.runImport(t, 0, a.directory, b.directory, c.directory).warnings, 2)
+	require.Len(t, s.runImport(t, 0, a.directory, b.directory, c.directory, "--switch").warnings, 2)
 	s.requireFiles(t, map[string]string{first: "one", second: "two"})
 
 	// An intact copy of an earlier version does not replace a damaged one.
@@ -290,6 +310,8 @@ func testMissingChunks(t *testing.T, s *site) {
 	r := s.runImport(t, cli.ExitRefused, a.directory, b.directory)
 	require.Equal(t, []string{broken, wrongSize}, []string{r.refusals[0].ID, r.refusals[1].ID})
 	require.Contains(t, r.refusals[0].Cause, deletedChunk)
+	s.RunCommand("rm", broken, wrongSize)
+	s.runImport(t, 0, a.directory)
 	s.requireFiles(t, map[string]string{complete: "abcabc", broken: notFound, wrongSize: notFound})
 }
 
@@ -329,14 +351,14 @@ func testKillAndConcurrency(t *testing.T, s *site) {
 	killed := s.NewCommand("import", replicas[0].directory)
 	require.NoError(t, killed.Start())
 	cluster.WaitUntil(t, time.Minute, "the import has begun", func() bool {
-		status, _, _ := s.send(t, http.MethodGet, fmt.Sprintf("%d,01c00c1e00", replicas[0].ID))
-		return status != http.StatusNotFound
+		_, _, body := s.send(t, http.MethodGet, fmt.Sprintf("%d,01c00c1e00", replicas[0].ID))
+		return strings.Contains(string(body), "has not finished")
 	})
 	_, _ = killed.Process.Kill(), killed.Wait() // It may have finished.
 
 	var commands []*exec.Cmd
 	for _, replica := range append(replicas, replicas[0]) {
-		command := s.NewCommand("import", replica.directory)
+		command := s.NewCommand("import", "--switch", replica.directory)
 		command.Stdout, command.Stderr = new(bytes.Buffer), new(bytes.Buffer)
 		require.NoError(t, command.Start())
 		commands = append(commands, command)
@@ -392,12 +414,13 @@ func TestForwardedVolumeSwitchesAfterItsLastReadOnlyReplica(t *testing.T) {
 	s.RunCommand("admin", "forward", master.URL)
 	requireState := func(state string, isRemovable bool, exitCode int, arguments ...string) {
 		t.Helper()
-		result := s.runImport(t, exitCode, arguments...).volumes[0]
+		result := s.runLiveImport(t, exitCode, arguments...).volumes[0]
 		require.Equal(t, []any{state, isRemovable}, []any{result.State, result.IsRemovable})
 	}
 	replicas := s.createReplicas(t, 2)
 	a, b := replicas[0], replicas[1]
 	kept, deleted := put(1, "kept", a, b), put(2, "deleted", a, b)
+	s.runLiveImport(t, cli.ExitUsage, a.directory, "--source-stopped")
 	a.Damage(1)
 	a.MarkReadOnly()
 	requireState(importer.StateCopied, false, cli.ExitRefused, a.directory)

@@ -49,7 +49,7 @@ func writeVolumes(t *testing.T, directory string, totalSize, minSize, maxSize in
 
 // measureImport polls the memory, because the figure of wait4 includes that of the parent.
 func (s *site) measureImport(t *testing.T, directory string) (elapsed time.Duration, cores float64, peakMemory int64) {
-	command, start := s.NewCommand("import", directory), time.Now()
+	command, start := s.NewCommand("import", "--source-stopped", directory), time.Now()
 	command.Stderr = new(strings.Builder)
 	require.NoError(t, command.Start())
 	for size := int64(1); size > 0; time.Sleep(5 * time.Millisecond) {
@@ -100,7 +100,7 @@ func TestKillLosesSecondsOfWork(t *testing.T) {
 	s := startSite(t, 3)
 	directory := t.TempDir()
 	size := writeVolumes(t, directory, 400<<20, 10_000, 200_000)
-	killed := s.NewCommand("import", directory, "--disk-rate", fmt.Sprint(rate))
+	killed := s.NewCommand("import", "--source-stopped", directory, "--disk-rate", fmt.Sprint(rate))
 	require.NoError(t, killed.Start())
 	time.Sleep(killDelay)
 	require.NoError(t, killed.Process.Kill())

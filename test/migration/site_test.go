@@ -78,7 +78,13 @@ func decode[T any](t *testing.T, line string) (value T) {
 	return value
 }
 
-func (s *site) runImport(t *testing.T, expectedExitCode int, arguments ...string) (r report) {
+// runImport imports from a stopped SeaweedFS.
+func (s *site) runImport(t *testing.T, expectedExitCode int, arguments ...string) report {
+	t.Helper()
+	return s.runLiveImport(t, expectedExitCode, append([]string{"--source-stopped"}, arguments...)...)
+}
+
+func (s *site) runLiveImport(t *testing.T, expectedExitCode int, arguments ...string) (r report) {
 	t.Helper()
 	var diagnostics bytes.Buffer
 	command := s.NewCommand(append([]string{"import", "--json"}, arguments...)...)
@@ -113,15 +119,15 @@ func (s *site) send(t *testing.T, method, id string) (status int, header http.He
 	return response.StatusCode, response.Header, content
 }
 
-// notFound stands for a 404 in requireFiles.
-const notFound = "<404>"
+// These stand for statuses in requireFiles.
+const notFound, unavailable = "<404>", "<503>"
 
 func (s *site) requireFiles(t *testing.T, expected map[string]string) {
 	t.Helper()
 	for id, expectedContent := range expected {
 		status, _, content := s.send(t, http.MethodGet, id)
-		if status == http.StatusNotFound {
-			content = []byte(notFound)
+		if status != http.StatusOK {
+			content = fmt.Appendf(nil, "<%d>", status)
 		}
 		require.True(t, expectedContent == string(content), "%s: status %d and %.100q, expected %.100q", id, status, content, expectedContent)
 	}

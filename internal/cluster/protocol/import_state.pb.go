@@ -34,7 +34,9 @@ type ImportSettings struct {
 	// The URLs of the SeaweedFS masters. Unless it is empty, volumes that are not switched are served by that cluster.
 	OldMasters []string `protobuf:"bytes,4,rep,name=old_masters,json=oldMasters,proto3" json:"old_masters,omitempty"`
 	// No importer may change a volume, so a delete of a file that is not imported needs no record.
-	IsFinished    bool `protobuf:"varint,5,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	IsFinished bool `protobuf:"varint,5,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	// Deletes or cutovers may be missing, until an operator accepts that. From cluster version 4 on.
+	IsSuspended   bool `protobuf:"varint,6,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *ImportSettings) GetOldMasters() []string {
 func (x *ImportSettings) GetIsFinished() bool {
 	if x != nil {
 		return x.IsFinished
+	}
+	return false
+}
+
+func (x *ImportSettings) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
 	}
 	return false
 }
@@ -289,7 +298,7 @@ var File_internal_cluster_protocol_import_state_proto protoreflect.FileDescripto
 
 const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	"\n" +
-	",internal/cluster/protocol/import_state.proto\x12\x0fsmalti.protocol\"\xb8\x01\n" +
+	",internal/cluster/protocol/import_state.proto\x12\x0fsmalti.protocol\"\xdb\x01\n" +
 	"\x0eImportSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0efirst_reserved\x18\x02 \x01(\rR\rfirstReserved\x12!\n" +
@@ -297,7 +306,8 @@ const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	"\vold_masters\x18\x04 \x03(\tR\n" +
 	"oldMasters\x12\x1f\n" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
-	"isFinished\"\xa2\x04\n" +
+	"isFinished\x12!\n" +
+	"\fis_suspended\x18\x06 \x01(\bR\visSuspended\"\xa2\x04\n" +
 	"\vImportState\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +

@@ -85,34 +85,6 @@ func CheckPartDropped(part uint32, response *LookupResponse, err error) error {
 	return rpc.Errorf(rpc.Unavailable, "look up part %d: %v", part, err)
 }
 
-// IsForwarded reports whether the old cluster serves the volume.
-func (x *LookupImportResponse) IsForwarded() bool {
-	return !x.GetState().GetIsSwitched() && !x.GetMayHaveAbsentParts() && len(x.GetSettings().GetOldMasters()) > 0
-}
-
-// AwaitsImport reports whether the volume has no files, but an import may still bring some.
-func (x *LookupImportResponse) AwaitsImport() bool {
-	return x.State == nil && !x.MayHaveAbsentParts && !x.IsForwarded() && !x.Settings.GetIsFinished()
-}
-
-// CheckServed returns why neither the old cluster nor the map serves the volume with the id source, or nil.
-func (x *LookupImportResponse) CheckServed(source uint32) error {
-	switch {
-	case x.IsForwarded() || x.State.GetIsSwitched():
-		return nil
-	case x.MayHaveAbsentParts:
-		return rpc.Errorf(rpc.Unavailable, "volume %d is not imported, or its part %w", source, ErrPartAbsent)
-	case x.State != nil && !x.Settings.GetIsFinished():
-		return rpc.Errorf(rpc.Unavailable, "the import of volume %d has not finished, and requests are not forwarded to the old cluster", source)
-	}
-	return NewNotImportedError(source)
-}
-
-// NewNotImportedError returns the error of a read or a lookup in a reserved volume whose import has not begun.
-func NewNotImportedError(source uint32) error {
-	return rpc.Errorf(rpc.NotFound, "volume id %d not found: it is reserved, and has not been imported", source)
-}
-
 // PartSigners sign the ids of the files in the parts of a volume.
 type PartSigners map[uint32]fileid.Signer
 

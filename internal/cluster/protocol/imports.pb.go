@@ -105,8 +105,10 @@ type ConfigureImportsRequest struct {
 	SetsOldMasters bool     `protobuf:"varint,2,opt,name=sets_old_masters,json=setsOldMasters,proto3" json:"sets_old_masters,omitempty"`
 	OldMasters     []string `protobuf:"bytes,3,rep,name=old_masters,json=oldMasters,proto3" json:"old_masters,omitempty"`
 	IsFinished     *bool    `protobuf:"varint,4,opt,name=is_finished,json=isFinished,proto3,oneof" json:"is_finished,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From cluster version 4 on.
+	IsSuspended   *bool `protobuf:"varint,5,opt,name=is_suspended,json=isSuspended,proto3,oneof" json:"is_suspended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfigureImportsRequest) Reset() {
@@ -167,6 +169,13 @@ func (x *ConfigureImportsRequest) GetIsFinished() bool {
 	return false
 }
 
+func (x *ConfigureImportsRequest) GetIsSuspended() bool {
+	if x != nil && x.IsSuspended != nil {
+		return *x.IsSuspended
+	}
+	return false
+}
+
 // LookupImportRequest is linearizable.
 type LookupImportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -179,7 +188,7 @@ type LookupImportRequest struct {
 	KnownMapVersion uint64  `protobuf:"varint,5,opt,name=known_map_version,json=knownMapVersion,proto3" json:"known_map_version,omitempty"`
 	// Asks for an archive, in the order of their creation.
 	ArchiveIndex *uint32 `protobuf:"varint,6,opt,name=archive_index,json=archiveIndex,proto3,oneof" json:"archive_index,omitempty"`
-	// Without it, as from release 0.2.0, the state of a response with bitmaps has the deletes of all archives too.
+	// Always set. Without it, a metadata node of release 0.3.0 adds the deletes of all archives to the state.
 	ReadsArchives bool `protobuf:"varint,7,opt,name=reads_archives,json=readsArchives,proto3" json:"reads_archives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -273,13 +282,15 @@ type LookupImportResponse struct {
 	Parts []*ImportPart `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The part with the most live files, whose replicas a lookup returns.
 	MainPart uint32 `protobuf:"varint,4,opt,name=main_part,json=mainPart,proto3" json:"main_part,omitempty"`
-	// The delete of the requested file is recorded. Release 0.2.0 sends all deletes in state instead.
+	// The delete of the requested file is recorded.
 	IsDeleted bool         `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	Archive   *ImportState `protobuf:"bytes,6,opt,name=archive,proto3" json:"archive,omitempty"`
-	// The volume is not switched, and a rebuild of the metadata may have missed a part with its switch or its deletes.
+	// A rebuild of the metadata has missed an archive of the volume, or may have missed the import volume with its cutover.
 	MayHaveAbsentParts bool `protobuf:"varint,7,opt,name=may_have_absent_parts,json=mayHaveAbsentParts,proto3" json:"may_have_absent_parts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An import volume or archive whose replicas have not confirmed it since a rebuild or the restart of a majority, or 0.
+	UnconfirmedPart uint32 `protobuf:"varint,8,opt,name=unconfirmed_part,json=unconfirmedPart,proto3" json:"unconfirmed_part,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LookupImportResponse) Reset() {
@@ -359,6 +370,13 @@ func (x *LookupImportResponse) GetMayHaveAbsentParts() bool {
 		return x.MayHaveAbsentParts
 	}
 	return false
+}
+
+func (x *LookupImportResponse) GetUnconfirmedPart() uint32 {
+	if x != nil {
+		return x.UnconfirmedPart
+	}
+	return 0
 }
 
 // ImportPart has bitmaps as in GetFileStatesResponse.
@@ -460,8 +478,10 @@ type ChangeImportRequest struct {
 	ArchiveCount uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
 	// For RECORD_DELETE: a recovery missed the record, so it is made even if the import is finished. From cluster version 3 on.
 	RestoresRecord bool `protobuf:"varint,15,opt,name=restores_record,json=restoresRecord,proto3" json:"restores_record,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For RECORD_DELETE: the map may be outdated, so the record is made even after the cutover or the finish. From cluster version 4 on.
+	BypassesMap   bool `protobuf:"varint,16,opt,name=bypasses_map,json=bypassesMap,proto3" json:"bypasses_map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeImportRequest) Reset() {
@@ -595,6 +615,13 @@ func (x *ChangeImportRequest) GetArchiveCount() uint32 {
 func (x *ChangeImportRequest) GetRestoresRecord() bool {
 	if x != nil {
 		return x.RestoresRecord
+	}
+	return false
+}
+
+func (x *ChangeImportRequest) GetBypassesMap() bool {
+	if x != nil {
+		return x.BypassesMap
 	}
 	return false
 }
@@ -929,16 +956,18 @@ var File_internal_cluster_protocol_imports_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/protocol/imports.proto\x12\x0fsmalti.protocol\x1a,internal/cluster/protocol/import_state.proto\"\xd3\x01\n" +
+	"'internal/cluster/protocol/imports.proto\x12\x0fsmalti.protocol\x1a,internal/cluster/protocol/import_state.proto\"\x8c\x02\n" +
 	"\x17ConfigureImportsRequest\x12&\n" +
 	"\fend_reserved\x18\x01 \x01(\rH\x00R\vendReserved\x88\x01\x01\x12(\n" +
 	"\x10sets_old_masters\x18\x02 \x01(\bR\x0esetsOldMasters\x12\x1f\n" +
 	"\vold_masters\x18\x03 \x03(\tR\n" +
 	"oldMasters\x12$\n" +
 	"\vis_finished\x18\x04 \x01(\bH\x01R\n" +
-	"isFinished\x88\x01\x01B\x0f\n" +
+	"isFinished\x88\x01\x01\x12&\n" +
+	"\fis_suspended\x18\x05 \x01(\bH\x02R\visSuspended\x88\x01\x01B\x0f\n" +
 	"\r_end_reservedB\x0e\n" +
-	"\f_is_finished\"\xb2\x02\n" +
+	"\f_is_finishedB\x0f\n" +
+	"\r_is_suspended\"\xb2\x02\n" +
 	"\x13LookupImportRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12)\n" +
 	"\x10includes_bitmaps\x18\x02 \x01(\bR\x0fincludesBitmaps\x12\"\n" +
@@ -949,7 +978,7 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\rarchive_index\x18\x06 \x01(\rH\x01R\farchiveIndex\x88\x01\x01\x12%\n" +
 	"\x0ereads_archives\x18\a \x01(\bR\rreadsArchivesB\r\n" +
 	"\v_needle_keyB\x10\n" +
-	"\x0e_archive_index\"\xe1\x02\n" +
+	"\x0e_archive_index\"\x8c\x03\n" +
 	"\x14LookupImportResponse\x12;\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.smalti.protocol.ImportSettingsR\bsettings\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.smalti.protocol.ImportStateR\x05state\x121\n" +
@@ -958,14 +987,15 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\n" +
 	"is_deleted\x18\x05 \x01(\bR\tisDeleted\x126\n" +
 	"\aarchive\x18\x06 \x01(\v2\x1c.smalti.protocol.ImportStateR\aarchive\x121\n" +
-	"\x15may_have_absent_parts\x18\a \x01(\bR\x12mayHaveAbsentParts\"\x8f\x01\n" +
+	"\x15may_have_absent_parts\x18\a \x01(\bR\x12mayHaveAbsentParts\x12)\n" +
+	"\x10unconfirmed_part\x18\b \x01(\rR\x0funconfirmedPart\"\x8f\x01\n" +
 	"\n" +
 	"ImportPart\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x03(\x06R\tcommitted\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\x06R\adeleted\x12\x19\n" +
-	"\bnext_key\x18\x05 \x01(\rR\anextKey\"\x92\x05\n" +
+	"\bnext_key\x18\x05 \x01(\rR\anextKey\"\xb5\x05\n" +
 	"\x13ChangeImportRequest\x12C\n" +
 	"\x06action\x18\x01 \x01(\x0e2+.smalti.protocol.ChangeImportRequest.ActionR\x06action\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x18\n" +
@@ -984,7 +1014,8 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\x06cookie\x18\f \x01(\aR\x06cookie\x12\x1c\n" +
 	"\tcompletes\x18\r \x01(\bR\tcompletes\x12#\n" +
 	"\rarchive_count\x18\x0e \x01(\rR\farchiveCount\x12'\n" +
-	"\x0frestores_record\x18\x0f \x01(\bR\x0erestoresRecord\"\x8b\x01\n" +
+	"\x0frestores_record\x18\x0f \x01(\bR\x0erestoresRecord\x12!\n" +
+	"\fbypasses_map\x18\x10 \x01(\bR\vbypassesMap\"\x8b\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\t\n" +

@@ -50,6 +50,16 @@ func (m *ConfigureImportsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSuspended != nil {
+		i--
+		if *m.IsSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsFinished != nil {
 		i--
 		if *m.IsFinished {
@@ -196,6 +206,11 @@ func (m *LookupImportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnconfirmedPart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedPart))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.MayHaveAbsentParts {
 		i--
@@ -364,6 +379,18 @@ func (m *ChangeImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BypassesMap {
+		i--
+		if m.BypassesMap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RestoresRecord {
 		i--
@@ -785,6 +812,9 @@ func (m *ConfigureImportsRequest) SizeVT() (n int) {
 	if m.IsFinished != nil {
 		n += 2
 	}
+	if m.IsSuspended != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -852,6 +882,9 @@ func (m *LookupImportResponse) SizeVT() (n int) {
 	}
 	if m.MayHaveAbsentParts {
 		n += 2
+	}
+	if m.UnconfirmedPart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedPart))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -934,6 +967,9 @@ func (m *ChangeImportRequest) SizeVT() (n int) {
 	}
 	if m.RestoresRecord {
 		n += 2
+	}
+	if m.BypassesMap {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1174,6 +1210,27 @@ func (m *ConfigureImportsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.IsFinished = &b
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IsSuspended = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1596,6 +1653,25 @@ func (m *LookupImportResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayHaveAbsentParts = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedPart", wireType)
+			}
+			m.UnconfirmedPart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedPart |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2130,6 +2206,26 @@ func (m *ChangeImportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RestoresRecord = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BypassesMap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BypassesMap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2994,6 +3090,27 @@ func (m *ConfigureImportsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.IsFinished = &b
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IsSuspended = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3416,6 +3533,25 @@ func (m *LookupImportResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayHaveAbsentParts = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedPart", wireType)
+			}
+			m.UnconfirmedPart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedPart |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3951,6 +4087,26 @@ func (m *ChangeImportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RestoresRecord = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BypassesMap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BypassesMap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

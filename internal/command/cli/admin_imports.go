@@ -8,8 +8,8 @@ import (
 	"net"
 	"strings"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/seaweed/proxy"
 )
 
@@ -96,19 +96,6 @@ func checkVolumesSwitched(ctx context.Context, s *session) error {
 	return nil
 }
 
-type finishImportCommand struct {
-	Undo bool `env:"-" help:"Permit imports again. They may bring back files whose delete got 404 meanwhile."`
-}
-
-func (*finishImportCommand) Help() string {
-	return `Until then, a delete of an old id whose file is not imported must outlast later imports, so it is recorded or gets 503.
-Afterwards it gets 404, and "smalti import" is refused.`
-}
-
-func (c *finishImportCommand) Run(ctx context.Context, s *adminSession) error {
-	return s.configureImports(ctx, &protocol.ConfigureImportsRequest{IsFinished: new(!c.Undo)})
-}
-
 // parseMasterURL also accepts SeaweedFS's form host:port.grpcPort.
 func parseMasterURL(text string) (string, error) {
 	address, isSecure := strings.CutPrefix(strings.ToLower(text), "https://")
@@ -151,8 +138,8 @@ func (importsCommand) Run(ctx context.Context, s *adminSession) error {
 		return err
 	}
 	return s.printResult(listing, func() error {
-		if listing.AreImportsBlocked {
-			fmt.Printf("The import and the forwarding are blocked: volumes that are not switched get 503. They may have a part that %v.\n", protocol.ErrPartAbsent)
+		if listing.AreImportsBlocked && !listing.Settings.IsSuspended {
+			fmt.Printf("A rebuild by release 0.3.0 has suspended the import: run \"smalti admin finalize\"; %s.\n", importphase.Remedy)
 		}
 		if err := printImportSettings(listing.Settings); err != nil || len(listing.Imports) == 0 {
 			return err
@@ -170,9 +157,6 @@ func listImports(ctx context.Context, s *session) (*protocol.ListImportsResponse
 	listing := new(protocol.ListImportsResponse)
 	for request := new(protocol.ListImportsRequest); ; request.AfterSource = listing.Imports[len(listing.Imports)-1].Volume {
 		page, err := callProcedure(ctx, s, protocol.ListImports, request)
-		if rpc.CodeOf(err) == rpc.Unimplemented {
-			return listing, nil
-		}
 		listing.AreImportsBlocked = page.GetAreImportsBlocked()
 		if listing.Settings = page.GetSettings(); len(page.GetImports()) == 0 {
 			return listing, err
@@ -190,6 +174,9 @@ func printImportSettings(settings *protocol.ImportSettings) error {
 		forwarding = "Requests for volumes that are not switched are forwarded to " + strings.Join(settings.OldMasters, ", ")
 	} else if settings.GetIsFinished() {
 		forwarding = "The import is finished"
+	}
+	if settings.GetIsSuspended() {
+		forwarding += ".\nThe import is suspended, so importers and the reads of volumes that are not switched get 503. To resume it: " + importphase.Remedy
 	}
 	_, err := fmt.Printf("%s are reserved for imports. %s.\n", reserved, forwarding)
 	return err

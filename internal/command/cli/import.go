@@ -30,25 +30,26 @@ var errRefused = errors.New("the import is incomplete")
 
 // ImportCommand is "smalti import".
 type ImportCommand struct {
-	Directories []string      `arg:"" name:"dir" type:"rawpath" help:"Directories of SeaweedFS volume servers. They are searched recursively, and never changed."`
-	Volumes     []volumeRange `env:"-" placeholder:"N[-M]" help:"Import only these volume ids."`
-	DryRun      bool          `env:"-" help:"Read and check every file, and report what would be refused. It needs no cluster."`
-	Drop        []string      `env:"-" enum:"ttl,headers" placeholder:"ttl|headers" help:"Import files without their TTL or Seaweed- headers instead of refusing them."`
-	Switch      bool          `env:"-" help:"Stop forwarding a volume although a replica is writable or not imported, or a file was refused."`
-	ReadBack    bool          `env:"-" help:"Also read every file of a switched volume by its id, and compare its checksum."`
-	DiskRate    config.Size   `env:"-" placeholder:"SIZE" help:"Read at most this much a second from each disk, such as 50MiB, to leave time for clients."`
-	JSON        bool          `help:"Print one JSON object for each event."`
+	Directories   []string      `arg:"" name:"dir" type:"rawpath" help:"Directories of SeaweedFS volume servers. They are searched recursively, and never changed."`
+	Volumes       []volumeRange `env:"-" placeholder:"N[-M]" help:"Import only these volume ids."`
+	DryRun        bool          `env:"-" help:"Read and check every file, and report what would be refused. It needs no cluster."`
+	Drop          []string      `env:"-" enum:"ttl,headers" placeholder:"ttl|headers" help:"Import files without their TTL or Seaweed- headers instead of refusing them."`
+	SourceStopped bool          `env:"-" help:"SeaweedFS is stopped and will not serve these directories again, so their replicas count as read-only."`
+	Switch        bool          `env:"-" help:"Serve a volume from this cluster although a replica is writable or not imported, or a file was refused."`
+	ReadBack      bool          `env:"-" help:"Also read every file of a switched volume by its id, and compare its checksum."`
+	DiskRate      config.Size   `env:"-" placeholder:"SIZE" help:"Read at most this much a second from each disk, such as 50MiB, to leave time for clients."`
+	JSON          bool          `help:"Print one JSON object for each event."`
 	config.Connection
 }
 
 // Help returns the details for --help.
 func (*ImportCommand) Help() string {
-	return `Files keep their ids, names, types and times. The cluster must have reserved their volume ids, and the token needs the admin scope. Run it again to resume, or to pick up later uploads and deletes; any number of hosts may run it at once. It exits with 6 if it has refused a volume or a file. docs/migration.md describes a move without downtime.
+	return `Files keep their ids, names, types and times. The cluster must have reserved their volume ids, and the token needs the admin scope. Run it again to resume, or to pick up later uploads and deletes; any number of hosts may run it at once. A volume is served once all its replicas were imported while read-only. It exits with 6 if it has refused a volume or a file, or if a volume is neither served nor forwarded. docs/migration.md describes a move without downtime.
 
 Examples:
 
     smalti dev --first-volume-id 1000
-    smalti import /data/seaweedfs
+    smalti import --source-stopped /data/seaweedfs
     smalti import --dry-run /mnt/disk*/seaweedfs
     smalti import --volumes 1-500,612 --json /mnt/disk*/seaweedfs`
 }
@@ -85,7 +86,7 @@ func (c *ImportCommand) Run(ctx context.Context) error {
 	}
 	output := &importOutput{isJSON: c.JSON}
 	im, err := importer.New(store, locations, importer.Options{
-		ForcesSwitch: c.Switch, DropsTTL: slices.Contains(c.Drop, "ttl"), DropsHeaders: slices.Contains(c.Drop, "headers"),
+		ForcesSwitch: c.Switch, IsSourceStopped: c.SourceStopped, DropsTTL: slices.Contains(c.Drop, "ttl"), DropsHeaders: slices.Contains(c.Drop, "headers"),
 		ReadsBack: c.ReadBack, DiskRate: int64(c.DiskRate), Report: output.print,
 	})
 	if err != nil {
@@ -99,11 +100,16 @@ func (c *ImportCommand) Run(ctx context.Context) error {
 	summary, err := im.Run(ctx)
 	stopProgress()
 	tasks.Wait()
-	if err != nil {
+	if errors.Is(err, importer.ErrSourceInUse) {
+		return MarkUsageError(err)
+	} else if err != nil {
 		return fmt.Errorf("%w; run the command again to resume", err)
 	}
 	if output.print(summary); summary.RefusedVolumeCount+summary.RefusedCount > 0 {
 		err = fmt.Errorf("%w: %d volumes and %d files were refused", errRefused, summary.RefusedVolumeCount, summary.RefusedCount)
+	} else if unservedCount := im.CountUnservedVolumes(); unservedCount > 0 {
+		err = fmt.Errorf("%w: %d volumes get 503 until all their replicas are imported while read-only; "+
+			"add --source-stopped if SeaweedFS is stopped, and import the other replicas or give them up with --switch", errRefused, unservedCount)
 	}
 	return cmp.Or(output.err, err)
 }

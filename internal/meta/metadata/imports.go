@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
@@ -34,6 +35,15 @@ func (s *State) HasCreatedVolumes() bool {
 // HasUnseenVolumes reports whether any id gets ErrUnseenVolume.
 func (s *State) HasUnseenVolumes() bool {
 	return slices.ContainsFunc(s.current.Load().listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost })
+}
+
+// GetImportPhase returns the phase of the import.
+func (s *State) GetImportPhase() importphase.Phase {
+	phase := importphase.GetPhase(s.ImportSettings())
+	if s.MayLackParts() {
+		phase, _ = phase.Apply(importphase.Suspend) // No phase refuses it.
+	}
+	return phase
 }
 
 // MayHaveAbsentParts reports whether a reserved volume has no part, but a recovery may have missed some.
@@ -132,10 +142,32 @@ func (s *State) DescribeImports(position *history.Position) {
 	}
 }
 
-// AreImportsBlocked reports whether MayLackParts stops the forwarding and the importers of an unfinished import.
+// AreImportsBlocked reports whether an unfinished import is suspended.
 func (s *State) AreImportsBlocked() bool {
-	settings := s.ImportSettings()
-	return settings != nil && !settings.IsFinished && s.MayLackParts()
+	phase := s.GetImportPhase()
+	return phase.IsSuspended() && !phase.IsFinished()
+}
+
+// DescribeImport returns the state of a reserved volume, and the ids of its import volumes and archives.
+func (s *State) DescribeImport(source uint32) (response *protocol.LookupImportResponse, volumeIDs []uint32) {
+	c := s.current.Load()
+	state, parts := c.getImport(source)
+	response = &protocol.LookupImportResponse{Settings: s.ImportSettings(), State: state}
+	isSuspended, unknown := s.GetImportPhase().IsSuspended(), c.listUnknownVolumes()
+	if len(c.getDeleteArchives(source)) < int(state.GetArchiveCount()) {
+		// A rebuild by release 0.3.0 did not always suspend the import. A declaration marks all ranges, and the first is from the rebuild.
+		response.MayHaveAbsentParts = isSuspended || len(unknown) > 0 && !unknown[0].IsLost
+	} else {
+		response.MayHaveAbsentParts = isSuspended && !state.GetIsSwitched()
+	}
+	var mainFileCount uint32
+	for _, part := range parts {
+		response.Parts = append(response.Parts, &protocol.ImportPart{Volume: part.ID, Secret: part.Secret[:], NextKey: part.NextKey})
+		if status, _ := s.GetVolumeStatus(part.ID); status.LiveCount >= mainFileCount {
+			response.MainPart, mainFileCount = part.ID, status.LiveCount
+		}
+	}
+	return response, c.listParts(source)
 }
 
 // TakesImportedFiles reports whether an importer may be granted keys of a part.

@@ -1,12 +1,12 @@
 package metadata
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
@@ -19,12 +19,8 @@ const (
 	MaxRecordedDeleteCount = 4096
 )
 
-var (
-	// ErrTooManyRecordedDeletes reports that ImportState.DeletedKeys is full.
-	ErrTooManyRecordedDeletes = errors.New("the volume has too many deletes of files that are not imported")
-	// ErrImportsFinished refuses an importer while ImportSettings.IsFinished is set.
-	ErrImportsFinished = errors.New(`the import was declared finished; "smalti admin finish-import --undo" permits further passes`)
-)
+// ErrTooManyRecordedDeletes reports that ImportState.DeletedKeys is full.
+var ErrTooManyRecordedDeletes = errors.New("the list of recorded deletes is full, and no archive can be placed")
 
 // ImportResult is the result of ChangeImport.
 type ImportResult struct {
@@ -44,21 +40,22 @@ func (c *contents) reserveVolumeIDs(settings *protocol.ImportSettings, end uint3
 }
 
 func (t transition) configureImports(command *ConfigureImports) error {
+	if t.version.Get() < version.Cluster2 {
+		return newInvalidError("imports need cluster version %d", version.Cluster2)
+	}
 	request, previous := command.GetRequest(), t.importSettings.Load()
+	phase, err := importphase.GetPhase(previous).ApplyRequest(request)
+	if err != nil {
+		return newInvalidError("%v", err)
+	}
 	settings := &protocol.ImportSettings{
 		Revision: max(previous.GetRevision(), command.GetBaseRevision()) + 1, FirstReserved: previous.GetFirstReserved(), EndReserved: previous.GetEndReserved(),
-		OldMasters: previous.GetOldMasters(), IsFinished: *cmp.Or(request.IsFinished, new(previous.GetIsFinished())),
+		OldMasters: previous.GetOldMasters(), IsFinished: phase.IsFinished(), IsSuspended: phase.IsSuspended() && t.version.Get() >= version.Cluster4,
 	}
 	if request.SetsOldMasters {
 		settings.OldMasters = request.OldMasters
 	}
 	switch end := request.GetEndReserved(); {
-	case t.version.Get() < version.Cluster2:
-		return newInvalidError("imports need cluster version %d", version.Cluster2)
-	case request.EndReserved == nil && previous == nil:
-		return newInvalidError("no volume ids are reserved for imports")
-	case settings.IsFinished && len(settings.OldMasters) > 0:
-		return newInvalidError(`forwarding and a finished import exclude each other: first run "admin forward --stop" or "admin finish-import --undo"`)
 	case request.EndReserved == nil || previous != nil && end == previous.EndReserved:
 		t.importSettings.Store(settings)
 	case previous != nil:
@@ -80,12 +77,16 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 	if !t.importSettings.Load().IsReserved(request.GetSource()) {
 		return ImportResult{Err: newInvalidError("volume id %d is not reserved for imports", request.GetSource())}
 	}
-	if t.importSettings.Load().IsFinished && !request.RestoresRecord &&
-		request.Action != protocol.ChangeImportRequest_CLOSE && request.Action != protocol.ChangeImportRequest_RESTORE {
-		if request.Action == protocol.ChangeImportRequest_RECORD_DELETE {
+	switch phase, action := importphase.GetPhase(t.importSettings.Load()), request.Action; {
+	case action == protocol.ChangeImportRequest_RECORD_DELETE:
+		if phase.IsFinished() && !request.RestoresRecord && !request.BypassesMap {
 			return ImportResult{} // No pass can bring the file.
 		}
-		return ImportResult{Err: ErrImportsFinished}
+	case action == protocol.ChangeImportRequest_CLOSE, action == protocol.ChangeImportRequest_RESTORE:
+	default:
+		if err := phase.CheckImporter(); err != nil {
+			return ImportResult{Err: err}
+		}
 	}
 	previous, parts := t.getImport(request.Source)
 	archives, canArchive := t.getDeleteArchives(request.Source), t.version.Get() >= version.Cluster3
@@ -172,8 +173,8 @@ func restoreImportState(state *protocol.ImportState, request *protocol.ChangeImp
 // recordDelete appends to slices that it shares with earlier states, which never read beyond their lengths.
 func recordDelete(state *protocol.ImportState, request *protocol.ChangeImportRequest, archives DeleteArchives, canArchive bool) error {
 	switch {
-	// A volume server reads the records only when it learns of a map.
-	case state.IsSwitched && (!request.Switches || request.MapVersion != state.MapVersion):
+	// A read that has the map does not wait for later records.
+	case state.IsSwitched && !request.BypassesMap && (!request.Switches || request.MapVersion != state.MapVersion):
 		return fmt.Errorf("%w: volume %d is switched, with map version %d", ErrConflict, state.Source, state.MapVersion)
 	case state.HasDeleted(request.NeedleKey, request.Cookie) || archives.HasDeleted(request.NeedleKey, request.Cookie):
 		state.Revision--

@@ -44,8 +44,6 @@ func (s *Server) LocateVolume(r *http.Request, volume uint32) ([]httpapi.Locatio
 	response, err := s.lookUp(r.Context(), &protocol.LookupRequest{Volume: volume})
 	if response.GetDropped() {
 		return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found: it was dropped after its last file was deleted", volume)
-	} else if response.GetAwaitsImport() {
-		return nil, protocol.NewNotImportedError(volume)
 	}
 	return convertLocations(response.GetLocations()), err
 }

@@ -1,6 +1,7 @@
 package metaserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,8 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -36,14 +37,11 @@ func (s *Server) serveConfigureImports(ctx context.Context, request *protocol.Co
 	if err := s.catchUpConfirmed(ctx); err != nil {
 		return nil, err
 	}
-	// A node of release 0.1.0 would stop at the command.
-	if s.state.ClusterVersion() < version.Cluster2 {
-		return nil, rpc.Errorf(rpc.InvalidArgument, `imports need cluster version %d: run "smalti admin finalize"`, version.Cluster2)
+	reopens := request.IsFinished != nil && !*request.IsFinished
+	if err := s.state.CheckFinalized(); err != nil && (reopens || request.IsSuspended != nil) {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
-	command := &metadata.ConfigureImports{Request: request}
-	if s.state.ClusterVersion() >= version.Cluster3 {
-		command.BaseRevision = uint64(s.log.History().GetPosition().GetRecoveryCount()) * protocol.EpochsPerRecovery
-	}
+	command := &metadata.ConfigureImports{Request: request, BaseRevision: uint64(s.log.History().GetPosition().GetRecoveryCount()) * protocol.EpochsPerRecovery}
 	result, err := s.log.Propose(ctx, metadata.NewProposal(command))
 	if err != nil {
 		return nil, err
@@ -70,7 +68,7 @@ func convertImportError(err error) error {
 		return rpc.Errorf(rpc.Sealed, "the part takes no more files")
 	case errors.Is(err, metadata.ErrTooManyRecordedDeletes):
 		return rpc.Errorf(rpc.TooLarge, "%w", err)
-	case errors.Is(err, metadata.ErrInvalid) || errors.Is(err, metadata.ErrImportsFinished):
+	case errors.Is(err, metadata.ErrInvalid) || rpc.CodeOf(err) == rpc.InvalidArgument:
 		return rpc.Errorf(rpc.InvalidArgument, "%w", err)
 	}
 	return rpc.Errorf(rpc.Unavailable, "%w", err)
@@ -81,7 +79,7 @@ func (s *Server) serveChangeImport(ctx context.Context, request *protocol.Change
 	if err != nil {
 		return nil, err
 	}
-	if request.Action == protocol.ChangeImportRequest_RECORD_DELETE && !request.RestoresRecord && s.state.ImportSettings().GetIsFinished() {
+	if request.Action == protocol.ChangeImportRequest_RECORD_DELETE && !request.RestoresRecord && !request.BypassesMap && s.state.ImportSettings().GetIsFinished() {
 		return new(protocol.ChangeImportResponse), nil // The command would change nothing.
 	}
 	proposed, err := s.log.Propose(ctx, metadata.NewProposal(command))
@@ -112,28 +110,11 @@ func (s *Server) buildImportCommand(ctx context.Context, request *protocol.Chang
 	if err != nil {
 		return nil, err
 	}
-	if err := read.waitForImport(ctx, request.Source); err != nil {
+	if err := read.checkImportChange(ctx, request); err != nil {
 		return nil, err
 	}
 	command := &metadata.ChangeImport{Request: request}
-	if request.RestoresRecord && s.state.ClusterVersion() < version.Cluster3 {
-		command.Request = proto.CloneOf(request)
-		command.Request.RestoresRecord = false
-	}
-	switch state, parts := s.state.GetImport(request.Source); {
-	case !s.state.ImportSettings().IsReserved(request.Source):
-		return nil, rpc.Errorf(rpc.InvalidArgument, "volume id %d is not reserved for imports", request.Source)
-	case s.state.MayHaveAbsentParts(request.Source):
-		// A new part would hide that the deletes of the volume are unknown.
-		return nil, rpc.Errorf(rpc.InvalidArgument, "volume %d may have deletes in a part that %w", request.Source, protocol.ErrPartAbsent)
-	case request.Action == protocol.ChangeImportRequest_OPEN && slices.ContainsFunc(parts, func(part *metadata.Volume) bool { return part.MayLackFiles }):
-		// The absent replicas may have a later map, and the tombstones of its files.
-		return nil, rpc.Errorf(rpc.InvalidArgument, "volume %d may have a later map on a replica that %w", request.Source, protocol.ErrPartAbsent)
-	case request.Action == protocol.ChangeImportRequest_OPEN && s.state.MayLackParts():
-		// Only the newest part is certain to have the last state, and an earlier one need not know of it.
-		return nil, rpc.Errorf(rpc.InvalidArgument, "volume %d may have a later map in a part that %w", request.Source, protocol.ErrPartAbsent)
-	case request.Action == protocol.ChangeImportRequest_RESTORE && s.state.ClusterVersion() < version.Cluster3:
-		return nil, rpc.Errorf(rpc.InvalidArgument, `restoring the map of volume %d needs cluster version %d: run "smalti admin finalize"`, request.Source, version.Cluster3)
+	switch state, _ := s.state.GetImport(request.Source); {
 	case state == nil || request.Action == protocol.ChangeImportRequest_ADD_PART:
 		if command.NewPart, err = s.controller.PlanPart(request.PartSizeBytes); err != nil {
 			code := rpc.NoSpace
@@ -142,12 +123,32 @@ func (s *Server) buildImportCommand(ctx context.Context, request *protocol.Chang
 			}
 			return nil, rpc.Errorf(code, "place %d bytes of volume %d: %w", request.PartSizeBytes, request.Source, err)
 		}
-	case request.Action == protocol.ChangeImportRequest_RECORD_DELETE && len(state.DeletedKeys) >= metadata.MaxRecordedDeleteCount && s.state.ClusterVersion() >= version.Cluster3:
+	case request.Action == protocol.ChangeImportRequest_RECORD_DELETE && len(state.DeletedKeys) >= metadata.MaxRecordedDeleteCount:
 		command.NewPart, _ = s.controller.PlanPart(0) // The list has room until an archive can be placed.
 	case request.Action == protocol.ChangeImportRequest_GRANT_KEYS && s.countReachableReplicas(request.Part) < metadata.ReplicaCount-1:
 		return nil, convertImportError(metadata.ErrVolumeSealed)
 	}
 	return command, nil
+}
+
+// checkImportChange makes the state of request.Source linearizable, and returns why request must not be proposed, or nil.
+func (r linearizableRead) checkImportChange(ctx context.Context, request *protocol.ChangeImportRequest) error {
+	if err := r.waitForImport(ctx, request.Source); err != nil {
+		return err
+	}
+	switch state := r.server.state; {
+	case !state.ImportSettings().IsReserved(request.Source):
+		return rpc.Errorf(rpc.InvalidArgument, "volume id %d is not reserved for imports", request.Source)
+	case request.BypassesMap && state.CheckFinalized() != nil:
+		return rpc.Errorf(rpc.InvalidArgument, "%w", metadata.ErrNotFinalized)
+	case request.Action != protocol.ChangeImportRequest_OPEN:
+		return nil
+	}
+	described, err := r.getImport(ctx, request.Source)
+	if err == nil {
+		_, err = importphase.Classify(request.Source, described).Decide(importphase.Import)
+	}
+	return cmp.Or(err, r.server.state.GetImportPhase().CheckImporter())
 }
 
 func (s *Server) countReachableReplicas(id uint32) (replicaCount int) {
@@ -170,9 +171,7 @@ func (s *Server) persistMap(ctx context.Context, request *protocol.ChangeImportR
 
 // persistRecord returns once two disks have a recorded delete in their catalogs, so that a recovery does not undo it.
 func (s *Server) persistRecord(ctx context.Context, request *protocol.ChangeImportRequest, result metadata.ImportResult) error {
-	if result.State == nil && request.RestoresRecord {
-		return rpc.Errorf(rpc.InvalidArgument, `restoring a delete of a finished import needs cluster version %d: run "smalti admin finalize"`, version.Cluster3)
-	} else if result.State == nil {
+	if result.State == nil {
 		return nil // The import is finished.
 	}
 	expected := &protocol.PersistImportRequest{Part: result.LastPart, Revision: result.State.Revision}

@@ -3,6 +3,7 @@ package metaserver
 import (
 	"context"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -33,59 +34,48 @@ func (s *Server) serveLookupImport(ctx context.Context, request *protocol.Lookup
 			part.Committed, part.Deleted = states.GetCommitted(), states.GetDeleted()
 		}
 	}
-	if request.NeedleKey != nil || request.ArchiveIndex != nil || needsInlineArchives(request) {
+	if request.NeedleKey != nil || request.ArchiveIndex != nil {
 		err = s.addRecordedDeletes(request, response)
 	}
 	return response, err
-}
-
-// needsInlineArchives reports whether the importer or the "ls" of release 0.2.0 asks for the deletes of a volume.
-func needsInlineArchives(request *protocol.LookupImportRequest) bool {
-	return request.IncludesBitmaps && !request.ReadsArchives
 }
 
 func (s *Server) addRecordedDeletes(request *protocol.LookupImportRequest, response *protocol.LookupImportResponse) error {
 	state, archives := response.State, s.state.GetDeleteArchives(request.Source)
 	if key := request.NeedleKey; key != nil {
 		response.IsDeleted = state.HasDeleted(*key, request.Cookie) || archives.HasDeleted(*key, request.Cookie)
-		if response.IsForwarded() && !response.IsDeleted {
-			response.MayHaveAbsentParts = s.state.MayLackParts() // An absent part may have the delete of this file.
-		}
 		if state != nil && (!state.IsSwitched || state.MapVersion == request.KnownMapVersion) {
 			response.State = state.CloneWithoutDeletes()
 		}
 	}
-	if len(archives) < int(state.GetArchiveCount()) && !response.IsDeleted && s.state.HasUnseenVolumes() {
-		return rpc.Errorf(rpc.Unavailable, "volume %d has recorded deletes in a part that %w", request.Source, protocol.ErrPartAbsent)
+	// A volume server of release 0.3.0 serves a map in any phase.
+	if volume := importphase.Classify(request.Source, response); !response.IsDeleted && s.state.CheckFinalized() != nil {
+		if err := volume.CheckResumed(); err != nil {
+			return err
+		}
 	}
 	if index := request.ArchiveIndex; index != nil && int(*index) < len(archives) {
 		response.Archive = archives[*index]
 	}
-	if needsInlineArchives(request) && state != nil && len(archives) > 0 {
-		response.State = state.CloneWithoutDeletes()
-		for _, list := range append(metadata.DeleteArchives{state}, archives...) {
-			response.State.DeletedKeys = append(response.State.DeletedKeys, list.DeletedKeys...)
-			response.State.DeletedCookies = append(response.State.DeletedCookies, list.DeletedCookies...)
-		}
-	}
 	return nil
 }
 
+// getImport is linearizable. It asks the replicas of each import volume that is not confirmed yet.
 func (r linearizableRead) getImport(ctx context.Context, source uint32) (*protocol.LookupImportResponse, error) {
 	if err := r.waitForImport(ctx, source); err != nil {
 		return nil, err
 	}
-	state, parts := r.server.state.GetImport(source)
-	response := &protocol.LookupImportResponse{Settings: r.server.state.ImportSettings(), State: state}
-	// An ordinary restart leaves unseen ids too, and must not turn the 404 of a volume into a lasting 503.
-	isAbsenceUnproven := state == nil && !response.IsForwarded() && r.server.log.History().GetPosition().GetRecoveryCount() > 0 && r.server.state.HasUnseenVolumes()
-	// The old cluster may have files whose deletes only the absent parts record.
-	response.MayHaveAbsentParts = isAbsenceUnproven || (state == nil || !state.IsSwitched && !response.IsForwarded()) && r.server.state.MayLackParts()
-	var mainFileCount uint32
-	for _, part := range parts {
-		response.Parts = append(response.Parts, &protocol.ImportPart{Volume: part.ID, Secret: part.Secret[:], NextKey: part.NextKey})
-		if status, _ := r.server.state.GetVolumeStatus(part.ID); status.LiveCount >= mainFileCount {
-			response.MainPart, mainFileCount = part.ID, status.LiveCount
+	response, volumeIDs := r.server.state.DescribeImport(source)
+	if response.MayHaveAbsentParts {
+		return response, nil
+	}
+	for _, id := range volumeIDs {
+		if r.server.isVolumeConfirmed(id) {
+			continue
+		}
+		if _, err := r.confirmVolume(ctx, id, nil); err != nil {
+			response.UnconfirmedPart = id
+			break
 		}
 	}
 	return response, nil
@@ -97,16 +87,16 @@ func (r linearizableRead) finishImportLookup(ctx context.Context, l lookup) (*pr
 	if err != nil {
 		return nil, err
 	}
-	// A delete starts with the lookup of its volume, and must not end with NotFound while an import can bring its file.
-	if err := imported.CheckServed(l.Volume); err != nil && (l.isFile || !imported.AwaitsImport()) {
+	// A delete starts with the lookup of its volume, and a recorded delete decides the lookup of its file in any phase.
+	action, err := importphase.Classify(l.Volume, imported).Decide(importphase.Delete)
+	if action == importphase.Refuse {
 		return nil, err
 	}
-	response, err := r.locateImport(ctx, l.Volume, imported)
+	response, err := r.locateImport(ctx, l.Volume, imported, action)
 	if err != nil {
 		return nil, err
 	}
 	response.FirstReserved, response.EndReserved = imported.Settings.FirstReserved, imported.Settings.EndReserved
-	response.AwaitsImport = imported.AwaitsImport()
 	if !l.isFile {
 		return response, nil
 	}
@@ -126,8 +116,8 @@ func (r linearizableRead) finishImportLookup(ctx context.Context, l lookup) (*pr
 	return response, nil
 }
 
-func (r linearizableRead) locateImport(ctx context.Context, source uint32, imported *protocol.LookupImportResponse) (*protocol.LookupResponse, error) {
-	if !imported.State.GetIsSwitched() {
+func (r linearizableRead) locateImport(ctx context.Context, source uint32, imported *protocol.LookupImportResponse, action importphase.Action) (*protocol.LookupResponse, error) {
+	if action != importphase.UseMap {
 		return r.server.listForwarders(source)
 	}
 	part, err := r.getVolume(ctx, imported.MainPart)
@@ -137,8 +127,8 @@ func (r linearizableRead) locateImport(ctx context.Context, source uint32, impor
 	return r.server.listLocations(part)
 }
 
-// listForwarders returns reachable servers for a volume that is not switched. Any server can
-// forward a request, so the choice only spreads the volumes.
+// listForwarders returns reachable servers for a volume whose map is not in use. Any server can
+// forward a request or record a delete, so the choice only spreads the volumes.
 func (s *Server) listForwarders(source uint32) (*protocol.LookupResponse, error) {
 	response, servers := new(protocol.LookupResponse), s.state.Servers()
 	for offset := 0; offset < len(servers) && len(response.Locations) < metadata.ReplicaCount; offset++ {

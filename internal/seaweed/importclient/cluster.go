@@ -67,12 +67,9 @@ func (s Settings) IsReserved(volume uint32) bool {
 	return s.FirstReserved <= volume && volume < s.EndReserved
 }
 
-// GetSettings reserves no id for a cluster of release 0.1.0.
+// GetSettings is linearizable.
 func (c *Cluster) GetSettings(ctx context.Context) (Settings, error) {
 	response, err := callMetadata(ctx, c, protocol.LookupImport, &protocol.LookupImportRequest{})
-	if rpc.CodeOf(err) == rpc.Unimplemented {
-		err = nil
-	}
 	settings := response.GetSettings()
 	return Settings{settings.GetFirstReserved(), settings.GetEndReserved(), settings.GetOldMasters()}, err
 }

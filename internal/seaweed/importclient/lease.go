@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -34,6 +34,9 @@ func (c *Cluster) acquireLease(ctx context.Context, volume uint32, options Optio
 	if err != nil {
 		return nil, err
 	}
+	if _, err := importphase.Classify(volume, response).Decide(importphase.Import); errors.Is(err, importphase.ErrSuspended) {
+		return nil, fmt.Errorf("%w: %w", ErrPartUnavailable, err) // ChangeImport would be retried until its timeout.
+	}
 	state := response.State
 	if state.GetSession() != 0 && state.Owner != options.Owner && !c.leases.IsAbandoned(state) {
 		return nil, fmt.Errorf("volume %d: %w: %s", volume, ErrBusy, state.Owner)
@@ -41,12 +44,10 @@ func (c *Cluster) acquireLease(ctx context.Context, volume uint32, options Optio
 	l := &lease{cluster: c, volume: volume, session: rand.Uint64() | 1}
 	_, err = callMetadata(ctx, c, protocol.ChangeImport, &protocol.ChangeImportRequest{
 		Action: protocol.ChangeImportRequest_OPEN, Source: volume, Session: l.session, PreviousSession: state.GetSession(),
-		Owner: options.Owner, Switches: options.SwitchesEarly, PartSizeBytes: getPartSize(options.ExpectedBytes),
+		Owner: options.Owner, PartSizeBytes: getPartSize(options.ExpectedBytes),
 	})
 	if rpc.CodeOf(err) == rpc.Conflict {
 		err = ErrBusy
-	} else if err != nil && strings.Contains(err.Error(), protocol.ErrPartAbsent.Error()) {
-		err = fmt.Errorf("%w: %w", ErrPartUnavailable, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("volume %d: %w", volume, err)

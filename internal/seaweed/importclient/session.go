@@ -24,9 +24,6 @@ type Options struct {
 	Owner string
 	// ExpectedBytes is the size of the files to save, for which space is reserved.
 	ExpectedBytes uint64
-	// SwitchesEarly states that the session may switch the volume while its old replicas take deletes.
-	// Volume servers of release 0.2.0 only then record the deletes that they forward, which the session would miss.
-	SwitchesEarly bool
 }
 
 // Session changes the map of one volume. Its changes take effect at a commit. It is safe for

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
@@ -131,6 +132,9 @@ type Snapshot struct {
 func (c *Cluster) Load(ctx context.Context, volume uint32) (*Snapshot, error) {
 	for {
 		response, err := c.lookUp(ctx, volume, true)
+		if err == nil {
+			err = importphase.Classify(volume, response).CheckResumed()
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 )
 
-// chunkSources chooses where the chunks of one file are read. A chunk of a switched volume comes from the cluster,
-// whose storage verifies it. Any other comes from an old server, since only that gives its stored checksum.
+// chunkSources chooses where the chunks of one file are read. A chunk of a forwarded volume comes from an old server,
+// since only that gives its stored checksum. Any other comes from the cluster, whose storage verifies it.
 type chunkSources struct {
 	*Importer
 	// isSwitched is by volume.
@@ -26,7 +29,7 @@ type chunkCopy struct {
 }
 
 func (s *chunkSources) chooseCopy(ctx context.Context, c chunk) (chunkCopy, error) {
-	if s.isSwitched[c.id.Volume] {
+	if s.isSwitched[c.id.Volume] || !s.isForwarding() {
 		return chunkCopy{chunk: c}, nil
 	}
 	servers, err := s.old.ListServers(ctx, s.settings.OldMasters, c.id)
@@ -39,11 +42,16 @@ func (s *chunkSources) chooseCopy(ctx context.Context, c chunk) (chunkCopy, erro
 	return chunkCopy{chunk: c}, err
 }
 
-func (s *chunkSources) openCopy(ctx context.Context, c chunkCopy) (io.ReadCloser, error) {
+func (s *chunkSources) openCopy(ctx context.Context, c chunkCopy) (_ io.ReadCloser, err error) {
 	if c.server != "" {
 		return s.old.OpenVerified(ctx, c.server, c.id)
 	}
-	saved, err := s.store.Get(ctx, c.id.String())
+	var saved *client.File
+	if s.isSwitched[c.id.Volume] {
+		saved, err = s.store.Get(ctx, c.id.String())
+	} else if saved, err = s.cluster.OpenCopy(ctx, c.id); errors.Is(err, importclient.ErrNotCopied) {
+		err = fmt.Errorf("%w: import that volume, and then this one again", err)
+	}
 	if err != nil {
 		return nil, err
 	}

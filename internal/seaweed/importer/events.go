@@ -36,7 +36,7 @@ type Manifest struct {
 
 // The states of a volume after its import.
 const (
-	// StateSwitched means that the cluster serves it, and StateCopied that it still forwards its requests.
+	// StateSwitched means that the cluster serves it, and StateCopied that its requests are still forwarded, or get 503.
 	StateSwitched = "switched"
 	StateCopied   = "copied"
 	StateRefused  = "refused"

@@ -48,10 +48,15 @@ const (
 	maxRepeatCount = 3
 )
 
+// ErrSourceInUse refuses Options.IsSourceStopped.
+var ErrSourceInUse = errors.New(`--source-stopped contradicts the forwarding of requests to SeaweedFS: mark the replicas read-only instead, or run "smalti admin forward --stop"`)
+
 // Options configure an import.
 type Options struct {
 	// ForcesSwitch switches a volume although a replica is writable or has not been imported, or a file was refused.
 	ForcesSwitch bool
+	// IsSourceStopped states that no SeaweedFS process changes the replicas any more, so they count as read-only.
+	IsSourceStopped bool
 	// DropsTTL and DropsHeaders import a file without that property instead of refusing it.
 	DropsTTL, DropsHeaders bool
 	// ReadsBack reads every file of a switched volume by its id, and compares its checksum.
@@ -116,6 +121,8 @@ func (im *Importer) Run(ctx context.Context) (_ Summary, err error) {
 		defer cancel()
 		if im.settings, err = im.cluster.GetSettings(startCtx); err != nil {
 			return Summary{}, err
+		} else if im.options.IsSourceStopped && im.isForwarding() {
+			return Summary{}, ErrSourceInUse
 		}
 	}
 	lastProgressAt := time.Now()
@@ -137,6 +144,14 @@ func (im *Importer) Run(ctx context.Context) (_ Summary, err error) {
 		}
 	}
 	return im.summary, err
+}
+
+// CountUnservedVolumes returns, after Run, the number of volumes that were copied and are neither forwarded nor cut over.
+func (im *Importer) CountUnservedVolumes() int {
+	if im.isDryRun() || im.isForwarding() {
+		return 0
+	}
+	return im.summary.VolumeCount - im.summary.SwitchedVolumeCount - im.summary.RefusedVolumeCount
 }
 
 // runRound makes one pass over each job, and reads all disks at once.

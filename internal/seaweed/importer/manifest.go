@@ -83,8 +83,6 @@ func (p *pass) checkChunkVolumes(ctx context.Context, chunks []chunk) (isSwitche
 			return nil, fmt.Errorf("the file has a chunk in %w", err)
 		case err != nil:
 			return nil, clusterError{err}
-		case !isSwitched[volume] && !p.isForwarding():
-			return nil, &chunkError{volume, errors.New("import that volume, and then this one again")}
 		}
 	}
 	return isSwitched, nil

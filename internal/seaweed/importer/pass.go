@@ -98,6 +98,7 @@ func (im *Importer) openReplicas(j *job) (replicas []replica, failures []error) 
 			failures = append(failures, err)
 			continue
 		}
+		opened.IsReadOnly = opened.IsReadOnly || im.options.IsSourceStopped
 		for _, entry := range opened.Entries() {
 			operationCounts[opened] += 2*int(entry.DeleteCount) + int(entry.WriteCount)
 		}
@@ -229,8 +230,7 @@ func (p *pass) chooseOutcome(replicas []replica) outcome {
 
 // updateFinalReplicas reports whether the local replicas have nothing more to give, and whether to switch the volume.
 //
-// With forwarding, the old cluster serves the volume until no replica can have a file or a delete that the map
-// lacks. Without, the files cannot be read before the switch, so it comes at once.
+// The cutover waits until no replica can have a file or a delete that the map lacks.
 func (p *pass) updateFinalReplicas(replicas []replica) (areFinal bool, options importclient.CommitOptions) {
 	areFinal = true
 	for _, r := range replicas {
@@ -245,7 +245,7 @@ func (p *pass) updateFinalReplicas(replicas []replica) (areFinal bool, options i
 	}
 	isComplete := areFinal && len(p.history.FinalReplicas) >= p.copyCount
 	p.history.IsVerified = p.history.IsVerified || isComplete || p.options.ForcesSwitch
-	return areFinal, importclient.CommitOptions{Progress: p.history.encode(), Switch: isComplete || !p.isForwarding() || p.options.ForcesSwitch, Complete: isComplete}
+	return areFinal, importclient.CommitOptions{Progress: p.history.encode(), Switch: isComplete || p.options.ForcesSwitch, Complete: isComplete}
 }
 
 func (p *pass) reportResult(replicas []replica, failures []error, warnings []Warning, isFinal bool) {

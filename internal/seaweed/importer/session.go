@@ -38,7 +38,6 @@ func (im *Importer) openClusterSession(ctx context.Context, j *job) (session, er
 	}
 	return im.cluster.Open(ctx, j.volumeID, importclient.Options{
 		Owner: im.host + ":" + filepath.Dir(directory) + j.ownerSuffix, ExpectedBytes: uint64(j.size),
-		SwitchesEarly: !im.isForwarding() || im.options.ForcesSwitch,
 	})
 }
 

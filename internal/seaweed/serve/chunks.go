@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
 )
@@ -15,7 +14,7 @@ const parallelDeleteCount = 64
 
 // chunkList is the file that lists the chunks of a joined file.
 type chunkList struct {
-	volume *switchedVolume
+	volume *mappedVolume
 	file   uint64
 }
 
@@ -46,13 +45,4 @@ func (s *Service) deleteChunks(ctx context.Context, list chunkList) error {
 	}
 	_, err = list.volume.deleteFile(ctx, list.file)
 	return err
-}
-
-// lookUpAnyRoute is lookUpRoute, except that it relays the calls for a volume of which this server has no part.
-func (s *Service) lookUpAnyRoute(ctx context.Context, needle fileid.Needle) (route, error) {
-	response, err := s.lookUpVolume(ctx, needle, 0)
-	if err != nil || response.IsForwarded() {
-		return route{forwarded: response, isDeleted: response.GetIsDeleted()}, err
-	}
-	return route{switched: newSwitchedVolume(s.files, response), isDeleted: response.IsDeleted}, nil
 }

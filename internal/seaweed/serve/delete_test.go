@@ -8,14 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/api/blobapi"
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
-// startForwardedVolume returns a volume whose old server answers every delete with status.
-func startForwardedVolume(t *testing.T, status int) *protocol.LookupImportResponse {
+// startOldCluster returns the masters of a cluster that answers every delete with status.
+func startOldCluster(t *testing.T, status int) []string {
 	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodDelete {
 			w.WriteHeader(status)
@@ -23,46 +22,39 @@ func startForwardedVolume(t *testing.T, status int) *protocol.LookupImportRespon
 		fmt.Fprintf(w, `{"volumeOrFileId": "1", "locations": [{"url": %q}]}`, r.Host)
 	}))
 	t.Cleanup(old.Close)
-	return &protocol.LookupImportResponse{Settings: &protocol.ImportSettings{OldMasters: []string{old.URL}}}
+	return []string{old.URL}
 }
 
 func TestForwardedDeleteSucceedsOnlyWithARecord(t *testing.T) {
 	for _, status := range []int{http.StatusAccepted, http.StatusNotFound, http.StatusInternalServerError} {
-		volume := startForwardedVolume(t, status)
-		for _, test := range []fakeCluster{{version: version.Cluster2, hasOlderNode: true}, {version: version.Cluster2}, {version: version.Cluster3}} {
-			service, c := startService(t)
-			c.version, c.hasOlderNode = test.version, test.hasOlderNode
-			_, err := service.deleteForwarded(t.Context(), volume, testNeedle)
-			if test.hasOlderNode && status != http.StatusInternalServerError {
-				require.ErrorIs(t, err, errOlderNode)
-				require.Empty(t, c.records)
-				continue
-			}
-			require.NoError(t, err)
-			require.Len(t, c.records, 1, "status %d at cluster version %d", status, test.version)
-			c.recordErr = rpc.Errorf(rpc.TooLarge, "the list is full")
-			_, err = service.deleteForwarded(t.Context(), volume, testNeedle)
-			require.ErrorIs(t, err, errTooManyRecords)
-		}
+		masters := startOldCluster(t, status)
+		service, c := startService(t)
+		_, err := service.deleteForwarded(t.Context(), masters, testNeedle)
+		require.NoError(t, err)
+		require.Len(t, c.records, 1, "status %d", status)
+		c.recordErr = rpc.Errorf(rpc.TooLarge, "the list is full")
+		_, err = service.deleteForwarded(t.Context(), masters, testNeedle)
+		require.Equal(t, rpc.Unavailable, rpc.CodeOf(err))
 	}
 }
 
-func TestCompleteVolumeRecordsDeletesUnlessAMetadataNodeIsOlder(t *testing.T) {
-	for _, test := range []fakeCluster{{version: version.Cluster2, hasOlderNode: true}, {version: version.Cluster2}, {version: version.Cluster3}} {
-		service, c := startService(t)
-		c.version, c.hasOlderNode, c.state.IsComplete = test.version, test.hasOlderNode, true
-		_, err := service.Delete(t.Context(), testNeedle)
-		require.Equal(t, rpc.NotFound, rpc.CodeOf(err))
-		require.Equal(t, !test.hasOlderNode, len(c.records) == 1)
-	}
-}
+func TestDeleteInAnUnconfirmedVolumeTakesEffectDespiteItsRefusal(t *testing.T) {
+	cachingService, c := startService(t, liveEntry)
+	_, err := cachingService.Open(t.Context(), testNeedle, blobapi.Range{})
+	require.NoError(t, err)
 
-func TestForwardedDeletesSucceedBeforeTheFinalize(t *testing.T) {
-	volume := startForwardedVolume(t, http.StatusAccepted)
-	for _, test := range []fakeCluster{{hasOlderNode: true}, {recordErr: rpc.Errorf(rpc.TooLarge, "the list is full")}} {
-		service, c := startService(t)
-		c.version, c.hasOlderNode, c.recordErr = version.Cluster2, test.hasOlderNode, test.recordErr
-		_, err := service.deleteForwarded(t.Context(), volume, testNeedle)
-		knownbug.ExpectFailure(t, "Before cluster version 3, forwarded deletes can get 503", func(t require.TestingT) { require.NoError(t, err) })
-	}
+	c.unconfirmedPart = testPart
+	service := New(c, c, nil)
+	defer service.Close()
+	_, err = service.Open(t.Context(), testNeedle, blobapi.Range{})
+	require.ErrorIs(t, err, importphase.ErrSuspended)
+	_, err = service.Delete(t.Context(), testNeedle)
+	require.ErrorIs(t, err, importphase.ErrSuspended)
+	require.Len(t, c.records, 1)
+	require.True(t, c.records[0].BypassesMap)
+
+	c.state = c.state.CloneWithoutDeletes()
+	c.state.Revision, c.state.DeletedKeys, c.state.DeletedCookies = 1, []uint64{testNeedle.Key}, []uint32{testNeedle.Cookie}
+	_, err = cachingService.Open(t.Context(), testNeedle, blobapi.Range{})
+	require.ErrorIs(t, err, errDeleted)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -26,15 +25,15 @@ var (
 type fakeCluster struct {
 	state *protocol.ImportState
 	// encoded is the content of every file.
-	encoded      []byte
-	tombstones   []uint64
-	afterDelete  func()
-	recordErr    error
-	absenceErr   error
-	records      []*protocol.ChangeImportRequest
-	barrierCount int
-	version      version.Cluster
-	hasOlderNode bool
+	encoded         []byte
+	tombstones      []uint64
+	afterDelete     func()
+	recordErr       error
+	absenceErr      error
+	records         []*protocol.ChangeImportRequest
+	barrierCount    int
+	settings        *protocol.ImportSettings
+	unconfirmedPart uint32
 }
 
 func startService(t *testing.T, entries ...needlemap.Entry) (*Service, *fakeCluster) {
@@ -51,8 +50,11 @@ func (c *fakeCluster) publish(entries ...needlemap.Entry) {
 	c.encoded = needlemap.Encode(entries, nil)
 }
 
-func (c *fakeCluster) LookupImport(context.Context, *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
-	return &protocol.LookupImportResponse{State: c.state, Parts: []*protocol.ImportPart{{Volume: testPart, Deleted: c.tombstones, Secret: make([]byte, fileid.SecretSize)}}}, nil
+func (c *fakeCluster) LookupImport(_ context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
+	return &protocol.LookupImportResponse{
+		Settings: c.settings, State: c.state, IsDeleted: c.state.HasDeleted(request.GetNeedleKey(), request.Cookie), UnconfirmedPart: c.unconfirmedPart,
+		Parts: []*protocol.ImportPart{{Volume: testPart, Deleted: c.tombstones, Secret: make([]byte, fileid.SecretSize)}},
+	}, nil
 }
 
 func (c *fakeCluster) ChangeImport(_ context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error) {
@@ -60,13 +62,7 @@ func (c *fakeCluster) ChangeImport(_ context.Context, request *protocol.ChangeIm
 	return nil, c.recordErr
 }
 
-func (c *fakeCluster) GetClusterVersion() version.Cluster { return c.version }
-
 func (*fakeCluster) GetImportSettings() *protocol.ImportSettings { return nil }
-
-func (c *fakeCluster) HasMetadataNodeBelow(context.Context, version.Cluster) bool {
-	return c.hasOlderNode
-}
 
 func (c *fakeCluster) WaitForBarrier(context.Context) (*metaclient.Barrier, error) {
 	c.barrierCount++
@@ -149,4 +145,8 @@ func TestFileOfAMissingPartIsDeletedOnlyIfThePartWasDropped(t *testing.T) {
 	requireCodes(rpc.NotFound, 0)
 	c.absenceErr = rpc.Errorf(rpc.Unavailable, "absent")
 	requireCodes(rpc.Unavailable, rpc.Unavailable)
+	c.absenceErr, c.settings = protocol.ErrPartLost, &protocol.ImportSettings{IsSuspended: true}
+	requireCodes(rpc.Unavailable, 0)
+	c.settings.IsSuspended = false
+	requireCodes(rpc.NotFound, 0)
 }

@@ -5,14 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
@@ -43,11 +42,11 @@ func (s *Service) listDeletedNeedles(ctx context.Context, part uint32, missed *p
 	case err != nil || volume.State.GetMapFile() == missed.MapFile:
 		return nil, err
 	case volume.MayHaveAbsentParts: // No file is served, and a complete rebuild needs no repeats.
-		return nil, volume.CheckServed(missed.Source)
+		return nil, importphase.Classify(missed.Source, volume).CheckResumed()
 	case volume.Settings.GetIsFinished() && !volume.State.GetIsSwitched():
 		return nil, nil
 	}
-	encoded, err := s.readMissedMap(ctx, newSwitchedVolume(s.files, volume), missed)
+	encoded, err := s.readMissedMap(ctx, newMappedVolume(s.files, volume), missed)
 	if errors.Is(err, errMapDeleted) {
 		return nil, nil
 	} else if err != nil {
@@ -64,7 +63,7 @@ func (s *Service) listDeletedNeedles(ctx context.Context, part uint32, missed *p
 }
 
 // readMissedMap fails with errMapDeleted only for a tombstone or a drop, since a lost part may still return.
-func (s *Service) readMissedMap(ctx context.Context, volume *switchedVolume, missed *protocol.ImportState) (encoded []byte, err error) {
+func (s *Service) readMissedMap(ctx context.Context, volume *mappedVolume, missed *protocol.ImportState) (encoded []byte, err error) {
 	part, _ := protocol.UnpackFile(missed.MapFile)
 	if _, isPresent := volume.signers[part]; isPresent {
 		encoded, err = volume.readFile(ctx, missed.MapFile)
@@ -98,7 +97,7 @@ func (s *Service) repeatDelete(ctx context.Context, needle fileid.Needle, wasRec
 	case volume.State == nil && volume.Settings.GetIsFinished() && !volume.MayHaveAbsentParts:
 		return nil // No file of the volume is served, and a record would create a part.
 	case !volume.State.GetIsSwitched():
-		return s.sendRecord(ctx, needle, volume.State, true)
+		return s.sendRecord(ctx, needle, volume.State)
 	}
 	_, _, err = s.deleteNeedle(ctx, router{s.lookUpAnyRoute, s.lookUpAnyRoute}, needle)
 	// The map may lack the key, or have it with another cookie.
@@ -106,7 +105,7 @@ func (s *Service) repeatDelete(ctx context.Context, needle fileid.Needle, wasRec
 		err = nil
 	}
 	if err == nil && wasRecorded && volume.Settings.GetIsFinished() {
-		return s.sendRecord(ctx, needle, volume.State, true) // deleteNeedle has recorded nothing.
+		return s.sendRecord(ctx, needle, volume.State) // deleteNeedle has recorded nothing.
 	}
 	return err
 }
@@ -126,30 +125,12 @@ func (s *Service) restoreMap(ctx context.Context, part uint32, missed *protocol.
 			return errors.Join(err, s.restoreMap(ctx, part, &protocol.ImportState{Source: missed.Source, ArchiveCount: missed.ArchiveCount}))
 		}
 	}
-	if s.metadata.GetClusterVersion() < version.Cluster3 && missed.IsSwitched && volume.State.AcceptsRestoredMap(requests[0]) {
-		requests = buildSwitchRequests(volume.State, missed)
-	}
-	for _, request := range requests {
-		if err == nil || request.Action == protocol.ChangeImportRequest_CLOSE {
-			err = cmp.Or(err, s.changeImport(ctx, request))
-		}
-	}
-	return err
+	return s.changeImport(ctx, requests[0])
 }
 
-// buildSwitchRequests replaces RESTORE with the commands of cluster version 2, of which PUBLISH takes only the next map version.
-// They fail with Conflict if the lease or the map is no longer that of current.
-func buildSwitchRequests(current, missed *protocol.ImportState) []*protocol.ChangeImportRequest {
-	requests := []*protocol.ChangeImportRequest{{Action: protocol.ChangeImportRequest_OPEN, PreviousSession: current.GetSession(), Owner: "a returned volume server"}}
-	for mapVersion := current.GetMapVersion() + 1; mapVersion <= missed.MapVersion; mapVersion++ {
-		requests = append(requests, &protocol.ChangeImportRequest{
-			Action: protocol.ChangeImportRequest_PUBLISH, MapFile: missed.MapFile, MapVersion: mapVersion, Switches: true, Completes: missed.IsComplete,
-		})
-	}
-	requests = append(requests, &protocol.ChangeImportRequest{Action: protocol.ChangeImportRequest_CLOSE})
-	sessionID := rand.Uint64() | 1
-	for _, request := range requests {
-		request.Source, request.Session = missed.Source, sessionID
-	}
-	return requests
+func (s *Service) sendRecord(ctx context.Context, needle fileid.Needle, observed *protocol.ImportState) error {
+	return s.changeImport(ctx, &protocol.ChangeImportRequest{
+		Action: protocol.ChangeImportRequest_RECORD_DELETE, Source: needle.Volume, NeedleKey: needle.Key, Cookie: needle.Cookie,
+		Switches: observed.GetIsSwitched(), MapVersion: observed.GetMapVersion(), RestoresRecord: true,
+	})
 }

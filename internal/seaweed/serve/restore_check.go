@@ -59,7 +59,7 @@ func (s *Service) checkMissedFiles(ctx context.Context, part uint32, missed *pro
 			}
 		}
 	}
-	encoded, err := s.readMissedMap(ctx, newSwitchedVolume(s.files, volume), missed)
+	encoded, err := s.readMissedMap(ctx, newMappedVolume(s.files, volume), missed)
 	if err != nil && len(isUnexplained) == 0 && (!errors.Is(err, protocol.ErrPartLost) || volume.State.GetIsSwitched()) {
 		return nil // The volume then gets 503 until a rebuild has the map.
 	} else if err != nil {

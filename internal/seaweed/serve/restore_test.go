@@ -3,51 +3,14 @@ package serve
 import (
 	"context"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
-	"github.com/mosaic-lens/smalti/internal/meta/metadata"
-	"github.com/mosaic-lens/smalti/internal/meta/metadata/metadatatest"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
-
-func TestMissedSwitchIsRestoredAtClusterVersion2(t *testing.T) {
-	for _, isFinished := range []bool{false, true} {
-		log := metadatatest.New(t)
-		log.AddServers(3, 1<<30)
-		log.Reserve(testPart)
-		log.OpenImport(testNeedle.Volume, 0)
-		require.Nil(t, log.Apply(&metadata.ConfigureImports{Request: &protocol.ConfigureImportsRequest{IsFinished: &isFinished}}))
-		service, c := startService(t)
-		c.version = version.Cluster2
-		c.state, _ = log.GetImport(testNeedle.Volume)
-		missed := &protocol.ImportState{Source: testNeedle.Volume, IsSwitched: true, MapVersion: 3, MapFile: protocol.PackFile(testPart, 9)}
-		synctest.Test(t, func(t *testing.T) {
-			require.ErrorIs(t, service.RestoreState(t.Context(), testPart, missed), errLeaseHeld)
-			time.Sleep(protocol.LeaseTimeout)
-			require.NoError(t, service.RestoreState(t.Context(), testPart, missed))
-		})
-		for _, request := range c.records {
-			require.NotEqual(t, protocol.ChangeImportRequest_RESTORE, request.Action)
-			log.TryImport(request)
-		}
-		restored, _ := log.GetImport(testNeedle.Volume)
-		missed.Revision = restored.Revision
-		check := func(t require.TestingT) { require.EqualExportedValues(t, missed, restored) }
-		if isFinished {
-			knownbug.ExpectFailure(t, "Before cluster version 3, a returning replica may not restore the state of an import", check)
-		} else {
-			check(t)
-		}
-	}
-}
 
 func TestTombstonesCountOnlyWithAMapThatIsNotDeleted(t *testing.T) {
 	// An importer has replaced the file of the second entry, and left its guard.
@@ -63,15 +26,6 @@ func TestTombstonesCountOnlyWithAMapThatIsNotDeleted(t *testing.T) {
 		require.Equal(t, expected, needles)
 		c.publish(entries...)
 	}
-}
-
-func TestTombstonesAreRepeatedWithoutTheirMap(t *testing.T) {
-	service, c := startService(t, liveEntry)
-	deleteCount := 0
-	c.afterDelete, c.absenceErr = func() { deleteCount++ }, protocol.ErrPartLost
-	missed := &protocol.ImportState{Source: testNeedle.Volume, MapFile: protocol.PackFile(testPart+1, 2), PartTombstones: storage.NewBitmap([]uint32{50})}
-	require.ErrorIs(t, service.RestoreState(t.Context(), testPart, missed), protocol.ErrPartLost, "the catalog must keep the tombstones")
-	knownbug.ExpectFailure(t, "A second import after a declared loss undoes the deletes of the first", func(t require.TestingT) { require.Equal(t, 1, deleteCount) })
 }
 
 // finishedCluster has a finished import, and no part.
@@ -107,9 +61,9 @@ func TestMissedMapIsRestoredOnlyIfItDeletesNoLiveFile(t *testing.T) {
 		"later delete":            {current: &protocol.ImportState{IsSwitched: true, MapFile: protocol.PackFile(testPart, 51)}, tombstones: tombstones},
 		"recorded delete":         {current: &protocol.ImportState{DeletedKeys: []uint64{testNeedle.Key}, DeletedCookies: []uint32{testNeedle.Cookie}}, tombstones: tombstones},
 	} {
-		for _, clusterVersion := range []version.Cluster{version.Cluster2, version.Cluster3} {
+		{
 			service, c := startService(t, liveEntry)
-			c.version, c.state, c.tombstones, c.absenceErr = clusterVersion, test.current, test.tombstones, protocol.ErrPartLost
+			c.state, c.tombstones, c.absenceErr = test.current, test.tombstones, protocol.ErrPartLost
 			missed := &protocol.ImportState{IsSwitched: true, MapVersion: 1, MapFile: protocol.PackFile(testPart+test.mapPartOffset, 60), PartTombstones: test.ownTombstones}
 			require.ErrorIs(t, service.RestoreState(t.Context(), testPart, missed), test.expectedErr, name)
 			require.Equal(t, test.expectedErr == nil, len(c.records) > 0, name)

@@ -18,6 +18,8 @@ import (
 
 var (
 	errDeleted = rpc.Errorf(rpc.NotFound, rpc.DeletedMarker)
+	// errPartLost is errDeleted for a file whose import volume was declared lost.
+	errPartLost = fmt.Errorf("its import volume is lost, so %w", errDeleted)
 	// errNotInMap is also the error for a wrong cookie, so that a read reveals nothing about the key.
 	errNotInMap = rpc.Errorf(rpc.NotFound, "the file is deleted, was never imported, or has another cookie")
 	// errMapDeleted says nothing about the file: an importer deletes a map when it has published the next.
@@ -31,8 +33,8 @@ func mayBeOutdated(err error) bool {
 	return errors.Is(err, errMapDeleted) || errors.Is(err, errPartUnknown)
 }
 
-// switchedVolume is one version of the map of a volume.
-type switchedVolume struct {
+// mappedVolume is one version of the map of a volume.
+type mappedVolume struct {
 	files   Files
 	state   *protocol.ImportState
 	signers protocol.PartSigners
@@ -41,13 +43,13 @@ type switchedVolume struct {
 	index     atomic.Pointer[needlemap.Index]
 }
 
-func newSwitchedVolume(files Files, response *protocol.LookupImportResponse) *switchedVolume {
-	return &switchedVolume{files: files, state: response.State, signers: protocol.NewPartSigners(response.Parts), localPart: response.MainPart}
+func newMappedVolume(files Files, response *protocol.LookupImportResponse) *mappedVolume {
+	return &mappedVolume{files: files, state: response.State, signers: protocol.NewPartSigners(response.Parts), localPart: response.MainPart}
 }
 
 // newLocalVolume fails with Misdirected if this server has no part of the volume.
-func newLocalVolume(ctx context.Context, files Files, response *protocol.LookupImportResponse) (*switchedVolume, error) {
-	v := newSwitchedVolume(files, response)
+func newLocalVolume(ctx context.Context, files Files, response *protocol.LookupImportResponse) (*mappedVolume, error) {
+	v := newMappedVolume(files, response)
 	for _, part := range response.Parts {
 		if files.GetLocalState(part.Volume) != nil {
 			v.localPart = part.Volume
@@ -60,27 +62,29 @@ func newLocalVolume(ctx context.Context, files Files, response *protocol.LookupI
 	return v, err
 }
 
-func (v *switchedVolume) hasParts(parts []*protocol.ImportPart) bool {
+func (v *mappedVolume) hasParts(parts []*protocol.ImportPart) bool {
 	return !slices.ContainsFunc(parts, func(part *protocol.ImportPart) bool {
 		_, found := v.signers[part.Volume]
 		return !found
 	})
 }
 
-// signFile returns the id of a packed file. It fails with errDeleted only if the file's part was dropped.
-func (v *switchedVolume) signFile(ctx context.Context, file uint64) (fileid.ID, error) {
+// signFile returns the id of a packed file. It fails with errDeleted only if its import volume is dropped or lost.
+func (v *mappedVolume) signFile(ctx context.Context, file uint64) (fileid.ID, error) {
 	id, err := v.signers.Sign(file)
 	if err == nil {
 		return id, nil
 	}
 	part, _ := protocol.UnpackFile(file)
-	if err := v.files.RequireDropped(ctx, part); err != nil && !errors.Is(err, protocol.ErrPartLost) {
+	if err := v.files.RequireDropped(ctx, part); errors.Is(err, protocol.ErrPartLost) {
+		return id, errPartLost
+	} else if err != nil {
 		return id, fmt.Errorf("%w: %s", errPartUnknown, err.Error())
 	}
 	return id, errDeleted
 }
 
-func (v *switchedVolume) openInternally(ctx context.Context, barrier *metaclient.Barrier, file uint64) (blobapi.File, error) {
+func (v *mappedVolume) openInternally(ctx context.Context, barrier *metaclient.Barrier, file uint64) (blobapi.File, error) {
 	id, err := v.signFile(ctx, file)
 	if err != nil {
 		return nil, err
@@ -88,7 +92,7 @@ func (v *switchedVolume) openInternally(ctx context.Context, barrier *metaclient
 	return v.files.OpenInternally(ctx, barrier, id)
 }
 
-func (v *switchedVolume) readFile(ctx context.Context, file uint64) ([]byte, error) {
+func (v *mappedVolume) readFile(ctx context.Context, file uint64) ([]byte, error) {
 	barrier, err := v.files.WaitForBarrier(ctx)
 	if err != nil {
 		return nil, err
@@ -103,7 +107,7 @@ func (v *switchedVolume) readFile(ctx context.Context, file uint64) ([]byte, err
 }
 
 // find returns the entry of a key. That the map's file opens proves that no later map was completely published before barrier.
-func (v *switchedVolume) find(ctx context.Context, barrier *metaclient.Barrier, key uint64) (entry needlemap.Entry, err error) {
+func (v *mappedVolume) find(ctx context.Context, barrier *metaclient.Barrier, key uint64) (entry needlemap.Entry, err error) {
 	mapFile, err := v.openInternally(ctx, barrier, v.state.MapFile)
 	if err == nil {
 		defer mapFile.Close()
@@ -115,7 +119,7 @@ func (v *switchedVolume) find(ctx context.Context, barrier *metaclient.Barrier, 
 	return entry, err
 }
 
-func (v *switchedVolume) readEntry(ctx context.Context, mapFile blobapi.File, key uint64) (entry needlemap.Entry, err error) {
+func (v *mappedVolume) readEntry(ctx context.Context, mapFile blobapi.File, key uint64) (entry needlemap.Entry, err error) {
 	read := func(offset, length int64) ([]byte, error) {
 		return blobapi.ReadContiguous(ctx, mapFile, offset, length)
 	}
@@ -133,7 +137,7 @@ func (v *switchedVolume) readEntry(ctx context.Context, mapFile blobapi.File, ke
 	return entry, err
 }
 
-func (v *switchedVolume) open(ctx context.Context, needle fileid.Needle, expected blobapi.Range) (blobapi.File, error) {
+func (v *mappedVolume) open(ctx context.Context, needle fileid.Needle, expected blobapi.Range) (blobapi.File, error) {
 	barrier, err := v.files.WaitForBarrier(ctx)
 	if err != nil {
 		return nil, err
@@ -161,7 +165,7 @@ func (v *switchedVolume) open(ctx context.Context, needle fileid.Needle, expecte
 
 // delete reports whether the map has a file for the key. It returns the key's chunk list, or 0.
 // It deletes the guard too, since a server with an earlier map may serve that.
-func (v *switchedVolume) delete(ctx context.Context, needle fileid.Needle) (size int64, hasFile bool, chunkList uint64, err error) {
+func (v *mappedVolume) delete(ctx context.Context, needle fileid.Needle) (size int64, hasFile bool, chunkList uint64, err error) {
 	barrier, err := v.files.WaitForBarrier(ctx)
 	if err != nil {
 		return 0, false, 0, err
@@ -179,7 +183,7 @@ func (v *switchedVolume) delete(ctx context.Context, needle fileid.Needle) (size
 	return size, entry.File != 0, entry.ChunkList, err
 }
 
-func (v *switchedVolume) deleteFile(ctx context.Context, file uint64) (size int64, err error) {
+func (v *mappedVolume) deleteFile(ctx context.Context, file uint64) (size int64, err error) {
 	if file == 0 {
 		return 0, nil
 	}
