@@ -20,7 +20,8 @@ const maxIDsPerCall = 4096
 // serialized and passed to another process.
 type Assignment struct {
 	ID string
-	// IDs has a separately signed id for each file of a batch, and is otherwise empty. ID gives access to all of them.
+	// IDs has a separately signed id for each file of a batch, and is otherwise empty.
+	// ID is the first of them, except with AssignOptions.SharedSignature.
 	IDs []string
 	// Locations is shared between assignments, and must not be modified.
 	Locations []Location
@@ -39,6 +40,8 @@ func (c *Client) Assign(ctx context.Context) (Assignment, error) {
 type AssignOptions struct {
 	// Count, up to 255, assigns a batch of files that share one token.
 	Count int
+	// SharedSignature makes Assignment.ID valid for the whole batch, as ID_1, ID_2, ... Whoever has one of those can read all.
+	SharedSignature bool
 	// Rack selects a volume with a replica in this rack.
 	Rack string
 	// MaxSize restricts the token to files of at most this many bytes.
@@ -69,6 +72,9 @@ func (c *Client) AssignWithOptions(ctx context.Context, options AssignOptions) (
 	})
 	if err != nil {
 		return Assignment{}, exportError("assign", err)
+	}
+	if len(assignment.IDs) > 0 && !options.SharedSignature {
+		assignment.ID = assignment.IDs[0]
 	}
 	assignment.Token = limits.Restrict(assignment.Token)
 	return assignment, nil

@@ -45,6 +45,8 @@ type mockCluster struct {
 	framedGetCount atomic.Int32
 	lastHTTPHost   atomic.Value
 	servers        []*httptest.Server
+	// serveHTTP, unless nil, answers the HTTP requests.
+	serveHTTP atomic.Pointer[http.HandlerFunc]
 }
 
 func startMockCluster(t *testing.T) (*mockCluster, *Client) {
@@ -103,6 +105,10 @@ func (m *mockCluster) register(server *rpc.Server) {
 }
 
 func (m *mockCluster) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if handler := m.serveHTTP.Load(); handler != nil {
+		handler.ServeHTTP(writer, request)
+		return
+	}
 	if request.Method == http.MethodPut && m.stallsNextPut.Swap(false) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		<-request.Context().Done()

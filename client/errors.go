@@ -28,7 +28,7 @@ var (
 	ErrSealed = errors.New("sealed")
 	// ErrTooLarge means that the content exceeds the cluster's limit.
 	ErrTooLarge = errors.New("too large")
-	// ErrNoSpace means that the disks are full.
+	// ErrNoSpace means that the disks are full. A Put that returns it never takes effect.
 	ErrNoSpace = errors.New("no space")
 	// ErrUnavailable means that the cluster did not answer in time. A Put or a
 	// Delete may still take effect, and is safe to repeat.

@@ -143,6 +143,7 @@ func (r *putRequest) exchange(c *connection) (FileInfo, error) {
 		_ = c.socket.Close()
 	}
 	c.socket.monitor.upload = r.body
+	r.body.requestCount.Add(1)
 	startTime := time.Now()
 	accepted := async.NewSignal()
 	reader.Go(func() {
@@ -223,7 +224,7 @@ func (r *putRequest) readReply(c *connection, accepted async.Signal) (FileInfo, 
 	info := r.info
 	info.Size, info.ETag, info.ModifiedAt = reply.Size, reply.ETag, parseLastModified(response)
 	info.ID, info.ContentType = cmp.Or(reply.Fid, info.ID), reply.Mime
-	if info.Name != "" { // Otherwise the reply has the id as the name.
+	if info.Name = ""; reply.Name != info.ID || reply.Name == r.info.Name { // Without a stored name, the reply has the id.
 		info.Name = reply.Name
 	}
 	return info, nil

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -43,6 +44,8 @@ type source struct {
 	// rewind restores the offset of a stream that can seek, or is nil.
 	rewind func()
 	sends  sendHistory
+	// requestCount counts the requests that may have carried the content to a replica.
+	requestCount atomic.Int32
 }
 
 type randomAccessReader interface {

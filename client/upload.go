@@ -179,6 +179,8 @@ func (c *Client) PutWithRenewal(
 	})
 	if errors.Is(err, errVolumeDropped) {
 		err = rpc.Errorf(rpc.Sealed, "volume %d was dropped: %s", id.Volume, rpc.SealedMarker)
+	} else if rpc.CodeOf(err) == rpc.NoSpace && (body.requestCount.Load() > 1 || errors.Is(err, rpc.ErrHedged)) {
+		err = rpc.Errorf(rpc.Sealed, "another attempt may have stored the content: %s (%s)", rpc.SealedMarker, err.Error())
 	}
 	consumeBuffer(content, err)
 	return info, exportError("put "+assignment.ID, err)
@@ -195,6 +197,7 @@ func (c *Client) put(ctx context.Context, to target, body *source, attributes At
 	if _, err := io.ReadFull(&sourceReader{source: body}, content); err != nil {
 		return FileInfo{}, err
 	}
+	body.requestCount.Add(1)
 	info, err := protocol.Put.CallHedged(ctx, &c.putHedger, to.replicas, &protocol.PutRequest{
 		Id: protocol.EncodeFileID(to.id), Token: to.token,
 		Name: attributes.Name, ContentType: attributes.ContentType, ModifiedAtUnix: attributes.getUnixTimestamp(), Content: content,

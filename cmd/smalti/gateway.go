@@ -30,6 +30,8 @@ type gatewayCommand struct {
 	RequireToken   bool   `group:"Security" help:"Override --lend-token. A safeguard for a gateway behind a proxy."`
 	PublicCertFile string `group:"Security" type:"path" placeholder:"FILE" help:"Certificate to serve HTTPS with."`
 	PublicKeyFile  string `group:"Security" type:"path" placeholder:"FILE" help:"Private key of --public-cert-file."`
+	config.AssignFlags
+	config.ReadFlags
 	node.ProcessConfig
 }
 
@@ -57,6 +59,7 @@ func (c *gatewayCommand) newServerConfig() (serverConfig gateway.Config, err err
 	}
 	serverConfig = gateway.Config{
 		Address: address.String(), LendToken: c.LendToken && !c.RequireToken, MemoryLimit: int64(c.MemoryLimit),
+		SharesBatchSignatures: c.SharedBatchSignatures, CacheMaxAge: c.CacheMaxAge,
 		ReadClient: func() (client.Config, error) { return cli.NewClientConfig(&c.Connection) },
 	}
 	if c.PublicAddress != "" {
@@ -73,7 +76,7 @@ func (c *gatewayCommand) newServerConfig() (serverConfig gateway.Config, err err
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
 	serverConfig, err := c.newServerConfig()
-	if err := cmp.Or(err, c.NormalizeProcess()); err != nil {
+	if err := cmp.Or(err, c.NormalizeProcess(), c.CheckCacheMaxAge()); err != nil {
 		return cli.MarkUsageError(err)
 	}
 	nodeConfig := &node.Config{Listen: serverConfig.Address, PublicCertFile: c.PublicCertFile, PublicKeyFile: c.PublicKeyFile, ProcessConfig: c.ProcessConfig}

@@ -30,6 +30,7 @@ const metadataGCPercent = 50
 
 type metadataFlags struct {
 	node.Config
+	config.AssignFlags
 	DataDir           string        `required:"" type:"path" placeholder:"DIR" help:"Directory for the log and the snapshots."`
 	VolumeSize        config.Size   `default:"30GiB" help:"Size at which a volume stops taking uploads. It is lowered to 1/16 of its disks."`
 	RepairGracePeriod time.Duration `default:"5m" help:"How long a volume server may be unreachable before its replicas are replaced."`
@@ -52,6 +53,7 @@ func (f *metadataFlags) newServerConfig() (metaserver.Config, error) {
 	return metaserver.Config{
 		ClusterID: f.ClusterID, Directory: f.DataDir, Addresses: f.Metadata, NodeIndex: index, Version: version.Get(),
 		VolumeSizeBytes: uint64(f.VolumeSize), RepairGracePeriod: f.RepairGracePeriod, GarbageThreshold: f.GarbageThreshold,
+		SharesBatchSignatures: f.SharedBatchSignatures,
 	}, nil
 }
 
@@ -109,6 +111,7 @@ func (c *metadataCommand) Run(ctx context.Context) error {
 
 type volumeCommand struct {
 	node.Config
+	config.ReadFlags
 	DataDir        []string     `required:"" type:"path" placeholder:"DIR" help:"Data directories, one for each disk."`
 	DiskSize       config.Size  `placeholder:"SIZE" help:"Capacity of each data directory. Default: the file system's free space."`
 	PublicAddress  string       `placeholder:"HOST[:PORT]" help:"Address or URL for browsers, used in publicUrl and in redirects. Default: --address."`
@@ -134,7 +137,7 @@ Example:
 }
 
 func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
-	if err := c.Normalize(config.DefaultVolumePort); err != nil {
+	if err := cmp.Or(c.Normalize(config.DefaultVolumePort), c.CheckCacheMaxAge()); err != nil {
 		return volumeserver.Config{}, err
 	}
 	host, port, _ := net.SplitHostPort(c.Address)
@@ -157,7 +160,7 @@ func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
 		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host),
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
 		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(memoryLimit),
-		ReadCacheSize:  int64(c.ReadCacheSize),
+		ReadCacheSize: int64(c.ReadCacheSize), CacheMaxAge: c.CacheMaxAge,
 		DisableJournal: c.DisableJournal, DirectLargeFiles: c.DirectLargeFiles,
 		Maintenance: maintenance.Config{RepairRate: int64(c.RepairRate), CompactionRate: int64(c.CompactionRate), ScrubRate: int64(c.ScrubRate)},
 	}, nil

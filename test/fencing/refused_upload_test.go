@@ -7,34 +7,42 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestUploadThatGot507IsNotSavedAfterAMetadataRestart(t *testing.T) {
 	for name, isReplicaDown := range map[string]bool{"all replicas run": false, "one replica is down": true} {
-		t.Run(name, func(t *testing.T) {
+		// getLaterStatuses returns the statuses of reads after a refused upload and the restart.
+		getLaterStatuses := func(c *cluster, fullServers []*server, expectedStatus int) []int {
+			c.saveFiles(1)
+			id := c.assign()
+			for _, s := range fullServers {
+				s.mounts[0].Load().SetCapacity(1)
+			}
+			c.expect(expectedStatus, http.MethodPut, fullServers[0], id, strings.Repeat("refused ", 4096))
+			time.Sleep(time.Second)
+			for _, s := range fullServers[1:] {
+				s.mounts[0].Load().SetCapacity(1 << 40)
+			}
+			if isReplicaDown {
+				c.powerOff(fullServers[0])
+			}
+			c.restartMetadata()
+			time.Sleep(10 * time.Second)
+			return c.listStatuses(id, c.listServers()...)
+		}
+		t.Run(name+"/three full disks", func(t *testing.T) {
 			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-				c.saveFiles(1)
-				id := c.assign()
-				for _, s := range servers[:2] {
-					s.mounts[0].Load().SetCapacity(1)
-				}
-				c.expect(http.StatusInsufficientStorage, http.MethodPut, servers[0], id, strings.Repeat("refused ", 4096))
-				time.Sleep(time.Second)
-				servers[1].mounts[0].Load().SetCapacity(1 << 40)
+				require.Equal(c.t, []int{http.StatusNotFound}, getLaterStatuses(c, servers, http.StatusInsufficientStorage))
+			})
+		})
+		t.Run(name+"/two full disks", func(t *testing.T) {
+			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+				// The third replica has stored the content, so the outcome is open.
+				statuses := getLaterStatuses(c, servers[:2], http.StatusServiceUnavailable)
 				if isReplicaDown {
-					c.powerOff(servers[0])
-				}
-				c.restartMetadata()
-				time.Sleep(10 * time.Second)
-				statuses := c.listStatuses(id, c.listServers()...)
-				require.Subset(c.t, []int{http.StatusOK, http.StatusNotFound}, statuses)
-				checkStatuses := func(t require.TestingT) { require.Equal(t, []int{http.StatusNotFound}, statuses) }
-				if isReplicaDown {
-					knownbug.ExpectFailure(c.t, "An upload that got 507 can turn out saved", checkStatuses)
+					require.Contains(c.t, [][]int{{http.StatusOK}, {http.StatusNotFound}}, statuses)
 				} else {
-					checkStatuses(c.t)
+					require.Equal(c.t, []int{http.StatusNotFound}, statuses)
 				}
 			})
 		})

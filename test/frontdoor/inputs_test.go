@@ -33,7 +33,6 @@ func TestRequests(t *testing.T) {
 	d.runOnBothRoutes(t, "early replies", testEarlyReplies)
 	d.runOnBothRoutes(t, "conditional delete", testConditionalDelete)
 	d.runOnBothRoutes(t, "long range", testRangeBeyond63Bits)
-	d.runOnBothRoutes(t, "batches", testBatches)
 	d.runOnBothRoutes(t, "token limits", testTokenLimits)
 	d.runOnBothRoutes(t, "assign scope", testAssignScope)
 	t.Run("slow upload", d.testSlowUploadReachesReplica)

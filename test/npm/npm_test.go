@@ -17,7 +17,7 @@ import (
 )
 
 func TestClients(t *testing.T) {
-	c := cluster.Start(t, cluster.Options{})
+	c := cluster.Start(t, cluster.Options{ExtraArguments: []string{"--shared-batch-signatures"}})
 	var manifest struct{ Gateways []*cluster.Node }
 	content, err := os.ReadFile(filepath.Join(c.Directory, "cluster.json"))
 	require.NoError(t, err)

@@ -16,7 +16,7 @@ import (
 
 func TestListFindsOrphansWhateverTheSpellingOfKnownIDs(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{MetadataNodeCount: 1, VolumeServerCount: 3})
+	c := cluster.Start(t, cluster.Options{MetadataNodeCount: 1, VolumeServerCount: 3, ExtraArguments: []string{"--shared-batch-signatures"}})
 	require.Empty(t, c.RunCommand("ls"))
 	post := func(url, body string) []byte {
 		response, err := http.Post(url, "text/plain", strings.NewReader(body))

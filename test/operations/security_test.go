@@ -51,7 +51,7 @@ func startSecuredCluster(t *testing.T) *securedCluster {
 	}
 	requireExit(t, 0, c.newCommand("init", "--setup-dir", c.setupDirectory, "--data-root", t.TempDir(),
 		"--metadata", strings.Join(c.metadata, ","), "--volume", strings.Join(c.volumes, ",")))
-	for role, flags := range map[string][]string{"metadata": {"--volume-size", "1MiB"}, "volume": {"--disk-size", "1GiB"}} {
+	for role, flags := range map[string][]string{"metadata": {"--volume-size", "1MiB", "--shared-batch-signatures"}, "volume": {"--disk-size", "1GiB"}} {
 		files, err := filepath.Glob(filepath.Join(c.setupDirectory, "hosts", "*", role+"*.toml"))
 		require.NoError(t, err)
 		require.Len(t, files, 3)

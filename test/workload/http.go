@@ -76,7 +76,7 @@ func (d *httpDriver) assign(address string, count int) (files []*file, replicas 
 			if answer.Count != count {
 				return fmt.Errorf("count is %d, expected %d", answer.Count, count)
 			}
-			if answer.FileIDs == nil || count%2 == 1 { // both spellings must work
+			if answer.FileIDs == nil || count%2 == 1 && answer.FileID != answer.FileIDs[0] { // With a shared signature, both spellings must work.
 				answer.FileIDs = listSuffixedIDs(answer.FileID, count)
 			}
 			if files, err = parseBatch(answer.FileIDs, count); err != nil {

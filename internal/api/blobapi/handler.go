@@ -19,6 +19,8 @@ type Handler struct {
 	// ClientTimeout ends an upload that makes no progress for this long, or falls this far behind minClientRate.
 	ClientTimeout time.Duration
 	Metrics       *Metrics
+	// CacheControl is a result of NewCacheControl.
+	CacheControl []string
 }
 
 // fileRequest is an HTTP request for a file.

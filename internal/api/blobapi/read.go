@@ -16,13 +16,20 @@ import (
 // Header values are shared between replies to avoid an allocation each. They are never modified.
 var (
 	acceptRanges = []string{"bytes"}
-	// Content never changes, so max-age only bounds how long a cache outlives a delete.
-	cacheControl = []string{"max-age=3600"}
 	noSniff      = []string{"nosniff"}
 	isGuessed    = []string{"true"}
 	// A sandboxed document has an origin of its own, and runs no script. Browsers play no media in one.
 	sandboxPolicy = []string{"sandbox"}
 )
+
+// NewCacheControl returns the Cache-Control header of reads. Content never changes, so maxAge only bounds how long
+// a cache outlives a delete. With 0, a cache may store the file, but revalidates it for each request.
+func NewCacheControl(maxAge time.Duration) []string {
+	if maxAge == 0 {
+		return []string{"no-cache"}
+	}
+	return []string{"max-age=" + strconv.FormatInt(int64(maxAge/time.Second), 10)}
+}
 
 func formatETag(checksum uint32) string {
 	var raw [4]byte
@@ -59,7 +66,7 @@ func (h *Handler) serveRead(w http.ResponseWriter, r fileRequest) (int64, error)
 	if err != nil {
 		return 0, err
 	}
-	setFileHeaders(w.Header(), r, &info, contentType)
+	h.setFileHeaders(w.Header(), r, &info, contentType)
 
 	reply := &contentReply{ResponseWriter: w, ctx: ctx, file: file, size: info.Size}
 	if len(r.Header["Range"])+len(r.Header["If-Match"])+len(r.Header["If-None-Match"])+
@@ -83,7 +90,7 @@ func (h *Handler) serveRead(w http.ResponseWriter, r fileRequest) (int64, error)
 	return reply.finish()
 }
 
-func setFileHeaders(header http.Header, r fileRequest, info *FileInfo, contentType string) {
+func (h *Handler) setFileHeaders(header http.Header, r fileRequest, info *FileInfo, contentType string) {
 	values := []string{
 		contentType, formatETag(info.Checksum), formatTime(info.ModifiedAt),
 		formatDisposition(r, cmp.Or(r.pathName, info.Name)),
@@ -92,7 +99,7 @@ func setFileHeaders(header http.Header, r fileRequest, info *FileInfo, contentTy
 	if values[3] != "" {
 		header["Content-Disposition"] = values[3:]
 	}
-	header["Accept-Ranges"], header["Cache-Control"], header["X-Content-Type-Options"] = acceptRanges, cacheControl, noSniff
+	header["Accept-Ranges"], header["Cache-Control"], header["X-Content-Type-Options"] = acceptRanges, h.CacheControl, noSniff
 	if info.ContentType == "" {
 		header[protocol.GuessedTypeHeader] = isGuessed
 	}

@@ -43,7 +43,7 @@ func (s *Server) serveAssign(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	assignment, err := s.client.AssignWithOptions(r.Context(), client.AssignOptions{
-		Count: int(parameters.Count), Rack: parameters.Rack, AllowPrefetched: true,
+		Count: int(parameters.Count), Rack: parameters.Rack, AllowPrefetched: true, SharedSignature: s.config.SharesBatchSignatures,
 		MaxSize: parameters.Limits.MaxSize, ContentTypes: parameters.Limits.ContentTypes,
 	})
 	if err != nil {

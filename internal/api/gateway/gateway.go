@@ -41,6 +41,10 @@ type Config struct {
 	LendToken bool
 	// MemoryLimit bounds the bytes of content in memory. A quarter is for reads, and the rest for uploads.
 	MemoryLimit int64
+	// SharesBatchSignatures is client.AssignOptions.SharedSignature for every assign.
+	SharesBatchSignatures bool
+	// CacheMaxAge is the argument of blobapi.NewCacheControl.
+	CacheMaxAge time.Duration
 }
 
 // Server is the node.Service of a gateway.
@@ -77,7 +81,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	}
 	s.files = &blobapi.Handler{
 		Backend: s, Buffers: s.uploader.buffers, MaxFileSize: unlimitedSize, ClientTimeout: httpapi.StallTimeout,
-		Metrics: blobapi.NewMetrics(environment.Metrics, "gateway"),
+		Metrics: blobapi.NewMetrics(environment.Metrics, "gateway"), CacheControl: blobapi.NewCacheControl(config.CacheMaxAge),
 	}
 	promauto.With(environment.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "smalti_gateway_request_memory_bytes", Help: "Memory of the requests in progress, which the memory limit bounds.",

@@ -44,6 +44,9 @@ func New(volume, baseKey, batchCount, batchIndex uint32, mac uint64) (ID, error)
 	switch {
 	case batchCount == 0 || batchCount > MaxBatchCount:
 		return ID{}, fmt.Errorf("batch count %d is not between 1 and %d", batchCount, MaxBatchCount)
+	case batchIndex > 0 && batchCount == 1:
+		return ID{}, fmt.Errorf(`batch index %d follows an id that is signed for one file: use the entries of the assign's "fids", `+
+			"or set shared-batch-signatures on the metadata nodes and gateways", batchIndex)
 	case batchIndex >= batchCount:
 		return ID{}, fmt.Errorf("batch index %d is not below the assigned count %d", batchIndex, batchCount)
 	case baseKey > KeyLimit-batchCount:

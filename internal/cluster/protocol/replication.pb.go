@@ -308,9 +308,11 @@ type ReplicateResponse struct {
 	// The cause of an UNKNOWN vote.
 	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// The replica's fencing token, for the commit.
-	Token         uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Token uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	// Set with STORED if the replica has kept other attributes, from an earlier upload of the content.
+	EarlierAttributes *StoredAttributes `protobuf:"bytes,5,opt,name=earlier_attributes,json=earlierAttributes,proto3" json:"earlier_attributes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicateResponse) Reset() {
@@ -371,6 +373,73 @@ func (x *ReplicateResponse) GetToken() uint64 {
 	return 0
 }
 
+func (x *ReplicateResponse) GetEarlierAttributes() *StoredAttributes {
+	if x != nil {
+		return x.EarlierAttributes
+	}
+	return nil
+}
+
+type StoredAttributes struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ContentType    []byte                 `protobuf:"bytes,2,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
+	ModifiedAtUnix int64                  `protobuf:"varint,3,opt,name=modified_at_unix,json=modifiedAtUnix,proto3" json:"modified_at_unix,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StoredAttributes) Reset() {
+	*x = StoredAttributes{}
+	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredAttributes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredAttributes) ProtoMessage() {}
+
+func (x *StoredAttributes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredAttributes.ProtoReflect.Descriptor instead.
+func (*StoredAttributes) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoredAttributes) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *StoredAttributes) GetContentType() []byte {
+	if x != nil {
+		return x.ContentType
+	}
+	return nil
+}
+
+func (x *StoredAttributes) GetModifiedAtUnix() int64 {
+	if x != nil {
+		return x.ModifiedAtUnix
+	}
+	return 0
+}
+
 // NotifyRequest tells a replica the outcome of uploads, so that it can serve
 // them without a lookup. Losing it costs only those lookups.
 type NotifyRequest struct {
@@ -392,7 +461,7 @@ type NotifyRequest struct {
 
 func (x *NotifyRequest) Reset() {
 	*x = NotifyRequest{}
-	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +473,7 @@ func (x *NotifyRequest) String() string {
 func (*NotifyRequest) ProtoMessage() {}
 
 func (x *NotifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[3]
+	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +486,7 @@ func (x *NotifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotifyRequest.ProtoReflect.Descriptor instead.
 func (*NotifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_protocol_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NotifyRequest) GetIncarnation() uint64 {
@@ -483,7 +552,7 @@ type ReadCopyRequest struct {
 
 func (x *ReadCopyRequest) Reset() {
 	*x = ReadCopyRequest{}
-	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +564,7 @@ func (x *ReadCopyRequest) String() string {
 func (*ReadCopyRequest) ProtoMessage() {}
 
 func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[4]
+	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +577,7 @@ func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReadCopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_protocol_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadCopyRequest) GetVolume() uint32 {
@@ -597,7 +666,7 @@ type ReadCopyResponse struct {
 
 func (x *ReadCopyResponse) Reset() {
 	*x = ReadCopyResponse{}
-	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +678,7 @@ func (x *ReadCopyResponse) String() string {
 func (*ReadCopyResponse) ProtoMessage() {}
 
 func (x *ReadCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[5]
+	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +691,7 @@ func (x *ReadCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopyResponse.ProtoReflect.Descriptor instead.
 func (*ReadCopyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_protocol_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadCopyResponse) GetSize() uint64 {
@@ -693,7 +762,7 @@ type ListAcknowledgedKeysRequest struct {
 
 func (x *ListAcknowledgedKeysRequest) Reset() {
 	*x = ListAcknowledgedKeysRequest{}
-	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[6]
+	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +774,7 @@ func (x *ListAcknowledgedKeysRequest) String() string {
 func (*ListAcknowledgedKeysRequest) ProtoMessage() {}
 
 func (x *ListAcknowledgedKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[6]
+	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +787,7 @@ func (x *ListAcknowledgedKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcknowledgedKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListAcknowledgedKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_protocol_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListAcknowledgedKeysRequest) GetVolume() uint32 {
@@ -745,7 +814,7 @@ type AcknowledgedKeys struct {
 
 func (x *AcknowledgedKeys) Reset() {
 	*x = AcknowledgedKeys{}
-	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[7]
+	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +826,7 @@ func (x *AcknowledgedKeys) String() string {
 func (*AcknowledgedKeys) ProtoMessage() {}
 
 func (x *AcknowledgedKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[7]
+	mi := &file_internal_cluster_protocol_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +839,7 @@ func (x *AcknowledgedKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgedKeys.ProtoReflect.Descriptor instead.
 func (*AcknowledgedKeys) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_protocol_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AcknowledgedKeys) GetKeys() []uint64 {
@@ -803,12 +872,17 @@ const file_internal_cluster_protocol_replication_proto_rawDesc = "" +
 	"\x11ReadUploadRequest\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x04R\x06length\"\x8c\x01\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\"\xde\x01\n" +
 	"\x11ReplicateResponse\x12)\n" +
 	"\x04vote\x18\x01 \x01(\x0e2\x15.smalti.protocol.VoteR\x04vote\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x04R\x05token\"\xc1\x01\n" +
+	"\x05token\x18\x04 \x01(\x04R\x05token\x12P\n" +
+	"\x12earlier_attributes\x18\x05 \x01(\v2!.smalti.protocol.StoredAttributesR\x11earlierAttributes\"s\n" +
+	"\x10StoredAttributes\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12!\n" +
+	"\fcontent_type\x18\x02 \x01(\fR\vcontentType\x12(\n" +
+	"\x10modified_at_unix\x18\x03 \x01(\x03R\x0emodifiedAtUnix\"\xc1\x01\n" +
 	"\rNotifyRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vnamed_files\x18\x02 \x03(\x06R\n" +
@@ -864,25 +938,27 @@ func file_internal_cluster_protocol_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_protocol_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_protocol_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_cluster_protocol_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_cluster_protocol_replication_proto_goTypes = []any{
 	(Vote)(0),                           // 0: smalti.protocol.Vote
 	(*ReplicateRequest)(nil),            // 1: smalti.protocol.ReplicateRequest
 	(*ReadUploadRequest)(nil),           // 2: smalti.protocol.ReadUploadRequest
 	(*ReplicateResponse)(nil),           // 3: smalti.protocol.ReplicateResponse
-	(*NotifyRequest)(nil),               // 4: smalti.protocol.NotifyRequest
-	(*ReadCopyRequest)(nil),             // 5: smalti.protocol.ReadCopyRequest
-	(*ReadCopyResponse)(nil),            // 6: smalti.protocol.ReadCopyResponse
-	(*ListAcknowledgedKeysRequest)(nil), // 7: smalti.protocol.ListAcknowledgedKeysRequest
-	(*AcknowledgedKeys)(nil),            // 8: smalti.protocol.AcknowledgedKeys
+	(*StoredAttributes)(nil),            // 4: smalti.protocol.StoredAttributes
+	(*NotifyRequest)(nil),               // 5: smalti.protocol.NotifyRequest
+	(*ReadCopyRequest)(nil),             // 6: smalti.protocol.ReadCopyRequest
+	(*ReadCopyResponse)(nil),            // 7: smalti.protocol.ReadCopyResponse
+	(*ListAcknowledgedKeysRequest)(nil), // 8: smalti.protocol.ListAcknowledgedKeysRequest
+	(*AcknowledgedKeys)(nil),            // 9: smalti.protocol.AcknowledgedKeys
 }
 var file_internal_cluster_protocol_replication_proto_depIdxs = []int32{
 	0, // 0: smalti.protocol.ReplicateResponse.vote:type_name -> smalti.protocol.Vote
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: smalti.protocol.ReplicateResponse.earlier_attributes:type_name -> smalti.protocol.StoredAttributes
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_protocol_replication_proto_init() }
@@ -896,7 +972,7 @@ func file_internal_cluster_protocol_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_replication_proto_rawDesc), len(file_internal_cluster_protocol_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

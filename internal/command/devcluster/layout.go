@@ -44,6 +44,9 @@ type Layout struct {
 	FirstVolumeID     uint32        `json:"first_volume_id" placeholder:"1" help:"Id of the first volume. The lower ones are reserved for \"smalti import\"."`
 	Threads           int           `json:"threads" placeholder:"N" help:"Threads of each node. Default: by the number of cores and nodes."`
 
+	SharedBatchSignatures *bool          `json:"shared_batch_signatures" help:"As for the metadata and gateway commands."`
+	CacheMaxAge           *time.Duration `json:"cache_max_age" placeholder:"DURATION" help:"As for the volume and gateway commands."`
+
 	ClusterID string `json:"cluster_id" kong:"-"`
 }
 
@@ -86,6 +89,9 @@ func resolveLayout(directory string, flags Layout) (layout Layout, isNew bool, e
 		FirstVolumeID:     cmp.Or(flags.FirstVolumeID, stored.FirstVolumeID, 1),
 		Threads:           cmp.Or(flags.Threads, stored.Threads),
 		ClusterID:         stored.ClusterID,
+
+		SharedBatchSignatures: cmp.Or(flags.SharedBatchSignatures, stored.SharedBatchSignatures),
+		CacheMaxAge:           cmp.Or(flags.CacheMaxAge, stored.CacheMaxAge),
 	}
 	if !isNew && layout.MetadataNodes != stored.MetadataNodes {
 		return Layout{}, false, fmt.Errorf("--metadata-nodes is %d, but the cluster in %s was created with %d",
@@ -114,6 +120,8 @@ func (l Layout) validate() error {
 		return fmt.Errorf("--racks is %d, expected a positive number", l.Racks)
 	case l.BasePort < 1 || l.VolumeServers > math.MaxUint16+1-volumePortOffset-l.BasePort:
 		return fmt.Errorf("--base-port %d with %d volume servers needs ports outside 1 to 65535", l.BasePort, l.VolumeServers)
+	case l.CacheMaxAge != nil:
+		return config.ReadFlags{CacheMaxAge: *l.CacheMaxAge}.CheckCacheMaxAge()
 	}
 	return nil
 }
@@ -142,6 +150,7 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 		if l.GarbageThreshold != 0 {
 			arguments = append(arguments, fmt.Sprint("--garbage-threshold=", l.GarbageThreshold))
 		}
+		arguments = appendFlag(arguments, "shared-batch-signatures", l.SharedBatchSignatures)
 		metadata = append(metadata, newNode("metadata", i, address, metadataThreadCount, arguments...))
 	}
 	const sharedHeadroomMiB, sharedReadCacheMiB, defaultReadCacheMiB = 2048, 8192, 128
@@ -159,6 +168,7 @@ func (l Layout) planNodes(executable, directory string) (metadata, volumes []Nod
 		if l.Racks != 0 {
 			arguments = append(arguments, "--rack", "rack-"+strconv.Itoa(j%l.Racks))
 		}
+		arguments = appendFlag(arguments, "cache-max-age", l.CacheMaxAge)
 		host := fmt.Sprintf("127.2.%d.%d", j/addressesPerSubnet, j%addressesPerSubnet+1)
 		volumes = append(volumes, newNode("volume", j, l.formatAddress(host, volumePortOffset+j), volumeThreadCount, arguments...))
 	}
@@ -173,11 +183,19 @@ func (l Layout) planGateways(metadata []Node) (gateways []Node) {
 	_, threadCount := l.countThreads(runtime.GOMAXPROCS(0))
 	for i := range *l.Gateways {
 		address := l.formatAddress(fmt.Sprintf("127.3.0.%d", i+1), gatewayPortOffset+i)
-		gateways = append(gateways, Node{Role: "gateway", Index: i, HTTPAddress: address, Command: []string{
-			metadata[0].Command[0], "gateway", "--listen", address, "--metadata", strings.Join(addresses, ","), "--threads", strconv.Itoa(threadCount),
-		}})
+		command := []string{metadata[0].Command[0], "gateway", "--listen", address, "--metadata", strings.Join(addresses, ","), "--threads", strconv.Itoa(threadCount)}
+		command = appendFlag(appendFlag(command, "shared-batch-signatures", l.SharedBatchSignatures), "cache-max-age", l.CacheMaxAge)
+		gateways = append(gateways, Node{Role: "gateway", Index: i, HTTPAddress: address, Command: command})
 	}
 	return gateways
+}
+
+// appendFlag appends --name=value, unless value is nil.
+func appendFlag[T any](arguments []string, name string, value *T) []string {
+	if value == nil {
+		return arguments
+	}
+	return append(arguments, fmt.Sprintf("--%s=%v", name, *value))
 }
 
 // countThreads divides the cores of the machine among the nodes (journal/upload-tail.md). Idle threads cost

@@ -189,7 +189,8 @@ type testReply struct {
 	Status int         `json:"-"`
 	Header http.Header `json:"-"`
 	httpapi.Location
-	FileID         string `json:"fid"`
+	FileID         string   `json:"fid"`
+	FileIDs        []string `json:"fids"`
 	Count          int
 	ExpiresAt      int64
 	Replicas       []httpapi.Location

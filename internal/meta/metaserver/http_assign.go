@@ -38,6 +38,9 @@ func (s *Server) serveHTTPAssign(w http.ResponseWriter, r *http.Request) error {
 			reply.FileIDs = append(reply.FileIDs, run.Signer.Sign(run.FirstKey+index, 1).String())
 		}
 	}
+	if len(reply.FileIDs) > 0 && !s.config.SharesBatchSignatures {
+		reply.FileID = reply.FileIDs[0]
+	}
 	reply.Token = parameters.Limits.Restrict(s.issueBatchToken(run.Volume, run.FirstKey, parameters.Count, expiresAt))
 	reply.Write(w, r)
 	return nil

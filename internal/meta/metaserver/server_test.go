@@ -194,7 +194,8 @@ func TestHTTPForms(t *testing.T) {
 	require.Len(t, assigned.Replicas, 2)
 	require.NotContains(t, assigned.Replicas, assigned.Location)
 	require.WithinDuration(t, time.Now().Add(time.Minute), time.Unix(assigned.ExpiresAt, 0), testTimeout)
-	id, err := fileid.Parse(assigned.FileID + "_4")
+	require.Equal(t, assigned.FileIDs[0], assigned.FileID)
+	id, err := fileid.Parse(assigned.FileIDs[4])
 	require.NoError(t, err)
 	require.Equal(t, metadata.Saved, c.commitFile(0, id))
 	forged := id

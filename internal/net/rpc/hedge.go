@@ -100,6 +100,9 @@ func orderAttempts(clients []*Client) (ordered []*Client, initialCount int) {
 	return append(ordered, unresponsive...), initialCount
 }
 
+// ErrHedged is wrapped by a NoSpace of CallHedged that speaks for only one of several attempts.
+var ErrHedged = errors.New("the call was also sent to another node")
+
 // IsDialError reports whether err includes a failure to connect.
 func IsDialError(err error) bool {
 	failure, found := errors.AsType[*net.OpError](err)
@@ -196,6 +199,9 @@ func (p Procedure[Request, Response]) CallHedged(
 					for _, overtaken := range clients[:result.index] {
 						overtaken.markUnresponsive()
 					}
+				}
+				if CodeOf(result.err) == NoSpace && startedCount > 1 {
+					return nil, fmt.Errorf("%w (%w)", result.err, ErrHedged)
 				}
 				return result.response, result.err
 			}

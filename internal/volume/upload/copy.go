@@ -30,12 +30,12 @@ func (r *Replicator) startVote(target *Target, sum digest.Sum, content [][]byte,
 	}
 	upload := target.describeUpload(sum)
 	mode := upload.Mode
-	target.Replica.StartAppend(upload, content, func(_ storage.FileInfo, err error) {
+	target.Replica.StartAppend(upload, content, func(stored storage.FileInfo, err error) {
 		if target.needsComparison(mode, err) {
-			r.tasks.Go(func() { done(target.makeVote(target.Replica.CompareCopy(target.Key, sum))) })
+			r.tasks.Go(func() { done(target.makeComparisonVote(sum)) })
 			return
 		}
-		done(target.makeVote(err))
+		done(target.makeStoreVote(stored, err))
 	})
 }
 
@@ -94,12 +94,12 @@ func (c *localCopy) write(content [][]byte) (refusal vote, isWritten bool) {
 func (c *localCopy) commit(sum digest.Sum) vote {
 	if c.writer != nil {
 		upload := c.target.describeUpload(sum)
-		if _, err := c.writer.Commit(upload); !c.target.needsComparison(upload.Mode, err) {
+		if stored, err := c.writer.Commit(upload); !c.target.needsComparison(upload.Mode, err) {
 			c.isStored = err == nil
-			return c.target.makeVote(err)
+			return c.target.makeStoreVote(stored, err)
 		}
 	}
-	return c.target.makeVote(c.target.Replica.CompareCopy(c.target.Key, sum))
+	return c.target.makeComparisonVote(sum)
 }
 
 // close leaves a stored copy readable for gracePeriod, for a replica that is still catching up.

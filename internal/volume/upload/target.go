@@ -46,10 +46,6 @@ func (t *Target) isFirstToBeRead() bool {
 	return len(members) > 0 && members[int(t.Key)%len(members)].Id == t.Replica.ID()
 }
 
-func (t *Target) describeFile(sum digest.Sum) storage.FileInfo {
-	return storage.FileInfo{Attributes: t.Attributes, Size: sum.Size, Checksum: sum.Checksum, Digest: sum.Digest}
-}
-
 func (t *Target) describeUpload(sum digest.Sum) storage.Upload {
 	mode := t.Replica.GetUploadMode(t.Key)
 	if mode == storage.Claim {

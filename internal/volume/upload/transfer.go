@@ -100,7 +100,7 @@ func (r *Replicator) Upload(ctx context.Context, target Target, source io.Reader
 	if errors.Is(err, errNoQuorum) {
 		err = t.explainFailure(ctx, t.hashRemainder)
 	}
-	return target.describeFile(t.hasher.Sum()), err
+	return t.describeFile(t.hasher.Sum()), err
 }
 
 func (r *Replicator) newTransfer(target Target, head *bufferpool.Content, remainder io.Reader, sizeHint int64) *transfer {

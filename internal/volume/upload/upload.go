@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,10 @@ type upload struct {
 	waitStartTime  time.Time
 	commitSilence  silenceDetector
 	getEarlyLookup func() (*protocol.FileRecord, error)
+	// hasContentEnded is set before the replicas learn of that end, without which none stores the content.
+	hasContentEnded bool
+	// savedAttributes is nil unless the upload repeats an earlier one, whose attributes the replicas have kept.
+	savedAttributes atomic.Pointer[storage.Attributes]
 }
 
 type voter struct {
@@ -98,7 +103,8 @@ func (r *Replicator) StartUpload(target Target, content []byte, release func(), 
 			return
 		}
 		r.tasks.Go(func() {
-			done(u.describeFile(sum), u.explainFailure(r.ctx, func() (digest.Sum, error) { return sum, nil }))
+			err := u.explainFailure(r.ctx, func() (digest.Sum, error) { return sum, nil })
+			done(u.describeFile(sum), err)
 		})
 	}
 	u.startWatchdog()
@@ -147,7 +153,7 @@ func (u *upload) recordVote(index int, result vote) {
 		u.getEarlyLookup = nil // The commit may be refused because another upload has saved the file since.
 	case result.kind == protocol.Vote_VOTE_DELETED:
 		u.phase, failure = phaseFailed, errDeleted
-	case !replicaset.HasUploadQuorum(storedCount + awaitedCount):
+	case !replicaset.HasUploadQuorum(storedCount+awaitedCount) && !u.awaitsLastRefusal():
 		u.phase, failure = phaseFailed, errNoQuorum
 	default:
 		u.mutex.Unlock()
@@ -165,6 +171,11 @@ func (u *upload) recordVote(index int, result vote) {
 	}
 	u.mutex.Unlock()
 	u.Replica.StartCommit(u.Key, holders, u.size, u.finishCommit)
+}
+
+// describeFile returns the file as the replicas have stored it, once the upload has succeeded.
+func (u *upload) describeFile(sum digest.Sum) storage.FileInfo {
+	return storage.FileInfo{Attributes: *cmp.Or(u.savedAttributes.Load(), &u.Attributes), Size: sum.Size, Checksum: sum.Checksum, Digest: sum.Digest}
 }
 
 // finish reports the first outcome.
@@ -190,6 +201,9 @@ func (u *upload) nameHolders() (holders [replicaset.Quorum]metaclient.Holder) {
 	for index := range u.voters {
 		if v := &u.voters[index]; v.kind == protocol.Vote_VOTE_STORED {
 			v.isNamed, named = true, append(named, metaclient.Holder{Replica: v.member.Id, Token: v.Token})
+			if v.earlierAttributes != nil && (v.peer == nil || u.savedAttributes.Load() == nil) {
+				u.savedAttributes.Store(v.earlierAttributes)
+			}
 		}
 	}
 	return holders
@@ -267,13 +281,27 @@ func (u *upload) explainFailure(ctx context.Context, getSum func() (digest.Sum, 
 	if err != nil {
 		return err
 	}
-	switch err = u.Replica.CompareSaved(ctx, u.Key, record, sum); {
+	switch err = u.compareSaved(ctx, record, sum); {
 	case errors.Is(err, storage.ErrConflict):
 		return errConflict
 	case rpc.CodeOf(err) == rpc.NotFound: // Since the lookup.
 		return errDeleted
 	}
 	return err
+}
+
+// compareSaved returns nil, and sets savedAttributes, if the saved file has the content that sum describes.
+func (u *upload) compareSaved(ctx context.Context, record *protocol.FileRecord, sum digest.Sum) error {
+	if err := u.Replica.CompareSaved(ctx, u.Key, record, sum); err != nil {
+		return err
+	}
+	file, err := u.Replica.Open(ctx, u.Key)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	u.savedAttributes.Store(new(file.Info.Attributes))
+	return nil
 }
 
 func (u *upload) lookUpFile(ctx context.Context, timeout time.Duration) (*protocol.FileRecord, error) {
@@ -300,7 +328,7 @@ func (u *upload) describeVotes() error {
 	}
 	detail := strings.Join(causes, "; ")
 	switch {
-	case !replicaset.HasUploadQuorum(replicaset.VoterCount - count(protocol.Vote_VOTE_NO_SPACE)):
+	case u.lacksSpace() && !u.mayBeStored():
 		return rpc.Errorf(rpc.NoSpace, "no space for two copies (%s)", detail)
 	case u.Replica.Volume().State >= protocol.VolumeState_VOLUME_STATE_SEALING:
 		return errSealed

@@ -73,6 +73,7 @@ func (u *upload) startWatchdog() {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.beginWaitLocked()
+	u.hasContentEnded = true
 	u.watchdog = u.replicator.tasks.AfterFunc(timeouts.Ping, u.pingVoters)
 }
 

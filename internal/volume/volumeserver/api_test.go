@@ -258,7 +258,7 @@ func TestURLFormsAndHeaders(t *testing.T) {
 		header := c.b.send(http.MethodGet, path, nil).expectContent([]byte(sampleText)).Header
 		require.Equal(t, disposition, header.Get("Content-Disposition"))
 		require.Equal(t, "image/jpeg", header.Get("Content-Type"))
-		require.Equal(t, "max-age=3600", header.Get("Cache-Control"))
+		require.Equal(t, "no-cache", header.Get("Cache-Control"))
 		require.Empty(t, header.Get("Content-Security-Policy"))
 	}
 	head := c.c.send(http.MethodHead, id.String(), nil).expectContent(nil)

@@ -41,6 +41,8 @@ type Config struct {
 	MemoryLimit int64
 	// ReadCacheSize bounds the bytes of popular content that stay in memory, beyond MemoryLimit. 0 keeps none.
 	ReadCacheSize int64
+	// CacheMaxAge is the argument of blobapi.NewCacheControl.
+	CacheMaxAge time.Duration
 	// ClientTimeout ends an HTTP upload that makes no progress for this long,
 	// or falls this far behind 1 KiB per second. Optional.
 	ClientTimeout time.Duration

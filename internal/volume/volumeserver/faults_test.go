@@ -130,9 +130,16 @@ func TestFullDisks(t *testing.T) {
 	fill(c.a)
 	c.a.put(c.assign(), content).expect(http.StatusCreated, "")
 	fill(c.b)
-	c.a.put(c.assign(), content).expect(http.StatusInsufficientStorage, "no space")
+	c.a.put(c.assign(), content).expect(http.StatusServiceUnavailable, `"code":"sealed"`).expect(http.StatusServiceUnavailable, "no space")
 	c.a.get(saved).expectContent(content)
+	c.a.delete(saved).expect(http.StatusServiceUnavailable, "repeat the delete")
+	c.b.disk.SetHook(nil)
 	c.a.delete(saved).expect(http.StatusAccepted, "")
+	fill(c.b)
+	fill(c.c)
+	for _, size := range []int{smallSize, 1 << 20} {
+		c.a.put(c.assign(), makeContent(1, size)).expect(http.StatusInsufficientStorage, "no space")
+	}
 }
 
 func TestFailedDiskLeavesTheOtherInService(t *testing.T) {

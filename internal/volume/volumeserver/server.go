@@ -68,7 +68,10 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	registerMemoryMetrics(environment.Metrics, s.uploadBuffers, s.readBuffers, s.readCache)
 	s.metrics = blobapi.NewMetrics(environment.Metrics, "volume")
 	s.redirector = httpapi.Redirector{Auth: environment.Auth, Version: environment.Version}
-	s.files = &blobapi.Handler{Backend: s, Buffers: s.uploadBuffers, MaxFileSize: config.MaxFileSize, ClientTimeout: config.ClientTimeout, Metrics: s.metrics}
+	s.files = &blobapi.Handler{
+		Backend: s, Buffers: s.uploadBuffers, MaxFileSize: config.MaxFileSize, ClientTimeout: config.ClientTimeout, Metrics: s.metrics,
+		CacheControl: blobapi.NewCacheControl(config.CacheMaxAge),
+	}
 	witness := new(history.Witness)
 	s.session = metaclient.New(metaclient.Config{
 		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress},
