@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +55,10 @@ func (s *adminSession) followPlan(ctx context.Context, flags jobFlags, plan *pro
 	if err != nil || !flags.isWaiting() {
 		return err
 	}
-	return s.waitForCompletion(ctx, getProgress)
+	if err := waitForCompletion(ctx, getProgress); err != nil {
+		return err
+	}
+	return s.printCompletion()
 }
 
 func describeMissingTargets(plan *protocol.Plan) string {
@@ -64,7 +66,9 @@ func describeMissingTargets(plan *protocol.Plan) string {
 		"and a replica cannot move between two disks of one server", plan.NoServerCount)
 }
 
-func (s *adminSession) waitForCompletion(ctx context.Context, getProgress func() (progress, error)) error {
+var errInterrupted = errors.New("interrupted; the jobs that have started continue in the cluster")
+
+func waitForCompletion(ctx context.Context, getProgress func() (progress, error)) error {
 	var bar *progressbar.ProgressBar
 	var timer idleTimer
 	for lastAnswer := time.Now(); ; {
@@ -74,7 +78,10 @@ func (s *adminSession) waitForCompletion(ctx context.Context, getProgress func()
 			return err
 		case err != nil:
 		case current.remainingCount == 0:
-			return s.printCompletion(bar)
+			if bar != nil {
+				_ = bar.Finish()
+			}
+			return nil
 		case timer.measureIdleTime(current, time.Now()) > idleTimeout:
 			return fmt.Errorf("%d replicas have not moved for %s, because repair is paused, no disk can take them, or their files cannot be copied; the operation stays in effect",
 				current.remainingCount, idleTimeout)
@@ -87,16 +94,13 @@ func (s *adminSession) waitForCompletion(ctx context.Context, getProgress func()
 		}
 		select {
 		case <-ctx.Done():
-			return errors.New("interrupted; the jobs that have started continue in the cluster")
+			return errInterrupted
 		case <-time.After(pollInterval):
 		}
 	}
 }
 
-func (s *adminSession) printCompletion(bar *progressbar.ProgressBar) error {
-	if bar != nil {
-		_ = bar.Finish()
-	}
+func (s *adminSession) printCompletion() error {
 	if s.isJSON {
 		return nil
 	}
@@ -175,6 +179,9 @@ func (f *moveFollower) getProgress(replicas []*protocol.ReplicaDetail) (progress
 	}
 	if hasSource {
 		return progress{}, rpc.Errorf(rpc.Conflict, "the move was rolled back: %s no longer has a replica", move.Target)
+	}
+	if !slices.ContainsFunc(replicas, func(replica *protocol.ReplicaDetail) bool { return replica.Address == move.Target }) {
+		return progress{}, rpc.Errorf(rpc.Conflict, "the replica has left %s, but its target %s has none", move.Source, move.Target)
 	}
 	return progress{}, nil
 }
@@ -265,64 +272,17 @@ func (c *rebalanceCommand) Run(ctx context.Context, s *adminSession) error {
 	c.NoWait = c.NoWait || c.Cancel
 	return s.followPlan(ctx, c.jobFlags, plan, func() (progress, error) {
 		status, err := s.getCurrentStatus(ctx)
-		if err != nil || !status.Rebalancing {
-			return progress{}, err
-		}
-		rest, err := callProcedure(ctx, s.session, protocol.Rebalance, &protocol.RebalanceRequest{DryRun: true})
-		return newMoveProgress(status, max(int(rest.GetMoveCount()+status.MoveCount), 1)), err
-	})
-}
-
-// maxCompactionTargetCount keeps a request far below the size limit of a frame.
-const maxCompactionTargetCount = 20_000
-
-type compactCommand struct {
-	Volume     uint32  `arg:"" optional:"" help:"Only this volume."`
-	MinGarbage float64 `env:"-" default:"0.01" help:"Fraction of a replica that must be garbage."`
-	DryRun     bool    `env:"-" help:"Print the plan and change nothing."`
-}
-
-func (c *compactCommand) Run(ctx context.Context, s *adminSession) error {
-	request := &protocol.CompactRequest{Volume: c.Volume, MinGarbageRatio: c.MinGarbage, DryRun: true}
-	plan, err := callProcedure(ctx, s.session, protocol.Compact, request)
-	if err != nil {
-		return err
-	}
-	err = s.printResult(plan, func() error {
-		t := newTable()
-		if len(plan.Compactions) > 0 {
-			t.addRow("VOLUME", "SERVER", "SIZE", "GARBAGE")
-		}
-		for _, job := range plan.Compactions {
-			t.addRow(job.Volume, job.Server, humanize.IBytes(job.SizeBytes), humanize.IBytes(job.GarbageBytes))
-		}
-		t.addRow(fmt.Sprintf("Replicas to compact: %d (%s of garbage).", plan.RemainingCount, humanize.IBytes(plan.GarbageBytes)))
-		return t.Flush()
-	})
-	if err != nil || c.DryRun {
-		return err
-	}
-	if plan.RemainingCount == 0 {
-		return s.printCompletion(nil)
-	}
-	request.DryRun = false
-	remaining := plan.Targets
-	var failedCount uint32
-	var firstFailure *protocol.Compaction
-	// Each call starts as many compactions as the limits per disk allow.
-	return s.waitForCompletion(ctx, func() (progress, error) {
-		request.Targets = remaining[:min(len(remaining), maxCompactionTargetCount)]
-		response, err := callProcedure(ctx, s.session, protocol.Compact, request)
 		if err != nil {
 			return progress{}, err
 		}
-		unsent := remaining[len(request.Targets):]
-		remaining = append(response.Targets, unsent...)
-		failedCount, firstFailure = failedCount+response.FailedCount, cmp.Or(firstFailure, response.FirstFailure)
-		if len(remaining) == 0 && failedCount > 0 {
-			return progress{}, rpc.Errorf(rpc.Conflict, "replicas that failed to compact: %d, such as that of volume %d at %s; its server's log has the cause",
-				failedCount, firstFailure.Volume, firstFailure.Server)
+		rest, err := callProcedure(ctx, s.session, protocol.Rebalance, &protocol.RebalanceRequest{DryRun: true})
+		switch {
+		case err != nil || status.Rebalancing:
+		case rest.MoveCount > 0:
+			return progress{}, rpc.Errorf(rpc.Conflict, "the rebalance was canceled or has ended with %d replicas left to move; run the command again to move them", rest.MoveCount)
+		default:
+			return progress{}, nil
 		}
-		return progress{remainingCount: int(response.RemainingCount) + len(unsent), description: humanize.IBytes(response.GarbageBytes) + " of garbage"}, nil
+		return newMoveProgress(status, max(int(rest.GetMoveCount()+status.MoveCount), 1)), err
 	})
 }

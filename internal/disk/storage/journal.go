@@ -39,6 +39,8 @@ type journal struct {
 
 	mutex sync.Mutex
 	ring  *ring // nil unless the journal takes batches
+	// isRingExpired makes the next endPeriod remove the ring.
+	isRingExpired bool
 	// ready are the batches of the next cycle.
 	ready   []*batch
 	running bool // of run
@@ -99,7 +101,7 @@ func (j *journal) open() {
 		}
 		return
 	}
-	j.ring, j.batchCount = opened, 0
+	j.ring, j.batchCount, j.isRingExpired = opened, 0, false
 	j.timer = j.disk.tasks.AfterFunc(journalPeriod, j.endPeriod)
 }
 
@@ -111,7 +113,7 @@ func (j *journal) endPeriod() {
 	if j.closed {
 		return
 	}
-	if j.batchCount >= minJournalBatchCount/2 && hasSpace {
+	if j.batchCount >= minJournalBatchCount/2 && hasSpace && !j.isRingExpired {
 		j.batchCount = 0
 		j.timer.Reset(journalPeriod)
 		return

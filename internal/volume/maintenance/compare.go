@@ -21,6 +21,8 @@ type difference struct {
 	// unheld adds those whose copy the metadata does not know to be the committed content.
 	unheld         storage.Bitmap
 	committedCount int
+	// deletedCopies are the deleted files that had a local copy before the comparison.
+	deletedCopies storage.Bitmap
 }
 
 // compare returns what the replica lacks, and turns its deleted files into garbage.
@@ -65,11 +67,12 @@ func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse) 
 	d.absent, d.unheld = d.live.Subtract(stored), d.live.Subtract(stored.Intersect(states.Held))
 	d.lost = d.absent.Intersect(states.Held)
 
+	d.deletedCopies = deleted.Intersect(stored)
 	unmarked := deleted.Subtract(tombstones)
 	if d.isSealed {
 		// No upload can claim a key, so only a record needs a tombstone.
 		store.ReleaseTombstones()
-		unmarked = deleted.Intersect(stored)
+		unmarked = d.deletedCopies
 	}
 	if keys := t.replica.DeferOpenFiles(slices.Collect(unmarked.Keys())); len(keys) > 0 {
 		if err := store.Delete(keys); err != nil {

@@ -1,0 +1,44 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+)
+
+// GetSegmentRange returns the numbers of the replica's oldest and newest segments. A compaction removes the older segments with their garbage.
+func (r *ReplicaStore) GetSegmentRange() (first, last uint32) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if len(r.segments) == 0 {
+		return 0, 0
+	}
+	return r.segments[0].number, r.segments[len(r.segments)-1].number
+}
+
+// ExpireJournal returns nil once no journal has content from before the call. A disk that stays busy opens a new one.
+func (d *Disk) ExpireJournal(ctx context.Context) error {
+	j := &d.journal
+	j.mutex.Lock()
+	expired := j.ring
+	j.isRingExpired = expired != nil
+	j.mutex.Unlock()
+	for {
+		names, err := d.Guard().ReadDir(d.Directory())
+		if index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, retainedJournalPrefix) }); index >= 0 {
+			return fmt.Errorf("it has the retained journal %s", names[index])
+		}
+		j.mutex.Lock()
+		isReplaced := j.ring != nil && j.ring != expired
+		j.mutex.Unlock()
+		if err != nil || isReplaced || !slices.Contains(names, journalFileName) {
+			return err
+		}
+		if !async.Sleep(ctx, journalPeriod/10) {
+			return fmt.Errorf("its journal is not removed: %w", ctx.Err())
+		}
+	}
+}
