@@ -95,14 +95,17 @@ func TestFileWhoseHoldersAreLostCanBeDeleted(t *testing.T) {
 		time.Sleep(repairTime)
 		c.expect(http.StatusServiceUnavailable, http.MethodGet, servers[0], id, "")
 		// The new disks have targets, whose moves end only after the delete of id.
+		// One voter has recorded the moves, so the deletes take effect and are not acknowledged yet.
 		for _, s := range c.listServers() {
-			c.expect(http.StatusAccepted, http.MethodDelete, s, intactID, "")
+			c.expect(http.StatusServiceUnavailable, http.MethodDelete, s, intactID, "")
+			c.expect(http.StatusNotFound, http.MethodGet, s, intactID, "")
 		}
-		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		c.expect(http.StatusServiceUnavailable, http.MethodDelete, servers[0], id, "")
 		c.expect(http.StatusNotFound, http.MethodGet, servers[0], id, "")
 		time.Sleep(time.Minute) // A move ends after the seal, which waits until the assigned ids have expired.
 		require.Empty(c.t, c.getStatus().Moves)
 		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], intactID, "")
 	})
 }
 

@@ -36,6 +36,11 @@ func (s Set[R]) CountVoters(isCounted Predicate) (voterCount int) {
 	return voterCount
 }
 
+// HasAllInitialVoters reports whether every replica that has voted on uploads is still a voter.
+func (s Set[R]) HasAllInitialVoters() bool {
+	return s.CountVoters(func(index int) bool { return s[index].Membership().Role() == InitialVoter }) == VoterCount
+}
+
 // countChains returns the numbers of chains in which isCounted holds for any replica, and for all.
 func (s Set[R]) countChains(isCounted Predicate) (anyCount, allCount int) {
 	for voterIndex := range s {

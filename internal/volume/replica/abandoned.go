@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -15,7 +16,7 @@ import (
 // whatever has happened to the metadata and to copies of their disks.
 
 // originalCount is the number of replicas that a volume is created with. They have the lowest ids.
-const originalCount = 3
+const originalCount = replicaset.VoterCount
 
 // IsOriginal must be sent with each request for a vote.
 func (r *Replica) IsOriginal() bool { return r.isOriginal.Load() }
@@ -25,13 +26,13 @@ func (r *Replica) MarkNotOriginal() { r.isOriginal.Store(false) }
 
 // discardAbandoned turns into garbage the keys of uncommitted that provably never got 201, and returns the others.
 func (r *Replica) discardAbandoned(uncommitted storage.Bitmap) (kept storage.Bitmap, err error) {
-	members := r.Volume().Replicas
-	if uncommitted.Count() == 0 || !r.IsOriginal() || len(members) < originalCount || members[originalCount-1].Id != originalCount {
+	members := r.Volume().ReplicaSet()
+	if uncommitted.Count() == 0 || !r.IsOriginal() || !members.HasAllInitialVoters() {
 		return uncommitted, nil
 	}
 	ctx, cancel := context.WithTimeout(r.manager.ctx, metaclient.RequestTimeout)
 	defer cancel()
-	for _, member := range members[:originalCount] {
+	for _, member := range members[:replicaset.VoterCount] {
 		request := &protocol.ListAcknowledgedKeysRequest{Volume: r.volumeID, Replica: member.Id}
 		response, err := protocol.ListAcknowledgedKeys.Call(ctx, r.manager.config.Peers.Client(member.Location.GetAddress()), request)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -16,7 +17,7 @@ import (
 const anonymousDropInterval = time.Second
 
 func (r *Replica) hasAnonymousDrop() bool {
-	if !r.Volume().IsRebuilt() || r.id > originalCount {
+	if !r.Volume().IsRebuilt() || !replicaset.IsInitial(r.id) {
 		return false
 	}
 	recorded := r.disk.catalog.GetVolume(r.volumeID)

@@ -16,6 +16,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
 
@@ -81,7 +82,7 @@ func (m *Manager) keepUniqueCopies(d *disk, store *storage.ReplicaStore, volume 
 	var offerErr error
 	if verifiesContent {
 		saved := maps.Clone(local)
-		if store.ID().Replica <= originalCount {
+		if replicaset.IsInitial(store.ID().Replica) {
 			maps.DeleteFunc(saved, func(key uint32, found contentID) bool { return !d.isSavedContent(store, key, found.getDigest()) })
 		}
 		offerErr = m.offerUnidentifiedCopies(volume, saved, timeout)

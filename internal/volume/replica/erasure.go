@@ -10,6 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -110,7 +111,7 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 		}
 	}
 	// The emptied store shows the next recovery that this replica had no further file.
-	isEvidence := states.Volume.GetMayLackFiles() && store.ID().Replica <= originalCount
+	isEvidence := states.Volume.GetMayLackFiles() && replicaset.IsInitial(store.ID().Replica)
 	if m.uncommitted.put(store, uncommitted); uncommitted.Count() == 0 && !isEvidence {
 		return m.eraseStore(d, store, states)
 	}
@@ -167,7 +168,7 @@ func (m *Manager) compareRetired(d *disk, store *storage.ReplicaStore, volume *p
 // of a move, which may have been rolled back, or it was replaced while it was out of service.
 func (d *disk) mayHaveLastCopy(store *storage.ReplicaStore) bool {
 	_, isObserved := d.observedRetirements.Load(store.ID())
-	return store.ID().Replica > originalCount || !isObserved
+	return !replicaset.IsInitial(store.ID().Replica) || !isObserved
 }
 
 // compareKeys calls keepUniqueCopies for each page of live, and replaces the store's entry in d.unmatchedKeys.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
@@ -60,7 +61,7 @@ func (m *Manager) preserveTombstones(d *disk, store *storage.ReplicaStore, state
 	return nil
 }
 
-// replicateTombstones returns nil once tombstoneQuorum replicas of volume have synced the tombstones of keys.
+// replicateTombstones returns nil once a quorum of the voters of volume have synced the tombstones of keys.
 func (m *Manager) replicateTombstones(volume *protocol.Volume, keys storage.Bitmap) error {
 	var files []uint64
 	for key := range keys.Keys() {
@@ -70,11 +71,11 @@ func (m *Manager) replicateTombstones(volume *protocol.Volume, keys storage.Bitm
 	for index, address := range volume.ListWitnessAddresses() {
 		if err := m.copyTombstones(address, volume.FindNewestDiskAt(address), files); err != nil {
 			failures = append(failures, err)
-		} else if index+1-len(failures) == tombstoneQuorum {
+		} else if index+1-len(failures) == replicaset.Quorum {
 			return nil
 		}
 	}
-	return fmt.Errorf("the disk is full, and fewer than %d other replicas have synced them: %v", tombstoneQuorum, failures)
+	return fmt.Errorf("the disk is full, and fewer than %d other replicas have synced them: %v", replicaset.Quorum, failures)
 }
 
 func (m *Manager) copyTombstones(address string, expectedDisk uint64, files []uint64) error {

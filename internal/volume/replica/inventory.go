@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
@@ -169,7 +170,7 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 	mayLackFiles = mayLackFiles || placed != nil && placed.mayLackFiles
 	hasStorage := d != nil && d.stores[id] != nil
 	// Any other placement has come from a listing, or has waited for its disk.
-	isOriginal := placed != nil && placed.id == id && placed.disk == d && !mayLackFiles && id.Replica <= originalCount
+	isOriginal := placed != nil && placed.id == id && placed.disk == d && !mayLackFiles && replicaset.IsInitial(id.Replica)
 	if placed != nil && (hasStorage || placed.id != id || placed.disk != d) {
 		delete(m.unopened, volume.Id)
 		placed.endAttempt()
@@ -182,7 +183,7 @@ func (m *Manager) placeLocked(volume *protocol.Volume, mayLackFiles bool) {
 		replica.isOpenSinceCreation.Store(isOriginal)
 		replica.hasLinearHistory = d.lineage.takeClosedVolume(volume.Id) && !replica.isDiverged || isOriginal
 		replica.mayBeReinstated = volume.IsRebuilt() &&
-			slices.ContainsFunc(volume.Replicas, func(member *protocol.VolumeMember) bool { return member.Replaces == id.Replica })
+			volume.ReplicaSet().FindSuccessor(id.Replica) >= 0
 		if mayLackFiles {
 			// This precedes the replica's publication, or it could overwrite the result of a comparison.
 			replica.SetMissingCount(protocol.UnknownMissingCount)

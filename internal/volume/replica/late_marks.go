@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
 
 const lateMarkInterval = 5 * time.Second
 
 // needsLateMarks reports whether the replica took uploads in a volume from before cluster version 3. No
 // record says whether another copy of its disk took some too, so it gets marks after the finalize, and keeps them.
-func (r *Replica) needsLateMarks() bool { return !r.hasMarks() && r.id <= originalCount }
+func (r *Replica) needsLateMarks() bool { return !r.hasMarks() && replicaset.IsInitial(r.id) }
 
 // runLateMarks is runMarkReads for those replicas. Its first pass can take hours, which the marks of new files must not wait for.
 func (m *Manager) runLateMarks(ctx context.Context, d *disk) {

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
@@ -13,7 +12,7 @@ import (
 )
 
 // The target of a move acknowledges deletes for its source once two other replicas have synced the move. Any two that confirm the
-// volume then include one that refuses metadata without the move, and metadata with it awaits the target; see metadata.State.HasConfirmationQuorum.
+// volume then include one that refuses metadata without the move, and metadata with it awaits the target; see package replicaset.
 
 const maxMoveSyncDelay = time.Second
 
@@ -30,10 +29,9 @@ func (r *Replica) runMoveSync(ctx context.Context) {
 	}
 }
 
-func (r *Replica) isMoveTarget() bool { return r.Volume().FindMember(r.id).GetReplaces() != 0 }
+func (r *Replica) isMoveTarget() bool { return r.Volume().FindMember(r.id).IsLearner() }
 
-// syncMove reports whether tombstoneQuorum replicas that are no targets have synced the move to r.
-// One suffices if the others are out of service, as it does for a confirmation.
+// syncMove reports whether enough replicas have synced the move to r. As in a confirmation, only a waiver excuses one.
 func (r *Replica) syncMove(ctx context.Context) bool {
 	callContext, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)
 	defer cancel()
@@ -47,21 +45,13 @@ func (r *Replica) syncMove(ctx context.Context) bool {
 		}()
 	}
 	synced := map[uint32]bool{}
+	hasSynced := func(index int) bool { return synced[volume.Replicas[index].Id] }
 	for range addresses {
-		if member := volume.FindMember(<-replicaIDs); member != nil && member.Replaces == 0 {
-			synced[member.Id] = true
-		}
-		if len(synced) == tombstoneQuorum {
+		if synced[<-replicaIDs] = true; volume.ReplicaSet().IsMoveRecorded(hasSynced) {
 			return true
 		}
 	}
-	if len(synced) == 0 {
-		return false
-	}
-	states, err := r.manager.session.GetFileStates(ctx, r.volumeID, r.id)
-	return err == nil && !slices.ContainsFunc(states.GetVolume().GetReplicas(), func(member *protocol.VolumeMember) bool {
-		return member.Replaces == 0 && !member.OutOfService && !synced[member.Id]
-	})
+	return volume.ReplicaSet().CountVoters(func(index int) bool { return !hasSynced(index) && !volume.Replicas[index].IsWaived }) == 0
 }
 
 // persistMove fails with the code Misdirected, so that the caller does not count this server as unresponsive.

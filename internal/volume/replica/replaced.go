@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
 
@@ -31,7 +32,7 @@ func (d *disk) loadDisplacedDigests() (map[uint32]displacedDigests, error) {
 
 // getDisplacedDigests returns nil if no earlier release can have replaced a copy of this replica.
 func (r *Replica) getDisplacedDigests() displacedDigests {
-	if r.hasMarks() || r.id > originalCount {
+	if r.hasMarks() || !replicaset.IsInitial(r.id) {
 		return nil
 	}
 	return r.disk.displacedDigests[r.volumeID]

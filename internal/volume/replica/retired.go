@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -21,7 +22,7 @@ func (m *Manager) listUncommittedHolders(context.Context, *protocol.Empty) (*pro
 	for _, d := range disks {
 		for _, store := range d.ListReplicas() {
 			id := store.ID()
-			if r := m.Get(id.Volume); id.Replica <= originalCount && (r == nil || r.store != store || r.mayHaveUncommitted()) {
+			if r := m.Get(id.Volume); replicaset.IsInitial(id.Replica) && (r == nil || r.store != store || r.mayHaveUncommitted()) {
 				response.Replicas = append(response.Replicas, &protocol.VolumeReplica{Volume: id.Volume, Replica: id.Replica})
 			}
 		}

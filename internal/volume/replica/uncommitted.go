@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
@@ -86,7 +87,7 @@ func (m *Manager) addUnknownBytes(status *protocol.DiskStatus) {
 // hasOnlySavedFiles reports whether store was added by a move, or verified after its seal.
 func (d *disk) hasOnlySavedFiles(store *storage.ReplicaStore) bool {
 	id := store.ID()
-	return id.Replica > originalCount || d.catalog.IsVerified(id.Volume, id.Replica)
+	return !replicaset.IsInitial(id.Replica) || d.catalog.IsVerified(id.Volume, id.Replica)
 }
 
 // isSavedContent reports whether the catalog proves that the copy of key in store, which has digest, was saved.

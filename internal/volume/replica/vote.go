@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
@@ -81,7 +82,7 @@ func (r *Replica) hasFencedEarlierVotes() bool {
 
 // StartCommit commits a file whose content the holders have fsynced. It calls done
 // within a second, with SAVED, DELETED, SEALED or SUPERSEDED. done must not block.
-func (r *Replica) StartCommit(key uint32, holders [2]metaclient.Holder, size int64, done func(protocol.FileState, error)) {
+func (r *Replica) StartCommit(key uint32, holders [replicaset.Quorum]metaclient.Holder, size int64, done func(protocol.FileState, error)) {
 	r.pendingCommitCount.Add(1)
 	r.manager.session.StartCommit(metaclient.Commit{File: r.packFile(key), Holders: holders, Size: size}, func(state protocol.FileState, err error) {
 		if state == protocol.FileState_FILE_STATE_SAVED {
