@@ -3,6 +3,7 @@ package metaserver
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
@@ -34,7 +35,7 @@ func requireHistoryInline[Request protocol.WitnessRequest, Response any](
 ) func(Request, rpc.Responder[Response]) {
 	return func(request Request, responder rpc.Responder[Response]) {
 		relation := s.log.History().Compare(request.GetSeenHistory()...)
-		if s.isConfirmed() && (relation == history.Contained || relation == history.AheadInEra) {
+		if s.isConfirmed() && (relation == history.Contained || relation == history.AheadInEra) && !slices.ContainsFunc(request.GetSeenHistory(), s.isPositionLost) {
 			serve(request, responder)
 			return
 		}
@@ -66,7 +67,11 @@ func (s *Server) serveWitnessedHeartbeat(request *protocol.HeartbeatRequest, res
 
 // checkHistory removes the positions from request, which may become a command.
 func (s *Server) checkHistory(ctx context.Context, request protocol.WitnessRequest) error {
-	check := replog.HistoryCheck{Witness: s.describeWitness(request), Positions: request.GetSeenHistory()}
+	sessionPosition := getSessionPosition(request)
+	if sessionPosition != nil && s.isPositionLost(sessionPosition) {
+		return rpc.Errorf(rpc.Gone, "the server was absent from a declaration of loss")
+	}
+	check := replog.HistoryCheck{Witness: s.describeWitness(request), Positions: slices.DeleteFunc(request.GetSeenHistory(), s.isPositionLost)}
 	request.SetSeenHistory(nil)
 	if s.log.History().Compare(check.Positions...) == history.Contained {
 		return nil
@@ -74,7 +79,7 @@ func (s *Server) checkHistory(ctx context.Context, request protocol.WitnessReque
 	_, err := async.Await(ctx, func(done func(struct{}, error)) {
 		s.log.StartHistoryCheck(check, func(err error) { done(struct{}{}, err) })
 	})
-	if err == nil && s.isSessionReplaced(request, check.Positions) {
+	if err == nil && s.log.History().Compare(sessionPosition) == history.Replaced {
 		return rpc.Errorf(rpc.Gone, "the metadata was rebuilt since the server registered")
 	}
 	if !errors.Is(err, replog.ErrForeignHistory) {
@@ -94,13 +99,13 @@ func (s *Server) checkHistory(ctx context.Context, request protocol.WitnessReque
 	return rpc.Errorf(rpc.Unavailable, "%s", reason)
 }
 
-// isSessionReplaced reports whether request is from a process that registered before a recovery.
-// The last of positions is the newest that the process was told.
-func (s *Server) isSessionReplaced(request protocol.WitnessRequest, positions []*history.Position) bool {
-	if registration, isRegistration := request.(*protocol.RegisterRequest); isRegistration && registration.Server == 0 {
-		return false
+// getSessionPosition returns the newest position that the sender of request was told, or nil if it has not registered.
+func getSessionPosition(request protocol.WitnessRequest) *history.Position {
+	positions := request.GetSeenHistory()
+	if registration, isRegistration := request.(*protocol.RegisterRequest); len(positions) == 0 || isRegistration && registration.Server == 0 {
+		return nil
 	}
-	return len(positions) > 0 && s.log.History().Compare(positions[len(positions)-1]) == history.Replaced
+	return positions[len(positions)-1]
 }
 
 func (s *Server) describeWitness(request protocol.WitnessRequest) string {
