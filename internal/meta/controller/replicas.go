@@ -34,7 +34,7 @@ type replicaCondition struct {
 func (c *Controller) newReplicaAssessor() *replicaAssessor {
 	assessor := &replicaAssessor{state: c.state, lag: c.lag.getSample(), disks: map[uint64]diskView{}}
 	servers := c.state.Servers()
-	_, domains := scheduler.NumberFailureDomains(servers)
+	_, domains := scheduler.NumberFailureDomains(c.state, servers)
 	for _, server := range servers {
 		for _, disk := range c.state.ListDiskConditions(server) {
 			if !disk.Missing {

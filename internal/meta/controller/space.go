@@ -11,7 +11,7 @@ func (c *Controller) sumFreeBytes(servers []*metadata.Server) (totalBytes uint64
 		host   string
 		device uint64
 	}
-	countedBytes := make(map[fileSystem]uint64)
+	countedBytes, hosts := make(map[fileSystem]uint64), scheduler.MergeHosts(c.state, servers)
 	for _, server := range servers {
 		if server.Draining || !c.health.isReachable(server.ID) {
 			continue
@@ -22,7 +22,7 @@ func (c *Controller) sumFreeBytes(servers []*metadata.Server) (totalBytes uint64
 			}
 			freeBytes := scheduler.GetFreeBytes(c.state, server.ID, disk)
 			if reported := findDiskStatus(c.state.LastHeartbeat(server.ID), disk.ID); reported.GetFileSystemDevice() != 0 {
-				key := fileSystem{server.Host, reported.FileSystemDevice}
+				key := fileSystem{hosts.GetHost(server.Host), reported.FileSystemDevice}
 				freeBytes = min(freeBytes, reported.FileSystemFreeBytes-min(reported.FileSystemFreeBytes, countedBytes[key]))
 				countedBytes[key] += freeBytes
 			}

@@ -27,7 +27,7 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 		StoredBytes:         sums.storedBytes, GarbageBytes: sums.garbageBytes, MissingCopyCount: sums.missingCopyCount,
 		DegradedVolumeCount: sums.degradedVolumeCount, Redundancy: &sums.redundancy, UnavailableReplicaCount: sums.unavailableReplicaCount,
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
-		FailureDomain: scheduler.GetFailureDomain(servers), UnavailableCopyCount: sums.unavailableCopyCount, FreeBytes: c.sumFreeBytes(servers),
+		FailureDomain: scheduler.GetFailureDomain(c.state, servers), UnavailableCopyCount: sums.unavailableCopyCount, FreeBytes: c.sumFreeBytes(servers),
 		AreImportsBlocked: c.state.AreImportsBlocked(),
 	}
 	if err := c.creationError.Load(); err != nil {

@@ -213,7 +213,7 @@ func copyHeartbeat(heartbeat *protocol.HeartbeatRequest, replicas []*protocol.Re
 		Server: heartbeat.Server, Registration: heartbeat.Registration, Sequence: heartbeat.Sequence,
 		Disks: heartbeat.Disks, Replicas: replicas, ReplicaDigest: heartbeat.ReplicaDigest,
 		Cursor: heartbeat.Cursor, Leaving: heartbeat.Leaving, CertificateExpiryUnix: heartbeat.CertificateExpiryUnix,
-		DetachedUploadVolumes: heartbeat.DetachedUploadVolumes, IsBlocked: heartbeat.IsBlocked, Nonce: heartbeat.Nonce,
+		DetachedUploadVolumes: heartbeat.DetachedUploadVolumes, IsBlocked: heartbeat.IsBlocked, Nonce: heartbeat.Nonce, MachineId: heartbeat.MachineId,
 	}
 }
 

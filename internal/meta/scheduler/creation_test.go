@@ -132,9 +132,9 @@ func TestFailureDomainFallsBackToHostThenServer(t *testing.T) {
 	for index := range 4 {
 		f.AddServer("a", fmt.Sprint(index/2), diskSize)
 	}
-	require.Equal(t, "server", GetFailureDomain(f.Servers()))
+	require.Equal(t, "server", GetFailureDomain(f.State, f.Servers()))
 	lone := f.AddServer("a", "2", diskSize)
-	require.Equal(t, "host", GetFailureDomain(f.Servers()))
+	require.Equal(t, "host", GetFailureDomain(f.State, f.Servers()))
 	require.Equal(t, len(f.createVolumes(0)), f.countReplicas(lone))
 }
 
@@ -145,7 +145,7 @@ func TestFailureDomainIsALevelThatServersName(t *testing.T) {
 			names := map[string]string{expected: fmt.Sprint(index)}
 			f.AddServer(names["rack"], names["host"], diskSize)
 		}
-		require.Equal(t, expected, GetFailureDomain(f.Servers()))
+		require.Equal(t, expected, GetFailureDomain(f.State, f.Servers()))
 	}
 }
 

@@ -55,10 +55,11 @@ func newAbsentDisk() *disk {
 	return &disk{server: new(metadata.Server), health: Unreachable}
 }
 
-func listDisks(servers []*metadata.Server) []*disk {
+func listDisks(state *metadata.State, servers []*metadata.Server) []*disk {
+	hosts := MergeHosts(state, servers)
 	disks, topology := make([]*disk, 0, len(servers)), make(replicaset.Topology, len(servers))
 	for _, server := range servers {
-		domains := topology.AddServer(server.ID, replicaset.DomainNames{replicaset.RackLevel: server.Rack, replicaset.HostLevel: server.Host})
+		domains := topology.AddServer(server.ID, replicaset.DomainNames{replicaset.RackLevel: server.Rack, replicaset.HostLevel: hosts.GetHost(server.Host)})
 		for _, ordered := range server.Disks {
 			ordered.Draining = ordered.Draining || server.Draining
 			disks = append(disks, &disk{Disk: ordered, server: server, domains: domains})

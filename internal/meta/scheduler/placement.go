@@ -9,8 +9,8 @@ import (
 
 // NumberFailureDomains returns the level at which replicas on servers are separated.
 // numbers maps the id of each server that has a disk to a nonzero number for its domain at that level.
-func NumberFailureDomains(servers []*metadata.Server) (level replicaset.Level, numbers map[uint32]int) {
-	disks := listDisks(servers)
+func NumberFailureDomains(state *metadata.State, servers []*metadata.Server) (level replicaset.Level, numbers map[uint32]int) {
+	disks := listDisks(state, servers)
 	level, numbers = findWidestLevel(disks, replicaset.VoterCount, (*disk).isInService), make(map[uint32]int, len(servers))
 	for _, d := range disks {
 		numbers[d.server.ID] = d.domains.Numbers[level]
@@ -19,8 +19,8 @@ func NumberFailureDomains(servers []*metadata.Server) (level replicaset.Level, n
 }
 
 // GetFailureDomain returns the name of the level of NumberFailureDomains.
-func GetFailureDomain(servers []*metadata.Server) string {
-	level, _ := NumberFailureDomains(servers)
+func GetFailureDomain(state *metadata.State, servers []*metadata.Server) string {
+	level, _ := NumberFailureDomains(state, servers)
 	return level.String()
 }
 

@@ -70,7 +70,7 @@ func TestNewVolumesUseAnUnreachableSecondRack(t *testing.T) {
 func TestServerWithoutARackIsNoThirdRack(t *testing.T) {
 	f := newRackFixture(t, "a", "a", "b", "b", "")
 	require.Nil(t, f.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3), CheckedIndex: f.Index()}))
-	require.Equal(t, "host", GetFailureDomain(f.Servers()))
+	require.Equal(t, "host", GetFailureDomain(f.State, f.Servers()))
 	f.reportFreeBytes(5, 0)
 	require.NotEmpty(t, f.createVolumes(0))
 }

@@ -117,7 +117,7 @@ func readState(
 }
 
 func (p *Planner) addDisks(getHealth func(server uint32) Health) {
-	p.disks = listDisks(p.state.Servers())
+	p.disks = listDisks(p.state, p.state.Servers())
 	p.disksByID = make(map[uint64]*disk, len(p.disks))
 	for _, d := range p.disks {
 		d.health, d.freeBytes = getHealth(d.server.ID), GetFreeBytes(p.state, d.server.ID, d.Disk)

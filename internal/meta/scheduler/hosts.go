@@ -1,0 +1,35 @@
+package scheduler
+
+import "github.com/mosaic-lens/smalti/internal/meta/metadata"
+
+// MergedHosts is a disjoint-set forest of the host names that belong to one machine. It maps a name to a smaller one.
+//
+// Machine ids only merge hosts, and never split one: they change at each reboot, which the servers of a host report at different times.
+type MergedHosts map[string]string
+
+// MergeHosts merges the hosts of the servers whose last heartbeats have the same machine id.
+func MergeHosts(state *metadata.State, servers []*metadata.Server) MergedHosts {
+	merged, firstHosts := MergedHosts{}, make(map[uint64]string, len(servers))
+	for _, server := range servers {
+		machineID := state.LastHeartbeat(server.ID).GetMachineId()
+		if machineID == 0 || server.Host == "" {
+			continue
+		}
+		if firstHosts[machineID] == "" {
+			firstHosts[machineID] = server.Host
+		}
+		if first, own := merged.GetHost(firstHosts[machineID]), merged.GetHost(server.Host); first != own {
+			merged[max(first, own)] = min(first, own)
+		}
+	}
+	return merged
+}
+
+// GetHost returns the smallest name of the machine that has the name host.
+func (m MergedHosts) GetHost(host string) string {
+	if parent := m[host]; parent != "" {
+		m[host] = m.GetHost(parent)
+		return m[host]
+	}
+	return host
+}
