@@ -24,9 +24,9 @@ const (
 )
 
 // StartAnnouncements is for the packages of this module. It keeps the volume of an upload that no replica has yet from a routine seal,
-// from delay on until ctx ends or stop is called. renewToken may be nil. It calls onUnsupported if the replica is of release 0.2.0.
+// from delay on until ctx ends or stop is called. renewToken may be nil.
 func (c *Client) StartAnnouncements(
-	ctx context.Context, assignment Assignment, delay time.Duration, renewToken func(context.Context) (string, error), onUnsupported func(),
+	ctx context.Context, assignment Assignment, delay time.Duration, renewToken func(context.Context) (string, error),
 ) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(delay, func() {
@@ -34,8 +34,6 @@ func (c *Client) StartAnnouncements(
 			// The upload itself reports any lasting failure.
 			if err := c.AnnounceUpload(ctx, assignment); rpc.CodeOf(err) == rpc.Unauthenticated && renewToken != nil {
 				assignment.Token, _ = renewToken(ctx) // The next round tries again.
-			} else if rpc.CodeOf(err) == rpc.Unimplemented {
-				onUnsupported()
 			}
 			async.Sleep(ctx, protocol.UploadAnnouncementLifetime/3)
 		}
@@ -63,7 +61,7 @@ func (c *Client) newAnnouncedSource(ctx context.Context, assignment Assignment, 
 	return c.newSourceWith(ctx, content, func(buffer *bufferpool.Content, stream io.Reader, size int) error {
 		ctx, cancel := context.WithTimeout(ctx, maxPutAnnouncementTime)
 		defer cancel()
-		defer c.StartAnnouncements(ctx, assignment, putAnnouncementDelay, nil, cancel)()
+		defer c.StartAnnouncements(ctx, assignment, putAnnouncementDelay, nil)()
 		if err := buffer.Fill(&bufferingReader{stream: stream, deadline: time.Now().Add(maxPutBufferingTime)}, size); !errors.Is(err, errBufferingEnded) {
 			return err
 		}

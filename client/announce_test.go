@@ -19,7 +19,7 @@ import (
 
 func TestPutAnnouncesAStreamThatItStillBuffers(t *testing.T) {
 	reader, writer := io.Pipe()
-	server := rpc.NewServer("", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{}, nil })
+	server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{}, nil })
 	new(mockCluster).register(server)
 	protocol.AnnounceUpload.Handle(server, func(context.Context, *protocol.PutRequest) (*protocol.Empty, error) {
 		return new(protocol.Empty), writer.Close()

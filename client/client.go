@@ -25,7 +25,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/dial"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -199,9 +198,6 @@ func (c *Client) followMembers() {
 			addresses := slices.Concat(c.config.Addresses, response.Members)
 			slices.Sort(addresses)
 			c.metadata.SetAddresses(slices.Compact(addresses))
-			if version.DecodeCluster(response.ClusterVersion) >= version.Cluster3 {
-				c.pool.RefuseEarlierReleases() // Release 0.1.0 does not detect its restore.
-			}
 		}
 		select {
 		case <-time.After(memberRefreshInterval):

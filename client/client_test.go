@@ -52,7 +52,7 @@ type mockCluster struct {
 func startMockCluster(t *testing.T) (*mockCluster, *Client) {
 	cluster := &mockCluster{}
 	for range 3 {
-		server := rpc.NewServer("", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
+		server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
 		cluster.register(server)
 		mux := http.NewServeMux()
 		mux.Handle(rpc.Path, server)

@@ -47,7 +47,7 @@ func TestCongestedLinkNeitherFailsNorRepeatsAnUpload(t *testing.T) {
 		var sendCount atomic.Int32
 		var locations []Location
 		for range cluster.locations {
-			server := rpc.NewServer("", func(*http.Request) (rpc.Grant, error) {
+			server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) {
 				time.Sleep(replyDelay)
 				return rpc.Grant{Role: rpc.RoleClient}, nil
 			})

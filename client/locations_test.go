@@ -18,7 +18,7 @@ import (
 )
 
 func TestSlowReadFindsNewReplicas(t *testing.T) {
-	server := rpc.NewServer("", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{}, nil })
+	server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{}, nil })
 	protocol.Get.Handle(server, func(ctx context.Context, _ *protocol.GetRequest) (*protocol.GetResponse, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -39,7 +39,7 @@ func TestSlowReadFindsNewReplicas(t *testing.T) {
 
 func TestFailedDialHidesNoOverloadAndRefreshesTheLocations(t *testing.T) {
 	refusal := rpc.Errorf(rpc.Overloaded, "no capacity")
-	server := rpc.NewServer("", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{}, nil })
+	server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{}, nil })
 	protocol.Get.Handle(server, func(context.Context, *protocol.GetRequest) (*protocol.GetResponse, error) { return nil, refusal })
 	mux := http.NewServeMux()
 	mux.Handle(rpc.Path, server)

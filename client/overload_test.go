@@ -51,7 +51,7 @@ func measurePausedUpload(t *testing.T, pauseDelay time.Duration, answersPings bo
 		time.Sleep(time.Until(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))) // Package rpc holds the real time at which the process started.
 		listener := make(pipeListener)
 		defer close(listener)
-		server := rpc.NewServer("", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
+		server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
 		defer server.Close()
 		var callCount atomic.Int32
 		var hangsNextCall atomic.Bool

@@ -97,7 +97,7 @@ func TestAbandonedIDIsDeletedAfterALongOutageUnlessItHasOtherContent(t *testing.
 	const size = maxHedgedSize + 1
 	for savedSize, expected := range map[uint64]bool{size: true, size + 1: false} {
 		var isOutageOver, isDeleted atomic.Bool
-		server := rpc.NewServer("", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
+		server := rpc.NewServer("test", func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleClient}, nil })
 		listener := httptest.NewServer(server)
 		t.Cleanup(listener.Close)
 		t.Cleanup(server.Close)

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
 
@@ -49,8 +48,7 @@ const contentOffsetCount = 1 << 20
 func (l *Layout) openStore(directory string) (*store, error) {
 	s := &store{minSize: l.Size, maxSize: max(l.Size, l.MaxSize)}
 	s.content = make([]byte, s.maxSize+contentOffsetCount)
-	options := storage.Options{ClusterVersion: &version.Active{}, DisableJournal: l.NoJournal, DirectLargeFiles: l.Direct}
-	options.ClusterVersion.Raise(version.Cluster2)
+	options := storage.Options{DisableJournal: l.NoJournal, DirectLargeFiles: l.Direct}
 	rand.Read(s.content)
 	for i := range l.Disks {
 		options.Directory = filepath.Join(directory, strconv.Itoa(i))

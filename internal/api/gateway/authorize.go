@@ -146,17 +146,13 @@ func (a *authorizer) getUploadToken(ctx context.Context, upload *blobapi.Upload)
 	issueToken := func(ctx context.Context) (string, error) {
 		response, err := callMetadata(ctx, a, protocol.IssueUploadToken, target)
 		if rpc.CodeOf(err) == rpc.PermissionDenied && presented.Token != "" {
-			if renewed, err := callMetadata(ctx, a, protocol.RenewUploadToken, presented); rpc.CodeOf(err) != rpc.Unimplemented {
-				return renewed.GetToken(), err
-			}
+			renewed, err := callMetadata(ctx, a, protocol.RenewUploadToken, presented)
+			return renewed.GetToken(), err
 		}
 		return response.GetToken(), attributeRefusal(err)
 	}
 	if upload.Token != "" {
 		_, err = callMetadata(ctx, a, protocol.VerifyToken, presented)
-		if rpc.CodeOf(err) == rpc.Unimplemented { // A metadata node of release 0.1.0.
-			return token, nil
-		}
 	} else if err = a.checkLocal(upload.Request); err == nil {
 		token.text, err = issueToken(ctx)
 	}

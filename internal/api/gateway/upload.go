@@ -48,10 +48,10 @@ func (s *Server) SaveFile(ctx context.Context, upload *blobapi.Upload) (blobapi.
 	bufferingTime := max(time.Until(auth.GetExpiry(upload.Token))-httpapi.StallTimeout, minBufferingTime)
 	buffering := context.Background()
 	if hasEncodedBody(upload.Request) {
-		supported, stop := s.startAnnouncements(upload.ID, token, bufferingTime)
-		defer stop()
+		// No replica has a request for an upload while the gateway reads the fields before or after its file.
+		defer s.client.StartAnnouncements(context.Background(), client.Assignment{ID: upload.ID.String(), Token: token.text}, bufferingTime, token.renew)()
 		// A replica would take the pauses of the decoded content for a stall. The stream must still start while the token is accepted.
-		buffering, bufferingTime = supported, s.extendBufferingTime(bufferingTime, auth.GetExpiry(upload.Token))
+		bufferingTime = s.extendBufferingTime(bufferingTime, auth.GetExpiry(upload.Token))
 	}
 	if !s.canRenewTokens() && hasEncodedBody(upload.Request) {
 		streamDeadline := auth.GetExpiry(upload.Token).Add(auth.MaxClockSkew - httpapi.StallTimeout)

@@ -11,7 +11,7 @@ import (
 // ProbeUpload is a procedure of a volume server.
 var ProbeUpload = rpc.Declare[ProbeUploadRequest, Empty](160, "ProbeUpload", rpc.RoleNode)
 
-// CheckInbound is a procedure of a metadata node. Releases before 0.3.0 answer Unimplemented.
+// CheckInbound is a procedure of a metadata node.
 var CheckInbound = rpc.Declare[CheckInboundRequest, CheckInboundResponse](165, "CheckInbound", rpc.RoleNode)
 
 // Echo is a procedure of a volume server.
@@ -25,9 +25,9 @@ func ServeEcho(_ context.Context, request *Padding) (*Padding, error) {
 // ErrCoordinatorSilent means that a dry run did not reach its coordinator, which other callers may reach.
 var ErrCoordinatorSilent = errors.New("this node gets no answer")
 
-// CallProbeUpload calls ProbeUpload. A server of release 0.1.0 lacks it, and passes if it answers.
+// CallProbeUpload calls ProbeUpload, and adds address to its error.
 func CallProbeUpload(ctx context.Context, peers *rpc.Pool, address string, request *ProbeUploadRequest) error {
-	if _, err := ProbeUpload.Call(ctx, peers.Client(address), request); err != nil && rpc.CodeOf(err) != rpc.Unimplemented {
+	if _, err := ProbeUpload.Call(ctx, peers.Client(address), request); err != nil {
 		return fmt.Errorf("%s: %w", address, err)
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	// GetNodeVersion is served by metadata nodes and volume servers. Release 0.1.0 answers Unimplemented.
+	// GetNodeVersion is served by metadata nodes and volume servers.
 	GetNodeVersion = rpc.Declare[Empty, NodeVersion](110, "GetNodeVersion", rpc.RoleAdmin)
 	// Finalize raises the cluster version to the highest that the metadata node supports. It fails
 	// with Conflict unless every node answers and supports that version.

@@ -21,7 +21,7 @@ func (finalizeCommand) Run(ctx context.Context, s *adminSession) error {
 		// An older node would finalize its own release, or report that it has.
 		node := s.pool.Client(address)
 		nodeVersion, err := protocol.GetNodeVersion.Call(ctx, node, new(protocol.Empty))
-		if err != nil && rpc.CodeOf(err) != rpc.Unimplemented {
+		if err != nil {
 			return err
 		}
 		if supported := version.DecodeCluster(nodeVersion.GetMaxClusterVersion()); supported < version.MaxCluster {

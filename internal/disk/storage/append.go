@@ -17,14 +17,11 @@ const (
 // without blocking. It calls done once: when the file is durable, or with the
 // error. done must not block, and content must not change until then.
 func (r *ReplicaStore) StartAppend(upload Upload, content [][]byte, done func(FileInfo, error)) {
-	switch size := sumLengths(content); {
-	case size > MaxAppendSize:
+	if size := sumLengths(content); size > MaxAppendSize {
 		done(FileInfo{}, fmt.Errorf("%w: an append has %d bytes, more than %d", ErrTooLarge, size, MaxAppendSize))
-	case size > chunkRecordSize && !r.disk.writesCurrentFormat():
-		r.startChunkedAppend(upload, content, done)
-	default:
-		r.startStore(&upload, &headerFields{kind: kindFile, blockChecksums: upload.BlockChecksums}, content, done)
+		return
 	}
+	r.startStore(&upload, &headerFields{kind: kindFile, blockChecksums: upload.BlockChecksums}, content, done)
 }
 
 // Append is the blocking form of StartAppend.

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"maps"
 	"time"
-
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // A checkpoint moves a replica's recent entries from memory to the index file.
@@ -84,7 +82,7 @@ func (r *ReplicaStore) runCheckpoint(write func(map[uint32]entry, checkpoint) er
 func (r *ReplicaStore) tryCheckpoint(write func(map[uint32]entry, checkpoint) error) error {
 	r.mutex.Lock()
 	next := checkpoint{logLocation: r.logEnd, totals: r.totals}
-	if r.disk.options.ClusterVersion.Get() >= version.Cluster3 || r.hasStoredWatermark {
+	if !r.isWatermarkIncomplete {
 		next.chunkWatermark = r.chunkWatermark.Load()
 	}
 	for _, unscanned := range r.unscannedRanges {

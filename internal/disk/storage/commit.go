@@ -150,13 +150,3 @@ func (c *committer) finishBatch(b *batch, syncErr error) {
 	c.running, c.queue = false, nil
 	c.idle.Done()
 }
-
-// startTask runs task on a goroutine that stop waits for, or returns false if the committer has stopped.
-func (c *committer) startTask(task func()) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if !c.stopped {
-		c.idle.Go(task)
-	}
-	return !c.stopped
-}

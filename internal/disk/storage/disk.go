@@ -20,7 +20,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/bufferpool"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/diskguard"
 )
 
@@ -44,8 +43,6 @@ type Options struct {
 	Directory string
 	// ClusterID is recorded on a new disk, and must match on an existing one.
 	ClusterID string
-	// ClusterVersion keeps the disk readable by release 0.1.0 while it is version.Cluster1, which is the default.
-	ClusterVersion *version.Active
 	// CapacityBytes limits the disk's files. Zero leaves that to the file system.
 	CapacityBytes int64
 	// MaxOpenFiles defaults to 1024.
@@ -118,7 +115,6 @@ func OpenDisk(options Options) (*Disk, error) {
 	if options.Metrics == nil {
 		options.Metrics = NewMetrics(nil)
 	}
-	options.ClusterVersion = cmp.Or(options.ClusterVersion, &version.Active{})
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, defaultMaxQueuedBytes)
 	options.Buffers = cmp.Or(options.Buffers, bufferpool.NewBudget(bufferpool.Unlimited))
 	options.Logger = cmp.Or(options.Logger, slog.Default()).With("disk", options.Directory)

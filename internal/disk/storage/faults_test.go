@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/diskguard"
 )
 
@@ -64,8 +63,6 @@ func (f countedFile) Close() error {
 func (run *faultRun) runProcess(work func(*ReplicaStore)) {
 	options := makeOptions(run)
 	options.Guard = diskguard.New(run, testDirectory)
-	options.ClusterVersion = new(version.Active)
-	options.ClusterVersion.Raise(version.Cluster2)
 	run.guard.Store(options.Guard)
 	disk, err := OpenDisk(options)
 	if err != nil {
@@ -210,14 +207,12 @@ func TestDiskOpensIfTheJournalNamesAMissingFile(t *testing.T) {
 }
 
 func TestLostChunkFilePutsItsKeysAtRisk(t *testing.T) {
-	for _, clusterVersion := range []version.Cluster{version.Cluster1, version.Cluster2} {
+	for _, storeContent := range []storeFunction{mustStoreChunkRecords, mustStore} {
 		memory := vfs.NewMemory(1)
 		options := makeOptions(memory)
-		options.ClusterVersion = new(version.Active)
-		options.ClusterVersion.Raise(clusterVersion)
 		r := openReplicaWith(t, options)
 		for key, size := range []int{100, 3<<20 + 1, 1<<20 + 5000} {
-			mustStore(t, r, uint32(key), size)
+			storeContent(t, r, uint32(key), size)
 		}
 		for _, expected := range [][]uint32{nil, {1, 2}} {
 			require.NoError(t, r.disk.Close())

@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // A format version covers every file of a disk.
@@ -26,22 +24,9 @@ type diskFormat struct {
 	upgradeMutex sync.Mutex
 }
 
-// getAllowedFormatVersion returns the highest format version that the cluster version allows.
-func (o *Options) getAllowedFormatVersion() int {
-	if o.ClusterVersion.Get() == version.Cluster1 {
-		return previousFormatVersion
-	}
-	return currentFormatVersion
-}
-
-// writesCurrentFormat reports whether a new file may use the current format. It never becomes false again.
-func (d *Disk) writesCurrentFormat() bool {
-	return d.format.isCurrent.Load() || d.options.getAllowedFormatVersion() == currentFormatVersion
-}
-
-// upgradeFormat durably raises the version in the disk's identity, if that is allowed. It precedes each new file record.
+// upgradeFormat durably raises the version in the disk's identity. It precedes each new file record.
 func (d *Disk) upgradeFormat() error {
-	if d.format.isCurrent.Load() || !d.writesCurrentFormat() {
+	if d.format.isCurrent.Load() {
 		return nil
 	}
 	d.format.upgradeMutex.Lock()

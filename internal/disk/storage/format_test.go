@@ -10,45 +10,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
-func TestDiskKeepsThePreviousFormatUntilTheClusterVersionIsRaised(t *testing.T) {
-	memory := vfs.NewMemory(1)
-	options := makeOptionsAt(memory, version.Cluster1)
-	r := openReplicaWith(t, options)
-	content := makeContent(1, chunkRecordSize+1)
-	appendFile := func(key uint32, expectedVersion int) entry {
-		_, err := r.Append(Upload{Key: key}, content)
-		require.NoError(t, err)
-		for _, path := range []string{identityPath, identityCopyPath} {
-			id, err := readIdentity(memory, path)
-			require.NoError(t, err)
-			require.Equal(t, expectedVersion, id.FormatVersion)
-		}
-		e, err := r.findEntry(key)
-		require.NoError(t, err)
-		return e
-	}
-	require.Less(t, appendFile(1, previousFormatVersion).recordLength, uint32(vfs.PageSize))
-	options.ClusterVersion.Raise(version.Cluster2)
-	require.Zero(t, appendFile(2, currentFormatVersion).chunkPageCount)
-
-	// A restarted server does not know the cluster version yet.
-	require.NoError(t, r.Disk().Close())
-	r = openReplicaWith(t, makeOptionsAt(memory, version.Cluster1))
-	require.Zero(t, appendFile(3, currentFormatVersion).chunkPageCount)
-	require.NoError(t, r.Compact(t.Context(), nil))
-	requireFiles(t, r, map[uint32][]byte{1: content, 2: content, 3: content})
+func openReplicaOfPreviousFormat(t *testing.T, memory *vfs.Memory) *ReplicaStore {
+	disk, err := OpenDisk(makeOptions(memory))
+	require.NoError(t, err)
+	require.NoError(t, disk.Close())
+	require.NoError(t, writeIdentity(memory, disk.identity.withFormatVersion(previousFormatVersion), identityCopyPath, identityPath))
+	return openReplica(t, memory)
 }
 
 // checkUpgradeAfterPowerLoss returns an error if release 0.1.0 would open a disk that has a file of the current format.
 func checkUpgradeAfterPowerLoss(t *testing.T, skipped skippedSync) error {
 	memory := vfs.NewMemory(1)
-	options := makeOptionsAt(memory, version.Cluster1)
-	r := openReplicaWith(t, options)
-	mustStore(t, r, 1, 100)
-	options.ClusterVersion.Raise(version.Cluster2)
+	r := openReplicaOfPreviousFormat(t, memory)
 	memory.SetHook(func(operation vfs.Operation, name string) error {
 		if operation == skipped.operation && strings.HasSuffix(name, skipped.suffix) {
 			return vfs.SkipOperation

@@ -3,8 +3,6 @@ package storage
 import (
 	"cmp"
 	"errors"
-
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // ErrNoRecord is the result of PersistDelete for a key that has no durable tombstone, and no file that a recovery could restore.
@@ -89,7 +87,7 @@ func (r *ReplicaStore) overwriteWithTombstone(key uint32) error {
 		return nil // The compaction that removed the record has made the tombstone durable.
 	}
 	h, payload := encodeTombstones([]uint32{key})
-	if int(e.recordLength) < h.recordLength() && r.disk.options.ClusterVersion.Get() >= version.Cluster3 {
+	if int(e.recordLength) < h.recordLength() {
 		h, payload[0] = encodeHeader(&headerFields{kind: kindTombstones, key: key, uploadID: headerTombstoneID}), nil
 	}
 	if e.state != stateDeleted || int(e.recordLength) < h.recordLength() || r.disk.journal.mayHaveEntries() {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 func TestDeleteIsDurableOnAFullDisk(t *testing.T) {
@@ -40,7 +39,6 @@ func TestDeleteWithNoRecordToOverwriteIsDurableOnAFullDisk(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			memory := vfs.NewMemory(1)
 			r := openReplica(t, memory)
-			r.disk.options.ClusterVersion.Raise(version.Cluster3)
 			storeFiles(t, r, fileCount, 100)
 			mustStore(t, r, oneByteKey, 1)
 			time.Sleep(3 * journalPeriod) // The journal is removed.

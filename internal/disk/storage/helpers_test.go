@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 const (
@@ -26,18 +25,8 @@ const (
 
 var testReplicaID = ReplicaID{Volume: 7, Replica: 2}
 
-func makeOptions(system vfs.FS) Options { return makeOptionsAt(system, version.Cluster2) }
-
-func makeOptionsAt(system vfs.FS, clusterVersion version.Cluster) Options {
-	active := &version.Active{}
-	active.Raise(clusterVersion)
-	return Options{FS: system, Directory: testDirectory, ClusterID: "test", ClusterVersion: active, Logger: slog.New(slog.DiscardHandler)}
-}
-
-// runInEachFormat runs a test with chunk records, and with extents.
-func runInEachFormat(t *testing.T, test func(*testing.T, version.Cluster)) {
-	t.Run("chunk records", func(t *testing.T) { test(t, version.Cluster1) })
-	t.Run("extents", func(t *testing.T) { test(t, version.Cluster2) })
+func makeOptions(system vfs.FS) Options {
+	return Options{FS: system, Directory: testDirectory, ClusterID: "test", Logger: slog.New(slog.DiscardHandler)}
 }
 
 func openReplica(t testing.TB, system vfs.FS) *ReplicaStore {

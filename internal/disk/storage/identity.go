@@ -187,5 +187,5 @@ func newIdentity(options *Options) identity {
 		ClusterID: options.ClusterID,
 		DiskID:    max(1, binary.LittleEndian.Uint64(random[:])),
 		Salt:      binary.LittleEndian.Uint64(random[8:]),
-	}.withFormatVersion(options.getAllowedFormatVersion())
+	}.withFormatVersion(currentFormatVersion)
 }

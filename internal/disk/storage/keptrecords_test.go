@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 func TestHolesKeepTombstonesThatTheIndexLacks(t *testing.T) {
@@ -20,7 +19,6 @@ func TestHolesKeepTombstonesThatTheIndexLacks(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					memory := vfs.NewMemory(1)
 					r := openReplica(t, memory)
-					r.disk.options.ClusterVersion.Raise(version.Cluster3)
 					files := storeFiles(t, r, fileCount, size)
 					time.Sleep(3 * journalPeriod) // The journal is removed.
 					memory.SetCapacity(0)

@@ -20,13 +20,13 @@ func (r *ReplicaStore) raiseChunkWatermark(h header) {
 }
 
 // mayLackLastChunks reads the headers of the last files of each segment, since the index has no locations of chunks. It reads
-// all headers if the chunk file of the watermark ends before it, or if an earlier segment has chunks too. It
+// all headers if the watermark is incomplete, if its chunk file ends before it, or if an earlier segment has chunks too. It
 // reports whether one has a chunk beyond chunkFileSizes, which is by segment number. It sorts files.
 func (r *ReplicaStore) mayLackLastChunks(files []keyedEntry, chunkFileSizes map[uint32]int64, watermark location) bool {
 	slices.SortFunc(files, func(a, b keyedEntry) int { return cmp.Compare(b.location, a.location) })
 	maxReadCount := lastFileCount
 	for number, size := range chunkFileSizes {
-		if number == watermark.segment() && size < watermark.offset() || number < watermark.segment() && size > 0 {
+		if r.isWatermarkIncomplete || number == watermark.segment() && size < watermark.offset() || number < watermark.segment() && size > 0 {
 			maxReadCount = len(files)
 		}
 	}
@@ -43,7 +43,13 @@ func (r *ReplicaStore) mayLackLastChunks(files []keyedEntry, chunkFileSizes map[
 			pages := rec.header.getChunk(index).getPages()
 			isShort = isShort || pages.start.offset()+pages.length > chunkFileSizes[pages.start.segment()]
 		}
+		r.raiseChunkWatermark(rec.header)
 		rec.release()
+	}
+	if r.isWatermarkIncomplete && !isShort {
+		if r.isWatermarkIncomplete = false; len(files) > 0 {
+			_ = r.runCheckpoint(r.writeIndex) // After an error, the next process reads the headers again.
+		}
 	}
 	return isShort
 }

@@ -6,25 +6,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestLateCommitsDoNotHideATruncatedChunkFile(t *testing.T) {
-	require.True(t, detectTruncationAfterLateCommits(t, version.Cluster3))
+	require.True(t, detectTruncationAfterLateCommits(t, true))
 }
 
 func TestLateCommitsDoNotHideATruncatedChunkFileOfClusterVersion2(t *testing.T) {
-	isDetected := detectTruncationAfterLateCommits(t, version.Cluster2)
-	knownbug.ExpectFailure(t, "The status can miss a truncated `.chunks` file from before cluster version 3", func(t require.TestingT) {
-		require.True(t, isDetected)
-	})
+	require.True(t, detectTruncationAfterLateCommits(t, false))
 }
 
-func detectTruncationAfterLateCommits(t *testing.T, clusterVersion version.Cluster) (isDetected bool) {
+func detectTruncationAfterLateCommits(t *testing.T, hasWatermark bool) (isDetected bool) {
 	const garbageKey, truncatedKey, fileSize = lastFileCount, lastFileCount + 1, 1<<20 + 5000
 	memory := vfs.NewMemory(1)
-	r := openReplicaWith(t, makeOptionsAt(memory, clusterVersion))
+	r := openReplica(t, memory)
 	mustStore(t, r, garbageKey, fileSize)
 	r.StartDelete([]uint32{garbageKey})
 	content, writers := makeContent(0, fileSize), make([]*Writer, lastFileCount)
@@ -40,8 +35,11 @@ func detectTruncationAfterLateCommits(t *testing.T, clusterVersion version.Clust
 		require.NoError(t, err)
 		require.NoError(t, writer.Close())
 	}
+	if !hasWatermark {
+		r.chunkWatermark.Store(0)
+	}
 	require.NoError(t, r.disk.Close())
-	r = openReplica(t, memory) // A checkpoint before the cluster version is known keeps the watermark.
+	r = openReplica(t, memory)
 	mustStore(t, r, truncatedKey+1, 1)
 	keys, err := r.ListKeysAtRisk()
 	require.NoError(t, err)
@@ -49,6 +47,7 @@ func detectTruncationAfterLateCommits(t *testing.T, clusterVersion version.Clust
 	require.NoError(t, r.disk.Close())
 	editFile(t, memory, testChunksPath, func(stored []byte) []byte { return stored[:len(stored)-2*vfs.PageSize] })
 	r = openReplica(t, memory)
+	require.False(t, r.isWatermarkIncomplete)
 	keys, err = r.ListKeysAtRisk()
 	require.NoError(t, err)
 	requireReadError(t, r, truncatedKey, ErrCorrupt)

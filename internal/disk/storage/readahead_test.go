@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // pageCacheFS models the page cache of the one file with suffix, which only Prefetch fills.
@@ -52,10 +51,10 @@ func TestPrefetchRequestsWhatNextReadsAndLittleMore(t *testing.T) {
 	runInEachFormat(t, testPrefetchRequestsWhatNextReadsAndLittleMore)
 }
 
-func testPrefetchRequestsWhatNextReadsAndLittleMore(t *testing.T, clusterVersion version.Cluster) {
+func testPrefetchRequestsWhatNextReadsAndLittleMore(t *testing.T, storeContent storeFunction) {
 	system := &pageCacheFS{FS: vfs.NewMemory(1), suffix: chunksSuffix}
-	r := openReplicaWith(t, makeOptionsAt(system, clusterVersion))
-	content := mustStore(t, r, 1, 8*chunkRecordSize+100)
+	r := openReplica(t, system)
+	content := storeContent(t, r, 1, 8*chunkRecordSize+100)
 	for _, test := range []struct {
 		name             string
 		offset, length   int64

@@ -38,7 +38,7 @@ func (r *ReplicaStore) loadIndex() (checkpoint, error) {
 	if err == nil {
 		r.setIndex(loaded)
 		r.chunkWatermark.Store(c.chunkWatermark)
-		r.hasStoredWatermark = c.chunkWatermark != 0
+		r.isWatermarkIncomplete = c.chunkWatermark == 0
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 func TestRecoveryFromDamagedFiles(t *testing.T) {
@@ -213,7 +212,7 @@ func runCrashSteps(t *testing.T, seed uint64, skipped skippedSync) (violation er
 		}
 		return nil
 	}
-	r := openReplicaWith(t, makeOptionsAt(memory, version.Cluster1))
+	r := openReplicaOfPreviousFormat(t, memory)
 	memory.SetHook(hook)
 	defer func() { memory.SetHook(nil) }()
 	store := func(key uint32, mode Mode, size int) {
@@ -246,8 +245,12 @@ func runCrashSteps(t *testing.T, seed uint64, skipped skippedSync) (violation er
 			store(key*40, Claim, int(key)*3000)
 		}
 	})
-	runStep("chunk record", func() { store(10, Claim, chunkRecordSize+1) })
-	r.disk.options.ClusterVersion.Raise(version.Cluster2)
+	runStep("chunk record", func() {
+		model.change(t, makeContent(10, chunkRecordSize+1), []uint32{10}, func() error {
+			mustStoreChunkRecords(t, r, 10, chunkRecordSize+1)
+			return nil
+		})
+	})
 	runStep("direct append", func() {
 		storeInOneBatch(11, minBacklogRecordCount, makeContent(11, minBacklogBytes/minBacklogRecordCount))
 		require.Zero(t, r.tail%vfs.PageSize)

@@ -31,8 +31,8 @@ type ReplicaStore struct {
 
 	// chunkWatermark is the highest location at which a chunk of a file record is known to end.
 	chunkWatermark atomic.Uint64
-	// hasStoredWatermark is set by the recovery, whose checkpoint may precede the news of the cluster version.
-	hasStoredWatermark bool
+	// isWatermarkIncomplete is set from a checkpoint without a watermark until ListKeysAtRisk has read the headers. It requires filesMutex.
+	isWatermarkIncomplete bool
 
 	hasLostFiles       atomic.Bool
 	isAppendingSegment atomic.Bool

@@ -14,18 +14,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 func TestFilesOfEverySizeRoundTrip(t *testing.T) {
-	runInEachFormat(t, func(t *testing.T, clusterVersion version.Cluster) {
-		t.Run("streamed", func(t *testing.T) { testRoundTrips(t, clusterVersion, true) })
-		t.Run("appended", func(t *testing.T) { testRoundTrips(t, clusterVersion, false) })
-	})
+	t.Run("streamed", func(t *testing.T) { testRoundTrips(t, true) })
+	t.Run("appended", func(t *testing.T) { testRoundTrips(t, false) })
 }
 
-func testRoundTrips(t *testing.T, clusterVersion version.Cluster, isStreamed bool) {
-	options := makeOptionsAt(vfs.OS{}, clusterVersion)
+func testRoundTrips(t *testing.T, isStreamed bool) {
+	options := makeOptions(vfs.OS{})
 	options.Directory, options.DirectLargeFiles = t.TempDir(), !isStreamed
 	r := openReplicaWith(t, options)
 	sizes := []int{0, 1, extentBlockSize, blockSize - 1, blockSize, blockSize + 1, 64 << 10, MaxReadLength + 1,
@@ -262,11 +259,11 @@ func (f countingFile) Close() error {
 
 func TestReadsCostWhatTheyReturn(t *testing.T) { runInEachFormat(t, testReadsCostWhatTheyReturn) }
 
-func testReadsCostWhatTheyReturn(t *testing.T, clusterVersion version.Cluster) {
+func testReadsCostWhatTheyReturn(t *testing.T, storeContent storeFunction) {
 	system := &countingFS{FS: vfs.NewMemory(1)}
-	r := openReplicaWith(t, makeOptionsAt(system, clusterVersion))
-	small := mustStore(t, r, 1, 64<<10)
-	large := mustStore(t, r, 2, 8*chunkRecordSize)
+	r := openReplica(t, system)
+	small := storeContent(t, r, 1, 64<<10)
+	large := storeContent(t, r, 2, 8*chunkRecordSize)
 	require.NoError(t, r.checkpoint())
 
 	system.readCount.Store(0)
@@ -304,10 +301,10 @@ func TestCorruptBytesAreNeverReturned(t *testing.T) {
 	runInEachFormat(t, testCorruptBytesAreNeverReturned)
 }
 
-func testCorruptBytesAreNeverReturned(t *testing.T, clusterVersion version.Cluster) {
+func testCorruptBytesAreNeverReturned(t *testing.T, storeContent storeFunction) {
 	memory := vfs.NewMemory(1)
-	r := openReplicaWith(t, makeOptionsAt(memory, clusterVersion))
-	small, large, badHeader := mustStore(t, r, 1, 1000), mustStore(t, r, 2, 3*chunkRecordSize), mustStore(t, r, 3, 1000)
+	r := openReplica(t, memory)
+	small, large, badHeader := storeContent(t, r, 1, 1000), storeContent(t, r, 2, 3*chunkRecordSize), storeContent(t, r, 3, 1000)
 	flipByte(t, memory, testSegmentPath, small[:32], 500)
 	flipByte(t, memory, testChunksPath, large[chunkRecordSize+blockSize:][:32], 0)
 	flipByte(t, memory, testSegmentPath, badHeader[:32], -10)
@@ -342,14 +339,14 @@ func TestChunkOfAnotherFileIsRejected(t *testing.T) {
 	runInEachFormat(t, testChunkOfAnotherFileIsRejected)
 }
 
-func testChunkOfAnotherFileIsRejected(t *testing.T, clusterVersion version.Cluster) {
+func testChunkOfAnotherFileIsRejected(t *testing.T, storeContent storeFunction) {
 	memory := vfs.NewMemory(1)
-	r := openReplicaWith(t, makeOptionsAt(memory, clusterVersion))
-	mustStore(t, r, 1, chunkRecordSize)
+	r := openReplica(t, memory)
+	storeContent(t, r, 1, chunkRecordSize)
 	require.NoError(t, r.Disk().Close())
 	require.NoError(t, memory.Remove(testChunksPath))
-	r = openReplicaWith(t, makeOptionsAt(memory, clusterVersion))
-	require.NoError(t, checkFile(r, 2, mustStore(t, r, 2, chunkRecordSize))) // at the location of the lost chunk
+	r = openReplica(t, memory)
+	require.NoError(t, checkFile(r, 2, storeContent(t, r, 2, chunkRecordSize))) // at the location of the lost chunk
 	requireReadError(t, r, 1, ErrCorrupt)
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // scrubResult has the keys that a scrub reported, and the lengths of its reads.
@@ -44,13 +43,13 @@ func TestScrubReportsExactlyTheCorruptFiles(t *testing.T) {
 	runInEachFormat(t, testScrubReportsExactlyTheCorruptFiles)
 }
 
-func testScrubReportsExactlyTheCorruptFiles(t *testing.T, clusterVersion version.Cluster) {
+func testScrubReportsExactlyTheCorruptFiles(t *testing.T, storeContent storeFunction) {
 	memory := vfs.NewMemory(1)
-	r := openReplicaWith(t, makeOptionsAt(memory, clusterVersion))
+	r := openReplica(t, memory)
 	sizes := []int{0, 100, 100, 100, maxUnchunkedLength, maxUnchunkedLength, 3 * chunkRecordSize, 3 * chunkRecordSize, 2*chunkRecordSize + 1, 2*chunkRecordSize + 1, 100}
 	var contents [][]byte
 	for key, size := range sizes {
-		contents = append(contents, mustStore(t, r, uint32(key), size))
+		contents = append(contents, storeContent(t, r, uint32(key), size))
 	}
 	require.Len(t, runScrub(t, r, nil).intactKeys, len(sizes))
 

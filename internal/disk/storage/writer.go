@@ -15,7 +15,7 @@ import (
 var errWriterFinished = errors.New("writer is committed or closed")
 
 // Writer streams a file of any length into a replica. Until Commit it holds no key and no lock,
-// so a stalled upload blocks nobody, and keeps about 12 KiB of memory (1 MiB in format version 2).
+// so a stalled upload blocks nobody, and keeps about 12 KiB of memory.
 // It is safe for concurrent use.
 type Writer struct {
 	replica  *ReplicaStore
@@ -47,16 +47,13 @@ type Writer struct {
 func (r *ReplicaStore) NewWriter() *Writer {
 	w := &Writer{replica: r, uploadID: rand.Uint32(), kind: kindExtentFile, maxSize: MaxFileSize, unitSize: extentBlockSize}
 	w.pending = r.disk.options.Buffers.Get(0)
-	if !r.disk.writesCurrentFormat() {
-		w.kind, w.unitSize = kindFile, chunkRecordSize
-	}
 	return w
 }
 
 // NewSizedWriter is NewWriter for content of a known size. If one record can hold it, it stays in memory until Commit.
 func (r *ReplicaStore) NewSizedWriter(size int64) *Writer {
 	w := r.NewWriter()
-	if size <= MaxAppendSize && w.kind == kindExtentFile {
+	if size <= MaxAppendSize {
 		w.pending.Release()
 		w.pending = r.disk.options.Buffers.Get(int(size))
 		w.pending.Bytes = w.pending.Bytes[:0]
@@ -84,11 +81,7 @@ func (w *Writer) Write(content []byte) (int, error) {
 			}
 			unit, w.pending.Bytes = w.pending.Bytes, w.pending.Bytes[:0]
 		}
-		if w.kind == kindExtentFile {
-			w.err = w.appendExtentBlockLocked(unit)
-		} else {
-			w.err = w.appendChunkRecordLocked(unit)
-		}
+		w.err = w.appendExtentBlockLocked(unit)
 	}
 	if w.err != nil {
 		return 0, w.err

@@ -11,18 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 func TestStreamSurvivesPausesReadsAndCompactions(t *testing.T) {
-	runInEachFormat(t, func(t *testing.T, clusterVersion version.Cluster) {
-		for seed := range uint64(3) {
-			t.Log("seed", seed)
-			options := makeOptionsAt(vfs.OS{}, clusterVersion) // The kernel must keep direct writes and cached reads coherent.
-			options.Directory = t.TempDir()
-			testInterruptedStream(t, openReplicaWith(t, options), rand.New(rand.NewPCG(seed, 0)))
-		}
-	})
+	for seed := range uint64(3) {
+		t.Log("seed", seed)
+		options := makeOptions(vfs.OS{}) // The kernel must keep direct writes and cached reads coherent.
+		options.Directory = t.TempDir()
+		testInterruptedStream(t, openReplicaWith(t, options), rand.New(rand.NewPCG(seed, 0)))
+	}
 }
 
 func testInterruptedStream(t *testing.T, r *ReplicaStore, random *rand.Rand) {

@@ -82,7 +82,7 @@ func (s *Server) checkNodeVersions(ctx context.Context, servers []*metadata.Serv
 
 func (s *Server) checkNodeVersion(ctx context.Context, address string) error {
 	response, err := protocol.GetNodeVersion.Call(ctx, s.environment.Peers.Client(address), new(protocol.Empty))
-	if err != nil && rpc.CodeOf(err) != rpc.Unimplemented {
+	if err != nil {
 		return fmt.Errorf("%s does not answer; start it, or remove it if it is a volume server that is permanently lost: %w", address, err)
 	}
 	if supported := version.DecodeCluster(response.GetMaxClusterVersion()); supported < version.MaxCluster {

@@ -7,12 +7,11 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
-func TestDeadTargetDoesNotStopRepairAtClusterVersion2(t *testing.T) {
+func TestDeadTargetDoesNotStopRepair(t *testing.T) {
 	f := newFixture(t, 8)
-	require.Nil(t, f.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster2), CheckedIndex: f.Index()}))
+	require.Nil(t, f.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.MinServing), CheckedIndex: f.Index()}))
 	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
 	for _, source := range []uint32{1, 2} {
 		f.copySecondFile(volume, f.StartMove(volume, source, source+3)) // File 0 is lost.
@@ -23,7 +22,5 @@ func TestDeadTargetDoesNotStopRepairAtClusterVersion2(t *testing.T) {
 	}
 	require.Equal(t, 2, f.newPlanner().CountAvailableReplicas(f.Volume(volume)))
 	f.settle(volume)
-	knownbug.ExpectFailure(t, "Before cluster version 3, a volume with a lost file can stay at two copies", func(t require.TestingT) {
-		require.Equal(t, 3, f.newPlanner().CountAvailableReplicas(f.Volume(volume)))
-	})
+	require.Equal(t, 3, f.newPlanner().CountAvailableReplicas(f.Volume(volume)))
 }

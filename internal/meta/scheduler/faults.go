@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -48,10 +47,7 @@ func (p *Planner) getReplacementDelay(d *disk) time.Duration {
 	index := slices.IndexFunc(directories, func(status *protocol.DiskStatus) bool { return status.Disk == d.ID && status.Path != "" })
 	if index < 0 {
 		// The disk was wiped, or removed from the configuration.
-		if p.state.ClusterVersion() > version.Cluster1 {
-			return min(failedDiskDelay, p.config.RepairGracePeriod) // It may be moving to another server.
-		}
-		return 0
+		return min(failedDiskDelay, p.config.RepairGracePeriod) // It may be moving to another server.
 	}
 	if status := directories[index]; status.Reason == protocol.DiskOpeningReason || status.Health != metadata.DiskFailed {
 		return p.config.RepairGracePeriod // It is being opened, or is open and awaits its registration.

@@ -35,6 +35,7 @@ func TestWipedServerOfThreeGetsItsVolumesBack(t *testing.T) {
 	f := newFixture(t, 3)
 	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
 	f.Restart(1, true)
+	f.faultAge = failedDiskDelay
 	require.Equal(t, []string{"ADD_REPLICA"}, f.settle(volume))
 	f.copyFiles(volume, 4)
 	require.Equal(t, []string{"REMOVE_REPLICA"}, f.settle(volume))
@@ -46,6 +47,7 @@ func TestReplacementIsRolledBackWhenTheDiskReturns(t *testing.T) {
 	f := newFixture(t, 3)
 	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
 	server := f.Restart(1, true)
+	f.faultAge = failedDiskDelay
 	f.settle(volume)
 	f.Register(&protocol.RegisterRequest{Location: server.Location, ProcessId: []byte("remounted"), Disks: []*protocol.DiskStatus{
 		{Disk: server.Disks[0].ID, CapacityBytes: diskSize}, {Disk: server.Disks[1].ID, CapacityBytes: diskSize},

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -37,7 +36,7 @@ func (v *volumePlanner) canRollBack(targetIndex int) bool {
 
 // canMoveTarget reports whether target has failed, and only a move of target itself can add a copy, since every replica is in a move.
 func (v *volumePlanner) canMoveTarget(target metadata.ReplicaPlacement) bool {
-	return v.state.ClusterVersion() >= version.Cluster3 && v.FindSuccessor(target.ID) == nil &&
+	return v.FindSuccessor(target.ID) == nil &&
 		(v.getDisk(target).needsReplacement || v.isOutOfSpace(target)) &&
 		!slices.ContainsFunc(v.Replicas, func(replica metadata.ReplicaPlacement) bool { return !v.ReplicaSet().IsMoving(replica) })
 }

@@ -65,6 +65,7 @@ func TestDeadTargetKeepsUnreportedFiles(t *testing.T) {
 
 func TestDrainOfTargetsCopiesBeforeItErases(t *testing.T) {
 	f := newFixture(t, 8)
+	require.Nil(t, f.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3), CheckedIndex: f.Index()}))
 	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
 	f.reportFiles(volume, 1, 2, 1) // File 0 is corrupt.
 	for _, source := range []uint32{2, 3} {
@@ -72,10 +73,11 @@ func TestDrainOfTargetsCopiesBeforeItErases(t *testing.T) {
 		f.copySecondFile(volume, f.StartMove(volume, source, source+2))
 		require.Nil(t, f.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: source + 2}))
 	}
-	require.Equal(t, []string{"ADD_REPLICA"}, selectMoves(f.settle(volume)))
+	require.Equal(t, []string{"ADD_REPLICA", "ADD_REPLICA"}, selectMoves(f.settle(volume)))
+	require.Equal(t, 2, f.countReplicas(4)+f.countReplicas(5))
 	for _, added := range []uint32{6, 7} {
 		f.copySecondFile(volume, added)
-		require.Equal(t, []string{"REMOVE_REPLICA", "ADD_REPLICA"}, selectMoves(f.settle(volume)))
+		require.Contains(t, selectMoves(f.settle(volume)), "REMOVE_REPLICA")
 	}
 	require.Zero(t, f.countReplicas(4)+f.countReplicas(5))
 }

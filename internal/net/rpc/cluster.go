@@ -13,8 +13,6 @@ const seedTimeout = 500 * time.Millisecond
 // learnedCluster is the cluster of a Pool. Its successive dialers share it.
 type learnedCluster struct {
 	id atomic.Pointer[string]
-	// isIDRequired is set by Pool.RefuseEarlierReleases.
-	isIDRequired atomic.Bool
 
 	selection    sync.Once
 	selectionErr error
@@ -43,7 +41,7 @@ func (d *Dialer) selectCluster(ctx context.Context) error {
 	return d.learned.selectionErr
 }
 
-// groupSeedsByCluster omits the seeds that do not answer in time or, before release 0.3.0, name no cluster.
+// groupSeedsByCluster omits the seeds that do not answer in time.
 func (d *Dialer) groupSeedsByCluster(ctx context.Context) map[string][]string {
 	type answer struct {
 		address, clusterID string
@@ -91,16 +89,11 @@ func (d *Dialer) getClusterID() string {
 	return d.ClusterID
 }
 
-// RefuseEarlierReleases makes later connections to nodes of a release before 0.3.0 fail.
-func (p *Pool) RefuseEarlierReleases() { p.dialer.Load().learned.isIDRequired.Store(true) }
-
 // learnClusterID takes the id in a node's reply, which is empty before release 0.3.0. It
 // fails if a concurrent handshake has reached another cluster first.
 func (d *Dialer) learnClusterID(id string) error {
-	if id == "" && d.learned.isIDRequired.Load() {
-		return Errorf(Unavailable, "the node runs a release before 0.3.0, although the cluster has finalized that upgrade; it was probably restored from a backup")
-	} else if id == "" {
-		return nil
+	if id == "" {
+		return Errorf(Unavailable, `the node runs a release before 0.3.0; stop the cluster, upgrade every node, and start "smalti metadata" with --migrate`)
 	}
 	d.learned.id.CompareAndSwap(nil, &id)
 	return CheckClusterID(d.getClusterID(), id)

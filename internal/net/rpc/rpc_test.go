@@ -71,7 +71,7 @@ func newPool(t *testing.T, dialer Dialer) *Pool {
 // startSilentServer completes the handshake and then reads nothing, like a paused process.
 func startSilentServer(t *testing.T) string {
 	listener := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		if conn, err := acceptUpgrade(writer, ""); err == nil {
+		if conn, err := acceptUpgrade(writer, "test"); err == nil {
 			<-t.Context().Done()
 			_ = conn.Close()
 		}

@@ -103,7 +103,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 
 func openDisks(config Config, environment node.Environment, buffers *bufferpool.Budget) (*diskset.Set, error) {
 	return diskset.Open(config.Directories, storage.Options{
-		FS: cmp.Or[vfs.FS](config.FileSystem, vfs.OS{}), ClusterID: config.ClusterID, ClusterVersion: environment.Version,
+		FS: cmp.Or[vfs.FS](config.FileSystem, vfs.OS{}), ClusterID: config.ClusterID,
 		CapacityBytes: int64(config.DiskCapacity), MaxQueuedBytes: config.getDiskMemory(), Buffers: buffers,
 		DisableJournal: config.DisableJournal, DirectLargeFiles: config.DirectLargeFiles,
 		Logger: environment.Logger, Metrics: storage.NewMetrics(environment.Metrics),
