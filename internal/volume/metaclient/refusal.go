@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
@@ -29,6 +32,23 @@ func newDiskInUseError(inUse *protocol.DiskInUse) error {
 
 func newCopyError(inUse *protocol.DiskInUse) error {
 	return fmt.Errorf("%w, and restart this one", newDiskInUseError(inUse))
+}
+
+// describeFencedDisks names the directory of each disk, and each remedy once.
+func (s *Session) describeFencedDisks(fenced []*protocol.FencedDisk) error {
+	names := map[protocol.FenceReason][]string{}
+	for _, status := range s.inventory.DescribeDisks() {
+		for _, disk := range fenced {
+			if disk.Disk == status.Disk {
+				names[disk.Reason] = append(names[disk.Reason], fmt.Sprintf("disk %016x in %s", disk.Disk, status.Path))
+			}
+		}
+	}
+	var groups []string
+	for _, reason := range slices.Sorted(maps.Keys(names)) {
+		groups = append(groups, strings.Join(names[reason], ", ")+": "+reason.Explain())
+	}
+	return errors.New(strings.Join(groups, "; "))
 }
 
 // checkRefusal returns why the metadata nodes refuse this process, or nil.

@@ -138,6 +138,9 @@ func (s *Session) hasCapacityGrown(offers []*protocol.DiskOffer) bool {
 
 func (s *Session) register(ctx context.Context, offers []*protocol.DiskOffer) error {
 	response, err := s.sendRegistration(ctx, offers)
+	for _, fenced := range response.GetFencedDisks() {
+		s.inventory.FenceDisk(fenced)
+	}
 	switch {
 	case rpc.CodeOf(err) == rpc.Conflict && s.ServerID() != 0:
 		return s.halt(newSupersededError(err))
@@ -145,6 +148,8 @@ func (s *Session) register(ctx context.Context, offers []*protocol.DiskOffer) er
 		return s.setRefusal(err)
 	case err != nil:
 		return err
+	case response.Server == 0 && len(response.DisksInUse) == 0:
+		return s.setRefusal(s.describeFencedDisks(response.FencedDisks)) // The offers are repeated, since a rebuild may admit them.
 	case response.Server == 0:
 		inUse := response.DisksInUse[0]
 		if s.isPermanentlyInUse(offers[0]) {
@@ -193,6 +198,8 @@ func (s *Session) applyRegistration(offers []*protocol.DiskOffer, response *prot
 		case grant != nil:
 			needsListing = needsListing || r.grants[generation] == nil || r.grants[generation].Token != grant.Token
 			grants[generation], r.offers[generation] = grant, offerState{wasGranted: true}
+		case slices.ContainsFunc(response.FencedDisks, func(fenced *protocol.FencedDisk) bool { return fenced.Disk == offer.Disk }):
+			r.offers[generation] = offerState{isRefused: true}
 		case inUse == nil:
 			s.refuseDisk(offer, errDiskSuperseded)
 		case s.isPermanentlyInUse(offer):

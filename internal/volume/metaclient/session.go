@@ -47,6 +47,8 @@ type Inventory interface {
 	OfferDisks() (offers []*protocol.DiskOffer, isComplete bool)
 	// RefuseDisk takes a disk that belongs to another server out of service.
 	RefuseDisk(id uint64, reason error)
+	// FenceDisk keeps a disk from all but a rebuild, until it gets a grant.
+	FenceDisk(fenced *protocol.FencedDisk)
 	// ApplyGrants closes the replicas on the disks whose generation is not in grants. Those
 	// of a new grant may be opened once ApplyListing has got an index of at least listingIndex.
 	ApplyGrants(grants map[uint64]*protocol.DiskGrant, listingIndex uint64)

@@ -19,12 +19,13 @@ import (
 const catalogInterval = async.TickInterval
 
 // openCatalog reads the catalog of a disk, and adds its positions to those that the metadata nodes must have.
-func (m *Manager) openCatalog(d *storage.Disk) *catalog.Catalog {
+func (m *Manager) openCatalog(d *disk) *catalog.Catalog {
 	opened, positions, err := catalog.Open(d.Guard(), d.Directory())
 	if err != nil {
 		// Without its history, the disk could be used with metadata that is older than its files.
 		m.config.Logger.Error("read the catalog", "disk", d.Directory(), "error", d.Guard().Fail(err))
 	}
+	d.admission.load(positions, len(d.ListReplicas()) > 0 || len(opened.ListEntries()) > 0)
 	for _, position := range positions {
 		// A log that has checked the disk stands for those that it replaced.
 		if !slices.ContainsFunc(positions, func(other *history.Position) bool { return other.RecoveryCount > position.RecoveryCount }) {
@@ -56,7 +57,7 @@ func (m *Manager) putVolume(d *disk, volume *protocol.Volume) {
 // syncCatalog precedes the creation and the erasure of a replica, so the disk refuses metadata that lacks the cause.
 func (m *Manager) syncCatalog(d *disk) error {
 	d.catalog.PutImportSettings(m.session.GetImportSettings())
-	return d.catalog.Sync(m.witness.GetNewest)
+	return d.catalog.Sync(d.getPosition)
 }
 
 func (m *Manager) createReplica(d *disk, id storage.ReplicaID) (*storage.ReplicaStore, error) {
@@ -72,7 +73,7 @@ func (m *Manager) runCatalog(ctx context.Context, d *disk) {
 	var lastErr error
 	for isRunning := true; isRunning && d.Err() == nil; {
 		isRunning = async.SleepUntilTick(ctx, catalogInterval)
-		position := m.witness.GetNewest()
+		position := d.getPosition()
 		if position == nil {
 			continue
 		}
@@ -89,7 +90,7 @@ func (m *Manager) runCatalogCompactions(ctx context.Context, d *disk) {
 		if m.witness.GetNewest() == nil {
 			continue
 		}
-		if err := d.catalog.Compact(m.witness.GetNewest); err != nil && vfs.ClassifyError(err) != vfs.ClassNoSpace {
+		if err := d.catalog.Compact(d.getPosition); err != nil && vfs.ClassifyError(err) != vfs.ClassNoSpace {
 			m.config.Logger.Warn("compact the catalog", "disk", d.Directory(), "error", err)
 		}
 	}

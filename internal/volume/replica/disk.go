@@ -12,6 +12,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
 
@@ -22,6 +23,9 @@ const lineageInterval = 5 * time.Second
 // is done by its own workers, which hold no lock meanwhile.
 type disk struct {
 	*storage.Disk
+	admission admission
+	// getPosition returns the position to store with a change of the catalog, or nil.
+	getPosition                   func() *history.Position
 	lineage                       lineage
 	wakeCreation, wakeErasure     async.Signal
 	wakeMarkWrites, wakeMarkReads async.Signal
@@ -87,6 +91,7 @@ func (m *Manager) DescribeDisks() []*protocol.DiskStatus {
 	for _, status := range statuses {
 		status.UncommittedBytes = byteCounts[status.Disk]
 		m.addUnknownBytes(status)
+		m.describeFence(status)
 	}
 	m.addAnonymousDropBytes(statuses)
 	return statuses
@@ -110,7 +115,7 @@ func (m *Manager) OfferDisks() (offers []*protocol.DiskOffer, isComplete bool) {
 	defer m.mutex.RUnlock()
 	for _, d := range m.disks {
 		if d.generation != 0 {
-			offers = append(offers, &protocol.DiskOffer{Disk: d.ID(), Generations: d.lineage.listGenerations()})
+			offers = append(offers, &protocol.DiskOffer{Disk: d.ID(), Generations: d.lineage.listGenerations(), Position: d.admission.getOfferedPosition()})
 		}
 	}
 	return offers, len(offers) == len(m.disks)
@@ -129,6 +134,7 @@ func (m *Manager) ApplyGrants(grants map[uint64]*protocol.DiskGrant, listingInde
 		if grant == nil {
 			continue
 		}
+		d.admission.applyGrant(grant)
 		if divergedCount := d.lineage.applyGrant(grant.DivergenceSlot, d.listUnverifiedVolumesLocked()); divergedCount > 0 {
 			m.config.Logger.Warn("the disk is an outdated copy; its recent files are compared with the other replicas before they are served",
 				"disk", d.Directory(), "volume_count", divergedCount)
@@ -165,11 +171,19 @@ func (m *Manager) startDisk(opened *storage.Disk) *disk {
 	ctx, cancel := context.WithCancel(m.ctx)
 	d := &disk{Disk: opened, wakeCreation: async.NewSignal(), wakeErasure: async.NewSignal(), stopWorkers: cancel}
 	d.tombstoneSyncs.wake, d.wakeMarkWrites, d.wakeMarkReads = async.NewSignal(), async.NewSignal(), async.NewSignal()
+	d.admission.granted = make(chan struct{})
+	d.getPosition = func() *history.Position { return d.admission.advance(m.witness.GetNewest()) }
 	d.SetTombstoneSync(func() error { return m.syncTombstones(d) })
 	m.workers.Go(func() {
 		m.loadDisk(d)
+		m.workers.Go(func() { m.runLineage(ctx, d) })
+		select {
+		case <-d.admission.granted:
+		case <-ctx.Done():
+			return
+		}
 		for _, run := range []func(context.Context, *disk){
-			m.runCreation, m.runErasure, m.runCatalog, m.runLineage, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads, m.runLateMarks,
+			m.runCreation, m.runErasure, m.runCatalog, m.runTombstoneSyncs, m.runMarkWrites, m.runMarkReads, m.runLateMarks,
 		} {
 			m.workers.Go(func() { run(ctx, d) })
 		}
@@ -180,7 +194,7 @@ func (m *Manager) startDisk(opened *storage.Disk) *disk {
 // loadDisk stores the disk's new generation, and has it offered. A disk that
 // is too full for that is offered too: at worst, its next start finds it outdated.
 func (m *Manager) loadDisk(d *disk) {
-	opened, stores := m.openCatalog(d.Disk), map[storage.ReplicaID]*storage.ReplicaStore{}
+	opened, stores := m.openCatalog(d), map[storage.ReplicaID]*storage.ReplicaStore{}
 	loadErr := d.lineage.load(d.Disk)
 	generation := d.lineage.truncateAfter(opened.GetGeneration())
 	storeErr := d.lineage.store(d.Disk)

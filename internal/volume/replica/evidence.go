@@ -23,6 +23,7 @@ func (m *Manager) RegisterRecovery() {
 	protocol.DescribeSource.Handle(m.config.RPC, m.describeSource)
 	protocol.ListEvidence.Handle(m.config.RPC, m.listEvidence)
 	protocol.ListStoredDigests.Handle(m.config.RPC, m.listStoredDigests)
+	protocol.PersistLossEpoch.Handle(m.config.RPC, m.persistLossEpoch)
 	protocol.PersistCatalogs.Handle(m.config.RPC, m.persistCatalogs)
 }
 
@@ -50,13 +51,20 @@ func (m *Manager) AwaitRecovery(ctx context.Context) error {
 }
 
 func (m *Manager) describeSource(context.Context, *protocol.Empty) (*protocol.RecoverySource, error) {
-	if _, isComplete := m.OfferDisks(); !isComplete {
+	offers, isComplete := m.OfferDisks()
+	if !isComplete {
 		return nil, rpc.Errorf(rpc.Unavailable, "a disk is still being loaded; try again")
 	}
 	source := m.session.DescribeSource()
 	source.MaxClusterVersion = uint32(version.MaxCluster)
-	source.ImportSettings = m.session.GetImportSettings()
-	for _, d := range m.listLoadedDisks() {
+	source.ImportSettings, source.Offers = m.session.GetImportSettings(), offers
+	for _, d := range m.selectDisks(func(d *disk) bool {
+		return slices.ContainsFunc(offers, func(offer *protocol.DiskOffer) bool { return offer.Disk == d.ID() })
+	}) {
+		// The server's newest position does not include that of a fenced disk.
+		if _, fence := d.admission.getState(); fence != protocol.NotFenced && d.getPosition() != nil {
+			source.Positions = append(source.Positions, d.getPosition())
+		}
 		source.ImportSettings = source.ImportSettings.SelectNewer(d.catalog.GetImportSettings())
 		servers, err := d.catalog.ReadServerList()
 		if err != nil {
@@ -76,9 +84,9 @@ type diskVolume struct {
 	stores []*storage.ReplicaStore
 }
 
-// listDiskVolumes returns the volumes from firstID on, in id order.
-func (m *Manager) listDiskVolumes(firstID uint32) (volumes []diskVolume) {
-	for _, d := range m.listLoadedDisks() {
+// listDiskVolumes returns the volumes of disks from firstID on, in id order.
+func listDiskVolumes(disks []*disk, firstID uint32) (volumes []diskVolume) {
+	for _, d := range disks {
 		byID := map[uint32]diskVolume{}
 		for _, entry := range d.catalog.ListEntries() {
 			byID[entry.Volume.Id] = diskVolume{disk: d, id: entry.Volume.Id, entry: entry}
@@ -99,7 +107,11 @@ func (m *Manager) listDiskVolumes(firstID uint32) (volumes []diskVolume) {
 
 func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidenceRequest) (*protocol.ListEvidenceResponse, error) {
 	response, size := new(protocol.ListEvidenceResponse), 0
-	volumes := m.listDiskVolumes(request.FirstVolume)
+	disks := m.listSourceDisks(request.Disks)
+	if len(request.Disks) == 0 {
+		disks = m.selectDisks(func(*disk) bool { return true })
+	}
+	volumes := listDiskVolumes(disks, request.FirstVolume)
 	for index, volume := range volumes {
 		if volume.id >= request.EndVolume || size >= protocol.RecoveryPageBytes && volume.id != volumes[index-1].id {
 			response.NextVolume = volume.id
@@ -113,7 +125,7 @@ func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidence
 	}
 	// The coordinator would treat a disk that has failed meanwhile as one without files.
 	for _, id := range request.Disks {
-		if m.findLoadedDisk(id) == nil {
+		if m.findSourceDisk(id) == nil {
 			return nil, rpc.Errorf(rpc.Unavailable, "disk %016x has failed; try again", id)
 		}
 	}
@@ -183,7 +195,7 @@ func (r *Replica) addProofs(evidence *protocol.Evidence, described *protocol.Sto
 
 func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
 	var stores []*storage.ReplicaStore
-	d := m.findLoadedDisk(request.Disk)
+	d := m.findSourceDisk(request.Disk)
 	if d != nil {
 		stores = d.ListReplicas()
 	}
@@ -207,13 +219,6 @@ func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListS
 		response.Marks = append(response.Marks, uint32(d.catalog.GetMark(request.Volume, key)))
 	}
 	return response, stores[index].Disk().Err()
-}
-
-// listLoadedDisks returns the working disks whose catalog is open, with or without a grant.
-func (m *Manager) listLoadedDisks() []*disk {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Clone(m.disks), func(d *disk) bool { return d.catalog == nil || d.Err() != nil })
 }
 
 func (m *Manager) findLoadedDisk(id uint64) *disk {

@@ -194,7 +194,7 @@ func (m *Manager) runMarkWrites(ctx context.Context, d *disk) {
 		async.Sleep(ctx, delay)
 	}
 	if len(d.catalog.ListMarkedVolumes()) > 0 && d.Err() == nil && d.catalog.WriteMarks() == nil {
-		_ = d.catalog.SyncNow(m.witness.GetNewest) // After a failure, the next start restores the marks.
+		_ = d.catalog.SyncNow(d.getPosition) // After a failure, the next start restores the marks.
 	}
 }
 

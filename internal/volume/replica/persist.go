@@ -42,8 +42,8 @@ func (m *Manager) persistCatalogs(ctx context.Context, request *protocol.Persist
 }
 
 func (m *Manager) persistCatalog(d *disk) error {
-	position := m.witness.GetNewest()
-	if position == nil {
+	position := d.getPosition()
+	if position == nil || m.witness.GetNewest() == nil {
 		return errors.New("the metadata nodes have not checked the history of a new disk")
 	}
 	return errors.Join(d.catalog.StorePosition(position), m.syncCatalog(d))

@@ -72,7 +72,7 @@ func (m *Manager) runTombstoneSyncs(ctx context.Context, d *disk) {
 		queue.next = nil
 		queue.mutex.Unlock()
 		startTime := time.Now()
-		round.err = d.catalog.SyncNow(m.witness.GetNewest)
+		round.err = d.catalog.SyncNow(d.getPosition)
 		close(round.done)
 		async.Sleep(ctx, min(syncPauseFactor*time.Since(startTime), maxSyncPause))
 	}
