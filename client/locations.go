@@ -144,7 +144,7 @@ func (c *Client) watchLocations(ctx context.Context, volume uint32, replicas []*
 	timer := time.AfterFunc(slowCallDelay, func() {
 		current, isRecent := c.locations.getRecent(volume)
 		if !isRecent {
-			if response, err := c.lookUp(ctx, &protocol.LookupRequest{Volume: volume}); err == nil {
+			if response, err := c.lookUp(ctx, &protocol.LookupRequest{Volume: volume, IsForRouting: true}); err == nil {
 				current = c.locations.set(volume, c.connect(newLocations(response.Locations)))
 			}
 		}
@@ -168,7 +168,7 @@ func (c *Client) transferToReplicas(ctx context.Context, id fileid.ID, sends *se
 	return c.retryTransfer(ctx, sends, isTransient, func() error {
 		repeated := c.locations.get(id.Volume)
 		if repeated == nil {
-			response, err := c.lookUp(ctx, &protocol.LookupRequest{Volume: id.Volume})
+			response, err := c.lookUp(ctx, &protocol.LookupRequest{Volume: id.Volume, IsForRouting: true})
 			if err != nil {
 				return err
 			}

@@ -17,6 +17,13 @@ func (c *cluster) drainServer(s *server) error {
 	return err
 }
 
+func (c *cluster) requireSealed(id string) {
+	c.t.Helper()
+	listing, err := protocol.ListVolumes.Call(c.t.Context(), c.admin, &protocol.ListVolumesRequest{Volumes: []uint32{c.parseVolume(id)}})
+	require.NoError(c.t, err)
+	require.Equal(c.t, protocol.VolumeState_VOLUME_STATE_SEALED, listing.Volumes[0].State)
+}
+
 func TestRepeatsThatWaitForSilentPeersDoNotDelayTheSeal(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
 		c.saveFiles(1)
@@ -35,28 +42,24 @@ func TestRepeatsThatWaitForSilentPeersDoNotDelayTheSeal(t *testing.T) {
 		}
 		c.restartMetadata()
 		time.Sleep(5 * time.Second) // The repeats begin while the volume is unconfirmed.
-		for _, s := range servers[1:] {
-			require.NoError(c.t, c.drainServer(s))
-		}
+		c.acceptLoss(ids[0])
 		time.Sleep(70 * time.Second)
-		listing, err := protocol.ListVolumes.Call(c.t.Context(), c.admin, &protocol.ListVolumesRequest{Volumes: []uint32{c.parseVolume(ids[0])}})
-		require.NoError(c.t, err)
-		require.Equal(c.t, protocol.VolumeState_VOLUME_STATE_SEALED, listing.Volumes[0].State)
+		c.requireSealed(ids[0])
 	})
 }
 
-func TestDrainWithoutATargetIsAcceptedOnlyForAnAwaitedWitness(t *testing.T) {
+func TestDrainWithoutATargetIsRefusedForAWitnessOfAVolume(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		id := c.saveFiles(1)[0]
 		servers, disks := c.powerOffAll()
 		c.restartMetadata()
-		last := c.startReady(servers[2].address, disks[2]...)
+		c.startReady(servers[2].address, disks[2]...)
 		time.Sleep(2 * time.Second)
-		require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodGet, last, id, ""), "drain")
-		require.ErrorContains(c.t, c.drainServer(last), "has no target")
-		for _, s := range servers[:2] {
-			require.NoError(c.t, c.drainServer(s))
+		for _, s := range servers {
+			require.ErrorContains(c.t, c.drainServer(s), "has no target")
 		}
+		c.requireRefusedEverywhere(id)
+		c.acceptLoss(id)
 		c.waitForOnlyStatus(http.StatusOK, id)
 	})
 }

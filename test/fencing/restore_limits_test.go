@@ -41,6 +41,11 @@ func TestRestoredMetadataAnswersCorrectlyAfterItsWitnessesAreGivenUp(t *testing.
 					c.waitUntilReady(c.start(servers[0].address, newDisk()), c.start(servers[1].address, newDisk()))
 				}
 				time.Sleep(time.Second)
+				if !isDeclared {
+					c.requireRefusedEverywhere(savedID)
+					c.requireRefusedEverywhere(deletedID)
+					return
+				}
 				c.expectWrongStatus(http.StatusNotFound, c.listStatuses(savedID, running))
 				c.expectWrongStatus(http.StatusOK, c.listStatuses(deletedID, running))
 			})
@@ -57,6 +62,7 @@ func TestUploadWhoseRepeatsFailUntilTheSealIsNotDenied(t *testing.T) {
 		running := c.listServers()
 		c.network.cut(running[0].endpoint, running[1].endpoint)
 		time.Sleep(70 * time.Second)
-		c.expectWrongStatus(http.StatusNotFound, c.listStatuses(id, running...))
+		c.requireSealed(id)
+		c.requireRefusedEverywhere(id)
 	})
 }

@@ -111,29 +111,24 @@ func (c *cluster) declareLoss() {
 	require.NoError(c.t, err)
 }
 
-func TestLastReplicaIsServedAfterAnOutageOnceTheOthersAreGivenUp(t *testing.T) {
-	for _, isDeclared := range []bool{false, true} {
-		simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
-			id := c.saveFiles(1)[0]
-			servers, disks := c.powerOffAll()
-			c.restartMetadata()
-			last := c.startReady(servers[2].address, disks[2]...)
-			require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodGet, last, id, ""), "--declare-loss")
-			time.Sleep(2 * time.Second)
-			require.Positive(c.t, c.metadata[0].CountUnconfirmedVolumes())
-			var err error
-			if isDeclared {
-				_, err = protocol.DeclareLoss.Call(c.t.Context(), c.admin, new(protocol.Empty))
-			} else {
-				c.waitUntilReady(c.start(servers[0].address, newDisk()), c.start(c.newAddress(), newDisk()))
-				_, err = protocol.DrainServer.Call(c.t.Context(), c.admin, &protocol.DrainServerRequest{Server: servers[1].address})
-			}
-			require.NoError(c.t, err)
-			time.Sleep(100 * time.Millisecond)
-			require.Equal(c.t, []int{http.StatusOK}, c.listStatuses(id, last))
-			require.Zero(c.t, c.metadata[0].CountUnconfirmedVolumes())
-		})
-	}
+func TestLastReplicaIsServedAfterAnOutageOnlyWithAWaiver(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		id := c.saveFiles(1)[0]
+		servers, disks := c.powerOffAll()
+		c.restartMetadata()
+		c.startReady(servers[2].address, disks[2]...)
+		require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodGet, servers[2], id, ""), "--declare-loss")
+		c.waitUntilReady(c.start(servers[0].address, newDisk()), c.start(c.newAddress(), newDisk()))
+		require.NoError(c.t, c.drainServer(servers[1]))
+		time.Sleep(repairTime)
+		c.requireRefusedEverywhere(id)
+		require.Contains(c.t, c.metadata[0].ListWaitingVolumes()["unconfirmed"], c.parseVolume(id))
+		require.ErrorContains(c.t, c.tryAcceptLoss(id), "not declared lost")
+
+		c.acceptLoss(id)
+		c.expectEverywhere(http.StatusOK, id, id)
+		require.NotContains(c.t, c.metadata[0].ListWaitingVolumes()["unconfirmed"], c.parseVolume(id))
+	})
 }
 
 func TestConfirmationOutlastsTheServersThatGaveIt(t *testing.T) {
@@ -199,7 +194,10 @@ func TestUploadThatCannotBeRepeatedDoesNotPreventTheSeal(t *testing.T) {
 		c.network.restoreLinks()
 		c.restartMetadata()
 		time.Sleep(70 * time.Second)
-		c.expectEverywhere(http.StatusNotFound, id, "never saved")
+		c.requireSealed(id)
+		c.requireRefusedEverywhere(id) // The absent replica may have the second copy of either content.
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		c.waitForOnlyStatus(http.StatusNotFound, id)
 	})
 }
 

@@ -56,8 +56,3 @@ func (x *Volume) FindMember(id uint32) *VolumeMember {
 	}
 	return nil
 }
-
-// NewUnseenFileError returns the error for a key without a commit in a volume with MayLackFiles.
-func NewUnseenFileError(volume uint32) error {
-	return rpc.Errorf(rpc.Unavailable, "the metadata was rebuilt without two replicas of volume %d, which may have this file", volume)
-}

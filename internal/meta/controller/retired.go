@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -43,9 +44,12 @@ func newRetiredChecks(peers *rpc.Pool) *retiredChecks {
 // excludeRetiredReplicas returns the volume of status, without KeepsUncommitted if it is empty and no server has a retired replica of it. It does not block.
 func (c *Controller) excludeRetiredReplicas(ctx context.Context, status metadata.VolumeStatus, now time.Time) *metadata.Volume {
 	checks := c.retired
-	// A recovery has forgotten the servers that were absent and had only retired replicas.
-	isRebuilt := status.Epoch >= protocol.EpochsPerRecovery
-	if status.State != metadata.Sealed || status.LiveCount > 0 || !status.KeepsUncommitted || !replicaset.HasAddedReplica(status.NextReplica) || isRebuilt || checks.peers == nil {
+	if status.State != metadata.Sealed || status.LiveCount > 0 || !status.KeepsUncommitted || !replicaset.HasAddedReplica(status.NextReplica) || checks.peers == nil {
+		return status.Volume
+	}
+	// The answers below omit removed and decommissioned servers, unlisted disks, and the servers that a rebuild lacked.
+	// So they suffice only if those cannot have a saved file.
+	if c.state.MayLackCommits(status.Volume) && readstate.MayBeSaved(status.ListReportedEvidence()) || status.IsRebuilt() && !c.state.HasDeclaredLoss() {
 		return status.Volume
 	}
 	if checks.emptyTimes[status.ID].IsZero() {

@@ -1,15 +1,17 @@
 package metadata
 
 import (
+	"slices"
+
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // Every saved file and acknowledged delete is on two replicas of its volume, so any two include a witness of it. After
-// a restart of a majority, whose disks may be copies, a volume is confirmed once two have compared themselves with the log.
-
-// ConfirmationQuorum is the number of replicas that confirm a volume.
-const ConfirmationQuorum = 2
+// a restart of a majority, whose disks may be copies, and after a rebuild, a volume is confirmed once two have compared themselves with the log.
 
 // requireConfirmations makes all volumes unconfirmed. In those that were open it counts every key as
 // granted, so that the replicas can repeat an upload or a delete whose grant the log has lost.
@@ -27,7 +29,7 @@ func (t transition) requireConfirmations(command *RecordRestart) {
 	t.lastRestart.Store(&RestartRecord{Count: t.lastRestart.Load().GetCount() + 1, NextVolume: t.nextVolume.Load(), HasSkippedVolumes: command.SkippedVolumeCount > 0})
 }
 
-// GetLastRestart returns nil if no restart of a majority was recorded under cluster version 3.
+// GetLastRestart returns nil if no restart of a majority or rebuild was recorded.
 func (s *State) GetLastRestart() *RestartRecord { return s.current.Load().lastRestart.Load() }
 
 // MayLackVolumes reports whether the last restart skipped volume ids, and still awaits the servers that may have such volumes.
@@ -41,40 +43,53 @@ func (s *State) MayLackVolumes() bool {
 func (s *State) IsVolumeConfirmed(status VolumeStatus) bool {
 	restart := s.GetLastRestart()
 	return status.ID >= restart.GetNextVolume() ||
-		s.HasConfirmationQuorum(status.Volume, func(replicaIndex int) bool { return status.Statuses[replicaIndex].RestartCount >= restart.Count })
+		status.HasConfirmationQuorum(func(index int) bool { return status.Statuses[index].RestartCount >= restart.Count })
 }
 
-// HasConfirmationQuorum reports whether hasConfirmed holds for two replicas, or for all whose disk is neither
-// missing nor drained. A server that has not registered since a recovery is no witness.
-// The source of a move is one of the two only together with its targets, which acknowledge deletes for it.
-func (s *State) HasConfirmationQuorum(volume *Volume, hasConfirmed func(replicaIndex int) bool) bool {
-	var sourceCount, confirmedCount, awaitedCount int
-	for index, replica := range volume.Replicas {
-		if !hasConfirmed(index) {
-			if s.isWitnessAwaited(volume, replica) {
-				awaitedCount++
-			}
-		} else if replica.Replaces == 0 {
-			sourceCount++
-			if !s.awaitsTarget(volume, replica.ID, hasConfirmed) {
-				confirmedCount++
-			}
+// HasReplicaConfirmed reports whether a replica has reported its confirmation since the last restart. It does not allocate.
+func (s *State) HasReplicaConfirmed(volumeID, replicaID uint32) bool {
+	entry := s.current.Load().volumes.get(volumeID)
+	if entry == nil {
+		return false
+	}
+	entry.mutex.Lock()
+	defer entry.mutex.Unlock()
+	return entry.getReplica(replicaID).report.RestartCount >= s.GetLastRestart().GetCount()
+}
+
+// HasConfirmationQuorum reports whether hasConfirmed holds for a quorum, or for every replica whose loss is not waived.
+func (v *Volume) HasConfirmationQuorum(hasConfirmed replicaset.Predicate) bool {
+	for index := range v.Replicas {
+		if !v.Replicas[index].IsWaived && !hasConfirmed(index) {
+			return v.ReplicaSet().HasConfirmationQuorum(hasConfirmed)
 		}
 	}
-	// Every delete is on a replica that is no target, so all of those need no target.
-	return confirmedCount >= ConfirmationQuorum || awaitedCount == 0 || sourceCount == ReplicaCount
+	return true
 }
 
-// isWitnessAwaited reports whether a confirmation of volume may wait for replica.
-func (s *State) isWitnessAwaited(volume *Volume, replica ReplicaPlacement) bool {
-	return !s.isOutOfService(volume, replica) && s.Server(replica.Server).ProcessID != ""
+// IsRebuilt reports whether a rebuild described v.
+func (v *Volume) IsRebuilt() bool { return v.Epoch >= protocol.EpochsPerRecovery }
+
+// MayLackCommits reports whether only the replicas can tell that a key of volume without a commit was never saved.
+func (s *State) MayLackCommits(volume *Volume) bool {
+	return volume.KeepsUncommitted && volume.Import == nil && (volume.ID < s.GetLastRestart().GetNextVolume() || volume.IsRebuilt())
 }
 
-func (s *State) awaitsTarget(volume *Volume, sourceID uint32, hasConfirmed func(replicaIndex int) bool) bool {
-	for index, target := range volume.Replicas {
-		if target.Replaces == sourceID {
-			return !hasConfirmed(index) || s.awaitsTarget(volume, target.ID, hasConfirmed)
+// ListReportedEvidence returns what is known of every key without a commit before a replica is asked. The index is the replica id minus 1.
+func (v *VolumeStatus) ListReportedEvidence() (voters [replicaset.VoterCount]readstate.Evidence) {
+	clearedCount := v.ClearedVoterCount
+	for index := range voters {
+		replicaIndex := slices.IndexFunc(v.Replicas, func(replica ReplicaPlacement) bool { return replica.ID == uint32(index+1) })
+		isAbsent := v.IsRebuilt() // MayLackFiles stands for the disks that a rebuild lacked.
+		if replicaIndex >= 0 {
+			report := &v.Statuses[replicaIndex]
+			isAbsent = isAbsent || v.Replicas[replicaIndex].IsWaived || v.State == Sealed && report.Version != Version{} && !report.MayHaveUncommitted
+		} else if clearedCount > 0 {
+			isAbsent, clearedCount = true, clearedCount-1
+		}
+		if isAbsent {
+			voters[index].Copy = readstate.CopyAbsent
 		}
 	}
-	return false
+	return voters
 }

@@ -83,6 +83,7 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	c := newContents()
 	c.version.Raise(max(r.Version, version.Cluster2))
 	c.nextVolume.Store(r.NextVolume)
+	c.lastRestart.Store(&RestartRecord{Count: 1, NextVolume: r.NextVolume}) // Every volume needs a confirmation.
 	c.loss.Store(r.Loss)
 	c.settings.Store(&r.Settings)
 	c.importSettings.Store(r.ImportSettings)

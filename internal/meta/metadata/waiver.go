@@ -1,6 +1,10 @@
 package metadata
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+)
 
 // acceptLoss applies VolumeChange_ACCEPT_LOSS to a volume that is not published yet.
 func (v *Volume) acceptLoss(waivedReplicas []uint32) {
@@ -13,9 +17,9 @@ func (v *Volume) acceptLoss(waivedReplicas []uint32) {
 
 // CountUnclearedVoters returns the number of removed initial voters that may have had uncommitted copies.
 func (v *Volume) CountUnclearedVoters() int {
-	voterCount := ReplicaCount - int(v.ClearedVoterCount)
+	voterCount := replicaset.VoterCount - int(v.ClearedVoterCount)
 	for _, replica := range v.Replicas {
-		if replica.ID <= ReplicaCount {
+		if replicaset.IsInitial(replica.ID) {
 			voterCount--
 		}
 	}

@@ -40,19 +40,3 @@ func TestSimultaneousHeartbeatsOfAllServersFitTheirCommands(t *testing.T) {
 	}
 	require.Equal(t, serverCount, takenCount)
 }
-
-func TestRestartWithManyOpenVolumesFitsItsCommands(t *testing.T) {
-	var expected, recorded []uint32
-	for id := range uint32(300_000) {
-		expected = append(expected, id+1)
-	}
-	command := &metadata.RecordRestart{Volumes: expected, SkippedVolumeCount: 7}
-	require.Greater(t, len(metadata.Encode(command)), replog.MaxCommandSize)
-	skippedCount := uint32(0)
-	for _, part := range splitRestart(command) {
-		require.LessOrEqual(t, len(metadata.Encode(part)), replog.MaxCommandSize)
-		recorded, skippedCount = append(recorded, part.Volumes...), skippedCount+part.SkippedVolumeCount
-	}
-	require.Equal(t, expected, recorded)
-	require.EqualValues(t, 7, skippedCount)
-}

@@ -7,23 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
-	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/confirmation"
 )
-
-func TestHeartbeatFromBeforeTheRestartIsNoWitness(t *testing.T) {
-	const markerSlot = 100
-	s := &Server{state: metadata.New(replog.DefaultWindow)}
-	s.state.ApplyOrdered(1, replog.ProcessID{}, metadata.Encode(&metadata.RegisterServer{Request: &protocol.RegisterRequest{
-		Location: &protocol.Location{Address: "volume.invalid:9400"}, ProcessId: []byte("first"), Disks: []*protocol.DiskStatus{{Disk: 1}},
-	}}))
-	for heardCount, cursor := range []uint64{markerSlot - 1, markerSlot} {
-		heartbeat := &protocol.HeartbeatRequest{Server: 1, Registration: 1, Sequence: cursor, Cursor: cursor}
-		s.state.ApplyCommutative(2*cursor, metadata.Encode(&metadata.Heartbeats{Heartbeats: []*protocol.HeartbeatRequest{heartbeat}}))
-		require.Equal(t, heardCount, s.countWitnesses(markerSlot).heardCount)
-	}
-}
 
 func TestClusterVersion1WaitsForAWitness(t *testing.T) {
 	t.Parallel()
@@ -33,5 +19,5 @@ func TestClusterVersion1WaitsForAWitness(t *testing.T) {
 	require.NoError(t, replog.Bootstrap(config.newLogConfig())) // No snapshot stands for version 1.
 	server, _ := startTestNode(t, config, listener)
 	require.Eventually(t, func() bool { return server.CheckReady(t.Context()) == nil }, testTimeout, pollInterval)
-	require.ErrorIs(t, server.waitUntilConfirmed(t.Context(), time.Now().Add(2*witnessTimeout)), errUnconfirmed)
+	require.ErrorIs(t, server.confirmation.WaitForHistory(t.Context(), time.Now().Add(time.Second)), confirmation.ErrUnconfirmedHistory)
 }

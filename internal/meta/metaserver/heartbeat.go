@@ -2,7 +2,6 @@ package metaserver
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -124,7 +123,7 @@ func (s *Server) commitHeartbeats(ctx context.Context, calls []heartbeatCall) {
 	s.metrics.heartbeats.Add(float64(len(calls)))
 	members, settings := s.listMembers(), s.state.Settings()
 	for index, call := range calls {
-		s.witnesses.add(call.request.Server)
+		s.confirmation.RecordHeartbeat(call.request.Server)
 		changes := s.readChanges(call.request.Server, call.request.Cursor, nil)
 		changes.SetLoggedHeartbeat(previous[index])
 		call.responder.Reply(&protocol.HeartbeatResponse{
@@ -145,26 +144,4 @@ func (s *Server) requestsFullReport(call heartbeatCall, changes *protocol.SyncRe
 	}
 	s.metrics.fullReports.Inc()
 	return true
-}
-
-// witnessSet has the servers from which this process has itself received a heartbeat, and committed it.
-// A heartbeat that it only applies may have been accepted before a restart, and chosen after it.
-type witnessSet struct {
-	mutex   sync.Mutex
-	servers map[uint32]bool
-}
-
-func (w *witnessSet) add(server uint32) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.servers == nil {
-		w.servers = make(map[uint32]bool)
-	}
-	w.servers[server] = true
-}
-
-func (w *witnessSet) contains(server uint32) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.servers[server]
 }

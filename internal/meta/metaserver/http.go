@@ -68,7 +68,7 @@ func (s *Server) serveRedirect(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	response, err := s.lookUp(r.Context(), &protocol.LookupRequest{Volume: id.Volume})
+	response, err := s.lookUp(r.Context(), &protocol.LookupRequest{Volume: id.Volume, IsForRouting: r.Method == http.MethodDelete})
 	switch {
 	case err != nil:
 		return err

@@ -3,10 +3,12 @@ package metaserver
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -22,7 +24,8 @@ type lookup struct {
 
 func (s *Server) parseLookup(request *protocol.LookupRequest) (lookup, error) {
 	if request.FileId == "" {
-		return lookup{ID: fileid.ID{Volume: request.Volume}, wasConfirmed: s.isConfirmed() && s.isVolumeConfirmed(request.Volume)}, nil
+		wasConfirmed := s.confirmation.IsHistoryConfirmed() && (s.confirmation.IsVolumeConfirmed(request.Volume) || request.IsForRouting && s.canRoute(request.Volume))
+		return lookup{ID: fileid.ID{Volume: request.Volume}, wasConfirmed: wasConfirmed}, nil
 	}
 	id, err := fileid.ParseAny(request.FileId)
 	if err != nil {
@@ -30,7 +33,7 @@ func (s *Server) parseLookup(request *protocol.LookupRequest) (lookup, error) {
 	}
 	return lookup{
 		ID: id, isFile: true, wasVerified: verifyID(s.state.Volume(id.Volume), id),
-		wasSaved: s.state.FileState(id.Volume, id.Key()) == metadata.Saved, wasConfirmed: s.isConfirmed() && s.isVolumeConfirmed(id.Volume),
+		wasSaved: s.state.FileState(id.Volume, id.Key()) == metadata.Saved, wasConfirmed: s.confirmation.IsHistoryConfirmed() && s.confirmation.IsVolumeConfirmed(id.Volume),
 	}, nil
 }
 
@@ -50,7 +53,7 @@ func (s *Server) serveLookup(request *protocol.LookupRequest, responder rpc.Resp
 		switch read := (linearizableRead{s, round, deadline}); {
 		case err != nil:
 			responder.Reply(nil, err)
-		case s.isConfirmed() && l.wasConfirmed && read.isVolumeSettled(l.Volume) && !s.state.ImportSettings().IsReserved(l.Volume) &&
+		case s.confirmation.IsHistoryConfirmed() && l.wasConfirmed && read.isVolumeSettled(l.Volume) && !s.state.ImportSettings().IsReserved(l.Volume) &&
 			(!l.isFile || l.wasVerified && l.wasSaved && read.isSavedAndSettled(l.Volume, l.Key())):
 			responder.Reply(read.finishLookup(responder.Context(), l))
 		default:
@@ -74,7 +77,7 @@ func (s *Server) lookUp(ctx context.Context, request *protocol.LookupRequest) (*
 
 func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol.LookupResponse, error) {
 	r.server.metrics.lookups.Inc()
-	if err := r.server.waitUntilConfirmed(ctx, r.deadline); err != nil {
+	if err := r.server.confirmation.WaitForHistory(ctx, r.deadline); err != nil {
 		return nil, err
 	}
 	r, mayBeSaved, err := r.confirmLookup(ctx, l)
@@ -100,10 +103,10 @@ func (r linearizableRead) finishLookup(ctx context.Context, l lookup) (*protocol
 			if err != nil {
 				return nil, err
 			}
-			if state == metadata.NotSaved && volume.MayLackFiles {
-				return nil, protocol.NewUnseenFileError(volume.ID)
-			} else if state == metadata.NotSaved && mayBeSaved {
-				return nil, protocol.ErrCommitMayBeLost
+			_, isDisputed := slices.BinarySearch(volume.DisputedKeys, l.Key())
+			readState := readstate.Volume{HasQuorum: true, HasDisputedFiles: isDisputed, MayLackFiles: volume.MayLackFiles, IsWaived: volume.IsWaived}.State()
+			if err := readState.Decide(readstate.Key{Recorded: state, IsDisputed: isDisputed, MayBeSaved: mayBeSaved}).Refusal(volume.ID); err != nil {
+				return nil, err
 			}
 		} else if volume != nil && !r.server.log.HaveAllNodesJoined() {
 			return nil, errNodeNeverJoined
@@ -175,7 +178,7 @@ func (s *Server) serveLookupFiles(ctx context.Context, request *protocol.LookupF
 
 func (s *Server) serveGetFileStates(ctx context.Context, request *protocol.GetFileStatesRequest) (*protocol.GetFileStatesResponse, error) {
 	confirmedRestartCount := s.state.GetLastRestart().GetCount()
-	if !s.isVolumeConfirmed(request.Volume) {
+	if !s.confirmation.IsVolumeConfirmed(request.Volume) {
 		confirmedRestartCount = 0
 	}
 	read, err := s.runReadRound(ctx)

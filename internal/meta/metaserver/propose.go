@@ -52,7 +52,7 @@ func (s *Server) proposeValidated(ctx context.Context, template replog.Proposal,
 // proposeCommutative is proposeValidated with a second attempt if an item was unknown.
 func (s *Server) proposeCommutative(ctx context.Context, template replog.Proposal, build commandBuilder) error {
 	deadline := time.Now().Add(requestTimeout)
-	if err := s.waitUntilConfirmed(ctx, deadline); err != nil {
+	if err := s.confirmation.WaitForHistory(ctx, deadline); err != nil {
 		return err
 	}
 	isBehind, err := s.proposeValidated(ctx, template, build)

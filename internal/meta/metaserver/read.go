@@ -34,7 +34,7 @@ func (s *Server) runReadRound(ctx context.Context) (linearizableRead, error) {
 	if err != nil {
 		return read, err
 	}
-	return read, s.waitUntilConfirmed(ctx, read.deadline)
+	return read, s.confirmation.WaitForHistory(ctx, read.deadline)
 }
 
 // catchUp waits until the local state has every ordered command that was acknowledged before the call.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/meta/confirmation"
 	"github.com/mosaic-lens/smalti/internal/meta/controller"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/metaserver/changefeed"
@@ -36,17 +37,16 @@ type Server struct {
 	environment node.Environment
 	metrics     metrics
 
-	state      *metadata.State
-	log        *replog.Log
-	feed       *changefeed.Feed
-	liveness   *liveness.Tracker
-	keys       *keypool.Set
-	controller *controller.Controller
-	recovery   *recovery.Service
+	state        *metadata.State
+	log          *replog.Log
+	feed         *changefeed.Feed
+	liveness     *liveness.Tracker
+	keys         *keypool.Set
+	controller   *controller.Controller
+	recovery     *recovery.Service
+	confirmation *confirmation.Service
 
-	recentSeals   sealList
 	heartbeats    *heartbeatQueue
-	witnesses     witnessSet
 	reports       reportSchedule
 	refusals      refusalTable
 	assignLimiter *admission.AssignLimiter
@@ -68,7 +68,8 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		config: config, policy: policy, environment: environment, state: metadata.New(replog.DefaultWindow),
 		heartbeats: newHeartbeatQueue(), reports: make(reportSchedule), bulkReads: make(chan struct{}, maxBulkReadCount),
 	}
-	s.state.AddObserver(metadata.Observer{VersionRaised: environment.Version.Raise, VolumeChanged: s.recentSeals.observeVolume})
+	recentSeals := new(confirmation.SealList)
+	s.state.AddObserver(metadata.Observer{VersionRaised: environment.Version.Raise, VolumeChanged: recentSeals.ObserveVolume})
 	s.feed, s.liveness = changefeed.New(s.state), liveness.NewTracker(s.state)
 
 	logConfig := config.newLogConfig()
@@ -78,6 +79,10 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	if s.log, err = replog.Open(logConfig, s.feed); err != nil {
 		return nil, fmt.Errorf("open the log in %s: %w", config.Directory, err)
 	}
+	s.confirmation = confirmation.New(confirmation.Config{
+		State: s.state, Log: s.log, RecentSeals: recentSeals, Peers: environment.Peers, IsReachable: s.liveness.IsReachable,
+		CatchUp: s.catchUp, Logger: environment.Logger, Metrics: environment.Metrics,
+	})
 	s.recovery = recovery.NewService(s.state, s.log, environment)
 	s.keys = keypool.NewSet(keypool.Config{
 		State: s.state, Log: s.log, IsReachable: s.liveness.IsReachable,
@@ -90,9 +95,9 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	controllerConfig := controller.Config{
 		NodeIndex: config.NodeIndex, NodeCount: len(config.Addresses), Policy: policy, ListRequestedRacks: s.keys.ListRacks,
 		IsReachabilityKnown: s.liveness.IsKnown, IsAwaitedAsWitness: s.isAwaitedAsWitness, PersistAllTombstones: s.persistAllTombstones,
-		IsHistoryConfirmed: s.isConfirmed,
+		IsHistoryConfirmed: s.confirmation.IsHistoryConfirmed,
 	}
-	if s.controller, err = controller.New(controllerConfig, s.state, confirmedLog{s.log}, s.liveness.IsReachable, environment); err != nil {
+	if s.controller, err = controller.New(controllerConfig, s.state, confirmation.ConfirmedLog{Log: s.log}, s.liveness.IsReachable, environment); err != nil {
 		return nil, err
 	}
 	s.registerMetrics()
@@ -107,6 +112,7 @@ func (s *Server) registerProcedures() {
 	protocol.Assign.Handle(server, s.serveAssign)
 	protocol.Lookup.HandleInline(server, s.serveLookup)
 	protocol.ConfirmVolume.Handle(server, s.serveConfirmVolume)
+	protocol.AcceptLoss.Handle(server, s.confirmation.AcceptLoss)
 	protocol.VerifyToken.Handle(server, s.serveVerifyToken)
 	protocol.IssueUploadToken.Handle(server, s.serveIssueUploadToken)
 	protocol.RenewUploadToken.Handle(server, s.serveRenewUploadToken)
@@ -135,9 +141,13 @@ func (s *Server) Run(ctx context.Context) error {
 	group.Go(func() error { return s.runLog(ctx) })
 	group.Go(func() error { return s.runHeartbeats(ctx) })
 	group.Go(func() error { return s.liveness.Run(ctx, s.catchUp) })
-	if s.confirmHistory(ctx) {
+	confirmed := s.log.Confirmed()
+	group.Go(func() error { return s.confirmation.Run(ctx) })
+	select {
+	case <-confirmed:
 		group.Go(func() error { return s.keys.Run(ctx) })
 		group.Go(func() error { return s.controller.Run(ctx) })
+	case <-ctx.Done():
 	}
 	return group.Wait()
 }

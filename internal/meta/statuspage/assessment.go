@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
 )
 
 // Level is the severity of a Verdict.
@@ -42,8 +43,8 @@ func (o *Overview) assess(probeResults []error) {
 	case o.IsCurrent:
 		storage := o.Storage.ClusterStatus
 		o.Uploads, o.Reads, o.Data = assessUploads(storage, probeResults), assessReads(storage), assessData(storage)
-		if o.unconfirmedVolumeCount > 0 && o.Reads.Level != LevelFailing {
-			o.Reads = newVerdict(LevelFailing, "refused in the volumes that two replicas must first confirm: %d; see docs/recovery.md#confirmation-of-a-volume", o.unconfirmedVolumeCount)
+		if volumeCount := len(o.WaitingVolumes[readstate.Unconfirmed.String()]); volumeCount > 0 && o.Reads.Level != LevelFailing {
+			o.Reads = newVerdict(LevelFailing, "refused in the volumes that two replicas must first confirm: %d; see docs/recovery.md#confirmation-of-a-volume", volumeCount)
 		}
 	case isReady:
 		unknown := newVerdict(LevelUnknown, "unknown: %s has just caught up, and waits for the volume servers' heartbeats", o.Address)

@@ -112,8 +112,8 @@ func TestUnconfirmedHistoryFailsReadsAndIsNamed(t *testing.T) {
 
 func TestUnconfirmedVolumesFailReads(t *testing.T) {
 	overview := newHealthyOverview()
-	overview.unconfirmedVolumeCount = 1
+	overview.WaitingVolumes = map[string][]uint32{"unconfirmed": {7, 12}}
 	overview.assess([]error{nil})
 	require.Equal(t, LevelFailing, overview.Reads.Level)
-	require.Regexp(t, "Unconfirmed volumes: .*smalti admin drain --no-wait", strings.Join(overview.Problems, "\n"))
+	require.Regexp(t, "Unconfirmed volumes.*smalti admin accept-loss.*: 7, 12", strings.Join(overview.Problems, "\n"))
 }

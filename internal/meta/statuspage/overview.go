@@ -29,13 +29,13 @@ type Overview struct {
 	RefusedServers map[string]string `json:"refusedServers"`
 	// ServerStates has an entry for each server id in Storage.
 	ServerStates map[uint32]Verdict `json:"serverStates"`
+	// WaitingVolumes has, by the name of their readstate.State, the volumes that refuse reads until disks return or an operator acts.
+	WaitingVolumes map[string][]uint32 `json:"waitingVolumes"`
 
 	// isEvidenceStale is set if the node was behind the log while it collected Storage and the probes, or just before.
 	isEvidenceStale bool
 	// isUnconfirmed is set while the node waits for registered volume servers to confirm its history.
 	isUnconfirmed bool
-	// unconfirmedVolumeCount has the volumes whose confirmation needs an unreachable server.
-	unconfirmedVolumeCount int
 }
 
 // Question is a Verdict with its subject.

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
 )
 
 const (
@@ -53,8 +54,9 @@ func (o *Overview) findProblems() []string {
 	problems.add(!o.hasMajority(), "No majority: none of the metadata nodes that "+o.Address+" reaches is ready")
 	problems.add(o.isUnconfirmed, "Unconfirmed history: too few volume servers have answered since the metadata nodes last had no majority; "+
 		`start the absent nodes, or run "smalti admin drain --no-wait" for the lost servers`)
-	problems.add(o.IsCurrent && o.unconfirmedVolumeCount > 0, "Unconfirmed volumes: they await a replica from before the restart of the metadata nodes, even after a repair; "+
-		"start the unreachable servers or, if they are lost, run smalti admin drain --no-wait for each")
+	if o.IsCurrent {
+		problems.addWaitingVolumes(o.WaitingVolumes)
+	}
 	addEach(&problems, "Metadata nodes that do not answer", o.Metadata, func(node MetadataNode) (string, bool) {
 		return node.Address, node.Report == nil
 	})
@@ -74,6 +76,16 @@ func (o *Overview) findProblems() []string {
 		problems.addStorageProblems(o.Storage.ClusterStatus)
 	}
 	return problems
+}
+
+func (p *problemList) addWaitingVolumes(waiting map[string][]uint32) {
+	for state, description := range [...]string{
+		readstate.Unconfirmed: "Unconfirmed volumes, whose files get 503 (start their servers, ",
+		readstate.Incomplete:  "Incomplete volumes, whose unsaved ids get 503 (rebuild the metadata with all their disks, ",
+		readstate.Disputed:    "Volumes with disputed files, which get 503 (delete those files, ",
+	} {
+		addEach(p, description+"or see "+readstate.WaiverCommand+")", waiting[readstate.State(state).String()], func(id uint32) (string, bool) { return fmt.Sprint(id), true })
+	}
 }
 
 func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus) {

@@ -42,7 +42,7 @@ type MetadataService interface {
 	GetClusterStatus() *protocol.ClusterStatus
 	ListRefusedServers() map[string]string
 	IsHistoryConfirmed() bool
-	CountUnconfirmedVolumes() int
+	ListWaitingVolumes() map[string][]uint32
 	IsReachabilityKnown() bool
 	WaitForReachability(ctx context.Context) (isKnown bool)
 	// ProbeUploads returns the results of dry runs of uploads to some writable volumes.
@@ -116,7 +116,7 @@ func (s *service) buildOverview(r *http.Request) Overview {
 	overview.RefusedServers = s.ListRefusedServers()
 	overview.isEvidenceStale = !wasReachabilityKnown || !s.IsReachabilityKnown() || time.Since(probeStartTime) > maxProbeAge
 	overview.isUnconfirmed = !s.IsHistoryConfirmed() && len(overview.Storage.Servers) > 0
-	overview.unconfirmedVolumeCount = s.CountUnconfirmedVolumes()
+	overview.WaitingVolumes = s.ListWaitingVolumes()
 	overview.assess(probeResults)
 	return overview
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -28,7 +29,7 @@ var errHistoryIgnored = rpc.Errorf(rpc.Unavailable, "a metadata node has the bin
 	"which this server saw finalized; upgrade the metadata nodes, and run smalti admin recover")
 
 func isRetryable(err error) bool {
-	return rpc.CodeOf(err).IsNodeSpecific() &&
+	return rpc.CodeOf(err).IsNodeSpecific() && !strings.Contains(err.Error(), readstate.WaiverCommand) &&
 		!strings.Contains(err.Error(), protocol.UnseenVolumeMarker) && !strings.Contains(err.Error(), protocol.MissingDisksMarker)
 }
 

@@ -80,9 +80,9 @@ func (s *Session) sendLookups(ctx context.Context, files []uint64) ([]*protocol.
 	return response.GetRecords(), err
 }
 
-// LookupVolume returns the linearizable locations of a volume. It retries until ctx ends.
+// LookupVolume returns the linearizable locations of a volume, which may be unconfirmed. It retries until ctx ends.
 func (s *Session) LookupVolume(ctx context.Context, volume uint32) (*protocol.LookupResponse, error) {
-	return s.metadata.lookup.call(ctx, &protocol.LookupRequest{Volume: volume})
+	return s.metadata.lookup.call(ctx, &protocol.LookupRequest{Volume: volume, IsForRouting: true})
 }
 
 // MayHaveReplica returns false if a metadata node places all replicas of volume on other servers. It retries until ctx ends.

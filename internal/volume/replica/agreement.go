@@ -21,8 +21,8 @@ func computeReadTime(size int64) time.Duration {
 }
 
 // findAgreedContent identifies a saved file of which no holder has a verified copy, as when
-// all their disks were restored, or nil. Every holder in service must answer, minCopyCount must have a copy, and
-// all copies must be equal. So the result is right if any holder in service still has the saved content.
+// all their disks were restored, or nil. Every replica whose loss is not waived must answer, minCopyCount of holders
+// must have a copy, and all copies must be equal. So the result is right if any replica still has the saved content.
 func (r *Replica) findAgreedContent(ctx context.Context, key uint32, holders []*protocol.VolumeMember, minCopyCount int) (agreed contentID) {
 	timeout, isWeak := metaclient.RequestTimeout, r.digestScheme.IsWeak()
 	if isWeak {
@@ -30,23 +30,24 @@ func (r *Replica) findAgreedContent(ctx context.Context, key uint32, holders []*
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	responses, failures := make([]*protocol.ReadCopyResponse, len(holders)), make([]error, len(holders))
+	members := slices.DeleteFunc(slices.Clone(r.Volume().Replicas), (*protocol.VolumeMember).GetIsWaived)
+	responses, failures := make([]*protocol.ReadCopyResponse, len(members)), make([]error, len(members))
 	var calls sync.WaitGroup
-	for index, holder := range holders {
-		request := &protocol.ReadCopyRequest{Volume: r.volumeID, Key: key, Holders: []uint32{holder.Id}, AcceptsUnverified: true, NeedsKeyedDigest: isWeak}
+	for index, member := range members {
+		request := &protocol.ReadCopyRequest{Volume: r.volumeID, Key: key, Holders: []uint32{member.Id}, AcceptsUnverified: true, NeedsKeyedDigest: isWeak}
 		calls.Go(func() {
-			responses[index], failures[index] = protocol.ReadCopy.Call(ctx, r.manager.config.Peers.Client(holder.Location.GetAddress()), request)
+			responses[index], failures[index] = protocol.ReadCopy.Call(ctx, r.manager.config.Peers.Client(member.Location.GetAddress()), request)
 		})
 	}
 	calls.Wait()
 	copyCount := 0
-	for index, holder := range holders {
+	for index, member := range members {
 		switch found, err := slices.Concat(responses[index].GetDigest(), responses[index].GetKeyedDigest()), failures[index]; {
 		case err == nil && len(found) >= digestSize && (agreed == nil || bytes.Equal(agreed, found)):
-			agreed, copyCount = found, copyCount+1
-		case err == nil:
-			return nil
-		case rpc.CodeOf(err) != rpc.NotFound && !holder.OutOfService:
+			if agreed = found; slices.ContainsFunc(holders, func(holder *protocol.VolumeMember) bool { return holder.Id == member.Id }) {
+				copyCount++
+			}
+		case err == nil || rpc.CodeOf(err) != rpc.NotFound:
 			return nil
 		}
 	}

@@ -3,17 +3,19 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
 
-// After a restart of a majority of the metadata nodes, the log may lack commands that only other replicas have
-// seen. A replica serves again once two have confirmed the volume; see metadata.ConfirmationQuorum.
+// After a restart of a majority of the metadata nodes or a rebuild, the log may lack commands that only other
+// replicas have seen. A replica serves again once enough have confirmed the volume; see package readstate.
 
 // recordRestartCountsLocked follows the addition of states, for which loadFileStates has repeated the deletes.
 func (r *Replica) recordRestartCountsLocked(states *protocol.GetFileStatesResponse) {
@@ -48,7 +50,7 @@ func (r *Replica) WaitUntilConfirmed(ctx context.Context, deadline time.Time) er
 	case <-time.After(time.Until(deadline)):
 	case <-ctx.Done():
 	}
-	return rpc.Errorf(rpc.Unavailable, "the replicas have not confirmed volume %d since the metadata nodes restarted", r.volumeID)
+	return readstate.RefuseUnconfirmed.Refusal(r.volumeID)
 }
 
 func (r *Replica) confirmVolume(restartCount uint32) error {
@@ -64,23 +66,40 @@ func (r *Replica) confirmVolume(restartCount uint32) error {
 	return nil
 }
 
-// mayLackCommits reports whether the volume may have been open at a restart of a majority.
+// mayLackCommits is true wherever metadata.State.MayLackCommits is.
 func (r *Replica) mayLackCommits() bool {
 	volume := r.Volume()
-	return volume.KeepsUncommitted && volume.Import == nil && r.manager.session.GetRestartCount() > 0
+	return volume.KeepsUncommitted && volume.Import == nil && (r.manager.session.GetRestartCount() > 0 || volume.IsRebuilt())
 }
 
-// lookUpConfirmedFile is LookupFile, but fails for an unsaved key unless two replicas rule out a lost commit.
-func (r *Replica) lookUpConfirmedFile(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
-	mayBeSaved, err := r.manager.session.ConfirmVolume(ctx, r.volumeID, &key)
+// lookupSaved returns the record of a file that may be served, and otherwise the error for its read. The volume must be confirmed.
+func (r *Replica) lookupSaved(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
+	var mayBeSaved bool
+	record, err := r.LookupFile(ctx, key)
+	if err == nil && record.State == protocol.FileState_FILE_STATE_NOT_SAVED && r.mayLackCommits() && !r.Volume().MayLackFiles {
+		if mayBeSaved, err = r.manager.session.ConfirmVolume(ctx, r.volumeID, &key); err == nil {
+			record, err = r.LookupFile(ctx, key) // A replica may have repeated the upload.
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	record, err := r.LookupFile(ctx, key)
-	if err == nil && mayBeSaved && record.State == protocol.FileState_FILE_STATE_NOT_SAVED && !r.Volume().MayLackFiles {
-		return nil, protocol.ErrCommitMayBeLost
+	return record, r.checkRead(readstate.Key{Recorded: record.State, IsDisputed: r.isDisputed(key), MayBeSaved: mayBeSaved})
+}
+
+func (r *Replica) isDisputed(key uint32) bool {
+	_, found := slices.BinarySearch(r.Volume().DisputedKeys, key)
+	return found
+}
+
+// checkRead returns nil if key may be served. The volume must be confirmed.
+func (r *Replica) checkRead(key readstate.Key) error {
+	volume := r.Volume()
+	answer := readstate.Volume{HasQuorum: true, HasDisputedFiles: key.IsDisputed, MayLackFiles: volume.MayLackFiles, IsWaived: volume.IsWaived}.State().Decide(key)
+	if answer == readstate.NotFound {
+		return newNotFoundError(key.Recorded)
 	}
-	return record, err
+	return answer.Refusal(r.volumeID)
 }
 
 func (m *Manager) confirmReplica(ctx context.Context, request *protocol.ConfirmRequest) (*protocol.ConfirmResponse, error) {
@@ -100,7 +119,10 @@ func (m *Manager) confirmReplica(ctx context.Context, request *protocol.ConfirmR
 	if r == nil || r.id != request.Replica || !r.waitUntilLoaded(ctx) || r.restartCount.Load() < request.RestartCount {
 		return nil, rpc.Errorf(rpc.Unavailable, "replica %d of volume %d has not loaded its file states", request.Replica, request.Volume)
 	}
-	return &protocol.ConfirmResponse{MayBeSaved: request.Key != nil && r.mayBeSaved(*request.Key, request.RestartCount)}, nil
+	if request.Key == nil {
+		return new(protocol.ConfirmResponse), nil
+	}
+	return r.describeUncommitted(*request.Key), nil
 }
 
 // isEmptyTarget reports whether a replica is the target of a move that has no storage yet, and no tombstone.
@@ -112,20 +134,15 @@ func (m *Manager) isEmptyTarget(volumeID, replicaID uint32) bool {
 		placed.disk.catalog.ListTombstonesExcept(volumeID, nil).Count() == 0
 }
 
-// mayBeSaved reports whether key has a commit mark, or a copy whose upload this replica has yet to repeat after the restart with restartCount.
-func (r *Replica) mayBeSaved(key, restartCount uint32) bool {
-	if r.disk.catalog.GetMark(r.volumeID, key) != 0 {
-		return true
-	}
-	if !r.MayHaveLostCommits() {
-		return false
-	}
+// describeUncommitted returns the replica's readstate.Evidence for a key without a commit.
+func (r *Replica) describeUncommitted(key uint32) *protocol.ConfirmResponse {
 	r.mutex.RLock()
-	isListed, isInterrupted := r.interruptedRestartCount >= restartCount, r.interrupted.Contains(key)
+	isCommitted := r.acknowledged.Contains(key) || r.verified.Contains(key)
 	r.mutex.RUnlock()
-	if isListed {
-		return isInterrupted
+	if isCommitted || r.disk.catalog.GetMark(r.volumeID, key) != 0 {
+		return &protocol.ConfirmResponse{MayBeSaved: true}
 	}
 	_, err := r.store.Stat(key)
-	return !errors.Is(err, storage.ErrNotFound) && !errors.Is(err, storage.ErrDeleted)
+	isStored := !errors.Is(err, storage.ErrNotFound) && !errors.Is(err, storage.ErrDeleted)
+	return &protocol.ConfirmResponse{MayBeSaved: isStored, LacksProof: !r.disk.hasOnlySavedFiles(r.store), IsUnacknowledged: r.IsOriginal()}
 }

@@ -181,11 +181,3 @@ func (m *Manager) isDropKnownToPeer(ctx context.Context, recorded *protocol.Volu
 		return slices.ContainsFunc(response.GetEvidence(), isDrop)
 	})
 }
-
-// explainUnsaved returns the error for a read of a file that is not saved.
-func (r *Replica) explainUnsaved(state protocol.FileState) error {
-	if state == protocol.FileState_FILE_STATE_NOT_SAVED && r.Volume().MayLackFiles {
-		return protocol.NewUnseenFileError(r.volumeID)
-	}
-	return newNotFoundError(state)
-}

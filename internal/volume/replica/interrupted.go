@@ -78,7 +78,7 @@ func (r *Replica) ListInterruptedUploads(ctx context.Context) (interrupted stora
 	if readErr == nil {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.interrupted, r.interruptedRestartCount = slices.Clone(interrupted), states.RestartCount
+		r.interruptedRestartCount = states.RestartCount
 	}
 	return interrupted, cmp.Or(readErr, peerErr)
 }

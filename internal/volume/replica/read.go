@@ -99,6 +99,11 @@ func (r *Replica) openOnce(ctx context.Context, key uint32, barrier *metaclient.
 	if err := r.WaitUntilConfirmed(ctx, deadline); err != nil {
 		return nil, err
 	}
+	if r.isDisputed(key) {
+		if _, err := r.lookupSaved(ctx, key); err != nil {
+			return nil, err
+		}
+	}
 	file := &File{replica: r, key: key}
 	hasPendingDelete := barrier.HasPendingDelete(r.packFile(key))
 	if !hasPendingDelete && file.openCached() {
@@ -180,17 +185,6 @@ func (f *File) resolve(ctx context.Context, deadline time.Time, localErr error) 
 	r.manager.metrics.remoteReads.Inc()
 	r.startRepair(f.key, localErr)
 	return nil
-}
-
-func (r *Replica) lookupSaved(ctx context.Context, key uint32) (*protocol.FileRecord, error) {
-	record, err := r.LookupFile(ctx, key)
-	if err == nil && record.State == protocol.FileState_FILE_STATE_NOT_SAVED && r.mayLackCommits() {
-		record, err = r.lookUpConfirmedFile(ctx, key)
-	}
-	if err == nil && record.State != protocol.FileState_FILE_STATE_SAVED {
-		err = r.explainUnsaved(record.State)
-	}
-	return record, err
 }
 
 // Next returns a verified, non-empty prefix of the range, which must be

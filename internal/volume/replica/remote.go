@@ -12,6 +12,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -94,13 +95,16 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 	}
 	// A holder with a commit mark has answered by itself. Equal copies without one may all be of a failed upload.
 	acceptsAgreement := request.Digest == nil && (len(record.Holders) == 0 || !r.hasMarks())
-	if err != nil && acceptsAgreement && (!errors.Is(err, errNoAnswer) || slices.ContainsFunc(sources, (*protocol.VolumeMember).GetOutOfService)) {
+	if err != nil && acceptsAgreement && (!errors.Is(err, errNoAnswer) || slices.ContainsFunc(sources, (*protocol.VolumeMember).GetIsWaived)) {
 		if agreed := r.findAgreedContent(ctx, key, sources, minCopyCount); agreed != nil && (!hasMark || !r.contradictsMark(key, agreed.getDigest())) {
 			request.Digest, request.KeyedDigest = agreed[:digestSize], agreed.getKeyed()
 			response, err = r.readCopy(ctx, sources, request, timeouts.Request, nil)
 		}
 	}
-	if err != nil {
+	if err != nil && acceptsAgreement && request.Digest == nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "%w; a copy without proof is served once all replicas answer with equal copies; %s; "+
+			"if the copies differ, delete the file with smalti rm", err, readstate.DescribeWaiver(r.volumeID))
+	} else if err != nil {
 		return nil, err
 	}
 	return r.newRemoteFile(key, response, request.Background), nil

@@ -92,8 +92,7 @@ type Replica struct {
 	unmarked storage.Bitmap
 	// unchecked has the held keys whose marks an earlier process recorded.
 	unchecked storage.Bitmap
-	// interrupted is the last result of ListInterruptedUploads, which followed the restart with interruptedRestartCount.
-	interrupted             storage.Bitmap
+	// interruptedRestartCount is that of the last restart after which ListInterruptedUploads has read all keys.
 	interruptedRestartCount uint32
 }
 

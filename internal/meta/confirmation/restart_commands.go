@@ -1,4 +1,4 @@
-package metaserver
+package confirmation
 
 import (
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"

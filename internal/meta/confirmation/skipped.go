@@ -1,4 +1,4 @@
-package metaserver
+package confirmation
 
 import (
 	"context"
@@ -13,7 +13,7 @@ const releasePollInterval = 500 * time.Millisecond
 
 // releaseSkippedVolumes declares the skipped ids from firstID on unused, once every disk of servers has been in contact since
 // markerSlot. A disk syncs its position before it creates a replica, so one with such an id would have halted the nodes.
-func (s *Server) releaseSkippedVolumes(ctx context.Context, firstID uint32, markerSlot uint64, servers []*metadata.Server) {
+func (s *Service) releaseSkippedVolumes(ctx context.Context, firstID uint32, markerSlot uint64, servers []*metadata.Server) {
 	var awaitedDisks []uint64
 	for _, server := range servers {
 		for _, disk := range server.Disks {
@@ -27,16 +27,16 @@ func (s *Server) releaseSkippedVolumes(ctx context.Context, firstID uint32, mark
 		if awaitedDisks = slices.DeleteFunc(awaitedDisks, func(id uint64) bool { return heardDisks[id] }); len(awaitedDisks) > 0 {
 			continue
 		}
-		if _, err := s.log.Propose(ctx, metadata.NewProposal(&metadata.ConfigureCluster{FirstUnusedVolume: firstID})); err == nil {
+		if _, err := s.config.Log.Propose(ctx, metadata.NewProposal(&metadata.ConfigureCluster{FirstUnusedVolume: firstID})); err == nil {
 			return
 		}
 	}
 }
 
-func (s *Server) findHeardDisks(markerSlot uint64) map[uint64]bool {
+func (s *Service) findHeardDisks(markerSlot uint64) map[uint64]bool {
 	heardDisks := map[uint64]bool{}
-	for _, server := range s.state.Servers() {
-		if s.state.LastHeartbeat(server.ID).GetCursor() < markerSlot {
+	for _, server := range s.config.State.Servers() {
+		if s.config.State.LastHeartbeat(server.ID).GetCursor() < markerSlot {
 			continue
 		}
 		for _, disk := range server.Disks {

@@ -1,0 +1,61 @@
+package confirmation
+
+import (
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+)
+
+// ListWaitingVolumes returns, by the name of their state, the ids of the volumes whose refusals no running replica can end.
+func (s *Service) ListWaitingVolumes() map[string][]uint32 {
+	waiting := map[string][]uint32{}
+	for _, volume := range s.config.State.ListVolumes(0, math.MaxInt) {
+		if state := s.predictState(volume); state.IsWaiting() {
+			waiting[state.String()] = append(waiting[state.String()], volume.ID)
+		}
+	}
+	return waiting
+}
+
+// predictState returns the state that volume has once its available replicas have confirmed it.
+func (s *Service) predictState(volume *metadata.Volume) readstate.State {
+	return readstate.Volume{
+		HasQuorum:        volume.ID >= s.config.State.GetLastRestart().GetNextVolume() || volume.HasConfirmationQuorum(s.canConfirm(volume)),
+		HasDisputedFiles: s.countDisputedFiles(volume) > 0, MayLackFiles: volume.MayLackFiles, IsWaived: volume.IsWaived,
+	}.State()
+}
+
+// canConfirm holds for a replica of volume that is available, or that confirmed it while it was.
+func (s *Service) canConfirm(volume *metadata.Volume) replicaset.Predicate {
+	state := s.config.State
+	return func(index int) bool {
+		replica := volume.Replicas[index]
+		if server := state.Server(replica.Server); s.config.IsReachable(server.ID) && server.HasDisk(replica.Disk) && !server.IsShadowed(volume, replica.ID) {
+			return true
+		}
+		return state.HasReplicaConfirmed(volume.ID, replica.ID)
+	}
+}
+
+func (s *Service) countDisputedFiles(volume *metadata.Volume) (fileCount uint32) {
+	for _, key := range volume.DisputedKeys {
+		if s.config.State.FileState(volume.ID, key) == metadata.Saved {
+			fileCount++
+		}
+	}
+	return fileCount
+}
+
+var waitingVolumesDescription = prometheus.NewDesc("smalti_cluster_waiting_volumes",
+	"Volumes that refuse some or all reads until disks return, or an operator runs smalti admin accept-loss.", []string{"state"}, nil)
+
+func (s *Service) collectMetrics(output chan<- prometheus.Metric) {
+	waiting := s.ListWaitingVolumes()
+	for state := readstate.Unconfirmed; state.IsWaiting(); state++ {
+		output <- prometheus.MustNewConstMetric(waitingVolumesDescription, prometheus.GaugeValue, float64(len(waiting[state.String()])), state.String())
+	}
+}

@@ -1,0 +1,114 @@
+package confirmation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// AcceptLoss serves protocol.AcceptLoss. It is idempotent, and returns the plan from before its changes.
+func (s *Service) AcceptLoss(ctx context.Context, request *protocol.AcceptLossRequest) (*protocol.WaiverPlan, error) {
+	if len(request.Volumes) > protocol.MaxWaiverVolumeCount {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "the request has %d volumes, and the limit is %d", len(request.Volumes), protocol.MaxWaiverVolumeCount)
+	}
+	// Until the history is confirmed, the log may lack the restart that makes the volumes wait.
+	if !s.IsHistoryConfirmed() {
+		return nil, ErrUnconfirmedHistory
+	}
+	if err := s.config.CatchUp(ctx); err != nil {
+		return nil, err
+	}
+	if len(request.Volumes) == 0 {
+		ids := slices.Concat(slices.Collect(maps.Values(s.ListWaitingVolumes()))...)
+		ids = slices.DeleteFunc(ids, func(id uint32) bool { return id <= request.AfterVolume })
+		slices.Sort(ids)
+		plan, _ := s.planWaivers(ids[:min(len(ids), protocol.MaxWaiverVolumeCount)])
+		return plan, nil
+	}
+	plan, changes := s.planWaivers(request.Volumes)
+	if !request.IsConfirmed {
+		return plan, nil
+	}
+	if err := plan.CheckAccepted(); err != nil {
+		return nil, err
+	}
+	// A drop follows the finality of a seal, and any change may lose a race against the controllers.
+	for ; len(changes) > 0; _, changes = s.planWaivers(request.Volumes) {
+		if _, err := s.config.Log.Propose(ctx, metadata.NewProposal(&metadata.ChangeVolumes{Changes: changes})); err != nil {
+			return nil, err
+		}
+		if !async.Sleep(ctx, confirmationPollInterval) {
+			return nil, ctx.Err()
+		}
+	}
+	s.config.Logger.Warn("an operator has accepted a loss", "volumes", request.Volumes)
+	return plan, nil
+}
+
+// planWaivers returns the plan for ids, and the next change of each volume that needs one.
+func (s *Service) planWaivers(ids []uint32) (plan *protocol.WaiverPlan, changes []*metadata.VolumeChange) {
+	plan = new(protocol.WaiverPlan)
+	for _, id := range ids {
+		waiver, change := s.planWaiver(id)
+		if plan.Volumes = append(plan.Volumes, waiver); change != nil {
+			changes = append(changes, change)
+		}
+	}
+	return plan, changes
+}
+
+func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.VolumeChange) {
+	state := s.config.State
+	status, found := state.GetVolumeStatus(id)
+	if !found {
+		if _, err := state.LookUpVolume(id); errors.Is(err, metadata.ErrVolumeDropped) {
+			return &protocol.VolumeWaiver{Volume: id, State: "dropped"}, nil
+		}
+		return &protocol.VolumeWaiver{Volume: id, State: "unknown", Action: protocol.VolumeWaiver_REFUSE, Refusal: "the metadata has no such volume"}, nil
+	}
+	isLost := func(index int) bool {
+		return state.IsDiskLost(status.Replicas[index].Server, status.Replicas[index].Disk)
+	}
+	readState := s.predictState(status.Volume)
+	waiver := &protocol.VolumeWaiver{
+		Volume: id, State: readState.String(), LiveFileCount: status.LiveCount, LostReplicas: s.listAddresses(status.Volume, isLost),
+		DisputedFileCount: s.countDisputedFiles(status.Volume), IsImported: status.Import != nil,
+	}
+	change := &metadata.VolumeChange{Action: metadata.VolumeChange_ACCEPT_LOSS, Volume: id, Epoch: status.Epoch}
+	for index, replica := range status.Replicas {
+		if isLost(index) && !replica.IsWaived {
+			change.WaivedReplicas = append(change.WaivedReplicas, replica.ID)
+		}
+	}
+	canConfirm := s.canConfirm(status.Volume)
+	awaited := s.listAddresses(status.Volume, func(index int) bool { return !isLost(index) && !canConfirm(index) })
+	hasUnclearedVoters := state.MayLackCommits(status.Volume) && !status.IsRebuilt() && status.CountUnclearedVoters() > 0
+	switch {
+	case len(waiver.LostReplicas) == len(status.Replicas):
+		waiver.Action, change.Action = protocol.VolumeWaiver_DROP, metadata.VolumeChange_SEAL
+		if status.State == metadata.Sealed {
+			change.Action = metadata.VolumeChange_DROP
+		}
+	case !readState.IsWaiting() && len(change.WaivedReplicas) == 0 && !hasUnclearedVoters:
+		return waiver, nil
+	case readState == readstate.Unconfirmed && len(awaited) > 0:
+		waiver.Action, waiver.Refusal = protocol.VolumeWaiver_REFUSE, fmt.Sprintf(
+			"its disks at %s are not declared lost; start those servers, or run smalti admin recover --declare-loss", strings.Join(awaited, ", "))
+		return waiver, nil
+	case !state.HasDeclaredLoss():
+		waiver.Action, waiver.Refusal = protocol.VolumeWaiver_REFUSE, "no loss is declared; run smalti admin recover --declare-loss first"
+		return waiver, nil
+	default:
+		waiver.Action = protocol.VolumeWaiver_WAIVE
+	}
+	return waiver, change
+}
