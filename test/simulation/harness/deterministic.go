@@ -74,6 +74,6 @@ func BuildDeterministic(t *testing.T, mutations ...overlay.Edit) string {
 // NewDeterministicCommand returns the command that runs a binary from BuildDeterministic.
 func NewDeterministicCommand(binary string, arguments ...string) *exec.Cmd {
 	command := exec.Command(binary, arguments...)
-	command.Env = append(os.Environ(), "GOMAXPROCS=1")
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300")
 	return command
 }

@@ -1,0 +1,14 @@
+SIMULATION_TIME ?= 3m
+SIMULATE_SYSTEM = go test ./test/simulation -v -count 1 -timeout 0 -rounds 3 -first-seed $(SEED)
+
+.PHONY: simulate-system
+simulate-system: ## Simulate the whole system on all cores for SIMULATION_TIME, from SEED on; fail unless every fault and rare path is reached
+	$(SIMULATE_SYSTEM) -run TestCampaign -campaign-time $(SIMULATION_TIME) $(SIMULATION_FLAGS)
+
+.PHONY: simulate-system-seed
+simulate-system-seed: ## Replay SEED of that simulation; SIMULATION_FLAGS="-logs -answers" prints more
+	$(SIMULATE_SYSTEM) -run TestReplay -replay $(SIMULATION_FLAGS)
+
+.PHONY: simulate-system-day
+simulate-system-day: ## Simulate 24 hours of faults in the cluster of SEED
+	$(SIMULATE_SYSTEM) -run TestReplay -replay -simulated-time 24h $(SIMULATION_FLAGS)

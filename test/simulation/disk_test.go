@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/test/simulation/harness"
+)
+
+// disk is a slot of a machine. Its faults outlast a restart and a change of its device.
+type disk struct {
+	// device may be replaced while the machine is stopped.
+	device      *vfs.Memory
+	syncLatency time.Duration
+	fullCount   int
+
+	hookMutex sync.Mutex
+	hooks     []*vfs.Hook
+}
+
+const deviceCapacityBytes = 1 << 40
+
+func (s *simulation) newDisk() *disk {
+	d := &disk{device: s.newDevice()}
+	if harness.IsDeterministic {
+		d.syncLatency = 100*time.Microsecond + s.drawDuration(8*time.Millisecond)
+	}
+	return d
+}
+
+func (s *simulation) newDevice() *vfs.Memory { return vfs.NewMemory(s.random.Uint64()) }
+
+func (d *disk) copyDevice(mode vfs.CrashMode) *vfs.Memory {
+	copied := d.device.Clone()
+	copied.Crash(mode)
+	return copied
+}
+
+func (d *disk) attach(events *monitor, owner *machine) {
+	d.addFullCount(0)
+	d.device.SetHook(func(operation vfs.Operation, name string) error {
+		wasAwaited := events.emitEvent(getDiskEventKind(operation), owner)
+		if wasAwaited || operation == vfs.OperationSync || operation == vfs.OperationSyncDir {
+			time.Sleep(d.syncLatency)
+		}
+		d.hookMutex.Lock()
+		hooks := d.hooks
+		d.hookMutex.Unlock()
+		for _, hook := range hooks {
+			if err := (*hook)(operation, name); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// addHook runs hook on the node's goroutines, without simulation.mutex.
+func (d *disk) addHook(hook vfs.Hook) (remove func()) {
+	d.hookMutex.Lock()
+	defer d.hookMutex.Unlock()
+	d.hooks = append(d.hooks, &hook)
+	return func() {
+		d.hookMutex.Lock()
+		defer d.hookMutex.Unlock()
+		d.hooks = filterElements(d.hooks, func(other *vfs.Hook) bool { return other != &hook })
+	}
+}
+
+func (d *disk) addFullCount(delta int) {
+	if d.fullCount += delta; d.fullCount > 0 {
+		d.device.SetCapacity(0)
+	} else {
+		d.device.SetCapacity(deviceCapacityBytes)
+	}
+}
+
+// storedCopy is an occurrence of a content's marker on a disk.
+type storedCopy struct {
+	server *machine
+	disk   *disk
+	path   string
+	offset int64
+}
+
+func (c storedCopy) String() string { return c.server.address + c.path }
+
+// scanDisks returns the copies on the volume servers' disks, by content.serial.
+func (s *simulation) scanDisks() map[uint64][]storedCopy {
+	copies := map[uint64][]storedCopy{}
+	for _, server := range s.listMachines(volumeRole) {
+		for _, d := range server.disks {
+			device := d.device.Clone()
+			names, _ := device.ReadDir("/data") // A new disk has no directory.
+			for _, name := range names {
+				data, _ := vfs.ReadFile(device, "/data/"+name)
+				for offset, serial := range findMarkers(data) {
+					copies[serial] = append(copies[serial], storedCopy{server, d, "/data/" + name, int64(offset)})
+				}
+			}
+		}
+	}
+	return copies
+}

@@ -1,0 +1,8 @@
+package simulation
+
+import "time"
+
+var _ = register(&faults, fault{name: "compaction", severity: transient, inject: func(s *simulation, _ *machine) bool {
+	volume := s.drawFile().volume
+	return s.runAdmin(10*time.Second, "seal %d --immediate", volume) == nil && s.runAdmin(10*time.Second, "compact %d", volume) == nil
+}})

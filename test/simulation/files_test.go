@@ -1,0 +1,100 @@
+package simulation
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+)
+
+const (
+	recentFileCount = 20
+	// maxFileCount bounds the files that outlast a round, and so the memory and the checks of a long run.
+	maxFileCount = 300
+	// maxHistoryLength bounds the answers that a violation prints.
+	maxHistoryLength = 30
+)
+
+// fileSet has the ids that the application knows.
+type fileSet struct {
+	files        []*file
+	filesByKey   map[fileKey]*file // nil for a file that trimFiles has removed.
+	contentCount uint64
+}
+
+// fileKey omits an id's signature, which would hide that a key was issued twice.
+type fileKey struct{ volume, key uint32 }
+
+type file struct {
+	fileKey
+	fileState
+	id string
+	// assignment is empty if the Go client or the gateway made the assign.
+	assignment client.Assignment
+	// contents has all that were sent to the id.
+	contents []*content
+	history  []string
+	// verifiedRound is the last round after whose faults the file got 200 or 404.
+	verifiedRound *round
+}
+
+// fileState is what the answers so far have established.
+type fileState struct {
+	// savedContent was acknowledged or read.
+	savedContent *content
+	// mayBeDeleted is set when a delete is sent, and isDeleted when it is acknowledged.
+	mayBeDeleted, isDeleted bool
+	// vanishedRound is the last round in which the saved file was reported as absent.
+	vanishedRound *round
+}
+
+// addFile records that id was issued.
+func (s *simulation) addFile(id string) *file {
+	parsed, err := fileid.Parse(id)
+	if err != nil {
+		s.failf("the cluster issued the id %q: %v", id, err)
+	}
+	f := &file{id: id, fileKey: fileKey{parsed.Volume, parsed.Key()}}
+	if _, isIssued := s.filesByKey[f.fileKey]; isIssued {
+		s.failf("Unique: the key of %s was issued twice", id)
+	}
+	s.files, s.filesByKey[f.fileKey] = append(s.files, f), f
+	return f
+}
+
+// drawFile prefers recent files, so that operations on one id overlap.
+func (s *simulation) drawFile() *file {
+	if s.drawOneIn(2) {
+		return drawElement(s, s.files)
+	}
+	return drawElement(s, s.files[max(0, len(s.files)-recentFileCount):])
+}
+
+// visitFiles calls visit concurrently, and joins its errors.
+func (s *simulation) visitFiles(files []*file, visit func(*file) error) error {
+	var failures []error
+	for batch := range slices.Chunk(files, 32) {
+		var tasks []<-chan struct{}
+		for _, f := range batch {
+			tasks = append(tasks, s.startTask(func() {
+				err := visit(f)
+				failures = append(failures, err)
+			}))
+		}
+		s.waitForTasks(tasks...)
+	}
+	return errors.Join(failures...)
+}
+
+// trimFiles deletes and forgets the files beyond maxFileCount.
+func (s *simulation) trimFiles() {
+	_ = s.visitFiles(drawSubset(s, s.files, max(0, len(s.files)-maxFileCount)), func(f *file) error {
+		if s.deleteFile(f, goClientRoute).status == http.StatusAccepted {
+			s.filesByKey[f.fileKey] = nil
+		}
+		return nil
+	})
+	s.files = filterElements(s.files, func(f *file) bool { return s.filesByKey[f.fileKey] != nil })
+}

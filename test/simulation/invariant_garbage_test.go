@@ -1,0 +1,40 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+// Once the volumes are sealed and compacted, the bytes of a deleted file must leave every disk.
+var _ = register(&invariants, invariant{name: "Garbage", checkAfterConvergence: func(s *simulation) error {
+	if !s.drawOneIn(3) { // Other rounds leave their garbage and open volumes to the next.
+		return nil
+	}
+	s.round.severity = max(s.round.severity, transient) // An immediate seal fails uploads.
+	s.waitUntilResolved(func() error {
+		copies, examples := s.scanDisks(), map[uint32]error{}
+		for _, f := range s.files {
+			for _, c := range f.contents {
+				if f.isDeleted && len(copies[c.serial]) > 0 {
+					examples[f.volume] = fmt.Errorf("the deleted file %s remains in %v", f.id, copies[c.serial])
+				}
+			}
+		}
+		var failures []error
+		for _, volume := range slices.Sorted(maps.Keys(examples)) {
+			_, sealError := callMetadata(s, protocol.SealVolume, &protocol.SealVolumeRequest{Volume: volume, Immediate: true})
+			_, compactError := callMetadata(s, protocol.Compact, &protocol.CompactRequest{Volume: volume})
+			failures = append(failures, examples[volume], sealError, compactError)
+		}
+		return errors.Join(failures...)
+	})
+	for _, f := range s.files {
+		f.verifiedRound = nil
+	}
+	s.waitForConvergence()
+	return nil
+}})

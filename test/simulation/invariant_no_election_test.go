@@ -1,0 +1,26 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/test/simulation/harness"
+)
+
+const maxMetadataDelay = time.Second
+
+var _ = register(&invariants, invariant{name: "No election", checkAnswer: func(s *simulation, a *answer) error {
+	hasFailed, delay := a.status == 0 || a.status >= http.StatusInternalServerError, harness.GetElapsed()-a.startTime
+	switch isMetadataRequest := a.kind == assignRequest || a.kind == lookupRequest; {
+	case s.round.severity != tolerated || slices.Contains(s.round.victims, s.findMachine(a.route)):
+	case isMetadataRequest && (hasFailed || delay >= maxMetadataDelay):
+		return fmt.Errorf("a metadata node of the majority fails, or is late, after %v", delay)
+	case a.kind == uploadRequest && a.file != nil: // Competing contents may split the votes, and the volume may be sealed.
+	case hasFailed && (a.route == goClientRoute || a.route == gatewayAddress):
+		return errors.New("a call with failover fails under tolerated faults")
+	}
+	return nil
+}})

@@ -1,0 +1,159 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/test/simulation/harness"
+)
+
+const convergenceTimeout = 10 * time.Minute
+
+// round is a period of faults under load, and the convergence after it.
+type round struct {
+	index    int
+	severity severity
+	// victims are a minority of the metadata nodes and one volume server. Destructive faults, and all
+	// faults of a tolerated round, strike only these. So one of two disks that synced a request keeps it.
+	victims []*machine
+	// lostServers have lost their disks in the round's disaster.
+	lostServers []*machine
+}
+
+// runRound starts with a fault that the seed selects in turn, so that few consecutive seeds reach all.
+// The others are from a small subset, because faults that recur interact more than many different ones.
+func (s *simulation) runRound(index int) {
+	available := filterElements(faults, func(f fault) bool { return harness.IsDeterministic || !f.needsDeterminism })
+	first := drawElement(s, available)
+	if index == 0 {
+		first = available[s.seed%uint64(len(available))]
+	}
+	if *firstFault != "" {
+		first = available[slices.IndexFunc(available, func(f fault) bool { return f.name == *firstFault })]
+	}
+	s.round = &round{index: index, severity: max(first.severity, severity(s.random.IntN(int(disaster)))), victims: slices.Concat(
+		drawSubset(s, s.listMachines(metadataRole), len(s.metadataAddresses)/2), drawSubset(s, s.listMachines(volumeRole), 1),
+	)}
+	maxSeverity := s.round.severity
+	if maxSeverity == disaster {
+		maxSeverity = transient
+	}
+	enabled := drawSubset(s, filterElements(available, func(f fault) bool { return f.severity <= maxSeverity }), 2+s.random.IntN(6))
+	if first.severity != disaster {
+		enabled = append(enabled, first)
+	}
+	s.logf("round %d is %s, with the victims %v", index, s.round.severity, s.round.victims)
+
+	stopWorkload := s.startWorkload()
+	endTime := harness.GetElapsed() + 10*time.Second + s.drawDuration(30*time.Second)
+	sequences := []<-chan struct{}{s.startTask(func() {
+		s.sleepUpTo(endTime - harness.GetElapsed())
+		s.injectFault(first)
+	})}
+	for range 1 + s.random.IntN(4) {
+		sequences = append(sequences, s.startTask(func() {
+			for s.sleepUpTo(3 * time.Second); harness.GetElapsed() < endTime; s.sleepUpTo(3 * time.Second) {
+				s.injectFault(drawElement(s, enabled))
+			}
+		}))
+	}
+	s.waitForTasks(sequences...)
+	stopWorkload()
+	s.logf("the faults have ended")
+	s.waitForConvergence()
+	for _, promise := range invariants {
+		if promise.checkAfterConvergence != nil {
+			if err := promise.checkAfterConvergence(s); err != nil {
+				s.failf("%s: %v", promise.name, err)
+			}
+		}
+	}
+	s.trimFiles()
+}
+
+func (s *simulation) injectFault(f fault) {
+	candidates := filterElements(s.listMachines(f.roles...), func(m *machine) bool {
+		return f.severity != destructive && s.round.severity != tolerated || slices.Contains(s.round.victims, m)
+	})
+	target := drawElement(s, candidates)
+	if s.drawOneIn(2) {
+		if source := s.waitForEvent(drawElement(s, eventKinds), 3*time.Second); slices.Contains(candidates, source) {
+			target = source
+		}
+	}
+	s.logf("begin %s, %s", f.name, target)
+	hasEffect := f.inject(s, target)
+	s.logf("end   %s, %s, with effect: %t", f.name, target, hasEffect)
+	if hasEffect {
+		s.monitor.addCount(f.getCountName())
+	}
+}
+
+// startWorkload starts operations in an open loop. stop waits for their answers.
+func (s *simulation) startWorkload() (stop func()) {
+	var weighted []operation
+	for _, o := range operations {
+		weighted = append(weighted, slices.Repeat([]operation{o}, o.weight)...)
+	}
+	isStopped, maxInterval := false, drawElement(s, []time.Duration{40 * time.Millisecond, 120 * time.Millisecond, 400 * time.Millisecond})
+	generator := s.startTask(func() {
+		var requests []<-chan struct{}
+		for ; !isStopped; s.sleepUpTo(maxInterval) {
+			requests = append(requests, s.startTask(func() {
+				if o := drawElement(s, weighted); o.run(s) {
+					s.monitor.addCount(o.getCountName())
+				}
+			}))
+		}
+		s.waitForTasks(requests...)
+	})
+	return func() {
+		isStopped = true
+		s.waitForTasks(generator)
+	}
+}
+
+func (s *simulation) waitForConvergence() {
+	s.waitUntilResolved(func() error {
+		var failures []error
+		for _, promise := range invariants {
+			if promise.checkConverged != nil {
+				if err := promise.checkConverged(s); err != nil {
+					failures = append(failures, fmt.Errorf("%s: %w", promise.name, err))
+				}
+			}
+		}
+		return errors.Join(failures...)
+	})
+	s.logf("converged")
+}
+
+// waitUntilResolved polls check until it passes. After a disaster, the operator acts on its errors.
+func (s *simulation) waitUntilResolved(check func() error) {
+	startTime := harness.GetElapsed()
+	remedyTime := startTime + operatorDelay
+	for err := check(); err != nil; err = check() {
+		now := harness.GetElapsed()
+		if now > startTime+convergenceTimeout {
+			s.logState()
+			s.failf("no convergence in %v: %.3000v", convergenceTimeout, err)
+		}
+		if s.round.severity == disaster && now > remedyTime {
+			s.applyRemedy(err.Error())
+			remedyTime = harness.GetElapsed() + operatorDelay
+		}
+		s.sleep(time.Second + (now-startTime)/8)
+	}
+}
+
+func (s *simulation) logState() {
+	status, err := callMetadata(s, protocol.GetClusterStatus, new(protocol.Empty))
+	s.logf("status %v, error %v", status, err)
+	volumes, _ := s.listVolumes()
+	for _, volume := range volumes {
+		s.logf("volume %v", volume)
+	}
+}
