@@ -94,8 +94,8 @@ func TestRecoveryAfterTheReturnOfReplacedReplicasLacksNoFile(t *testing.T) {
 	volume, _, _ := strings.Cut(s.saveFiles(1)[0], ",")
 	cluster.Stop(absent...)
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
-	s.RunCommand("admin", "recover", "--yes", "--accept-loss")
-	cluster.Restart(absent...)
+	s.RebuildWithoutStoppedServers()
+	s.recoverWith(absent...)
 	cluster.Restart(added...)
 	s.requireFiles()
 	for _, source := range absent {

@@ -69,7 +69,7 @@ func TestDropInADivergedHistoryErasesNoFile(t *testing.T) {
 
 	// The witnesses miss a recovery, and then get a drop of their volume's id.
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[1:]...)
-	s.RunCommand("admin", "recover", "--yes")
+	s.RebuildWithoutStoppedServers()
 	cluster.Restart(witnesses...)
 	s.waitForProblem("files that the metadata lacks")
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[1:]...)
@@ -108,11 +108,7 @@ func TestReturningReplicaRepeatsTheDropOfItsVolume(t *testing.T) {
 	cluster.Stop(s.Nodes()...)
 	s.changeDisks((*cluster.Node).RollBackDisk, outdated...)
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
-	s.RunCommand("admin", "recover", "--yes")
+	s.RebuildWithoutStoppedServers()
 
-	cluster.Restart(absent)
-	for _, id := range ids {
-		s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?fileId="+id), http.StatusNotFound)
-	}
-	s.requireFiles()
+	s.recoverWith(absent)
 }

@@ -9,11 +9,22 @@ import (
 )
 
 // An emptied node copies the log of a survivor, although it cannot recover from that.
-func TestRecoveryPlanCountsNoEmptiedNode(t *testing.T) {
+func TestRecoveryPlanTellsEmptiedNodesFromRestoredOnes(t *testing.T) {
 	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3})
-	s.saveFiles(1)
-	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[:2]...)
-	plan := string(s.RunCommand("admin", "recover"))
-	require.Contains(t, plan, "Metadata nodes with a log  1\n")
-	require.Contains(t, plan, "Emptied or restored nodes  2,")
+	emptied, restored := s.MetadataNodes[0], s.MetadataNodes[1]
+	s.changeDisks((*cluster.Node).BackUpDisk, restored)
+	cluster.WaitUntilReady(restored)
+	s.saveFiles(10)
+	cluster.Kill(emptied, restored)
+	emptied.WipeDisk()
+	restored.RollBackDisk()
+	s.launchNodes(emptied, restored)
+	var plan []byte
+	cluster.WaitUntil(t, waitTimeout, "the restored node has noticed its rollback", func() (isPlanned bool) {
+		plan, _ = s.NewCommand("admin", "recover").Output()
+		return len(plan) > 0
+	})
+	require.Contains(t, string(plan), "Metadata nodes with a log  1\n")
+	require.Contains(t, string(plan), "Restored or damaged nodes  1, whose logs are used too: "+restored.Address+"\n")
+	require.Contains(t, string(plan), "Emptied nodes              1: "+emptied.Address+"\n")
 }

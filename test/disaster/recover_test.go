@@ -26,7 +26,7 @@ func TestRecoveryFromDisksLostUnderLoad(t *testing.T) {
 			for volume := range listVolumes(compacted) {
 				s.RunCommand("admin", "seal", volume, "--immediate")
 			}
-			s.RunCommand("admin", "compact", "--min-garbage", "0")
+			require.Error(t, s.NewCommand("admin", "compact", "--min-garbage", "0").Run(), "it fails for the absent server, after compacting the others")
 
 			ctx, stopLoad := context.WithCancel(t.Context())
 			var load sync.WaitGroup
@@ -45,7 +45,7 @@ func TestRecoveryFromDisksLostUnderLoad(t *testing.T) {
 			require.Contains(t, string(s.RunCommand("admin", "recover")), absent.Address)
 			s.recoverMetadata()
 
-			cluster.Restart(absent)
+			s.recoverWith(absent)
 			s.saveFiles(20)
 			s.requireFiles()
 			s.waitUntilHealthy()
@@ -58,7 +58,7 @@ func TestRecoveryWaitsForASecondReplica(t *testing.T) {
 	s.saveFiles(10)
 	cluster.Kill(s.VolumeServers[:2]...)
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
-	s.requireRecoveryRefused("--accept-loss")
+	s.requireRecoveryRefused("--inventory")
 	s.launchNodes(s.VolumeServers[:2]...)
 	cluster.Kill(s.MetadataNodes[2])
 	s.requireRecoveryRefused("every metadata node must run")
@@ -76,7 +76,7 @@ func TestNodesReturnWithDisksFromBeforeTwoRecoveries(t *testing.T) {
 		s.recoverMetadata()
 		s.deleteFiles(ids[round:][:1])
 	}
-	cluster.Restart(s.VolumeServers[0])
+	s.recoverWith(s.VolumeServers[0])
 	cluster.WaitUntilReady(s.MetadataNodes...)
 	s.changeDisks((*cluster.Node).RollBackDisk, s.MetadataNodes[0])
 	cluster.WaitUntilReady(s.MetadataNodes[0])

@@ -16,6 +16,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/test/cluster"
@@ -66,7 +67,7 @@ func (f simulatedFleet) startServer(t *testing.T, clusterID string, index uint32
 	server := rpc.NewServer(clusterID, func(*http.Request) (rpc.Grant, error) { return rpc.Grant{Role: rpc.RoleNode}, nil })
 	listener := httptest.NewUnstartedServer(server)
 	f[index] = &protocol.Location{Address: listener.Listener.Addr().String()}
-	source := &protocol.RecoverySource{Location: f[index], Positions: []*history.Position{{Incarnation: 1}}}
+	source := &protocol.RecoverySource{MaxClusterVersion: uint32(version.MaxCluster), Location: f[index], Positions: []*history.Position{{Incarnation: 1}}}
 	for disk := range uint32(disksPerServer) {
 		source.Disks = append(source.Disks, &protocol.DiskStatus{Disk: uint64(disk*serverCount+index) + 1, CapacityBytes: 8 << 40})
 	}
@@ -75,7 +76,7 @@ func (f simulatedFleet) startServer(t *testing.T, clusterID string, index uint32
 		return f.listEvidence(index, request), nil
 	})
 	protocol.ListStoredDigests.Handle(server, func(_ context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
-		return &protocol.ListStoredDigestsResponse{Digests: slices.Repeat([][]byte{make([]byte, 16)}, len(request.Keys))}, nil
+		return &protocol.ListStoredDigestsResponse{Digests: slices.Repeat([][]byte{make([]byte, 16)}, len(request.Keys)), Marks: make([]uint32, len(request.Keys))}, nil
 	})
 	listener.Start()
 	t.Cleanup(listener.Close)

@@ -4,6 +4,7 @@ package disaster
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -187,15 +188,27 @@ func (s *site) requireHalt(reason string, nodes ...*cluster.Node) {
 // recoverMetadata follows the runbook, and checks every file.
 func (s *site) recoverMetadata() {
 	s.t.Helper()
-	s.t.Logf("%s", s.RunCommand("admin", "recover", "--yes"))
+	if slices.ContainsFunc(s.VolumeServers, func(server *cluster.Node) bool { return !server.IsRunning() }) {
+		s.t.Logf("%s", s.RebuildWithoutStoppedServers())
+	} else {
+		s.t.Logf("%s", s.RunCommand("admin", "recover", "--yes"))
+	}
 	s.requireFiles()
 	s.RunCommand("admin", "resume", "compaction")
 	s.saveFiles(10)
 }
 
-func (s *site) requireRecoveryRefused(reason string) {
+// recoverWith starts servers that missed a rebuild, and includes them with another.
+func (s *site) recoverWith(servers ...*cluster.Node) {
 	s.t.Helper()
-	output, err := s.NewCommand("admin", "recover", "--yes").CombinedOutput()
+	s.launchNodes(servers...)
+	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[len(s.MetadataNodes)/2:]...)
+	s.recoverMetadata()
+}
+
+func (s *site) requireRecoveryRefused(reason string, flags ...string) {
+	s.t.Helper()
+	output, err := s.NewCommand(append([]string{"admin", "recover", "--yes"}, flags...)...).CombinedOutput()
 	require.Error(s.t, err)
 	require.Contains(s.t, string(output), reason)
 }

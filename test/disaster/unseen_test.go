@@ -57,7 +57,7 @@ func TestRecoveryFromAnOutdatedReplicaListDeniesNoFileAndIsCompletedLater(t *tes
 	cluster.Stop(slices.Concat(originals, added)...)
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
 	s.launchNodes(outdated)
-	s.RunCommand("admin", "recover", "--yes", "--accept-loss")
+	s.RebuildWithoutStoppedServers()
 	s.waitForRefusal(outdated, "/"+unseen, "rebuilt without two replicas")
 	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+unseen, "rebuilt without two replicas")
 	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?volumeId=60000", "may have missed it")
@@ -68,7 +68,7 @@ func TestRecoveryFromAnOutdatedReplicaListDeniesNoFileAndIsCompletedLater(t *tes
 	output, _ := s.NewCommand("ls", "--uncommitted").Output() // It fails for the absent servers.
 	require.NotContains(t, string(output), unseen)
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[1:]...)
-	s.RunCommand("admin", "recover", "--yes", "--accept-loss")
+	s.RebuildWithoutStoppedServers()
 	s.requireFiles()
 
 	s.RunCommand("admin", "recover", "--declare-loss")

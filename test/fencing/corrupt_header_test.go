@@ -9,16 +9,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 const (
 	savedContent = "content of the saved file"
 	// headerByteOffset is relative to the start of a record's content.
 	headerByteOffset = -20
-	missedFileIssue  = "A rebuild can miss a saved file whose only intact copy is absent"
 )
 
 func (c *cluster) saveContent(s *server) string {
@@ -81,7 +77,7 @@ func TestRecoveryCommitsAFileWithTwoCorruptHeadersAndAnAbsentReplica(t *testing.
 				time.Sleep(6 * time.Second)
 				c.loseMetadataAndHeaders(false)
 				require.EqualValues(c.t, 2, c.recoverMetadata().LiveFileCount)
-				c.startReady(servers[2].address, intact...)
+				c.recoverWith(servers[2].address, intact)
 				c.waitUntilCopiesAreRepaired(id)
 			})
 		})
@@ -107,7 +103,7 @@ func TestRetiredTargetSuppliesAFileWithCorruptHeadersAfterARecovery(t *testing.T
 					require.Zero(c.t, c.recoverMetadata().UndecidedFileCount)
 				} else {
 					require.EqualValues(c.t, 1, c.recoverMetadata().UndecidedFileCount)
-					c.startReady(address, intact...)
+					c.recoverWith(address, intact)
 				}
 				c.waitUntilCopiesAreRepaired(id)
 			})
@@ -128,17 +124,9 @@ func TestFileThatARecoveryMissedIsNoFailedUpload(t *testing.T) {
 				}
 				c.loseMetadataAndHeaders(true)
 				c.recoverMetadata()
-				c.startReady(servers[2].address, intact...)
 				time.Sleep(5 * time.Second)
-				status, _ := c.send(http.MethodGet, servers[1].address, id, "")
-				knownbug.ExpectFailure(c.t, missedFileIssue, func(t require.TestingT) { require.NotEqual(t, http.StatusNotFound, status) })
-
-				listed, err := protocol.ListUncommittedFiles.Call(c.t.Context(), c.admin, new(protocol.ListFilesRequest))
-				require.NoError(c.t, err)
-				require.Empty(c.t, listed.Volumes)
-				require.EqualValues(c.t, len(savedContent), c.sumUnknownBytes())
-
-				require.EqualValues(c.t, 1, c.recoverAfterPowerLoss().LiveFileCount)
+				require.Equal(c.t, []int{http.StatusServiceUnavailable}, c.listStatuses(id, c.listServers()...))
+				require.EqualValues(c.t, 1, c.recoverWith(servers[2].address, intact).LiveFileCount)
 				c.waitUntilCopiesAreRepaired(id)
 			})
 		})

@@ -26,7 +26,7 @@ func TestRecoveryWorksAsSoonAsTheFinalizeHasReturned(t *testing.T) {
 		ids := c.saveFiles(5)
 		_, err := protocol.Finalize.Call(c.t.Context(), c.admin, new(protocol.Empty))
 		require.NoError(c.t, err)
-		require.EqualValues(c.t, version.MaxCluster, c.recoverAfterPowerLoss().ClusterVersion)
+		require.EqualValues(c.t, version.Cluster4, c.recoverAfterPowerLoss().ClusterVersion)
 		time.Sleep(repairTime)
 		require.Equal(c.t, ids, c.listServedFiles(c.listServers()[0], ids))
 	})

@@ -28,7 +28,7 @@ func TestReplicaThatIsSealedOnAFullDiskKeepsItsMarks(t *testing.T) {
 		intact := c.powerOff(servers[2])
 		c.loseMetadataAndHeaders(false)
 		require.EqualValues(c.t, 1, c.recoverMetadata().LiveFileCount)
-		c.startReady(servers[2].address, intact...)
+		c.recoverWith(servers[2].address, intact)
 		c.waitUntilCopiesAreRepaired(id)
 	})
 }

@@ -1,9 +1,9 @@
 package fencing
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -45,13 +45,27 @@ func (c *cluster) wipeMetadataNodes(indexes ...int) {
 	}
 }
 
-// recoverMetadata also restarts every node, as its process would.
-func (c *cluster) recoverMetadata() *protocol.RecoveryPlan {
+func (c *cluster) planRecovery(request *protocol.PlanRecoveryRequest) *protocol.RecoveryPlan {
 	c.t.Helper()
 	time.Sleep(2 * time.Second)
-	plan, err := protocol.PlanRecovery.Call(c.t.Context(), c.admin, new(protocol.PlanRecoveryRequest))
+	plan, err := protocol.PlanRecovery.Call(c.t.Context(), c.admin, request)
 	require.NoError(c.t, err)
-	_, err = protocol.ApplyRecovery.Call(c.t.Context(), c.admin, &protocol.ApplyRecoveryRequest{Plan: plan.Id})
+	return plan
+}
+
+// listAllAddresses returns those of the running and the stopped volume servers.
+func (c *cluster) listAllAddresses() (addresses []string) {
+	for index := range c.addressCount {
+		addresses = append(addresses, fmt.Sprintf("v%d:1", index+1))
+	}
+	return addresses
+}
+
+// recoverMetadata accepts the absence of any server. It also restarts every node, as its process would.
+func (c *cluster) recoverMetadata() *protocol.RecoveryPlan {
+	c.t.Helper()
+	plan := c.planRecovery(&protocol.PlanRecoveryRequest{Inventory: c.listAllAddresses(), AbsentServers: c.listAllAddresses()})
+	_, err := protocol.ApplyRecovery.Call(c.t.Context(), c.admin, &protocol.ApplyRecoveryRequest{Plan: plan.Id})
 	require.NoError(c.t, err)
 	time.Sleep(time.Second)
 	servers, disks := c.powerOffAll()
@@ -61,6 +75,15 @@ func (c *cluster) recoverMetadata() *protocol.RecoveryPlan {
 	c.restartAll(servers, disks)
 	c.waitUntilReady(c.listServers()...)
 	return plan
+}
+
+// recoverWith starts a server whose disks missed a rebuild, and includes them with another.
+func (c *cluster) recoverWith(address string, disks []disk) *protocol.RecoveryPlan {
+	c.t.Helper()
+	c.start(address, disks...)
+	time.Sleep(2 * time.Second)
+	c.wipeMetadataNodes(1, 2)
+	return c.recoverMetadata()
 }
 
 func (c *cluster) expectEverywhere(expectedStatus int, id, expectedContent string) {
@@ -127,7 +150,7 @@ func TestServerThatReturnsAfterARecoveryRepeatsTheDeletesThatOnlyItHas(t *testin
 		disks := c.powerOff(servers[0])
 		c.wipeMetadataNodes(0, 1, 2)
 		c.recoverMetadata()
-		c.startReady(servers[0].address, disks...)
+		c.recoverWith(servers[0].address, disks)
 		time.Sleep(time.Second)
 		c.expectEverywhere(http.StatusNotFound, id, "deleted")
 	})
@@ -287,11 +310,20 @@ func TestRecoveryLeavesARaceThatEndedBeforeTheSealUnsaved(t *testing.T) {
 		c.wipeMetadataNodes(0, 1, 2)
 		c.restartAll(servers, disks)
 		require.Empty(c.t, c.recoverMetadata().UndecidedIds)
-		c.expectEverywhere(http.StatusNotFound, id, "never saved")
+		c.expectUnavailableUntilDeleted(id)
 	})
 }
 
-func TestRecoveryAfterAPowerLossChoosesTheWinnerOfARace(t *testing.T) {
+func (c *cluster) expectUnavailableUntilDeleted(id string) {
+	c.t.Helper()
+	time.Sleep(repairTime)
+	c.expectEverywhere(http.StatusServiceUnavailable, id, "")
+	c.sendToAny(http.StatusAccepted, http.MethodDelete, id, "")
+	c.expectEverywhere(http.StatusNotFound, id, "deleted")
+}
+
+// The same disks result if a restore has brought back the failed upload on one of the two that agree.
+func TestRecoveryCountsNoVotesOfARaceWhoseMarksWereLost(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		c.restartAll(c.powerOffAll())
 		servers := c.listServers()
@@ -304,47 +336,27 @@ func TestRecoveryAfterAPowerLossChoosesTheWinnerOfARace(t *testing.T) {
 		servers, disks := c.powerOffAll()
 		c.wipeMetadataNodes(0, 1, 2)
 		c.restartAll(servers, disks)
-		c.recoverMetadata()
-		c.expectEverywhere(http.StatusOK, id, "saved")
+		require.Equal(c.t, []string{id}, c.recoverMetadata().UndecidedIds)
+		require.Equal(c.t, 2, c.countCopies("saved"))
+		c.expectUnavailableUntilDeleted(id)
 	})
 }
 
 func TestSavedContentThatARecoveryDidNotSeeIsKeptUntilItsDelete(t *testing.T) {
-	for name, isReplaced := range map[string]bool{"the holder is repaired": false, "the holder was replaced": true} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-				id, disks := c.outvoteSavedContent(servers)
-				holderDisks := c.powerOff(servers[1])
-				c.wipeMetadataNodes(0, 1, 2)
-				c.start(servers[0].address, disks[0]...)
-				c.start(servers[2].address, disks[2]...)
-				c.recoverMetadata()
-				c.startReady(servers[1].address, newDisk()) // The holder's disk counts as lost, so the other copies decide.
-				var content string
-				c.waitUntil("a decision", func() bool {
-					var status int
-					status, content = c.send(http.MethodGet, servers[0].address, id, "")
-					return status == http.StatusOK
-				})
-				knownbug.ExpectFailure(c.t, "Backups without commit marks can bring back a failed upload", func(t require.TestingT) {
-					require.Equal(t, "saved", content)
-				})
-				time.Sleep(time.Second)
-				if isReplaced {
-					// Volumes created before the new server registered have a replica on the absent holder, and drain for 62 s.
-					time.Sleep(62*time.Second + repairTime)
-					require.Empty(c.t, c.getStatus().Moves)
-				}
-				holder := c.startReady(c.newAddress(), holderDisks...)
-				isDisplaced := func(name string) bool { return strings.HasPrefix(name, "displaced-") }
-				time.Sleep(repairTime)
-				require.True(c.t, slices.ContainsFunc(listFilesWith(holder.copyDisks()[0], "saved"), isDisplaced))
-				c.sendToAny(http.StatusAccepted, http.MethodDelete, id, "")
-				time.Sleep(erasureTime)
-				require.False(c.t, slices.ContainsFunc(listFilesWith(holder.mounts[0].Load(), "saved"), isDisplaced))
-			})
-		})
-	}
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id, disks := c.outvoteSavedContent(servers)
+		holderDisks := c.powerOff(servers[1])
+		c.wipeMetadataNodes(0, 1, 2)
+		c.start(servers[0].address, disks[0]...)
+		c.start(servers[2].address, disks[2]...)
+		c.recoverMetadata()
+		time.Sleep(repairTime)
+		c.expectEverywhere(http.StatusServiceUnavailable, id, "")
+		require.Equal(c.t, []string{id}, c.recoverWith(c.newAddress(), holderDisks).UndecidedIds)
+		time.Sleep(erasureTime)
+		require.Equal(c.t, 1, c.countCopies("saved"))
+		c.expectUnavailableUntilDeleted(id)
+	})
 }
 
 func TestAbsentDiskThatReturnsAsAnOutdatedCopyAfterARecoveryIsCompared(t *testing.T) {
@@ -355,7 +367,7 @@ func TestAbsentDiskThatReturnsAsAnOutdatedCopyAfterARecoveryIsCompared(t *testin
 		c.wipeMetadataNodes(1, 2)
 		c.start(servers[2].address, disks[2]...)
 		c.recoverMetadata()
-		c.startReady(servers[0].address, disks[0]...)
+		c.recoverWith(servers[0].address, disks[0])
 		c.expectEverywhere(http.StatusOK, id, "saved")
 	})
 }

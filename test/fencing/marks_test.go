@@ -43,7 +43,7 @@ func TestRecoveryWaitsForTheAbsentHolderOfACommitMark(t *testing.T) {
 				time.Sleep(repairTime)
 				c.expectEverywhere(http.StatusOK, earlierID, earlierID)
 				c.expectEverywhere(http.StatusServiceUnavailable, id, "")
-				c.startReady(servers[1].address, holderDisks...)
+				c.recoverWith(servers[1].address, holderDisks)
 				time.Sleep(repairTime)
 				c.expectEverywhere(http.StatusOK, id, "saved")
 			})
@@ -64,9 +64,10 @@ func TestFileWhoseMarksWereLostIsServedOnceTheAbsentDiskReturnsOrIsReplaced(t *t
 				c.restartAll(servers[1:], disks[1:])
 				require.Equal(c.t, []string{id}, c.recoverMetadata().UndecidedIds)
 				if isReplaced {
-					disks[0] = []disk{newDisk()}
+					c.startReady(servers[0].address, newDisk())
+				} else {
+					c.recoverWith(servers[0].address, disks[0])
 				}
-				c.startReady(servers[0].address, disks[0]...)
 				time.Sleep(2 * repairTime)
 				c.expectEverywhere(http.StatusOK, id, "saved")
 				// A volume that the rebuilt metadata has created is writable, so its move waits for its ids to expire.

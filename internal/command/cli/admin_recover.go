@@ -2,23 +2,24 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // maxListedVolumeCount bounds the volume ids in the text of a recovery plan.
 const maxListedVolumeCount = 20
 
+const waiverHint = `or run "smalti admin recover --declare-loss --yes" and "smalti admin accept-loss VOLUME..."`
+
 type recoverCommand struct {
-	Yes         bool `env:"-" help:"Replace the metadata. Without it, the command prints what it found and changes nothing."`
-	AcceptLoss  bool `env:"-" help:"Go on although saved files or deletes may be only on absent disks."`
-	DeclareLoss bool `env:"-" help:"Rebuild nothing. Declare that no absent disk will return, so that the ids which earlier rebuilds could not see get 404 instead of 503."`
+	Yes         bool     `env:"-" help:"Replace the metadata. Without it, the command prints what it found and changes nothing."`
+	Inventory   string   `env:"-" placeholder:"FILE" help:"A list with the HOST:PORT of every volume server of the cluster, or - for standard input. A rebuild needs it if a server is absent or lacks a disk."`
+	Absent      []string `env:"-" placeholder:"HOST:PORT" help:"The volume servers that are absent or lack a disk. Without it, a rebuild accepts only one."`
+	DeclareLoss bool     `env:"-" help:"Rebuild nothing. Declare that no absent disk will return, so that the ids which earlier rebuilds could not see get 404 instead of 503."`
 }
 
 func (*recoverCommand) Help() string {
@@ -27,7 +28,9 @@ func (*recoverCommand) Help() string {
 Examples:
 
     smalti admin recover
-    smalti admin recover --yes`
+    smalti admin recover --yes
+    smalti admin recover --yes --inventory servers.txt
+    smalti admin recover --yes --inventory servers.txt --absent v7:8080,v9:8080`
 }
 
 func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
@@ -35,29 +38,38 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 		_, err := callProcedure(ctx, s.session, protocol.DeclareLoss, &protocol.Empty{})
 		return err
 	}
+	request := new(protocol.PlanRecoveryRequest)
+	for _, text := range c.Absent {
+		addresses := extractServerAddresses(text)
+		if len(addresses) == 0 {
+			return fmt.Errorf("--absent: expected the HOST:PORT of a volume server, got %q", text)
+		}
+		request.AbsentServers = append(request.AbsentServers, addresses...)
+	}
+	if c.Inventory != "" {
+		var err error
+		if request.Inventory, err = readInventoryFile(c.Inventory); err != nil {
+			return err
+		}
+	}
 	// The calls have no timeout, since their time grows with the cluster.
 	coordinator := s.pool.Client(s.addresses[s.current])
 	fmt.Fprintln(os.Stderr, "Reading the volumes of all servers...")
-	plan, err := protocol.PlanRecovery.Call(ctx, coordinator, new(protocol.PlanRecoveryRequest))
+	plan, err := protocol.PlanRecovery.Call(ctx, coordinator, request)
 	if err != nil {
 		return err
 	}
 	if err := s.printResult(plan, func() error { return printRecoveryPlan(plan) }); err != nil {
 		return err
 	}
-	if !c.Yes {
+	switch {
+	case c.Yes:
+	case plan.Refusal != "":
+		fmt.Fprintln(os.Stderr, "Nothing was changed. --yes would be refused:", plan.Refusal)
+		return nil
+	default:
 		fmt.Fprintln(os.Stderr, "Nothing was changed. Add --yes to rebuild the metadata from this.")
 		return nil
-	}
-	mayUndoForwardedDeletes := plan.MayLackParts && version.Cluster(plan.ClusterVersion) < version.Cluster3
-	if (len(plan.IncompleteVolumes) > 0 || mayUndoForwardedDeletes) && !c.AcceptLoss {
-		return errors.New("saved files or deletes may be only on absent disks; start their servers, or add --accept-loss if they are permanently lost")
-	}
-	if plan.DisputedFileCount > 0 && version.Cluster(plan.ClusterVersion) < version.Cluster3 && !c.AcceptLoss {
-		return errors.New("saved files would be deleted; stop the volume servers and empty the metadata nodes of the history that deleted them, or add --accept-loss")
-	}
-	if len(plan.DivergedImports) > 0 && !c.AcceptLoss {
-		return errors.New("volumes were imported again while their switch was on absent disks, so files that only their first import has would be lost; add --accept-loss")
 	}
 	if _, err := protocol.ApplyRecovery.Call(ctx, coordinator, &protocol.ApplyRecoveryRequest{Plan: plan.Id}); err != nil {
 		return err
@@ -71,23 +83,29 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 
 func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 	text := fmt.Sprintf("Found\n  Metadata nodes with a log  %d\n", len(plan.SurvivingNodes))
-	if plan.RecoveringNodeCount > 0 {
-		text += fmt.Sprintf("  Emptied or restored nodes  %d, whose logs are used too if they have any\n", plan.RecoveringNodeCount)
+	if nodes := plan.RestoredNodes; len(nodes) > 0 {
+		text += fmt.Sprintf("  Restored or damaged nodes  %d, whose logs are used too: %s\n", len(nodes), strings.Join(nodes, ", "))
+	}
+	if nodes := plan.EmptiedNodes; len(nodes) > 0 {
+		text += fmt.Sprintf("  Emptied nodes              %d: %s\n", len(nodes), strings.Join(nodes, ", "))
 	}
 	text += fmt.Sprintf("  Volume servers             %d, with %d disks\n"+
 		"  Volumes                    %d\n  Files                      %d live, %d deleted\n",
 		plan.ServerCount, plan.DiskCount, plan.VolumeCount, plan.LiveFileCount, plan.DeletedFileCount)
-	unseenStatus, disputedOutcome := 503, `served; repeat the deletes that were meant for them with "smalti rm"`
-	if version.Cluster(plan.ClusterVersion) < version.Cluster3 {
-		unseenStatus, disputedOutcome = 404, "deleted"
-	}
 	var missing []string
-	if plan.AbsentDiskCount > 0 {
-		missing = append(missing, fmt.Sprintf("Disks that do not answer: %d, last at %s.", plan.AbsentDiskCount, strings.Join(plan.AbsentServers, ", ")))
+	if servers := plan.AbsentServers; len(servers) > 0 {
+		missing = append(missing, fmt.Sprintf("Volume servers that are absent or lack a disk: %d, last at %s.", len(servers), strings.Join(servers, ", ")))
+	}
+	if sources := plan.ExcludedSources; len(sources) > 0 {
+		missing = append(missing, fmt.Sprintf("Sources that are not used, since their loss was declared: %s.", strings.Join(sources, ", ")))
 	}
 	if ids := plan.IncompleteVolumes; len(ids) > 0 {
-		missing = append(missing, fmt.Sprintf("Volumes with two absent replicas: %d, such as %v. Deletes that only those have would be undone, and such files would get %d.",
-			len(ids), ids[:min(len(ids), maxListedVolumeCount)], unseenStatus))
+		missing = append(missing, fmt.Sprintf("Volumes with fewer than two replicas: %d, such as %v. They would get 503 until you rebuild with a second replica, %s.",
+			len(ids), ids[:min(len(ids), maxListedVolumeCount)], waiverHint))
+	}
+	if plan.PartialVolumeCount > 0 {
+		missing = append(missing, fmt.Sprintf("Volumes of which a current or former disk is absent: %d. Their ids without a file would get 503 instead of 404 until you rebuild with that disk, %s.",
+			plan.PartialVolumeCount, waiverHint))
 	}
 	if plan.UndecidedFileCount > 0 {
 		missing = append(missing, fmt.Sprintf("Files whose saved content is not proven: %d. They would get 503, and keep every copy.", plan.UndecidedFileCount))
@@ -96,7 +114,7 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 		}
 	}
 	if plan.DisputedFileCount > 0 {
-		missing = append(missing, fmt.Sprintf("Saved files whose ids a diverged history deleted: %d. They would be %s.", plan.DisputedFileCount, disputedOutcome))
+		missing = append(missing, fmt.Sprintf("Saved files whose ids a diverged history deleted: %d. They would get 503 until you delete them again, %s.", plan.DisputedFileCount, waiverHint))
 		for _, id := range plan.DisputedIds {
 			missing = append(missing, "  "+id)
 		}
@@ -105,9 +123,7 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 		missing = append(missing, fmt.Sprintf("Volume ids that no source knows: %d. They were dropped or skipped, or all their replicas are absent. They would get 503.",
 			plan.UnknownVolumeCount))
 	}
-	if plan.MayLackParts && version.Cluster(plan.ClusterVersion) < version.Cluster3 {
-		missing = append(missing, "Volumes of SeaweedFS that have no part here, whose deletes may be on absent disks. Those that SeaweedFS lacks would be undone.")
-	} else if plan.MayLackParts {
+	if plan.MayLackParts {
 		missing = append(missing, `Volumes of SeaweedFS that have no part here or are not switched, whose deletes may be on absent disks. They would get 503, and `+
 			`no volume would be imported, until you rebuild with those disks, or run "smalti admin recover --declare-loss".`)
 	}

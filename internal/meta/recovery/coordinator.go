@@ -10,8 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -22,9 +23,16 @@ type source struct {
 	// nextVolume is the lowest id that the source may know and has not listed, or 0.
 	nextVolume uint32
 	// pendingDeletes has RecoverySource.PendingDeletes by volume, until the source has listed that volume.
-	pendingDeletes map[uint32]storage.Bitmap
+	pendingDeletes map[uint32]bitmap.Bitmap
 	// divergedSources have seen commands that this metadata node's history lacks.
 	divergedSources map[*source]bool
+}
+
+func (s *source) listDiskIDs() (ids []uint64) {
+	for _, status := range s.Disks {
+		ids = append(ids, status.Disk)
+	}
+	return ids
 }
 
 // callSources calls all sources at once. An error names its source.
@@ -48,6 +56,9 @@ func describeSources(ctx context.Context, peers *rpc.Pool, addresses []string) (
 	}
 	return sources, callSources(ctx, sources, func(ctx context.Context, target *source) (err error) {
 		target.RecoverySource, err = protocol.DescribeSource.Call(ctx, target.client, new(protocol.Empty))
+		if err == nil && version.DecodeCluster(target.MaxClusterVersion) < version.Cluster4 {
+			return fmt.Errorf("its release does not support cluster version %d, which every rebuild yields; upgrade it", version.Cluster4)
+		}
 		return err
 	})
 }
@@ -60,7 +71,7 @@ func (s *Service) describeStoppedNodes(ctx context.Context) ([]*source, error) {
 	}
 	nodes, err := describeSources(ctx, s.peers, addresses)
 	if err != nil {
-		return nil, fmt.Errorf("every metadata node must run, on an empty directory if its disk is lost: %w", err)
+		return nil, fmt.Errorf("every metadata node must run this release, on an empty directory if its disk is lost: %w", err)
 	}
 	for _, member := range nodes {
 		if !member.IsIntact {
@@ -86,7 +97,7 @@ func (s *Service) coordinate(step func() error) error {
 	return nil
 }
 
-func (s *Service) planRecovery(ctx context.Context, _ *protocol.PlanRecoveryRequest) (summary *protocol.RecoveryPlan, err error) {
+func (s *Service) planRecovery(ctx context.Context, request *protocol.PlanRecoveryRequest) (summary *protocol.RecoveryPlan, err error) {
 	err = s.coordinate(func() error {
 		s.plan.Store(nil)
 		if _, err := s.describeStoppedNodes(ctx); err != nil {
@@ -110,7 +121,7 @@ func (s *Service) planRecovery(ctx context.Context, _ *protocol.PlanRecoveryRequ
 		if len(servers) == 0 {
 			return errors.New("no volume server is calling a metadata node; start them. A cluster whose upgrade from 0.1.0 was not finalized cannot be recovered")
 		}
-		built, err := buildPlan(ctx, nodes, servers)
+		built, err := buildPlan(ctx, request, nodes, servers)
 		if err != nil {
 			return err
 		}
@@ -144,6 +155,9 @@ func (s *Service) applyRecovery(ctx context.Context, request *protocol.ApplyReco
 		if err != nil {
 			return err
 		}
+		if refusal := current.summary.Refusal; refusal != "" {
+			return errors.New(refusal)
+		}
 		if err := s.installAtAllNodes(ctx, current, false); err != nil {
 			return err
 		}
@@ -156,7 +170,7 @@ func (s *Service) applyRecovery(ctx context.Context, request *protocol.ApplyReco
 
 func (s *Service) installAtAllNodes(ctx context.Context, current *plan, activate bool) error {
 	status := s.log.Status()
-	return callSources(ctx, current.nodes, func(ctx context.Context, target *source) error {
+	return callSources(ctx, current.allNodes, func(ctx context.Context, target *source) error {
 		_, err := protocol.InstallRecovery.Call(ctx, target.client, &protocol.InstallRecoveryRequest{
 			Plan: current.summary.Id, Process: target.Process, Coordinator: status.Members[status.NodeIndex].Address,
 			RecoveryCount: current.recoveryCount, Predecessors: current.predecessors, Activate: activate,

@@ -5,14 +5,14 @@ import (
 	"context"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/log/history"
-	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
 // Diverged histories may both have issued a key. A key is disputed if one of them saved a file under it, and only
-// the other, which never had its commit, deleted it. That delete may be of an unused id, so the file is kept.
+// the other, which never had its commit, deleted it. That delete may be of an unused id, so the file is kept, and gets 503
+// until the delete is repeated or the operator accepts the loss.
 
 func (s *Service) checkPositions(_ context.Context, request *protocol.CheckPositionsRequest) (*protocol.CheckPositionsResponse, error) {
 	response := new(protocol.CheckPositionsResponse)
@@ -42,23 +42,19 @@ func findDivergedSources(ctx context.Context, nodes, servers []*source) error {
 				target.divergedSources[owners[index]] = true
 			}
 		}
-		if rpc.CodeOf(err) == rpc.Unimplemented {
-			return rpc.Errorf(rpc.Conflict, "upgrade this metadata node, which cannot compare histories: %w", err)
-		}
 		return err
 	})
 }
 
 // findDisputes returns further evidence, whose volumes have only a secret and disputed keys.
-func findDisputes(all []*protocol.Evidence, origins map[*protocol.Evidence]*source) (disputes []*protocol.Evidence) {
-	for _, deleter := range all {
-		diverged := origins[deleter].divergedSources
-		if len(diverged) == 0 || len(deleter.Volume.GetSecret()) == 0 {
+func findDisputes(all Evidence) (disputes []*protocol.Evidence) {
+	for _, deleter := range all.Reports {
+		if len(deleter.Volume.GetSecret()) == 0 {
 			continue
 		}
-		var saved, storedOnce, deleted storage.Bitmap
-		for _, evidence := range all {
-			if !diverged[origins[evidence]] || !bytes.Equal(evidence.Volume.GetSecret(), deleter.Volume.Secret) {
+		var saved, storedOnce, deleted bitmap.Bitmap
+		for _, evidence := range all.Reports {
+			if !all.HasDiverged(deleter, evidence) || !bytes.Equal(evidence.Volume.GetSecret(), deleter.Volume.Secret) {
 				continue
 			}
 			saved.AddAll(evidence.Committed)
@@ -77,29 +73,29 @@ func findDisputes(all []*protocol.Evidence, origins map[*protocol.Evidence]*sour
 }
 
 // listVoidTombstones returns the tombstones of disputed keys in evidence, unless it follows the recovery that found the dispute.
-func (v *mergedVolume) listVoidTombstones(evidence *protocol.Evidence) storage.Bitmap {
-	return v.disputed.Subtract(storage.NewBitmap(evidence.Volume.GetDisputedKeys())).Intersect(evidence.Deleted)
+func (v *MergedVolume) listVoidTombstones(evidence *protocol.Evidence) bitmap.Bitmap {
+	return v.disputed.Subtract(bitmap.New(evidence.Volume.GetDisputedKeys())).Intersect(evidence.Deleted)
 }
 
 // renewMembers gives a new replica id to each member whose storage has a void tombstone, and so refuses that file.
 // Its disk then copies all files again, so a member that alone holds one is left as it is.
-func (v *mergedVolume) renewMembers() {
+func (v *MergedVolume) renewMembers() {
 	for _, renewed := range v.members {
-		// An absent member may have one too. It is left as it is if its return may decide a file.
-		mayHaveVoidTombstone := v.hasVoidTombstone && !renewed.isPresent && v.absentCount == 1 && len(v.undecidedKeys) == 0 && !v.mayLackFiles()
+		// An absent member may have one too. It is left as it is if its return may decide a file or a delete.
+		mayHaveVoidTombstone := v.hasVoidTombstone && !renewed.isPresent && v.hasQuorum() && len(v.undecidedKeys) == 0
 		if !renewed.hasVoidTombstone && !mayHaveVoidTombstone {
 			continue
 		}
-		unique, isInMove := renewed.held.Subtract(v.deleted), renewed.Replaces != 0
+		unique := renewed.held.Subtract(v.deleted)
 		for _, other := range v.members {
-			if isInMove = isInMove || other.Replaces == renewed.Id; other != renewed && other.isPresent {
+			if other != renewed && other.isPresent {
 				unique = unique.Subtract(other.held)
 			}
 		}
-		if unique.Count() == 0 && !isInMove {
+		if unique.Count() == 0 && !v.getReplicaSet().IsMoving(renewed) {
 			renewed.Id, renewed.held = v.NextReplica, nil
 			v.NextReplica++
 		}
 	}
-	v.sortMembers()
+	sortReplicas(v.members)
 }

@@ -19,7 +19,9 @@ func TestAbsentReplicaOfADisputedFileIsCopiedAgain(t *testing.T) {
 	const disks testDisks = "XX?"
 	deleter := &protocol.Evidence{Volume: newTestVolume(1), Deleted: keyZero}
 	dispute := &protocol.Evidence{Volume: &protocol.Volume{Secret: deleter.Volume.Secret, DisputedKeys: []uint32{0}}}
-	volume := disks.merge(t, append(disks.listEvidence(), deleter, dispute)...)
+	all := disks.listEvidence()
+	all[0].Replicas[0].VerifiedKeys = keyZero
+	volume := disks.merge(t, append(all, deleter, dispute)...)
 	require.Equal(t, "XX-", disks.describeOutcome(volume))
-	require.NotNil(t, volume.findMember(4, 3))
+	require.NotNil(t, findReplica(volume.members, 4, 3))
 }

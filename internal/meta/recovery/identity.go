@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -40,8 +39,9 @@ func selectIncarnation(sources []*source) (selected uint64, err error) {
 		"Keep one: stop the volume servers of the others, and restart their metadata nodes on empty directories", strings.Join(groups, "; "))
 }
 
-// mergeVolume returns the volume that gets the id of the evidence, or nil if the id must stay unknown.
-func mergeVolume(ctx context.Context, disks diskSet, all []*protocol.Evidence) (*mergedVolume, error) {
+// selectVolume returns the union of the reports of the volume that gets the id of evidence, or nil if the id must stay unknown.
+func selectVolume(evidence Evidence) (*MergedVolume, error) {
+	all, isPresent := append(evidence.sortReports(), findDisputes(evidence)...), evidence.IsPresent
 	var secrets [][]byte
 	var drop *protocol.Volume
 	for _, evidence := range all {
@@ -54,9 +54,9 @@ func mergeVolume(ctx context.Context, disks diskSet, all []*protocol.Evidence) (
 			drop = evidence.Volume
 		}
 	}
-	var selected *mergedVolume
+	var selected *MergedVolume
 	for _, secret := range secrets {
-		switch candidate := newMergedVolume(disks, all, secret, len(secrets) == 1); {
+		switch candidate := newMergedVolume(all, isPresent, secret, len(secrets) == 1); {
 		case candidate.isDropped():
 		case selected != nil && selected.hasStoredFiles() && candidate.hasStoredFiles():
 			return nil, fmt.Errorf("two volumes with files have the id %d, one on %s and one on %s; stop the servers of the one to set aside",
@@ -69,14 +69,14 @@ func mergeVolume(ctx context.Context, disks diskSet, all []*protocol.Evidence) (
 	case selected == nil && drop == nil:
 		return nil, nil
 	case selected == nil || hasAnonymousDrop && selected.rankEvidence() < hasAbsentFiles:
-		return &mergedVolume{Volume: drop}, nil
+		return &MergedVolume{Volume: drop}, nil
 	case hasAnonymousDrop:
 		return nil, errAmbiguousDrop
 	case selected.absentCount == len(selected.members) && selected.rankEvidence() < hasAbsentFiles:
 		// Former holders describe it, who may have missed its drop. Without a file or a replica, it could never be repaired or dropped.
 		return nil, nil
 	}
-	return selected, selected.decideFiles(ctx, disks)
+	return selected, nil
 }
 
 // The results of rankEvidence.
@@ -88,21 +88,21 @@ const (
 )
 
 // rankEvidence returns how strong the evidence of a live file is.
-func (v *mergedVolume) rankEvidence() int {
+func (v *MergedVolume) rankEvidence() int {
 	switch {
 	case v.hasStoredFiles():
 		return hasPresentFiles
 	case v.absentCount > 0 && v.committed.Subtract(v.deleted).Count() > 0:
 		return hasAbsentFiles
-	case v.absentCount >= 2:
+	case !v.hasQuorum():
 		return hasAbsentReplicas
 	}
 	return isEmpty
 }
 
-func (v *mergedVolume) hasStoredFiles() bool { return v.stored.Subtract(v.deleted).Count() > 0 }
+func (v *MergedVolume) hasStoredFiles() bool { return v.stored.Subtract(v.deleted).Count() > 0 }
 
-func (v *mergedVolume) formatLocations() string {
+func (v *MergedVolume) formatLocations() string {
 	var addresses []string
 	for _, replica := range v.Replicas {
 		addresses = append(addresses, replica.Location.GetAddress())

@@ -27,7 +27,7 @@ func TestDropAppliesOnlyToTheVolumeWithItsSecret(t *testing.T) {
 func TestDropWithoutASecretLeavesAVolumeWithFilesUnknown(t *testing.T) {
 	const disks testDisks = "X--"
 	all := append(disks.listEvidence(), newDropEvidence(nil))
-	_, err := mergeVolume(t.Context(), disks, all)
+	_, err := Merge(disks.collectEvidence(0, all...))
 	require.ErrorIs(t, err, errAmbiguousDrop)
 	all[1].Deleted = keyZero
 	require.True(t, disks.merge(t, all...).isDropped())
@@ -54,5 +54,6 @@ func TestPositionSuppliesTheHighestVolumeAndTheClusterVersion(t *testing.T) {
 	p, err := newPlanner(nil, []*source{{RecoverySource: &protocol.RecoverySource{Positions: []*history.Position{{Incarnation: 1, NextVolume: 900_000}}}}})
 	require.NoError(t, err)
 	require.EqualValues(t, 899_999, p.highestVolume)
-	require.Equal(t, version.Cluster3, p.cluster.Version)
+	require.Equal(t, version.Cluster3, p.sourceVersion)
+	require.Equal(t, version.Cluster4, p.cluster.Version)
 }

@@ -99,7 +99,7 @@ func TestPositionRemembersEveryAbsentServer(t *testing.T) {
 	for disk := range uint64(maxUnseenServerCount + 2) {
 		absent = append(absent, &history.UnseenDisks{Ids: []uint64{disk}})
 	}
-	returned := &fleet{present: map[uint64]presentDisk{}}
+	returned := &serverSet{present: map[uint64]presentDisk{}}
 	for disk := range uint64(maxUnseenServerCount) {
 		returned.present[disk] = presentDisk{server: new(source)}
 	}

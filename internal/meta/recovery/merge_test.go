@@ -2,15 +2,14 @@ package recovery
 
 import (
 	"bytes"
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -28,11 +27,25 @@ type testDisks string
 
 func (d testDisks) isPresent(disk uint64) bool { return d[disk-1] != absentDisk }
 
-func (d testDisks) listDigests(_ context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
-	if state := d[request.Disk-1]; state != unreadable {
-		return &protocol.ListStoredDigestsResponse{Digests: [][]byte{{state}}}, nil
+// collectEvidence gives markedDisk, unless it is 0, the commit mark of 'Y'.
+func (d testDisks) collectEvidence(markedDisk uint64, all ...*protocol.Evidence) Evidence {
+	evidence := Evidence{Reports: all, IsPresent: d.isPresent, HasDiverged: func(_, _ *protocol.Evidence) bool { return false }}
+	plan := PlanComparison(evidence)
+	var copies []Copy
+	for _, replica := range plan.Replicas {
+		found := Copy{Replica: replica.Id, Disk: replica.Disk}
+		if state := d[replica.Disk-1]; state != unreadable {
+			found.Digest = bytes.Repeat([]byte{state}, 4)
+		}
+		if replica.Disk == markedDisk {
+			found.Mark = catalog.ComputeMark([]byte("YYYY"))
+		}
+		if bitmap.Bitmap(replica.Stored).Contains(0) {
+			copies = append(copies, found)
+		}
 	}
-	return &protocol.ListStoredDigestsResponse{Digests: [][]byte{nil}}, nil
+	evidence.Comparison.Add(0, copies, plan.Pinned.Contains(0))
+	return evidence
 }
 
 func newTestVolume(secret byte) *protocol.Volume {
@@ -49,20 +62,20 @@ func (d testDisks) listEvidence() (all []*protocol.Evidence) {
 			replica.Stored = keyZero
 		}
 		if state != absentDisk {
-			all = append(all, &protocol.Evidence{VolumeId: 7, Volume: newTestVolume(1), Replicas: []*protocol.StoredReplica{replica}})
+			all = append(all, &protocol.Evidence{VolumeId: 7, Disk: replica.Disk, Volume: newTestVolume(1), Replicas: []*protocol.StoredReplica{replica}})
 		}
 	}
 	return all
 }
 
-func (d testDisks) merge(t *testing.T, all ...*protocol.Evidence) *mergedVolume {
-	volume, err := mergeVolume(t.Context(), d, all)
+func (d testDisks) merge(t *testing.T, all ...*protocol.Evidence) *MergedVolume {
+	volume, err := Merge(d.collectEvidence(0, all...))
 	require.NoError(t, err)
 	return volume
 }
 
 // describeOutcome returns "uncommitted", or the states of the holders' copies.
-func (d testDisks) describeOutcome(volume *mergedVolume) string {
+func (d testDisks) describeOutcome(volume *MergedVolume) string {
 	if !volume.committed.Contains(0) {
 		return "uncommitted"
 	}
@@ -75,35 +88,18 @@ func (d testDisks) describeOutcome(volume *mergedVolume) string {
 	return string(outcome)
 }
 
-func TestFileIsCommittedIfItMayHaveHadTwoVotes(t *testing.T) {
+func TestContentWithoutProofNeedsTheAgreementOfAllReplicas(t *testing.T) {
 	for disks, expected := range map[testDisks]string{
-		"XXX": "XXX", "XX-": "XX-", "YXX": "-XX", "XX?": "XX-",
-		"XY-": "uncommitted", "XYZ": "uncommitted", "--?": "uncommitted",
-		"X--": "X--", "X-?": "X--", "X!-": "X--", "XY?": "---", "XY!": "---", "!!-": "---",
+		"XXX": "XXX", "XX-": "XX-", "X--": "X--", "--?": "uncommitted",
+		"YXX": "---", "XY-": "---", "XYZ": "---", "XY?": "---", "XY!": "---", "!!-": "---",
+		"XX?": "---", "X-?": "---", "X??": "---", "X!-": "---",
 	} {
 		volume := disks.merge(t, disks.listEvidence()...)
 		require.Equal(t, expected, disks.describeOutcome(volume), disks)
 		require.Equal(t, expected == "---", len(volume.undecidedKeys) == 1, disks)
+		require.Equal(t, expected == "---" && disks[0] == 'X' && disks[1] != 'Y', len(volume.unconfirmedKeys) == 1, disks)
 		if expected == "uncommitted" {
 			require.True(t, volume.seal(1, func(*protocol.VolumeMember) uint32 { return 1 }).KeepsUncommitted, disks)
-		}
-	}
-}
-
-func TestCopyOnADiskThatMayBeRestoredIsNoVote(t *testing.T) {
-	for _, test := range []struct {
-		disks             testDisks
-		unknown, outdated string // The outcome with that provenance of the first disk, which lacks its last token.
-	}{
-		{"XYX", "---", "---"}, {"XY-", "---", "---"}, {"YXX", "-XX", "-XX"},
-		{"XX-", "XX-", "XX-"}, {"X?X", "X-X", "---"}, {"-?X", "--X", "---"},
-	} {
-		for provenance, expected := range map[protocol.Provenance]string{
-			protocol.Provenance_PROVENANCE_UNKNOWN: test.unknown, protocol.Provenance_PROVENANCE_OUTDATED: test.outdated,
-		} {
-			all := test.disks.listEvidence()
-			all[0].Replicas[0].Provenance, all[1].Volume.Replicas[0].Token = provenance, 9
-			require.Equal(t, expected, test.disks.describeOutcome(test.disks.merge(t, all...)), "%s %v", test.disks, provenance)
 		}
 	}
 }
@@ -127,7 +123,7 @@ func TestCopiesThatDifferStayUnsavedIfASourceSawTheSealWithoutTheirCommit(t *tes
 	sealed := newTestVolume(1)
 	sealed.State, sealed.KeepsUncommitted = metadata.Sealed, true
 	for _, evidence := range []*protocol.Evidence{{UncommittedKeys: []uint32{0}}, {Volume: sealed, Held: []*protocol.HeldBitmap{{Replica: 1, Disk: 1}}}} {
-		for disks, expected := range map[testDisks]string{"XY?": "uncommitted", "XX?": "XX-"} {
+		for disks, expected := range map[testDisks]string{"XY?": "uncommitted", "XX?": "uncommitted", "XYX": "uncommitted", "XX-": "XX-"} {
 			require.Equal(t, expected, disks.describeOutcome(disks.merge(t, append(disks.listEvidence(), evidence)...)))
 		}
 	}
@@ -146,22 +142,11 @@ func TestSurvivingNodeDecidesBetweenCopies(t *testing.T) {
 }
 
 func TestOnlyVerifiedReplicaIsNotTheOnlyHolder(t *testing.T) {
-	for disks, expected := range map[testDisks]string{"XXX": "XXX", "XYX": "X-X", "XX?": "XX-", "!XX": "!XX", "!X-": "!--", "!XY": "!--"} {
+	for disks, expected := range map[testDisks]string{"XXX": "XXX", "XYX": "X-X", "XX?": "XX-", "!XX": "!--", "!X-": "!--", "!XY": "!--"} {
 		all := disks.listEvidence()
 		all[0].Replicas[0].IsVerified = true
 		require.Equal(t, expected, disks.describeOutcome(disks.merge(t, all...)), disks)
 	}
-}
-
-// markedDisks are testDisks whose second disk has the commit mark of 'Y'.
-type markedDisks struct{ testDisks }
-
-func (d markedDisks) listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
-	response, err := d.testDisks.listDigests(ctx, request)
-	if response.Digests[0] = bytes.Repeat(response.Digests[0], 4); request.Disk == 2 {
-		response.Marks = []uint32{uint32(catalog.ComputeMark([]byte("YYYY")))}
-	}
-	return response, err
 }
 
 func TestVerifiedReplicaDoesNotHoldContradictedContent(t *testing.T) {
@@ -183,20 +168,20 @@ func TestVerifiedReplicaDoesNotHoldContradictedContent(t *testing.T) {
 			all[1].Replicas[0].IsVerified, all[2].Replicas[0].IsVerified = true, true
 			addPin(all[0], "Y")
 		}},
-		"pins that differ": {disks: "XYY", expected: "-YY", addProof: func(all []*protocol.Evidence) {
+		"pins that differ": {disks: "XYY", expected: "---", addProof: func(all []*protocol.Evidence) {
 			addPin(all[0], "X")
 			addPin(all[1], "Y")
 			addPin(all[2], "X")
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			all, disks := test.disks.listEvidence(), diskSet(test.disks)
+			all, markedDisk := test.disks.listEvidence(), uint64(0)
 			if all[0].Replicas[0].IsVerified = true; test.hasMark {
-				disks = markedDisks{test.disks}
+				markedDisk = 2
 			} else if test.addProof != nil {
 				test.addProof(all)
 			}
-			volume, err := mergeVolume(t.Context(), disks, all)
+			volume, err := Merge(test.disks.collectEvidence(markedDisk, all...))
 			require.NoError(t, err)
 			require.Equal(t, test.expected, test.disks.describeOutcome(volume))
 			require.Equal(t, test.expected == "---", len(volume.undecidedKeys) == 1)
@@ -207,17 +192,17 @@ func TestVerifiedReplicaDoesNotHoldContradictedContent(t *testing.T) {
 func TestVerifiedReplicaNeedsNoOther(t *testing.T) {
 	for disks, mayLackFiles := range map[testDisks]bool{"X??": true, "XYZ": false} {
 		all := disks.listEvidence()
-		require.Equal(t, mayLackFiles, disks.merge(t, all...).mayLackFiles())
+		require.Equal(t, mayLackFiles, disks.merge(t, all...).MayLackFiles)
 		all[0].Replicas[0].IsVerified = true
 		volume := disks.merge(t, all...)
 		require.Equal(t, "X--", disks.describeOutcome(volume))
-		require.False(t, volume.mayLackFiles())
+		require.Equal(t, mayLackFiles, volume.MayLackFiles)
 	}
 }
 
 // The log had lost the commit of key 0, so the replicas 4 and 5 replaced 1 and 2 without copying it.
 func TestRetiredReplicaBecomesTheSourceOfItsUncommittedFiles(t *testing.T) {
-	for disks, expectedHolders := range map[testDisks][]uint32{"XX---": {1, 2}, "XXY--": {1, 2}, "X?---": {1}, "??X--": {3}} {
+	for disks, expectedHolders := range map[testDisks][]uint32{"XX---": {1, 2}, "XXY--": nil, "X?---": nil, "??X--": nil} {
 		all, described := disks.listEvidence(), newTestVolume(1)
 		described.KeepsUncommitted, described.NextReplica = true, 6
 		described.Replicas = []*protocol.VolumeMember{{Id: 3, Disk: 3}, {Id: 4, Disk: 4}, {Id: 5, Disk: 5}}
@@ -225,13 +210,14 @@ func TestRetiredReplicaBecomesTheSourceOfItsUncommittedFiles(t *testing.T) {
 		sealed := disks.merge(t, all...).seal(1, func(*protocol.VolumeMember) uint32 { return 1 })
 		var holders []uint32
 		for index, replica := range sealed.Replicas {
-			if storage.Bitmap(sealed.Held[index]).Contains(0) {
+			if bitmap.Bitmap(sealed.Held[index]).Contains(0) {
 				holders = append(holders, replica.ID)
 			}
 			require.Equal(t, replica.ID < 3, sealed.FindSuccessor(replica.ID) != nil, disks)
 		}
 		require.Equal(t, expectedHolders, holders, disks)
-		require.Equal(t, keyZero, sealed.Committed, disks)
+		require.Equal(t, disks[1] != absentDisk, bitmap.Bitmap(sealed.Committed).Contains(0), disks)
+		require.Equal(t, disks[1] == absentDisk, sealed.MayLackFiles, disks)
 	}
 }
 
@@ -242,7 +228,7 @@ func TestOneSourceIsEnoughForADeleteOrADrop(t *testing.T) {
 	require.True(t, disks.merge(t, all...).deleted.Contains(0))
 	all[1] = &protocol.Evidence{Volume: metadata.EncodeDroppedVolume(7)}
 	// Without a secret, the drop may be another volume's. It erases nothing, but no file is served either.
-	volume, err := mergeVolume(t.Context(), disks, all)
+	volume, err := Merge(disks.collectEvidence(0, all...))
 	require.ErrorIs(t, err, errAmbiguousDrop)
 	require.Nil(t, volume)
 	all[1].Volume.Secret = all[0].Volume.Secret
@@ -263,7 +249,7 @@ func TestTwoVolumesWithOneID(t *testing.T) {
 		require.False(t, volume.deleted.Contains(0))
 	}
 	other.Deleted = nil
-	_, err := mergeVolume(t.Context(), disks, append(disks.listEvidence(), other))
+	_, err := Merge(disks.collectEvidence(0, append(disks.listEvidence(), other)...))
 	require.ErrorContains(t, err, "two volumes with files have the id 7")
 }
 
@@ -273,7 +259,6 @@ func TestKeepsUncommittedEndsOnlyIfEveryFormerDiskHasNoSuchFile(t *testing.T) {
 		for _, evidence := range all {
 			evidence.Volume.KeepsUncommitted, evidence.Volume.NextReplica = true, 6
 			evidence.Volume.Replicas = []*protocol.VolumeMember{{Id: 3, Disk: 3}, {Id: 4, Disk: 4}, {Id: 5, Disk: 5}}
-			evidence.Disk = evidence.Replicas[0].Disk
 		}
 		ofNode := &protocol.Evidence{Volume: all[0].Volume}
 		sealed := disks.merge(t, append(all, ofNode)...).seal(1, func(*protocol.VolumeMember) uint32 { return 1 })

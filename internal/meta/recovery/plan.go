@@ -9,39 +9,36 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
 const (
-	// volumesPerRange bounds the evidence in memory. It exceeds the open volumes of 7,200 disks, whose
-	// digests are therefore read in parallel.
-	volumesPerRange = 4096
 	// skippedVolumeCount exceeds the ids that a loss of the newest volumes can hide.
 	skippedVolumeCount = 1 << 16
 	// skippedReplicaCount exceeds the moves of a volume that its last present replica may have missed.
 	skippedReplicaCount = 1 << 8
-	maxUndecidedIDCount = 10_000
+	maxListedIDCount    = 10_000
 	// These limit Position.UnseenDisks to about 1 KiB, since commits and heartbeats carry a position.
 	maxUnseenServerCount, maxUnseenDiskCount = 32, 128
 )
 
 // plan is rebuilt metadata, as snapshot records.
 type plan struct {
-	summary       *protocol.RecoveryPlan
-	nodes         []*source
-	recoveryCount uint32
-	predecessors  []uint64 // The first is that of the volumes, and continues.
-	pages         []*protocol.RecoveryPage
-	lastPageBytes int
+	summary *protocol.RecoveryPlan
+	// allNodes install the plan, and nodes are those of them that give evidence.
+	allNodes, nodes []*source
+	recoveryCount   uint32
+	predecessors    []uint64 // The first is that of the volumes, and continues.
+	pages           []*protocol.RecoveryPage
+	lastPageBytes   int
 }
 
 // Put implements replog.RecordWriter.
@@ -62,9 +59,11 @@ func (*plan) Delete(uint64) error { return nil }
 type planner struct {
 	*plan
 	sources       []*source
-	fleet         *fleet
+	servers       *serverSet
 	cluster       metadata.RecoveredCluster // NextVolume follows the last described volume.
 	highestVolume uint32
+	// sourceVersion is the highest cluster version that a source has seen in force.
+	sourceVersion version.Cluster
 	// origins has the source of each evidence in the current range.
 	origins map[*protocol.Evidence]*source
 	// newestPosition is of the incarnation that continues.
@@ -78,9 +77,14 @@ type planner struct {
 	lastRecoveryCounts map[uint32]uint32
 }
 
-func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
+func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNodes, servers []*source) (*plan, error) {
+	loss := excludeLostSources(allNodes, &servers)
+	nodes := loss.nodes
+	if len(servers) == 0 {
+		return nil, errors.New("only volume servers whose disks were declared lost are running; start the others")
+	}
 	err := callSources(ctx, slices.Concat(nodes, servers), func(ctx context.Context, target *source) error {
-		page, err := protocol.ListEvidence.Call(ctx, target.client, &protocol.ListEvidenceRequest{FirstVolume: 1, EndVolume: 1})
+		page, err := protocol.ListEvidence.Call(ctx, target.client, &protocol.ListEvidenceRequest{FirstVolume: 1, EndVolume: 1, Disks: target.listDiskIDs()})
 		target.nextVolume = page.GetNextVolume()
 		return err
 	})
@@ -91,6 +95,7 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.allNodes, p.cluster.Loss, p.summary.ExcludedSources = allNodes, loss.record, loss.excluded
 	if err := findDivergedSources(ctx, nodes, servers); err != nil {
 		return nil, err
 	}
@@ -110,14 +115,31 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 	}
 	p.skipVolumesBelow(uint32(end + skippedCount))
 	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.GetEndReserved()-reserved.GetFirstReserved())
-	p.cluster.Servers, p.summary.ClusterVersion = p.fleet.servers, uint32(p.cluster.Version)
-	p.fleet.summarize(p.summary)
+	p.cluster.Servers, p.summary.ClusterVersion = p.servers.servers, uint32(p.cluster.Version)
+	p.summarizeServers(request, servers)
 	p.assessAbsentParts()
 	p.raiseImportRevision()
 	if err := p.mergeImports(); err != nil {
 		return nil, err
 	}
 	return p.plan, p.cluster.WriteTo(p.plan)
+}
+
+func (p *planner) summarizeServers(request *protocol.PlanRecoveryRequest, servers []*source) {
+	var remembered *protocol.ServerList
+	for _, described := range slices.Concat(p.nodes, servers) {
+		remembered = remembered.SelectNewer(described.ServerList)
+	}
+	found := attendance{incomplete: p.servers.listIncompleteServers(remembered), sourceVersion: p.sourceVersion}
+	for _, server := range servers {
+		found.answering = append(found.answering, server.Location.GetAddress())
+	}
+	absent, err := found.checkInventory(request)
+	if err != nil {
+		p.summary.Refusal = err.Error()
+	}
+	p.summary.AbsentServers, p.summary.AbsentDiskCount = absent, uint32(len(p.servers.absent))
+	p.summary.ServerCount, p.summary.DiskCount = uint32(len(servers)), uint32(len(p.servers.present))
 }
 
 // assessAbsentParts decides whether the unknown ids may hide all parts of a reserved volume. The ids themselves are no
@@ -127,8 +149,8 @@ func buildPlan(ctx context.Context, nodes, servers []*source) (*plan, error) {
 // Invariant: the doubt lasts exactly as long as its cause is absent, unless the loss is declared. Positions therefore
 // identify both causes, the reserved ids by a digest and the disks by their ids, since repairs remove those from all volumes.
 func (p *planner) assessAbsentParts() {
-	unseen := p.fleet.selectAbsentQuorum(p.newestPosition.GetUnseenDisks())
-	for _, disks := range p.fleet.listUnseenDisks() {
+	unseen := p.servers.selectAbsentQuorum(p.newestPosition.GetUnseenDisks())
+	for _, disks := range p.servers.listUnseenDisks() {
 		isListed := func(id uint64) bool { return slices.Contains(disks.Ids, id) }
 		if index := slices.IndexFunc(unseen, func(earlier *history.UnseenDisks) bool { return slices.ContainsFunc(earlier.Ids, isListed) }); index >= 0 {
 			unseen[index].Ids = append(slices.DeleteFunc(unseen[index].Ids, isListed), disks.Ids...) // A server counts once.
@@ -176,7 +198,7 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 	p = &planner{
 		plan: &plan{summary: &protocol.RecoveryPlan{Id: rand.Uint64()}, nodes: nodes},
 		// The operator resumes compaction, and with it the drop of volumes, after checking the result.
-		cluster:       metadata.RecoveredCluster{NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
+		cluster:       metadata.RecoveredCluster{Version: version.Cluster4, NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
 		importSources: map[uint32]bool{}, importParts: map[uint32][]plannedPart{}, droppedSources: map[uint32]bool{},
 		lastRecoveryCounts: map[uint32]uint32{},
 	}
@@ -184,11 +206,11 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		p.predecessors = []uint64{incarnation}
 	}
 	for _, described := range slices.Concat(servers, nodes) {
-		p.cluster.Version = max(p.cluster.Version, version.DecodeCluster(described.ClusterVersion))
+		p.sourceVersion = max(p.sourceVersion, version.DecodeCluster(described.ClusterVersion))
 		p.cluster.ImportSettings = p.cluster.ImportSettings.SelectNewer(described.ImportSettings)
 		for _, position := range described.Positions {
 			if position.NextVolume != 0 {
-				p.cluster.Version, p.highestVolume = max(p.cluster.Version, version.Cluster3), max(p.highestVolume, position.NextVolume-1)
+				p.sourceVersion, p.highestVolume = max(p.sourceVersion, version.Cluster3), max(p.highestVolume, position.NextVolume-1)
 			}
 			order := cmp.Or(cmp.Compare(position.RecoveryCount, p.newestPosition.GetRecoveryCount()), cmp.Compare(position.Length, p.newestPosition.GetLength()))
 			if order > 0 && (incarnation == 0 || position.Incarnation == incarnation) {
@@ -201,15 +223,18 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		}
 	}
 	for _, member := range nodes {
-		if member.IsRecovering { // An emptied node copies the log of a survivor, and then looks like a restored one.
-			p.summary.RecoveringNodeCount++
-		} else if len(member.Positions) > 0 {
-			p.summary.SurvivingNodes = append(p.summary.SurvivingNodes, member.client.Address())
+		switch address := member.client.Address(); {
+		case len(member.Positions) == 0 || member.IsRecovering && member.StartedEmpty:
+			p.summary.EmptiedNodes = append(p.summary.EmptiedNodes, address)
+		case member.IsRecovering:
+			p.summary.RestoredNodes = append(p.summary.RestoredNodes, address)
+		default:
+			p.summary.SurvivingNodes = append(p.summary.SurvivingNodes, address)
 		}
 		if slices.ContainsFunc(member.Positions, func(position *history.Position) bool { return position.Incarnation != incarnation }) {
 			continue
 		}
-		member.pendingDeletes = map[uint32]storage.Bitmap{}
+		member.pendingDeletes = map[uint32]bitmap.Bitmap{}
 		for _, file := range member.PendingDeletes {
 			volume, key := protocol.UnpackFile(file)
 			keys := member.pendingDeletes[volume]
@@ -217,65 +242,25 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 			member.pendingDeletes[volume] = keys
 		}
 	}
-	p.fleet, err = newFleet(nodes, servers)
+	p.servers, err = newServerSet(nodes, servers)
 	return p, err
-}
-
-// listNextRange returns the evidence by volume, and removes the sources that have no more.
-func (p *planner) listNextRange(ctx context.Context) (map[uint32][]*protocol.Evidence, error) {
-	end := uint32(math.MaxUint32)
-	for _, remaining := range p.sources {
-		end = min(end, remaining.nextVolume+volumesPerRange)
-	}
-	var mutex sync.Mutex
-	byVolume := map[uint32][]*protocol.Evidence{}
-	p.origins = map[*protocol.Evidence]*source{}
-	err := callSources(ctx, p.sources, func(ctx context.Context, target *source) error {
-		request := &protocol.ListEvidenceRequest{EndVolume: end}
-		for _, status := range target.Disks {
-			request.Disks = append(request.Disks, status.Disk)
-		}
-		for target.nextVolume != 0 && target.nextVolume < end {
-			request.FirstVolume = target.nextVolume
-			page, err := protocol.ListEvidence.Call(ctx, target.client, request)
-			if err != nil {
-				return err
-			}
-			target.nextVolume = page.NextVolume
-			mutex.Lock()
-			for _, evidence := range page.Evidence {
-				// They are deletes of the volume that this source has under the id.
-				(*storage.Bitmap)(&evidence.Deleted).AddAll(target.pendingDeletes[evidence.VolumeId])
-				delete(target.pendingDeletes, evidence.VolumeId)
-				p.origins[evidence] = target
-				byVolume[evidence.VolumeId] = append(byVolume[evidence.VolumeId], evidence)
-			}
-			mutex.Unlock()
-		}
-		return nil
-	})
-	p.sources = slices.DeleteFunc(p.sources, func(listed *source) bool { return listed.nextVolume == 0 })
-	return byVolume, err
 }
 
 func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protocol.Evidence) error {
 	ids := slices.Sorted(maps.Keys(evidence))
-	volumes, isAmbiguous := make([]*mergedVolume, len(ids)), make([]bool, len(ids))
+	volumes, isAmbiguous := make([]*MergedVolume, len(ids)), make([]bool, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, id := range ids {
 		for _, described := range evidence[id] {
 			p.cluster.ImportSettings = p.cluster.ImportSettings.SelectNewer(described.Volume.GetImportSettings())
-			p.cluster.Version = max(p.cluster.Version, version.DecodeCluster(described.Volume.GetFormat()))
+			p.sourceVersion = max(p.sourceVersion, version.DecodeCluster(described.Volume.GetFormat()))
 		}
-		all, disputes := evidence[id], findDisputes(evidence[id], p.origins)
-		if p.addDisputes(id, disputes); p.cluster.Version >= version.Cluster3 {
-			all = append(all, disputes...)
-		}
-		for _, member := range p.nodes {
-			all = append(all, &protocol.Evidence{Deleted: member.pendingDeletes[id]})
-		}
-		group.Go(func() (err error) {
-			volumes[index], err = mergeVolume(ctx, p.fleet, all)
+		group.Go(func() error {
+			collected, err := p.collectEvidence(ctx, id, evidence[id])
+			if err != nil {
+				return err
+			}
+			volumes[index], err = Merge(collected)
 			if isAmbiguous[index] = errors.Is(err, errAmbiguousDrop); isAmbiguous[index] {
 				return nil
 			}
@@ -303,17 +288,15 @@ func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protoco
 	return nil
 }
 
-func (p *planner) addDisputes(id uint32, disputes []*protocol.Evidence) {
-	var listed storage.Bitmap
-	for _, dispute := range disputes {
-		for _, key := range dispute.Volume.DisputedKeys {
-			if !listed.Contains(key) && len(p.summary.DisputedIds) < maxUndecidedIDCount {
-				p.summary.DisputedIds = append(p.summary.DisputedIds, fileid.NewSigner(id, dispute.Volume.Secret).Sign(key, 1).String())
-			}
-			listed.Add(key)
-		}
+// appendFileIDs appends the ids of keys, up to maxListedIDCount in all. The keys of an imported volume have none.
+func (v *MergedVolume) appendFileIDs(ids []string, keys []uint32) []string {
+	if v.Import != nil {
+		return ids
 	}
-	p.summary.DisputedFileCount += uint64(listed.Count())
+	for _, key := range keys[:min(len(keys), maxListedIDCount-len(ids))] {
+		ids = append(ids, fileid.NewSigner(v.Id, v.Secret).Sign(key, 1).String())
+	}
+	return ids
 }
 
 // skipVolumesBelow records ids as unknown. They must not count as dropped, or a server that returns would erase them.
@@ -325,7 +308,7 @@ func (p *planner) skipVolumesBelow(id uint32) {
 	p.cluster.NextVolume = id
 }
 
-func (p *planner) addVolume(volume *mergedVolume) error {
+func (p *planner) addVolume(volume *MergedVolume) error {
 	if volume.isDropped() {
 		return nil
 	}
@@ -333,21 +316,21 @@ func (p *planner) addVolume(volume *mergedVolume) error {
 	p.summary.LiveFileCount += uint64(volume.committed.Subtract(volume.deleted).Count())
 	p.summary.DeletedFileCount += uint64(volume.deleted.Count())
 	p.summary.UndecidedFileCount += uint64(len(volume.undecidedKeys))
-	for _, key := range volume.undecidedKeys {
-		if volume.Import == nil && len(p.summary.UndecidedIds) < maxUndecidedIDCount {
-			p.summary.UndecidedIds = append(p.summary.UndecidedIds, fileid.NewSigner(volume.Id, volume.Secret).Sign(key, 1).String())
-		}
+	p.summary.UndecidedIds = volume.appendFileIDs(p.summary.UndecidedIds, volume.undecidedKeys)
+	disputedKeys := slices.Collect(volume.disputed.Subtract(volume.deleted).Keys())
+	p.summary.DisputedFileCount += uint64(len(disputedKeys))
+	p.summary.DisputedIds = volume.appendFileIDs(p.summary.DisputedIds, disputedKeys)
+	if volume.MayLackFiles {
+		p.summary.PartialVolumeCount++
 	}
-	// Two absent replicas may also be the only ones with a delete.
-	if volume.mayLackFiles() || volume.absentCount >= 2 {
+	if !volume.hasQuorum() {
 		p.summary.IncompleteVolumes = append(p.summary.IncompleteVolumes, volume.Id)
 	}
-	sealed := volume.seal(uint64(p.recoveryCount)*protocol.EpochsPerRecovery, p.fleet.findServerID)
+	sealed := volume.seal(uint64(p.recoveryCount)*protocol.EpochsPerRecovery, p.servers.findServerID)
 	for _, replica := range sealed.Replicas {
 		if sealed.FindSuccessor(replica.ID) != nil {
-			p.fleet.moveSources[replica.Disk] = true
+			p.servers.moveSources[replica.Disk] = true
 		}
 	}
-	sealed.MayLackFiles = sealed.MayLackFiles && p.cluster.Version >= version.Cluster3
 	return sealed.WriteTo(p.plan)
 }

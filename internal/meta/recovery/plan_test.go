@@ -35,7 +35,7 @@ func TestOnlyAbsentImportsAndServersAreTakenForAbsentParts(t *testing.T) {
 		"parts among skipped ids": {[]uint32{1, endReserved + metadata.MinSkippedVolumeCount}, 3, nil, true, 2},
 	} {
 		p := &planner{
-			plan: &plan{summary: new(protocol.RecoveryPlan)}, fleet: &fleet{servers: test.servers, moveSources: map[uint64]bool{1: true}},
+			plan: &plan{summary: new(protocol.RecoveryPlan)}, servers: &serverSet{servers: test.servers, moveSources: map[uint64]bool{1: true}},
 			cluster: metadata.RecoveredCluster{
 				Version: version.Cluster3, NextVolume: 1, ImportSettings: &protocol.ImportSettings{FirstReserved: 2, EndReserved: endReserved},
 			},

@@ -60,7 +60,7 @@ type Service struct {
 // NewService registers the procedures of a recovery.
 func NewService(state *metadata.State, log *replog.Log, environment node.Environment) *Service {
 	s := &Service{
-		state: state, log: log, peers: environment.Peers, process: rand.Uint64(), startedEmpty: log.History().GetPosition() == nil,
+		state: state, log: log, peers: environment.Peers, process: rand.Uint64(), startedEmpty: !state.KeepsHistory(),
 		announcementTimes: map[string]time.Time{}, activated: async.NewSignal(),
 	}
 	log.History().GetNextVolume = state.NextVolumeID

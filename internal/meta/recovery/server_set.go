@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,10 +13,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
-const digestsPerCall = 1024
-
-// fleet is the volume servers of a rebuilt state.
-type fleet struct {
+// serverSet is the volume servers of a rebuilt state.
+type serverSet struct {
 	present map[uint64]presentDisk // Immutable.
 	// grants has the last one of each disk that a surviving node knows.
 	grants map[uint64]*protocol.GrantedDisk
@@ -39,64 +36,64 @@ type presentDisk struct {
 	reader *semaphore.Weighted
 }
 
-func newFleet(nodes, servers []*source) (*fleet, error) {
-	f := &fleet{
+func newServerSet(nodes, servers []*source) (*serverSet, error) {
+	s := &serverSet{
 		present: map[uint64]presentDisk{}, byAddress: map[string]*metadata.Server{}, byDisk: map[uint64]*metadata.Server{},
 		answerCount: len(servers), grants: map[uint64]*protocol.GrantedDisk{}, moveSources: map[uint64]bool{},
 	}
 	for _, member := range nodes {
 		for _, grant := range member.GrantedDisks {
-			if grant.Token >= f.grants[grant.Disk].GetToken() {
-				f.grants[grant.Disk] = grant
+			if grant.Token >= s.grants[grant.Disk].GetToken() {
+				s.grants[grant.Disk] = grant
 			}
 		}
 	}
 	for _, described := range servers {
-		server := f.addServer(described.Location)
+		server := s.addServer(described.Location)
 		server.Rack, server.Host = described.Rack, described.Host
 		for _, status := range described.Disks {
-			if other := f.byDisk[status.Disk]; other != nil {
+			if other := s.byDisk[status.Disk]; other != nil {
 				return nil, fmt.Errorf("%s and %s both have disk %016x; stop the one with the older copy", other.Location.Address, server.Location.Address, status.Disk)
 			}
-			f.minCapacityBytes = min(cmp.Or(f.minCapacityBytes, status.CapacityBytes), status.CapacityBytes)
-			f.present[status.Disk] = presentDisk{described, semaphore.NewWeighted(1)}
-			f.addDisk(server, metadata.Disk{ID: status.Disk, CapacityBytes: status.CapacityBytes})
+			s.minCapacityBytes = min(cmp.Or(s.minCapacityBytes, status.CapacityBytes), status.CapacityBytes)
+			s.present[status.Disk] = presentDisk{described, semaphore.NewWeighted(1)}
+			s.addDisk(server, metadata.Disk{ID: status.Disk, CapacityBytes: status.CapacityBytes, Admission: metadata.DiskRebuildSource})
 		}
 	}
-	return f, nil
+	return s, nil
 }
 
-func (f *fleet) addServer(location *protocol.Location) *metadata.Server {
+func (s *serverSet) addServer(location *protocol.Location) *metadata.Server {
 	server := &metadata.Server{
-		ID: uint32(len(f.servers) + 1), Registration: 1,
+		ID: uint32(len(s.servers) + 1), Registration: 1,
 		Location: &protocol.Location{Address: strings.Clone(location.GetAddress()), PublicAddress: strings.Clone(location.GetPublicAddress())},
 	}
-	f.servers, f.byAddress[server.Location.Address] = append(f.servers, server), server
+	s.servers, s.byAddress[server.Location.Address] = append(s.servers, server), server
 	return server
 }
 
-func (f *fleet) addDisk(server *metadata.Server, disk metadata.Disk) {
-	server.Disks, f.byDisk[disk.ID] = append(server.Disks, disk), server
+func (s *serverSet) addDisk(server *metadata.Server, disk metadata.Disk) {
+	server.Disks, s.byDisk[disk.ID] = append(server.Disks, disk), server
 }
 
 // findServerID returns the server of a replica. It adds an absent disk to the server at its last known address.
-func (f *fleet) findServerID(replica *protocol.VolumeMember) uint32 {
-	if server := f.byDisk[replica.Disk]; server != nil {
+func (s *serverSet) findServerID(replica *protocol.VolumeMember) uint32 {
+	if server := s.byDisk[replica.Disk]; server != nil {
 		recordDirectory(server, replica)
 		return server.ID
 	}
-	server := f.byAddress[replica.Location.GetAddress()]
+	server := s.byAddress[replica.Location.GetAddress()]
 	if server == nil {
-		server = f.addServer(replica.Location)
+		server = s.addServer(replica.Location)
 	}
 	// An absent server gets the grace period. A disk that its running server lacks is replaced at once.
 	// Its held bits are those of the surviving nodes, and hold only for a copy that has their generation.
-	grant := f.grants[replica.Disk]
-	f.addDisk(server, metadata.Disk{
-		ID: replica.Disk, CapacityBytes: f.minCapacityBytes, Missing: int(server.ID) <= f.answerCount,
+	grant := s.grants[replica.Disk]
+	s.addDisk(server, metadata.Disk{
+		ID: replica.Disk, CapacityBytes: s.minCapacityBytes, Missing: int(server.ID) <= s.answerCount, Admission: metadata.DiskFenced,
 		Generation: grant.GetGeneration(), DivergenceSlot: grant.GetDivergenceSlot(),
 	})
-	f.absent = append(f.absent, server.Location.Address)
+	s.absent = append(s.absent, server.Location.Address)
 	recordDirectory(server, replica)
 	return server.ID
 }
@@ -109,30 +106,36 @@ func recordDirectory(server *metadata.Server, replica *protocol.VolumeMember) {
 	}
 }
 
-func (f *fleet) summarize(summary *protocol.RecoveryPlan) {
-	summary.ServerCount, summary.DiskCount, summary.AbsentDiskCount = uint32(f.answerCount), uint32(len(f.present)), uint32(len(f.absent))
-	summary.AbsentServers = slices.Compact(slices.Sorted(slices.Values(f.absent)))
+// listIncompleteServers returns the addresses of the servers with an absent disk that has a member, or that remembered names.
+func (s *serverSet) listIncompleteServers(remembered *protocol.ServerList) []string {
+	addresses := slices.Clone(s.absent)
+	for _, server := range remembered.GetServers() {
+		if s.byDisk[server.Disk] == nil {
+			addresses = append(addresses, server.Address)
+		}
+	}
+	return addresses
 }
 
 // listUnseenDisks returns, by server, the absent disks that may have worked until the metadata was lost.
 // A disk that its running server lacks, and whose repair had begun, failed before that.
-func (f *fleet) listUnseenDisks() (servers []*history.UnseenDisks) {
-	for _, server := range f.servers {
+func (s *serverSet) listUnseenDisks() (servers []*history.UnseenDisks) {
+	for _, server := range s.servers {
 		unseen := new(history.UnseenDisks)
 		for _, disk := range server.Disks {
-			if !disk.Missing || !f.moveSources[disk.ID] {
+			if !disk.Missing || !s.moveSources[disk.ID] {
 				unseen.Ids = append(unseen.Ids, disk.ID)
 			}
 		}
 		servers = append(servers, unseen)
 	}
-	return f.selectAbsentQuorum(servers)
+	return s.selectAbsentQuorum(servers)
 }
 
 // selectAbsentQuorum returns the absent disks of servers, or nil if they are on too few servers to hide a confirmed write.
-func (f *fleet) selectAbsentQuorum(servers []*history.UnseenDisks) (absent []*history.UnseenDisks) {
+func (s *serverSet) selectAbsentQuorum(servers []*history.UnseenDisks) (absent []*history.UnseenDisks) {
 	for _, disks := range servers {
-		if ids := slices.DeleteFunc(slices.Sorted(slices.Values(disks.Ids)), f.isPresent); len(ids) > 0 {
+		if ids := slices.DeleteFunc(slices.Sorted(slices.Values(disks.Ids)), s.isPresent); len(ids) > 0 {
 			absent = append(absent, &history.UnseenDisks{Ids: ids})
 		}
 	}
@@ -142,18 +145,4 @@ func (f *fleet) selectAbsentQuorum(servers []*history.UnseenDisks) (absent []*hi
 	return absent
 }
 
-func (f *fleet) isPresent(disk uint64) bool { return f.present[disk].server != nil }
-
-// listDigests returns the digests of at most digestsPerCall keys on a present disk.
-func (f *fleet) listDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
-	disk := f.present[request.Disk]
-	if err := disk.reader.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer disk.reader.Release(1)
-	response, err := protocol.ListStoredDigests.Call(ctx, disk.server.client, request)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", disk.server.client.Address(), err)
-	}
-	return response, nil
-}
+func (s *serverSet) isPresent(disk uint64) bool { return s.present[disk].server != nil }

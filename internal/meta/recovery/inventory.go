@@ -1,0 +1,59 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+)
+
+// Servers that were down while they were replaced describe a cluster that no longer exists, and agree with each other.
+// They notice only that some server of their time is absent. How many others are is known to the operator alone.
+
+// attendance is what the sources show about the volume servers. Addresses are host:port.
+type attendance struct {
+	answering []string
+	// incomplete has the servers that a source remembers, and that are absent or lack a disk.
+	incomplete []string
+	// sourceVersion is the highest cluster version that a source has seen in force.
+	sourceVersion version.Cluster
+}
+
+// checkInventory returns the servers that are absent or lack a disk, and an error unless the rebuild may go on without them.
+func (a attendance) checkInventory(request *protocol.PlanRecoveryRequest) (absent []string, err error) {
+	absent = subtractAddresses(slices.Concat(a.incomplete, subtractAddresses(request.Inventory, a.answering)), nil)
+	list := strings.Join(absent, ", ")
+	switch unlisted := subtractAddresses(a.answering, request.Inventory); {
+	case len(request.Inventory) > 0 && len(unlisted) > 0:
+		err = fmt.Errorf("these volume servers answer, but the inventory lacks them: %s. Add them in this spelling, or stop them", strings.Join(unlisted, ", "))
+	case len(absent) == 0:
+	case a.sourceVersion < version.MinServing:
+		err = fmt.Errorf("the disks are at cluster version %d, which may have a delete on only one of them, so a rebuild needs every disk. "+
+			"Start these volume servers with all their disks: %s", a.sourceVersion, list)
+	case len(request.Inventory) == 0:
+		err = fmt.Errorf("these volume servers are absent or lack a disk: %s. The present disks may not know of further ones. "+
+			"Start them, or add --inventory FILE, with the HOST:PORT of every volume server of the cluster on a line", list)
+	case len(absent) >= replicaset.Quorum && len(subtractAddresses(absent, request.AbsentServers)) > 0:
+		err = fmt.Errorf("%d volume servers are absent or lack a disk, and may be the only ones with a saved file or a delete. "+
+			"Start them, or accept that risk with --absent %s", len(absent), strings.Join(absent, ","))
+	}
+	return absent, err
+}
+
+// subtractAddresses returns the distinct addresses that are not in excluded, sorted. It ignores case.
+func subtractAddresses(addresses, excluded []string) (remaining []string) {
+	isSeen := map[string]bool{}
+	for _, address := range excluded {
+		isSeen[strings.ToLower(address)] = true
+	}
+	for _, address := range addresses {
+		if name := strings.ToLower(address); !isSeen[name] {
+			isSeen[name], remaining = true, append(remaining, address)
+		}
+	}
+	slices.Sort(remaining)
+	return remaining
+}

@@ -1,0 +1,151 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+)
+
+// This file has the replicas of a merged volume. A rebuild removes no member: an absent one may be the
+// witness of a delete, and only its place in the list keeps the others from confirming the volume alone.
+
+// member is a replica.
+type member struct {
+	*protocol.VolumeMember
+	isPresent  bool
+	provenance protocol.Provenance
+	// ownToken is the last one in the catalog of its disk, and lastToken the last that any source knows.
+	ownToken, lastToken uint64
+	stored, verified    bitmap.Bitmap
+	// lost is StoredReplica.LostKeys of a member. They count as unreadable copies.
+	lost bitmap.Bitmap
+	// reported is held according to a metadata node. held is the result of the merge.
+	reported, held bitmap.Bitmap
+	// isVerified is StoredReplica.IsVerified.
+	isVerified, hasVoidTombstone bool
+}
+
+// isCurrent reports whether no other copy of the replica's disk is known to have registered since this one.
+func (m *member) isCurrent() bool {
+	return m.provenance == protocol.Provenance_PROVENANCE_CURRENT || m.provenance == protocol.Provenance_PROVENANCE_UNKNOWN && m.ownToken >= m.lastToken
+}
+
+func (v *MergedVolume) getReplicaSet() replicaset.Set[*member] { return v.members }
+
+func (v *MergedVolume) listReplicas() []*member { return slices.Concat(v.members, v.retired) }
+
+func (v *MergedVolume) isMember(replica *member) bool { return slices.Contains(v.members, replica) }
+
+func sortReplicas(replicas []*member) {
+	slices.SortFunc(replicas, func(a, b *member) int { return cmp.Or(cmp.Compare(a.Id, b.Id), cmp.Compare(a.Disk, b.Disk)) })
+}
+
+func findReplica(replicas []*member, id uint32, disk uint64) *member {
+	for _, candidate := range replicas {
+		if candidate.Id == id && candidate.Disk == disk {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// hasQuorum reports whether the present members include a witness of every saved file and acknowledged delete.
+func (v *MergedVolume) hasQuorum() bool {
+	return v.getReplicaSet().HasConfirmationQuorum(func(index int) bool { return v.members[index].isPresent })
+}
+
+func (v *MergedVolume) lacksVoter() bool {
+	return slices.ContainsFunc(v.members, func(replica *member) bool { return replica.IsVoter() && !replica.isPresent })
+}
+
+// lacksFormerVoter reports whether a removed replica that may have kept uncommitted files gave no evidence.
+func (v *MergedVolume) lacksFormerVoter() bool {
+	return v.KeepsUncommitted && !v.hasEveryFormerDisk() && v.countInitialReplicas() < replicaset.VoterCount
+}
+
+func (v *MergedVolume) countInitialReplicas() int {
+	return len(slices.DeleteFunc(v.listReplicas(), func(replica *member) bool { return !replicaset.IsInitial(replica.Id) }))
+}
+
+// hasEveryDisk reports whether the disk of each replica that the volume has ever had gave evidence.
+func (v *MergedVolume) hasEveryDisk() bool { return v.absentCount == 0 && v.hasEveryFormerDisk() }
+
+func (v *MergedVolume) hasEveryFormerDisk() bool {
+	return len(v.Replicas)+len(v.formerDisks) >= int((v.NextReplica-1)%skippedReplicaCount)
+}
+
+// reinstateUnlistedReplicas makes a member of each added replica that has a file which no member stores.
+// An earlier rebuild from an outdated replica list has missed it.
+func (v *MergedVolume) reinstateUnlistedReplicas() {
+	for _, unlisted := range slices.Clone(v.retired) {
+		missing := unlisted.stored.Subtract(v.deleted)
+		for _, holder := range v.members {
+			missing = missing.Subtract(holder.stored)
+		}
+		switch {
+		case replicaset.IsInitial(unlisted.Id) || missing.Count() == 0:
+		case v.reinstateHolder(unlisted):
+			unlisted.held = unlisted.stored
+		default:
+			v.MayLackFiles = true
+		}
+	}
+}
+
+// reinstateRetired makes each retired replica that has kept uncommitted files the source of a move,
+// since the move that retired it did not copy them.
+func (v *MergedVolume) reinstateRetired() {
+	if !v.KeepsUncommitted {
+		return
+	}
+	var remaining []*member
+	for _, source := range v.retired {
+		target := v.findMoveTarget(source.Id)
+		if target == nil || source.stored.Subtract(v.committed).Subtract(v.deleted).Count() == 0 {
+			remaining = append(remaining, source)
+			continue
+		}
+		target.Replaces = source.Id
+		v.members = append(v.members, source)
+	}
+	v.retired = remaining
+	sortReplicas(v.members)
+}
+
+// reinstateHolder reports whether holder is a member. It first makes a retired one the source or the target of a move, if one can start.
+func (v *MergedVolume) reinstateHolder(holder *member) bool {
+	if slices.ContainsFunc(v.members, func(other *member) bool { return other.Id == holder.Id || other.Disk == holder.Disk }) {
+		return slices.Contains(v.members, holder)
+	}
+	canBeSource := func(candidate *member) bool {
+		return candidate.Id < holder.Id && !v.getReplicaSet().IsMoving(candidate)
+	}
+	if target := v.findMoveTarget(holder.Id); target != nil && target.Id > holder.Id {
+		target.Replaces = holder.Id
+	} else if index := slices.IndexFunc(v.members, canBeSource); index >= 0 {
+		holder.Replaces = v.members[index].Id
+	} else {
+		return false
+	}
+	v.members, v.NextReplica = append(v.members, holder), max(v.NextReplica, holder.Id+1)
+	v.retired = slices.DeleteFunc(v.retired, func(other *member) bool { return other == holder })
+	sortReplicas(v.members)
+	return true
+}
+
+// findMoveTarget returns an added member that is part of no move. It returns nil if there is none, or if sourceID is not retired.
+// An absent one stays a voter, or the retired replicas could confirm the volume without its tombstones.
+func (v *MergedVolume) findMoveTarget(sourceID uint32) (target *member) {
+	for _, candidate := range v.members {
+		if candidate.Id == sourceID || sourceID >= v.NextReplica {
+			return nil
+		}
+		if candidate.isPresent && !replicaset.IsInitial(candidate.Id) && !v.getReplicaSet().IsMoving(candidate) {
+			target = candidate
+		}
+	}
+	return target
+}
