@@ -32,6 +32,7 @@ type AdminCommand struct {
 	Forward      forwardCommand      `cmd:"" help:"Forward the ids that are not imported yet to SeaweedFS."`
 	FinishImport finishImportCommand `cmd:"" help:"Declare that nothing more will be imported from SeaweedFS."`
 	Recover      recoverCommand      `cmd:"" help:"Rebuild the metadata from the volume servers."`
+	AcceptLoss   acceptLossCommand   `cmd:"" help:"End the 503 of volumes whose disks are declared lost."`
 
 	JSON bool `help:"Print JSON."`
 	config.Connection
