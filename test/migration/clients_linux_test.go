@@ -100,8 +100,14 @@ type clients struct {
 	files []*file
 
 	readCount, uploadCount, oldUploadCount, deleteCount, oldDeleteCount, failureCount atomic.Int64
-	// unknownCount is that of the requests to SeaweedFS that failed, and may have left a file.
+	// unknownCount is that of the requests that failed, and may have left a file.
 	unknownCount atomic.Int64
+	// isInOutage permits 503, and no other failure.
+	isInOutage atomic.Bool
+}
+
+func (c *clients) isExpectedRefusal(status int) bool {
+	return status == http.StatusServiceUnavailable && c.isInOutage.Load()
 }
 
 func (c *clients) fail(format string, arguments ...any) {
@@ -196,7 +202,10 @@ func (c *clients) uploadToSmalti(random *rand.Rand) {
 	f := &file{seed: random.Uint64(), size: drawSize(random)}
 	var saved assignment
 	status, reply, err := send("POST", c.gateway+"/submit", f.getContent(), "Authorization", "Bearer "+c.token)
-	if err != nil || status != http.StatusCreated || json.Unmarshal(reply, &saved) != nil {
+	if c.isExpectedRefusal(status) {
+		c.unknownCount.Add(1)
+		return
+	} else if err != nil || status != http.StatusCreated || json.Unmarshal(reply, &saved) != nil {
 		c.fail("upload: %d %s %v", status, reply, err)
 		return
 	}
@@ -210,7 +219,7 @@ func (c *clients) read(f *file) {
 	status, content, err := send("GET", c.gateway+"/"+f.id, nil)
 	isFound := err == nil && status == http.StatusOK && bytes.Equal(content, f.getContent())
 	after := f.state.Load()
-	if isRight := isFound && before != deleted || status == http.StatusNotFound && after != live; !isRight {
+	if isRight := isFound && before != deleted || status == http.StatusNotFound && after != live; !isRight && !c.isExpectedRefusal(status) {
 		c.fail("read %s of %d bytes in states %d and %d: %d, %d bytes, %.200q %v", f.id, f.size, before, after, status, len(content), content, err)
 	}
 	c.readCount.Add(1)
@@ -236,7 +245,7 @@ func (c *clients) delete(f *file, triesSeaweedFS bool) {
 		c.deleteCount.Add(1)
 	} else {
 		// SeaweedFS may have applied the delete that it did not acknowledge.
-		if status != http.StatusNotFound || !triesSeaweedFS {
+		if (status != http.StatusNotFound || !triesSeaweedFS) && !c.isExpectedRefusal(status) {
 			c.fail("delete %s: %d %s %v", f.id, status, reply, err)
 		}
 		c.unknownCount.Add(1)

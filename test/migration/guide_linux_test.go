@@ -56,12 +56,41 @@ func (w *workstation) getCommands(heading string) (commands string) {
 	return commands
 }
 
-// runSection starts a new shell, which needs the definitions of the first section again.
-func (w *workstation) runSection(heading string) {
-	start := time.Now()
+// newShell returns a shell for a section, which needs the definitions of the first section again.
+func (w *workstation) newShell(heading string) *exec.Cmd {
 	command := exec.CommandContext(w.t.Context(), "bash", "-eu", "-c", w.getCommands("Prepare")+w.getCommands(heading))
 	command.Dir, command.Env = w.directory, append(os.Environ(), "PATH="+w.directory+"/bin:"+os.Getenv("PATH"), "HOSTS_DIRECTORY="+w.hosts)
-	output, err := command.CombinedOutput()
+	return command
+}
+
+// rebuildDuringMove destroys the metadata while importers copy the second batch. The loop of the guide must stop by itself.
+func (w *workstation) rebuildDuringMove(site *cluster.Cluster, c *clients) {
+	move := w.newShell("Move")
+	require.NoError(w.t, move.Start())
+	cluster.WaitUntil(w.t, waitTimeout, "the second batch is being copied", func() bool {
+		moved, _ := os.ReadFile(w.directory + "/moved.txt")
+		_, sentBytes := w.findImporter("s1")
+		return len(moved) > 0 && sentBytes > 0
+	})
+	c.isInOutage.Store(true)
+	cluster.Kill(site.MetadataNodes...)
+	for _, node := range site.MetadataNodes {
+		node.WipeDisk()
+	}
+	cluster.Launch(site.MetadataNodes...)
+	cluster.WaitUntil(w.t, waitTimeout, "the metadata is rebuilt", func() bool { return site.NewCommand("admin", "recover", "--yes").Run() == nil })
+	require.NoError(w.t, move.Wait())
+	require.Error(w.t, site.NewCommand("status", "--check").Run())
+	site.RunCommand("admin", "recover", "--declare-loss", "--yes")
+	site.RunCommand("admin", "accept-loss", "--imports", "--yes")
+	site.RunCommand("admin", "resume", "compaction")
+	time.Sleep(time.Second) // The last refusals reach their clients.
+	c.isInOutage.Store(false)
+}
+
+func (w *workstation) runSection(heading string) {
+	start := time.Now()
+	output, err := w.newShell(heading).CombinedOutput()
 	if err != nil {
 		events, _ := exec.Command("sh", "-c", "tail -n 20 "+w.directory+"/*.json").Output()
 		require.NoError(w.t, err, "%s\n%s", output, events)
@@ -158,8 +187,12 @@ func computeSpaceLimit(oldSize int64, initialFiles, addedFiles []*file) int64 {
 	return (oldSize-chunkedSize)*7/4 + 3*chunkedSize + addedSize
 }
 
-// TestGuide goes beyond the guide in that some clients keep uploading to SeaweedFS and deleting there.
-func TestGuide(t *testing.T) {
+func TestGuide(t *testing.T) { runGuide(t, false) }
+
+func TestGuideWithARebuild(t *testing.T) { runGuide(t, true) }
+
+// runGuide goes beyond the guide in that some clients keep uploading to SeaweedFS and deleting there.
+func runGuide(t *testing.T, rebuildsMetadata bool) {
 	fileCount, seed := 20_000, rand.Uint64()
 	if os.Getenv("SMALTI_TEST_FULL_SIZE") != "" {
 		fileCount = fullFileCount
@@ -199,9 +232,12 @@ func TestGuide(t *testing.T) {
 		peakSize = max(peakSize, measureSpace(old.directory, ".dat", ".idx")+measureSpace(site.Directory, ".data", ".chunks", ".index"))
 	})
 	workers.Go(func() { killCount, peakMemory = w.watchImporters(ctx, oldSize/100) })
-	for _, heading := range []string{"Check", "Move", "Finish"} {
-		w.runSection(heading)
+	w.runSection("Check")
+	if rebuildsMetadata {
+		w.rebuildDuringMove(site, c)
 	}
+	w.runSection("Move")
+	w.runSection("Finish")
 	stop()
 	workers.Wait()
 	t.Logf("meanwhile: %d reads; %d uploads and %d deletes at Smalti; %d uploads and %d deletes at SeaweedFS",
