@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
-	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
@@ -115,10 +114,7 @@ func TestFinishedImportAnswersDeletesOfMissingFiles(t *testing.T) {
 	s.importFiles(2, map[fileid.Needle]string{newNeedle(2, 2): "late"})
 }
 
-func (s *site) resumeImport() {
-	_, err := protocol.ConfigureImports.CallAny(s.t.Context(), s.store.MetadataNodes(), &protocol.ConfigureImportsRequest{IsSuspended: new(false)})
-	require.NoError(s.t, err)
-}
+func (s *site) resumeImport() { s.RunCommand("admin", "accept-loss", "--imports", "--yes") }
 
 func TestNodesWithDifferentReservationsHalt(t *testing.T) {
 	s := startSite(t)

@@ -28,7 +28,7 @@ func TestEveryTransition(t *testing.T) {
 		sf:         {sf, refused, sf, sf, sr, sf, f},
 	} {
 		require.Equal(t, phase, GetPhase(settingsByPhase[phase]))
-		require.Equal(t, row[Suspend], GetPhase(SuspendSettings(settingsByPhase[phase], 0)))
+		require.Equal(t, row[Suspend], GetPhase(SuspendSettings(settingsByPhase[phase])))
 		for event, expected := range row {
 			next, err := phase.Apply(Event(event))
 			if err != nil {

@@ -143,12 +143,13 @@ func (p Phase) CheckImporter() error {
 	return nil
 }
 
-// SuspendSettings returns a copy of settings after Suspend, with a revision above theirs and baseRevision. It returns nil for nil.
-func SuspendSettings(settings *protocol.ImportSettings, baseRevision uint64) *protocol.ImportSettings {
+// SuspendSettings returns a copy of settings after Suspend, or nil for nil.
+// It keeps the revision: no catalog needs the change, since every rebuild suspends the import.
+func SuspendSettings(settings *protocol.ImportSettings) *protocol.ImportSettings {
 	if settings == nil {
 		return nil
 	}
 	suspended := proto.CloneOf(settings)
-	suspended.Revision, suspended.IsSuspended = max(settings.Revision, baseRevision)+1, true
+	suspended.IsSuspended = true
 	return suspended
 }

@@ -15,6 +15,7 @@ import (
 
 type acceptLossCommand struct {
 	Volumes []string `arg:"" optional:"" name:"volume" help:"Volume ids. Without any, the command prints the plan for every volume that waits."`
+	Imports bool     `env:"-" help:"Resume the import from SeaweedFS after a rebuild of the metadata or finish-import --undo."`
 	Yes     bool     `env:"-" help:"Accept the loss, which cannot be undone. Without it, the command prints its plan and changes nothing."`
 }
 
@@ -24,7 +25,8 @@ func (*acceptLossCommand) Help() string {
 Examples:
 
     smalti admin accept-loss
-    smalti admin accept-loss 7 12 --yes`
+    smalti admin accept-loss 7 12 --yes
+    smalti admin accept-loss --imports --yes`
 }
 
 func (c *acceptLossCommand) Run(ctx context.Context, s *adminSession) error {
@@ -32,8 +34,17 @@ func (c *acceptLossCommand) Run(ctx context.Context, s *adminSession) error {
 	if err != nil {
 		return MarkUsageError(err)
 	}
+	if !c.Imports {
+		return c.waiveVolumes(ctx, s, ids)
+	} else if len(ids) > 0 {
+		return MarkUsageError(errors.New("accept the loss of the volumes first, and use --imports by itself: a dropped import volume loses the deletes that you have repeated"))
+	}
+	return s.resumeImport(ctx, c.Yes)
+}
+
+func (c *acceptLossCommand) waiveVolumes(ctx context.Context, s *adminSession, ids []uint32) (err error) {
 	if len(ids) == 0 && c.Yes {
-		return MarkUsageError(errors.New("--yes needs the ids of the volumes; without --yes, the command lists those that wait"))
+		return MarkUsageError(errors.New("--yes needs --imports or the ids of the volumes; without --yes, the command lists those that wait"))
 	}
 	var plan *protocol.WaiverPlan
 	if len(ids) == 0 {
@@ -124,7 +135,7 @@ func describeWaiver(waiver *protocol.VolumeWaiver) (text string) {
 		}
 	case protocol.VolumeWaiver_DROP:
 		if text = "drop the volume, so that all its files get 404"; waiver.IsImported {
-			text += "; it is part of an import, whose recorded deletes go with it"
+			text += "; it is an import volume, so the import is suspended if recorded deletes go with it"
 		}
 	}
 	return text

@@ -130,6 +130,15 @@ func (s *adminSession) configureImports(ctx context.Context, request *protocol.C
 	return s.printResult(settings, func() error { return printImportSettings(settings) })
 }
 
+// resumeImport is "smalti admin accept-loss --imports".
+func (s *adminSession) resumeImport(ctx context.Context, isConfirmed bool) error {
+	if !isConfirmed {
+		return MarkUsageError(errors.New(`nothing was changed. Forwarding and importers would serve again each file of SeaweedFS whose delete was lost or not recorded. ` +
+			`Check the settings in "smalti admin imports", repeat your application's deletes of such ids, and then add --yes`))
+	}
+	return s.configureImports(ctx, &protocol.ConfigureImportsRequest{IsSuspended: new(false)})
+}
+
 type importsCommand struct{}
 
 func (importsCommand) Run(ctx context.Context, s *adminSession) error {
@@ -152,7 +161,7 @@ func (importsCommand) Run(ctx context.Context, s *adminSession) error {
 	})
 }
 
-// listImports joins all pages. A cluster of release 0.1.0 has no imports.
+// listImports joins all pages.
 func listImports(ctx context.Context, s *session) (*protocol.ListImportsResponse, error) {
 	listing := new(protocol.ListImportsResponse)
 	for request := new(protocol.ListImportsRequest); ; request.AfterSource = listing.Imports[len(listing.Imports)-1].Volume {

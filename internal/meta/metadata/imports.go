@@ -156,7 +156,7 @@ func (s *State) DescribeImport(source uint32) (response *protocol.LookupImportRe
 	isSuspended, unknown := s.GetImportPhase().IsSuspended(), c.listUnknownVolumes()
 	if len(c.getDeleteArchives(source)) < int(state.GetArchiveCount()) {
 		// A rebuild by release 0.3.0 did not always suspend the import. A declaration marks all ranges, and the first is from the rebuild.
-		response.MayHaveAbsentParts = isSuspended || len(unknown) > 0 && !unknown[0].IsLost
+		response.MayHaveAbsentParts = isSuspended || !s.HasDeclaredLoss() && len(unknown) > 0 && !unknown[0].IsLost
 	} else {
 		response.MayHaveAbsentParts = isSuspended && !state.GetIsSwitched()
 	}
@@ -177,4 +177,4 @@ func (v *Volume) TakesImportedFiles() bool {
 
 // KeepsImportState reports whether v is a part whose drop could lose the state of its import.
 // Once there is a map, its file keeps one part from being dropped.
-func (v *Volume) KeepsImportState() bool { return v.Import != nil && v.Import.MapVersion == 0 }
+func (v *Volume) KeepsImportState() bool { return v.Import != nil && v.Import.MapFile == 0 }

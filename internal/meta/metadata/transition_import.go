@@ -117,6 +117,14 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 		}
 		result.LastPart = t.nextVolume.Load() - 1
 	}
+	t.storeImportState(parts, state)
+	if request.Action == protocol.ChangeImportRequest_GRANT_KEYS {
+		result.Batch, result.Err = t.grantPartKeys(request.Source, request.Part)
+	}
+	return result
+}
+
+func (t transition) storeImportState(parts []*Volume, state *protocol.ImportState) {
 	for _, part := range parts {
 		updated := part.cloneNextEpoch()
 		if updated.Import = state; state.Revision != part.Import.Revision {
@@ -127,10 +135,6 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 			t.storeVolume(part.ID, updated)
 		}
 	}
-	if request.Action == protocol.ChangeImportRequest_GRANT_KEYS {
-		result.Batch, result.Err = t.grantPartKeys(request.Source, request.Part)
-	}
-	return result
 }
 
 // applyImportAction returns the state after request, without the delete that it may record. previous may be nil.

@@ -145,7 +145,11 @@ func (t transition) changeVolume(change *VolumeChange) error {
 			return err
 		}
 	}
-	t.publishVolume(previous, volume)
+	if previous.Import != nil && (change.Action == VolumeChange_ACCEPT_LOSS || volume == nil && t.areAllDisksLost(previous)) {
+		t.publishImportLoss(previous, volume)
+	} else {
+		t.publishVolume(previous, volume)
+	}
 	return nil
 }
 

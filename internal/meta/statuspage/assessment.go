@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/readstate"
 )
@@ -102,8 +103,7 @@ func assessReads(storage *protocol.ClusterStatus) Verdict {
 		return newVerdict(LevelFailing, "failing for files in %s with no complete, available replica", countVolumes(volumeCount))
 	}
 	if storage.AreImportsBlocked {
-		return newVerdict(LevelFailing, "refused in the reserved volumes that are not switched, since a rebuild may have lacked a part; "+
-			"rebuild with all volume servers, or run smalti admin recover --declare-loss")
+		return newVerdict(LevelFailing, "refused in the reserved volumes that are not switched, since the import is suspended: "+importphase.Remedy)
 	}
 	return newVerdict(LevelOK, "working")
 }

@@ -90,7 +90,7 @@ func (s *Session) load(ctx context.Context) error {
 	if err == nil {
 		err = snapshot.lossErr
 	}
-	if errors.Is(err, protocol.ErrPartLost) && !response.State.IsSwitched {
+	if !response.State.IsSwitched && (errors.Is(err, protocol.ErrPartLost) || err == nil && snapshot.hasUncommittedFile(response.Parts)) {
 		s.discardMap(response)
 		return nil
 	} else if err != nil {
@@ -105,7 +105,7 @@ func (s *Session) load(ctx context.Context) error {
 		s.garbage, s.isDirty = garbage, true
 		return nil
 	}
-	if len(garbage) > 0 && s.mapVersion > 0 {
+	if len(garbage) > 0 && s.mapFile != 0 {
 		// The last session may have ended before its map reached the catalogs.
 		if _, err := s.publish(ctx, &publication{file: s.mapFile}, s.mapVersion); err != nil {
 			return err

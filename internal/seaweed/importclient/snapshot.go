@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
@@ -151,7 +152,7 @@ func (c *Cluster) readSnapshot(ctx context.Context, response *protocol.LookupImp
 	state := response.State
 	snapshot := &Snapshot{IsSwitched: state.GetIsSwitched(), tombstones: newTombstones(response)}
 	lists, err := c.readRecordedDeletes(ctx, state, 0)
-	if snapshot.tombstones.addRecorded(lists...); err != nil || state.GetMapVersion() == 0 {
+	if snapshot.tombstones.addRecorded(lists...); err != nil || state.GetMapFile() == 0 {
 		return snapshot, err
 	}
 	encoded, err := c.readFile(ctx, protocol.NewPartSigners(response.Parts), state.MapFile)
@@ -182,6 +183,16 @@ func (c *Cluster) checkMissingParts(ctx context.Context, snapshot *Snapshot) err
 		}
 	}
 	return nil
+}
+
+// hasUncommittedFile reports whether a rebuild has lost the commit of a file that an entry needs.
+func (s *Snapshot) hasUncommittedFile(parts []*protocol.ImportPart) bool {
+	return slices.ContainsFunc(s.entries, func(entry needlemap.Entry) bool {
+		id, key := protocol.UnpackFile(entry.File)
+		return slices.ContainsFunc(parts, func(part *protocol.ImportPart) bool {
+			return part.Volume == id && !bitmap.Bitmap(part.Committed).Contains(key) && !bitmap.Bitmap(part.Deleted).Contains(key)
+		})
+	})
 }
 
 func (c *Cluster) requireDropped(ctx context.Context, part uint32) error {
