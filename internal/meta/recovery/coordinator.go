@@ -80,7 +80,8 @@ func (s *Service) describeStoppedNodes(ctx context.Context) ([]*source, error) {
 	}
 	switch {
 	case len(damaged) == 0:
-		return nil, errors.New("every metadata node has an intact disk, so there is nothing to recover")
+		return nil, errors.New("every metadata node has an intact disk, so there is nothing to recover. " +
+			"To rebuild anyway, as for a server that missed the last rebuild, restart a majority of them on empty directories")
 	case len(damaged) <= len(nodes)/2:
 		return nil, fmt.Errorf("a majority of the metadata nodes has an intact disk; %s can recover from it, on an empty directory", strings.Join(damaged, " and "))
 	}

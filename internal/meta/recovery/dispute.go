@@ -10,7 +10,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
-// Diverged histories may both have issued a key. A key is disputed if one of them saved a file under it, and only
+// Diverged histories may both have issued a key. A key is disputed if one of them stored a file under it, and only
 // the other, which never had its commit, deleted it. That delete may be of an unused id, so the file is kept, and gets 503
 // until the delete is repeated or the operator accepts the loss.
 
@@ -52,7 +52,7 @@ func findDisputes(all Evidence) (disputes []*protocol.Evidence) {
 		if len(deleter.Volume.GetSecret()) == 0 {
 			continue
 		}
-		var saved, storedOnce, deleted bitmap.Bitmap
+		var saved, deleted bitmap.Bitmap
 		for _, evidence := range all.Reports {
 			if !all.HasDiverged(deleter, evidence) || !bytes.Equal(evidence.Volume.GetSecret(), deleter.Volume.Secret) {
 				continue
@@ -61,8 +61,7 @@ func findDisputes(all Evidence) (disputes []*protocol.Evidence) {
 			deleted.AddAll(evidence.Deleted)
 			for _, replica := range evidence.Replicas {
 				saved.AddAll(replica.VerifiedKeys)
-				saved.AddAll(storedOnce.Intersect(replica.Stored))
-				storedOnce.AddAll(replica.Stored)
+				saved.AddAll(replica.Stored)
 			}
 		}
 		if keys := slices.Collect(saved.Subtract(deleted).Intersect(deleter.Deleted).Subtract(deleter.Committed).Keys()); len(keys) > 0 {
