@@ -1445,9 +1445,11 @@ type RaiseVersion struct {
 	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The proposer asked the servers for their versions after this index. The command
 	// fails if one has registered since, because that may have been a rollback.
-	CheckedIndex  uint64 `protobuf:"varint,2,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CheckedIndex uint64 `protobuf:"varint,2,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
+	// From cluster version 4 on: the command only clears ClusterRecord.is_migrating.
+	CompletesMigration bool `protobuf:"varint,3,opt,name=completes_migration,json=completesMigration,proto3" json:"completes_migration,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RaiseVersion) Reset() {
@@ -1492,6 +1494,13 @@ func (x *RaiseVersion) GetCheckedIndex() uint64 {
 		return x.CheckedIndex
 	}
 	return 0
+}
+
+func (x *RaiseVersion) GetCompletesMigration() bool {
+	if x != nil {
+		return x.CompletesMigration
+	}
+	return false
 }
 
 // ConfigureImports changes the settings of imports. Its result is nil or an error.
@@ -1847,10 +1856,11 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x13first_unused_volume\x18\x05 \x01(\rR\x11firstUnusedVolumeB\x14\n" +
 	"\x12_compaction_pausedB\x10\n" +
 	"\x0e_repair_pausedB\x0e\n" +
-	"\f_rebalancing\"\\\n" +
+	"\f_rebalancing\"\x8d\x01\n" +
 	"\fRaiseVersion\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12#\n" +
-	"\rchecked_index\x18\x02 \x01(\x04R\fcheckedIndex\"{\n" +
+	"\rchecked_index\x18\x02 \x01(\x04R\fcheckedIndex\x12/\n" +
+	"\x13completes_migration\x18\x03 \x01(\bR\x12completesMigration\"{\n" +
 	"\x10ConfigureImports\x12B\n" +
 	"\arequest\x18\x01 \x01(\v2(.smalti.protocol.ConfigureImportsRequestR\arequest\x12#\n" +
 	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\"\x85\x01\n" +

@@ -102,6 +102,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.absentImportCount.Store(record.AbsentImportCount)
 	r.absentParts.Store(record.AbsentParts)
 	r.loss.Store(record.Loss)
+	r.isMigrating.Store(record.IsMigrating)
 	r.lastRestart.Store(record.LastRestart)
 	r.startedMoveCount.Store(record.StartedMoveCount)
 	r.nextServer, r.withdrawals = record.NextServer, record.Withdrawals

@@ -153,6 +153,8 @@ type ClusterRecord struct {
 	LastRestart *RestartRecord `protobuf:"bytes,20,opt,name=last_restart,json=lastRestart,proto3" json:"last_restart,omitempty"`
 	// From cluster version 4 on.
 	Loss *LossRecord `protobuf:"bytes,30,opt,name=loss,proto3" json:"loss,omitempty"`
+	// The cluster version was raised from 1 or 2 to at least 4, and no finalize has completed since.
+	IsMigrating bool `protobuf:"varint,40,opt,name=is_migrating,json=isMigrating,proto3" json:"is_migrating,omitempty"`
 	// From cluster version 3 on.
 	AbsentParts   *AbsentPartsRecord `protobuf:"bytes,21,opt,name=absent_parts,json=absentParts,proto3" json:"absent_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -278,6 +280,13 @@ func (x *ClusterRecord) GetLoss() *LossRecord {
 		return x.Loss
 	}
 	return nil
+}
+
+func (x *ClusterRecord) GetIsMigrating() bool {
+	if x != nil {
+		return x.IsMigrating
+	}
+	return false
 }
 
 func (x *ClusterRecord) GetAbsentParts() *AbsentPartsRecord {
@@ -1542,7 +1551,7 @@ var File_internal_meta_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xd5\x05\n" +
+	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xf8\x05\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1558,7 +1567,8 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\x12.\n" +
 	"\x13absent_import_count\x18\x10 \x01(\rR\x11absentImportCount\x12A\n" +
 	"\flast_restart\x18\x14 \x01(\v2\x1e.smalti.metadata.RestartRecordR\vlastRestart\x12/\n" +
-	"\x04loss\x18\x1e \x01(\v2\x1b.smalti.metadata.LossRecordR\x04loss\x12E\n" +
+	"\x04loss\x18\x1e \x01(\v2\x1b.smalti.metadata.LossRecordR\x04loss\x12!\n" +
+	"\fis_migrating\x18( \x01(\bR\visMigrating\x12E\n" +
 	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentParts\"\xa8\x01\n" +
 	"\x11AbsentPartsRecord\x12#\n" +
 	"\rimport_digest\x18\x01 \x01(\x06R\fimportDigest\x12>\n" +

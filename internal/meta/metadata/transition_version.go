@@ -39,6 +39,10 @@ func (s *State) CheckFinalized() error {
 func (s *State) KeepsHistory() bool { return s.ClusterVersion() >= version.Cluster2 }
 
 func (t transition) raiseVersion(command *RaiseVersion) error {
+	if command.CompletesMigration {
+		t.isMigrating.Store(false)
+		return nil
+	}
 	if version.Cluster(command.ClusterVersion) > version.MaxCluster {
 		return t.state.refuseUnknown(fmt.Sprintf("cluster version %d", command.ClusterVersion))
 	}
@@ -54,6 +58,9 @@ func (t transition) raiseVersion(command *RaiseVersion) error {
 	}
 	if t.version.Get() < version.Cluster3 && version.Cluster(command.ClusterVersion) >= version.Cluster3 {
 		t.markRangesWithoutParts()
+	}
+	if t.version.Get() < version.MinServing && version.Cluster(command.ClusterVersion) >= version.Cluster4 {
+		t.isMigrating.Store(true)
 	}
 	t.version.Raise(version.Cluster(command.ClusterVersion))
 	t.state.notifyVersion()

@@ -1,0 +1,26 @@
+package metadata
+
+import "github.com/mosaic-lens/smalti/internal/cluster/version"
+
+// MigrationPhase is the progress of a cluster from a version below version.MinServing. It only grows.
+type MigrationPhase uint8
+
+const (
+	// MigrationRequired lasts until the cluster version is raised. The nodes only run the log, so they can roll back.
+	MigrationRequired MigrationPhase = iota
+	// MigrationStarted lasts until the finalize. Volume servers register, but no client is served and nothing is scheduled.
+	MigrationStarted
+	// MigrationComplete is also the phase of a cluster that needed no migration.
+	MigrationComplete
+)
+
+// GetMigrationPhase returns the phase at the applied index.
+func (s *State) GetMigrationPhase() MigrationPhase {
+	switch c := s.current.Load(); {
+	case c.version.Get() < version.MinServing:
+		return MigrationRequired
+	case c.isMigrating.Load():
+		return MigrationStarted
+	}
+	return MigrationComplete
+}
