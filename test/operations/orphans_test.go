@@ -52,3 +52,16 @@ func TestIncompleteListFailsUnlessAllowed(t *testing.T) {
 	c.RunCommand("ls", "--uncommitted", "--allow-incomplete")
 	c.RunCommand("ls")
 }
+
+func TestListFailsUntilItsVolumesAreConfirmed(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{MetadataNodeCount: 1, VolumeServerCount: 3})
+	id := string(c.RunCommand("put", "orphans_test.go"))
+	cluster.Kill(c.MetadataNodes[0], c.VolumeServers[0], c.VolumeServers[1])
+	cluster.Restart(c.MetadataNodes[0])
+	output, diagnostics := requireExit(t, cli.ExitUnavailable, c.NewCommand("ls"))
+	require.Equal(t, id, output)
+	require.Contains(t, diagnostics, "Too few replicas of volume")
+	cluster.Restart(c.VolumeServers[:2]...)
+	cluster.WaitUntil(t, waitTimeout, "the list is complete", func() bool { return c.NewCommand("ls").Run() == nil })
+}

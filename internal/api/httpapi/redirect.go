@@ -4,14 +4,12 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 )
 
 // Redirector sends requests for files to a replica.
 type Redirector struct {
-	Auth    *auth.Authority
-	Version *version.Active
+	Auth *auth.Authority
 }
 
 // Redirect replies with a 307 to the same path at publicAddress, unless it returns an error.
@@ -50,8 +48,6 @@ func (d Redirector) narrowToken(r *http.Request) (string, error) {
 		return "", err
 	case r.Method != http.MethodDelete:
 		return token, d.Auth.VerifyUploadToken(token, id.Volume, id.BaseKey)
-	case d.Version.Get() < version.Cluster2:
-		return r.URL.Query().Get(auth.TokenParameter), nil // The replica may not know delete tokens.
 	}
 	return d.Auth.NarrowDeleteToken(token, id)
 }

@@ -76,8 +76,12 @@ type ListFilesResponse struct {
 	NextStart uint64 `protobuf:"fixed64,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
 	// Of ListUncommittedFiles: the volume servers that did not answer.
 	AbsentServers []string `protobuf:"bytes,13,rep,name=absent_servers,json=absentServers,proto3" json:"absent_servers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Of ListFiles: the volumes of the page whose files the metadata may not know correctly.
+	UncertainVolumes []uint32 `protobuf:"varint,14,rep,packed,name=uncertain_volumes,json=uncertainVolumes,proto3" json:"uncertain_volumes,omitempty"`
+	// Of ListFiles: the metadata may lack whole volumes.
+	MayLackVolumes bool `protobuf:"varint,15,opt,name=may_lack_volumes,json=mayLackVolumes,proto3" json:"may_lack_volumes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListFilesResponse) Reset() {
@@ -129,6 +133,20 @@ func (x *ListFilesResponse) GetAbsentServers() []string {
 		return x.AbsentServers
 	}
 	return nil
+}
+
+func (x *ListFilesResponse) GetUncertainVolumes() []uint32 {
+	if x != nil {
+		return x.UncertainVolumes
+	}
+	return nil
+}
+
+func (x *ListFilesResponse) GetMayLackVolumes() bool {
+	if x != nil {
+		return x.MayLackVolumes
+	}
+	return false
 }
 
 // ListedFiles are the ids of single files: each has the batch count 1. The arrays are parallel.
@@ -243,12 +261,14 @@ const file_internal_cluster_protocol_listing_proto_rawDesc = "" +
 	"\n" +
 	"'internal/cluster/protocol/listing.proto\x12\x0fsmalti.protocol\"(\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\x06R\x05start\"\x91\x01\n" +
+	"\x05start\x18\x01 \x01(\x06R\x05start\"\xe8\x01\n" +
 	"\x11ListFilesResponse\x126\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1c.smalti.protocol.ListedFilesR\avolumes\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x02 \x01(\x06R\tnextStart\x12%\n" +
-	"\x0eabsent_servers\x18\r \x03(\tR\rabsentServers\"M\n" +
+	"\x0eabsent_servers\x18\r \x03(\tR\rabsentServers\x12+\n" +
+	"\x11uncertain_volumes\x18\x0e \x03(\rR\x10uncertainVolumes\x12(\n" +
+	"\x10may_lack_volumes\x18\x0f \x01(\bR\x0emayLackVolumes\"M\n" +
 	"\vListedFiles\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\rR\x04keys\x12\x12\n" +

@@ -29,6 +29,12 @@ func (g listGaps) addUnswitchedVolumes(settings *protocol.ImportSettings, import
 }
 
 func (g listGaps) addPage(page *protocol.ListFilesResponse) {
+	if page.MayLackVolumes {
+		g.addReason(`Absent disks may have volumes that the metadata lacks; see "smalti status".`)
+	}
+	for _, volume := range page.UncertainVolumes {
+		g.addReason(fmt.Sprintf(`Too few replicas of volume %d have confirmed its files; see "smalti status".`, volume))
+	}
 	for _, address := range page.AbsentServers {
 		g.addReason(fmt.Sprintf("The volume server %s does not answer, so the list may lack its files.", quoteText(address)))
 	}

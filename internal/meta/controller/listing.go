@@ -17,7 +17,11 @@ func (c *Controller) listFiles(ctx context.Context, request *protocol.ListFilesR
 	startVolume, startKey := protocol.UnpackFile(request.Start)
 	response, remainingCount := new(protocol.ListFilesResponse), filePageSize
 	volumes := c.state.ListVolumes(max(startVolume, 1)-1, volumePageSize)
+	response.MayLackVolumes = c.state.HasUnseenVolumes() || c.config.IsHistoryConfirmed != nil && !c.config.IsHistoryConfirmed()
 	for _, volume := range volumes {
+		if status, found := c.state.GetVolumeStatus(volume.ID); found && (volume.MayLackFiles || !c.state.IsVolumeConfirmed(status)) {
+			response.UncertainVolumes = append(response.UncertainVolumes, volume.ID)
+		}
 		if volume.Import != nil {
 			continue // Only its map has the ids of its files.
 		}

@@ -131,7 +131,7 @@ func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignReques
 		assigned := &protocol.AssignedRun{
 			Volume: run.Volume, FirstKey: run.FirstKey, Locations: run.Locations, Macs: make([]uint64, run.IDCount),
 		}
-		if batchCount > 1 && s.canSignSeparately() {
+		if batchCount > 1 {
 			for position := range run.IDCount * batchCount {
 				assigned.KeyMacs = append(assigned.KeyMacs, run.Signer.Sign(run.FirstKey+position, 1).MAC)
 			}
@@ -140,7 +140,7 @@ func (s *Server) serveAssign(ctx context.Context, request *protocol.AssignReques
 			key := run.FirstKey + position*batchCount
 			assigned.Macs[position] = run.Signer.Sign(key, uint8(batchCount)).MAC
 			if s.environment.Auth.Enabled() {
-				assigned.Tokens = append(assigned.Tokens, s.issueBatchToken(run.Volume, key, batchCount, expiresAt))
+				assigned.Tokens = append(assigned.Tokens, s.environment.Auth.IssueBatchToken(run.Volume, key, uint8(batchCount), expiresAt))
 			}
 		}
 		if batchCount == 1 && s.environment.Auth.Enabled() {

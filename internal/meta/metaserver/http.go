@@ -75,7 +75,7 @@ func (s *Server) serveRedirect(w http.ResponseWriter, r *http.Request) error {
 	case response.Dropped:
 		return s.serveDroppedFile(w, r, id)
 	}
-	return httpapi.Redirector{Auth: s.environment.Auth, Version: s.environment.Version}.Redirect(w, r, response.Locations[0].PublicAddress)
+	return httpapi.Redirector{Auth: s.environment.Auth}.Redirect(w, r, response.Locations[0].PublicAddress)
 }
 
 func (s *Server) serveDroppedFile(w http.ResponseWriter, r *http.Request, id fileid.ID) error {

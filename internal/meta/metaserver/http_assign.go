@@ -33,7 +33,7 @@ func (s *Server) serveHTTPAssign(w http.ResponseWriter, r *http.Request) error {
 		FileID: run.Signer.Sign(run.FirstKey, uint8(parameters.Count)).String(), Count: parameters.Count,
 		ExpiresAt: expiresAt, EncodedLocations: run.EncodedLocations,
 	}
-	if parameters.Count > 1 && s.canSignSeparately() {
+	if parameters.Count > 1 {
 		for index := range parameters.Count {
 			reply.FileIDs = append(reply.FileIDs, run.Signer.Sign(run.FirstKey+index, 1).String())
 		}
@@ -41,7 +41,7 @@ func (s *Server) serveHTTPAssign(w http.ResponseWriter, r *http.Request) error {
 	if len(reply.FileIDs) > 0 && !s.config.SharesBatchSignatures {
 		reply.FileID = reply.FileIDs[0]
 	}
-	reply.Token = parameters.Limits.Restrict(s.issueBatchToken(run.Volume, run.FirstKey, parameters.Count, expiresAt))
+	reply.Token = parameters.Limits.Restrict(s.environment.Auth.IssueBatchToken(run.Volume, run.FirstKey, uint8(parameters.Count), expiresAt))
 	reply.Write(w, r)
 	return nil
 }

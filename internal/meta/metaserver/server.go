@@ -117,6 +117,7 @@ func (s *Server) registerProcedures() {
 	protocol.IssueUploadToken.Handle(server, s.serveIssueUploadToken)
 	protocol.RenewUploadToken.Handle(server, s.serveRenewUploadToken)
 	protocol.Members.Handle(server, s.serveMembers)
+	protocol.CheckBootstrap.Handle(server, s.serveCheckBootstrap)
 	protocol.GetNodeVersion.Handle(server, protocol.ServeNodeVersion)
 	protocol.CheckInbound.Handle(server, s.serveCheckInbound)
 	protocol.Finalize.Handle(server, s.serveFinalize)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 )
 
@@ -31,20 +30,6 @@ func (s *Server) serveRenewUploadToken(_ context.Context, request *protocol.Veri
 	expiresAt := time.Now().Add(s.policy.AssignLifetime)
 	token, err := s.environment.Auth.RenewUploadToken(request.Token, request.Upload.GetVolume(), request.Upload.GetBaseKey(), expiresAt)
 	return &protocol.IssueUploadTokenResponse{Token: token}, err
-}
-
-// canSignSeparately reports whether the upload token of a batch covers its separately signed ids.
-// Release 0.1.0 knows only tokens for one base key, which fid, fid_1, ... share.
-func (s *Server) canSignSeparately() bool {
-	return !s.environment.Auth.Enabled() || s.environment.Version.Get() >= version.Cluster2
-}
-
-// issueBatchToken returns the upload token of an assign. Call it after canSignSeparately, which turns true once.
-func (s *Server) issueBatchToken(volume, firstKey, batchCount uint32, expiresAt time.Time) string {
-	if !s.canSignSeparately() {
-		batchCount = 1
-	}
-	return s.environment.Auth.IssueBatchToken(volume, firstKey, uint8(batchCount), expiresAt)
 }
 
 // abandonTokenLifetime outlasts a long upload, and the outage that fails it.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -121,6 +122,9 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 		Disks: s.inventory.DescribeDisks(), Cursor: s.feed.getCursor(), Leaving: state.isLeaving.Load() || state.isBlocked.Load(),
 		CertificateExpiryUnix: s.config.GetCertificateExpiry(),
 		Nonce:                 state.nonces.drawNonce(), DetachedUploadVolumes: state.uploads.listDetached(statuses),
+	}
+	if s.config.Version.Get() >= version.Cluster4 {
+		request.MachineId = s.config.MachineID
 	}
 	request.IsBlocked = request.Leaving && !state.isLeaving.Load()
 	for _, status := range statuses {

@@ -26,6 +26,7 @@ import (
 type Config struct {
 	Location          *protocol.Location
 	Rack, Host        string
+	MachineID         uint64
 	MetadataAddresses []string
 	// GetCertificateExpiry returns a Unix time, or 0 without TLS.
 	GetCertificateExpiry func() int64

@@ -29,6 +29,8 @@ type Config struct {
 	PublicAddress string
 	// Rack and Host are the failure domain. Optional.
 	Rack, Host string
+	// MachineID, unless 0, merges Host with those of the other servers that have it.
+	MachineID uint64
 	// MetadataAddresses are the host:port of the metadata nodes.
 	MetadataAddresses []string
 	// Directories has one data directory for each disk.

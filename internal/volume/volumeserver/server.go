@@ -67,7 +67,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	environment.Admission.WatchReadMemory(s.readBuffers)
 	registerMemoryMetrics(environment.Metrics, s.uploadBuffers, s.readBuffers, s.readCache)
 	s.metrics = blobapi.NewMetrics(environment.Metrics, "volume")
-	s.redirector = httpapi.Redirector{Auth: environment.Auth, Version: environment.Version}
+	s.redirector = httpapi.Redirector{Auth: environment.Auth}
 	s.files = &blobapi.Handler{
 		Backend: s, Buffers: s.uploadBuffers, MaxFileSize: config.MaxFileSize, ClientTimeout: config.ClientTimeout, Metrics: s.metrics,
 		CacheControl: blobapi.NewCacheControl(config.CacheMaxAge),
@@ -75,7 +75,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 	witness := new(history.Witness)
 	s.session = metaclient.New(metaclient.Config{
 		Location: &protocol.Location{Address: config.Address, PublicAddress: config.PublicAddress},
-		Rack:     config.Rack, Host: config.Host, MetadataAddresses: config.MetadataAddresses,
+		Rack:     config.Rack, Host: config.Host, MachineID: config.MachineID, MetadataAddresses: config.MetadataAddresses,
 		GetCertificateExpiry: environment.Auth.GetCertificateExpiry,
 		Version:              environment.Version, Witness: witness, Logger: environment.Logger, Metrics: environment.Metrics, Peers: environment.Peers,
 	})
