@@ -53,7 +53,7 @@ func (a *answer) String() string {
 	if a.file != nil {
 		id = a.file.id
 	}
-	return fmt.Sprintf("%s of %s at %s, sent at %.4f: %d, %v %s", a.kind, id, a.route, a.startTime.Seconds(), a.status, a.content, a.errorText)
+	return fmt.Sprintf("%s of %s at %s, sent at %.4f: %d, %v %s", a.kind, id, a.route, a.startTime.Seconds(), a.status, a.content, strings.ReplaceAll(a.errorText, "\n", "; "))
 }
 
 func (a *answer) isSuccess() bool { return a.status/100 == 2 }

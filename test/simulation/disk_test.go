@@ -11,9 +11,9 @@ import (
 // disk is a slot of a machine. Its faults outlast a restart and a change of its device.
 type disk struct {
 	// device may be replaced while the machine is stopped.
-	device      *vfs.Memory
-	syncLatency time.Duration
-	fullCount   int
+	device               *vfs.Memory
+	syncLatency          time.Duration
+	fullCount, wipeCount int
 
 	hookMutex sync.Mutex
 	hooks     []*vfs.Hook
@@ -30,6 +30,11 @@ func (s *simulation) newDisk() *disk {
 }
 
 func (s *simulation) newDevice() *vfs.Memory { return vfs.NewMemory(s.random.Uint64()) }
+
+func (s *simulation) wipeDisk(d *disk) {
+	d.device = s.newDevice()
+	d.wipeCount++
+}
 
 func (d *disk) copyDevice(mode vfs.CrashMode) *vfs.Memory {
 	copied := d.device.Clone()

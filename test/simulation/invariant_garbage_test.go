@@ -32,9 +32,7 @@ var _ = register(&invariants, invariant{name: "Garbage", checkAfterConvergence: 
 		}
 		return errors.Join(failures...)
 	})
-	for _, f := range s.files {
-		f.verifiedRound = nil
-	}
+	s.forgetVerifiedFiles()
 	s.waitForConvergence()
 	return nil
 }})

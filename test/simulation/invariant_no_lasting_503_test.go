@@ -19,3 +19,10 @@ var _ = register(&invariants, invariant{name: "No lasting 503", checkConverged: 
 		return nil
 	})
 }})
+
+// forgetVerifiedFiles makes the next check read every file again.
+func (s *simulation) forgetVerifiedFiles() {
+	for _, f := range s.files {
+		f.verifiedRound = nil
+	}
+}

@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -14,7 +16,7 @@ import (
 )
 
 // operatorDelay is how long an error lasts before the operator acts on it.
-const operatorDelay = 15 * time.Second
+const operatorDelay = 8 * time.Second
 
 // runAdmin runs "smalti admin" with the formatted arguments, and interrupts it after timeout.
 func (s *simulation) runAdmin(timeout time.Duration, format string, arguments ...any) error {
@@ -38,19 +40,55 @@ func (s *simulation) runAdmin(timeout time.Duration, format string, arguments ..
 	return err
 }
 
-// applyRemedy applies at most one of the remedies that errorText names.
+var errNotApplicable = errors.New("the remedy does not apply")
+
+// applyRemedy applies at most one of the remedies that errorText names, under load, and perhaps while a metadata node crashes.
 func (s *simulation) applyRemedy(errorText string) {
-	s.logf("the operator reads: %.1500s", errorText)
-	for _, r := range slices.SortedStableFunc(slices.Values(remedies), func(a, b remedy) int { return a.priority - b.priority }) {
-		matches := r.pattern.FindAllStringSubmatch(errorText, -1)
-		if matches == nil {
-			continue
+	s.logf("the operator reads: %s", summarizeErrors(errorText))
+	stopWorkload := s.startWorkload()
+	crash := s.startTask(func() {
+		if s.drawOneIn(4) {
+			s.sleepUpTo(drawElement(s, []time.Duration{50 * time.Millisecond, time.Second}))
+			target := drawElement(s, s.listMachines(metadataRole))
+			s.logf("%s loses power", target)
+			s.cutPower(target)()
 		}
-		err := r.apply(s, matches)
-		s.logf("remedy %q returned %v", r.name, err)
-		if err == nil {
-			s.monitor.addCount(r.getCountName())
-			return
+	})
+	for _, r := range slices.SortedStableFunc(slices.Values(remedies), func(a, b remedy) int { return a.priority - b.priority }) {
+		if s.tryRemedy(r, errorText) {
+			s.sleepUpTo(3 * time.Second)
+			break
 		}
 	}
+	s.waitForTasks(crash)
+	stopWorkload()
+	s.forgetVerifiedFiles()
+}
+
+func (s *simulation) tryRemedy(r remedy, errorText string) bool {
+	matches := r.pattern.FindAllStringSubmatch(errorText, -1)
+	if matches == nil {
+		return false
+	}
+	err := r.apply(s, matches)
+	if !errors.Is(err, errNotApplicable) {
+		s.logf("the remedy %q returned %.500v", r.name, err)
+	}
+	if err == nil {
+		s.round.appliedRemedies[r.name] = true
+		s.monitor.addCount(r.getCountName())
+	}
+	return err == nil
+}
+
+var numberPattern = regexp.MustCompile(`\d[\da-f]*`)
+
+// summarizeErrors omits the lines of text that differ from an earlier one only in their numbers.
+func summarizeErrors(text string) string {
+	isSeen := map[string]bool{}
+	return strings.Join(slices.DeleteFunc(strings.Split(text, "\n"), func(line string) bool {
+		template := numberPattern.ReplaceAllString(line, "")
+		defer func() { isSeen[template] = true }()
+		return isSeen[template]
+	}), "\n")
 }

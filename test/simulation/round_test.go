@@ -3,38 +3,43 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
 
-const convergenceTimeout = 10 * time.Minute
+// convergenceTimeout counts from the end of the faults, or from the last new remedy. It allows for several seals of 62 s.
+const convergenceTimeout = 4 * time.Minute
 
 // round is a period of faults under load, and the convergence after it.
 type round struct {
-	index    int
 	severity severity
 	// victims are a minority of the metadata nodes and one volume server. Destructive faults, and all
 	// faults of a tolerated round, strike only these. So one of two disks that synced a request keeps it.
 	victims []*machine
-	// lostServers have lost their disks in the round's disaster.
-	lostServers []*machine
+	// hasWipedServer limits the round to one lost volume disk. A second one could have the next replica of a volume.
+	hasWipedServer bool
+	absentServers
+	// appliedRemedies has the names of those that have succeeded.
+	appliedRemedies map[string]bool
 }
 
 // runRound starts with a fault that the seed selects in turn, so that few consecutive seeds reach all.
 // The others are from a small subset, because faults that recur interact more than many different ones.
 func (s *simulation) runRound(index int) {
-	available := filterElements(faults, func(f fault) bool { return harness.IsDeterministic || !f.needsDeterminism })
-	first := drawElement(s, available)
+	available := filterElements(faults, func(f fault) bool { return harness.IsDeterministic || !f.needsDeterminism && f.severity < disaster })
+	selected := filterElements(available, func(f fault) bool { return regexp.MustCompile(*firstFault).MatchString(f.name) })
+	require.NotEmpty(s.t, selected, "no fault matches -fault=%s", *firstFault)
+	first := drawElement(s, selected)
 	if index == 0 {
-		first = available[s.seed%uint64(len(available))]
+		first = selected[s.seed%uint64(len(selected))]
 	}
-	if *firstFault != "" {
-		first = available[slices.IndexFunc(available, func(f fault) bool { return f.name == *firstFault })]
-	}
-	s.round = &round{index: index, severity: max(first.severity, severity(s.random.IntN(int(disaster)))), victims: slices.Concat(
+	s.round = &round{appliedRemedies: map[string]bool{}, severity: max(first.severity, severity(s.random.IntN(int(disaster)))), victims: slices.Concat(
 		drawSubset(s, s.listMachines(metadataRole), len(s.metadataAddresses)/2), drawSubset(s, s.listMachines(volumeRole), 1),
 	)}
 	maxSeverity := s.round.severity
@@ -49,13 +54,18 @@ func (s *simulation) runRound(index int) {
 
 	stopWorkload := s.startWorkload()
 	endTime := harness.GetElapsed() + 10*time.Second + s.drawDuration(30*time.Second)
+	hasFirstEnded := false
 	sequences := []<-chan struct{}{s.startTask(func() {
-		s.sleepUpTo(endTime - harness.GetElapsed())
+		s.sleepUpTo((endTime - harness.GetElapsed()) * 2 / 3)
 		s.injectFault(first)
+		hasFirstEnded = true
 	})}
+	isOver := func() bool {
+		return harness.GetElapsed() > endTime && (hasFirstEnded || harness.GetElapsed() > endTime+20*time.Second)
+	}
 	for range 1 + s.random.IntN(4) {
 		sequences = append(sequences, s.startTask(func() {
-			for s.sleepUpTo(3 * time.Second); harness.GetElapsed() < endTime; s.sleepUpTo(3 * time.Second) {
+			for s.sleepUpTo(3 * time.Second); !isOver(); s.sleepUpTo(3 * time.Second) {
 				s.injectFault(drawElement(s, enabled))
 			}
 		}))
@@ -139,10 +149,13 @@ func (s *simulation) waitUntilResolved(check func() error) {
 		now := harness.GetElapsed()
 		if now > startTime+convergenceTimeout {
 			s.logState()
-			s.failf("no convergence in %v: %.3000v", convergenceTimeout, err)
+			s.failf("no convergence in %v: %s", convergenceTimeout, summarizeErrors(err.Error()))
 		}
 		if s.round.severity == disaster && now > remedyTime {
-			s.applyRemedy(err.Error())
+			appliedCount := len(s.round.appliedRemedies)
+			if s.applyRemedy(err.Error()); len(s.round.appliedRemedies) > appliedCount {
+				startTime = now
+			}
 			remedyTime = harness.GetElapsed() + operatorDelay
 		}
 		s.sleep(time.Second + (now-startTime)/8)

@@ -14,12 +14,12 @@ var (
 	seedCount     = flag.Uint64("seeds", 2, "the number of seeds of TestSeeds")
 	roundCount    = flag.Int("rounds", 1, "the number of rounds of a seed")
 	simulatedTime = flag.Duration("simulated-time", 0, "add rounds until a seed has simulated this long")
-	firstFault    = flag.String("fault", "", "the name of a fault that every round has")
+	firstFault    = flag.String("fault", "", "a regular expression; every round has a fault whose name matches")
 )
 
 const resultMarker = "RESULT "
 
-// TestSeeds runs on the ordinary runtime too, where a seed does not repeat.
+// TestSeeds runs on the ordinary runtime too, where a seed does not repeat and has no disaster.
 func TestSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

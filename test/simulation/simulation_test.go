@@ -49,6 +49,7 @@ type result struct {
 
 // runSeed runs roundCount rounds, and then more until minDuration has passed.
 func runSeed(t *testing.T, seed uint64, roundCount int, minDuration time.Duration) (outcome result) {
+	t.Chdir(t.TempDir()) // For the files of admin commands.
 	harness.RunBubble(t, seed, func(t *testing.T) {
 		s := &simulation{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 2)), trace: fnv.New64a()}
 		s.monitor.counts, s.filesByKey = map[string]int{}, map[fileKey]*file{}

@@ -1,0 +1,38 @@
+package simulation
+
+import "time"
+
+var _ = register(&faults,
+	fault{name: "lost metadata", severity: disaster, inject: func(s *simulation, _ *machine) bool { return s.loseMetadata() }},
+	fault{name: "lost metadata, with servers that return after the rebuild", severity: disaster, inject: func(s *simulation, _ *machine) bool {
+		absent := drawSubset(s, s.listMachines(volumeRole), 1+s.random.IntN(2))
+		s.loseServers(absent)
+		isRebuilt := s.loseMetadata()
+		s.sleepDuringFault()
+		s.startLostServers(true)
+		s.round.lostServers = nil
+		return isRebuilt
+	}},
+	fault{name: "lost metadata and lost servers", severity: disaster, inject: func(s *simulation, _ *machine) bool {
+		s.loseServers(drawSubset(s, s.listMachines(volumeRole), 1+s.random.IntN(2)))
+		return s.loseMetadata()
+	}},
+)
+
+// loseMetadata wipes at least a majority, and reports whether a rebuild then succeeded despite the other faults.
+func (s *simulation) loseMetadata() (isRebuilt bool) {
+	nodes := s.listMachines(metadataRole)
+	wiped := drawSubset(s, nodes, len(nodes)-s.random.IntN(len(nodes)/2+1))
+	stopped := drawElement(s, [][]*machine{wiped, s.machines})
+	s.logf("%v lose power, and %v their disks", stopped, wiped)
+	restorePower := s.cutPower(stopped...)
+	s.wipeDisks(wiped...)
+	s.sleepUpTo(2 * time.Second)
+	restorePower()
+	for attempt := 0; attempt < 10 && !isRebuilt; attempt++ {
+		s.sleepUpTo(10 * time.Second)
+		isRebuilt = s.rebuildMetadata() == nil
+	}
+	s.sleepDuringFault()
+	return isRebuilt
+}

@@ -1,0 +1,44 @@
+package simulation
+
+import (
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+)
+
+// Afterwards the lost disks may turn up. They must then be refused.
+var _ = register(&remedies, remedy{name: "declare the loss", pattern: regexp.MustCompile(`smalti admin recover --declare-loss`), priority: 40, apply: func(s *simulation, _ [][]string) error {
+	if !s.hasLostVolumeDisk() || s.round.appliedRemedies["declare the loss"] {
+		return errNotApplicable
+	}
+	volumes, err := s.listVolumes()
+	if err != nil {
+		return err
+	}
+	s.waivePromises(filterElements(s.files, func(f *file) bool { // An unknown volume then gets 404.
+		return !slices.ContainsFunc(volumes, func(volume *protocol.VolumeDetail) bool { return volume.Id == f.volume })
+	}))
+	if err := s.runAdmin(time.Minute, "recover --declare-loss --yes%s", s.round.formatAbsentFlag()); err != nil {
+		return err
+	}
+	s.startLostServers(s.drawOneIn(2))
+	return nil
+}})
+
+var _ = register(&remedies, remedy{name: "empty the lost disks", pattern: regexp.MustCompile(`empty its directory`), priority: 60, apply: func(s *simulation, _ [][]string) error {
+	if !s.round.appliedRemedies["declare the loss"] || s.round.appliedRemedies["empty the lost disks"] {
+		return errNotApplicable
+	}
+	defer s.cutPower(s.round.lostServers...)()
+	s.wipeDisks(s.round.lostServers...)
+	return nil
+}})
+
+// hasLostVolumeDisk includes earlier rounds. A cluster that has every disk must need no declaration.
+func (s *simulation) hasLostVolumeDisk() bool {
+	return len(s.round.lostServers) > 0 || slices.ContainsFunc(s.listMachines(volumeRole), func(m *machine) bool {
+		return slices.ContainsFunc(m.disks, func(d *disk) bool { return d.wipeCount > 0 })
+	})
+}
