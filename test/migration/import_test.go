@@ -8,6 +8,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +52,9 @@ func TestImport(t *testing.T) {
 
 func testFixtures(t *testing.T, s *site) {
 	directories := []string{fixtures + "a", fixtures + "b", fixtures + "before-vacuum"}
+	// The outdated replica has a file that the others have deleted after their vacuum.
+	require.Equal(t, "4,21cccccccc", s.runImport(t, cli.ExitRefused, append(directories, "--dry-run")...).refusals[0].ID)
+	directories = slices.Clip(append(directories, "--live-ids", writeLiveIDs(t, "4,26cccccccc")))
 	plan := s.runImport(t, 0, append(directories, "--dry-run", "--metadata", "127.0.0.1:1")...)
 	first := s.runImport(t, 0, append(directories, "--read-back")...)
 	require.Equal(t, plan.summary.Counts, first.summary.Counts)
@@ -167,10 +172,10 @@ func testLaterChanges(t *testing.T, s *site) {
 }
 
 // forEachOrder imports two replicas together, and one after the other in both orders.
-func (s *site) forEachOrder(t *testing.T, prepare func(a, b oldReplica) map[string]string) {
+func (s *site) forEachOrder(t *testing.T, prepare func(a, b oldReplica) (expected map[string]string, flags []string)) {
 	for _, passes := range [][][]int{{{0, 1}}, {{0}, {1}, {0}}, {{1}, {0}, {1}}} {
 		replicas := s.createReplicas(t, 2)
-		expected := prepare(replicas[0], replicas[1])
+		expected, flags := prepare(replicas[0], replicas[1])
 		for passIndex, indexes := range passes {
 			var directories []string
 			for _, index := range indexes {
@@ -180,14 +185,14 @@ func (s *site) forEachOrder(t *testing.T, prepare func(a, b oldReplica) map[stri
 			if passIndex == 0 && len(indexes) == 1 {
 				exitCode = cli.ExitRefused // The other replica is not imported yet.
 			}
-			require.Empty(t, s.runImport(t, exitCode, directories...).refusals)
+			require.Empty(t, s.runImport(t, exitCode, append(directories, flags...)...).refusals)
 		}
 		s.requireFiles(t, expected)
 	}
 }
 
 func testDifferingReplicas(t *testing.T, s *site) {
-	s.forEachOrder(t, func(a, b oldReplica) map[string]string {
+	s.forEachOrder(t, func(a, b oldReplica) (map[string]string, []string) {
 		expected := map[string]string{put(1, "only a", a): "only a", put(2, "only b", b): "only b", put(3, "deleted", a, b): notFound}
 		a.Delete(3)
 		put(4, "old", a, b)
@@ -196,21 +201,30 @@ func testDifferingReplicas(t *testing.T, s *site) {
 		a.Delete(5)
 		b.Delete(5)
 		expected[put(5, "rewritten", a)] = "rewritten"
-		return expected
+		return expected, nil
 	})
 }
 
+func writeLiveIDs(t *testing.T, ids ...string) (path string) {
+	path = filepath.Join(t.TempDir(), "ids.txt")
+	require.NoError(t, os.WriteFile(path, []byte(strings.Join(ids, "\n")+"\n"), 0o644))
+	return path
+}
+
 func testUnequalRevisions(t *testing.T, s *site) {
-	s.forEachOrder(t, func(a, b oldReplica) map[string]string {
+	s.forEachOrder(t, func(a, b oldReplica) (map[string]string, []string) {
 		expected := map[string]string{put(2, "deleted later", a, b): notFound}
 		put(3, "old", a, b)
 		put(4, "old", a, b)
-		expected[put(3, "before the vacuum", a)] = "before the vacuum"
+		expected[put(3, "failed overwrite", a)] = "old"
 		a.Vacuum()
 		b.Delete(2)
 		expected[put(4, "after the vacuum", b)] = "after the vacuum"
-		expected[put(5, "after the vacuum", b)] = "after the vacuum"
-		return expected
+		id := put(5, "after the vacuum", b)
+		expected[id] = "after the vacuum"
+		host, err := os.Hostname()
+		require.NoError(t, err)
+		return expected, []string{"--live-ids", writeLiveIDs(t, id), "--prefer-replica", host + ":" + b.directory}
 	})
 	// With two replicas, a vacuumed delete cannot be told from a lost upload. Every order refuses the file, and "rm" ends that.
 	for _, passes := range [][][]int{{{0, 1}}, {{0}, {1}}, {{1}, {0}}} {
@@ -236,16 +250,17 @@ func testUnequalRevisions(t *testing.T, s *site) {
 		s.requireFiles(t, map[string]string{id: notFound, keptID: "kept"})
 	}
 
-	// One replica has lost either the upload or the delete, and a second that lacks the file decides.
+	// One replica has lost either the upload or the delete, and a second that lacks the file may have lost the upload too.
 	replicas := s.createReplicas(t, 3)
 	a, b, stale := replicas[0], replicas[1], replicas[2]
 	id := put(1, "vacuumed", stale)
-	put(2, "kept", replicas...)
+	keptID := put(2, "kept", replicas...)
 	a.Vacuum()
 	b.Vacuum()
-	require.Equal(t, id, s.runImport(t, cli.ExitRefused, a.directory, stale.directory).refusals[0].ID)
-	require.Equal(t, id, s.runImport(t, cli.ExitRefused, b.directory, stale.directory).warnings[0].ID)
-	s.runImport(t, 0, a.directory)
+	s.runImport(t, cli.ExitRefused, a.directory, stale.directory)
+	require.Equal(t, id, s.runImport(t, cli.ExitRefused, b.directory).refusals[0].ID)
+	s.requireFiles(t, map[string]string{id: unavailable})
+	s.runImport(t, 0, a.directory, "--live-ids", writeLiveIDs(t, keptID))
 	s.requireFiles(t, map[string]string{id: notFound})
 
 	// No later key shows that the vacuumed replicas were in service for this upload.

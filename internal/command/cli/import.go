@@ -36,6 +36,8 @@ type ImportCommand struct {
 	Drop          []string      `env:"-" enum:"ttl,headers" placeholder:"ttl|headers" help:"Import files without their TTL or Seaweed- headers instead of refusing them."`
 	SourceStopped bool          `env:"-" help:"SeaweedFS is stopped and will not serve these directories again, so their replicas count as read-only."`
 	Switch        bool          `env:"-" help:"Serve a volume from this cluster although a replica is writable or not imported, or a file was refused."`
+	LiveIDs       string        `name:"live-ids" env:"-" type:"rawpath" placeholder:"FILE" help:"All ids that the application has, or - for standard input. A file that some replicas lack after a vacuum is kept if it is listed, and otherwise left out."`
+	PreferReplica []string      `env:"-" placeholder:"HOST[:DIR]" help:"If replicas have conflicting contents under one id, import that of the first of these."`
 	ReadBack      bool          `env:"-" help:"Also read every file of a switched volume by its id, and compare its checksum."`
 	DiskRate      config.Size   `env:"-" placeholder:"SIZE" help:"Read at most this much a second from each disk, such as 50MiB, to leave time for clients."`
 	JSON          bool          `help:"Print one JSON object for each event."`
@@ -77,6 +79,14 @@ func (c *ImportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return MarkUsageError(err)
 	}
+	preferredReplicas, err := parseReplicaPatterns(c.PreferReplica)
+	if err != nil {
+		return MarkUsageError(err)
+	}
+	liveIDs, err := c.loadLiveIDs(locations)
+	if err != nil {
+		return MarkUsageError(fmt.Errorf("--live-ids %s: %w", c.LiveIDs, err))
+	}
 	var store *client.Client
 	if !c.DryRun {
 		if store, err = openClient(&c.Connection); err != nil {
@@ -87,7 +97,7 @@ func (c *ImportCommand) Run(ctx context.Context) error {
 	output := &importOutput{isJSON: c.JSON}
 	im, err := importer.New(store, locations, importer.Options{
 		ForcesSwitch: c.Switch, IsSourceStopped: c.SourceStopped, DropsTTL: slices.Contains(c.Drop, "ttl"), DropsHeaders: slices.Contains(c.Drop, "headers"),
-		ReadsBack: c.ReadBack, DiskRate: int64(c.DiskRate), Report: output.print,
+		LiveIDs: liveIDs, PreferredReplicas: preferredReplicas, ReadsBack: c.ReadBack, DiskRate: int64(c.DiskRate), Report: output.print,
 	})
 	if err != nil {
 		return err

@@ -32,8 +32,6 @@ type Replica struct {
 	ModifiedAt time.Time
 	// CopyCount is how many replicas the volume should have.
 	CopyCount int
-	// SuperblockCopyCount is what CopyCount was at the last vacuum, or at the creation.
-	SuperblockCopyCount int
 	// TTL is 0 unless the volume was created for files that expire.
 	TTL time.Duration
 	// IsReadOnly is set if "volume.mark -readonly" was in effect before the snapshot.
@@ -168,7 +166,7 @@ func (r *Replica) load(index *io.SectionReader, info volumeInfo, isCommitting bo
 	if err != nil {
 		return fmt.Errorf("the .vif file has the replication %.20q, expected three digits", info.Replication)
 	}
-	r.CopyCount, r.SuperblockCopyCount = countCopies(int(replication)), countCopies(int(superblock[1]))
+	r.CopyCount = countCopies(int(replication))
 	r.TTL = decodeTTL(binary.BigEndian.Uint16(superblock[2:]))
 	firstOffset := int64(superblockSize) + int64(binary.BigEndian.Uint16(superblock[6:]))
 	return r.readIndex(index, (firstOffset+alignment-1)/alignment*alignment, isCommitting)

@@ -27,8 +27,10 @@ func TestVacuumedDeleteOfOneOfTwoReplicasIsRefusedInEachOrder(t *testing.T) {
 		}
 		v.replicas[1].Vacuum()
 		v.runPass(1)
+		require.Equal(t, 1, v.runPass(0).RefusedCount, "a vacuum of the replica that has the file proves nothing")
+		v.listLiveKeys(2)
 		require.Equal(t, 2, v.runPass(0).FinalCopyCount)
-		require.Len(t, v.describeFiles(), 2, "a vacuum of the replica that has the file keeps it")
+		require.Len(t, v.describeFiles(), 1)
 	}
 }
 

@@ -62,23 +62,14 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *format.Run, entr
 		p.warn(f, "its delete is ignored, because another replica has the file with another cookie")
 		return nil
 	case isDelete:
-		if p.isChange(r, entry) {
-			p.deleteFile(entry.Key, f) // Damage does not produce the size of a delete, so its needle may be unreadable.
-		}
-		if err = nil; !entry.IsDeleted() {
-			return nil
-		}
+		p.deleteFile(entry.Key, f) // Damage does not produce the size of a delete, so its needle may be unreadable.
+		return nil
 	case f.Needle != nil && p.session.IsDeleted(f.Key, f.Cookie):
 		return nil
 	case err == nil && isDeleteOfOtherID(f.held.stamp, f.version, f.Cookie):
 		err = p.saveUndeletedID(ctx, f)
-	case err == nil && p.isChange(r, entry):
-		err = p.importFile(ctx, f)
 	case err == nil:
-		err = p.verifyFile(ctx, f)
-	}
-	if err == nil {
-		err = p.reviewRejectedVersion(ctx, f, entry)
+		err = p.importFile(ctx, f)
 	}
 	if _, isFatal := errors.AsType[clusterError](err); err == nil || isFatal || ctx.Err() != nil {
 		return cmp.Or(ctx.Err(), err)
@@ -87,32 +78,28 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *format.Run, entr
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// Replicas come in the order of their revisions.
-	if earlier, found := p.refusals[entry.Key]; !found || f.isDisputed || f.version.Revision == earlier.version.Revision && f.version.mayFollow(earlier.version) {
+	if earlier, found := p.refusals[entry.Key]; !found || f.isDisputed || f.version.hasHigherCounts(earlier.version) {
 		p.refusals[entry.Key] = refusal{version: f.version, event: Refusal(f.subject), cause: err, isDisputed: f.isDisputed}
 	}
 	return nil
 }
 
-func (f *file) isLater() bool { return !f.held.isKnown || f.version.follows(f.held.stamp) }
+func (f *file) getObservation() observation { return observation{f.version, f.Cookie, true} }
 
 // getUploadTime returns the time at which SeaweedFS saved the file, or else the time that it was given.
 func (f *file) getUploadTime() time.Time { return time.Unix(0, cmp.Or(f.AppendedAt, f.ModifiedAt*1e9)) }
 
 func (f *file) isExpired() bool { return f.TTL > 0 && time.Since(f.getUploadTime()) > f.TTL }
 
+// deleteFile reconciles a tombstone or an expired file with the map.
 func (p *pass) deleteFile(key uint64, f *file) {
-	if f.isLater() || f.held.IsInferred {
-		p.applyDelete(key, f)
+	isApplied := !f.held.isKnown || f.version.isBetterEvidence(f.held.stamp)
+	if f.held.IsLive {
+		isExpiredCopy := f.version.hasEqualCounts(f.held.stamp) // It was imported without its TTL.
+		isApplied = !isExpiredCopy && p.recordDifference(f.replicaName, key, f.held, observation{stamp: f.version})
 	}
-}
-
-func (p *pass) applyDelete(key uint64, f *file) {
-	p.session.Delete(key, f.version.encode())
-	if f.held.isLive {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.job.result.DeletedCount++
-		delete(p.history.Votes, key)
+	if isApplied {
+		p.applyDelete(key, f.held, f.version)
 	}
 }
 
@@ -125,27 +112,41 @@ func (f *file) readChecksums() (size int64, err error) {
 
 func (f *file) getNameChecksum() uint32 { return crc32.Checksum([]byte(f.Name), castagnoli) }
 
+// importFile reconciles a live file with the map.
 func (p *pass) importFile(ctx context.Context, f *file) error {
-	size, err := f.readChecksums()
-	if err != nil {
-		return err
-	}
-	switch held := f.held; {
-	case held.isLive && f.getVote() == held.getVote() && !f.isOverwrite():
-		if f.version.Revision >= held.Revision {
-			p.session.SetStamp(f.Key, f.version.encode())
-		}
+	// The type or the time may be all that an overwrite changes.
+	held, isOverwrite := f.held, f.version.hasHigherCounts(f.held.stamp)
+	f.version.Checksum, f.version.NameChecksum, f.version.IsManifest = held.Checksum, f.getNameChecksum(), f.IsManifest()
+	if held.IsLive && !isOverwrite && f.StatesChecksum(held.Checksum) && f.getVote() == held.getVote() {
 		p.confirmHeldVersion(f)
 		return nil
-	case held.isLive && !f.isOverwrite() && f.isCopyOfHeld():
+	}
+	size, err := f.readChecksums()
+	switch isEqual := held.IsLive && f.getVote() == held.getVote(); {
+	case err != nil:
+		return err
+	case isEqual && isOverwrite:
+		return p.saveFile(ctx, f, size)
+	case isEqual:
+		p.confirmHeldVersion(f)
+		return nil
+	case held.IsLive && f.isCopyOfHeld():
 		return p.resolveDisagreement(ctx, f, size)
-	case !f.isLater() && held.IsInferred:
-		return p.judgeVacuumedFile(ctx, f, size)
-	case !f.isLater():
+	case held.isDeleted && f.isCopyOfHeld() && !p.hasVotes(f.Key):
+		p.warn(f, "it is not imported, because another replica has it with another cookie, and that id is deleted")
+		return nil
+	case held.isDeleted && f.isCopyOfHeld(), !held.IsLive && f.version.hasEqualCounts(held.stamp):
+		// The operator has deleted the other id of a disagreement, or the other copy had expired and this one has not.
+	case !p.recordDifference(f.replicaName, f.Key, held, f.getObservation()):
 		return nil
 	}
+	f.isDisputed = held.isKnown && !isOverwrite
 	p.clearVotes(f.Key)
-	return p.saveFile(ctx, f, size)
+	if err := p.saveFile(ctx, f, size); err != nil {
+		return err
+	}
+	p.recordChange(f.Key, held, f.getObservation().getResult(), f.replicaName)
+	return nil
 }
 
 // saveFile makes f the version of its key.
@@ -168,28 +169,8 @@ func (p *pass) saveFile(ctx context.Context, f *file, size int64) error {
 	})
 }
 
-// isOverwrite reports whether the index shows a write after the held one. Its type or time may be all that differs.
-func (f *file) isOverwrite() bool { return f.version.Revision == f.held.Revision }
-
 func newTTLError(ttl time.Duration) error {
 	return fmt.Errorf("has a TTL of %s, and files in Smalti do not expire; --drop ttl imports what has not expired yet", ttl)
-}
-
-// judgeVacuumedFile handles a file that the replicas with a later vacuum lack. One of them may have lost its upload,
-// and this one its delete, so it takes two replicas to decide. Keys are assigned in ascending order, so a replica
-// without a higher key may not have been in service for the upload.
-func (p *pass) judgeVacuumedFile(ctx context.Context, f *file, size int64) error {
-	switch lackingCount := p.history.countLaterRevisions(f.version.Revision, f.replicaName); {
-	case lackingCount < p.getDeleteQuorum():
-		if agreeingCount, _ := p.castVote(f); agreeingCount >= quorum {
-			return p.saveFile(ctx, f, size)
-		}
-	case f.Key <= p.history.Vacuum.HighestKey:
-		p.warn(f, "it is not imported, because the replicas with a later vacuum have deleted it")
-		return nil
-	}
-	return errors.New(`a replica with a later vacuum lacks the file, and has either seen its delete or missed its upload: import the other replicas, ` +
-		`and then this one again; or vacuum this one to keep the file, or delete it with "smalti rm"`)
 }
 
 // save uploads content, and checks that the servers have computed the size and the checksum of the source.
@@ -197,6 +178,7 @@ func (p *pass) save(ctx context.Context, f *file, content *io.SectionReader, att
 	if attributes.Timestamp = time.Unix(f.ModifiedAt, 0); f.ModifiedAt == 0 {
 		attributes.Timestamp = f.getUploadTime()
 	}
+	p.prepareChange()
 	var mismatch error
 	info, err := p.session.Save(ctx, f.Key, f.Cookie, f.version.encode(), content, attributes, func(info client.FileInfo) error {
 		if expected := formatChecksum(getChecksum()); info.Size != content.Size() || info.ETag != expected {

@@ -26,20 +26,10 @@ type history struct {
 	Servers []string `json:"servers,omitempty"`
 	// Votes has, for each key about which replicas disagree, what each of them has.
 	Votes map[uint64]map[string]vote `json:"votes,omitempty"`
-	// Absences has, for each replica, the live keys of the map that it lacked in its last pass.
-	// The value is true if the replica is known to have had a vacuum since the key was imported.
-	Absences map[string]map[uint64]bool `json:"absences,omitempty"`
-	// StaleAbsences has further keys that a replica lacked in its last pass: those that it had deleted or that were imported later,
-	// and its Absences from before a server left the masters' list. They count only after another pass over that replica.
-	StaleAbsences map[string]map[uint64]bool `json:"staleAbsences,omitempty"`
-	// LostKeys has the keys of Absences that a replica first lacked after a vacuum, with their stamp's revision at that time.
-	LostKeys map[uint64]uint16 `json:"lostKeys,omitempty"`
-	// Rejections has, for each replica, the versions that its last pass did not apply, and that may be the latest.
-	Rejections map[string]map[uint64]rejection `json:"rejections,omitempty"`
+	// Differences has, for each replica, the keys in which it differs from the map.
+	Differences map[string]map[uint64]difference `json:"differences"`
 	// OnlyDirectoryID, unless empty, is the UUID of the directory from which all passes have read.
 	OnlyDirectoryID string `json:"onlyDirectoryId,omitempty"`
-	// MaxCopyCount is the highest replication that the volume is known to have had.
-	MaxCopyCount int `json:"maxCopyCount,omitempty"`
 	// IsVerified is set once all replicas were final, or the operator has switched the volume without the others.
 	IsVerified bool `json:"isVerified,omitempty"`
 }
@@ -56,27 +46,38 @@ type replicaRecord struct {
 // vacuum is the evidence of deletes that have left no tombstone: that replica lacked every key which is neither
 // in the map nor in UnreadKeys.
 type vacuum struct {
-	Revision uint16 `json:"revision"`
-	// ModifiedAt is in Unix nanoseconds.
-	ModifiedAt int64    `json:"modifiedAt"`
+	Revision   uint16   `json:"revision"`
 	HighestKey uint64   `json:"highestKey"`
 	UnreadKeys []uint64 `json:"unreadKeys"`
 }
 
 func decodeHistory(encoded []byte, collection string) (history, error) {
-	h := history{
-		Collection: collection, Replicas: map[string]replicaRecord{}, Votes: map[uint64]map[string]vote{},
-		Absences: map[string]map[uint64]bool{}, StaleAbsences: map[string]map[uint64]bool{},
-		LostKeys: map[uint64]uint16{}, Rejections: map[string]map[uint64]rejection{},
-	}
+	h := history{Collection: collection, Replicas: map[string]replicaRecord{}, Votes: map[uint64]map[string]vote{}}
 	if len(encoded) > 0 {
 		if err := json.Unmarshal(encoded, &h); err != nil {
 			return h, fmt.Errorf("decode the history of the import: %w", err)
 		}
 	}
-	// The passes of release 0.2.0 did not compare replicas.
-	h.FinalReplicas = slices.DeleteFunc(h.FinalReplicas, func(name string) bool { return h.Replicas[name] == replicaRecord{} })
+	if h.Differences == nil { // The passes of releases before 0.4.0 recorded none.
+		h.discardComparisons()
+	}
 	return h, nil
+}
+
+// discardComparisons makes the next pass over each replica compare all its keys with the map.
+func (h *history) discardComparisons() {
+	h.FinalReplicas, h.Differences = nil, map[string]map[uint64]difference{}
+	for name, record := range h.Replicas {
+		record.Verified, record.HighestKey = format.IndexPrefix{}, 0
+		h.Replicas[name] = record
+	}
+}
+
+func (h *history) setDifference(replicaName string, key uint64, d difference) {
+	if h.Differences[replicaName] == nil {
+		h.Differences[replicaName] = map[uint64]difference{}
+	}
+	h.Differences[replicaName][key] = d
 }
 
 func (h *history) encode() []byte {
@@ -86,13 +87,11 @@ func (h *history) encode() []byte {
 
 // recordVacuum is called when all keys of a replica are in the map, except unreadKeys, which are sorted.
 func (h *history) recordVacuum(replica *format.Replica, unreadKeys []uint64) {
-	modifiedAt, entries := replica.ModifiedAt.UnixNano(), replica.Entries()
-	isLater := replica.Revision > h.Vacuum.Revision || replica.Revision == h.Vacuum.Revision && modifiedAt >= h.Vacuum.ModifiedAt
-	if replica.Revision == 0 || !isLater || len(unreadKeys) > maxUnreadKeyCount {
+	if replica.Revision < max(h.Vacuum.Revision, 1) || len(unreadKeys) > maxUnreadKeyCount {
 		return
 	}
-	h.Vacuum = vacuum{Revision: replica.Revision, ModifiedAt: modifiedAt, UnreadKeys: unreadKeys}
-	if len(entries) > 0 {
+	h.Vacuum = vacuum{Revision: replica.Revision, UnreadKeys: unreadKeys}
+	if entries := replica.Entries(); len(entries) > 0 {
 		h.Vacuum.HighestKey = entries[len(entries)-1].Key
 	}
 }
@@ -100,7 +99,7 @@ func (h *history) recordVacuum(replica *format.Replica, unreadKeys []uint64) {
 // infer returns the stamp of a key that is not in the map, if the vacuumed replica lacked it.
 func (v vacuum) infer(key uint64) (inferred stamp, isKnown bool) {
 	_, isUnread := slices.BinarySearch(v.UnreadKeys, key)
-	return stamp{Revision: v.Revision, Time: v.ModifiedAt, IsInferred: true}, v.Revision > 0 && !isUnread
+	return stamp{Revision: v.Revision, IsInferred: true}, v.Revision > 0 && !isUnread
 }
 
 func (h *history) setFinal(replicaName string, isFinal bool) {

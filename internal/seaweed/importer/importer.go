@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,6 +60,10 @@ type Options struct {
 	IsSourceStopped bool
 	// DropsTTL and DropsHeaders import a file without that property instead of refusing it.
 	DropsTTL, DropsHeaders bool
+	// LiveIDs decides whether a file exists that some replicas lack after a vacuum. New sorts its slices.
+	LiveIDs LiveIDs
+	// PreferredReplicas decides among conflicting contents. Each element is HOST or HOST:DIRECTORY, and the first takes precedence.
+	PreferredReplicas []string
 	// ReadsBack reads every file of a switched volume by its id, and compares its checksum.
 	ReadsBack bool
 	// DiskRate, unless 0, limits the bytes a second that are read from each disk.
@@ -94,6 +99,9 @@ func New(store *client.Client, locations []format.Location, options Options) (*I
 	host, err := os.Hostname()
 	if err != nil {
 		return nil, fmt.Errorf("get the host name: %w", err)
+	}
+	for _, ids := range options.LiveIDs {
+		slices.SortFunc(ids, compareNeedles)
 	}
 	im := &Importer{
 		options: options, store: store, old: proxy.New(), host: host, jobs: planJobs(locations, options.DiskRate), passedVolumes: map[uint32]bool{}, awaitsChunks: true,

@@ -1,115 +1,166 @@
 package importer
 
 import (
-	"context"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/seaweed/format"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 	"github.com/mosaic-lens/smalti/test/oldvolume"
 )
 
-// absent stands for the checksum of a key without a file.
-const absent = uint32(0)
+const (
+	// absent stands for the checksum of a key without a file.
+	absent        = uint32(0)
+	modelKeyCount = 4
+)
 
 // mergeModel is a volume whose replicas are imported at random times, each by its own host.
 type mergeModel struct {
-	t           *testing.T
-	random      *rand.Rand
-	directories []string
-	replicas    []*oldvolume.Volume
-	session     session
+	*replicatedVolume
+	random *rand.Rand
+	// A failed request reaches one replica. A lost one is acknowledged, and reaches the first replica and at most one other.
+	failureShare, lossShare float64
+	clockOffsets            []time.Duration
 	// allowed has, for each key, the result of the last acknowledged request and of the failed ones after it.
 	allowed map[uint64][]uint32
 	steps   []string
 }
 
-func (m *mergeModel) runPass(index int) Summary {
-	m.steps = append(m.steps, fmt.Sprint("pass ", index))
-	locations, err := format.FindReplicas(m.directories[index:][:1])
-	require.NoError(m.t, err)
-	im, err := New(nil, locations, Options{Report: func(Event) {}})
-	require.NoError(m.t, err)
-	im.openSession = func(context.Context, *job) (session, error) { return m.session, nil }
-	summary, err := im.Run(m.t.Context())
-	require.NoError(m.t, err)
-	return summary
-}
-
-// sendRequest writes or deletes a key. A request that fails reaches one replica.
-func (m *mergeModel) sendRequest(key uint64, isDelete, fails bool) {
-	replicas, content := m.replicas, fmt.Append(nil, "step ", len(m.steps))
-	if fails {
-		replicas = replicas[m.random.IntN(len(replicas)):][:1]
-	} else {
-		m.allowed[key] = nil
+func newMergeModel(t *testing.T, seed uint64) *mergeModel {
+	m := &mergeModel{
+		replicatedVolume: &replicatedVolume{t: t, hosts: []string{"a", "b", "c"}}, random: rand.New(rand.NewPCG(seed, 0)),
+		failureShare: float64(seed&1) * 0.3, lossShare: float64(seed>>1&1) * 0.3, allowed: map[uint64][]uint32{}, steps: []string{fmt.Sprint("seed ", seed)},
 	}
-	result := crc32.Checksum(content, castagnoli)
-	if isDelete {
-		result = absent
-	}
-	m.allowed[key] = append(m.allowed[key], result)
-	m.steps = append(m.steps, fmt.Sprintf("key %d = %d at %d from %s", key, result, len(replicas), replicas[0].BasePath[len(replicas[0].BasePath)-3:]))
-	for _, replica := range replicas {
-		if isDelete {
-			replica.Delete(key)
-		} else {
-			replica.Put(oldvolume.File{Key: key, Content: content})
+	m.clearMap()
+	for range m.hosts {
+		replica, clockOffset := oldvolume.Create(t, t.TempDir(), 1, oldvolume.Options{Replication: 2}), time.Duration(0)
+		putFile(replica, modelKeyCount+1, "never changed")
+		if m.lossShare > 0 {
+			clockOffset = time.Duration(m.random.IntN(3)) * time.Hour
 		}
+		// Without a vacuum, a failed request can hide from the counts that its replica has lost a later one.
+		if m.failureShare > 0 && m.lossShare > 0 {
+			replica.Vacuum()
+		}
+		m.replicas, m.clockOffsets = append(m.replicas, replica), append(m.clockOffsets, clockOffset)
 	}
-}
-
-func checkMerge(t *testing.T, seed uint64) {
-	const keyCount, replicaCount = 4, 3
-	m := &mergeModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), allowed: map[uint64][]uint32{}}
-	m.session, _ = openDrySession(t.Context(), nil)
-	root, failureShare := t.TempDir(), float64(seed%2)*0.3
-	for index := range replicaCount {
-		m.directories = append(m.directories, fmt.Sprint(root, "/", index))
-		m.replicas = append(m.replicas, oldvolume.Create(t, m.directories[index], 1, oldvolume.Options{}))
-	}
-	for key := range uint64(keyCount) {
+	for key := range uint64(modelKeyCount) {
 		m.allowed[key+1] = []uint32{absent}
 	}
-	for range m.random.IntN(40) {
-		switch index, draw := m.random.IntN(replicaCount), m.random.IntN(10); {
-		case draw < 6:
-			m.sendRequest(1+m.random.Uint64N(keyCount), draw < 2, m.random.Float64() < failureShare)
-		case draw < 8:
-			m.steps = append(m.steps, fmt.Sprint("vacuum ", index))
-			m.replicas[index].Vacuum()
-		default:
-			m.runPass(index)
+	return m
+}
+
+func (m *mergeModel) sendRequest(key uint64, isDelete bool) {
+	indexes, content := []int{0, 1, 2}, fmt.Append(nil, "step ", len(m.steps))
+	if m.random.Float64() < m.failureShare {
+		indexes = []int{m.random.IntN(len(m.replicas))}
+	} else if m.allowed[key] = nil; m.random.Float64() < m.lossShare {
+		indexes = [][]int{{0}, {0, 1}, {0, 2}}[m.random.IntN(3)]
+	}
+	checksum := crc32.Checksum(content, castagnoli)
+	if isDelete {
+		checksum = absent
+	}
+	m.allowed[key], m.steps = append(m.allowed[key], checksum), append(m.steps, fmt.Sprintf("key %d = %d at %v", key, checksum, indexes))
+	for _, index := range indexes {
+		time.Sleep(time.Millisecond)
+		if isDelete {
+			m.replicas[index].Delete(key)
+		} else {
+			m.replicas[index].Put(oldvolume.File{Key: key, Cookie: 0xc00c1e00 + uint32(key), Content: content, AppendedAt: time.Now().Add(m.clockOffsets[index])})
 		}
 	}
-	for _, index := range m.random.Perm(replicaCount) {
-		if summary := m.runPass(index); failureShare == 0 {
-			require.Zero(t, summary.RefusedCount, "seed %d: %q", seed, m.steps)
+}
+
+// runRound imports each replica once, in a random order.
+func (m *mergeModel) runRound() (refusedCount int) {
+	for _, index := range m.random.Perm(len(m.replicas)) {
+		m.steps = append(m.steps, fmt.Sprint("pass ", index))
+		if refusedCount = m.runPass(index).RefusedCount; !m.isComplete {
+			continue
 		}
-	}
-	// No later pass may leave the allowed results either.
-	for index := range replicaCount + 1 {
 		for key, allowed := range m.allowed {
 			actual := absent
 			if held, found := m.session.Find(key); found && held.State == importclient.Live {
 				actual = decodeStamp(held.Stamp).Checksum
 			}
-			require.Contains(t, allowed, actual, "seed %d, key %d: %q", seed, key, m.steps)
+			require.Contains(m.t, allowed, actual, "key %d: %q", key, m.steps)
 		}
-		m.runPass(index % replicaCount)
 	}
+	return refusedCount
 }
 
-// FuzzMerge checks that passes over all replicas leave the result of the last acknowledged request, or of a later one.
+// importAgain imports the volume into a new map, and returns its files if it is complete.
+func (m *mergeModel) importAgain() (files map[uint64]string, refusedCount int) {
+	m.clearMap()
+	m.steps = append(m.steps, "new map")
+	m.runRound()
+	if refusedCount = m.runRound(); m.isComplete {
+		files = m.describeFiles()
+	}
+	require.Equal(m.t, m.isComplete, refusedCount == 0, "%q", m.steps)
+	return files, refusedCount
+}
+
+func checkMerge(t *testing.T, seed uint64) {
+	m := newMergeModel(t, seed)
+	hasFaults := m.failureShare+m.lossShare > 0
+	for range m.random.IntN(40) {
+		switch index, draw := m.random.IntN(len(m.replicas)), m.random.IntN(10); {
+		case draw < 6:
+			m.sendRequest(1+m.random.Uint64N(modelKeyCount), draw < 2)
+		case draw < 8:
+			m.steps = append(m.steps, fmt.Sprint("vacuum ", index))
+			m.replicas[index].Vacuum()
+		default:
+			intact, isKilled := m.session, m.random.IntN(4) == 0
+			if m.steps = append(m.steps, fmt.Sprint("pass ", index, ", killed: ", isKilled)); isKilled {
+				m.session = killedSession{intact}
+			}
+			require.True(t, m.runPass(index).RefusedCount == 0 || hasFaults, "%q", m.steps)
+			m.session = intact
+		}
+	}
+	for _, replica := range m.replicas {
+		replica.MarkReadOnly()
+	}
+	m.runRound()
+	require.True(t, m.isComplete || hasFaults, "a routine vacuum has stopped the import: %q", m.steps)
+	refusedCount := m.runRound()
+	require.Equal(t, m.isComplete, refusedCount == 0, "%q", m.steps)
+
+	expectedFiles, expectedCount := m.importAgain()
+	files, refusedCount := m.importAgain()
+	require.Equal(t, []any{expectedFiles, expectedCount}, []any{files, refusedCount}, "the order of the hosts matters: %q", m.steps)
+
+	// The application knows the acknowledged requests, and the first replica has lost none.
+	liveKeys := []uint64{modelKeyCount + 1}
+	for key, allowed := range m.allowed {
+		if allowed[0] != absent {
+			liveKeys = append(liveKeys, key)
+		}
+	}
+	m.listLiveKeys(liveKeys...)
+	m.options.PreferredReplicas = m.hosts
+	expectedFiles, _ = m.importAgain()
+	require.NotNil(t, expectedFiles, "the flags leave a conflict: %q", m.steps)
+	files, _ = m.importAgain()
+	require.Equal(t, expectedFiles, files, "the order of the hosts matters: %q", m.steps)
+}
+
+// FuzzMerge checks that a complete import has the result of the last acknowledged request of each key, or of a later one.
+// Any other import ends in refusals, which do not depend on the order of the hosts, and which the flags resolve.
 func FuzzMerge(f *testing.F) {
 	for seed := range uint64(300) {
 		f.Add(seed)
 	}
-	f.Add(uint64(436)) // A replica with a lower revision than the stamp's has vacuumed a delete.
-	f.Fuzz(checkMerge)
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		synctest.Test(t, func(t *testing.T) { checkMerge(t, seed) })
+	})
 }

@@ -25,8 +25,16 @@ type pass struct {
 	history history
 	// copyCount is how many replicas the volume has, or should have if that is more.
 	copyCount int
+	conflicts conflicts
+	// localReplicas has those that this pass has started to read, by name.
+	localReplicas map[string]replica
 
-	// mutex guards refusals, keyConflicts, job.result, and the votes, rejections and stale absences of history.
+	// startReplica sets these. previousDifferences are those of the last pass over the replica. prepareChange precedes each change of the map.
+	census              census
+	previousDifferences map[uint64]difference
+	prepareChange       func()
+
+	// mutex guards refusals, keyConflicts, job.result, and the votes and differences of history.
 	mutex sync.Mutex
 	// refusals has the latest version of each key that could not be imported. Another replica may still supply it.
 	refusals     map[uint64]refusal
@@ -67,7 +75,7 @@ func (im *Importer) runPass(ctx context.Context, j *job) (outcome, error) {
 			return finished, nil
 		}
 	}
-	p := &pass{Importer: im, job: j, session: session, refusals: map[uint64]refusal{}}
+	p := &pass{Importer: im, job: j, session: session, refusals: map[uint64]refusal{}, localReplicas: map[string]replica{}}
 	if p.history, err = decodeHistory(session.Progress(), j.result.Collection); err != nil {
 		return finished, err
 	}
@@ -118,11 +126,8 @@ func closeReplicas(replicas []replica) {
 
 func (p *pass) run(ctx context.Context, replicas []replica, failures []error) (outcome, error) {
 	for _, r := range replicas {
-		p.removeVacuumedFiles(r)
-		p.removeFilesWithoutReplica(r)
-		p.updateOnlySource(r)
-		p.recordNewKeys(r)
-		p.session.SetProgress(p.history.encode())
+		p.startReplica(r)
+		p.compareUnlistedKeys(r)
 		if err := p.copyReplica(ctx, r); err != nil {
 			checkpointCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkpointTimeout)
 			defer cancel()
@@ -132,11 +137,14 @@ func (p *pass) run(ctx context.Context, replicas []replica, failures []error) (o
 		p.history.recordRevision(p.getReplicaName(r), r)
 		p.history.recordVacuum(r.Replica, p.listUnreadKeys())
 	}
-	p.pruneStaleAbsences()
-	p.refuseAmbiguousAbsences(replicas)
 	warnings := append(p.resolveRefusals(), p.resolveKeyConflicts()...)
+	isFinal := p.updateFinalReplicas(replicas)
+	p.reviewConflicts()
 	result := p.chooseOutcome(replicas)
-	isFinal, options := p.updateFinalReplicas(replicas)
+	// The cutover waits until no replica can have a file or a delete that the map lacks.
+	isComplete := isFinal && len(p.history.FinalReplicas) >= p.copyCount && p.conflicts.keyCount == 0
+	p.history.IsVerified = p.history.IsVerified || isComplete || p.options.ForcesSwitch
+	options := importclient.CommitOptions{Progress: p.history.encode(), Switch: isComplete || p.options.ForcesSwitch, Complete: isComplete}
 	if err := p.session.Commit(ctx, options); err != nil || result != finished {
 		return result, err
 	}
@@ -159,45 +167,17 @@ func (p *pass) listUnreadKeys() []uint64 {
 	return keys
 }
 
-// removeVacuumedFiles deletes the files that were imported before the replica's last vacuum, and that it and
-// a second replica lack, if the volume has one.
-// The replicas of earlier revisions then need another pass, in which judgeVacuumedFile may restore the files.
-func (p *pass) removeVacuumedFiles(r replica) {
-	inferred := stamp{Revision: r.Revision, Time: r.ModifiedAt.UnixNano(), IsInferred: true}
-	// The history may name fewer replicas than were imported, since it forgets an unmounted one.
-	requiredCount := p.getDeleteQuorum()
-	if p.history.OnlyDirectoryID != "" && len(p.history.Replicas) == 1 {
-		requiredCount = 1 // This replica has had every imported file.
-	}
-	if p.options.ForcesSwitch && !slices.ContainsFunc(r.Entries(), func(entry format.Entry) bool { return p.findHeldVersion(entry.Key).isLive }) {
-		requiredCount = min(requiredCount, len(p.history.Replicas)) // The operator has overruled checkUnrelatedReplica.
-	}
-	for held := range p.session.Entries() {
-		if _, isListed := r.FindEntry(held.Key); isListed || held.State != importclient.Live {
-			continue
-		}
-		version := decodeStamp(held.Stamp)
-		lackingCount := 1 + p.history.countLaterRevisions(version.Revision, p.getReplicaName(r))
-		if r.mayHaveVacuumed(version) && lackingCount >= requiredCount {
-			p.session.Delete(held.Key, inferred.encode())
-			p.history.FinalReplicas = slices.DeleteFunc(p.history.FinalReplicas, func(name string) bool { return p.history.Replicas[name].Revision < r.Revision })
-			p.job.result.DeletedCount++
-			delete(p.history.Votes, held.Key)
-		}
-	}
-}
-
 // resolveRefusals removes those whose file the cluster has after all. It returns a warning for each damaged one.
 func (p *pass) resolveRefusals() (warnings []Warning) {
 	for _, key := range slices.Sorted(maps.Keys(p.refusals)) {
 		refused := p.refusals[key]
 		held, found := p.session.Find(key)
 		version, isDamaged := decodeStamp(held.Stamp), errors.Is(refused.cause, format.ErrDamaged)
-		// Damage can hide the append time, without which versions of different revisions have no order.
+		// Versions of different revisions have no order.
 		isUnordered := isDamaged && held.State == importclient.Live && version.Revision != refused.version.Revision
 		switch {
 		case refused.isDisputed:
-		case found && (held.State == importclient.Deleted || isUnordered || !refused.version.mayFollow(version)):
+		case found && (held.State == importclient.Deleted || isUnordered || version.Revision == refused.version.Revision && !refused.version.hasHigherCounts(version)):
 			delete(p.refusals, key)
 			if isDamaged && held.State == importclient.Live {
 				refused.event.Cause += "; another copy was imported"
@@ -221,21 +201,22 @@ func (p *pass) chooseOutcome(replicas []replica) outcome {
 	needsRepeat := func(r replica) bool { return (r.IsReadOnly || len(p.refusals) > 0) && !r.IsCurrent() }
 	// The local replicas that were read before a disagreement vote in the next pass.
 	needsVotes := len(replicas) > quorum && len(p.refusals) > 0 && len(p.history.Votes) > 0
-	if p.job.repeatCount < maxRepeatCount && (needsVotes || slices.ContainsFunc(replicas, needsRepeat)) {
+	if p.job.repeatCount < maxRepeatCount && (needsVotes || p.conflicts.hasNewChoice || slices.ContainsFunc(replicas, needsRepeat)) {
 		p.job.repeatCount++
 		return changed
 	}
 	return finished
 }
 
-// updateFinalReplicas reports whether the local replicas have nothing more to give, and whether to switch the volume.
-//
-// The cutover waits until no replica can have a file or a delete that the map lacks.
-func (p *pass) updateFinalReplicas(replicas []replica) (areFinal bool, options importclient.CommitOptions) {
+// updateFinalReplicas reports whether the local replicas have nothing more to give.
+func (p *pass) updateFinalReplicas(replicas []replica) (areFinal bool) {
 	areFinal = true
 	for _, r := range replicas {
-		isFinal := r.IsReadOnly && len(p.refusals) == 0 && r.IsCurrent()
-		name := p.getReplicaName(r)
+		name, isCurrent := p.getReplicaName(r), r.IsCurrent()
+		isFinal := r.IsReadOnly && len(p.refusals) == 0 && isCurrent
+		if !isCurrent {
+			p.census.settledNames = slices.DeleteFunc(p.census.settledNames, func(settled string) bool { return settled == name })
+		}
 		if record := p.history.Replicas[name]; len(p.refusals) == 0 {
 			record.Verified = r.GetIndexPrefix()
 			p.history.Replicas[name] = record
@@ -243,9 +224,7 @@ func (p *pass) updateFinalReplicas(replicas []replica) (areFinal bool, options i
 		p.history.setFinal(name, isFinal)
 		areFinal = areFinal && isFinal
 	}
-	isComplete := areFinal && len(p.history.FinalReplicas) >= p.copyCount
-	p.history.IsVerified = p.history.IsVerified || isComplete || p.options.ForcesSwitch
-	return areFinal, importclient.CommitOptions{Progress: p.history.encode(), Switch: isComplete || p.options.ForcesSwitch, Complete: isComplete}
+	return areFinal
 }
 
 func (p *pass) reportResult(replicas []replica, failures []error, warnings []Warning, isFinal bool) {
@@ -261,6 +240,9 @@ func (p *pass) reportResult(replicas []replica, failures []error, warnings []War
 	for _, warning := range warnings {
 		p.Report(warning)
 	}
+	if p.conflicts.pendingCount > 0 {
+		p.Report(Warning{Volume: volumeID, Cause: fmt.Sprintf("%d keys that differ from the imported ones await a run on the other replicas", p.conflicts.pendingCount)})
+	}
 	for _, key := range slices.Sorted(maps.Keys(p.refusals)) {
 		p.Report(p.refusals[key].event)
 	}
@@ -269,12 +251,17 @@ func (p *pass) reportResult(replicas []replica, failures []error, warnings []War
 			result.FileCount++
 		}
 	}
-	result.RefusedCount, result.CopyCount, result.FinalCopyCount = len(p.refusals), p.copyCount, len(p.history.FinalReplicas)
+	result.RefusedCount, result.CopyCount, result.FinalCopyCount = len(p.refusals), p.copyCount, 0
+	for _, name := range p.history.FinalReplicas {
+		if !p.conflicts.blockedNames[name] {
+			result.FinalCopyCount++
+		}
+	}
 	switch {
 	case p.isDryRun():
 		result.State = StateChecked
 	case p.session.IsSwitched():
-		result.State, result.IsRemovable = StateSwitched, isFinal && p.history.IsVerified && len(p.refusals) == 0
+		result.State, result.IsRemovable = StateSwitched, isFinal && p.history.IsVerified && len(p.refusals)+p.conflicts.keyCount == 0
 	default:
 		result.State = StateCopied
 	}

@@ -43,7 +43,7 @@ func TestVacuumBeforeAnUploadDoesNotExplainItsAbsence(t *testing.T) {
 	v.runPass(1)
 	replace()
 	v.runPass(1)
-	require.Equal(t, 1, v.runPass(2).RefusedCount)
+	require.Equal(t, 1, v.runForcedPass(2).RefusedCount)
 	require.Len(t, v.describeFiles(), 2)
 }
 
@@ -70,16 +70,19 @@ type killedSession struct{ session }
 
 func (killedSession) Commit(context.Context, importclient.CommitOptions) error { return nil }
 
-func TestKilledPassCausesNoRefusalOfAFailedUpload(t *testing.T) {
-	v := createVolume(t, 1, func(_ int, replica *oldvolume.Volume) { putFile(replica, 2, "kept") })
-	putFile(v.replicas[0], 1, "failed upload")
+func TestKilledPassHidesNoConflict(t *testing.T) {
+	v := createVolume(t, 1, func(index int, replica *oldvolume.Volume) {
+		if putFile(replica, 2, "kept"); index == 0 {
+			putFile(replica, 1, "deleted")
+		}
+		replica.Vacuum()
+	})
 	v.runPass(1)
 	intact := v.session
 	v.session = killedSession{intact}
 	v.runPass(0)
 	v.session = intact
-	for index, replica := range v.replicas[:2] {
-		replica.Vacuum()
-		require.Zero(t, v.runPass(index).RefusedCount)
-	}
+	v.runPass(0)
+	require.False(t, v.isComplete)
+	require.Equal(t, 1, v.runPass(1).RefusedCount)
 }

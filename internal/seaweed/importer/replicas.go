@@ -31,20 +31,9 @@ func (p *pass) identifyReplicas(ctx context.Context, replicas []replica) error {
 		}
 		if slices.Sort(servers); len(servers) > 0 {
 			if slices.ContainsFunc(h.Servers, func(server string) bool { return !slices.Contains(servers, server) }) {
-				h.FinalReplicas = nil
+				h.discardComparisons()
 				for _, votes := range h.Votes {
 					clear(votes) // The key stays disputed.
-				}
-				for name, keys := range h.Absences {
-					for key, hasLaterVacuum := range keys {
-						h.addStaleAbsence(name, key, hasLaterVacuum)
-					}
-				}
-				clear(h.Absences)
-				for _, rejections := range h.Rejections {
-					for key := range rejections {
-						rejections[key] = rejection{} // The next pass reads the key again.
-					}
 				}
 			}
 			h.Servers, p.copyCount = servers, len(servers)
@@ -57,7 +46,6 @@ func (p *pass) identifyReplicas(ctx context.Context, replicas []replica) error {
 		if r.ReadDirectoryID() != h.OnlyDirectoryID || len(replicas) > 1 {
 			h.OnlyDirectoryID = ""
 		}
-		h.MaxCopyCount = max(h.MaxCopyCount, r.CopyCount, r.SuperblockCopyCount)
 		fingerprint, err := r.GetFingerprint()
 		if err != nil {
 			return err
@@ -83,12 +71,6 @@ func (p *pass) countReplicas() int {
 	return max(p.copyCount, len(p.history.Replicas))
 }
 
-// getDeleteQuorum returns how many vacuumed replicas must lack a file for it to count as deleted.
-// The replicas of a volume outlast a reduction of its replication.
-func (p *pass) getDeleteQuorum() int {
-	return min(quorum, max(p.copyCount, min(p.history.MaxCopyCount, p.countReplicas())))
-}
-
 func (p *pass) isRemovedLocally(replicaName string) bool {
 	basePath, isLocal := strings.CutPrefix(replicaName, p.host+":")
 	if !isLocal {
@@ -101,9 +83,7 @@ func (p *pass) isRemovedLocally(replicaName string) bool {
 func (h *history) removeReplica(name string) {
 	h.setFinal(name, false)
 	delete(h.Replicas, name)
-	delete(h.Absences, name)
-	delete(h.StaleAbsences, name)
-	delete(h.Rejections, name)
+	delete(h.Differences, name)
 	for _, votes := range h.Votes {
 		delete(votes, name)
 	}
@@ -131,16 +111,6 @@ func (h *history) recordRevision(name string, r replica) {
 	h.Replicas[name] = record
 }
 
-// countLaterRevisions counts the replicas, other than exceptName, that were read at a higher revision.
-func (h *history) countLaterRevisions(revision uint16, exceptName string) (replicaCount int) {
-	for name, record := range h.Replicas {
-		if name != exceptName && record.Revision > revision {
-			replicaCount++
-		}
-	}
-	return replicaCount
-}
-
 // checkOrigin fails if a replica has the keys of the imported volume for other files, as that of another cluster does.
 func (p *pass) checkOrigin(r replica) error {
 	if verified := p.history.Replicas[p.getReplicaName(r)].Verified; verified.Length > 0 && r.HasIndexPrefix(verified) {
@@ -149,13 +119,13 @@ func (p *pass) checkOrigin(r replica) error {
 	mismatchedKeys := map[uint64]bool{}
 	for entry := range r.ListAllEntries() {
 		held := p.findHeldVersion(entry.Key)
-		if entry.IsDeleted() || !held.isLive && !held.isDeleted {
+		if entry.IsDeleted() || !held.IsLive && !held.isDeleted {
 			continue
 		}
 		for run := range r.SplitIntoRuns([]format.Entry{entry}) {
 			switch needle, err := run.ReadNeedle(entry); {
 			case err != nil:
-			case needle.Cookie == held.cookie:
+			case needle.Cookie == held.Cookie:
 				return nil
 			case hasOtherContent(needle, held.Checksum): // Equal content may have a damaged cookie, or be a file of both clusters.
 				mismatchedKeys[entry.Key] = true

@@ -51,7 +51,7 @@ func TestLastOfTheDisksThatAreMountedInTurnDeletesNoFile(t *testing.T) {
 		v.runPass(index)
 		require.NoError(t, os.Remove(replica.BasePath+".dat"))
 	}
-	require.Equal(t, 1, v.runPass(2).RefusedCount)
+	require.Equal(t, 1, v.runForcedPass(2).RefusedCount)
 	require.Len(t, v.describeFiles(), 2)
 }
 

@@ -18,34 +18,36 @@ const minSkippedSize = 1 << 20
 
 // heldVersion is what the cluster knows of a key.
 type heldVersion struct {
-	stamp
-	cookie          uint32
-	isKnown, isLive bool
-	// isDeleted is set if the id with cookie was deleted through the cluster.
+	observation
+	isKnown bool
+	// isDeleted is set if the id with Cookie was deleted through the cluster.
 	isDeleted bool
 }
 
 func (p *pass) findHeldVersion(key uint64) heldVersion {
 	if held, found := p.session.Find(key); found {
-		return heldVersion{stamp: decodeStamp(held.Stamp), cookie: held.Cookie, isKnown: true, isLive: held.State == importclient.Live, isDeleted: held.State == importclient.Deleted}
+		return heldVersion{observation{decodeStamp(held.Stamp), held.Cookie, held.State == importclient.Live}, true, held.State == importclient.Deleted}
 	}
+	// After the cutover a new key would be served at once, although a vacuumed replica may have seen its delete.
 	inferred, isKnown := p.history.Vacuum.infer(key)
-	return heldVersion{stamp: inferred, isKnown: isKnown}
+	if isKnown && (key <= p.history.Vacuum.HighestKey || len(p.history.FinalReplicas) > 0) && p.session.IsSwitched() {
+		return heldVersion{observation: observation{stamp: inferred}, isKnown: true}
+	}
+	return heldVersion{}
 }
 
 // listChanges returns the entries of a replica that may be later than those of the map, with their size, and those to verify.
 func (p *pass) listChanges(r replica) (changes []format.Entry, size int64) {
-	name := p.getReplicaName(r)
-	verified, rejections := p.history.Replicas[name].Verified, p.history.Rejections[name]
+	verified := p.history.Replicas[p.getReplicaName(r)].Verified
 	if !r.HasIndexPrefix(verified) {
 		verified = format.IndexPrefix{}
 	}
 	for entry := range r.ListAllEntries() {
-		isVerified := verified.Contains(entry) || p.history.OnlySource != "" && !entry.IsSuperseded
-		_, isRejected := rejections[entry.Key]
+		isVerified := verified.Contains(entry) || p.history.OnlySource != "" && !entry.IsSuperseded && newStamp(r.Replica, entry).hasEqualCounts(p.findHeldVersion(entry.Key).stamp)
+		_, differed := p.previousDifferences[entry.Key]
 		if p.isChange(r, entry) {
 			changes, size = append(changes, entry), size+r.GetRecordSize(entry)
-		} else if !isVerified || isRejected || p.history.Votes[entry.Key] != nil {
+		} else if !isVerified || differed || p.history.Votes[entry.Key] != nil {
 			changes = append(changes, entry)
 		}
 	}
@@ -54,7 +56,7 @@ func (p *pass) listChanges(r replica) (changes []format.Entry, size int64) {
 
 func (p *pass) isChange(r replica, entry format.Entry) bool {
 	held := p.findHeldVersion(entry.Key)
-	return !entry.IsSuperseded && (!held.isKnown || newStamp(r.Replica, entry).mayFollow(held.stamp))
+	return !entry.IsSuperseded && (!held.isListed() || newStamp(r.Replica, entry).hasHigherCounts(held.stamp))
 }
 
 // copyReplica reads the changes of a replica in the order of their offsets, and imports many at once.
@@ -63,7 +65,6 @@ func (p *pass) isChange(r replica, entry format.Entry) bool {
 // a fast one serves other volumes in the time that it has to spare.
 func (p *pass) copyReplica(ctx context.Context, r replica) error {
 	changes, size := p.listChanges(r)
-	delete(p.history.Rejections, p.getReplicaName(r))
 	if len(changes) == 0 {
 		return nil
 	}

@@ -10,20 +10,22 @@ import (
 
 // stamp is stored with each entry of a volume's map, big-endian, and says which version of the key that is.
 //
-// SeaweedFS acknowledges a request only if all replicas apply it. So replicas with equal revisions have equal counts of
-// deletes and writes unless one is behind, and the counts order versions without a clock and without a read of the
-// .dat file. A vacuum resets the counts. Across revisions, the append times decide.
+// SeaweedFS acknowledges a request only if all replicas apply it. So replicas that were never vacuumed have equal counts
+// of deletes and writes unless one is behind. A vacuum resets the counts and removes tombstones, at another time in each
+// replica, so it leaves no order. The append times stem from several clocks: they can dispute an order, but never give one.
 type stamp struct {
-	Revision, DeleteCount, WriteCount uint16
+	Revision    uint16 `json:",omitempty"`
+	DeleteCount uint16 `json:",omitempty"`
+	WriteCount  uint16 `json:",omitempty"`
 	// IsManifest is set if Checksum is that of a manifest, and not of the file that it describes.
-	IsManifest bool
-	// IsInferred is set for a key that a vacuumed replica lacks. Time is then that replica's last change.
-	IsInferred bool
+	IsManifest bool `json:",omitempty"`
+	// IsInferred is set for a delete that has no tombstone.
+	IsInferred bool `json:",omitempty"`
 	// Time is the append time in Unix nanoseconds, or 0 if that is unknown.
-	Time int64
-	// Checksum is the CRC-32C of the content, and NameChecksum that of the name.
-	// For a delete, Checksum is the cookie of its tombstone, or 0 if that is unknown.
-	Checksum, NameChecksum uint32
+	Time int64 `json:",omitempty"`
+	// Checksum is the CRC-32C of the content. For a delete, it is the cookie of its tombstone, or 0 if that is unknown.
+	Checksum     uint32 `json:",omitempty"`
+	NameChecksum uint32 `json:",omitempty"`
 }
 
 func newStamp(replica *format.Replica, entry format.Entry) stamp {
@@ -40,29 +42,45 @@ func decodeStamp(encoded importclient.Stamp) (s stamp) {
 	return s
 }
 
-// mayFollow reports, from the index alone, whether s may be a later version than held.
-func (s stamp) mayFollow(held stamp) bool {
-	switch {
-	case s.Revision == held.Revision:
-		return cmp.Or(cmp.Compare(s.DeleteCount, held.DeleteCount), cmp.Compare(s.WriteCount, held.WriteCount)) > 0
-	case s.Revision > held.Revision:
-		return true
-	case held.IsInferred:
-		return s.WriteCount > 0
-	}
-	// The only write since an earlier vacuum is no later than what has survived a later one.
-	return s.DeleteCount > 0 || s.WriteCount > 1
+// inferDelete returns the stamp of a delete of s that has no tombstone.
+func (s stamp) inferDelete() stamp {
+	return stamp{Revision: s.Revision, Time: s.Time, IsInferred: true}
 }
 
-// follows reports whether s, which mayFollow held and has its Time, is a later version.
-func (s stamp) follows(held stamp) bool {
-	switch {
-	case s.Revision == held.Revision:
-		return true
-	case s.Revision > held.Revision && held.IsInferred:
-		return true // The file has survived a vacuum, so the other replica had missed its upload.
-	case s.Time == 0 || held.Time == 0:
+// isListed reports whether s stems from an index entry.
+func (s stamp) isListed() bool { return s.DeleteCount > 0 || s.WriteCount > 0 }
+
+func (s stamp) hasEqualCounts(other stamp) bool {
+	return s.Revision == other.Revision && s.DeleteCount == other.DeleteCount && s.WriteCount == other.WriteCount
+}
+
+// hasHigherCounts reports whether both are index entries of one revision, and s has had more requests.
+func (s stamp) hasHigherCounts(other stamp) bool {
+	return s.Revision == other.Revision && other.isListed() &&
+		cmp.Or(cmp.Compare(s.DeleteCount, other.DeleteCount), cmp.Compare(s.WriteCount, other.WriteCount)) > 0
+}
+
+// precedes reports whether the replica of s has provably missed the request of later.
+func (s stamp) precedes(later stamp) bool {
+	if s.Revision > 0 || s.IsInferred || !later.isListed() {
+		return false
+	}
+	isDisputedByTime := later.Time != 0 && s.Time > later.Time
+	return !s.isListed() || later.hasHigherCounts(s) && !isDisputedByTime
+}
+
+// mayFollow reports whether s shows any sign of a request after held. That is necessary for a change, and not sufficient.
+func (s stamp) mayFollow(held stamp) bool {
+	if !s.isListed() {
 		return s.Revision > held.Revision
 	}
-	return s.Time > held.Time
+	// A vacuum also raises the revision of a replica that has lost the held request.
+	mayBeOutdated := s.DeleteCount == 0 && s.WriteCount == 1 && s.Time != 0 && held.Time != 0
+	isLaterByTime := held.Time != 0 && s.Time > held.Time || held.Time == 0 && held.IsInferred
+	return s.hasHigherCounts(held) || isLaterByTime || s.Revision > held.Revision && !mayBeOutdated
+}
+
+// isBetterEvidence reports whether s should replace held, which has the same result. The lowest revision proves the most.
+func (s stamp) isBetterEvidence(held stamp) bool {
+	return held.IsInferred || s.Revision < held.Revision || s.hasHigherCounts(held)
 }

@@ -17,7 +17,7 @@ const vacuumTombstoneCookie = 0x12345678
 // deletesOtherID reports whether the tombstone f is that of another id than the held file's.
 // A delete without a check of the cookie has the cookie 0.
 func (f *file) deletesOtherID(r replica) bool {
-	if f.Needle == nil || !f.held.isLive || !isDeleteOfOtherID(f.version, f.held.stamp, f.held.cookie) {
+	if f.Needle == nil || !f.held.IsLive || !isDeleteOfOtherID(f.version, f.held.stamp, f.held.Cookie) {
 		return false
 	}
 	// If the replica has had the held id, the tombstone is damaged, or the key was used again.
@@ -30,7 +30,7 @@ func (f *file) deletesOtherID(r replica) bool {
 	for run := range r.SplitIntoRuns(earlier) {
 		for _, entry := range run.Entries {
 			needle, err := run.ReadNeedle(entry)
-			if err == nil && (needle.Cookie == f.held.cookie || !entry.IsDeleted() && hasOtherContent(needle, f.held.Checksum)) {
+			if err == nil && (needle.Cookie == f.held.Cookie || !entry.IsDeleted() && hasOtherContent(needle, f.held.Checksum)) {
 				return false
 			}
 		}

@@ -30,6 +30,8 @@ func TestVacuumedDeleteOfOneOfTwoReplicasIsRefusedAtEqualRevisions(t *testing.T)
 	require.Len(t, v.runUntilComplete(0), 2)
 	v.replicas[1].Delete(2)
 	v.replicas[1].Vacuum()
+	v.runPass(1)
+	require.False(t, v.isComplete)
 	v.runPass(0)
 	result := v.runPass(1)
 	require.NotEqual(t, StateRefused, result.State)
@@ -38,8 +40,8 @@ func TestVacuumedDeleteOfOneOfTwoReplicasIsRefusedAtEqualRevisions(t *testing.T)
 
 	v.replicas[0].Vacuum()
 	v.runPass(0)
-	require.Zero(t, v.runPass(1).RefusedCount)
-	require.Len(t, v.describeFiles(), 2, "a vacuum of the replica that has the file keeps it")
+	require.Equal(t, 1, v.runPass(1).RefusedCount, "a vacuum of the replica that has the file proves nothing")
+	require.Len(t, v.describeFiles(), 2)
 }
 
 func TestTombstonesOfAnotherClusterDeleteNoFile(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/seaweed/format"
@@ -18,8 +17,6 @@ const (
 	quorum = 2
 	// maxVotedKeyCount bounds the size of a history, at about 300 bytes for each key.
 	maxVotedKeyCount = 10_000
-	// maxClockSkew is the difference in append times above which they dispute the counts.
-	maxClockSkew = 10 * time.Minute
 )
 
 // vote is what the copies of one upload have in common. Their types, times and compression differ without any fault.
@@ -30,69 +27,28 @@ type vote struct {
 	IsManifest   bool   `json:"isManifest,omitempty"`
 }
 
-func (h heldVersion) getVote() vote { return vote{h.cookie, h.Checksum, h.NameChecksum, h.IsManifest} }
-func (f *file) getVote() vote       { return heldVersion{stamp: f.version, cookie: f.Cookie}.getVote() }
+func (o observation) getVote() vote { return vote{o.Cookie, o.Checksum, o.NameChecksum, o.IsManifest} }
+func (f *file) getVote() vote       { return f.getObservation().getVote() }
 
-// hasHeldCounts reports whether the indexes show the same requests for f as for the held version.
-func (f *file) hasHeldCounts() bool {
-	return f.version.Revision == f.held.Revision && f.version.DeleteCount == f.held.DeleteCount && f.version.WriteCount == f.held.WriteCount
-}
-
-// hasUncountedRequest reports whether the time of f is far later than that of the held version, whose counts are not lower.
-func (f *file) hasUncountedRequest() bool {
-	held := f.held
-	return f.version.Revision == held.Revision && held.Time != 0 && f.version.Time > held.Time+int64(maxClockSkew)
-}
-
-// isCopyOfHeld reports whether f and the held version stem from one upload. A vacuum resets the counts, so
-// across revisions only the content and the name tell.
+// isCopyOfHeld reports whether f and the held file stem from one upload, so that damage explains their difference.
+// A vacuum resets the counts, so across revisions only the content and the name tell.
 func (f *file) isCopyOfHeld() bool {
-	if f.version.Revision == f.held.Revision {
-		return f.hasHeldCounts()
+	switch hasHeldContent := f.version.Checksum == f.held.Checksum; {
+	case f.version.Revision != f.held.Revision:
+		return hasHeldContent && f.version.NameChecksum == f.held.NameChecksum
+	case !f.version.hasEqualCounts(f.held.stamp):
+		return false
+	case hasHeldContent:
+		return true
 	}
-	return f.version.Checksum == f.held.Checksum && f.version.NameChecksum == f.held.NameChecksum
-}
-
-// verifyFile compares a file with the held version, which is no earlier one.
-func (p *pass) verifyFile(ctx context.Context, f *file) error {
-	held := f.held
-	if !f.hasHeldCounts() && (!held.isLive || f.version.Revision == held.Revision) {
-		return nil
-	}
-	if held.isLive && f.StatesChecksum(held.Checksum) && held.getVote() == (vote{f.Cookie, held.Checksum, f.getNameChecksum(), f.IsManifest()}) {
-		p.confirmHeldVersion(f)
-		return nil
-	}
-	size, err := f.readChecksums()
-	switch {
-	case err != nil:
-		return err
-	case !f.isCopyOfHeld():
-		return nil
-	case held.isDeleted && !p.hasVotes(f.Key):
-		p.warn(f, "it is not imported, because another replica has it with another cookie, and that id is deleted")
-		return nil
-	case !held.isLive:
-		// The operator has deleted the other id of a disagreement, or the other copy had expired and this one has not.
-		f.isDisputed = true
-		return p.saveFile(ctx, f, size)
-	case f.getVote() == held.getVote():
-		p.confirmHeldVersion(f)
-		return nil
-	}
-	return p.resolveDisagreement(ctx, f, size)
+	_, checksum, err := f.InvertCompressionFlag().CopyContent(io.Discard)
+	return err == nil && checksum == f.held.Checksum
 }
 
 // resolveDisagreement keeps the copy that most replicas have, and refuses f until that is known.
 func (p *pass) resolveDisagreement(ctx context.Context, f *file, size int64) error {
 	f.isDisputed = true
-	if f.isOtherUpload() {
-		if f.version.Time <= f.held.Time {
-			return nil
-		}
-		return p.saveFile(ctx, f, size)
-	}
-	heldID := fileid.Needle{Volume: p.job.volumeID, Key: f.Key, Cookie: f.held.cookie}
+	heldID := fileid.Needle{Volume: p.job.volumeID, Key: f.Key, Cookie: f.held.Cookie}
 	switch agreeingCount, opposingCount := p.castVote(f); {
 	case agreeingCount >= quorum && agreeingCount > opposingCount:
 		p.warn(f, fmt.Sprintf("it replaces the copy of another replica, %s, which differs from that of %d replicas", heldID, agreeingCount))
@@ -102,16 +58,6 @@ func (p *pass) resolveDisagreement(ctx context.Context, f *file, size int64) err
 		return nil
 	}
 	return fmt.Errorf("its cookie, name or content differs from the copy of another replica, %s: import all replicas again, so that their majority decides", heldID)
-}
-
-// isOtherUpload reports whether f has the held cookie, and content that no damage to a copy of the held version
-// would produce. Failed requests, vacuums at different times and a rebuilt index leave such files with equal counts.
-func (f *file) isOtherUpload() bool {
-	if f.Cookie != f.held.cookie || f.version.Checksum == f.held.Checksum {
-		return false
-	}
-	_, checksum, err := f.InvertCompressionFlag().CopyContent(io.Discard)
-	return err != nil || checksum != f.held.Checksum
 }
 
 // castVote records what f's replica has. It returns how many replicas have that, and how many the held version.
@@ -142,8 +88,11 @@ func (h *history) openVotes(key uint64) map[string]vote {
 	return votes
 }
 
-// confirmHeldVersion votes for the held version, if another replica has disagreed with it.
+// confirmHeldVersion is called if f equals the held version. It votes for that, if another replica has disagreed with it.
 func (p *pass) confirmHeldVersion(f *file) {
+	if f.version.isBetterEvidence(f.held.stamp) {
+		p.session.SetStamp(f.Key, f.version.encode())
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if votes := p.history.Votes[f.Key]; votes != nil {
@@ -184,7 +133,7 @@ func (p *pass) resolveKeyConflicts() (warnings []Warning) {
 		indexed := p.findHeldVersion(c.entry.Key)
 		hasIndexedKey := indexed.isKnown && !indexed.IsInferred
 		// Either the needle's key is damaged, or that of the entry, which then hides any earlier entry with that key.
-		isNeedleDamaged := p.hasRequest(c.entry.Key, c) && (indexed.Revision != c.version.Revision || !c.version.mayFollow(indexed.stamp))
+		isNeedleDamaged := p.hasRequest(c.entry.Key, c) && !c.version.hasHigherCounts(indexed.stamp)
 		isEntryDamaged := p.hasRequest(c.header.Key, c) && (hasIndexedKey || c.entry.DeleteCount+c.entry.WriteCount == 1)
 		if isNeedleDamaged || isEntryDamaged || p.session.IsDeleted(c.entry.Key, c.header.Cookie) {
 			c.subject.Cause += "; another copy was imported, or the file is deleted"
@@ -200,8 +149,8 @@ func (p *pass) resolveKeyConflicts() (warnings []Warning) {
 // hasRequest reports whether the map reflects the needle of a conflict, if that belongs to key.
 func (p *pass) hasRequest(key uint64, c keyConflict) bool {
 	held := p.findHeldVersion(key)
-	if held.isLive {
-		return held.cookie == c.header.Cookie && (!c.entry.IsDeleted() || held.DeleteCount > 0)
+	if held.IsLive {
+		return held.Cookie == c.header.Cookie && (!c.entry.IsDeleted() || held.DeleteCount > 0)
 	}
 	return held.isKnown && !held.IsInferred || p.session.IsDeleted(key, c.header.Cookie)
 }

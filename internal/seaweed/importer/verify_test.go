@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/seaweed/format"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 	"github.com/mosaic-lens/smalti/test/oldvolume"
@@ -22,6 +23,9 @@ type replicatedVolume struct {
 	hosts    []string
 	session  session
 	settings importclient.Settings
+	options  Options
+	// isComplete is set if the last pass permitted the cutover.
+	isComplete bool
 }
 
 func createVolume(t *testing.T, replication byte, fill func(index int, replica *oldvolume.Volume)) *replicatedVolume {
@@ -40,18 +44,46 @@ func (v *replicatedVolume) clearMap() { v.session, _ = openDrySession(v.t.Contex
 func (v *replicatedVolume) runPass(index int) (result VolumeResult) {
 	locations, err := format.FindReplicas([]string{filepath.Dir(v.replicas[index].BasePath)})
 	require.NoError(v.t, err)
-	im, err := New(nil, locations, Options{Report: func(event Event) { result, _ = event.(VolumeResult) }})
+	v.options.Report = func(event Event) { result, _ = event.(VolumeResult) }
+	im, err := New(nil, locations, v.options)
 	require.NoError(v.t, err)
-	im.host, im.settings, im.openSession = v.hosts[index], v.settings, func(context.Context, *job) (session, error) { return v.session, nil }
+	im.host, im.settings, im.openSession = v.hosts[index], v.settings, func(context.Context, *job) (session, error) { return observedSession{v.session, &v.isComplete}, nil }
 	_, err = im.Run(v.t.Context())
 	require.NoError(v.t, err)
 	return result
 }
 
+type observedSession struct {
+	session
+	isComplete *bool
+}
+
+func (s observedSession) Commit(ctx context.Context, options importclient.CommitOptions) error {
+	*s.isComplete = options.Complete
+	return s.session.Commit(ctx, options)
+}
+
+// runForcedPass first checks that a pass without --switch permits no cutover.
+func (v *replicatedVolume) runForcedPass(index int) VolumeResult {
+	v.runPass(index)
+	require.False(v.t, v.isComplete)
+	v.options.ForcesSwitch = true
+	defer func() { v.options.ForcesSwitch = false }()
+	return v.runPass(index)
+}
+
+// listLiveKeys sets --live-ids to the ids that putFile gives to keys.
+func (v *replicatedVolume) listLiveKeys(keys ...uint64) {
+	v.options.LiveIDs = LiveIDs{}
+	for _, key := range keys {
+		v.options.LiveIDs[1] = append(v.options.LiveIDs[1], fileid.Needle{Volume: 1, Key: key, Cookie: 0xc00c1e00 + uint32(key)})
+	}
+}
+
 // runUntilComplete imports the replicas in turn, for three rounds at most, and returns the live files at the switch.
 func (v *replicatedVolume) runUntilComplete(firstIndex int) (files map[uint64]string) {
 	for step := range 3 * len(v.replicas) {
-		if result := v.runPass((firstIndex + step) % len(v.replicas)); result.FinalCopyCount == len(v.replicas) {
+		if result := v.runPass((firstIndex + step) % len(v.replicas)); v.isComplete && result.FinalCopyCount == len(v.replicas) {
 			return v.describeFiles()
 		}
 	}
@@ -126,7 +158,8 @@ func TestOneVacuumedReplicaDoesNotDeleteAFileOfTwoOthers(t *testing.T) {
 	})
 	for firstIndex := range v.replicas {
 		v.clearMap()
-		require.Len(t, v.runUntilComplete(firstIndex), 2, "first replica %d", firstIndex)
+		require.Nil(t, v.runUntilComplete(firstIndex), "two replicas may have lost the delete")
+		require.Len(t, v.describeFiles(), 2, "first replica %d", firstIndex)
 		v.runPass(2)
 		require.Len(t, v.describeFiles(), 2, "first replica %d, after another pass", firstIndex)
 	}

@@ -58,7 +58,8 @@ func TestFailedDeleteOfAReplacedReplicaHidesNoOverwrite(t *testing.T) {
 	putFile(v.replicas[1], 1, "last")
 	v.replaceReplica(0, 1)
 	v.runPass(1)
-	require.Equal(t, 2, v.runPass(0).FinalCopyCount)
+	v.runPass(0) // A read-only replica has changed, so the other needs another pass.
+	require.Equal(t, 2, v.runPass(1).FinalCopyCount)
 	v.requireFilesOfReplica(1)
 }
 
@@ -98,7 +99,7 @@ func TestImportedFileThatNoReplicaHasIsRefused(t *testing.T) {
 	v.replaceReplica(0, 1)
 	v.runPass(0)
 	result := v.runPass(1)
-	require.Equal(t, []int{1, 1}, []int{result.RefusedCount, result.FinalCopyCount})
+	require.Equal(t, []int{1, 0}, []int{result.RefusedCount, result.FinalCopyCount})
 }
 
 func TestVacuumedDeleteOfAFileThatOneReplicaHadIsApplied(t *testing.T) {
@@ -122,8 +123,7 @@ func TestVacuumedDeleteOfTheOnlyImportedDirectoryIsApplied(t *testing.T) {
 		v.replicas[0].Delete(2)
 		v.replicas[0].Vacuum()
 		require.NoError(t, os.WriteFile(path, []byte(secondID), 0o644))
-		result := v.runPass(0)
-		require.Equal(t, expectedCounts, []int{result.DeletedCount, result.RefusedCount}, secondID)
+		require.Equal(t, expectedCounts, []int{v.runPass(0).DeletedCount, v.runForcedPass(0).RefusedCount}, secondID)
 	}
 }
 
@@ -157,18 +157,7 @@ func TestAnotherClusterWithOneEqualFileIsRefused(t *testing.T) {
 	v.requireFilesOfReplica(0)
 }
 
-func TestFailedUploadAndAVacuumOfAllReplicasCauseNoRefusal(t *testing.T) {
-	v := createVolume(t, 1, putOneFile)
-	v.runPass(0)
-	v.runPass(1)
-	putFile(v.replicas[0], 2, "failed upload")
-	for index, replica := range v.replicas[:2] {
-		replica.Vacuum()
-		require.Zero(t, v.runPass(index).RefusedCount)
-	}
-}
-
-func TestChangeOfTheOldServersNeitherEndsNorCausesARefusal(t *testing.T) {
+func TestChangeOfTheOldServersEndsNoRefusal(t *testing.T) {
 	var movingServer atomic.Value
 	master := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, `{"volumeOrFileId": "1", "locations": [{"url": %q}, {"url": "c:8080"}]}`, movingServer.Load())
@@ -176,8 +165,6 @@ func TestChangeOfTheOldServersNeitherEndsNorCausesARefusal(t *testing.T) {
 	defer master.Close()
 	v := createVolume(t, 1, func(index int, replica *oldvolume.Volume) {
 		if putFile(replica, 3, "deleted"); index == 0 {
-			putFile(replica, 1, "failed upload")
-			putFile(replica, 2, "failed upload")
 			replica.Vacuum()
 		}
 	})
@@ -190,6 +177,7 @@ func TestChangeOfTheOldServersNeitherEndsNorCausesARefusal(t *testing.T) {
 	v.replicas[1].Vacuum()
 	for _, server := range []string{"b:8080", "a:8080"} {
 		movingServer.Store(server)
+		v.runPass(0)
 		require.Equal(t, 1, v.runPass(1).RefusedCount, server)
 	}
 }
@@ -207,23 +195,4 @@ func TestEarlierTombstoneOfARebuiltIndexDeletesNoFile(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, append(index[32:], index[16:32]...), 0o644))
 	v.runPass(0)
 	v.requireFilesOfReplica(1)
-}
-
-func TestFailedUploadBelowTheHighestKeyCausesNoRefusal(t *testing.T) {
-	for _, passIndexes := range [][]int{{1}, {0, 1}, {1, 0}} {
-		v := createVolume(t, 1, func(_ int, replica *oldvolume.Volume) {
-			putFile(replica, 1, "deleted")
-			putFile(replica, 3, "kept")
-			replica.Delete(1)
-		})
-		putFile(v.replicas[0], 1, "failed upload")
-		putFile(v.replicas[0], 2, "failed upload")
-		for _, index := range passIndexes {
-			v.runPass(index)
-		}
-		for index, replica := range v.replicas[:2] {
-			replica.Vacuum()
-			require.Zero(t, v.runPass(index).RefusedCount, "passes %v", passIndexes)
-		}
-	}
 }
