@@ -6,12 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
-// loseSealedVolume replaces every server's disk, and declares the loss. It returns a file of the old disks, and those disks.
+// loseSealedVolume replaces every server's disk. It returns a file of the old disks, and those disks.
 func (c *cluster) loseSealedVolume() (id string, lostDisks [][]disk) {
 	id = c.saveFiles(1)[0]
 	c.sealAndCompact(id)
@@ -19,8 +16,6 @@ func (c *cluster) loseSealedVolume() (id string, lostDisks [][]disk) {
 	for _, s := range servers {
 		c.startReady(s.address, newDisk())
 	}
-	_, err := protocol.DeclareLoss.Call(c.t.Context(), c.admin, new(protocol.Empty))
-	require.NoError(c.t, err)
 	time.Sleep(repairTime)
 	return id, lostDisks
 }
@@ -37,16 +32,17 @@ func TestErrorOfALostVolumeNamesItsDisksUntilOneReturns(t *testing.T) {
 	})
 }
 
-func TestLostVolumeIsDroppedWithItsLastFile(t *testing.T) {
+func TestLostVolumeIsDroppedByItsWaiver(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		id, _ := c.loseSealedVolume()
-		s := c.listServers()[0]
-		knownbug.ExpectFailure(c.t, "A volume whose disks are all lost cannot be removed", func(t require.TestingT) {
-			require.True(t, pollUntil(time.Minute, func() bool {
-				status, _ := c.send(http.MethodDelete, s.address, id, "")
-				return status == http.StatusAccepted
-			}), "the delete is accepted")
-			require.True(t, c.isDroppedWithin(time.Minute, s, id), "the volume is dropped")
-		})
+		require.ErrorContains(c.t, c.tryAcceptLoss(id), "--declare-loss")
+		c.declareLoss()
+		c.requireRefusedEverywhere(id)
+		require.Contains(c.t, c.metadata[0].ListWaitingVolumes()["lost"], c.parseVolume(id))
+		require.NoError(c.t, c.tryAcceptLoss(id))
+		require.NoError(c.t, c.tryAcceptLoss(id), "a repeated waiver")
+		c.expectEverywhere(http.StatusNotFound, id, "was dropped")
+		c.expect(http.StatusAccepted, http.MethodDelete, c.listServers()[0], id, "")
+		c.waitUntil("the file is no longer counted", func() bool { return c.getStatus().LiveFileCount == 0 })
 	})
 }

@@ -4,19 +4,7 @@ import (
 	"net/http"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
-
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
-
-// expectWrongStatus marks wrongStatus among statuses as the known issue of restored metadata.
-func (c *cluster) expectWrongStatus(wrongStatus int, statuses []int) {
-	c.t.Helper()
-	knownbug.ExpectFailure(c.t, "An undetected restore of the metadata answers wrongly", func(t require.TestingT) {
-		require.NotContains(t, statuses, wrongStatus)
-	})
-}
 
 // restoreWithoutWitnesses restores the metadata to before an upload and a delete, and starts only the server that missed both.
 func (c *cluster) restoreWithoutWitnesses(servers []*server) (savedID, deletedID string, running *server) {
@@ -41,13 +29,13 @@ func TestRestoredMetadataAnswersCorrectlyAfterItsWitnessesAreGivenUp(t *testing.
 					c.waitUntilReady(c.start(servers[0].address, newDisk()), c.start(servers[1].address, newDisk()))
 				}
 				time.Sleep(time.Second)
-				if !isDeclared {
-					c.requireRefusedEverywhere(savedID)
-					c.requireRefusedEverywhere(deletedID)
-					return
-				}
-				c.expectWrongStatus(http.StatusNotFound, c.listStatuses(savedID, running))
-				c.expectWrongStatus(http.StatusOK, c.listStatuses(deletedID, running))
+				c.requireRefusedEverywhere(savedID)
+				c.requireRefusedEverywhere(deletedID)
+
+				c.send(http.MethodDelete, running.address, deletedID, "") // It takes effect, whatever its status.
+				c.acceptLoss(savedID, deletedID)
+				c.expectEverywhere(http.StatusNotFound, deletedID, "deleted")
+				c.expectEverywhere(http.StatusNotFound, savedID, "never saved")
 			})
 		})
 	}
@@ -58,11 +46,15 @@ func TestUploadWhoseRepeatsFailUntilTheSealIsNotDenied(t *testing.T) {
 		c.saveFiles(1)
 		id := c.assign()
 		time.Sleep(10 * time.Second) // The creation of further volumes would sync the commit mark.
-		c.loseLastCommands(func() { c.expect(http.StatusCreated, http.MethodPut, servers[0], id, "saved") })
+		disks := c.loseLastCommands(func() { c.expect(http.StatusCreated, http.MethodPut, servers[0], id, "saved") })
 		running := c.listServers()
 		c.network.cut(running[0].endpoint, running[1].endpoint)
 		time.Sleep(70 * time.Second)
 		c.requireSealed(id)
 		c.requireRefusedEverywhere(id)
+
+		c.network.restoreLinks()
+		c.recoverWith(servers[0].address, disks)
+		c.expectEverywhere(http.StatusOK, id, "saved")
 	})
 }

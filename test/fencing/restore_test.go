@@ -106,8 +106,17 @@ func TestCopiesOfASealedVolumeDoNotReplaceItsWitnesses(t *testing.T) {
 	})
 }
 
+// declareLoss declares every absent disk lost.
 func (c *cluster) declareLoss() {
-	_, err := protocol.DeclareLoss.Call(c.t.Context(), c.admin, new(protocol.Empty))
+	c.t.Helper()
+	time.Sleep(2 * time.Second) // The metadata nodes notice which servers have stopped.
+	request := new(protocol.PlanLossRequest)
+	plan, err := protocol.PlanLoss.Call(c.t.Context(), c.admin, request)
+	require.NoError(c.t, err)
+	for _, absent := range plan.Disks {
+		request.AbsentServers = append(request.AbsentServers, absent.Address)
+	}
+	_, err = protocol.ApplyLoss.Call(c.t.Context(), c.admin, &protocol.ApplyLossRequest{Plan: request, ExpectedDisks: plan.ListDiskIDs()})
 	require.NoError(c.t, err)
 }
 
@@ -128,6 +137,8 @@ func TestLastReplicaIsServedAfterAnOutageOnlyWithAWaiver(t *testing.T) {
 		c.acceptLoss(id)
 		c.expectEverywhere(http.StatusOK, id, id)
 		require.NotContains(c.t, c.metadata[0].ListWaitingVolumes()["unconfirmed"], c.parseVolume(id))
+		c.restartMetadata() // The waiver outlasts it.
+		c.waitForOnlyStatus(http.StatusOK, id)
 	})
 }
 
@@ -143,7 +154,7 @@ func TestConfirmationOutlastsTheServersThatGaveIt(t *testing.T) {
 
 // loseLastCommands takes from the metadata what sendRequests did, while the last server is cut off. No disk has
 // a position that shows the loss. It then starts the other servers than the first.
-func (c *cluster) loseLastCommands(sendRequests func()) {
+func (c *cluster) loseLastCommands(sendRequests func()) (firstServerDisks []disk) {
 	servers := c.listServers()
 	c.network.cut(servers[2].endpoint, append(slices.Clone(c.metadataEndpoints), servers[0].endpoint, servers[1].endpoint)...)
 	c.sleepPastTick()
@@ -152,6 +163,7 @@ func (c *cluster) loseLastCommands(sendRequests func()) {
 	servers, disks := c.powerOffAll()
 	c.restoreMetadata(backups)
 	c.restartAll(servers[1:], disks[1:])
+	return disks[0]
 }
 
 func TestDeleteThatAnUndetectedRestoreLostIsNeverUndone(t *testing.T) {

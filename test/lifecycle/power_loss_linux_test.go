@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
@@ -34,8 +36,11 @@ func (f *fixture) uploadDuring(interrupt func()) (files []file) {
 	defer stopLoad()
 	load.Go(func() {
 		for ctx.Err() == nil {
-			saved, _ := f.tryUpload(16, 1000) // The interruption fails some.
-			files = append(files, saved...)
+			next := file{seed: uint64(len(files)), size: 1000}
+			if info, err := f.client.Upload(ctx, bytes.NewReader(next.makeContent()), client.Attributes{}); err == nil {
+				next.id = info.ID
+				files = append(files, next)
+			}
 		}
 	})
 	interrupt()

@@ -188,7 +188,7 @@ func (x *WaiverPlan) GetVolumes() []*VolumeWaiver {
 type VolumeWaiver struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	// Before the waiver: unconfirmed, incomplete, disputed, confirmed, waived, dropped or unknown.
+	// Before the waiver: lost, unconfirmed, incomplete, disputed, confirmed, waived, dropped or unknown.
 	State  string              `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Action VolumeWaiver_Action `protobuf:"varint,3,opt,name=action,proto3,enum=smalti.protocol.VolumeWaiver_Action" json:"action,omitempty"`
 	// With REFUSE: why, and what to do.

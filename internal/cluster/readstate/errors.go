@@ -21,6 +21,8 @@ func (a Answer) Refusal(volume uint32) error {
 	switch a {
 	case Found, NotFound:
 		return nil
+	case RefuseLost:
+		cause = fmt.Sprintf("the disks of all replicas of volume %d are missing; attach one to a server", volume)
 	case RefuseUnconfirmed:
 		cause = fmt.Sprintf("fewer than %d replicas have confirmed volume %d since the metadata nodes restarted; "+
 			"start its servers, and run smalti admin recover again if the last rebuild lacked them", replicaset.Quorum, volume)

@@ -8,12 +8,13 @@ package readstate
 import "github.com/mosaic-lens/smalti/internal/cluster/protocol"
 
 // State is how much of a volume's metadata is proven. The states are in order of increasing proof.
-// Only a restart of a majority, a rebuild or a learner that has not confirmed yet lowers it.
 type State uint8
 
 const (
+	// Lost volumes have no replica on a disk that a server lists.
+	Lost State = iota
 	// Unconfirmed volumes may lack any commit or delete.
-	Unconfirmed State = iota
+	Unconfirmed
 	// Incomplete volumes have every delete, but were rebuilt without a disk that may have further files.
 	Incomplete
 	// Disputed volumes have live files whose ids a diverged history deleted.
@@ -25,7 +26,7 @@ const (
 )
 
 func (s State) String() string {
-	return [...]string{"unconfirmed", "incomplete", "disputed", "confirmed", "waived"}[s]
+	return [...]string{"lost", "unconfirmed", "incomplete", "disputed", "confirmed", "waived"}[s]
 }
 
 // IsWaiting reports whether s refuses keys until replicas return or an operator acts.
@@ -33,6 +34,8 @@ func (s State) IsWaiting() bool { return s < Confirmed }
 
 // Volume has the facts from which a State follows.
 type Volume struct {
+	// LacksAllDisks is set if the disk of every replica is missing or declared lost.
+	LacksAllDisks bool
 	// HasQuorum is set if enough replicas have confirmed the volume since the last restart of a majority or rebuild.
 	HasQuorum bool
 	// HasDisputedFiles is set if one of protocol.Volume.DisputedKeys is not deleted.
@@ -44,6 +47,8 @@ type Volume struct {
 // State returns the state of v. A waiver does not cover a later restart, so it replaces no quorum.
 func (v Volume) State() State {
 	switch {
+	case v.LacksAllDisks:
+		return Lost
 	case !v.HasQuorum:
 		return Unconfirmed
 	case v.MayLackFiles:
@@ -73,6 +78,7 @@ type Answer uint8
 const (
 	Found Answer = iota
 	NotFound
+	RefuseLost
 	RefuseUnconfirmed
 	RefuseIncomplete
 	RefuseDisputed
@@ -85,6 +91,8 @@ func (s State) Decide(key Key) Answer {
 	switch {
 	case key.Recorded == protocol.FileState_FILE_STATE_DELETED:
 		return NotFound
+	case s == Lost:
+		return RefuseLost
 	case s == Unconfirmed:
 		return RefuseUnconfirmed
 	case isSaved && key.IsDisputed && s != Waived:

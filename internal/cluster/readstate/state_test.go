@@ -19,15 +19,17 @@ const (
 func hasBit(bits, index int) bool { return bits>>index&1 == 1 }
 
 func TestEveryKeyIsAnsweredIfAndOnlyIfItsRecordIsProven(t *testing.T) {
-	for bits := range 1 << 6 {
+	for bits := range 1 << 7 {
 		for _, recorded := range []protocol.FileState{notSaved, saved, deleted} {
 			volume := Volume{HasQuorum: hasBit(bits, 0), MayLackFiles: hasBit(bits, 1), IsWaived: hasBit(bits, 2), HasDisputedFiles: hasBit(bits, 3)}
+			volume.LacksAllDisks = hasBit(bits, 6)
+			isUnproven := !volume.HasQuorum || volume.LacksAllDisks
 			key := Key{Recorded: recorded, IsDisputed: hasBit(bits, 4), MayBeSaved: hasBit(bits, 5)}
 			if volume.IsWaived && volume.MayLackFiles {
 				continue // A waiver clears MayLackFiles, and a rebuild clears IsWaived.
 			}
-			mayBeLive := recorded == saved || recorded == notSaved && (!volume.HasQuorum || volume.MayLackFiles || key.MayBeSaved)
-			mayBeAbsent := recorded != saved || !volume.HasQuorum || key.IsDisputed && !volume.IsWaived
+			mayBeLive := recorded == saved || recorded == notSaved && (isUnproven || volume.MayLackFiles || key.MayBeSaved)
+			mayBeAbsent := recorded != saved || isUnproven || key.IsDisputed && !volume.IsWaived
 			answer := volume.State().Decide(key)
 			require.Equal(t, !mayBeAbsent, answer == Found, "%+v %+v", volume, key)
 			require.Equal(t, !mayBeLive, answer == NotFound, "%+v %+v", volume, key)

@@ -98,7 +98,7 @@ func (s *Service) attemptConfirmation(ctx context.Context) error {
 // witnessCounts are numbers of volume servers. A holder is one with a replica.
 type witnessCounts struct {
 	heardCount, silentCount, heardHolderCount, silentHolderCount int
-	// awaitedHolderCount omits the silent holders that an operator has drained.
+	// awaitedHolderCount omits the silent holders that an operator has drained, or declared lost.
 	awaitedHolderCount int
 	heardServers       map[uint32]bool
 }
@@ -115,7 +115,8 @@ func (s *Service) countWitnesses(markerSlot uint64) (counts witnessCounts) {
 			counts.heardServers[server.ID] = true
 		} else {
 			counts.silentCount, counts.silentHolderCount = counts.silentCount+1, counts.silentHolderCount+holderCount
-			if !server.Draining {
+			mayReturn := func(disk metadata.Disk) bool { return !s.config.State.IsDiskLost(server.ID, disk.ID) }
+			if !server.Draining && slices.ContainsFunc(server.Disks, mayReturn) {
 				counts.awaitedHolderCount += holderCount
 			}
 		}

@@ -2,6 +2,7 @@ package confirmation
 
 import (
 	"math"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -23,7 +24,11 @@ func (s *Service) ListWaitingVolumes() map[string][]uint32 {
 
 // predictState returns the state that volume has once its available replicas have confirmed it.
 func (s *Service) predictState(volume *metadata.Volume) readstate.State {
+	hasDisk := func(replica metadata.ReplicaPlacement) bool {
+		return s.config.State.Server(replica.Server).HasDisk(replica.Disk)
+	}
 	return readstate.Volume{
+		LacksAllDisks:    !slices.ContainsFunc(volume.Replicas, hasDisk),
 		HasQuorum:        volume.ID >= s.config.State.GetLastRestart().GetNextVolume() || volume.HasConfirmationQuorum(s.canConfirm(volume)),
 		HasDisputedFiles: s.countDisputedFiles(volume) > 0, MayLackFiles: volume.MayLackFiles, IsWaived: volume.IsWaived,
 	}.State()
@@ -55,7 +60,7 @@ var waitingVolumesDescription = prometheus.NewDesc("smalti_cluster_waiting_volum
 
 func (s *Service) collectMetrics(output chan<- prometheus.Metric) {
 	waiting := s.ListWaitingVolumes()
-	for state := readstate.Unconfirmed; state.IsWaiting(); state++ {
+	for state := readstate.Lost; state.IsWaiting(); state++ {
 		output <- prometheus.MustNewConstMetric(waitingVolumesDescription, prometheus.GaugeValue, float64(len(waiting[state.String()])), state.String())
 	}
 }

@@ -100,7 +100,7 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 		}
 	case !readState.IsWaiting() && len(change.WaivedReplicas) == 0 && !hasUnclearedVoters:
 		return waiver, nil
-	case readState == readstate.Unconfirmed && len(awaited) > 0:
+	case readState <= readstate.Unconfirmed && len(awaited) > 0:
 		waiver.Action, waiver.Refusal = protocol.VolumeWaiver_REFUSE, fmt.Sprintf(
 			"its disks at %s are not declared lost; start those servers, or run smalti admin recover --declare-loss", strings.Join(awaited, ", "))
 		return waiver, nil

@@ -139,7 +139,7 @@ func (s *Server) listLocations(volume *metadata.Volume) (*protocol.LookupRespons
 		}
 	}
 	if locations = append(locations, s.state.ListLocationsByRecency(unreachable)...); len(locations) == 0 {
-		return nil, rpc.Errorf(rpc.Unavailable, "%s of volume %d are missing", protocol.MissingDisksMarker, volume.ID)
+		return nil, readstate.RefuseLost.Refusal(volume.ID)
 	}
 	return &protocol.LookupResponse{Locations: locations}, nil
 }

@@ -80,6 +80,7 @@ func (o *Overview) findProblems() []string {
 
 func (p *problemList) addWaitingVolumes(waiting map[string][]uint32) {
 	for state, description := range [...]string{
+		readstate.Lost:        "Volumes without any disk, whose files get 503 (attach their disks, ",
 		readstate.Unconfirmed: "Unconfirmed volumes, whose files get 503 (start their servers, ",
 		readstate.Incomplete:  "Incomplete volumes, whose unsaved ids get 503 (rebuild the metadata with all their disks, ",
 		readstate.Disputed:    "Volumes with disputed files, which get 503 (delete those files, ",
