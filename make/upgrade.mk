@@ -1,6 +1,7 @@
 # The commits of the earlier releases. A clone may lack their tags.
 RELEASE_COMMIT_0.1.0 = a0913eb
 RELEASE_COMMIT_0.2.0 = 8eb666f
+RELEASE_COMMIT_0.3.0 = 2f02243
 
 bin/releases/%/smalti: test/upgrade/testdata/load/main.go
 	rm -rf $(@D)
@@ -10,5 +11,6 @@ bin/releases/%/smalti: test/upgrade/testdata/load/main.go
 		go build -C "$$source" -trimpath -o "$(CURDIR)/$(@D)/" ./cmd/load ./cmd/smalti && rm -r "$$source"
 
 .PHONY: test-upgrade
-test-upgrade: bin/releases/0.1.0/smalti bin/releases/0.2.0/smalti ## Upgrade a cluster of each earlier release under load, and roll it back (needs git)
-	SMALTI_TEST_RELEASES="$(CURDIR)/bin/releases" go test -count=1 -timeout=20m -v -run 'TestRollingUpgrade|TestRestoreWith' ./test/upgrade
+test-upgrade: bin/releases/0.1.0/smalti bin/releases/0.2.0/smalti bin/releases/0.3.0/smalti ## Upgrade a cluster of each earlier release, and roll it back (needs git)
+	SMALTI_TEST_RELEASES="$(CURDIR)/bin/releases" go test -count=1 -timeout=20m -v -run 'TestRollingUpgrade|TestEarlyRelease|TestRestoreWith' ./test/upgrade
+	go test -count=1 ./test/fencing -run TestMigrationOutlastsAPowerLossAtEachSync -migration-sync-stride=1

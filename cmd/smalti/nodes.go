@@ -83,7 +83,8 @@ func (c *bootstrapCommand) Run() error {
 }
 
 type metadataCommand struct {
-	Flags metadataFlags `embed:""`
+	Flags   metadataFlags `embed:""`
+	Migrate bool          `help:"Raise a cluster version of 1 or 2 to the current one, which ends the rollback. \"smalti admin finalize\" completes the migration."`
 }
 
 func (*metadataCommand) Help() string {
@@ -99,6 +100,7 @@ func (c *metadataCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return cli.MarkUsageError(err)
 	}
+	serverConfig.Migrates = c.Migrate
 	// Most of a large heap is bitmaps, which a collection does not scan. Collecting
 	// twice as often is cheap, and saves 750 MiB at 4 billion files.
 	debug.SetGCPercent(metadataGCPercent)

@@ -50,9 +50,6 @@ func TestOverlappingFaults(t *testing.T) {
 		GatewayAddresses: cluster.ListAddresses(gateways), MaxLiveBytes: *liveBytesFlag, MayRunOutOfSpace: true,
 		AdminBinary: cluster.BuildBinary(t),
 	})
-	for _, server := range c.VolumeServers {
-		s.publishRelease(server)
-	}
 	s.run.Recorder.NameNode(s.spare.Address, "spare")
 	s.run.BeginFault("standby", s.spare)
 	if *graceFlag < repairTimeout { // a server that is away can be replaced

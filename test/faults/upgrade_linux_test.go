@@ -34,14 +34,8 @@ func (s *schedule) installBinary(kind, binary string, nodes ...*cluster.Node) {
 		fault := s.run.BeginFault(kind, node)
 		cluster.Stop(node)
 		node.Command[0] = binary
-		s.publishRelease(node)
 		cluster.Launch(node)
 		fault.End()
 		s.waitUntilHealthy(false)
 	}
-}
-
-// publishRelease tells the workload which binary node runs.
-func (s *schedule) publishRelease(node *cluster.Node) {
-	s.run.SetPreviousRelease(node.Address, node.Command[0] == *upgradeFromFlag)
 }

@@ -47,6 +47,10 @@ type cluster struct {
 	addressCount      int
 	// extraCapacityBytes is added to the disk capacity of the servers that start from now on.
 	extraCapacityBytes uint64
+	// migrates is metaserver.Config.Migrates of the nodes that start from now on.
+	migrates bool
+	// preassignedIDs are the next results of assign.
+	preassignedIDs []string
 
 	mutex   sync.Mutex
 	servers []*server // The running ones.
@@ -145,6 +149,7 @@ func (c *cluster) startProcess(address string, newService func(node.Environment)
 func (c *cluster) configureMetadataNode(index int, device disk) metaserver.Config {
 	return metaserver.Config{
 		ClusterID: clusterID, FileSystem: device, Directory: "/data", Addresses: c.metadataAddresses, NodeIndex: index, VolumeSizeBytes: 1 << 20,
+		Migrates: c.migrates,
 	}
 }
 
@@ -280,6 +285,10 @@ func (c *cluster) tryAssign(address string) string {
 
 func (c *cluster) assign() (id string) {
 	c.t.Helper()
+	if len(c.preassignedIDs) > 0 {
+		id, c.preassignedIDs = c.preassignedIDs[0], c.preassignedIDs[1:]
+		return id
+	}
 	c.waitUntil("an assign succeeds", func() bool {
 		id = c.tryAssign(c.metadataAddresses[0])
 		return id != ""

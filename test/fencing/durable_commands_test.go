@@ -9,8 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
-	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
 )
 
 func (c *cluster) recoverAfterPowerLoss() *protocol.RecoveryPlan {
@@ -18,18 +16,6 @@ func (c *cluster) recoverAfterPowerLoss() *protocol.RecoveryPlan {
 	c.wipeMetadataNodes(0, 1, 2)
 	c.restartAll(servers, disks)
 	return c.recoverMetadata()
-}
-
-func TestRecoveryWorksAsSoonAsTheFinalizeHasReturned(t *testing.T) {
-	bootstrapClusterVersion1 := func(config metaserver.Config) error { return bootstrapLog(config, nil) }
-	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion1, func(c *cluster, _ []*server) {
-		ids := c.saveFiles(5)
-		_, err := protocol.Finalize.Call(c.t.Context(), c.admin, new(protocol.Empty))
-		require.NoError(c.t, err)
-		require.EqualValues(c.t, version.Cluster4, c.recoverAfterPowerLoss().ClusterVersion)
-		time.Sleep(repairTime)
-		require.Equal(c.t, ids, c.listServedFiles(c.listServers()[0], ids))
-	})
 }
 
 func TestRecoveryKeepsImportSettingsAsSoonAsTheirCommandHasReturned(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/diskguard"
 )
@@ -48,7 +49,7 @@ func (c *cluster) writeDisplacedCopy(device disk, id, content string) {
 }
 
 func TestCopyWithADisplacedFileOfItsOwnContentIsServedAlone(t *testing.T) {
-	simulateBootstrap(t, 1, threeServers, bootstrapClusterVersion2, func(c *cluster, servers []*server) {
+	simulateVolumeFormat(t, version.Cluster2, func(c *cluster, servers []*server) {
 		id := c.saveContent(servers[0])
 		c.sealImmediately(id)
 		time.Sleep(repairTime)

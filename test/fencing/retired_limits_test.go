@@ -13,7 +13,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
@@ -61,17 +61,17 @@ func (c *cluster) flipByte(device disk, text string, offset int) {
 
 func TestRetiredTargetSuppliesAFileThatNoReplicaIdentifies(t *testing.T) {
 	for name, test := range map[string]struct {
-		bootstrap     func(metaserver.Config) error
+		format        version.Cluster
 		corruptOffset int
 		isRead        bool
 	}{
-		"corrupt content":                  {metaserver.Bootstrap, 0, true},
-		"unnoticed corrupt record headers": {metaserver.Bootstrap, -20, false},
-		"corrupt record headers":           {metaserver.Bootstrap, -20, true},
-		"volume of release 0.1.0":          {func(config metaserver.Config) error { return bootstrapLog(config, nil) }, 0, true},
+		"corrupt content":                  {version.MaxCluster, 0, true},
+		"unnoticed corrupt record headers": {version.MaxCluster, -20, false},
+		"corrupt record headers":           {version.MaxCluster, -20, true},
+		"volume of release 0.1.0":          {version.Cluster1, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulateBootstrap(t, 1, threeServers, test.bootstrap, func(c *cluster, servers []*server) {
+			simulateVolumeFormat(t, test.format, func(c *cluster, servers []*server) {
 				const marker = "start of the content"
 				id, content := c.assign(), marker+strings.Repeat("content ", 40000)
 				c.expect(http.StatusCreated, http.MethodPut, servers[0], id, content)

@@ -1,6 +1,7 @@
 package fencing
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/meta/metaserver"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // listServersByReplicaID returns the servers of the volume of id, which must all be running.
@@ -32,19 +33,11 @@ func (c *cluster) startWithMovedDisks(address string, disks ...disk) *server {
 
 // simulateEachClusterVersion runs test with an assigned id, and with servers in the order of their replicas of its volume.
 func simulateEachClusterVersion(t *testing.T, test func(c *cluster, servers []*server, id string)) {
-	for name, bootstrap := range map[string]func(metaserver.Config) error{
-		"cluster version 1": func(config metaserver.Config) error { return bootstrapLog(config, nil) },
-		"cluster version 2": bootstrapClusterVersion2,
-		"cluster version 3": metaserver.Bootstrap,
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulateBootstrap(t, 1, threeServers, bootstrap, func(c *cluster, _ []*server) {
+	for _, format := range []version.Cluster{version.Cluster1, version.Cluster2, version.MaxCluster} {
+		t.Run(fmt.Sprint("cluster version ", format), func(t *testing.T) {
+			simulateVolumeFormat(t, format, func(c *cluster, _ []*server) {
 				c.saveFiles(1)
 				id := c.assign()
-				if name == "cluster version 1" {
-					c.finalizeUpgrade() // The move of a disk needs it. The volume keeps its format.
-					time.Sleep(5 * time.Second)
-				}
 				test(c, c.listServersByReplicaID(id), id)
 			})
 		})

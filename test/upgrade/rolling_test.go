@@ -25,8 +25,14 @@ import (
 
 const waitTimeout = 3 * time.Minute
 
-// clusterVersions has the cluster version of each earlier release.
-var clusterVersions = map[string]version.Cluster{"0.1.0": version.Cluster1, "0.2.0": version.Cluster2, "0.3.0": version.Cluster3}
+// getReleaseProgram returns the path of a program that "make test-upgrade" has built.
+func getReleaseProgram(t *testing.T, release, name string) string {
+	directory := os.Getenv("SMALTI_TEST_RELEASES")
+	if directory == "" {
+		t.Skip(`needs the binaries of the earlier releases: run "make test-upgrade"`)
+	}
+	return filepath.Join(directory, release, name)
+}
 
 // upgrade is a cluster under the load of testdata/load.
 type upgrade struct {
@@ -134,22 +140,10 @@ func (u *upgrade) requireRegistrationRefused(binary string, server *cluster.Node
 }
 
 func TestRollingUpgrade(t *testing.T) {
-	directory := os.Getenv("SMALTI_TEST_RELEASES")
-	if directory == "" {
-		t.Skip(`needs the binaries of the earlier releases: run "make test-upgrade"`)
-	}
-	for release, clusterVersion := range clusterVersions {
-		t.Run(release, func(t *testing.T) {
-			t.Parallel()
-			testRollingUpgrade(t, filepath.Join(directory, release), clusterVersion)
-		})
-	}
-}
-
-func testRollingUpgrade(t *testing.T, directory string, previousVersion version.Cluster) {
-	previous, current := filepath.Join(directory, "smalti"), cluster.BuildBinary(t)
+	const release, previousVersion = "0.3.0", version.Cluster3
+	previous, current := getReleaseProgram(t, release, "smalti"), cluster.BuildBinary(t)
 	c := cluster.Start(t, cluster.Options{Binary: previous, VolumeSize: "32MiB", DiskSize: "4GiB"})
-	u := startLoad(t, c, filepath.Join(directory, "load"))
+	u := startLoad(t, c, getReleaseProgram(t, release, "load"))
 	cluster.WaitUntil(t, waitTimeout, "the previous release has written a snapshot", func() bool {
 		return exists(filepath.Join(c.MetadataNodes[0].DataDirectory, "generation-1", "manifest"))
 	})
@@ -181,7 +175,7 @@ func testRollingUpgrade(t *testing.T, directory string, previousVersion version.
 
 	for _, node := range []*cluster.Node{c.MetadataNodes[0], lastServer} {
 		cluster.Stop(node)
-		if node == lastServer && previousVersion == version.Cluster2 {
+		if node == lastServer {
 			u.requireRegistrationRefused(previous, node)
 		} else {
 			u.requireStartRefused(previous, node)
@@ -190,6 +184,34 @@ func testRollingUpgrade(t *testing.T, directory string, previousVersion version.
 	}
 	u.replaceBinaries("restart", current, cluster.Kill, nodes...)
 	cluster.WaitUntil(t, waitTimeout, "the cluster is healthy", func() bool { return c.NewCommand("status", "--check").Run() == nil })
+}
+
+func TestEarlyReleaseRollsBackUntilTheMigration(t *testing.T) {
+	for _, release := range []string{"0.1.0", "0.2.0"} {
+		t.Run(release, func(t *testing.T) {
+			previous, current, directory := getReleaseProgram(t, release, "smalti"), cluster.BuildBinary(t), t.TempDir()
+			extractArchive(t, "testdata/"+release+".tar.gz", directory)
+			c := cluster.Start(t, cluster.Options{Binary: previous, Directory: directory, MetadataNodeCount: 3, VolumeServerCount: 3})
+			nodes := c.Nodes()
+			replaceAll := func(binary string, migrates bool) {
+				cluster.Kill(nodes...)
+				setBinary(binary, migrates, nodes...)
+				cluster.Launch(nodes...)
+			}
+			for _, binary := range []string{previous, getReleaseProgram(t, "0.3.0", "smalti")} {
+				replaceAll(current, false)
+				waitUntilRefused(t, c, listStoredFiles(t, directory)[0].id, "smalti metadata --migrate")
+				replaceAll(binary, false)
+				cluster.WaitUntilReady(nodes...)
+				requireStoredFiles(t, c)
+			}
+			replaceAll(current, true)
+			repeatCommand(t, c, "admin", "finalize")
+			cluster.WaitUntilReady(nodes...)
+			requireStoredFiles(t, c)
+			startLoad(t, c, getReleaseProgram(t, release, "load")).checkLoad("audit", "the Go client of "+release)
+		})
+	}
 }
 
 func exists(path string) bool {

@@ -12,23 +12,35 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
 
-// requireStoredFiles reads the files of testdata/generate.sh from each replica.
-func requireStoredFiles(t *testing.T, c *cluster.Cluster) {
-	table, err := os.ReadFile(filepath.Join(c.Directory, "files.tsv"))
+// storedFile is a line of "files.tsv", as testdata/generate.sh describes it.
+type storedFile struct {
+	id, state string
+	size      int
+}
+
+func listStoredFiles(t *testing.T, directory string) (files []storedFile) {
+	table, err := os.ReadFile(filepath.Join(directory, "files.tsv"))
 	require.NoError(t, err)
 	require.NotEmpty(t, table)
 	for line := range strings.Lines(string(table)) {
-		var id, state string
-		var size int
-		_, err := fmt.Sscan(line, &id, &size, &state)
+		var file storedFile
+		_, err := fmt.Sscan(line, &file.id, &file.size, &file.state)
 		require.NoError(t, err)
+		files = append(files, file)
+	}
+	return files
+}
+
+// requireStoredFiles reads the files from each server.
+func requireStoredFiles(t *testing.T, c *cluster.Cluster) {
+	for _, file := range listStoredFiles(t, c.Directory) {
+		id, size := file.id, file.size
 		for _, server := range c.VolumeServers {
 			status, content := readFile(t, server.URL("/"+id))
-			if state == "deleted" {
+			if file.state == "deleted" {
 				require.Equal(t, http.StatusNotFound, status, id)
 				continue
 			}
@@ -52,20 +64,37 @@ func readFile(t *testing.T, url string) (status int, content string) {
 	return status, content
 }
 
+func extractArchive(t *testing.T, archive, directory string) {
+	output, err := exec.Command("tar", "-xzf", archive, "-C", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+// startArchive migrates a cluster below version 3, and leaves a later one at its version.
+func startArchive(t *testing.T, archive string, serverCount int) *cluster.Cluster {
+	directory := t.TempDir()
+	extractArchive(t, archive, directory)
+	return cluster.Start(t, cluster.Options{Directory: directory, MetadataNodeCount: 3, VolumeServerCount: serverCount, ExtraArguments: []string{"--migrate"}})
+}
+
+func rebuildMetadata(t *testing.T, c *cluster.Cluster) {
+	cluster.Stop(c.Nodes()...)
+	for _, node := range c.MetadataNodes {
+		node.WipeDisk()
+	}
+	cluster.Launch(c.Nodes()...)
+	repeatCommand(t, c, "admin", "recover", "--yes")
+	cluster.WaitUntilReady(c.Nodes()...)
+}
+
 func TestOpensTheDataOfEachRelease(t *testing.T) {
 	archives, err := filepath.Glob("testdata/*.tar.gz")
 	require.NoError(t, err)
 	require.NotEmpty(t, archives)
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
-			directory := t.TempDir()
-			output, err := exec.Command("tar", "-xzf", archive, "-C", directory).CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			c := cluster.Start(t, cluster.Options{Directory: directory, MetadataNodeCount: 3, VolumeServerCount: 3})
+			c := startArchive(t, archive, 3)
 			requireStoredFiles(t, c)
-			if storedVersion, isOlder := clusterVersions[strings.TrimSuffix(filepath.Base(archive), ".tar.gz")]; isOlder {
-				require.Contains(t, string(c.RunCommand("admin", "finalize")), fmt.Sprintf("from %d to %d", storedVersion, version.MaxCluster))
-			}
+			c.RunCommand("admin", "finalize")
 			cluster.Restart(c.Nodes()...)
 			requireStoredFiles(t, c)
 			c.RunCommand("put", archive)
@@ -75,13 +104,7 @@ func TestOpensTheDataOfEachRelease(t *testing.T) {
 				return strings.Contains(string(identity), `"format_version":3`)
 			})
 
-			cluster.Stop(c.Nodes()...)
-			for _, node := range c.MetadataNodes {
-				node.WipeDisk()
-			}
-			cluster.Launch(c.Nodes()...)
-			cluster.WaitUntil(t, waitTimeout, "the metadata is recovered", func() bool { return c.NewCommand("admin", "recover", "--yes").Run() == nil })
-			cluster.WaitUntilReady(c.Nodes()...)
+			rebuildMetadata(t, c)
 			requireStoredFiles(t, c)
 		})
 	}

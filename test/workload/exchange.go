@@ -52,8 +52,6 @@ type httpConnections struct {
 	assignOutcomes map[int]history.Outcome
 	slots          sync.Map // node address to chan struct{}
 	aliases        sync.Map // node address to another that shares its requests
-	// previousReleaseAddresses has a key for each node that runs a release before 0.3.0.
-	previousReleaseAddresses sync.Map
 	// orphanedDigests holds the contents that may be saved under an id that the workload never
 	// got: those of failed calls, and of a /submit at a node, which may die before it deletes the id.
 	orphanedDigests digestSet
@@ -138,12 +136,11 @@ func (d *httpDriver) sendOnce(address string, e exchange) (outcome history.Outco
 	ctx, cancel := newRequestContext(operation, e.transferSize, d.isSlow)
 	defer cancel()
 	operation.Node, operation.Start = d.recorder.IdentifyNode(address), d.recorder.Now()
-	_, isAtPreviousRelease := d.previousReleaseAddresses.Load(address)
 	response, body, err := d.roundTrip(ctx, address, &e) //nolint:bodyclose // roundTrip has closed it
 	operation.End = d.recorder.Now()
 	if err != nil {
 		if response != nil && operation.Kind == history.Read && e.file != nil {
-			e.file.excuseDownload(operation, isAtPreviousRelease)
+			e.file.excuseDownload(operation)
 		}
 		d.recorder.Record(*operation, "error "+err.Error())
 		return history.Failed, nil

@@ -36,9 +36,9 @@ func (f *file) newOperation(kind history.Kind) history.Operation {
 }
 
 // excuseDownload is for a download of f that has ended early. A gateway whose replica fails cannot resume a
-// deleted file at another one, and SeaweedFS keeps no deleted file for its readers. Neither does a release before 0.3.0.
-func (f *file) excuseDownload(operation *history.Operation, isAtPreviousRelease bool) {
-	if f.isDeleting.Load() && (f.isOld || isAtPreviousRelease || operation.Flags&history.ViaGateway != 0) {
+// deleted file at another one, and SeaweedFS keeps no deleted file for its readers.
+func (f *file) excuseDownload(operation *history.Operation) {
+	if f.isDeleting.Load() && (f.isOld || operation.Flags&history.ViaGateway != 0) {
 		operation.Flags |= history.Excused
 	}
 }

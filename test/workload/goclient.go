@@ -117,7 +117,7 @@ func (d *goClientDriver) read(f *file, part byteRange) history.Outcome {
 		if err == nil {
 			operation.Content = f.identifyContent(data, part)
 		} else {
-			f.excuseDownload(operation, false)
+			f.excuseDownload(operation)
 		}
 		return err
 	})

@@ -208,16 +208,6 @@ func (w *Workload) ShareRequests(address, otherAddress string) (stop func()) {
 	return func() { w.directHTTP.aliases.Delete(address) }
 }
 
-// SetPreviousRelease declares whether the node at address runs a release before 0.3.0, which
-// ends a download when its file is deleted. It applies to the requests that start after the call.
-func (w *Workload) SetPreviousRelease(address string, isPreviousRelease bool) {
-	if isPreviousRelease {
-		w.directHTTP.previousReleaseAddresses.Store(address, nil)
-	} else {
-		w.directHTTP.previousReleaseAddresses.Delete(address)
-	}
-}
-
 // GetLiveBytes returns the size of the files that may be saved and are not
 // known to be deleted.
 func (w *Workload) GetLiveBytes() (liveBytes int64) {

@@ -43,8 +43,5 @@ func (x *RegisterResponse) FindOutcome(disk uint64) (*DiskGrant, *DiskInUse) {
 			return grant, nil
 		}
 	}
-	if x.ClusterVersion == 0 {
-		return &DiskGrant{Disk: disk}, nil // Release 0.1.0 registers every disk, and lists none.
-	}
 	return nil, nil
 }

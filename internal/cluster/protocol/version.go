@@ -14,7 +14,7 @@ var (
 	// with Conflict unless every node answers and supports that version.
 	Finalize = rpc.Declare[Empty, FinalizeResponse](111, "Finalize", rpc.RoleAdmin)
 	// PersistCatalogs is served by volume servers. It succeeds once the catalogs of all their working disks
-	// have synced their volumes under the request's values. Releases before 0.3.0 lack it.
+	// have synced their volumes under the request's values.
 	PersistCatalogs = rpc.Declare[PersistCatalogsRequest, Empty](177, "PersistCatalogs", rpc.RoleNode)
 )
 

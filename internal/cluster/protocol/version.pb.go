@@ -83,8 +83,12 @@ type FinalizeResponse struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	PreviousClusterVersion uint32                 `protobuf:"varint,1,opt,name=previous_cluster_version,json=previousClusterVersion,proto3" json:"previous_cluster_version,omitempty"`
 	ClusterVersion         uint32                 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// If positive, the call must be repeated: the disks have yet to sync the deletes of this many replicas.
+	PendingVolumeCount uint64 `protobuf:"varint,3,opt,name=pending_volume_count,json=pendingVolumeCount,proto3" json:"pending_volume_count,omitempty"`
+	// The call has fenced all earlier copies of the volume disks.
+	HasFencedBackups bool `protobuf:"varint,4,opt,name=has_fenced_backups,json=hasFencedBackups,proto3" json:"has_fenced_backups,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FinalizeResponse) Reset() {
@@ -131,6 +135,109 @@ func (x *FinalizeResponse) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *FinalizeResponse) GetPendingVolumeCount() uint64 {
+	if x != nil {
+		return x.PendingVolumeCount
+	}
+	return 0
+}
+
+func (x *FinalizeResponse) GetHasFencedBackups() bool {
+	if x != nil {
+		return x.HasFencedBackups
+	}
+	return false
+}
+
+type PersistEarlyDeletesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disks         []uint64               `protobuf:"fixed64,1,rep,packed,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PersistEarlyDeletesRequest) Reset() {
+	*x = PersistEarlyDeletesRequest{}
+	mi := &file_internal_cluster_protocol_version_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PersistEarlyDeletesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PersistEarlyDeletesRequest) ProtoMessage() {}
+
+func (x *PersistEarlyDeletesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_version_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PersistEarlyDeletesRequest.ProtoReflect.Descriptor instead.
+func (*PersistEarlyDeletesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_version_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PersistEarlyDeletesRequest) GetDisks() []uint64 {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
+type PersistEarlyDeletesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of volumes that are left to the next call, summed over the disks.
+	PendingVolumeCount uint64 `protobuf:"varint,1,opt,name=pending_volume_count,json=pendingVolumeCount,proto3" json:"pending_volume_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *PersistEarlyDeletesResponse) Reset() {
+	*x = PersistEarlyDeletesResponse{}
+	mi := &file_internal_cluster_protocol_version_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PersistEarlyDeletesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PersistEarlyDeletesResponse) ProtoMessage() {}
+
+func (x *PersistEarlyDeletesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_protocol_version_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PersistEarlyDeletesResponse.ProtoReflect.Descriptor instead.
+func (*PersistEarlyDeletesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_protocol_version_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PersistEarlyDeletesResponse) GetPendingVolumeCount() uint64 {
+	if x != nil {
+		return x.PendingVolumeCount
+	}
+	return 0
+}
+
 // PersistCatalogsRequest has the least values that a volume server must store.
 type PersistCatalogsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -143,7 +250,7 @@ type PersistCatalogsRequest struct {
 
 func (x *PersistCatalogsRequest) Reset() {
 	*x = PersistCatalogsRequest{}
-	mi := &file_internal_cluster_protocol_version_proto_msgTypes[2]
+	mi := &file_internal_cluster_protocol_version_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +262,7 @@ func (x *PersistCatalogsRequest) String() string {
 func (*PersistCatalogsRequest) ProtoMessage() {}
 
 func (x *PersistCatalogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_protocol_version_proto_msgTypes[2]
+	mi := &file_internal_cluster_protocol_version_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +275,7 @@ func (x *PersistCatalogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistCatalogsRequest.ProtoReflect.Descriptor instead.
 func (*PersistCatalogsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_protocol_version_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_protocol_version_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PersistCatalogsRequest) GetClusterVersion() uint32 {
@@ -192,10 +299,16 @@ const file_internal_cluster_protocol_version_proto_rawDesc = "" +
 	"'internal/cluster/protocol/version.proto\x12\x0fsmalti.protocol\"S\n" +
 	"\vNodeVersion\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12.\n" +
-	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\"u\n" +
+	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\"\xd5\x01\n" +
 	"\x10FinalizeResponse\x128\n" +
 	"\x18previous_cluster_version\x18\x01 \x01(\rR\x16previousClusterVersion\x12'\n" +
-	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"j\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x120\n" +
+	"\x14pending_volume_count\x18\x03 \x01(\x04R\x12pendingVolumeCount\x12,\n" +
+	"\x12has_fenced_backups\x18\x04 \x01(\bR\x10hasFencedBackups\"2\n" +
+	"\x1aPersistEarlyDeletesRequest\x12\x14\n" +
+	"\x05disks\x18\x01 \x03(\x06R\x05disks\"O\n" +
+	"\x1bPersistEarlyDeletesResponse\x120\n" +
+	"\x14pending_volume_count\x18\x01 \x01(\x04R\x12pendingVolumeCount\"j\n" +
 	"\x16PersistCatalogsRequest\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0fimport_revision\x18\x02 \x01(\x04R\x0eimportRevisionB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
@@ -212,11 +325,13 @@ func file_internal_cluster_protocol_version_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_protocol_version_proto_rawDescData
 }
 
-var file_internal_cluster_protocol_version_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_cluster_protocol_version_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_cluster_protocol_version_proto_goTypes = []any{
-	(*NodeVersion)(nil),            // 0: smalti.protocol.NodeVersion
-	(*FinalizeResponse)(nil),       // 1: smalti.protocol.FinalizeResponse
-	(*PersistCatalogsRequest)(nil), // 2: smalti.protocol.PersistCatalogsRequest
+	(*NodeVersion)(nil),                 // 0: smalti.protocol.NodeVersion
+	(*FinalizeResponse)(nil),            // 1: smalti.protocol.FinalizeResponse
+	(*PersistEarlyDeletesRequest)(nil),  // 2: smalti.protocol.PersistEarlyDeletesRequest
+	(*PersistEarlyDeletesResponse)(nil), // 3: smalti.protocol.PersistEarlyDeletesResponse
+	(*PersistCatalogsRequest)(nil),      // 4: smalti.protocol.PersistCatalogsRequest
 }
 var file_internal_cluster_protocol_version_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -237,7 +352,7 @@ func file_internal_cluster_protocol_version_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_protocol_version_proto_rawDesc), len(file_internal_cluster_protocol_version_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,23 +20,27 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
 const (
 	layoutFileName  = "layout.json"
 	clusterFileName = "cluster.json"
 
-	startTimeout   = 2 * time.Minute
-	pollInterval   = 50 * time.Millisecond
-	maxProbeCount  = 32
-	maxProbeReply  = 1 << 10
-	requestTimeout = 2 * time.Second
+	startTimeout       = 2 * time.Minute
+	pollInterval       = 50 * time.Millisecond
+	finalizeRetryDelay = 500 * time.Millisecond
+	maxProbeCount      = 32
+	maxProbeReply      = 1 << 10
+	requestTimeout     = 2 * time.Second
 )
 
 // Command is "smalti dev".
 type Command struct {
-	Dir string `type:"path" default:"smalti-data" help:"Directory of the cluster. An existing cluster is resumed."`
+	Dir     string `type:"path" default:"smalti-data" help:"Directory of the cluster. An existing cluster is resumed."`
+	Migrate bool   `help:"Migrate and finalize a cluster of release 0.1.0 or 0.2.0."`
 	Layout
 }
 
@@ -74,6 +78,9 @@ func (c *Command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Migrate {
+		metadataNodes[0].Command = append(metadataNodes[0].Command, "--migrate")
+	}
 	startTime := time.Now()
 	// Volume servers stop first, because their graceful shutdown needs the metadata nodes.
 	metadata, err := startProcesses(metadataNodes, logDirectory)
@@ -92,7 +99,7 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	processes := slices.Concat(metadata, volumes, gateways)
-	if err := waitUntilServing(ctx, processes, metadata); err != nil {
+	if err := c.waitUntilServing(ctx, processes, metadata); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -159,13 +166,28 @@ func writeJSON(path string, value any) error {
 }
 
 // waitUntilServing returns when every node is ready and every metadata node assigns file ids.
-func waitUntilServing(ctx context.Context, processes, metadata []*process) error {
+func (c *Command) waitUntilServing(ctx context.Context, processes, metadata []*process) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if err := probeProcesses(ctx, processes, "/readyz"); err != nil {
-		return err
+	for {
+		err := probeProcesses(ctx, processes, "/readyz")
+		if err == nil {
+			err = probeProcesses(ctx, metadata, "/dir/assign")
+		}
+		if !protocol.IsMigrationError(err) {
+			return err
+		}
+		if !c.Migrate {
+			return fmt.Errorf(`the cluster in %s needs a migration from cluster version 1 or 2; run "smalti dev --migrate"`, c.Dir)
+		}
+		first := metadata[0].node
+		finalize := exec.CommandContext(ctx, first.Command[0], "admin", "finalize", "--metadata", first.HTTPAddress)
+		finalize.Env = getChildEnvironment()
+		// It fails until the migration has started and every volume server has registered.
+		if output, err := finalize.CombinedOutput(); err != nil && !async.Sleep(ctx, finalizeRetryDelay) {
+			return fmt.Errorf("finalize the migration: %w: %s", err, output)
+		}
 	}
-	return probeProcesses(ctx, metadata, "/dir/assign")
 }
 
 // probeProcesses waits until each process has answered GET path with 200, or with 507, since a full cluster serves reads and deletes.
@@ -177,8 +199,8 @@ func probeProcesses(ctx context.Context, processes []*process, path string) erro
 		group.Go(func() error {
 			for {
 				err := probeURL(client, "http://"+p.node.HTTPAddress+path)
-				if err == nil {
-					return nil
+				if err == nil || protocol.IsMigrationError(err) {
+					return err
 				}
 				select {
 				case <-p.exited:

@@ -47,8 +47,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) addDisk(fill func(testReplica)) {
-	directory, active := fmt.Sprint("/disk", len(f.directories)), new(version.Active)
-	active.Raise(version.MaxCluster)
+	directory := fmt.Sprint("/disk", len(f.directories))
 	opened, err := storage.OpenDisk(storage.Options{FS: f.system, Directory: directory, ClusterID: clusterID, Logger: discardingLogger})
 	require.NoError(f.t, err)
 	entries, _, err := catalog.Open(opened.Guard(), directory)

@@ -39,7 +39,7 @@ func (s *Server) assign(ctx context.Context, runs []keypool.Run, request assignR
 	if request.batchCount > fileid.MaxBatchCount {
 		return nil, time.Time{}, rpc.Errorf(rpc.InvalidArgument, "count %d exceeds the limit of %d", request.batchCount, fileid.MaxBatchCount)
 	}
-	read, err := s.runReadRound(ctx)
+	read, err := s.runClientRound(ctx)
 	if err != nil {
 		return nil, time.Time{}, err
 	}

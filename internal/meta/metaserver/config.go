@@ -29,6 +29,8 @@ type Config struct {
 	SharesBatchSignatures bool
 	// FirstVolumeID is used only by Bootstrap, and must be the same on every node. The default is 1.
 	FirstVolumeID uint32
+	// Migrates lets the node raise a cluster version below version.MinServing, which ends the rollback.
+	Migrates bool
 	// Version is the release that the status endpoints report.
 	Version string
 }

@@ -7,16 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/confirmation"
 )
 
-func TestClusterVersion1WaitsForAWitness(t *testing.T) {
+func TestNewLogWaitsForAWitness(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	config := Config{ClusterID: testClusterID, Directory: t.TempDir(), Addresses: []string{listener.Addr().String()}}
-	require.NoError(t, replog.Bootstrap(config.newLogConfig())) // No snapshot stands for version 1.
+	require.NoError(t, bootstrapClusterVersion3(config))
 	server, _ := startTestNode(t, config, listener)
 	require.Eventually(t, func() bool { return server.CheckReady(t.Context()) == nil }, testTimeout, pollInterval)
 	require.ErrorIs(t, server.confirmation.WaitForHistory(t.Context(), time.Now().Add(time.Second)), confirmation.ErrUnconfirmedHistory)

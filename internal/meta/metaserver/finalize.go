@@ -24,12 +24,21 @@ func (s *Server) serveFinalize(ctx context.Context, _ *protocol.Empty) (*protoco
 	if err := s.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	response := &protocol.FinalizeResponse{PreviousClusterVersion: uint32(s.state.ClusterVersion()), ClusterVersion: uint32(version.MaxCluster)}
-	if response.PreviousClusterVersion == response.ClusterVersion {
-		return response, s.persistClusterVersion(ctx, s.listReachableServers())
+	if s.state.GetMigrationPhase() == metadata.MigrationRequired {
+		return nil, protocol.ErrMigrationRequired
 	}
-	checkedIndex := s.state.Index()
-	return response, s.raiseClusterVersion(ctx, s.state.Servers(), checkedIndex)
+	response := &protocol.FinalizeResponse{PreviousClusterVersion: uint32(s.state.ClusterVersion()), ClusterVersion: uint32(version.MaxCluster)}
+	var err error
+	if checkedIndex := s.state.Index(); response.PreviousClusterVersion < response.ClusterVersion {
+		err = s.raiseClusterVersion(ctx, s.state.Servers(), checkedIndex)
+	} else {
+		err = s.persistClusterVersion(ctx, s.listReachableServers())
+	}
+	if err == nil && s.hasUnfencedEarlyHistory() {
+		response.PendingVolumeCount, err = s.finishMigration(ctx)
+		response.HasFencedBackups = response.PendingVolumeCount == 0
+	}
+	return response, err
 }
 
 // raiseClusterVersion requires version.MaxCluster of all metadata nodes and of servers, which were read at or after checkedIndex.

@@ -19,11 +19,18 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
+func bootstrapClusterVersion3(config Config) error {
+	state, logConfig := metadata.New(1), config.newLogConfig()
+	state.ApplyOrdered(1, replog.ProcessID{}, metadata.Encode(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3)}))
+	logConfig.InitialState = replog.SeedHistory(state.CaptureChanges(), 0)
+	return replog.Bootstrap(logConfig)
+}
+
 func TestRefusedFinalizeLeavesNothingInTheLog(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	config := Config{ClusterID: testClusterID, Directory: t.TempDir(), Addresses: []string{listener.Addr().String()}}
-	require.NoError(t, replog.Bootstrap(config.newLogConfig())) // No initial state stands for cluster version 1.
+	require.NoError(t, bootstrapClusterVersion3(config))
 	node, stop := startTestNode(t, config, listener)
 	c := &testCluster{t: t}
 	c.waitUntil("the node is ready", func() bool { return node.CheckReady(t.Context()) == nil })
@@ -34,7 +41,8 @@ func TestRefusedFinalizeLeavesNothingInTheLog(t *testing.T) {
 	defer procedures.Close()
 	register := func(processID string) (*protocol.RegisterResponse, error) {
 		return node.proposeRegistration(t.Context(), &protocol.RegisterRequest{
-			Location: &protocol.Location{Address: volumeServer.Listener.Addr().String()}, ProcessId: []byte(processID),
+			Location: &protocol.Location{Address: volumeServer.Listener.Addr().String()}, ProcessId: []byte(processID), MaxClusterVersion: uint32(version.Cluster3),
+			ObservedIndex: node.state.Index(), Disks: []*protocol.DiskStatus{{Disk: 1}},
 		})
 	}
 	protocol.GetNodeVersion.Handle(procedures, func(ctx context.Context, request *protocol.Empty) (*protocol.NodeVersion, error) {
@@ -48,7 +56,7 @@ func TestRefusedFinalizeLeavesNothingInTheLog(t *testing.T) {
 	_, err = node.serveFinalize(t.Context(), nil)
 	require.Error(t, err)
 	stop()
-	require.Equal(t, version.Cluster1, node.state.ClusterVersion())
+	require.Equal(t, version.Cluster3, node.state.ClusterVersion())
 	var stored []byte
 	require.NoError(t, filepath.WalkDir(config.Directory, func(path string, entry os.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {

@@ -110,7 +110,7 @@ func (s *Server) registerProcedures() {
 	s.registerImportProcedures(server)
 	s.registerLossProcedures(server)
 	protocol.Assign.Handle(server, s.serveAssign)
-	protocol.Lookup.HandleInline(server, s.serveLookup)
+	protocol.Lookup.HandleInline(server, requireMigratedInline(s, s.serveLookup))
 	protocol.ConfirmVolume.Handle(server, s.serveConfirmVolume)
 	protocol.AcceptLoss.Handle(server, s.confirmation.AcceptLoss)
 	protocol.VerifyToken.Handle(server, s.serveVerifyToken)
@@ -122,12 +122,12 @@ func (s *Server) registerProcedures() {
 	protocol.CheckInbound.Handle(server, s.serveCheckInbound)
 	protocol.Finalize.Handle(server, s.serveFinalize)
 	protocol.ListUncommittedFiles.Handle(server, s.serveListUncommittedFiles)
-	protocol.Register.Handle(server, requireHistory(s, s.serveRegister))
+	protocol.Register.Handle(server, requireHistory(s, requirePhase(s, metadata.MigrationStarted, s.serveRegister)))
 	protocol.Heartbeat.HandleInline(server, s.serveWitnessedHeartbeat)
-	protocol.Sync.HandleInline(server, requireHistoryInline(s, s.serveSync))
+	protocol.Sync.HandleInline(server, requireHistoryInline(s, requireMigratedInline(s, s.serveSync)))
 	protocol.ListVolumes.Handle(server, requireHistory(s, s.serveListVolumes))
-	protocol.Commit.HandleInline(server, requireHistoryInline(s, s.serveCommit))
-	protocol.Delete.Handle(server, requireHistory(s, s.serveDelete))
+	protocol.Commit.HandleInline(server, requireHistoryInline(s, requireMigratedInline(s, s.serveCommit)))
+	protocol.Delete.Handle(server, requireHistory(s, requirePhase(s, metadata.MigrationComplete, s.serveDelete)))
 	protocol.GetLastDisks.Handle(server, s.serveGetLastDisks)
 	protocol.ReportRefusal.Handle(server, s.refusals.serveReport)
 	protocol.ReportHeld.Handle(server, requireHistory(s, s.serveReportHeld))
@@ -143,11 +143,16 @@ func (s *Server) Run(ctx context.Context) error {
 	group.Go(func() error { return s.runHeartbeats(ctx) })
 	group.Go(func() error { return s.liveness.Run(ctx, s.catchUp) })
 	confirmed := s.log.Confirmed()
+	if !s.waitForPhase(ctx, metadata.MigrationStarted) {
+		return group.Wait()
+	}
 	group.Go(func() error { return s.confirmation.Run(ctx) })
 	select {
 	case <-confirmed:
-		group.Go(func() error { return s.keys.Run(ctx) })
-		group.Go(func() error { return s.controller.Run(ctx) })
+		if s.waitForPhase(ctx, metadata.MigrationComplete) {
+			group.Go(func() error { return s.keys.Run(ctx) })
+			group.Go(func() error { return s.controller.Run(ctx) })
+		}
 	case <-ctx.Done():
 	}
 	return group.Wait()
@@ -176,7 +181,10 @@ func (s *Server) CheckReady(ctx context.Context) error {
 	if !s.log.Status().Voting {
 		return rpc.Errorf(rpc.Unavailable, "the node is recovering its disk, and does not vote yet")
 	}
-	return read.waitForAll(ctx)
+	if err := read.waitForAll(ctx); err != nil {
+		return err
+	}
+	return s.checkPhase(ctx, metadata.MigrationStarted)
 }
 
 // Drain does nothing: callers hedge to the other nodes, and those

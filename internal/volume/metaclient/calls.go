@@ -29,7 +29,7 @@ var errHistoryIgnored = rpc.Errorf(rpc.Unavailable, "a metadata node has the bin
 	"which this server saw finalized; upgrade the metadata nodes, and run smalti admin recover")
 
 func isRetryable(err error) bool {
-	return rpc.CodeOf(err).IsNodeSpecific() && !strings.Contains(err.Error(), readstate.WaiverCommand) &&
+	return rpc.CodeOf(err).IsNodeSpecific() && !protocol.IsMigrationError(err) && !strings.Contains(err.Error(), readstate.WaiverCommand) &&
 		!strings.Contains(err.Error(), protocol.UnseenVolumeMarker) && !strings.Contains(err.Error(), protocol.MissingDisksMarker)
 }
 

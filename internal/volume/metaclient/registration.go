@@ -180,6 +180,9 @@ func (s *Session) sendRegistration(ctx context.Context, offers []*protocol.DiskO
 		if err != nil {
 			return nil, err
 		}
+		if version.DecodeCluster(response.ClusterVersion) < version.MinServing {
+			return nil, protocol.ErrMigrationRequired // The response is from release 0.3.0.
+		}
 		s.config.Version.Raise(version.DecodeCluster(response.ClusterVersion))
 		s.registration.observedIndex = max(s.registration.observedIndex, response.RetryIndex, response.Registration)
 		if response.RetryIndex == 0 {

@@ -24,6 +24,7 @@ func (m *Manager) RegisterRecovery() {
 	protocol.ListEvidence.Handle(m.config.RPC, m.listEvidence)
 	protocol.ListStoredDigests.Handle(m.config.RPC, m.listStoredDigests)
 	protocol.PersistLossEpoch.Handle(m.config.RPC, m.persistLossEpoch)
+	protocol.PersistEarlyDeletes.Handle(m.config.RPC, newEarlyDeleteLoader(m).persistDeletes)
 	protocol.PersistCatalogs.Handle(m.config.RPC, m.persistCatalogs)
 }
 

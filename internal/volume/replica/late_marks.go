@@ -2,28 +2,24 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
-	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
 const lateMarkInterval = 5 * time.Second
 
-// needsLateMarks reports whether the replica took uploads in a volume from before cluster version 3. No
-// record says whether another copy of its disk took some too, so it gets marks after the finalize, and keeps them.
-func (r *Replica) needsLateMarks() bool { return !r.hasMarks() && replicaset.IsInitial(r.id) }
-
-// runLateMarks is runMarkReads for those replicas. Its first pass can take hours, which the marks of new files must not wait for.
+// runLateMarks is runMarkReads for the volumes from before cluster version 3, whose replicas keep their marks.
+// Its first pass can take hours, which the marks of new files must not wait for.
 func (m *Manager) runLateMarks(ctx context.Context, d *disk) {
 	for async.SleepUntilTick(ctx, lateMarkInterval) {
-		if m.witness.GetNewest() == nil {
-			continue
-		}
 		var replicas []*Replica
 		var volumes []uint32
 		for _, r := range m.ListReplicas() {
-			if r.disk == d && r.needsLateMarks() {
+			if r.disk == d && !r.hasMarks() {
 				replicas, volumes = append(replicas, r), append(volumes, r.volumeID)
 			}
 		}
@@ -32,7 +28,42 @@ func (m *Manager) runLateMarks(ctx context.Context, d *disk) {
 			continue
 		}
 		for _, r := range replicas {
+			r.compareQueuedCopies(ctx)
 			r.markQueuedCopies(ctx)
 		}
 	}
+}
+
+// compareQueuedCopies leaves the copies that it cannot prove to the repair, which reports them as missing meanwhile.
+func (r *Replica) compareQueuedCopies(ctx context.Context) {
+	r.mutex.RLock()
+	keys := r.uncompared.Subtract(r.verified).Subtract(r.deleted).Subtract(r.unproven)
+	r.mutex.RUnlock()
+	if keys.Count() == 0 {
+		return
+	}
+	members, heldKeys := r.Volume().Replicas, map[uint32]bitmap.Bitmap{}
+	for _, member := range members {
+		if member.Id == r.id {
+			continue
+		}
+		states, err := r.manager.session.GetFileStates(ctx, r.volumeID, member.Id)
+		if err != nil {
+			return // The next pass tries again.
+		}
+		heldKeys[member.Id] = states.Held
+	}
+	_ = r.visitInIdleTime(ctx, keys, func(key uint32) error { // It fails only if the replica or the server stops.
+		holders := slices.DeleteFunc(slices.Clone(members), func(member *protocol.VolumeMember) bool { return !heldKeys[member.Id].Contains(key) })
+		if !r.wasVerified(key) && !r.IsDeleted(key) && !r.compareWithHolders(ctx, key, holders, true) {
+			r.mutex.Lock()
+			r.unproven.Add(key)
+			r.mutex.Unlock()
+			r.SetRepairHint()
+		}
+		if r.digestScheme.IsWeak() { // The comparison has read the whole file.
+			return r.disk.Guard().WaitUntilIdle(ctx, maxComparisonDelay)
+		}
+		return nil
+	})
 }

@@ -25,9 +25,10 @@ const (
 // hasMarks reports whether the replicas of the volume have recorded marks since its creation.
 func (r *Replica) hasMarks() bool { return r.Volume().FormatVersion() >= version.Cluster3 }
 
-// needsMarks is false for a replica that can have only committed content: one that a move added, or that was verified with a linear history.
+// needsMarks is false for a replica that can have only committed content: one that a move added to a volume
+// with marks, or that was verified with a linear history.
 func (r *Replica) needsMarks() bool {
-	return r.id <= originalCount && (r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
+	return (r.id <= originalCount || !r.hasMarks()) && (r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
 }
 
 // recordVote spares the mark of an upload a read of the disk.
@@ -62,7 +63,7 @@ func (r *Replica) setMark(key uint32, mark catalog.Mark) {
 
 // queueMarkLocked has runMarkReads mark the copy of a verified key.
 func (r *Replica) queueMarkLocked(key uint32) {
-	if r.needsMarks() || r.needsLateMarks() {
+	if r.needsMarks() || !r.hasMarks() {
 		r.unmarked.Add(key)
 		r.disk.wakeMarkReads.Notify()
 	}
@@ -70,14 +71,17 @@ func (r *Replica) queueMarkLocked(key uint32) {
 
 // queueMissingMarksLocked precedes the addition of held to the verified keys. A crash may have taken their marks.
 func (r *Replica) queueMissingMarksLocked(held storage.Bitmap) {
-	if !r.needsMarks() && !r.needsLateMarks() {
+	if !r.needsMarks() && r.hasMarks() {
 		return
 	}
 	for key := range held.Subtract(r.verified).Subtract(r.deleted).Keys() {
-		if r.disk.catalog.GetMark(r.volumeID, key) == 0 {
-			r.queueMarkLocked(key)
-		} else {
+		switch {
+		case r.disk.catalog.GetMark(r.volumeID, key) != 0:
 			r.unchecked.Add(key)
+		case r.hasMarks():
+			r.queueMarkLocked(key)
+		default:
+			r.uncompared.Add(key)
 		}
 	}
 }
@@ -106,7 +110,7 @@ func (r *Replica) recordVerification(isIndexDurable bool) {
 // failed upload, and only the marks can refute the data files of that copy if they are restored beside this catalog.
 // Unless isIndexDurable is set, it also keeps them as the only evidence of a key whose record header is damaged later.
 func (r *Replica) storeVerification(isIndexDurable bool) {
-	if r.needsMarks() && (!r.hasLinearHistory || r.needsLateMarks() || !isIndexDurable) {
+	if r.needsMarks() && (!r.hasLinearHistory || !r.hasMarks() || !isIndexDurable) {
 		r.disk.catalog.MarkVerifiedWithMarks(r.volumeID, r.id)
 	} else {
 		r.disk.catalog.MarkVerified(r.volumeID, r.id)

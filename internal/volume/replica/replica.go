@@ -80,7 +80,7 @@ type Replica struct {
 	wasLoaded bool
 	// committedEarlier has the committed keys of that response, if hasFencedEarlierVotes.
 	committedEarlier storage.Bitmap
-	// While isDiverged is set, the held bits of that response are in unproven; see lineage.
+	// While isDiverged is set, the held bits of that response are in unproven; see lineage. It also has the keys that compareQueuedCopies could not prove.
 	isDiverged bool
 	unproven   storage.Bitmap
 	// resetCount grows when the feed skips changes, which invalidates the loads in flight.
@@ -92,6 +92,9 @@ type Replica struct {
 	unmarked storage.Bitmap
 	// unchecked has the held keys whose marks an earlier process recorded.
 	unchecked storage.Bitmap
+	// uncompared has the held keys for which needsComparison was true when they were loaded.
+	uncompared  storage.Bitmap
+	comparisons singleflight.Group
 	// interruptedRestartCount is that of the last restart after which ListInterruptedUploads has read all keys.
 	interruptedRestartCount uint32
 }

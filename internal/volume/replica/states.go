@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -39,7 +40,8 @@ func (r *Replica) verifyCopy(ctx context.Context, key uint32, digest storage.Dig
 
 // applyRecords adds the facts in the results of a lookup of keys.
 func (r *Replica) applyRecords(ctx context.Context, keys []uint32, records []*protocol.FileRecord) {
-	var deleted, held []uint32
+	var deleted []uint32
+	held := map[uint32][]*protocol.VolumeMember{}
 	r.mutex.Lock()
 	for index, record := range records {
 		key := keys[index]
@@ -48,7 +50,7 @@ func (r *Replica) applyRecords(ctx context.Context, keys []uint32, records []*pr
 		if record.State == protocol.FileState_FILE_STATE_DELETED {
 			deleted = append(deleted, key)
 		} else if !r.verified.Contains(key) && len(record.PinnedDigest) == 0 && slices.ContainsFunc(record.Holders, r.isMember) {
-			held = append(held, key)
+			held[key] = record.Holders
 		}
 	}
 	r.mutex.Unlock()
@@ -62,7 +64,8 @@ func (r *Replica) applyRecords(ctx context.Context, keys []uint32, records []*pr
 	}
 }
 
-func (r *Replica) verifyHeldKeys(ctx context.Context, held []uint32) {
+// verifyHeldKeys takes ownership of held, which has the holders by key.
+func (r *Replica) verifyHeldKeys(ctx context.Context, held map[uint32][]*protocol.VolumeMember) {
 	if len(held) == 0 {
 		return
 	}
@@ -70,16 +73,19 @@ func (r *Replica) verifyHeldKeys(ctx context.Context, held []uint32) {
 		return // The copies are compared with another holder's instead.
 	}
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, key := range held {
-		if r.getDisplacedDigests()[key] != nil {
-			continue // LoadStates reads the copy first.
-		}
-		if !r.isDiverged || r.wasLoaded && !r.unproven.Contains(key) {
+	for key := range held {
+		switch {
+		case r.isDiverged && (!r.wasLoaded || r.unproven.Contains(key)):
+		case r.needsComparison(key):
+			continue
+		case r.getDisplacedDigests()[key] == nil: // Otherwise LoadStates reads the copy first.
 			r.verified.Add(key)
 			r.queueMarkLocked(key)
 		}
+		delete(held, key)
 	}
+	r.mutex.Unlock()
+	r.compareUnmarkedCopies(ctx, held)
 }
 
 // isMember reports whether member is this replica, on this server.
@@ -125,7 +131,7 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 	r.disk.catalog.AddTombstones(r.volumeID, slices.Collect(storage.Bitmap(states.Deleted).Subtract(r.deleted).Keys()))
 	r.deleted.AddAll(states.Deleted)
 	r.queueMissingMarksLocked(states.Held)
-	r.verified.AddAll(states.Held)
+	r.verified.AddAll(bitmap.Bitmap(states.Held).Subtract(r.uncompared))
 	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED {
 		r.votes = nil
 	}

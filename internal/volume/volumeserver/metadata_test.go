@@ -211,7 +211,11 @@ func (m *fakeMetadata) register(request *protocol.RegisterRequest) *protocol.Reg
 			}
 		})
 	}
-	return &protocol.RegisterResponse{Server: uint32(index + 1), Registration: m.index}
+	response := &protocol.RegisterResponse{Server: uint32(index + 1), Registration: m.index, ClusterVersion: uint32(version.MaxCluster)}
+	for _, disk := range request.Disks {
+		response.Grants = append(response.Grants, &protocol.DiskGrant{Disk: disk.Disk})
+	}
+	return response
 }
 
 func (m *fakeMetadata) listLocations() (locations []*protocol.Location) {
