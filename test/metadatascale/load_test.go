@@ -21,6 +21,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -148,7 +149,7 @@ func (l *loader) run(ctx context.Context) error {
 			creations.Volumes = append(creations.Volumes, l.newVolume())
 			grants.Requests = append(grants.Requests, &metadata.KeyRequest{Volume: id, Count: l.size.filesPerVolume, KeyLimit: l.size.filesPerVolume})
 			seals.Changes = append(seals.Changes, &metadata.VolumeChange{Action: metadata.VolumeChange_SEAL, Volume: id, Epoch: 1})
-			for replica := range uint32(metadata.ReplicaCount) {
+			for replica := range uint32(replicaset.VoterCount) {
 				complete.CompleteReplicas = append(complete.CompleteReplicas, &metadata.ReplicaName{Volume: id, Replica: replica + 1})
 			}
 		}
@@ -185,7 +186,7 @@ func newFiller(volume uint32) *protocol.HeldKeys {
 func (l *loader) newVolume() *metadata.NewVolume {
 	volume := &metadata.NewVolume{Secret: make([]byte, fileid.SecretSize), SizeLimitBytes: l.size.getVolumeBytes()}
 	cryptorand.Read(volume.Secret)
-	for _, rack := range rand.Perm(rackCount)[:metadata.ReplicaCount] {
+	for _, rack := range rand.Perm(rackCount)[:replicaset.VoterCount] {
 		server := 1 + uint32(rack) + rackCount*rand.Uint32N(l.size.serverCount/rackCount)
 		volume.Replicas = append(volume.Replicas, &metadata.Placement{Server: server, Disk: uint64(server)})
 	}

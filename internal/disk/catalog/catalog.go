@@ -16,9 +16,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/diskguard"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
@@ -178,8 +178,8 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 		c.DropMarks(volume.Id)
 	}
 	entry := cmp.Or(previous, new(Entry))
-	if void := storage.NewBitmap(volume.DisputedKeys); len(void) > 0 {
-		entry.Deleted = storage.Bitmap(entry.Deleted).Subtract(void.Subtract(storage.NewBitmap(entry.Volume.GetDisputedKeys())))
+	if void := bitmap.New(volume.DisputedKeys); len(void) > 0 {
+		entry.Deleted = bitmap.Bitmap(entry.Deleted).Subtract(void.Subtract(bitmap.New(entry.Volume.GetDisputedKeys())))
 	}
 	entry.keepMissedImport(volume)
 	entry.Volume = volume
@@ -229,7 +229,7 @@ func (c *Catalog) markVerified(volume, replica uint32, keepsMarks bool) {
 }
 
 // SetUncommitted sets Entry.UncommittedKeys of a volume that the catalog has.
-func (c *Catalog) SetUncommitted(volume uint32, uncommitted storage.Bitmap) {
+func (c *Catalog) SetUncommitted(volume uint32, uncommitted bitmap.Bitmap) {
 	keys := slices.Collect(uncommitted.Keys())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -258,19 +258,19 @@ func (c *Catalog) AddTombstones(volume uint32, keys []uint32) {
 
 func (c *Catalog) addTombstoneLocked(volume, key uint32) (isNew bool) {
 	entry := c.entries[volume]
-	if entry == nil || storage.Bitmap(entry.Deleted).Contains(key) {
+	if entry == nil || bitmap.Bitmap(entry.Deleted).Contains(key) {
 		return false
 	}
-	(*storage.Bitmap)(&entry.Deleted).Add(key)
+	(*bitmap.Bitmap)(&entry.Deleted).Add(key)
 	delete(entry.PinnedDigests, key)
 	return true
 }
 
 // ListTombstonesExcept returns the keys in Entry.Deleted that are not in known.
-func (c *Catalog) ListTombstonesExcept(volume uint32, known storage.Bitmap) storage.Bitmap {
+func (c *Catalog) ListTombstonesExcept(volume uint32, known bitmap.Bitmap) bitmap.Bitmap {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return storage.Bitmap(c.entries[volume].GetDeleted()).Subtract(known)
+	return bitmap.Bitmap(c.entries[volume].GetDeleted()).Subtract(known)
 }
 
 // ListEntries returns the entries in no particular order. The caller must not modify their volumes.

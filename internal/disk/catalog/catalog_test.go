@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/diskguard"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
@@ -113,7 +113,7 @@ func TestTombstonesOfAllVolumesShareFewSyncs(t *testing.T) {
 		c, _ = openCatalog(t, disk)
 		require.Len(t, c.ListEntries(), volumeCount)
 		for _, entry := range c.ListEntries() {
-			require.GreaterOrEqual(t, storage.Bitmap(entry.Deleted).Count(), roundCount-1)
+			require.GreaterOrEqual(t, bitmap.Bitmap(entry.Deleted).Count(), roundCount-1)
 		}
 	})
 }

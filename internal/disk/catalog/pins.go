@@ -3,8 +3,8 @@ package catalog
 import (
 	"bytes"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
 
 // PinDigest adds to Entry.PinnedDigests of a volume that the catalog has. The next sync stores it.
@@ -17,7 +17,7 @@ func (c *Catalog) PinDigest(volume, key uint32, digest []byte) {
 }
 
 func (e *Entry) setPin(key uint32, digest []byte) (hasChanged bool) {
-	if e == nil || storage.Bitmap(e.Deleted).Contains(key) || bytes.Equal(e.PinnedDigests[key], digest) {
+	if e == nil || bitmap.Bitmap(e.Deleted).Contains(key) || bytes.Equal(e.PinnedDigests[key], digest) {
 		return false
 	}
 	if e.PinnedDigests == nil {

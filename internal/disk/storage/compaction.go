@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 )
 
 // Compaction commits this much at a time, which bounds its memory and what an
@@ -30,7 +32,7 @@ type compaction struct {
 	// isResumed is set if firstSegment is from an earlier compaction.
 	isResumed bool
 	// unreadableKeys are skipped. readFault is the error of the last one.
-	unreadableKeys Bitmap
+	unreadableKeys bitmap.Bitmap
 	readFault      error
 
 	moves     []*request

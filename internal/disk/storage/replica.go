@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 )
 
 // ReplicaStore is one copy of a volume: a map from keys to immutable files.
@@ -27,7 +29,7 @@ type ReplicaStore struct {
 	overwriteMutex sync.Mutex
 
 	// overwrittenKeys have a tombstone in the log, which may have moved from the location of their entry. Guarded by filesMutex.
-	overwrittenKeys Bitmap
+	overwrittenKeys bitmap.Bitmap
 
 	// chunkWatermark is the highest location at which a chunk of a file record is known to end.
 	chunkWatermark atomic.Uint64
@@ -133,9 +135,11 @@ func (r *ReplicaStore) countKeptTombstonesLocked() int {
 }
 
 // ListKeys returns the keys that hold a file, and those that have a tombstone.
-func (r *ReplicaStore) ListKeys() (stored, deleted Bitmap, err error) { return listKeys(r.scanEntries) }
+func (r *ReplicaStore) ListKeys() (stored, deleted bitmap.Bitmap, err error) {
+	return listKeys(r.scanEntries)
+}
 
-func listKeys(scan func(visit func(key uint32, e entry)) error) (stored, deleted Bitmap, err error) {
+func listKeys(scan func(visit func(key uint32, e entry)) error) (stored, deleted bitmap.Bitmap, err error) {
 	err = scan(func(key uint32, e entry) {
 		switch e.state {
 		case stateStored:

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 )
 
 func TestFilesOfEverySizeRoundTrip(t *testing.T) {
@@ -110,7 +111,7 @@ func TestKeyHoldsOneContent(t *testing.T) {
 	stored, deleted, err := r.ListKeys()
 	require.NoError(t, err)
 	require.Zero(t, stored.Count())
-	require.Equal(t, Bitmap{1<<1 | 1<<5}, deleted)
+	require.Equal(t, bitmap.Bitmap{1<<1 | 1<<5}, deleted)
 }
 
 func TestLimitsAreEnforced(t *testing.T) {

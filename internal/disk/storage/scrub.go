@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 )
 
 const (
@@ -39,7 +40,7 @@ type scrubWindow struct {
 
 // Scrub reads the files of keys from the device, and verifies their checksums. It calls throttle before each read,
 // and report for each file that is still stored, with nil or an ErrCorrupt.
-func (r *ReplicaStore) Scrub(ctx context.Context, keys Bitmap, throttle Throttle, report func(key uint32, corruption error)) error {
+func (r *ReplicaStore) Scrub(ctx context.Context, keys bitmap.Bitmap, throttle Throttle, report func(key uint32, corruption error)) error {
 	s := &scrubber{replica: r, throttle: throttle, directFiles: map[*segmentFile]*cachedFile{}}
 	var files []keyedEntry
 	for key := range keys.Keys() {
@@ -59,7 +60,7 @@ func (r *ReplicaStore) Scrub(ctx context.Context, keys Bitmap, throttle Throttle
 
 // ListKeysAtRisk returns the keys whose record is in a missing or short segment and, if the chunk files are too short for all
 // keys that have chunks, those. Recovery reads neither chunks nor old segments, so it does not notice that such a file is lost.
-func (r *ReplicaStore) ListKeysAtRisk() (keys Bitmap, err error) {
+func (r *ReplicaStore) ListKeysAtRisk() (keys bitmap.Bitmap, err error) {
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
 	if err := r.checkOpen(); err != nil {
@@ -72,7 +73,7 @@ func (r *ReplicaStore) ListKeysAtRisk() (keys Bitmap, err error) {
 			return nil, err
 		}
 	}
-	var chunkedKeys Bitmap
+	var chunkedKeys bitmap.Bitmap
 	var missingBytes int64
 	var chunkedFiles []keyedEntry
 	err = r.scanEntriesLocked(func(key uint32, e entry) {

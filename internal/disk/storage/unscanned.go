@@ -3,6 +3,8 @@ package storage
 import (
 	"errors"
 	"fmt"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 )
 
 // A range of the log is unscanned if a read fault has kept its records out of the index. While a replica has such a range:
@@ -31,7 +33,7 @@ func (r *ReplicaStore) checkFullyScanned() error {
 }
 
 // ListAllKeys is ListKeys for a caller that takes the absence of a key as evidence. It fails with ErrUnscanned if a read fault may hide one.
-func (r *ReplicaStore) ListAllKeys() (stored, deleted Bitmap, err error) {
+func (r *ReplicaStore) ListAllKeys() (stored, deleted bitmap.Bitmap, err error) {
 	return listKeys(r.scanAllEntries)
 }
 

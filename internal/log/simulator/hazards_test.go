@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
@@ -110,7 +111,7 @@ func newDelete() metadata.Body {
 
 func TestRemovalAndReportAgreeInEitherOrder(t *testing.T) {
 	runScript(t, replog.Limits{}, func(s script) {
-		const addedReplica = metadata.ReplicaCount + 1
+		const addedReplica = replicaset.VoterCount + 1
 		s.commit(4, s.newChange(metadata.VolumeChange_ADD_REPLICA, 1))
 		s.runFor(10 * time.Millisecond)
 		var orders [5][]string

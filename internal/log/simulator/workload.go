@@ -8,13 +8,14 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
 // serverCount leaves one volume server for a replica to move to.
-const serverCount = metadata.ReplicaCount + 1
+const serverCount = replicaset.VoterCount + 1
 
 // workload simulates the clients, the volume servers and the schedulers. Like them, it
 // builds each command from one node's possibly stale state.
@@ -122,7 +123,7 @@ func newPlacement(server *metadata.Server) *metadata.Placement {
 
 func (w *workload) createVolume(p *process) {
 	volume := &metadata.NewVolume{Secret: make([]byte, fileid.SecretSize), SizeLimitBytes: 1 << 20}
-	for _, server := range p.machine.Servers()[:metadata.ReplicaCount] {
+	for _, server := range p.machine.Servers()[:replicaset.VoterCount] {
 		volume.Replicas = append(volume.Replicas, newPlacement(server))
 	}
 	command := &metadata.CreateVolumes{ExpectedNextVolume: p.machine.NextVolumeID(), Volumes: []*metadata.NewVolume{volume}}
@@ -217,8 +218,8 @@ func (w *workload) lookUpReplicas(p *process, id uint32) {
 	complete := w.history.invoke(object{id, replicaSetKey}, effectNone)
 	p.read([]uint64{metadata.VolumeConflictKey(id)}, func(*replog.ReadRound) {
 		if volume := p.machine.Volume(id); volume != nil {
-			addedCount := int(volume.NextReplica) - 1 - metadata.ReplicaCount
-			removedCount := metadata.ReplicaCount + addedCount - len(volume.Replicas)
+			addedCount := int(volume.NextReplica) - 1 - replicaset.VoterCount
+			removedCount := replicaset.VoterCount + addedCount - len(volume.Replicas)
 			complete(effect{effectRead, addedCount + removedCount})
 		}
 	})
@@ -233,7 +234,7 @@ func (w *workload) changeVolume(p *process, volume *metadata.Volume) {
 		change.Action = metadata.VolumeChange_SEAL
 	case w.drawChance(0.2):
 		change.Action = metadata.VolumeChange_DROP
-	case len(volume.Replicas) > metadata.ReplicaCount:
+	case len(volume.Replicas) > replicaset.VoterCount:
 		change.Action = metadata.VolumeChange_REMOVE_REPLICA
 		complete = w.history.invoke(object{volume.ID, replicaSetKey}, effectChange)
 	default:

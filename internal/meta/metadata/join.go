@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
 
 // volumeEntry is all state of one volume id.
@@ -33,7 +34,7 @@ type volumeEntry struct {
 	// It is incomplete once its length exceeds maxRecentTombstones.
 	recentTombstones []uint32
 	// inlineReplicas is the usual memory of replicas. It saves an object to mark and a cache miss.
-	inlineReplicas [ReplicaCount]replicaData
+	inlineReplicas [replicaset.VoterCount]replicaData
 }
 
 // replicaData is the commutative state of a replica.
@@ -239,7 +240,7 @@ func (e *volumeEntry) ensureReplica(id uint32) *replicaData {
 		if e.replicas == nil {
 			e.replicas = e.inlineReplicas[:0]
 		}
-		if e.replicas = slices.Insert(e.replicas, position, replicaData{id: id}); len(e.replicas) > ReplicaCount {
+		if e.replicas = slices.Insert(e.replicas, position, replicaData{id: id}); len(e.replicas) > replicaset.VoterCount {
 			clear(e.inlineReplicas[:])
 		}
 	}

@@ -6,12 +6,13 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // ReplicaCount is the number of replicas that a volume is created with, and
 // never has fewer than.
-const ReplicaCount = 3
+const ReplicaCount = replicaset.VoterCount
 
 // The lifecycle of a volume, in order. It never goes back.
 const (
@@ -68,7 +69,7 @@ type Volume struct {
 	// CompactingReplica holds the grant numbered CompactionGrant, or is 0.
 	CompactingReplica uint32
 	CompactionGrant   uint64
-	// Replicas is sorted by id. It has more than ReplicaCount elements during a move.
+	// Replicas is sorted by id. It has more than replicaset.VoterCount elements during a move.
 	Replicas []ReplicaPlacement
 	// Import is set if the volume is a part of an imported one. It is immutable.
 	Import *protocol.ImportState
@@ -102,10 +103,8 @@ func (v *Volume) FindReplica(id uint32) *ReplicaPlacement {
 
 // FindSuccessor returns the replica that is taking over from replica id, or nil.
 func (v *Volume) FindSuccessor(id uint32) *ReplicaPlacement {
-	for index := range v.Replicas {
-		if v.Replicas[index].Replaces == id {
-			return &v.Replicas[index]
-		}
+	if index := v.ReplicaSet().FindSuccessor(id); index >= 0 {
+		return &v.Replicas[index]
 	}
 	return nil
 }
@@ -119,7 +118,7 @@ func (v *Volume) KeyFloor() (floor uint32) {
 }
 
 func (v *Volume) isBusy() bool {
-	return len(v.Replicas) > ReplicaCount || v.CompactingReplica != 0
+	return len(v.Replicas) > replicaset.VoterCount || v.CompactingReplica != 0
 }
 
 // cloneNextEpoch returns a copy that may be modified until it is published.

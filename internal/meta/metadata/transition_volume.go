@@ -8,6 +8,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
@@ -32,13 +33,13 @@ func (t transition) createVolume(request *NewVolume, imported *protocol.ImportSt
 	if id == math.MaxUint32 {
 		return newInvalidError("all volume ids are used")
 	}
-	if len(request.GetSecret()) != fileid.SecretSize || len(request.Replicas) != ReplicaCount {
+	if len(request.GetSecret()) != fileid.SecretSize || len(request.Replicas) != replicaset.VoterCount {
 		return newInvalidError("new volume has %d replicas and a secret of %d bytes, expected %d and %d",
-			len(request.GetReplicas()), len(request.GetSecret()), ReplicaCount, fileid.SecretSize)
+			len(request.GetReplicas()), len(request.GetSecret()), replicaset.VoterCount, fileid.SecretSize)
 	}
 	volume := &Volume{
 		ID: id, Epoch: 1, Secret: [fileid.SecretSize]byte(request.Secret), SizeLimitBytes: request.SizeLimitBytes,
-		Format: t.version.Get(), NextReplica: 1, Replicas: make([]ReplicaPlacement, 0, ReplicaCount),
+		Format: t.version.Get(), NextReplica: 1, Replicas: make([]ReplicaPlacement, 0, replicaset.VoterCount),
 	}
 	if imported != nil {
 		volume.State, volume.Import = Draining, imported
@@ -161,7 +162,7 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 	}
 	switch change.Action {
 	case VolumeChange_ADD_REPLICA:
-		if replica.Replaces != 0 && t.version.Get() < version.Cluster3 || volume.FindSuccessor(replica.ID) != nil {
+		if replica.IsLearner() && t.version.Get() < version.Cluster3 || volume.FindSuccessor(replica.ID) != nil {
 			return newInvalidError("replica %d of volume %d is already part of a move", replica.ID, volume.ID)
 		}
 		volume.State = max(volume.State, Draining)
@@ -169,7 +170,7 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 			ReplicaPlacement{KeyFloor: fileid.KeyLimit, Replaces: replica.ID, ReservedBytes: change.SizeBytes})
 	case VolumeChange_REMOVE_REPLICA:
 		volume.KeepsUncommitted = volume.KeepsUncommitted || change.KeepsUncommitted && t.version.Get() >= version.Cluster2
-		if replica.ID <= ReplicaCount && (!change.KeepsUncommitted || replica.IsWaived) && t.version.Get() >= version.Cluster4 {
+		if replicaset.IsInitial(replica.ID) && (!change.KeepsUncommitted || replica.IsWaived) && t.version.Get() >= version.Cluster4 {
 			volume.ClearedVoterCount++
 		}
 		return t.removeReplica(volume, *replica)
@@ -183,15 +184,15 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 }
 
 // removeReplica ends a move: removing the source completes it, and removing the
-// target rolls it back. No other replica can be removed, so ReplicaCount remain.
+// target rolls it back. No other replica can be removed, so replicaset.VoterCount remain.
 // The successor of a removed target takes over its move.
 func (t transition) removeReplica(volume *Volume, replica ReplicaPlacement) error {
 	if successor := volume.FindSuccessor(replica.ID); successor != nil {
-		if volume.State != Sealed && replica.Replaces == 0 {
+		if volume.State != Sealed && replica.IsVoter() {
 			return newInvalidError("replica %d of volume %d cannot be removed before the seal is final", replica.ID, volume.ID)
 		}
 		successor.Replaces = replica.Replaces
-	} else if replica.Replaces == 0 {
+	} else if replica.IsVoter() {
 		return newInvalidError("replica %d of volume %d has no replacement", replica.ID, volume.ID)
 	}
 	volume.Replicas = slices.DeleteFunc(volume.Replicas, func(other ReplicaPlacement) bool { return other.ID == replica.ID })

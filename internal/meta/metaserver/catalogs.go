@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -24,7 +25,7 @@ func (s *Server) listReachableServers() []*metadata.Server {
 // A recovery takes the newest settings of any server.
 func (s *Server) persistImportSettings(ctx context.Context) error {
 	servers := s.state.Servers()
-	requiredCount := min(metadata.ReplicaCount-1, len(servers), max(len(s.listReachableServers()), 1))
+	requiredCount := min(replicaset.Quorum, len(servers), max(len(s.listReachableServers()), 1))
 	if err := s.persistCatalogs(ctx, servers, requiredCount); err != nil {
 		return rpc.Errorf(rpc.Conflict, "the settings are in effect, but a recovery may undo them; repeat the command, since %v", err)
 	}

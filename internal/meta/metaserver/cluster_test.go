@@ -21,6 +21,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/admission"
@@ -83,7 +84,7 @@ func startTestCluster(t *testing.T, serverCount int) *testCluster {
 		c.servers = append(c.servers, c.startVolumeServer(index))
 	}
 	for _, node := range c.nodes {
-		c.waitUntil("the node has keys", func() bool { return serverCount < metadata.ReplicaCount || node.keys.Unconstrained.CountKeys() > 0 })
+		c.waitUntil("the node has keys", func() bool { return serverCount < replicaset.VoterCount || node.keys.Unconstrained.CountKeys() > 0 })
 	}
 	return c
 }

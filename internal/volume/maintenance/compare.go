@@ -5,24 +5,24 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
 
 // difference is how a replica differs from the metadata.
 type difference struct {
 	isSealed bool
 	// live are the committed files that are not deleted.
-	live storage.Bitmap
+	live bitmap.Bitmap
 	// absent are the live files without a local copy.
-	absent storage.Bitmap
+	absent bitmap.Bitmap
 	// lost are those of them that the replica has held.
-	lost storage.Bitmap
+	lost bitmap.Bitmap
 	// unheld adds those whose copy the metadata does not know to be the committed content.
-	unheld         storage.Bitmap
+	unheld         bitmap.Bitmap
 	committedCount int
 	// deletedCopies are the deleted files that had a local copy before the comparison.
-	deletedCopies storage.Bitmap
+	deletedCopies bitmap.Bitmap
 }
 
 // compare returns what the replica lacks, and turns its deleted files into garbage.
@@ -54,10 +54,10 @@ func (s *Service) compareStore(t *task, states *protocol.GetFileStatesResponse) 
 	if err != nil {
 		return difference{}, err
 	}
-	committed, deleted := storage.Bitmap(states.Committed), storage.Bitmap(states.Deleted)
+	committed, deleted := bitmap.Bitmap(states.Committed), bitmap.Bitmap(states.Deleted)
 	d := difference{isSealed: isSealed(states.Volume), live: committed.Subtract(deleted), committedCount: committed.Count()}
 	// A delete may have reached the disk after the states were read. Its file is not lost.
-	var deletedSince storage.Bitmap
+	var deletedSince bitmap.Bitmap
 	for key := range d.live.Intersect(tombstones).Keys() {
 		if t.replica.IsDeleted(key) {
 			deletedSince.Add(key)

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
@@ -46,14 +47,14 @@ type Target interface {
 	Repair(ctx context.Context, keys []uint32, throttle storage.Throttle) error
 	RepairCorrupt(ctx context.Context, key uint32, throttle storage.Throttle) error
 	TakeRepairHint() bool
-	TakeCorruptKeys() storage.Bitmap
+	TakeCorruptKeys() bitmap.Bitmap
 	TakeMissedKeys() []uint32
 	IsDeleted(key uint32) bool
 	DeferOpenFiles(keys []uint32) []uint32
 	IsMissingCountKnown() bool
 	SetMissingCount(count uint32)
 	FinishCompaction(grant uint64, hasFailed bool)
-	RecordComparison(uncommitted storage.Bitmap, isComplete bool) error
+	RecordComparison(uncommitted bitmap.Bitmap, isComplete bool) error
 }
 
 // Manager is what maintenance uses of a *replica.Manager.

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
@@ -44,10 +45,10 @@ type fixture struct {
 	finishedGrant atomic.Uint64
 	loadCount     atomic.Int64
 	fetchCount    atomic.Int64
-	uncommitted   atomic.Pointer[storage.Bitmap]
+	uncommitted   atomic.Pointer[bitmap.Bitmap]
 
 	mutex                    sync.Mutex
-	committed, deleted, held storage.Bitmap
+	committed, deleted, held bitmap.Bitmap
 	missed                   []uint32
 	// laggingStates, if set, is what LoadStates returns.
 	laggingStates atomic.Pointer[protocol.GetFileStatesResponse]
@@ -80,11 +81,11 @@ func (f *fixture) IsCompactionPaused() bool              { return f.isPaused.Loa
 func (f *fixture) Volume() *protocol.Volume              { return f.volume.Load() }
 func (f *fixture) Store() *storage.ReplicaStore          { return f.store }
 func (f *fixture) TakeRepairHint() bool                  { return f.hasHint.Swap(false) }
-func (f *fixture) TakeCorruptKeys() storage.Bitmap       { return nil }
+func (f *fixture) TakeCorruptKeys() bitmap.Bitmap        { return nil }
 func (f *fixture) SetMissingCount(count uint32)          { f.missingCount.Store(count) }
 func (f *fixture) FinishCompaction(grant uint64, _ bool) { f.finishedGrant.Store(grant) }
 
-func (f *fixture) RecordComparison(uncommitted storage.Bitmap, _ bool) error {
+func (f *fixture) RecordComparison(uncommitted bitmap.Bitmap, _ bool) error {
 	f.uncommitted.Store(&uncommitted)
 	return nil
 }
@@ -126,7 +127,7 @@ func makeContent(key uint32) []byte {
 	return bytes.Repeat(fmt.Appendf(nil, "%7d,", key), testFileSize/8)
 }
 
-func (f *fixture) addKeys(set *storage.Bitmap, first, end uint32) {
+func (f *fixture) addKeys(set *bitmap.Bitmap, first, end uint32) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for key := first; key < end; key++ {

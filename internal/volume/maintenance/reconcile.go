@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
@@ -35,13 +36,13 @@ type reconciliation struct {
 	due          time.Time // zero if a sealed replica is complete
 	lastEnd      time.Time
 	sawSeal      bool
-	corrupt      storage.Bitmap // found by the scrub or by reads
+	corrupt      bitmap.Bitmap // found by the scrub or by reads
 	missingCount int
 
 	// These belong to the run in progress.
-	previousUnheld storage.Bitmap
+	previousUnheld bitmap.Bitmap
 	// unconfirmed are the files that have been unheld since the replica's missing count was last unknown.
-	unconfirmed    storage.Bitmap
+	unconfirmed    bitmap.Bitmap
 	hasCompared    bool
 	wasUnsealed    bool // At the previous comparison.
 	committedCount int
@@ -168,10 +169,10 @@ func (s *Service) reconcile(t *task, corrupt []uint32) (time.Duration, error) {
 // repairPlan is what follows from one comparison.
 type repairPlan struct {
 	// needed are the files to fetch or verify now.
-	needed storage.Bitmap
+	needed bitmap.Bitmap
 	// reported are the files that heartbeats count as missing. The uploads that a running replica
 	// lacks are not among them: the metadata nodes see those in the held bitmaps, and know their age.
-	reported storage.Bitmap
+	reported bitmap.Bitmap
 	// interval is the time to the next comparison, or zero for none.
 	interval time.Duration
 }

@@ -6,15 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 )
 
 func TestUploadsInFlightAtTheSealAreNotReportedAsMissing(t *testing.T) {
 	const missed, lost, inFlight = 1, 2, 3
-	sealed := difference{isSealed: true, unheld: storage.NewBitmap([]uint32{missed, lost, inFlight}), lost: storage.NewBitmap([]uint32{lost})}
+	sealed := difference{isSealed: true, unheld: bitmap.New([]uint32{missed, lost, inFlight}), lost: bitmap.New([]uint32{lost})}
 	for isCountKnown, expected := range map[bool][]uint32{true: {missed, lost}, false: {missed, lost, inFlight}} {
 		var r reconciliation
-		r.planRepair(difference{unheld: storage.NewBitmap([]uint32{missed})}, true)
+		r.planRepair(difference{unheld: bitmap.New([]uint32{missed})}, true)
 		plan := r.planRepair(sealed, isCountKnown)
 		require.Equal(t, expected, slices.Collect(plan.reported.Keys()))
 		require.Equal(t, sealed.unheld, plan.needed)

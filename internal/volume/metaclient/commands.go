@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
 
 // Commit is a file whose content two replicas have fsynced. Here and below, a file is a protocol.PackFile.
 type Commit struct {
 	File    uint64
-	Holders [2]Holder
+	Holders [replicaset.Quorum]Holder
 	Size    int64
 }
 

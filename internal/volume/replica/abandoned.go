@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
@@ -25,7 +25,7 @@ func (r *Replica) IsOriginal() bool { return r.isOriginal.Load() }
 func (r *Replica) MarkNotOriginal() { r.isOriginal.Store(false) }
 
 // discardAbandoned turns into garbage the keys of uncommitted that provably never got 201, and returns the others.
-func (r *Replica) discardAbandoned(uncommitted storage.Bitmap) (kept storage.Bitmap, err error) {
+func (r *Replica) discardAbandoned(uncommitted bitmap.Bitmap) (kept bitmap.Bitmap, err error) {
 	members := r.Volume().ReplicaSet()
 	if uncommitted.Count() == 0 || !r.IsOriginal() || !members.HasAllInitialVoters() {
 		return uncommitted, nil

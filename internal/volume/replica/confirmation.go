@@ -130,7 +130,7 @@ func (m *Manager) isEmptyTarget(volumeID, replicaID uint32) bool {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	placed := m.unopened[volumeID]
-	return placed != nil && placed.disk != nil && placed.id.Replica == replicaID && placed.volume.FindMember(replicaID).GetReplaces() != 0 &&
+	return placed != nil && placed.disk != nil && placed.id.Replica == replicaID && placed.volume.FindMember(replicaID).IsLearner() &&
 		placed.disk.catalog.ListTombstonesExcept(volumeID, nil).Count() == 0
 }
 

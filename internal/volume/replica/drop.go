@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -42,8 +43,8 @@ func (m *Manager) persistAllTombstones(ctx context.Context, request *protocol.Ge
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Misdirected, "load the file states of volume %d: %v", request.Volume, err)
 	}
-	volume, deleted := states.Volume, storage.Bitmap(states.Deleted)
-	if volume.GetState() != protocol.VolumeState_VOLUME_STATE_SEALED || storage.Bitmap(states.Committed).Subtract(deleted).Count() > 0 {
+	volume, deleted := states.Volume, bitmap.Bitmap(states.Deleted)
+	if volume.GetState() != protocol.VolumeState_VOLUME_STATE_SEALED || bitmap.Bitmap(states.Committed).Subtract(deleted).Count() > 0 {
 		return nil, rpc.Errorf(rpc.Misdirected, "the metadata nodes have not confirmed that volume %d is sealed and has no live file", request.Volume)
 	}
 	d := m.findLoadedDisk(volume.FindMember(request.Replica).GetDisk())
@@ -66,7 +67,7 @@ func (m *Manager) persistAllTombstones(ctx context.Context, request *protocol.Ge
 }
 
 // persistInStore makes the tombstones of those keys of deleted durable that the store has a record of.
-func (r *Replica) persistInStore(ctx context.Context, deleted storage.Bitmap) error {
+func (r *Replica) persistInStore(ctx context.Context, deleted bitmap.Bitmap) error {
 	persistKeys := func() error {
 		stored, _, err := r.store.ListKeys()
 		if err != nil {

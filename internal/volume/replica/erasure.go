@@ -9,6 +9,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
@@ -88,7 +89,7 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 	if err != nil {
 		return err
 	}
-	var stored, uncommitted storage.Bitmap
+	var stored, uncommitted bitmap.Bitmap
 	// A volume is dropped only once no replica has such files.
 	if isDropped := len(states.Volume.GetReplicas()) == 0; !isDropped {
 		listKeys := store.ListKeys
@@ -132,11 +133,11 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 // checkOtherCopies fails unless two replicas of volume hold each key of live. A move has checked that before
 // it retired its source, but a recovery from outdated sources retires replicas that it has never seen.
 // unheld has the keys that no replica holds.
-func (m *Manager) checkOtherCopies(volume *protocol.Volume, live storage.Bitmap) (unheld storage.Bitmap, err error) {
+func (m *Manager) checkOtherCopies(volume *protocol.Volume, live bitmap.Bitmap) (unheld bitmap.Bitmap, err error) {
 	if !volume.IsRebuilt() {
 		return nil, nil
 	}
-	var heldOnce storage.Bitmap
+	var heldOnce bitmap.Bitmap
 	for _, member := range volume.Replicas {
 		states, err := m.session.GetFileStates(m.ctx, volume.Id, member.Id)
 		if err != nil {
@@ -153,12 +154,12 @@ func (m *Manager) checkOtherCopies(volume *protocol.Volume, live storage.Bitmap)
 
 // compareRetired keeps the copies of live files that have other content, if the replica took uploads and was never verified.
 // It also compares each replica for which mayHaveLastCopy holds.
-func (m *Manager) compareRetired(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, live storage.Bitmap) error {
+func (m *Manager) compareRetired(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, live bitmap.Bitmap) error {
 	if d.hasOnlySavedFiles(store) && !d.mayHaveLastCopy(store) {
 		return nil
 	}
 	// While the files that failed the last attempt still fail, no replica reads the whole volume again.
-	if err := m.compareKeys(d, store, volume, storage.NewBitmap(d.unmatchedKeys[store.ID()]).Intersect(live)); err != nil {
+	if err := m.compareKeys(d, store, volume, bitmap.New(d.unmatchedKeys[store.ID()]).Intersect(live)); err != nil {
 		return err
 	}
 	return m.compareKeys(d, store, volume, live)
@@ -172,7 +173,7 @@ func (d *disk) mayHaveLastCopy(store *storage.ReplicaStore) bool {
 }
 
 // compareKeys calls keepUniqueCopies for each page of live, and replaces the store's entry in d.unmatchedKeys.
-func (m *Manager) compareKeys(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, live storage.Bitmap) (failure error) {
+func (m *Manager) compareKeys(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, live bitmap.Bitmap) (failure error) {
 	delete(d.unmatchedKeys, store.ID())
 	for keys := range slices.Chunk(slices.Collect(live.Keys()), comparisonPageLength) {
 		if err := d.Guard().WaitUntilIdle(m.ctx, maxComparisonDelay); err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
@@ -25,7 +26,7 @@ func (m *Manager) syncTombstones(d *disk) error {
 
 // eraseStore erases a retired store once its tombstones are durable elsewhere: in the catalog or, on a full disk, at two replicas.
 func (m *Manager) eraseStore(d *disk, store *storage.ReplicaStore, states *protocol.GetFileStatesResponse) error {
-	volumeID, deleted := store.ID().Volume, storage.Bitmap(states.Deleted)
+	volumeID, deleted := store.ID().Volume, bitmap.Bitmap(states.Deleted)
 	d.catalog.AddTombstones(volumeID, slices.Collect(deleted.Subtract(d.catalog.ListTombstonesExcept(volumeID, nil)).Keys()))
 	err := m.syncTombstones(d)
 	if err != nil && vfs.ClassifyError(err) == vfs.ClassNoSpace {
@@ -62,7 +63,7 @@ func (m *Manager) preserveTombstones(d *disk, store *storage.ReplicaStore, state
 }
 
 // replicateTombstones returns nil once a quorum of the voters of volume have synced the tombstones of keys.
-func (m *Manager) replicateTombstones(volume *protocol.Volume, keys storage.Bitmap) error {
+func (m *Manager) replicateTombstones(volume *protocol.Volume, keys bitmap.Bitmap) error {
 	var files []uint64
 	for key := range keys.Keys() {
 		files = append(files, protocol.PackFile(volume.Id, key))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -146,7 +147,7 @@ func (m *Manager) retireClosedStores(d *disk, volume *protocol.Volume, stores []
 }
 
 // checkClosedStore returns the size of store if it has a file that is not in known. It erases an empty one whose id another volume has taken.
-func (m *Manager) checkClosedStore(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, known storage.Bitmap) (byteCount uint64, err error) {
+func (m *Manager) checkClosedStore(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, known bitmap.Bitmap) (byteCount uint64, err error) {
 	stored, _, err := store.ListAllKeys()
 	if err != nil || stored.Subtract(known).Count() > 0 {
 		return uint64(store.GetStats().SizeBytes), err

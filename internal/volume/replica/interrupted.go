@@ -7,7 +7,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -20,7 +22,7 @@ func acceptsRepeats(volume *protocol.Volume) bool {
 
 // MayHaveLostCommits reports whether the replica may have saved files whose commits the log has lost, and can repeat their uploads.
 func (r *Replica) MayHaveLostCommits() bool {
-	return acceptsRepeats(r.Volume()) && r.id <= originalCount && (r.manager.session.GetRestartCount() > 0 || r.hasFencedEarlierVotes())
+	return acceptsRepeats(r.Volume()) && replicaset.IsInitial(r.id) && (r.manager.session.GetRestartCount() > 0 || r.hasFencedEarlierVotes())
 }
 
 // HasListedInterruptedUploads reports whether ListInterruptedUploads has read all keys since the last restart of a majority.
@@ -33,7 +35,7 @@ func (r *Replica) HasListedInterruptedUploads() bool {
 // ListInterruptedUploads returns the uncommitted keys that may have got 201: those that this replica has seen saved, those of which
 // a silent replica may have the second copy and, after a restart of this server, those for which another has the same
 // content. With an error, it returns those that it has found.
-func (r *Replica) ListInterruptedUploads(ctx context.Context) (interrupted storage.Bitmap, err error) {
+func (r *Replica) ListInterruptedUploads(ctx context.Context) (interrupted bitmap.Bitmap, err error) {
 	// The keys are listed first, so that few uploads in flight are among them.
 	stored, _, readErr := listEvidenceKeys(r.store)
 	if readErr != nil { // A read fault may hide keys. The others need not wait for its end.
@@ -56,7 +58,7 @@ func (r *Replica) ListInterruptedUploads(ctx context.Context) (interrupted stora
 			readErr = cmp.Or(readErr, localErr)
 		}
 		hasSameContent := func(member *protocol.VolumeMember) bool {
-			if isSkipped[member.Id] || member.Id > originalCount {
+			if isSkipped[member.Id] || !replicaset.IsInitial(member.Id) {
 				return false
 			}
 			ctx, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
@@ -43,7 +44,7 @@ func (m *Manager) offerDisplacedCopy(ctx context.Context, offer *protocol.Displa
 }
 
 // offerUnheldCopies calls offerUnidentifiedCopies for those keys of unheld whose copy in the retired store is known to be saved.
-func (m *Manager) offerUnheldCopies(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, unheld storage.Bitmap) {
+func (m *Manager) offerUnheldCopies(d *disk, store *storage.ReplicaStore, volume *protocol.Volume, unheld bitmap.Bitmap) {
 	scheme := digest.NewScheme(volume.FormatVersion(), volume.Secret)
 	for keys := range slices.Chunk(slices.Collect(unheld.Keys()), comparisonPageLength) {
 		local := map[uint32]contentID{}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
@@ -249,7 +250,7 @@ type repairSet struct {
 	// retryTimes has the corrupt copies that are in their failedReadRepairDelay.
 	retryTimes map[uint64]time.Time
 	// corrupt has the copies whose repair failed or did not start, by volume.
-	corrupt map[uint32]storage.Bitmap
+	corrupt map[uint32]bitmap.Bitmap
 	// offers has the displaced copies of other servers.
 	offers         map[offeredContent]copyOffer
 	offerPruneTime time.Time
@@ -258,7 +259,7 @@ type repairSet struct {
 // deferRepairLocked leaves a corrupt copy to maintenance, which reports it as missing until it is repaired.
 func (s *repairSet) deferRepairLocked(r *Replica, key uint32) {
 	if s.corrupt == nil {
-		s.corrupt = map[uint32]storage.Bitmap{}
+		s.corrupt = map[uint32]bitmap.Bitmap{}
 	}
 	keys := s.corrupt[r.volumeID]
 	keys.Add(key)
@@ -276,7 +277,7 @@ func (s *repairSet) delayRetryLocked(file uint64) {
 }
 
 // TakeCorruptKeys returns and forgets the corrupt copies that reads have found and not repaired.
-func (r *Replica) TakeCorruptKeys() storage.Bitmap {
+func (r *Replica) TakeCorruptKeys() bitmap.Bitmap {
 	repairs := &r.manager.repairs
 	repairs.mutex.Lock()
 	defer repairs.mutex.Unlock()

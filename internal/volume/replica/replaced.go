@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
@@ -39,10 +40,10 @@ func (r *Replica) getDisplacedDigests() displacedDigests {
 }
 
 // checkReplacedCopies returns the held keys without a pin whose local copy may have displaced content. It adds the others to replacements.
-func (r *Replica) checkReplacedCopies(states *protocol.GetFileStatesResponse) (unproven storage.Bitmap) {
+func (r *Replica) checkReplacedCopies(states *protocol.GetFileStatesResponse) (unproven bitmap.Bitmap) {
 	for key, keyedDigests := range r.getDisplacedDigests() {
 		isPinned := slices.ContainsFunc(states.PinnedDigests, func(pin *protocol.PinnedDigest) bool { return pin.Key == key })
-		if isPinned || !storage.Bitmap(states.Held).Contains(key) || r.wasVerified(key) {
+		if isPinned || !bitmap.Bitmap(states.Held).Contains(key) || r.wasVerified(key) {
 			continue
 		}
 		local, err := identifyCopy(r.digestScheme, r.store, key)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -76,7 +77,7 @@ func TestRefusedTombstoneFailsNoOtherDelete(t *testing.T) {
 func TestServersThatCannotSyncATombstoneAcknowledgeNoDelete(t *testing.T) {
 	m := newCallingManager(t)
 	var addresses []string
-	for range tombstoneQuorum {
+	for range replicaset.Quorum {
 		peer := httptest.NewServer(newPeerProcedures()) // It lacks PersistTombstones.
 		t.Cleanup(peer.Close)
 		addresses = append(addresses, peer.Listener.Addr().String())

@@ -15,6 +15,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
@@ -23,7 +24,6 @@ import (
 // A delete is acknowledged only once two catalogs have synced its tombstone. So
 // a rebuild of the metadata finds it after any power loss, and with any one replica absent.
 const (
-	tombstoneQuorum = 2
 	// The syncs for deletes pause for syncPauseFactor times their duration, which leaves the disk to the uploads.
 	syncPauseFactor = 3
 	maxSyncPause    = 100 * time.Millisecond
@@ -84,7 +84,7 @@ func (m *Manager) runTombstoneSyncs(ctx context.Context, d *disk) {
 func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *protocol.Volume, addresses []string) error {
 	ctx, cancel := context.WithTimeout(ctx, metaclient.RequestTimeout)
 	defer cancel()
-	replicaCount, safeCount, witnessCount := max(len(addresses), len(volume.GetReplicas()), originalCount), 0, 0
+	replicaCount, safeCount, witnessCount := max(len(addresses), len(volume.GetReplicas()), replicaset.VoterCount), 0, 0
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
 	witnessResults, targetResults := make(chan tombstoneResult, len(addresses)), make(chan tombstoneResult, len(addresses))
 	for _, address := range addresses {
@@ -116,7 +116,7 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 		}
 		pendingCount--
 		// A witness that has dropped the volume names no replica.
-		if replicaIDs = append(replicaIDs, result.replicaID); witnessCount == tombstoneQuorum || volume.HasDeleteQuorum(replicaIDs) {
+		if replicaIDs = append(replicaIDs, result.replicaID); witnessCount == replicaset.Quorum || volume.HasDeleteQuorum(replicaIDs) {
 			return nil
 		}
 		err := result.err
@@ -137,7 +137,7 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 		return nil
 	}
 	return rpc.Errorf(rpc.Unavailable, "the file is deleted, but fewer than %d replicas have recorded that, counting a move as one, so repeat the delete: %v; "+
-		"for a server that is lost, run smalti admin drain --no-wait", tombstoneQuorum, failures)
+		"for a server that is lost, run smalti admin drain --no-wait", replicaset.Quorum, failures)
 }
 
 // findMovedVolume returns the current state of volume if a move has ended since, and nil otherwise or after an error.
@@ -151,8 +151,8 @@ func (m *Manager) findMovedVolume(ctx context.Context, volume *protocol.Volume) 
 	}
 	current := volumes[volume.GetId()]
 	for _, member := range current.GetReplicas() {
-		wasWitness := func(earlier *protocol.VolumeMember) bool { return earlier.Id == member.Id && earlier.Replaces == 0 }
-		if member.Replaces == 0 && !slices.ContainsFunc(volume.GetReplicas(), wasWitness) {
+		wasWitness := func(earlier *protocol.VolumeMember) bool { return earlier.Id == member.Id && earlier.IsVoter() }
+		if member.IsVoter() && !slices.ContainsFunc(volume.GetReplicas(), wasWitness) {
 			return current
 		}
 	}
@@ -247,7 +247,7 @@ func (m *Manager) persistDeletes(ctx context.Context, files []uint64, expectedDi
 // checkExpectedDisk fails if a caller that has not learned of the move to r would count r as the move's source.
 func (r *Replica) checkExpectedDisk(expectedDisk uint64) error {
 	member := r.Volume().FindMember(r.id)
-	if expectedDisk != 0 && member.GetReplaces() != 0 && member.Disk != expectedDisk {
+	if expectedDisk != 0 && member.IsLearner() && member.Disk != expectedDisk {
 		return rpc.Errorf(rpc.Misdirected, "replica %d of volume %d is the target of a move, and is not on disk %016x", r.id, r.volumeID, expectedDisk)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
@@ -34,7 +35,7 @@ func (s *uncommittedSet) setForeignBytes(disk, byteCount uint64) {
 }
 
 // put replaces the files of store.
-func (s *uncommittedSet) put(store *storage.ReplicaStore, keys storage.Bitmap) {
+func (s *uncommittedSet) put(store *storage.ReplicaStore, keys bitmap.Bitmap) {
 	sizes := map[uint32]int64{}
 	for key := range keys.Keys() {
 		sizes[key], _ = store.GetSize(key) // The size is informational.
@@ -50,7 +51,7 @@ func (s *uncommittedSet) put(store *storage.ReplicaStore, keys storage.Bitmap) {
 }
 
 // subtract removes deleted, and reports whether store still has a file in the set.
-func (s *uncommittedSet) subtract(store *storage.ReplicaStore, deleted storage.Bitmap) (hasFiles bool) {
+func (s *uncommittedSet) subtract(store *storage.ReplicaStore, deleted bitmap.Bitmap) (hasFiles bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	sizes := s.sizes[store]

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -56,7 +57,7 @@ func (s *readFaultSet) recordFault(id copyID) time.Duration {
 }
 
 // listEvidenceKeys returns the keys of store for a recovery, which takes any other key for one that the replica never had.
-func listEvidenceKeys(store *storage.ReplicaStore) (stored, tombstones storage.Bitmap, err error) {
+func listEvidenceKeys(store *storage.ReplicaStore) (stored, tombstones bitmap.Bitmap, err error) {
 	if err = store.Disk().CheckJournalsReplayed(); err == nil {
 		if stored, tombstones, err = store.ListAllKeys(); !errors.Is(err, storage.ErrUnscanned) {
 			return stored, tombstones, err

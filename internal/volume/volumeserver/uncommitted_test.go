@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 )
 
 // The metadata has lost the commit of a saved file, and no volume server has seen enough of its history to tell.
@@ -44,7 +44,7 @@ func TestOnlyAFileThatGotNo201IsDiscardedAfterTheSeal(t *testing.T) {
 			for _, server := range c.replicas {
 				server.synchronize()
 			}
-			var uncommitted storage.Bitmap
+			var uncommitted bitmap.Bitmap
 			uncommitted.Add(saved.Key())
 			uncommitted.Add(failed.Key())
 			require.NoError(t, c.b.manager.Get(testVolume).RecordComparison(uncommitted, true))

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata/metadatatest"
@@ -107,7 +108,7 @@ func TestAdditionWaitsForTheCursorAndRemovalDoesNot(t *testing.T) {
 	changeVolume(feed, 7, &metadata.VolumeChange{Action: metadata.VolumeChange_REMOVE_REPLICA, Replica: 4})
 	response := feed.Read(4, 6, []replog.Conflict{{Key: protocol.PackFile(1, 80), Slot: 8}})
 	require.Empty(t, response.PendingDeletes)
-	require.Len(t, response.Volumes[0].Replicas, metadata.ReplicaCount)
+	require.Len(t, response.Volumes[0].Replicas, replicaset.VoterCount)
 }
 
 func TestEpochsOfOneSlotStayInOrder(t *testing.T) {
