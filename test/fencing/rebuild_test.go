@@ -31,14 +31,7 @@ func TestRecoveryKeepsImportSettingsThatChangedNoVolume(t *testing.T) {
 		c.wipeMetadataNodes(0, 1, 2)
 		c.restartAll(present, disks)
 		require.True(c.t, c.recoverMetadata().MayLackParts)
-		for _, isLossDeclared := range []bool{false, true} {
-			response, err := protocol.LookupImport.Call(ctx, c.admin, &protocol.LookupImportRequest{Source: 999})
-			require.NoError(c.t, err)
-			require.EqualExportedValues(c.t, expected, response.Settings)
-			require.Equal(c.t, isLossDeclared, importphase.Classify(999, response).Phase == importphase.Forwarded)
-			_, err = protocol.DeclareLoss.Call(ctx, c.admin, new(protocol.Empty))
-			require.NoError(c.t, err)
-		}
+		require.EqualExportedValues(c.t, importphase.SuspendSettings(expected), c.lookUpFirstNeedle(999).Settings)
 	})
 }
 

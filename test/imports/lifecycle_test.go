@@ -58,17 +58,13 @@ func TestRecoveryKeepsImports(t *testing.T) {
 	require.NoError(t, s.store.Delete(t.Context(), deleted.String()))
 	s.importFiles(1, map[fileid.Needle]string{kept: "second"})
 
-	cluster.Kill(s.MetadataNodes...)
-	for _, node := range s.MetadataNodes {
-		node.WipeDisk()
-	}
-	cluster.Launch(s.MetadataNodes...)
-	for _, node := range s.MetadataNodes {
-		s.waitForAnswer(http.MethodGet, node.URL("/healthz"))
-	}
-	t.Logf("%s", s.RunCommand("admin", "recover", "--yes"))
-
+	s.rebuildMetadata()
 	s.requireContent(kept, "second")
+	s.requireAbsent(refused)
+	s.requireRefusal(http.MethodGet, forwarded, "accept-loss --imports")
+	cluster.WaitUntil(t, waitTimeout, "the status names the command", func() bool { return strings.Contains(string(s.RunCommand("status")), "accept-loss --imports") })
+	s.declareLoss()
+	s.resumeImport()
 	s.requireContent(forwarded, "old")
 	s.requireContent(unimported, "old")
 	s.requireAbsent(deleted)
@@ -113,8 +109,6 @@ func TestFinishedImportAnswersDeletesOfMissingFiles(t *testing.T) {
 	require.ErrorIs(t, s.trySave(s.open(2), unimported, "deleted"), importclient.ErrDeleted)
 	s.importFiles(2, map[fileid.Needle]string{newNeedle(2, 2): "late"})
 }
-
-func (s *site) resumeImport() { s.RunCommand("admin", "accept-loss", "--imports", "--yes") }
 
 func TestNodesWithDifferentReservationsHalt(t *testing.T) {
 	s := startSite(t)

@@ -1140,10 +1140,8 @@ type RecoveryPlan struct {
 	DisputedIds []string `protobuf:"bytes,16,rep,name=disputed_ids,json=disputedIds,proto3" json:"disputed_ids,omitempty"`
 	// That of the rebuilt metadata. Version 2 can record neither disputed files, which it deletes, nor incomplete volumes.
 	ClusterVersion uint32 `protobuf:"varint,17,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// An import has not finished, and all replicas of a part may be absent.
+	// Ids are reserved, so the rebuild suspends the import.
 	MayLackParts bool `protobuf:"varint,18,opt,name=may_lack_parts,json=mayLackParts,proto3" json:"may_lack_parts,omitempty"`
-	// Reserved volumes that were switched, and imported again by a log that lacked that map.
-	DivergedImports []uint32 `protobuf:"varint,19,rep,packed,name=diverged_imports,json=divergedImports,proto3" json:"diverged_imports,omitempty"`
 	// The metadata nodes that were emptied or restored, and cannot vote yet. Their logs, copied or their own, are evidence too.
 	RecoveringNodeCount uint32 `protobuf:"varint,20,opt,name=recovering_node_count,json=recoveringNodeCount,proto3" json:"recovering_node_count,omitempty"`
 	// The metadata nodes that started on an empty directory.
@@ -1314,13 +1312,6 @@ func (x *RecoveryPlan) GetMayLackParts() bool {
 		return x.MayLackParts
 	}
 	return false
-}
-
-func (x *RecoveryPlan) GetDivergedImports() []uint32 {
-	if x != nil {
-		return x.DivergedImports
-	}
-	return nil
 }
 
 func (x *RecoveryPlan) GetRecoveringNodeCount() uint32 {
@@ -1786,7 +1777,7 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"is_rebuild\x18\x1e \x01(\bR\tisRebuild\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
-	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xfe\a\n" +
+	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xd9\a\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1807,14 +1798,13 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x13disputed_file_count\x18\x0f \x01(\x04R\x11disputedFileCount\x12!\n" +
 	"\fdisputed_ids\x18\x10 \x03(\tR\vdisputedIds\x12'\n" +
 	"\x0fcluster_version\x18\x11 \x01(\rR\x0eclusterVersion\x12$\n" +
-	"\x0emay_lack_parts\x18\x12 \x01(\bR\fmayLackParts\x12)\n" +
-	"\x10diverged_imports\x18\x13 \x03(\rR\x0fdivergedImports\x122\n" +
+	"\x0emay_lack_parts\x18\x12 \x01(\bR\fmayLackParts\x122\n" +
 	"\x15recovering_node_count\x18\x14 \x01(\rR\x13recoveringNodeCount\x12#\n" +
 	"\remptied_nodes\x18\x15 \x03(\tR\femptiedNodes\x12%\n" +
 	"\x0erestored_nodes\x18\x16 \x03(\tR\rrestoredNodes\x12\x18\n" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x120\n" +
 	"\x14partial_volume_count\x18\x18 \x01(\x04R\x12partialVolumeCount\x12)\n" +
-	"\x10excluded_sources\x18\x19 \x03(\tR\x0fexcludedSources\"O\n" +
+	"\x10excluded_sources\x18\x19 \x03(\tR\x0fexcludedSourcesJ\x04\b\x13\x10\x14\"O\n" +
 	"\x15CheckPositionsRequest\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\"7\n" +
 	"\x16CheckPositionsResponse\x12\x1d\n" +

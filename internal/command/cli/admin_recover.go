@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
@@ -124,12 +125,7 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 			plan.UnknownVolumeCount))
 	}
 	if plan.MayLackParts {
-		missing = append(missing, `Volumes of SeaweedFS that have no part here or are not switched, whose deletes may be on absent disks. They would get 503, and `+
-			`no volume would be imported, until you rebuild with those disks, or run "smalti admin recover --declare-loss".`)
-	}
-	if ids := plan.DivergedImports; len(ids) > 0 {
-		missing = append(missing, fmt.Sprintf("Volumes of SeaweedFS that were imported again while their switch was on absent disks: %d, such as %v. "+
-			"The second import would stay, and lack the deletes that followed that switch until those disks' servers have repeated them.", len(ids), ids[:min(len(ids), maxListedVolumeCount)]))
+		missing = append(missing, "The import from SeaweedFS would be suspended, so reserved volumes that are not switched would get 503. To resume it: "+importphase.Remedy+".")
 	}
 	if ids := plan.AmbiguousVolumes; len(ids) > 0 {
 		missing = append(missing, fmt.Sprintf("Volumes that have files, and a drop that may be that of another volume with their id: %d, such as %v. "+

@@ -39,11 +39,17 @@ func (s *State) HasUnseenVolumes() bool {
 
 // GetImportPhase returns the phase of the import.
 func (s *State) GetImportPhase() importphase.Phase {
-	phase := importphase.GetPhase(s.ImportSettings())
-	if s.MayLackParts() {
-		phase, _ = phase.Apply(importphase.Suspend) // No phase refuses it.
+	c := s.current.Load()
+	// The finalize stores the suspension before the version.
+	if c.version.Get() >= version.Cluster3 && c.hasUndeclaredRebuild() {
+		return importphase.GetPhase(importphase.SuspendSettings(c.importSettings.Load()))
 	}
-	return phase
+	return importphase.GetPhase(c.importSettings.Load())
+}
+
+// hasUndeclaredRebuild reports whether the unknown ids of a rebuild may belong to import volumes that can still return.
+func (c *contents) hasUndeclaredRebuild() bool {
+	return slices.ContainsFunc(c.listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost && !ids.HasNoParts })
 }
 
 // MayHaveAbsentParts reports whether a reserved volume has no part, but a recovery may have missed some.

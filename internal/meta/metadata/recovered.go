@@ -73,9 +73,6 @@ type RecoveredCluster struct {
 	Settings       Settings
 	ImportSettings *protocol.ImportSettings
 	Loss           *LossRecord
-	// AbsentImportCount and AbsentParts are those of ClusterRecord.
-	AbsentImportCount uint32
-	AbsentParts       *AbsentPartsRecord
 }
 
 // WriteTo writes the snapshot records of the cluster and its servers.
@@ -87,8 +84,6 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 	c.loss.Store(r.Loss)
 	c.settings.Store(&r.Settings)
 	c.importSettings.Store(r.ImportSettings)
-	c.absentImportCount.Store(r.AbsentImportCount)
-	c.absentParts.Store(r.AbsentParts)
 	c.nextServer = uint32(len(r.Servers) + 1)
 	c.unknownVolumes.Store(&r.UnknownVolumes)
 	captured := &changes{cluster: c.encodeCluster()}

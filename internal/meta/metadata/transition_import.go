@@ -47,6 +47,8 @@ func (t transition) configureImports(command *ConfigureImports) error {
 	phase, err := importphase.GetPhase(previous).ApplyRequest(request)
 	if err != nil {
 		return newInvalidError("%v", err)
+	} else if previous.GetIsSuspended() && !phase.IsSuspended() && t.hasUndeclaredRebuild() {
+		return newInvalidError(`a disk that the rebuild lacked could still return with another history of the import: first run "smalti admin recover --declare-loss"`)
 	}
 	settings := &protocol.ImportSettings{
 		Revision: max(previous.GetRevision(), command.GetBaseRevision()) + 1, FirstReserved: previous.GetFirstReserved(), EndReserved: previous.GetEndReserved(),

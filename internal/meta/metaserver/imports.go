@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
@@ -163,10 +164,27 @@ func (s *Server) countReachableReplicas(id uint32) (replicaCount int) {
 }
 
 // persistMap returns once two disks have a published map in their catalogs. Only then may the previous map be
-// deleted, and the old cluster's copy, because a recovery finds the map through the catalogs.
+// deleted, and the old cluster's copy, because a rebuild finds the map through the catalogs. After the cutover that
+// holds for each import volume, so whichever a rebuild finds and confirms names the last map.
 func (s *Server) persistMap(ctx context.Context, request *protocol.ChangeImportRequest) error {
-	id, _ := protocol.UnpackFile(request.MapFile)
-	return s.persistState(ctx, request.Source, &protocol.PersistImportRequest{Part: id, MapVersion: request.MapVersion})
+	mapPart, _ := protocol.UnpackFile(request.MapFile)
+	persist := func(part uint32) error {
+		return s.persistState(ctx, request.Source, &protocol.PersistImportRequest{Part: part, MapVersion: request.MapVersion})
+	}
+	var group errgroup.Group
+	group.Go(func() error { return persist(mapPart) })
+	state, parts := s.state.GetImport(request.Source)
+	for _, part := range parts {
+		if state.IsSwitched && part.ID != mapPart {
+			group.Go(func() error {
+				if err := persist(part.ID); s.state.Volume(part.ID) != nil {
+					return err
+				}
+				return nil // The volume was dropped meanwhile.
+			})
+		}
+	}
+	return group.Wait()
 }
 
 // persistRecord returns once two disks have a recorded delete in their catalogs, so that a recovery does not undo it.

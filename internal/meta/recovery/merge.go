@@ -180,10 +180,6 @@ func (v *MergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 	if !v.hasQuorum() && !v.hasFinalFiles {
 		sealed.NextReplica += skippedReplicaCount
 	}
-	if v.Import != nil {
-		// The state may be older than its importer knows, so that one must open the volume again.
-		v.Import.Session, v.Import.Owner, v.Import.SwitchesEarly = 0, "", false
-	}
 	for _, holder := range v.members {
 		sealed.Held = append(sealed.Held, holder.held)
 		sealed.Replicas = append(sealed.Replicas, metadata.ReplicaPlacement{
@@ -193,5 +189,3 @@ func (v *MergedVolume) seal(epoch uint64, findServerID func(*protocol.VolumeMemb
 	}
 	return sealed
 }
-
-type mergedVolume = MergedVolume

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,8 +25,6 @@ const (
 	// skippedReplicaCount exceeds the moves of a volume that its last present replica may have missed.
 	skippedReplicaCount = 1 << 8
 	maxListedIDCount    = 10_000
-	// These limit Position.UnseenDisks to about 1 KiB, since commits and heartbeats carry a position.
-	maxUnseenServerCount, maxUnseenDiskCount = 32, 128
 )
 
 // plan is rebuilt metadata, as snapshot records.
@@ -66,15 +63,7 @@ type planner struct {
 	sourceVersion version.Cluster
 	// origins has the source of each evidence in the current range.
 	origins map[*protocol.Evidence]*source
-	// newestPosition is of the incarnation that continues.
-	newestPosition *history.Position
-	// importSources has the reserved ids of which a part other than an archive was found. The value is true if the newest log had such a part.
-	importSources map[uint32]bool
-	importParts   map[uint32][]plannedPart
-	// droppedSources has the reserved ids of which the newest log had a part that is dropped.
-	droppedSources map[uint32]bool
-	// lastRecoveryCounts has, for each of importSources, the last log that a disk saw to have such a part.
-	lastRecoveryCounts map[uint32]uint32
+	imports importStates
 }
 
 func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNodes, servers []*source) (*plan, error) {
@@ -117,8 +106,6 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.GetEndReserved()-reserved.GetFirstReserved())
 	p.cluster.Servers, p.summary.ClusterVersion = p.servers.servers, uint32(p.cluster.Version)
 	p.summarizeServers(request, servers)
-	p.assessAbsentParts()
-	p.raiseImportRevision()
 	if err := p.mergeImports(); err != nil {
 		return nil, err
 	}
@@ -142,48 +129,6 @@ func (p *planner) summarizeServers(request *protocol.PlanRecoveryRequest, server
 	p.summary.ServerCount, p.summary.DiskCount = uint32(len(servers)), uint32(len(p.servers.present))
 }
 
-// assessAbsentParts decides whether the unknown ids may hide all parts of a reserved volume. The ids themselves are no
-// evidence, since those of dropped and skipped volumes are unknown too. The newest position counts the earlier
-// parts. A later one has a delete only if two servers have stored it, and is hidden only if both are absent.
-//
-// Invariant: the doubt lasts exactly as long as its cause is absent, unless the loss is declared. Positions therefore
-// identify both causes, the reserved ids by a digest and the disks by their ids, since repairs remove those from all volumes.
-func (p *planner) assessAbsentParts() {
-	unseen := p.servers.selectAbsentQuorum(p.newestPosition.GetUnseenDisks())
-	for _, disks := range p.servers.listUnseenDisks() {
-		isListed := func(id uint64) bool { return slices.Contains(disks.Ids, id) }
-		if index := slices.IndexFunc(unseen, func(earlier *history.UnseenDisks) bool { return slices.ContainsFunc(earlier.Ids, isListed) }); index >= 0 {
-			unseen[index].Ids = append(slices.DeleteFunc(unseen[index].Ids, isListed), disks.Ids...) // A server counts once.
-		} else {
-			unseen = append(unseen, disks)
-		}
-	}
-	p.cluster.AbsentImportCount = p.countAbsentImports()
-	// Only volumes name absent servers.
-	mayLackServers := len(unseen) > 0 || p.summary.VolumeCount == 0 && p.summary.UnknownVolumeCount > 0
-	mayLackParts := p.cluster.AbsentImportCount > 0 || mayLackServers && p.cluster.ImportSettings != nil
-	// A lost part can return after any number of recoveries, so each one keeps the declaration.
-	if lossRecoveryCount := p.newestPosition.GetLossRecoveryCount(); (mayLackParts || lossRecoveryCount > 0) && p.cluster.Version >= version.Cluster3 {
-		p.cluster.AbsentParts = &metadata.AbsentPartsRecord{UnseenDisks: truncateUnseenDisks(unseen), LossRecoveryCount: lossRecoveryCount}
-		if p.cluster.AbsentImportCount > 0 {
-			p.cluster.AbsentParts.ImportDigest = p.computeAbsentImportDigest()
-		}
-	}
-	for _, ids := range p.cluster.UnknownVolumes {
-		ids.HasNoParts = !mayLackParts && p.cluster.Version >= version.Cluster3
-	}
-	p.summary.MayLackParts = mayLackParts && !p.cluster.ImportSettings.GetIsFinished()
-}
-
-// truncateUnseenDisks keeps the first maxUnseenServerCount servers, each with an equal share of maxUnseenDiskCount.
-func truncateUnseenDisks(servers []*history.UnseenDisks) []*history.UnseenDisks {
-	servers = servers[:min(len(servers), maxUnseenServerCount)]
-	for _, disks := range servers {
-		disks.Ids = disks.Ids[:min(len(disks.Ids), maxUnseenDiskCount/len(servers))]
-	}
-	return servers
-}
-
 // drawSkippedVolumeCount returns the gap above the highest known id. An earlier recovery may have started from the same
 // id, so the gap grows with recoveryCount. Its random part is for a recovery of which no source knows.
 func drawSkippedVolumeCount(recoveryCount uint32) uint64 {
@@ -198,9 +143,8 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 	p = &planner{
 		plan: &plan{summary: &protocol.RecoveryPlan{Id: rand.Uint64()}, nodes: nodes},
 		// The operator resumes compaction, and with it the drop of volumes, after checking the result.
-		cluster:       metadata.RecoveredCluster{Version: version.Cluster4, NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
-		importSources: map[uint32]bool{}, importParts: map[uint32][]plannedPart{}, droppedSources: map[uint32]bool{},
-		lastRecoveryCounts: map[uint32]uint32{},
+		cluster: metadata.RecoveredCluster{Version: version.Cluster4, NextVolume: 1, Settings: metadata.Settings{CompactionPaused: true}},
+		imports: importStates{},
 	}
 	if incarnation != 0 {
 		p.predecessors = []uint64{incarnation}
@@ -211,10 +155,6 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		for _, position := range described.Positions {
 			if position.NextVolume != 0 {
 				p.sourceVersion, p.highestVolume = max(p.sourceVersion, version.Cluster3), max(p.highestVolume, position.NextVolume-1)
-			}
-			order := cmp.Or(cmp.Compare(position.RecoveryCount, p.newestPosition.GetRecoveryCount()), cmp.Compare(position.Length, p.newestPosition.GetLength()))
-			if order > 0 && (incarnation == 0 || position.Incarnation == incarnation) {
-				p.newestPosition = position
 			}
 			p.recoveryCount = max(p.recoveryCount, position.RecoveryCount+1)
 			if !slices.Contains(p.predecessors, position.Incarnation) {
@@ -280,7 +220,9 @@ func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protoco
 		}
 		p.skipVolumesBelow(volume.Id)
 		p.cluster.NextVolume++
-		p.addPart(volume, evidence[ids[index]])
+		if !volume.isDropped() {
+			p.imports.add(volume.Id, volume.Import)
+		}
 		if err := p.addVolume(volume); err != nil {
 			return err
 		}

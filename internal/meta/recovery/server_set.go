@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/log/history"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
@@ -115,34 +114,6 @@ func (s *serverSet) listIncompleteServers(remembered *protocol.ServerList) []str
 		}
 	}
 	return addresses
-}
-
-// listUnseenDisks returns, by server, the absent disks that may have worked until the metadata was lost.
-// A disk that its running server lacks, and whose repair had begun, failed before that.
-func (s *serverSet) listUnseenDisks() (servers []*history.UnseenDisks) {
-	for _, server := range s.servers {
-		unseen := new(history.UnseenDisks)
-		for _, disk := range server.Disks {
-			if !disk.Missing || !s.moveSources[disk.ID] {
-				unseen.Ids = append(unseen.Ids, disk.ID)
-			}
-		}
-		servers = append(servers, unseen)
-	}
-	return s.selectAbsentQuorum(servers)
-}
-
-// selectAbsentQuorum returns the absent disks of servers, or nil if they are on too few servers to hide a confirmed write.
-func (s *serverSet) selectAbsentQuorum(servers []*history.UnseenDisks) (absent []*history.UnseenDisks) {
-	for _, disks := range servers {
-		if ids := slices.DeleteFunc(slices.Sorted(slices.Values(disks.Ids)), s.isPresent); len(ids) > 0 {
-			absent = append(absent, &history.UnseenDisks{Ids: ids})
-		}
-	}
-	if len(absent) < metadata.ReplicaCount-1 {
-		return nil
-	}
-	return absent
 }
 
 func (s *serverSet) isPresent(disk uint64) bool { return s.present[disk].server != nil }

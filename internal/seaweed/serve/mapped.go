@@ -25,7 +25,7 @@ var (
 	// errMapDeleted says nothing about the file: an importer deletes a map when it has published the next.
 	errMapDeleted = rpc.Errorf(rpc.Unavailable, "the map of the imported volume is missing")
 	// errPartUnknown says nothing about the file either: a later recovery may have found its part.
-	errPartUnknown = rpc.Errorf(rpc.Unavailable, "the file is in a part that is unavailable")
+	errPartUnknown = rpc.Errorf(rpc.Unavailable, "the file is in an import volume that is unavailable")
 )
 
 // mayBeOutdated reports whether err may not occur with the present state of the volume.
