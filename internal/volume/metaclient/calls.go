@@ -25,7 +25,7 @@ const (
 
 var errNoMajority = rpc.Errorf(rpc.Unavailable, "no majority of the metadata nodes answered in time")
 
-var errHistoryIgnored = rpc.Errorf(rpc.Unavailable, "a metadata node has the binary and the state from before the upgrade from 0.1.0, "+
+var errHistoryIgnored = rpc.Errorf(rpc.Unavailable, "a metadata node has an earlier release and the state from before the migration from 0.1.0, "+
 	"which this server saw finalized; upgrade the metadata nodes, and run smalti admin recover")
 
 func isRetryable(err error) bool {

@@ -34,7 +34,7 @@ func (l *nonceLog) drawNonce() uint64 {
 	return l.nonces[len(l.nonces)-1]
 }
 
-// isForeign reports whether another process has sent a heartbeat of this one's registration. nonce is 0 before cluster version 3.
+// isForeign reports whether another process has sent a heartbeat of this one's registration.
 func (l *nonceLog) isForeign(sequence, nonce uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

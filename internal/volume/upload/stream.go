@@ -44,7 +44,7 @@ func encodeFrame(message rpc.Message) []byte {
 }
 
 // encodeTrailer returns the frames after the content. A weak scheme has no checksum there:
-// its replicas, which may run release 0.1.0, compute the digest again.
+// its replicas compute the digest again.
 func encodeTrailer(scheme *digest.Scheme, sum digest.Sum) []byte {
 	payload := rpc.Bytes(sum.Digest[:])
 	if !scheme.IsWeak() {
