@@ -131,7 +131,7 @@ type destination struct {
 	abandonTokens []string
 }
 
-// getAbandonToken returns "" in a cluster without credentials, or if a node before release 0.3.0 assigned the id.
+// getAbandonToken returns "" in a cluster without credentials.
 func (t target) getAbandonToken() string {
 	if index := int(t.id.BaseKey-t.firstKey) / protocol.IDsPerAbandonToken; index < len(t.abandonTokens) {
 		return t.abandonTokens[index]

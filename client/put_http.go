@@ -48,7 +48,7 @@ func (c *Client) putOverHTTP(ctx context.Context, to target, body *source, attri
 	}
 	method := http.MethodPut
 	if body.rawFormType != "" || body.form != nil {
-		method = http.MethodPost // Release 0.1.0 stores the body of a PUT unparsed.
+		method = http.MethodPost
 	}
 	request.requestLine = method + " " + path + " HTTP/1.1\r\n"
 	request.header = encodePutHeader(to.token, body, attributes)

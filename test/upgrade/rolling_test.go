@@ -93,7 +93,10 @@ func (u *upgrade) listWritableVolumes() (ids []uint32) {
 func (u *upgrade) compactVolumes() {
 	for _, id := range u.listWritableVolumes()[:3] {
 		u.RunCommand("admin", "seal", fmt.Sprint(id), "--immediate")
-		u.RunCommand("admin", "compact", fmt.Sprint(id))
+		compact := u.NewCommand("admin", "compact", fmt.Sprint(id))
+		compact.Path = u.VolumeServers[0].Command[0] // The command needs servers of its own release.
+		output, err := compact.CombinedOutput()
+		require.NoError(u.t, err, "%s", output)
 	}
 	u.checkLoad("audit", "seal and compact")
 }
@@ -210,6 +213,25 @@ func TestEarlyReleaseRollsBackUntilTheMigration(t *testing.T) {
 			cluster.WaitUntilReady(nodes...)
 			requireStoredFiles(t, c)
 			startLoad(t, c, getReleaseProgram(t, release, "load")).checkLoad("audit", "the Go client of "+release)
+		})
+	}
+}
+
+func TestEarlyReleasePassesThroughThePreviousOne(t *testing.T) {
+	for _, release := range []string{"0.1.0", "0.2.0"} {
+		t.Run(release, func(t *testing.T) {
+			previous, directory := getReleaseProgram(t, "0.3.0", "smalti"), t.TempDir()
+			extractArchive(t, "testdata/"+release+".tar.gz", directory)
+			c := cluster.Start(t, cluster.Options{Binary: previous, Directory: directory, MetadataNodeCount: 3, VolumeServerCount: 4})
+			u := startLoad(t, c, getReleaseProgram(t, release, "load"))
+			u.checkLoad("audit", "save files without marks")
+			finalize := c.NewCommand("admin", "finalize")
+			finalize.Path = previous
+			require.NoError(t, finalize.Run())
+			u.replaceBinaries("upgrade", cluster.BuildBinary(t), cluster.Stop, c.Nodes()...)
+			require.Contains(t, string(c.RunCommand("admin", "finalize")), "Earlier backups")
+			u.checkLoad("audit", "finalize")
+			requireStoredFiles(t, c)
 		})
 	}
 }

@@ -20,7 +20,7 @@ var accessOutcomes = map[int]history.Outcome{
 }
 
 // EnableProbes adds colliding contents, more races, and requests without permission to the load.
-// The cluster must have tokens, and its upgrade from 0.1.0 must be finalized.
+// The cluster must have tokens.
 func (w *Workload) EnableProbes() { w.hasProbes.Store(true) }
 
 func (s *scenario) runProbes() {

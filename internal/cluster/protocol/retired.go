@@ -2,7 +2,6 @@ package protocol
 
 import "github.com/mosaic-lens/smalti/internal/net/rpc"
 
-// Releases before 0.3.0 lack these procedures.
 var (
 	// ListUncommittedHolders returns the replicas on a volume server, retired or not, that took uploads
 	// and may have uncommitted files. It fails unless all disks of the server work.

@@ -7,16 +7,16 @@ import (
 )
 
 // PersistTombstones is a procedure of a volume server. It succeeds once the metadata nodes have told that server of
-// the deletes, and the catalogs of its replicas have synced them. Releases before 0.3.0 lack it.
+// the deletes, and the catalogs of its replicas have synced them.
 // It fails with NotFound if the only tombstones that it lacks are of files that a full disk has never stored.
 var PersistTombstones = rpc.Declare[DeleteRequest, PersistResponse](175, "PersistTombstones", rpc.RoleNode)
 
 // PersistAllTombstones is PersistTombstones for every file of a sealed volume, and precedes its drop.
-// Only the request's volume and replica are set. Releases before 0.3.0 lack it.
+// Only the request's volume and replica are set.
 var PersistAllTombstones = rpc.Declare[GetFileStatesRequest, Empty](176, "PersistAllTombstones", rpc.RoleNode)
 
 // PersistMove is a procedure of a volume server. It succeeds once the catalog of its replica
-// of the volume has synced the addition of the requested replica. Releases before 0.3.0 lack it.
+// of the volume has synced the addition of the requested replica.
 var PersistMove = rpc.Declare[VolumeReplica, PersistResponse](178, "PersistMove", rpc.RoleNode)
 
 // HasDeleteQuorum reports whether replicaIDs, which are from PersistResponses, are a delete quorum of v.

@@ -1,14 +1,12 @@
 package metaserver
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
 
 	"github.com/mosaic-lens/smalti/internal/api/httpapi"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/auth"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -37,24 +35,17 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // LocateFile implements httpapi.Locator.
 func (s *Server) LocateFile(r *http.Request, id string) ([]httpapi.Location, error) {
-	response, err := s.lookUpForClient(r.Context(), &protocol.LookupRequest{FileId: id})
+	response, err := s.lookUp(r.Context(), &protocol.LookupRequest{FileId: id})
 	return convertLocations(response.GetLocations()), err
 }
 
 // LocateVolume implements httpapi.Locator.
 func (s *Server) LocateVolume(r *http.Request, volume uint32) ([]httpapi.Location, error) {
-	response, err := s.lookUpForClient(r.Context(), &protocol.LookupRequest{Volume: volume})
+	response, err := s.lookUp(r.Context(), &protocol.LookupRequest{Volume: volume})
 	if response.GetDropped() {
 		return nil, rpc.Errorf(rpc.NotFound, "volume id %d not found: it was dropped after its last file was deleted", volume)
 	}
 	return convertLocations(response.GetLocations()), err
-}
-
-func (s *Server) lookUpForClient(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-	if err := s.checkPhase(ctx, metadata.MigrationComplete); err != nil {
-		return nil, err
-	}
-	return s.lookUp(ctx, request)
 }
 
 func convertLocations(locations []*protocol.Location) []httpapi.Location {
@@ -77,7 +68,7 @@ func (s *Server) serveRedirect(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	response, err := s.lookUpForClient(r.Context(), &protocol.LookupRequest{Volume: id.Volume, IsForRouting: r.Method == http.MethodDelete})
+	response, err := s.lookUp(r.Context(), &protocol.LookupRequest{Volume: id.Volume, IsForRouting: r.Method == http.MethodDelete})
 	switch {
 	case err != nil:
 		return err

@@ -68,7 +68,7 @@ func (s *Server) lookUp(ctx context.Context, request *protocol.LookupRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	read, err := s.runReadRound(ctx)
+	read, err := s.runClientRound(ctx)
 	if err != nil {
 		return nil, err
 	}
