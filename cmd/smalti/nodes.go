@@ -70,7 +70,7 @@ Example:
     smalti bootstrap --config /etc/smalti/metadata.toml`
 }
 
-func (c *bootstrapCommand) Run() error {
+func (c *bootstrapCommand) Run(ctx context.Context) error {
 	serverConfig, err := c.Flags.newServerConfig()
 	if err != nil {
 		return cli.MarkUsageError(err)
@@ -79,6 +79,14 @@ func (c *bootstrapCommand) Run() error {
 		return cli.MarkUsageError(fmt.Errorf("--first-volume-id is %d, expected 1 to %d", c.FirstVolumeID, metadata.MaxFirstVolumeID))
 	}
 	serverConfig.FirstVolumeID = c.FirstVolumeID
+	peers, err := c.Flags.NewPeerPool()
+	if err != nil {
+		return err
+	}
+	defer peers.Close()
+	if err := cmp.Or(metaserver.CheckBootstrap(ctx, serverConfig, peers), ctx.Err()); err != nil {
+		return err
+	}
 	return metaserver.Bootstrap(serverConfig)
 }
 
@@ -118,7 +126,7 @@ type volumeCommand struct {
 	DiskSize       config.Size  `placeholder:"SIZE" help:"Capacity of each data directory. Default: the file system's free space."`
 	PublicAddress  string       `placeholder:"HOST[:PORT]" help:"Address or URL for browsers, used in publicUrl and in redirects. Default: --address."`
 	Rack           string       `help:"Rack of this server. Replicas are placed in different racks."`
-	Host           string       `help:"Machine of this server, the failure domain when there are no racks. Default: the host of --address."`
+	Host           string       `help:"Machine of this server, the failure domain when there are no racks. Default: servers that share the host of --address, or a Linux kernel, are on one machine."`
 	MaxFileSize    config.Size  `default:"16GiB" help:"Largest file. A larger upload gets 413."`
 	MemoryLimit    *config.Size `placeholder:"SIZE" help:"Limit on file content in memory. Requests past it get 503. Default: a third of the machine's memory, at most 16GiB."`
 	ReadCacheSize  config.Size  `default:"128MiB" help:"Limit on the verified copies of popular content in memory. 0 keeps none."`
@@ -158,8 +166,12 @@ func (c *volumeCommand) newServerConfig() (volumeserver.Config, error) {
 			return volumeserver.Config{}, fmt.Errorf("--%s is 0, expected a positive size", name)
 		}
 	}
+	var machineID uint64
+	if c.Host == "" {
+		machineID = config.GetMachineID()
+	}
 	return volumeserver.Config{
-		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host),
+		ClusterID: c.ClusterID, Address: c.Address, PublicAddress: publicAddress, Rack: c.Rack, Host: cmp.Or(c.Host, host), MachineID: machineID,
 		MetadataAddresses: c.Metadata, Directories: c.DataDir,
 		DiskCapacity: uint64(c.DiskSize), MaxFileSize: int64(c.MaxFileSize), MemoryLimit: int64(memoryLimit),
 		ReadCacheSize: int64(c.ReadCacheSize), CacheMaxAge: c.CacheMaxAge,

@@ -1,6 +1,7 @@
 package frontdoor
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -104,7 +105,7 @@ func testUncleanPaths(c caller) {
 	f := c.save("content")
 	for _, prefix := range []string{"//", "///", "/./", "/photos/../"} {
 		response := c.send("GET", prefix+f.FID, "")
-		if response.StatusCode == 307 {
+		if response.StatusCode == http.StatusTemporaryRedirect {
 			response = c.send("GET", response.Header.Get("Location"), "")
 		}
 		response.expectContent(200, "content")
