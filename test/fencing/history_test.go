@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 // erasureTime is enough for a server to erase what it keeps outside its open replicas.
@@ -73,7 +73,9 @@ func (c *cluster) recoverMetadata() *protocol.RecoveryPlan {
 		c.startMetadataNode(index, c.powerOffMetadataNode(index))
 	}
 	c.restartAll(servers, disks)
-	c.waitUntilReady(c.listServers()...)
+	c.waitUntilReady(slices.DeleteFunc(c.listServers(), func(s *server) bool {
+		return slices.ContainsFunc(plan.ExcludedSources, func(source string) bool { return strings.HasSuffix(source, " "+s.address) })
+	})...)
 	return plan
 }
 
@@ -195,14 +197,15 @@ func TestFileWhoseCommitWasLostIsNotErased(t *testing.T) {
 	const content = "content whose commit is lost"
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		id := c.loseCommit(content)
-		c.declareLoss() // Otherwise the seal waits until the replicas have repeated the upload.
+		servers := c.listServers() // The repeats of the upload must fail.
+		c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+		c.network.cut(servers[1].endpoint, servers[2].endpoint)
+		time.Sleep(70 * time.Second)
 		c.sealAndCompact(id)
 		require.EqualValues(c.t, 3*len(content), c.getStatus().UncommittedBytes)
 		require.Equal(c.t, 3, c.countCopies(content))
-		statuses := c.listStatuses(id, c.listServers()...)
-		knownbug.ExpectFailure(c.t, "An undetected restore of the metadata answers wrongly", func(t require.TestingT) {
-			require.NotContains(t, statuses, http.StatusNotFound)
-		})
+		c.network.restoreLinks()
+		c.requireRefusedEverywhere(id)
 		c.wipeMetadataNodes(0, 1, 2)
 		c.recoverMetadata()
 		c.expectEverywhere(http.StatusOK, id, content)

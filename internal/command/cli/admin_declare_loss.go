@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
@@ -19,6 +20,12 @@ func (s *adminSession) declareLoss(ctx context.Context, isConfirmed bool, absent
 	}
 	if err := s.printResult(plan, func() error { return printLossPlan(plan) }); err != nil {
 		return err
+	}
+	for _, address := range absentServers {
+		// This is no error, so that the same command can be repeated.
+		if !slices.ContainsFunc(plan.Disks, func(disk *protocol.AbsentDisk) bool { return disk.Address == address }) {
+			fmt.Fprintf(os.Stderr, "--absent %s has no effect: that server is unknown, has all its disks, or is already declared lost.\n", quoteText(address))
+		}
 	}
 	if !isConfirmed {
 		// An exit status of 0 would tell a script that the loss is declared.

@@ -35,6 +35,9 @@ func (s *State) ListDiskConditions(server *Server) []DiskCondition {
 		if disk.Missing && condition.Health != DiskFailed {
 			condition.Health, condition.Reason = DiskFailed, "the server has registered without this disk"
 		}
+		if fence := DecideFence(disk.Admission, nil, nil); fence != protocol.NotFenced {
+			condition.Reason = fence.Explain()
+		}
 		conditions = append(conditions, condition)
 	}
 	for _, status := range statuses {

@@ -14,7 +14,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
-// A plan waits up to reconnectionTime for running servers to register or to send a heartbeat, as after a rebuild.
+// A plan waits up to reconnectionTime for running servers to reconnect, as after a rebuild, and for named ones to count as stopped.
 const reconnectionTime, reconnectionPollInterval = 3 * time.Second, 100 * time.Millisecond
 
 // lossPlan divides the disks of the state at checkedIndex into absent and surviving ones.
@@ -28,21 +28,19 @@ type lossPlan struct {
 }
 
 func (s *Server) planLoss(ctx context.Context, namedAddresses []string) (plan lossPlan, err error) {
+	isUnlisted := func(address string) bool {
+		return !slices.ContainsFunc(plan.summary.Disks, func(disk *protocol.AbsentDisk) bool { return disk.Address == address })
+	}
 	for deadline := time.Now().Add(reconnectionTime); ; async.Sleep(ctx, reconnectionPollInterval) {
 		if err := s.catchUp(ctx); err != nil {
 			return lossPlan{}, err
 		}
-		if plan = s.listAbsentDisks(namedAddresses); !plan.hasSilentServers || time.Now().After(deadline) {
+		if plan = s.listAbsentDisks(namedAddresses); !plan.hasSilentServers && !slices.ContainsFunc(namedAddresses, isUnlisted) || time.Now().After(deadline) {
 			break
 		}
 	}
 	if plan.hasSilentServers && !s.liveness.AreAllKnown() {
 		return lossPlan{}, rpc.Errorf(rpc.Unavailable, "this node does not know yet which volume servers are running")
-	}
-	for _, address := range namedAddresses {
-		if !slices.ContainsFunc(plan.summary.Disks, func(disk *protocol.AbsentDisk) bool { return disk.Address == address }) {
-			return lossPlan{}, rpc.Errorf(rpc.InvalidArgument, "no absent disk was last at %q", address)
-		}
 	}
 	s.countLostVolumes(plan.summary)
 	return plan, nil

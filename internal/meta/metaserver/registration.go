@@ -12,19 +12,22 @@ import (
 )
 
 func (s *Server) serveRegister(ctx context.Context, request *protocol.RegisterRequest) (*protocol.RegisterResponse, error) {
+	fencedDisks, err := s.removeFencedDisks(ctx, request)
+	if err != nil {
+		return nil, err
+	}
 	if !s.liveness.WaitUntil(ctx, func() bool { return s.areOwnersKnown(request) }) {
 		return nil, rpc.Errorf(rpc.Unavailable, "this node does not know yet whether the last server of a disk is still running")
 	}
 	disksInUse := s.removeDisksInUse(request)
 	response := new(protocol.RegisterResponse)
-	if len(request.Disks) > 0 || len(disksInUse) == 0 || request.Server != 0 {
-		var err error
+	if len(request.Disks) > 0 || len(disksInUse)+len(fencedDisks) == 0 || request.Server != 0 {
 		if response, err = s.proposeRegistration(ctx, request); err != nil {
 			return nil, err
 		}
 	}
 	response.DisksInUse, response.ClusterVersion = disksInUse, uint32(s.state.ClusterVersion())
-	response.History = s.log.History().GetPosition()
+	response.FencedDisks, response.History = fencedDisks, s.log.History().GetPosition()
 	return response, nil
 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -119,8 +118,7 @@ func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) 
 	return nil
 }
 
-// loadFileStates is session.GetFileStates, after it has repeated the deletes, or the drop, that a recovery missed because the disk was absent.
-// It also repeats those that the metadata disks have lost unnoticed.
+// loadFileStates is session.GetFileStates, after it has repeated the deletes that the metadata disks have lost unnoticed.
 func (m *Manager) loadFileStates(ctx context.Context, d *disk, id storage.ReplicaID) (*protocol.GetFileStatesResponse, error) {
 	states, err := m.session.GetFileStates(ctx, id.Volume, id.Replica)
 	// A restart of a majority drains the volumes. In a writable one, a history that lacks a delete may have issued its id again.
@@ -128,12 +126,8 @@ func (m *Manager) loadFileStates(ctx context.Context, d *disk, id storage.Replic
 		return states, err
 	}
 	missed := d.catalog.ListTombstonesExcept(id.Volume, states.Deleted)
-	if !states.Volume.IsRebuilt() {
-		if states.RestartCount == 0 || !acceptsRepeats(states.Volume) {
-			missed = missed.Intersect(states.Committed) // The log may lack the grant of any other key.
-		}
-	} else if recorded := d.catalog.GetVolume(id.Volume); recorded.IsDropped() && bytes.Equal(recorded.Secret, states.Volume.Secret) {
-		missed = storage.Bitmap(states.Committed).Subtract(states.Deleted)
+	if !states.Volume.IsRebuilt() && (states.RestartCount == 0 || !acceptsRepeats(states.Volume)) {
+		missed = missed.Intersect(states.Committed) // The log may lack the grant of any other key.
 	}
 	var files []uint64
 	for key := range missed.Keys() {

@@ -110,7 +110,7 @@ func (m *Manager) listEvidence(_ context.Context, request *protocol.ListEvidence
 	response, size := new(protocol.ListEvidenceResponse), 0
 	disks := m.listSourceDisks(request.Disks)
 	if len(request.Disks) == 0 {
-		disks = m.selectDisks(func(*disk) bool { return true })
+		disks = m.listLoadedDisks()
 	}
 	volumes := listDiskVolumes(disks, request.FirstVolume)
 	for index, volume := range volumes {
@@ -196,7 +196,10 @@ func (r *Replica) addProofs(evidence *protocol.Evidence, described *protocol.Sto
 
 func (m *Manager) listStoredDigests(ctx context.Context, request *protocol.ListStoredDigestsRequest) (*protocol.ListStoredDigestsResponse, error) {
 	var stores []*storage.ReplicaStore
-	d := m.findSourceDisk(request.Disk)
+	d := m.findLoadedDisk(request.Disk)
+	if request.IsRebuild {
+		d = m.findSourceDisk(request.Disk)
+	}
 	if d != nil {
 		stores = d.ListReplicas()
 	}
