@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
@@ -33,7 +34,7 @@ func TestRecoveryKeepsImportSettingsAsSoonAsTheirCommandHasReturned(t *testing.T
 		c.recoverAfterPowerLoss()
 		response, err := protocol.LookupImport.Call(c.t.Context(), c.admin, &protocol.LookupImportRequest{Source: 999})
 		require.NoError(c.t, err)
-		require.EqualExportedValues(c.t, expected, response.Settings)
+		require.EqualExportedValues(c.t, importphase.SuspendSettings(expected), response.Settings)
 	})
 }
 

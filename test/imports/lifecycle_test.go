@@ -95,7 +95,7 @@ func TestFinishedImportAnswersDeletesOfMissingFiles(t *testing.T) {
 		s.requireStatus(http.StatusNotFound, http.MethodDelete, "/"+needle.String())
 	}
 	require.Empty(t, s.lookUpImport(1).State.DeletedKeys)
-	require.ErrorContains(t, session.Commit(t.Context(), importclient.CommitOptions{Complete: true}), "declared finished")
+	require.ErrorContains(t, session.Commit(t.Context(), importclient.CommitOptions{Progress: []byte("changed")}), "declared finished")
 	_, err = s.importer.Open(t.Context(), 2, importclient.Options{})
 	require.ErrorContains(t, err, "declared finished")
 	s.requireContent(kept, "kept")

@@ -158,7 +158,7 @@ func testDeletes(s *site) {
 	s.commit(session, false)
 	s.requireStatus(http.StatusAccepted, http.MethodDelete, "/"+missed.String())
 	s.save(session, missed, "from another replica")
-	require.NoError(s.t, session.Commit(s.t.Context(), importclient.CommitOptions{Complete: true}))
+	s.commit(session, false)
 	s.requireAbsent(missed)
 	s.requireStatus(http.StatusNotFound, http.MethodDelete, "/"+newNeedle(2, 6).String())
 	require.Len(s.t, s.lookUpImport(2).State.DeletedKeys, 4)
@@ -212,7 +212,7 @@ func testLaterPasses(s *site) {
 		s.requireContent(added, content)
 		s.requireAbsent(removed)
 	}
-	require.Equal(s.t, 5, s.countStoredFiles(4), "the map, two files and their guards")
+	require.Equal(s.t, 5, s.countStoredFiles(4), "the map, two files and their superseded files")
 	snapshot, err := s.importer.Load(s.t.Context(), 4)
 	require.NoError(s.t, err)
 	entry, _ := snapshot.Find(removed.Key)

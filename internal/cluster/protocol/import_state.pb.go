@@ -134,18 +134,10 @@ type ImportState struct {
 	// They are deleted, whatever the map says. The arrays are parallel.
 	DeletedKeys    []uint64 `protobuf:"fixed64,9,rep,packed,name=deleted_keys,json=deletedKeys,proto3" json:"deleted_keys,omitempty"`
 	DeletedCookies []uint32 `protobuf:"fixed32,10,rep,packed,name=deleted_cookies,json=deletedCookies,proto3" json:"deleted_cookies,omitempty"`
-	// All old replicas were read while they were read-only. A volume server of release 0.2.0 then records no more deletes.
-	IsComplete bool `protobuf:"varint,11,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// The importer that has the lease may switch the volume although its old replicas take deletes, so a volume
-	// server of release 0.2.0 records those too.
-	SwitchesEarly bool `protobuf:"varint,12,opt,name=switches_early,json=switchesEarly,proto3" json:"switches_early,omitempty"`
 	// An archive is a part without files, whose state has only source, and earlier deletes in key order. It never changes.
 	// From cluster version 3 on.
 	IsArchive    bool   `protobuf:"varint,13,opt,name=is_archive,json=isArchive,proto3" json:"is_archive,omitempty"`
 	ArchiveCount uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
-	// The map_file of a switch that a returning replica reported after a map in a later part was published.
-	// From cluster version 3 on.
-	MissedSwitchFile uint64 `protobuf:"fixed64,15,opt,name=missed_switch_file,json=missedSwitchFile,proto3" json:"missed_switch_file,omitempty"`
 	// Only in a catalog's missed_imports: a bitmap of the tombstones that the part had in the log of map_file.
 	PartTombstones []uint64 `protobuf:"fixed64,16,rep,packed,name=part_tombstones,json=partTombstones,proto3" json:"part_tombstones,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -252,20 +244,6 @@ func (x *ImportState) GetDeletedCookies() []uint32 {
 	return nil
 }
 
-func (x *ImportState) GetIsComplete() bool {
-	if x != nil {
-		return x.IsComplete
-	}
-	return false
-}
-
-func (x *ImportState) GetSwitchesEarly() bool {
-	if x != nil {
-		return x.SwitchesEarly
-	}
-	return false
-}
-
 func (x *ImportState) GetIsArchive() bool {
 	if x != nil {
 		return x.IsArchive
@@ -276,13 +254,6 @@ func (x *ImportState) GetIsArchive() bool {
 func (x *ImportState) GetArchiveCount() uint32 {
 	if x != nil {
 		return x.ArchiveCount
-	}
-	return 0
-}
-
-func (x *ImportState) GetMissedSwitchFile() uint64 {
-	if x != nil {
-		return x.MissedSwitchFile
 	}
 	return 0
 }
@@ -307,7 +278,7 @@ const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	"oldMasters\x12\x1f\n" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
 	"isFinished\x12!\n" +
-	"\fis_suspended\x18\x06 \x01(\bR\visSuspended\"\xa2\x04\n" +
+	"\fis_suspended\x18\x06 \x01(\bR\visSuspended\"\xbe\x03\n" +
 	"\vImportState\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -321,15 +292,11 @@ const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	"isSwitched\x12!\n" +
 	"\fdeleted_keys\x18\t \x03(\x06R\vdeletedKeys\x12'\n" +
 	"\x0fdeleted_cookies\x18\n" +
-	" \x03(\aR\x0edeletedCookies\x12\x1f\n" +
-	"\vis_complete\x18\v \x01(\bR\n" +
-	"isComplete\x12%\n" +
-	"\x0eswitches_early\x18\f \x01(\bR\rswitchesEarly\x12\x1d\n" +
+	" \x03(\aR\x0edeletedCookies\x12\x1d\n" +
 	"\n" +
 	"is_archive\x18\r \x01(\bR\tisArchive\x12#\n" +
-	"\rarchive_count\x18\x0e \x01(\rR\farchiveCount\x12,\n" +
-	"\x12missed_switch_file\x18\x0f \x01(\x06R\x10missedSwitchFile\x12'\n" +
-	"\x0fpart_tombstones\x18\x10 \x03(\x06R\x0epartTombstonesB9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\rarchive_count\x18\x0e \x01(\rR\farchiveCount\x12'\n" +
+	"\x0fpart_tombstones\x18\x10 \x03(\x06R\x0epartTombstonesJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0f\x10\x10B9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_import_state_proto_rawDescOnce sync.Once

@@ -138,12 +138,6 @@ func (m *ImportState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
-	if m.MissedSwitchFile != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissedSwitchFile))
-		i--
-		dAtA[i] = 0x79
-	}
 	if m.ArchiveCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveCount))
 		i--
@@ -158,26 +152,6 @@ func (m *ImportState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x68
-	}
-	if m.SwitchesEarly {
-		i--
-		if m.SwitchesEarly {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x60
-	}
-	if m.IsComplete {
-		i--
-		if m.IsComplete {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
 	}
 	if len(m.DeletedCookies) > 0 {
 		for iNdEx := len(m.DeletedCookies) - 1; iNdEx >= 0; iNdEx-- {
@@ -317,20 +291,11 @@ func (m *ImportState) SizeVT() (n int) {
 	if len(m.DeletedCookies) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.DeletedCookies)*4)) + len(m.DeletedCookies)*4
 	}
-	if m.IsComplete {
-		n += 2
-	}
-	if m.SwitchesEarly {
-		n += 2
-	}
 	if m.IsArchive {
 		n += 2
 	}
 	if m.ArchiveCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArchiveCount))
-	}
-	if m.MissedSwitchFile != 0 {
-		n += 9
 	}
 	if len(m.PartTombstones) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PartTombstones)*8)) + len(m.PartTombstones)*8
@@ -800,46 +765,6 @@ func (m *ImportState) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeletedCookies", wireType)
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsComplete", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsComplete = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SwitchesEarly", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SwitchesEarly = bool(v != 0)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsArchive", wireType)
@@ -879,16 +804,6 @@ func (m *ImportState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MissedSwitchFile", wireType)
-			}
-			m.MissedSwitchFile = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MissedSwitchFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 16:
 			if wireType == 1 {
 				var v uint64
@@ -1432,46 +1347,6 @@ func (m *ImportState) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeletedCookies", wireType)
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsComplete", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsComplete = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SwitchesEarly", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SwitchesEarly = bool(v != 0)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsArchive", wireType)
@@ -1511,16 +1386,6 @@ func (m *ImportState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MissedSwitchFile", wireType)
-			}
-			m.MissedSwitchFile = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MissedSwitchFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 16:
 			if wireType == 1 {
 				var v uint64

@@ -44,9 +44,9 @@ func (x *ImportState) HasDeleted(needleKey uint64, cookie uint32) bool {
 // CloneWithoutDeletes returns a copy that lacks DeletedKeys and DeletedCookies. The receiver may be nil.
 func (x *ImportState) CloneWithoutDeletes() *ImportState {
 	return &ImportState{
-		Source: x.GetSource(), Revision: x.GetRevision(), ArchiveCount: x.GetArchiveCount(), MissedSwitchFile: x.GetMissedSwitchFile(),
-		Session: x.GetSession(), Owner: x.GetOwner(), RenewalCount: x.GetRenewalCount(), SwitchesEarly: x.GetSwitchesEarly(),
-		MapFile: x.GetMapFile(), MapVersion: x.GetMapVersion(), IsSwitched: x.GetIsSwitched(), IsComplete: x.GetIsComplete(),
+		Source: x.GetSource(), Revision: x.GetRevision(), ArchiveCount: x.GetArchiveCount(),
+		Session: x.GetSession(), Owner: x.GetOwner(), RenewalCount: x.GetRenewalCount(),
+		MapFile: x.GetMapFile(), MapVersion: x.GetMapVersion(), IsSwitched: x.GetIsSwitched(),
 	}
 }
 

@@ -27,7 +27,7 @@ type ChangeImportRequest_Action int32
 
 const (
 	ChangeImportRequest_ACTION_UNSPECIFIED ChangeImportRequest_Action = 0
-	// Passes the lease from previous_session to session, or fails with Conflict. switches sets ImportState.switches_early.
+	// Passes the lease from previous_session to session, or fails with Conflict.
 	ChangeImportRequest_OPEN  ChangeImportRequest_Action = 1
 	ChangeImportRequest_RENEW ChangeImportRequest_Action = 2
 	ChangeImportRequest_CLOSE ChangeImportRequest_Action = 3
@@ -473,9 +473,7 @@ type ChangeImportRequest struct {
 	Switches      bool   `protobuf:"varint,10,opt,name=switches,proto3" json:"switches,omitempty"`
 	NeedleKey     uint64 `protobuf:"fixed64,11,opt,name=needle_key,json=needleKey,proto3" json:"needle_key,omitempty"`
 	Cookie        uint32 `protobuf:"fixed32,12,opt,name=cookie,proto3" json:"cookie,omitempty"`
-	// For PUBLISH: sets ImportState.is_complete.
-	Completes    bool   `protobuf:"varint,13,opt,name=completes,proto3" json:"completes,omitempty"`
-	ArchiveCount uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
+	ArchiveCount  uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
 	// For RECORD_DELETE: a recovery missed the record, so it is made even if the import is finished. From cluster version 3 on.
 	RestoresRecord bool `protobuf:"varint,15,opt,name=restores_record,json=restoresRecord,proto3" json:"restores_record,omitempty"`
 	// For RECORD_DELETE: the map may be outdated, so the record is made even after the cutover or the finish. From cluster version 4 on.
@@ -596,13 +594,6 @@ func (x *ChangeImportRequest) GetCookie() uint32 {
 		return x.Cookie
 	}
 	return 0
-}
-
-func (x *ChangeImportRequest) GetCompletes() bool {
-	if x != nil {
-		return x.Completes
-	}
-	return false
 }
 
 func (x *ChangeImportRequest) GetArchiveCount() uint32 {
@@ -886,7 +877,7 @@ type PersistImportRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Part       uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
 	MapVersion uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// Of ImportState. Release 0.2.0 ignores it.
+	// Of ImportState.
 	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// As in DeleteRequest.
 	ExpectedDisk  uint64 `protobuf:"fixed64,4,opt,name=expected_disk,json=expectedDisk,proto3" json:"expected_disk,omitempty"`
@@ -995,7 +986,7 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x03(\x06R\tcommitted\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\x06R\adeleted\x12\x19\n" +
-	"\bnext_key\x18\x05 \x01(\rR\anextKey\"\xb5\x05\n" +
+	"\bnext_key\x18\x05 \x01(\rR\anextKey\"\x9d\x05\n" +
 	"\x13ChangeImportRequest\x12C\n" +
 	"\x06action\x18\x01 \x01(\x0e2+.smalti.protocol.ChangeImportRequest.ActionR\x06action\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x18\n" +
@@ -1011,8 +1002,7 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	" \x01(\bR\bswitches\x12\x1d\n" +
 	"\n" +
 	"needle_key\x18\v \x01(\x06R\tneedleKey\x12\x16\n" +
-	"\x06cookie\x18\f \x01(\aR\x06cookie\x12\x1c\n" +
-	"\tcompletes\x18\r \x01(\bR\tcompletes\x12#\n" +
+	"\x06cookie\x18\f \x01(\aR\x06cookie\x12#\n" +
 	"\rarchive_count\x18\x0e \x01(\rR\farchiveCount\x12'\n" +
 	"\x0frestores_record\x18\x0f \x01(\bR\x0erestoresRecord\x12!\n" +
 	"\fbypasses_map\x18\x10 \x01(\bR\vbypassesMap\"\x8b\x01\n" +
@@ -1026,7 +1016,7 @@ const file_internal_cluster_protocol_imports_proto_rawDesc = "" +
 	"GRANT_KEYS\x10\x05\x12\v\n" +
 	"\aPUBLISH\x10\x06\x12\x11\n" +
 	"\rRECORD_DELETE\x10\a\x12\v\n" +
-	"\aRESTORE\x10\b\"\x93\x01\n" +
+	"\aRESTORE\x10\bJ\x04\b\r\x10\x0e\"\x93\x01\n" +
 	"\x14ChangeImportResponse\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.smalti.protocol.ImportStateR\x05state\x12\x1b\n" +
 	"\tlast_part\x18\x02 \x01(\rR\blastPart\x12\x14\n" +

@@ -407,16 +407,6 @@ func (m *ChangeImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
-	if m.Completes {
-		i--
-		if m.Completes {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x68
-	}
 	if m.Cookie != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Cookie))
@@ -958,9 +948,6 @@ func (m *ChangeImportRequest) SizeVT() (n int) {
 	}
 	if m.Cookie != 0 {
 		n += 5
-	}
-	if m.Completes {
-		n += 2
 	}
 	if m.ArchiveCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArchiveCount))
@@ -2147,26 +2134,6 @@ func (m *ChangeImportRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Cookie = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Completes", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Completes = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveCount", wireType)
@@ -4028,26 +3995,6 @@ func (m *ChangeImportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Cookie = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Completes", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Completes = bool(v != 0)
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveCount", wireType)

@@ -35,10 +35,6 @@ type Chain struct {
 	GetNextVolume func() uint32
 	// DescribeLoss, unless nil, sets the loss epochs of a Position. It must be set before any concurrent use.
 	DescribeLoss func(*Position)
-	// GetImportCount is the same for Position.ImportCount, and GetAbsentImportCount for Position.AbsentImportCount. Both or neither are nil.
-	GetImportCount, GetAbsentImportCount func() uint32
-	// DescribeImports, unless nil, sets Position.ImportDigest and Position.UnseenDisks. It must be set before any concurrent use.
-	DescribeImports func(*Position)
 }
 
 // Append adds the batch at slot, which process proposed in lane. A process uses a slot once, so the two
@@ -81,12 +77,6 @@ func (c *Chain) GetPosition() *Position {
 	}
 	if c.GetNextVolume != nil {
 		position.NextVolume = c.GetNextVolume()
-	}
-	if c.GetImportCount != nil {
-		position.AbsentImportCount, position.ImportCount = c.GetAbsentImportCount(), c.GetImportCount()
-	}
-	if c.DescribeImports != nil {
-		c.DescribeImports(position)
 	}
 	return position
 }

@@ -36,15 +36,7 @@ type Position struct {
 	RecoveryCount uint32 `protobuf:"varint,5,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	// From cluster version 3 on: the lowest unused volume id. A recovery starts above it, whichever disks are absent.
 	NextVolume uint32 `protobuf:"varint,6,opt,name=next_volume,json=nextVolume,proto3" json:"next_volume,omitempty"`
-	// From cluster version 3 on: the number of reserved volumes that have a part. A recovery that finds fewer lacks one.
-	ImportCount uint32 `protobuf:"varint,7,opt,name=import_count,json=importCount,proto3" json:"import_count,omitempty"`
-	// Those of import_count whose parts were all absent from the recovery that started this log.
-	AbsentImportCount uint32 `protobuf:"varint,8,opt,name=absent_import_count,json=absentImportCount,proto3" json:"absent_import_count,omitempty"`
-	// The sum of the hashes of the reserved ids that import_count counts.
-	ImportDigest uint64 `protobuf:"fixed64,9,opt,name=import_digest,json=importDigest,proto3" json:"import_digest,omitempty"`
-	// The disks that may have a part which a recovery lacked, until a recovery has them or their loss is declared.
-	UnseenDisks []*UnseenDisks `protobuf:"bytes,10,rep,name=unseen_disks,json=unseenDisks,proto3" json:"unseen_disks,omitempty"`
-	// If ids are reserved for imports: the recovery_count of the last log in which a loss was declared. No part that this log lacked is counted.
+	// If ids are reserved for imports: the recovery_count of the last log in which a loss was declared. Release 0.3.0 has no epochs.
 	LossRecoveryCount uint32 `protobuf:"varint,11,opt,name=loss_recovery_count,json=lossRecoveryCount,proto3" json:"loss_recovery_count,omitempty"`
 	// From cluster version 4 on: the last declaration of loss that has begun or, on a volume server's disk, that has named it as a survivor.
 	LossEpoch uint64 `protobuf:"varint,12,opt,name=loss_epoch,json=lossEpoch,proto3" json:"loss_epoch,omitempty"`
@@ -126,34 +118,6 @@ func (x *Position) GetNextVolume() uint32 {
 	return 0
 }
 
-func (x *Position) GetImportCount() uint32 {
-	if x != nil {
-		return x.ImportCount
-	}
-	return 0
-}
-
-func (x *Position) GetAbsentImportCount() uint32 {
-	if x != nil {
-		return x.AbsentImportCount
-	}
-	return 0
-}
-
-func (x *Position) GetImportDigest() uint64 {
-	if x != nil {
-		return x.ImportDigest
-	}
-	return 0
-}
-
-func (x *Position) GetUnseenDisks() []*UnseenDisks {
-	if x != nil {
-		return x.UnseenDisks
-	}
-	return nil
-}
-
 func (x *Position) GetLossRecoveryCount() uint32 {
 	if x != nil {
 		return x.LossRecoveryCount
@@ -175,51 +139,6 @@ func (x *Position) GetMinLossEpoch() uint64 {
 	return 0
 }
 
-// UnseenDisks are the disks of one server that were absent from a recovery.
-type UnseenDisks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *UnseenDisks) Reset() {
-	*x = UnseenDisks{}
-	mi := &file_internal_log_history_history_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UnseenDisks) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UnseenDisks) ProtoMessage() {}
-
-func (x *UnseenDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_history_history_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UnseenDisks.ProtoReflect.Descriptor instead.
-func (*UnseenDisks) Descriptor() ([]byte, []int) {
-	return file_internal_log_history_history_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *UnseenDisks) GetIds() []uint64 {
-	if x != nil {
-		return x.Ids
-	}
-	return nil
-}
-
 // Era is the batches from the first of one process to the first of the next.
 type Era struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -232,7 +151,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_log_history_history_proto_msgTypes[2]
+	mi := &file_internal_log_history_history_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +163,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_history_history_proto_msgTypes[2]
+	mi := &file_internal_log_history_history_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +176,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_log_history_history_proto_rawDescGZIP(), []int{2}
+	return file_internal_log_history_history_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Era) GetId() uint64 {
@@ -293,7 +212,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_log_history_history_proto_msgTypes[3]
+	mi := &file_internal_log_history_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +224,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_history_history_proto_msgTypes[3]
+	mi := &file_internal_log_history_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +237,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_log_history_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_log_history_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Record) GetIncarnation() uint64 {
@@ -374,7 +293,7 @@ var File_internal_log_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_log_history_history_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/log/history/history.proto\x12\x0esmalti.history\"\xe3\x03\n" +
+	"\"internal/log/history/history.proto\x12\x0esmalti.history\"\xb1\x02\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x16\n" +
@@ -382,18 +301,11 @@ const file_internal_log_history_history_proto_rawDesc = "" +
 	"\x03era\x18\x04 \x01(\x06R\x03era\x12%\n" +
 	"\x0erecovery_count\x18\x05 \x01(\rR\rrecoveryCount\x12\x1f\n" +
 	"\vnext_volume\x18\x06 \x01(\rR\n" +
-	"nextVolume\x12!\n" +
-	"\fimport_count\x18\a \x01(\rR\vimportCount\x12.\n" +
-	"\x13absent_import_count\x18\b \x01(\rR\x11absentImportCount\x12#\n" +
-	"\rimport_digest\x18\t \x01(\x06R\fimportDigest\x12>\n" +
-	"\funseen_disks\x18\n" +
-	" \x03(\v2\x1b.smalti.history.UnseenDisksR\vunseenDisks\x12.\n" +
+	"nextVolume\x12.\n" +
 	"\x13loss_recovery_count\x18\v \x01(\rR\x11lossRecoveryCount\x12\x1d\n" +
 	"\n" +
 	"loss_epoch\x18\f \x01(\x04R\tlossEpoch\x12$\n" +
-	"\x0emin_loss_epoch\x18\r \x01(\x04R\fminLossEpoch\"\x1f\n" +
-	"\vUnseenDisks\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x06R\x03ids\"+\n" +
+	"\x0emin_loss_epoch\x18\r \x01(\x04R\fminLossEpochJ\x04\b\a\x10\v\"+\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\"\xec\x01\n" +
@@ -418,21 +330,19 @@ func file_internal_log_history_history_proto_rawDescGZIP() []byte {
 	return file_internal_log_history_history_proto_rawDescData
 }
 
-var file_internal_log_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_log_history_history_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_log_history_history_proto_goTypes = []any{
-	(*Position)(nil),    // 0: smalti.history.Position
-	(*UnseenDisks)(nil), // 1: smalti.history.UnseenDisks
-	(*Era)(nil),         // 2: smalti.history.Era
-	(*Record)(nil),      // 3: smalti.history.Record
+	(*Position)(nil), // 0: smalti.history.Position
+	(*Era)(nil),      // 1: smalti.history.Era
+	(*Record)(nil),   // 2: smalti.history.Record
 }
 var file_internal_log_history_history_proto_depIdxs = []int32{
-	1, // 0: smalti.history.Position.unseen_disks:type_name -> smalti.history.UnseenDisks
-	2, // 1: smalti.history.Record.eras:type_name -> smalti.history.Era
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 0: smalti.history.Record.eras:type_name -> smalti.history.Era
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_history_history_proto_init() }
@@ -446,7 +356,7 @@ func file_internal_log_history_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_history_history_proto_rawDesc), len(file_internal_log_history_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

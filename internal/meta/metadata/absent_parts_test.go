@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/history"
@@ -13,53 +14,51 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/metadata/metadatatest"
 )
 
-func TestFinalizeDoesNotChangeMayHaveAbsentParts(t *testing.T) {
-	for rebuildVersion, expected := range map[version.Cluster]bool{version.Cluster2: false, version.Cluster3: true} {
-		c := metadatatest.New(t)
-		records := dumpState(t, c.State)
-		recovered := metadata.RecoveredCluster{Version: rebuildVersion, NextVolume: 10, UnknownVolumes: []*metadata.VolumeRange{{First: 2, Last: 9}}}
-		require.NoError(t, recovered.WriteTo(records))
-		records.restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
-		require.Equal(t, expected, c.MayHaveAbsentParts(1))
-
-		require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3), CheckedIndex: c.Index()}))
-		require.Equal(t, expected, c.MayHaveAbsentParts(1))
-		dumpState(t, c.State).restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
-		require.Equal(t, expected, c.MayHaveAbsentParts(1))
-		require.True(t, c.HasUnseenVolumes())
-	}
-}
-
-// Another rebuild may precede the next part.
-func TestPositionHasADeclaredLossWhileNoPartExists(t *testing.T) {
+// restoreEarlierRebuild returns a state that a release with rebuildVersion has rebuilt without some import volumes.
+func restoreEarlierRebuild(t *testing.T, rebuildVersion version.Cluster) *metadatatest.Cluster {
 	c := metadatatest.New(t)
 	records := dumpState(t, c.State)
 	recovered := metadata.RecoveredCluster{
-		Version: version.Cluster3, NextVolume: 10, UnknownVolumes: []*metadata.VolumeRange{{First: 2, Last: 9}},
+		Version: rebuildVersion, NextVolume: 10, UnknownVolumes: []*metadata.VolumeRange{{First: 2, Last: 9}},
 		ImportSettings: &protocol.ImportSettings{FirstReserved: 1, EndReserved: 2},
 	}
 	require.NoError(t, recovered.WriteTo(records))
 	records.restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
-	require.Nil(t, c.Apply(&metadata.ConfigureCluster{DeclaresLoss: true}))
-	position := &history.Position{RecoveryCount: 3}
-	c.DescribeImports(position)
-	require.EqualValues(t, 3, position.LossRecoveryCount)
+	return c
 }
 
-func TestImportCountHasEachReservedVolumeOnce(t *testing.T) {
-	c := newCluster(t)
-	c.Reserve(50)
-	part := c.OpenImport(2, 0)
-	require.Zero(t, c.GetImportCount(), "cluster version 2")
-	require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster3), CheckedIndex: c.Index()}))
-	require.Greater(t, c.Import(2, &importRequest{Action: protocol.ChangeImportRequest_ADD_PART, Part: part}), part)
-	for key := range uint64(metadata.MaxRecordedDeleteCount + 1) {
-		c.Import(3, &importRequest{Action: protocol.ChangeImportRequest_RECORD_DELETE, NeedleKey: key})
+func TestFinalizeKeepsTheImportPhaseOfAnEarlierRebuild(t *testing.T) {
+	for rebuildVersion, expected := range map[version.Cluster]importphase.Phase{version.Cluster2: importphase.Reserved, version.Cluster3: importphase.SuspendedReserved} {
+		c := restoreEarlierRebuild(t, rebuildVersion)
+		for _, next := range []version.Cluster{version.Cluster3, version.Cluster4} {
+			require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(next), CheckedIndex: c.Index()}))
+			dumpState(t, c.State).restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
+			require.Equal(t, expected, c.GetImportPhase())
+		}
 	}
-	require.Len(t, c.GetDeleteArchives(3), 1)
-	require.EqualValues(t, 2, c.GetImportCount())
-	dumpState(t, c.State).restore(t, c.State).Install(c.Index(), maps.All(map[uint64][]byte{}))
-	require.EqualValues(t, 2, c.GetImportCount())
+}
+
+func TestImportResumesOnlyAfterACompleteDeclaration(t *testing.T) {
+	c := restoreEarlierRebuild(t, version.Cluster3)
+	described, _ := c.DescribeImport(1)
+	require.Equal(t, importphase.Blocked, importphase.Classify(1, described).Phase)
+	require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(version.Cluster4), CheckedIndex: c.Index()}))
+	resume := &metadata.ConfigureImports{Request: &protocol.ConfigureImportsRequest{IsSuspended: new(false)}}
+	for _, step := range []metadata.DeclareLoss_Step{metadata.DeclareLoss_BEGIN, metadata.DeclareLoss_FENCE, metadata.DeclareLoss_COMPLETE} {
+		require.ErrorContains(t, c.Apply(resume).(error), "--declare-loss")
+		require.Nil(t, c.Apply(&metadata.DeclareLoss{Step: step, Epoch: 1, CheckedIndex: c.Index()}))
+	}
+	require.Equal(t, importphase.SuspendedReserved, c.GetImportPhase())
+	require.Nil(t, c.Apply(resume))
+	require.Equal(t, importphase.Reserved, c.GetImportPhase())
+}
+
+func TestPositionKeepsADeclarationOfClusterVersion3(t *testing.T) {
+	c := restoreEarlierRebuild(t, version.Cluster3)
+	require.Nil(t, c.Apply(&metadata.ConfigureCluster{DeclaresLoss: true}))
+	position := &history.Position{RecoveryCount: 3}
+	c.DescribeLoss(position)
+	require.EqualValues(t, 3, position.GetRequiredLossEpoch())
 }
 
 func TestRestoreTakesOnlyALaterMap(t *testing.T) {

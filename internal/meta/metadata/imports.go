@@ -1,16 +1,12 @@
 package metadata
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
-	"github.com/mosaic-lens/smalti/internal/log/history"
 )
 
 // A reserved volume id never belongs to a Volume. The files of the SeaweedFS volume with that id
@@ -41,7 +37,7 @@ func (s *State) HasUnseenVolumes() bool {
 func (s *State) GetImportPhase() importphase.Phase {
 	c := s.current.Load()
 	// The finalize stores the suspension before the version.
-	if c.version.Get() >= version.Cluster3 && c.hasUndeclaredRebuild() {
+	if c.version.Get() == version.Cluster3 && c.hasUndeclaredRebuild() {
 		return importphase.GetPhase(importphase.SuspendSettings(c.importSettings.Load()))
 	}
 	return importphase.GetPhase(c.importSettings.Load())
@@ -50,19 +46,6 @@ func (s *State) GetImportPhase() importphase.Phase {
 // hasUndeclaredRebuild reports whether the unknown ids of a rebuild may belong to import volumes that can still return.
 func (c *contents) hasUndeclaredRebuild() bool {
 	return slices.ContainsFunc(c.listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost && !ids.HasNoParts })
-}
-
-// MayHaveAbsentParts reports whether a reserved volume has no part, but a recovery may have missed some.
-func (s *State) MayHaveAbsentParts(source uint32) bool {
-	state, _ := s.GetImport(source)
-	return state == nil && s.MayLackParts()
-}
-
-// MayLackParts reports whether a recovery may have missed a part of any reserved volume, also of one that has other parts.
-// It is false before cluster version 3, without which an operator cannot declare their loss.
-func (s *State) MayLackParts() bool {
-	return s.ClusterVersion() >= version.Cluster3 &&
-		slices.ContainsFunc(s.current.Load().listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost && !ids.HasNoParts })
 }
 
 // GetImport returns the state of a reserved volume and its parts in id order, or nil if it has none. It omits the archives.
@@ -107,45 +90,7 @@ func (c *contents) indexPart(volume *Volume, isMember bool) {
 	if source == 0 {
 		return
 	}
-	previous := c.listParts(source)
-	current := slices.Clone(previous).update(volume.ID, isMember)
-	c.importParts.set(source, &current)
-	// A restore may not have set nextVolume yet, which lookUpVolume needs.
-	isOtherPart := func(id uint32) bool { return id != volume.ID && !c.volumes.get(id).ordered.Load().Import.IsArchive }
-	if change := len(current) - len(previous); change != 0 && !volume.Import.IsArchive && !slices.ContainsFunc(current, isOtherPart) {
-		c.importCount.Add(int32(change))
-		c.importDigest.Add(uint64(change) * HashImportSource(source))
-	}
-}
-
-// GetImportCount returns history.Position.ImportCount. It includes the volumes that a recovery lacked, until their loss is declared.
-func (s *State) GetImportCount() uint32 {
-	c := s.current.Load()
-	if c.version.Get() < version.Cluster3 {
-		return 0
-	}
-	return uint32(c.importCount.Load()) + c.absentImportCount.Load()
-}
-
-// GetAbsentImportCount returns history.Position.AbsentImportCount.
-func (s *State) GetAbsentImportCount() uint32 { return s.current.Load().absentImportCount.Load() }
-
-// HashImportSource returns the term of a reserved id in history.Position.ImportDigest.
-func HashImportSource(source uint32) uint64 {
-	return xxh3.Hash(binary.LittleEndian.AppendUint32(nil, source))
-}
-
-// DescribeImports sets ImportDigest, LossRecoveryCount and UnseenDisks of position. The last must not be modified.
-func (s *State) DescribeImports(position *history.Position) {
-	if c := s.current.Load(); c.version.Get() >= version.Cluster3 {
-		absent := c.absentParts.Load()
-		position.ImportDigest, position.UnseenDisks = c.importDigest.Load()+absent.GetImportDigest(), absent.GetUnseenDisks()
-		position.LossRecoveryCount = absent.GetLossRecoveryCount()
-		// A declaration marks all ranges, and the first is from the recovery.
-		if unknown := c.listUnknownVolumes(); c.importSettings.Load() != nil && len(unknown) > 0 && unknown[0].IsLost && !unknown[0].IsUnused {
-			position.LossRecoveryCount = position.RecoveryCount
-		}
-	}
+	c.importParts.set(source, new(slices.Clone(c.listParts(source)).update(volume.ID, isMember)))
 }
 
 // AreImportsBlocked reports whether an unfinished import is suspended.

@@ -42,10 +42,15 @@ func (s *State) HasDeclaredLoss() bool { return s.current.Load().loss.Load().Get
 // GetMinLossEpoch returns LossRecord.MinEpoch.
 func (s *State) GetMinLossEpoch() uint64 { return s.current.Load().loss.Load().GetMinEpoch() }
 
-// DescribeLoss sets LossEpoch and MinLossEpoch of position.
+// DescribeLoss sets LossEpoch, MinLossEpoch and LossRecoveryCount of position.
 func (s *State) DescribeLoss(position *history.Position) {
-	loss := s.current.Load().loss.Load()
-	position.LossEpoch, position.MinLossEpoch = loss.GetEpoch(), loss.GetMinEpoch()
+	c := s.current.Load()
+	loss := c.loss.Load()
+	position.LossEpoch, position.MinLossEpoch, position.LossRecoveryCount = loss.GetEpoch(), loss.GetMinEpoch(), c.absentParts.Load().GetLossRecoveryCount()
+	// A declaration by release 0.3.0 marks all ranges, and the first is from the rebuild.
+	if unknown := c.listUnknownVolumes(); c.importSettings.Load() != nil && len(unknown) > 0 && unknown[0].IsLost && !unknown[0].IsUnused {
+		position.LossRecoveryCount = position.RecoveryCount
+	}
 }
 
 // GetAdmissions returns Disk.Admission of the offered disks.

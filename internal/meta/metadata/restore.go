@@ -99,7 +99,6 @@ func (r *restorer) putCluster(value []byte) error {
 	r.version.Raise(version.Cluster(record.FormatVersion - recordVersionOffset))
 	r.nextVolume.Store(record.NextVolume)
 	r.importSettings.Store(record.ImportSettings)
-	r.absentImportCount.Store(record.AbsentImportCount)
 	r.absentParts.Store(record.AbsentParts)
 	r.loss.Store(record.Loss)
 	r.isMigrating.Store(record.IsMigrating)

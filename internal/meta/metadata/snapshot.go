@@ -119,7 +119,7 @@ func (c *contents) encodeCluster() *ClusterRecord {
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
 		LastRestart: c.lastRestart.Load(), Loss: c.loss.Load(), IsMigrating: c.isMigrating.Load(),
 		Withdrawals: slices.Clone(c.withdrawals), StartedMoveCount: c.startedMoveCount.Load(), UnknownVolumes: c.listUnknownVolumes(),
-		ImportSettings: c.importSettings.Load(), AbsentImportCount: c.absentImportCount.Load(), AbsentParts: c.absentParts.Load(),
+		ImportSettings: c.importSettings.Load(), AbsentParts: c.absentParts.Load(),
 	}
 }
 

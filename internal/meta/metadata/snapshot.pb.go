@@ -10,7 +10,6 @@ package metadata
 
 import (
 	protocol "github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	history "github.com/mosaic-lens/smalti/internal/log/history"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -147,8 +146,6 @@ type ClusterRecord struct {
 	ImportSettings   *protocol.ImportSettings `protobuf:"bytes,13,opt,name=import_settings,json=importSettings,proto3" json:"import_settings,omitempty"`
 	// The ids that a restart or a recovery skipped, or that a recovery found no evidence of, ascending. They do not count as dropped.
 	UnknownVolumes []*VolumeRange `protobuf:"bytes,15,rep,name=unknown_volumes,json=unknownVolumes,proto3" json:"unknown_volumes,omitempty"`
-	// The number of reserved volumes of which a recovery found no part, although they had one. From cluster version 3 on.
-	AbsentImportCount uint32 `protobuf:"varint,16,opt,name=absent_import_count,json=absentImportCount,proto3" json:"absent_import_count,omitempty"`
 	// From cluster version 3 on.
 	LastRestart *RestartRecord `protobuf:"bytes,20,opt,name=last_restart,json=lastRestart,proto3" json:"last_restart,omitempty"`
 	// From cluster version 4 on.
@@ -261,13 +258,6 @@ func (x *ClusterRecord) GetUnknownVolumes() []*VolumeRange {
 	return nil
 }
 
-func (x *ClusterRecord) GetAbsentImportCount() uint32 {
-	if x != nil {
-		return x.AbsentImportCount
-	}
-	return 0
-}
-
 func (x *ClusterRecord) GetLastRestart() *RestartRecord {
 	if x != nil {
 		return x.LastRestart
@@ -296,12 +286,9 @@ func (x *ClusterRecord) GetAbsentParts() *AbsentPartsRecord {
 	return nil
 }
 
-// AbsentPartsRecord identifies what a recovery lacked, so that a later one recognizes its return.
+// AbsentPartsRecord is from a rebuild by release 0.3.0.
 type AbsentPartsRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The share of absent_import_count in Position.import_digest.
-	ImportDigest uint64                 `protobuf:"fixed64,1,opt,name=import_digest,json=importDigest,proto3" json:"import_digest,omitempty"`
-	UnseenDisks  []*history.UnseenDisks `protobuf:"bytes,2,rep,name=unseen_disks,json=unseenDisks,proto3" json:"unseen_disks,omitempty"`
 	// Position.loss_recovery_count of the previous log.
 	LossRecoveryCount uint32 `protobuf:"varint,3,opt,name=loss_recovery_count,json=lossRecoveryCount,proto3" json:"loss_recovery_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -336,20 +323,6 @@ func (x *AbsentPartsRecord) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AbsentPartsRecord.ProtoReflect.Descriptor instead.
 func (*AbsentPartsRecord) Descriptor() ([]byte, []int) {
 	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *AbsentPartsRecord) GetImportDigest() uint64 {
-	if x != nil {
-		return x.ImportDigest
-	}
-	return 0
-}
-
-func (x *AbsentPartsRecord) GetUnseenDisks() []*history.UnseenDisks {
-	if x != nil {
-		return x.UnseenDisks
-	}
-	return nil
 }
 
 func (x *AbsentPartsRecord) GetLossRecoveryCount() uint32 {
@@ -489,7 +462,7 @@ type VolumeRange struct {
 	Last  uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// An operator has declared that no volume with these ids will return. From cluster version 3 on.
 	IsLost bool `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
-	// A restart has skipped the ids, or a recovery that found no sign of an absent part. From cluster version 3 on.
+	// A restart has skipped the ids, or a rebuild by release 0.3.0 that found no sign of an absent import volume. From cluster version 3 on.
 	HasNoParts bool `protobuf:"varint,4,opt,name=has_no_parts,json=hasNoParts,proto3" json:"has_no_parts,omitempty"`
 	// A restart skipped these ids, and every disk has since shown that it has none. It implies is_lost.
 	IsUnused      bool `protobuf:"varint,5,opt,name=is_unused,json=isUnused,proto3" json:"is_unused,omitempty"`
@@ -1551,7 +1524,7 @@ var File_internal_meta_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xf8\x05\n" +
+	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xce\x05\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1564,16 +1537,13 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\vwithdrawals\x18\a \x03(\v2\x1b.smalti.metadata.WithdrawalR\vwithdrawals\x12,\n" +
 	"\x12started_move_count\x18\b \x01(\x04R\x10startedMoveCount\x12H\n" +
 	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12E\n" +
-	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\x12.\n" +
-	"\x13absent_import_count\x18\x10 \x01(\rR\x11absentImportCount\x12A\n" +
+	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\x12A\n" +
 	"\flast_restart\x18\x14 \x01(\v2\x1e.smalti.metadata.RestartRecordR\vlastRestart\x12/\n" +
 	"\x04loss\x18\x1e \x01(\v2\x1b.smalti.metadata.LossRecordR\x04loss\x12!\n" +
 	"\fis_migrating\x18( \x01(\bR\visMigrating\x12E\n" +
-	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentParts\"\xa8\x01\n" +
-	"\x11AbsentPartsRecord\x12#\n" +
-	"\rimport_digest\x18\x01 \x01(\x06R\fimportDigest\x12>\n" +
-	"\funseen_disks\x18\x02 \x03(\v2\x1b.smalti.history.UnseenDisksR\vunseenDisks\x12.\n" +
-	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCount\"d\n" +
+	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentPartsJ\x04\b\x10\x10\x11\"O\n" +
+	"\x11AbsentPartsRecord\x12.\n" +
+	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCountJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"d\n" +
 	"\n" +
 	"LossRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
@@ -1732,11 +1702,10 @@ var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
 	(*HeldRecord)(nil),                // 16: smalti.metadata.HeldRecord
 	(*ReportRecord)(nil),              // 17: smalti.metadata.ReportRecord
 	(*protocol.ImportSettings)(nil),   // 18: smalti.protocol.ImportSettings
-	(*history.UnseenDisks)(nil),       // 19: smalti.history.UnseenDisks
-	(*protocol.HeartbeatRequest)(nil), // 20: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 21: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 22: smalti.protocol.VolumeState
-	(*protocol.ImportState)(nil),      // 23: smalti.protocol.ImportState
+	(*protocol.HeartbeatRequest)(nil), // 19: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 20: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 21: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 22: smalti.protocol.ImportState
 }
 var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	7,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
@@ -1745,24 +1714,23 @@ var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	5,  // 3: smalti.metadata.ClusterRecord.last_restart:type_name -> smalti.metadata.RestartRecord
 	4,  // 4: smalti.metadata.ClusterRecord.loss:type_name -> smalti.metadata.LossRecord
 	3,  // 5: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
-	19, // 6: smalti.metadata.AbsentPartsRecord.unseen_disks:type_name -> smalti.history.UnseenDisks
-	1,  // 7: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
-	9,  // 8: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	20, // 9: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
-	10, // 10: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	0,  // 11: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
-	14, // 12: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	17, // 13: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	16, // 14: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	21, // 15: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	22, // 16: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	15, // 17: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	23, // 18: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	1,  // 6: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
+	9,  // 7: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
+	19, // 8: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	10, // 9: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
+	0,  // 10: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
+	14, // 11: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	17, // 12: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	16, // 13: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	20, // 14: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	21, // 15: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	15, // 16: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	22, // 17: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_snapshot_proto_init() }

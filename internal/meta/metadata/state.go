@@ -59,14 +59,9 @@ type contents struct {
 	servers          table[serverEntry]
 	importParts      table[idSet] // by reserved id; each set is immutable
 	unknownVolumes   atomic.Pointer[[]*VolumeRange]
-	// importCount is the number of reserved volumes that have a part other than an archive.
-	importCount       atomic.Int32
-	absentImportCount atomic.Uint32
-	absentParts       atomic.Pointer[AbsentPartsRecord]
-	// importDigest is the sum of HashImportSource over the ids that importCount counts.
-	importDigest atomic.Uint64
-	lastRestart  atomic.Pointer[RestartRecord]
-	loss         atomic.Pointer[LossRecord]
+	absentParts      atomic.Pointer[AbsentPartsRecord]
+	lastRestart      atomic.Pointer[RestartRecord]
+	loss             atomic.Pointer[LossRecord]
 
 	volumeCounts  [Sealed + 1]atomic.Int64 // by state
 	liveFileCount atomic.Int64

@@ -148,14 +148,14 @@ func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeI
 	case action == protocol.ChangeImportRequest_RESTORE:
 		restoreImportState(state, request)
 	case action == protocol.ChangeImportRequest_OPEN && state.Session == request.PreviousSession:
-		state.Session, state.Owner, state.SwitchesEarly = request.Session, request.Owner, request.Switches
+		state.Session, state.Owner = request.Session, request.Owner
 	case request.Session == 0 || state.Session != request.Session:
 		return nil, fmt.Errorf("%w: another importer has opened volume %d", ErrConflict, request.Source)
 	case action == protocol.ChangeImportRequest_CLOSE:
-		state.Session, state.Owner, state.SwitchesEarly = 0, "", false
+		state.Session, state.Owner = 0, ""
 	case action == protocol.ChangeImportRequest_PUBLISH && request.MapVersion == state.MapVersion+1:
 		state.MapFile, state.MapVersion = request.MapFile, request.MapVersion
-		state.IsSwitched, state.IsComplete = state.IsSwitched || request.Switches, state.IsComplete || request.Completes
+		state.IsSwitched = state.IsSwitched || request.Switches
 	case action == protocol.ChangeImportRequest_PUBLISH && request.MapFile != state.MapFile:
 		return nil, fmt.Errorf("%w: volume %d has map version %d", ErrConflict, request.Source, state.MapVersion)
 	default:
@@ -164,15 +164,12 @@ func applyImportAction(previous *protocol.ImportState, request *protocol.ChangeI
 	return state, nil
 }
 
-// restoreImportState ends the lease if it changes the map.
+// restoreImportState applies a command of release 0.3.0. It ends the lease if it changes the map.
 func restoreImportState(state *protocol.ImportState, request *protocol.ChangeImportRequest) {
 	state.ArchiveCount = max(state.ArchiveCount, request.ArchiveCount)
-	currentPart, _ := protocol.UnpackFile(state.MapFile)
-	if part, _ := protocol.UnpackFile(request.MapFile); state.AcceptsRestoredMap(request) {
-		state.MapFile, state.MapVersion, state.IsSwitched, state.IsComplete = request.MapFile, request.MapVersion, request.Switches, request.Completes
-		state.Session, state.Owner, state.SwitchesEarly = 0, "", false
-	} else if request.Switches && part < currentPart {
-		state.MissedSwitchFile = max(state.MissedSwitchFile, request.MapFile)
+	if state.AcceptsRestoredMap(request) {
+		state.MapFile, state.MapVersion, state.IsSwitched = request.MapFile, request.MapVersion, request.Switches
+		state.Session, state.Owner = 0, ""
 	}
 }
 

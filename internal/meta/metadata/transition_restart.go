@@ -31,7 +31,6 @@ func (t transition) declareLoss() {
 		lost = append(lost, &VolumeRange{First: ids.First, Last: ids.Last, IsLost: true, IsUnused: ids.IsUnused})
 	}
 	t.unknownVolumes.Store(&lost)
-	t.absentImportCount.Store(0)
 	t.absentParts.Store(nil)
 	if restart := t.lastRestart.Load(); restart != nil {
 		t.lastRestart.Store(&RestartRecord{Count: restart.Count})

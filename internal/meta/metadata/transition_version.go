@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/log/replog"
@@ -62,12 +63,15 @@ func (t transition) raiseVersion(command *RaiseVersion) error {
 	if t.version.Get() < version.MinServing && version.Cluster(command.ClusterVersion) >= version.Cluster4 {
 		t.isMigrating.Store(true)
 	}
+	if t.version.Get() < version.Cluster4 && version.Cluster(command.ClusterVersion) >= version.Cluster4 && t.hasUndeclaredRebuild() {
+		t.importSettings.Store(importphase.SuspendSettings(t.importSettings.Load()))
+	}
 	t.version.Raise(version.Cluster(command.ClusterVersion))
 	t.state.notifyVersion()
 	return nil
 }
 
-// markRangesWithoutParts keeps MayHaveAbsentParts false across the change to cluster version 3.
+// markRangesWithoutParts keeps an import from being suspended by the change to cluster version 3.
 // Every earlier recovery has left unknown ids without HasNoParts, also one that reached all disks.
 func (t transition) markRangesWithoutParts() {
 	var ranges []*VolumeRange

@@ -54,7 +54,7 @@ func (s *Server) serveConfigureImports(ctx context.Context, request *protocol.Co
 }
 
 func (s *Server) catchUpConfirmed(ctx context.Context) error {
-	read, err := s.runReadRound(ctx)
+	read, err := s.runClientRound(ctx)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (s *Server) serveChangeImport(ctx context.Context, request *protocol.Change
 }
 
 func (s *Server) buildImportCommand(ctx context.Context, request *protocol.ChangeImportRequest) (*metadata.ChangeImport, error) {
-	read, err := s.runReadRound(ctx)
+	read, err := s.runClientRound(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ func (r linearizableRead) waitForImport(ctx context.Context, source uint32) erro
 }
 
 func (s *Server) serveLookupImport(ctx context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
-	read, err := s.runReadRound(ctx)
+	read, err := s.runClientRound(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -64,8 +64,6 @@ func NewService(state *metadata.State, log *replog.Log, environment node.Environ
 		announcementTimes: map[string]time.Time{}, activated: async.NewSignal(),
 	}
 	log.History().GetNextVolume = state.NextVolumeID
-	log.History().GetImportCount, log.History().GetAbsentImportCount = state.GetImportCount, state.GetAbsentImportCount
-	log.History().DescribeImports = state.DescribeImports
 	protocol.AnnounceServer.Handle(environment.RPC, s.recordAnnouncement)
 	protocol.DescribeSource.Handle(environment.RPC, s.describeSource)
 	protocol.ListEvidence.Handle(environment.RPC, func(_ context.Context, request *protocol.ListEvidenceRequest) (*protocol.ListEvidenceResponse, error) {

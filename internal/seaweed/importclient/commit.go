@@ -30,19 +30,17 @@ type CommitOptions struct {
 	// Switch makes this cluster serve the volume from now on. A delete at the old cluster then has no effect
 	// until a later session repeats it, so that cluster must refuse deletes first, or not be in use.
 	Switch bool
-	// Complete states that the source can no longer change, and has been read in full.
-	Complete bool
 }
 
 // publication is a commit that has begun.
 type publication struct {
-	encoded             []byte
-	switches, completes bool
+	encoded  []byte
+	switches bool
 	// file is 0 until encoded is saved.
 	file    uint64
 	garbage []uint64
-	// guardedKeys are those of the entries that have a guard and no file.
-	guardedKeys []uint64
+	// removedKeys are those of the entries that have a superseded file and no file.
+	removedKeys []uint64
 }
 
 // Commit publishes the changes that were made before the call. Every later read reflects them, if the
@@ -51,10 +49,10 @@ func (s *Session) Commit(ctx context.Context, options CommitOptions) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	err := s.finishPublication(ctx)
-	// The guards that one publication releases take another.
+	// The superseded files that one publication releases take another.
 	for isLast := false; err == nil && !isLast; {
 		s.pending = s.startPublication(options)
-		isLast = s.pending == nil || len(s.pending.guardedKeys) == 0
+		isLast = s.pending == nil || len(s.pending.removedKeys) == 0
 		err = s.finishPublication(ctx)
 	}
 	if err != nil {
@@ -68,14 +66,14 @@ func (s *Session) startPublication(options CommitOptions) *publication {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.setProgressLocked(options.Progress)
-	if !s.isDirty && (s.isSwitched || !options.Switch) && (s.isComplete || !options.Complete) {
+	if !s.isDirty && (s.isSwitched || !options.Switch) {
 		return nil
 	}
-	s.isSwitched, s.isComplete = s.isSwitched || options.Switch, s.isComplete || options.Complete
+	s.isSwitched = s.isSwitched || options.Switch
 	entries := s.mergeChangesLocked()
 	started := &publication{
-		encoded: needlemap.Encode(entries, s.progress), switches: s.isSwitched, completes: s.isComplete,
-		garbage: s.garbage, guardedKeys: s.tombstones.listGuardedRemovals(entries),
+		encoded: needlemap.Encode(entries, s.progress), switches: s.isSwitched,
+		garbage: s.garbage, removedKeys: s.tombstones.listSupersededRemovals(entries),
 	}
 	s.isDirty, s.unpublishedBytes, s.unpublishedCount, s.garbage = false, 0, 0, nil
 	return started
@@ -109,16 +107,16 @@ func (s *Session) finishPublication(ctx context.Context) (err error) {
 	if err := s.deleteFiles(ctx, garbage); err != nil {
 		return err
 	}
-	if err := s.releaseGuards(ctx, p.guardedKeys); err != nil {
+	if err := s.releaseSupersededFiles(ctx, p.removedKeys); err != nil {
 		return err
 	}
 	s.mapFile, s.mapVersion, s.pending = p.file, s.mapVersion+1, nil
 	return nil
 }
 
-// releaseGuards drops the guards of keys that have no file in the published map, unless they have a tombstone.
+// releaseSupersededFiles drops the superseded files of keys that have no file in the published map, unless they have a tombstone.
 // A delete whose tombstone comes later finds that map before it is acknowledged, and is recorded.
-func (s *Session) releaseGuards(ctx context.Context, keys []uint64) error {
+func (s *Session) releaseSupersededFiles(ctx context.Context, keys []uint64) error {
 	if len(keys) == 0 {
 		return nil
 	}
@@ -133,7 +131,7 @@ func (s *Session) releaseGuards(ctx context.Context, keys []uint64) error {
 	s.tombstones.addRecorded(response.State)
 	for _, key := range keys {
 		if entry, _ := s.findLocked(key); s.tombstones.describe(entry).State == Removed {
-			entry.Guard = 0
+			entry.Superseded = 0
 			s.putLocked(entry)
 		}
 	}
@@ -142,7 +140,7 @@ func (s *Session) releaseGuards(ctx context.Context, keys []uint64) error {
 
 func (s *Session) publish(ctx context.Context, p *publication, mapVersion uint64) (*protocol.ImportState, error) {
 	response, err := s.lease.change(ctx, &protocol.ChangeImportRequest{
-		Action: protocol.ChangeImportRequest_PUBLISH, MapFile: p.file, MapVersion: mapVersion, Switches: p.switches, Completes: p.completes,
+		Action: protocol.ChangeImportRequest_PUBLISH, MapFile: p.file, MapVersion: mapVersion, Switches: p.switches,
 	})
 	return response.GetState(), err
 }

@@ -49,7 +49,6 @@ type Session struct {
 	progress   []byte
 	// isSwitched is set from the start of the commit that switches the volume.
 	isSwitched bool
-	isComplete bool
 	isDirty    bool
 	// unpublishedBytes and unpublishedCount describe the files that a kill would lose.
 	unpublishedBytes int64
@@ -98,7 +97,7 @@ func (s *Session) load(ctx context.Context) error {
 	}
 	s.entries, s.tombstones, s.progress, s.isSwitched = snapshot.entries, snapshot.tombstones, snapshot.Progress, snapshot.IsSwitched
 	s.mapFile, s.mapVersion, s.writer.part = response.State.MapFile, response.State.MapVersion, s.tombstones.lastPart
-	s.isComplete, s.isDirty = response.State.IsComplete, len(s.tombstones.listGuardedRemovals(s.entries)) > 0
+	s.isDirty = len(s.tombstones.listSupersededRemovals(s.entries)) > 0
 	garbage := s.listUnreferencedFiles(response.Parts)
 	if len(garbage) > 0 && slices.ContainsFunc(response.Parts, func(part *protocol.ImportPart) bool { return part.NextKey == fileid.KeyLimit }) {
 		// Until the next map is published, a replica may restore one that a recovery missed, and that has these files.
@@ -135,7 +134,7 @@ func (s *Session) listUnreferencedFiles(parts []*protocol.ImportPart) (files []u
 	for _, entry := range s.entries {
 		if s.tombstones.describe(entry).State != Deleted {
 			add(entry.File)
-			add(entry.Guard)
+			add(entry.Superseded)
 			add(entry.ChunkList)
 		}
 	}
@@ -260,7 +259,7 @@ func (s *Session) Save(
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if previous, _ := s.findLocked(key); s.isSwitched && previous.Cookie == cookie {
-		entry.Guard = cmp.Or(previous.Guard, previous.File)
+		entry.Superseded = cmp.Or(previous.Superseded, previous.File)
 	}
 	s.putLocked(entry)
 	s.unpublishedBytes += content.Size()
@@ -292,8 +291,8 @@ func (s *Session) Delete(key uint64, stamp Stamp) {
 	defer s.mutex.Unlock()
 	entry, _ := s.findLocked(key)
 	if entry.Stamp = stamp; s.tombstones.describe(entry).State != Deleted {
-		if s.isSwitched { // Until releaseGuards, a delete through the cluster may reach only that file.
-			entry.Guard = cmp.Or(entry.Guard, entry.File)
+		if s.isSwitched { // Until releaseSupersededFiles, a delete through the cluster may reach only that file.
+			entry.Superseded = cmp.Or(entry.Superseded, entry.File)
 		}
 		entry.File, entry.ChunkList = 0, 0
 	}

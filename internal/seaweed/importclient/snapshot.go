@@ -100,7 +100,7 @@ func (t *tombstones) hasFile(file uint64) bool {
 
 func (t *tombstones) describe(entry needlemap.Entry) Entry {
 	described := Entry{Key: entry.Key, Cookie: entry.Cookie, Stamp: entry.Stamp}
-	if t.hasFile(entry.File) || t.hasFile(entry.Guard) || entry.File != 0 && t.recorded[recordedDelete{entry.Key, entry.Cookie}] {
+	if t.hasFile(entry.File) || t.hasFile(entry.Superseded) || entry.File != 0 && t.recorded[recordedDelete{entry.Key, entry.Cookie}] {
 		described.State = Deleted
 	} else if entry.File == 0 {
 		described.State = Removed
@@ -108,10 +108,10 @@ func (t *tombstones) describe(entry needlemap.Entry) Entry {
 	return described
 }
 
-// listGuardedRemovals returns the keys of the Removed entries that still have a guard.
-func (t *tombstones) listGuardedRemovals(entries []needlemap.Entry) (keys []uint64) {
+// listSupersededRemovals returns the keys of the Removed entries that still have a superseded file.
+func (t *tombstones) listSupersededRemovals(entries []needlemap.Entry) (keys []uint64) {
 	for _, entry := range entries {
-		if entry.Guard != 0 && t.describe(entry).State == Removed {
+		if entry.Superseded != 0 && t.describe(entry).State == Removed {
 			keys = append(keys, entry.Key)
 		}
 	}
@@ -169,7 +169,7 @@ func (c *Cluster) readSnapshot(ctx context.Context, response *protocol.LookupImp
 func (c *Cluster) checkMissingParts(ctx context.Context, snapshot *Snapshot) error {
 	isChecked := map[uint32]bool{0: true}
 	for _, entry := range snapshot.entries {
-		for _, file := range [...]uint64{entry.File, entry.Guard, entry.ChunkList} {
+		for _, file := range [...]uint64{entry.File, entry.Superseded, entry.ChunkList} {
 			part, _ := protocol.UnpackFile(file)
 			if _, isListed := snapshot.tombstones.parts[part]; isListed || isChecked[part] {
 				continue

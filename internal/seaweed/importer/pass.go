@@ -144,7 +144,7 @@ func (p *pass) run(ctx context.Context, replicas []replica, failures []error) (o
 	// The cutover waits until no replica can have a file or a delete that the map lacks.
 	isComplete := isFinal && len(p.history.FinalReplicas) >= p.copyCount && p.conflicts.keyCount == 0
 	p.history.IsVerified = p.history.IsVerified || isComplete || p.options.ForcesSwitch
-	options := importclient.CommitOptions{Progress: p.history.encode(), Switch: isComplete || p.options.ForcesSwitch, Complete: isComplete}
+	options := importclient.CommitOptions{Progress: p.history.encode(), Switch: isComplete || p.options.ForcesSwitch}
 	if err := p.session.Commit(ctx, options); err != nil || result != finished {
 		return result, err
 	}

@@ -59,7 +59,7 @@ type observedSession struct {
 }
 
 func (s observedSession) Commit(ctx context.Context, options importclient.CommitOptions) error {
-	*s.isComplete = options.Complete
+	*s.isComplete = options.Switch
 	return s.session.Commit(ctx, options)
 }
 

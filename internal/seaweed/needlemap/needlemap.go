@@ -3,7 +3,7 @@
 //
 //	header    magic (8), entry count (4), progress length (4)
 //	index     for each page of 128 entries, its first key (8)
-//	entries   in key order: key (8), cookie (4), file (8), guard (8), chunk list (8)
+//	entries   in key order: key (8), cookie (4), file (8), superseded file (8), chunk list (8)
 //	stamps    for each entry (24)
 //	progress
 //
@@ -34,9 +34,9 @@ type Entry struct {
 	Cookie uint32
 	// File has the content, or is 0 if the key was deleted at the source.
 	File uint64
-	// Guard, unless 0, had the content before an overwrite or a delete at the source. A delete that
+	// Superseded, unless 0, had the content before an overwrite or a delete at the source. A delete that
 	// used an earlier map may reach only that file, so the key is deleted if either file is.
-	Guard uint64
+	Superseded uint64
 	// ChunkList, unless 0, has the ids of the chunks from which File was joined. They are deleted with it.
 	ChunkList uint64
 	Stamp     Stamp
@@ -44,7 +44,7 @@ type Entry struct {
 
 // ListFiles returns the files of the entry.
 func (e *Entry) ListFiles() []uint64 {
-	return slices.DeleteFunc([]uint64{e.Guard, e.File, e.ChunkList}, func(file uint64) bool { return file == 0 })
+	return slices.DeleteFunc([]uint64{e.Superseded, e.File, e.ChunkList}, func(file uint64) bool { return file == 0 })
 }
 
 // layout has the offsets of the sections of a map.
@@ -85,7 +85,7 @@ func Encode(entries []Entry, progress []byte) []byte {
 	}
 	for _, entry := range entries {
 		encoded = order.AppendUint32(order.AppendUint64(encoded, entry.Key), entry.Cookie)
-		encoded = order.AppendUint64(order.AppendUint64(order.AppendUint64(encoded, entry.File), entry.Guard), entry.ChunkList)
+		encoded = order.AppendUint64(order.AppendUint64(order.AppendUint64(encoded, entry.File), entry.Superseded), entry.ChunkList)
 	}
 	for _, entry := range entries {
 		encoded = append(encoded, entry.Stamp[:]...)
@@ -111,6 +111,6 @@ func decodeEntry(encoded []byte) Entry {
 	order := binary.LittleEndian
 	return Entry{
 		Key: order.Uint64(encoded), Cookie: order.Uint32(encoded[8:]),
-		File: order.Uint64(encoded[12:]), Guard: order.Uint64(encoded[20:]), ChunkList: order.Uint64(encoded[28:]),
+		File: order.Uint64(encoded[12:]), Superseded: order.Uint64(encoded[20:]), ChunkList: order.Uint64(encoded[28:]),
 	}
 }

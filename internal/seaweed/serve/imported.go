@@ -32,7 +32,7 @@ type Files interface {
 	// WaitForBarrier returns the barrier for the files that one request opens. They reflect the deletes that preceded it.
 	WaitForBarrier(ctx context.Context) (*metaclient.Barrier, error)
 	OpenFile(ctx context.Context, barrier *metaclient.Barrier, id fileid.ID, expected blobapi.Range) (blobapi.File, error)
-	// OpenInternally opens a map or a guard. No client delays its closing, so it may take memory that downloads may not.
+	// OpenInternally opens a map or a superseded file. No client delays its closing, so it may take memory that downloads may not.
 	OpenInternally(ctx context.Context, barrier *metaclient.Barrier, id fileid.ID) (blobapi.File, error)
 	DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error)
 	// GetLocalState returns the state that this server's replica of part has, or nil without one.

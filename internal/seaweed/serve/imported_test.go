@@ -126,7 +126,7 @@ func TestDeleteThatCannotBeRecordedIsRetryable(t *testing.T) {
 
 func TestReadWaitsForOneBarrier(t *testing.T) {
 	guarded := liveEntry
-	guarded.Guard = protocol.PackFile(testPart, 49)
+	guarded.Superseded = protocol.PackFile(testPart, 49)
 	service, c := startService(t, guarded)
 	_, err := service.Open(t.Context(), testNeedle, blobapi.Range{})
 	require.NoError(t, err)

@@ -149,12 +149,12 @@ func (v *mappedVolume) open(ctx context.Context, needle fileid.Needle, expected 
 	if entry.File == 0 || entry.Cookie != needle.Cookie {
 		return nil, errNotInMap
 	}
-	if entry.Guard != 0 {
-		guard, err := v.openInternally(ctx, barrier, entry.Guard)
+	if entry.Superseded != 0 {
+		superseded, err := v.openInternally(ctx, barrier, entry.Superseded)
 		if err != nil {
 			return nil, err
 		}
-		guard.Close()
+		superseded.Close()
 	}
 	id, err := v.signFile(ctx, entry.File)
 	if err != nil {
@@ -164,7 +164,7 @@ func (v *mappedVolume) open(ctx context.Context, needle fileid.Needle, expected 
 }
 
 // delete reports whether the map has a file for the key. It returns the key's chunk list, or 0.
-// It deletes the guard too, since a server with an earlier map may serve that.
+// It deletes the superseded file too, since a server with an earlier map may serve that.
 func (v *mappedVolume) delete(ctx context.Context, needle fileid.Needle) (size int64, hasFile bool, chunkList uint64, err error) {
 	barrier, err := v.files.WaitForBarrier(ctx)
 	if err != nil {
@@ -177,7 +177,7 @@ func (v *mappedVolume) delete(ctx context.Context, needle fileid.Needle) (size i
 	if entry.Cookie != needle.Cookie {
 		return 0, true, 0, rpc.Errorf(rpc.InvalidArgument, "file id %s was never assigned: its cookie is wrong", needle)
 	}
-	if _, err = v.deleteFile(ctx, entry.Guard); err == nil {
+	if _, err = v.deleteFile(ctx, entry.Superseded); err == nil {
 		size, err = v.deleteFile(ctx, entry.File)
 	}
 	return size, entry.File != 0, entry.ChunkList, err

@@ -54,8 +54,8 @@ func (s *Service) listDeletedNeedles(ctx context.Context, part uint32, missed *p
 	}
 	entries, _, err := needlemap.Decode(encoded)
 	for _, entry := range entries {
-		// A delete takes the guard first.
-		if filePart, key := protocol.UnpackFile(cmp.Or(entry.Guard, entry.File)); filePart == part && storage.Bitmap(missed.PartTombstones).Contains(key) {
+		// A delete takes the superseded file first.
+		if filePart, key := protocol.UnpackFile(cmp.Or(entry.Superseded, entry.File)); filePart == part && storage.Bitmap(missed.PartTombstones).Contains(key) {
 			needles = append(needles, fileid.Needle{Volume: missed.Source, Key: entry.Key, Cookie: entry.Cookie})
 		}
 	}
@@ -117,7 +117,7 @@ func (s *Service) restoreMap(ctx context.Context, part uint32, missed *protocol.
 	}
 	requests := []*protocol.ChangeImportRequest{{
 		Action: protocol.ChangeImportRequest_RESTORE, Source: missed.Source, ArchiveCount: missed.ArchiveCount,
-		MapFile: missed.MapFile, MapVersion: missed.MapVersion, Switches: missed.IsSwitched, Completes: missed.IsComplete,
+		MapFile: missed.MapFile, MapVersion: missed.MapVersion, Switches: missed.IsSwitched,
 	}}
 	// After the import is finished, a volume that is not switched has no file to lose.
 	if volume.State.AcceptsRestoredMap(requests[0]) && (volume.State.GetIsSwitched() || !volume.Settings.GetIsFinished()) {

@@ -20,7 +20,7 @@ var (
 // checkRestorable fails if the map of missed, which is from the catalog of part, must not replace current.
 // An importer of release 0.2.0 starts by deleting the files that current lacks, and that map would take them for deletes of clients.
 func (s *Service) checkRestorable(ctx context.Context, part uint32, missed, current *protocol.ImportState) error {
-	// The importer of a switched volume must be stopped, since its guards may be garbage of the missed pass.
+	// The importer of a switched volume must be stopped, since its superseded files may be garbage of the missed pass.
 	if current.GetSession() != 0 && !current.IsSwitched && !s.leases.IsAbandoned(current) {
 		return fmt.Errorf("%w: %s", errLeaseHeld, current.Owner)
 	}
@@ -71,12 +71,12 @@ func (s *Service) checkMissedFiles(ctx context.Context, part uint32, missed *pro
 	}
 	entries, _, err := needlemap.Decode(encoded)
 	for _, entry := range entries {
-		// A delete of a client takes the guard first.
-		guardPart, guardKey := protocol.UnpackFile(cmp.Or(entry.Guard, entry.File))
+		// A delete of a client takes the superseded file first.
+		guardPart, guardKey := protocol.UnpackFile(cmp.Or(entry.Superseded, entry.File))
 		isDeleted := slices.ContainsFunc(volume.Parts, func(listed *protocol.ImportPart) bool {
 			return listed.Volume == guardPart && storage.Bitmap(listed.Deleted).Contains(guardKey)
 		})
-		if (isUnexplained[cmp.Or(entry.Guard, entry.File)] || isUnexplained[entry.File] && !isDeleted) && !isRecorded[[2]uint64{entry.Key, uint64(entry.Cookie)}] {
+		if (isUnexplained[cmp.Or(entry.Superseded, entry.File)] || isUnexplained[entry.File] && !isDeleted) && !isRecorded[[2]uint64{entry.Key, uint64(entry.Cookie)}] {
 			return errMapHasGarbage
 		}
 	}

@@ -13,9 +13,9 @@ import (
 )
 
 func TestTombstonesCountOnlyWithAMapThatIsNotDeleted(t *testing.T) {
-	// An importer has replaced the file of the second entry, and left its guard.
+	// An importer has replaced the file of the second entry, and left its superseded file.
 	entries := []needlemap.Entry{
-		liveEntry, {Key: 3, File: protocol.PackFile(testPart, 51), Guard: protocol.PackFile(testPart, 40)}, {Key: 4, File: protocol.PackFile(testPart-1, 50)},
+		liveEntry, {Key: 3, File: protocol.PackFile(testPart, 51), Superseded: protocol.PackFile(testPart, 40)}, {Key: 4, File: protocol.PackFile(testPart-1, 50)},
 	}
 	service, c := startService(t, entries...)
 	missed := &protocol.ImportState{Source: testNeedle.Volume, MapFile: protocol.PackFile(testPart, 2), PartTombstones: storage.NewBitmap([]uint32{50, 51})}
