@@ -76,6 +76,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} volumes have no complete, available replica", runbook: Replace a volume server}
+      - alert: SmaltiVolumesUnconfirmed
+        expr: min(smalti_cluster_waiting_volumes{state="unconfirmed"} and ignoring (state) smalti_log_has_quorum == 1) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} volumes refuse reads until two replicas confirm them", runbook: Volumes wait for absent disks}
       - alert: SmaltiLastCopy
         expr: min(smalti_cluster_one_copy_volumes and smalti_log_has_quorum == 1) > 0
         for: 1m

@@ -1154,8 +1154,6 @@ type VolumeMember struct {
 	// The replica accepts no new content from uploads for lower keys, because it
 	// may have accepted other content for them before its disk was rolled back.
 	KeyFloor uint32 `protobuf:"varint,5,opt,name=key_floor,json=keyFloor,proto3" json:"key_floor,omitempty"`
-	// Only in a FileRecord and a GetFileStatesResponse: the replica's disk is missing, or an operator drains it.
-	OutOfService bool `protobuf:"varint,6,opt,name=out_of_service,json=outOfService,proto3" json:"out_of_service,omitempty"`
 	// Only in Volume.replicas, from cluster version 3 on: as in the disk's last DiskStatus. A recovery keeps them, since its server may have no disk mounted.
 	Path             string `protobuf:"bytes,7,opt,name=path,proto3" json:"path,omitempty"`
 	MountPointLength uint32 `protobuf:"varint,8,opt,name=mount_point_length,json=mountPointLength,proto3" json:"mount_point_length,omitempty"`
@@ -1233,13 +1231,6 @@ func (x *VolumeMember) GetKeyFloor() uint32 {
 		return x.KeyFloor
 	}
 	return 0
-}
-
-func (x *VolumeMember) GetOutOfService() bool {
-	if x != nil {
-		return x.OutOfService
-	}
-	return false
 }
 
 func (x *VolumeMember) GetPath() string {
@@ -3149,20 +3140,19 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\x0emay_lack_files\x18\n" +
 	" \x01(\bR\fmayLackFiles\x12#\n" +
 	"\rdisputed_keys\x18\v \x03(\rR\fdisputedKeys\x12\x1b\n" +
-	"\tis_waived\x18\x10 \x01(\bR\bisWaived\"\xfe\x02\n" +
+	"\tis_waived\x18\x10 \x01(\bR\bisWaived\"\xde\x02\n" +
 	"\fVolumeMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x125\n" +
 	"\blocation\x18\x04 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x1b\n" +
-	"\tkey_floor\x18\x05 \x01(\rR\bkeyFloor\x12$\n" +
-	"\x0eout_of_service\x18\x06 \x01(\bR\foutOfService\x12\x12\n" +
+	"\tkey_floor\x18\x05 \x01(\rR\bkeyFloor\x12\x12\n" +
 	"\x04path\x18\a \x01(\tR\x04path\x12,\n" +
 	"\x12mount_point_length\x18\b \x01(\rR\x10mountPointLength\x12\x14\n" +
 	"\x05token\x18\r \x01(\x04R\x05token\x12'\n" +
 	"\x0fdivergence_slot\x18\x0e \x01(\x04R\x0edivergenceSlot\x12\x1a\n" +
 	"\breplaces\x18\x0f \x01(\rR\breplaces\x12\x1b\n" +
-	"\tis_waived\x18\x10 \x01(\bR\bisWaived\"\xbd\x01\n" +
+	"\tis_waived\x18\x10 \x01(\bR\bisWaivedJ\x04\b\x06\x10\a\"\xbd\x01\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\"\n" +

@@ -58,12 +58,12 @@ func (s *State) LookUpFile(volumeID, key uint32) *protocol.FileRecord {
 		record.PinnedDigest = entry.pinnedDigests[key]
 		for _, replica := range volume.Replicas {
 			if data := entry.getReplica(replica.ID); data.complete || data.held.contains(key) {
-				record.Holders = append(record.Holders, s.encodeHolder(volume, replica))
+				record.Holders = append(record.Holders, s.encodeReplica(replica))
 			}
 		}
 		if _, isUnconfirmed := slices.BinarySearch(volume.UnconfirmedKeys, key); isUnconfirmed && len(record.Holders) == 0 {
 			for _, replica := range volume.Replicas {
-				record.Candidates = append(record.Candidates, s.encodeHolder(volume, replica))
+				record.Candidates = append(record.Candidates, s.encodeReplica(replica))
 			}
 		}
 	}
@@ -84,18 +84,6 @@ func (s *State) AreHolders(volumeID, key uint32, replicas ...uint32) bool {
 	})
 }
 
-func (s *State) encodeHolder(volume *Volume, replica ReplicaPlacement) *protocol.VolumeMember {
-	holder := s.encodeReplica(replica)
-	holder.OutOfService = s.isOutOfService(volume, replica)
-	return holder
-}
-
-func (s *State) isOutOfService(volume *Volume, replica ReplicaPlacement) bool {
-	server := s.Server(replica.Server)
-	return !server.HasDisk(replica.Disk) || server.IsShadowed(volume, replica.ID) ||
-		server.Draining || server.FindDisk(replica.Disk).Draining
-}
-
 // GetFileStates returns copies of the bitmaps of a volume and one of its
 // replicas, or ErrUnknownVolume or ErrVolumeDropped. The ordered state is read
 // first, so if it is Sealed then the committed bitmap is final.
@@ -105,9 +93,6 @@ func (s *State) GetFileStates(volumeID, replica uint32) (*protocol.GetFileStates
 		return nil, err
 	}
 	response := &protocol.GetFileStatesResponse{Volume: s.EncodeVolume(volume)}
-	for index, member := range response.Volume.Replicas {
-		member.OutOfService = s.isOutOfService(volume, volume.Replicas[index])
-	}
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
 	response.Committed, response.Deleted = entry.committed.dense(), entry.deleted.dense()

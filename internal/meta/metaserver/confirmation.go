@@ -3,7 +3,6 @@ package metaserver
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
@@ -54,12 +53,6 @@ func (r linearizableRead) confirmLookup(ctx context.Context, l lookup) (confirme
 	defer cancel()
 	r.round, err = s.log.Read(ctx)
 	return r, mayBeSaved, err
-}
-
-func (s *Server) isConfirmed() bool { return s.confirmation.IsHistoryConfirmed() }
-
-func (s *Server) waitUntilConfirmed(ctx context.Context, deadline time.Time) error {
-	return s.confirmation.WaitForHistory(ctx, deadline)
 }
 
 func (s *Server) isVolumeConfirmed(id uint32) bool { return s.confirmation.IsVolumeConfirmed(id) }

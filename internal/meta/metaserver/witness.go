@@ -35,7 +35,7 @@ func requireHistoryInline[Request protocol.WitnessRequest, Response any](
 ) func(Request, rpc.Responder[Response]) {
 	return func(request Request, responder rpc.Responder[Response]) {
 		relation := s.log.History().Compare(request.GetSeenHistory()...)
-		if s.isConfirmed() && (relation == history.Contained || relation == history.AheadInEra) && !slices.ContainsFunc(request.GetSeenHistory(), s.isPositionLost) {
+		if s.confirmation.IsHistoryConfirmed() && (relation == history.Contained || relation == history.AheadInEra) && !slices.ContainsFunc(request.GetSeenHistory(), s.isPositionLost) {
 			serve(request, responder)
 			return
 		}
@@ -43,7 +43,7 @@ func requireHistoryInline[Request protocol.WitnessRequest, Response any](
 			deadline := time.Now().Add(requestTimeout)
 			err := s.checkHistory(responder.Context(), request)
 			if err == nil {
-				err = s.waitUntilConfirmed(responder.Context(), deadline)
+				err = s.confirmation.WaitForHistory(responder.Context(), deadline)
 			}
 			if err != nil {
 				responder.Reply(nil, err)

@@ -45,7 +45,7 @@ func (o *Overview) assess(probeResults []error) {
 		storage := o.Storage.ClusterStatus
 		o.Uploads, o.Reads, o.Data = assessUploads(storage, probeResults), assessReads(storage), assessData(storage)
 		if volumeCount := len(o.WaitingVolumes[readstate.Unconfirmed.String()]); volumeCount > 0 && o.Reads.Level != LevelFailing {
-			o.Reads = newVerdict(LevelFailing, "refused in the volumes that two replicas must first confirm: %d; see docs/recovery.md#confirmation-of-a-volume", volumeCount)
+			o.Reads = newVerdict(LevelFailing, "refused in the volumes that two replicas must first confirm: %d; see docs/confirmation.md", volumeCount)
 		}
 	case isReady:
 		unknown := newVerdict(LevelUnknown, "unknown: %s has just caught up, and waits for the volume servers' heartbeats", o.Address)

@@ -51,6 +51,16 @@ tests:
           - exp_labels: {severity: ticket, instance: v1, path: /mnt/2}
             exp_annotations: {summary: The disk at /mnt/2 of v1 is slow or hangs, runbook: Replace a volume server's disk}
 
+  - name: volumes lack their confirmation, and a node without a majority sees no server
+    interval: 1m
+    input_series:
+      - *majority
+      - {series: 'smalti_cluster_waiting_volumes{instance="m1",state="unconfirmed"}', values: 0+0x9 7+0x10}
+      - {series: 'smalti_cluster_waiting_volumes{instance="m2",state="unconfirmed"}', values: 900+0x20}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m}
+      - {expr: *firing, eval_time: 15m, exp_samples: [{labels: '{alertname="SmaltiVolumesUnconfirmed"}', value: 1}]}
+
   - name: volumes lose their copies one after another
     interval: 1m
     input_series:
