@@ -106,6 +106,25 @@ func TestRebuildNoticesAbsentServersThatNoPresentVolumeNames(t *testing.T) {
 	})
 }
 
+// It may still have the copies of its removed replicas.
+func TestEveryRebuildRemembersAnAbsentServerWithoutReplicas(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		c.saveFiles(1)
+		time.Sleep(repairTime)
+		drained := c.startReady(c.newAddress(), newDisk())
+		require.NoError(c.t, c.drainServer(drained))
+		time.Sleep(repairTime)
+		c.waitUntilRepaired()
+		c.powerOff(drained)
+		for range 2 {
+			time.Sleep(7 * time.Second) // The disks store the server list.
+			c.wipeMetadataNodes(0, 1, 2)
+			c.requireRecoveryRefused(new(protocol.PlanRecoveryRequest), "absent or lack a disk: v4:1.")
+			require.Zero(c.t, c.recoverMetadata().PartialVolumeCount, "the absent server has a replica")
+		}
+	})
+}
+
 func TestRebuildWithEveryServerNeedsNoInventory(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
 		c.saveFiles(1)
@@ -129,5 +148,21 @@ func TestRebuildServesASingleCopyThatBothOtherReplicasLack(t *testing.T) {
 		c.expect(http.StatusServiceUnavailable, http.MethodPut, servers[0], id, "single")
 		require.Empty(c.t, c.recoverAfterPowerLoss().UndecidedIds)
 		c.expectEverywhere(http.StatusOK, id, "single")
+	})
+}
+
+func TestRebuildServesNoFailedUploadAfterTheHolderIsReplaced(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id, disks := c.outvoteSavedContent(servers)
+		c.powerOff(servers[1])
+		c.wipeMetadataNodes(0, 1, 2)
+		c.start(servers[0].address, disks[0]...)
+		c.start(servers[2].address, disks[2]...)
+		c.recoverMetadata()
+		c.startReady(servers[1].address, newDisk())
+		time.Sleep(repairTime)
+		require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodGet, servers[0], id, ""), "smalti admin accept-loss")
+		c.expect(http.StatusAccepted, http.MethodDelete, servers[0], id, "")
+		c.expect(http.StatusNotFound, http.MethodGet, servers[0], id, "")
 	})
 }

@@ -259,7 +259,7 @@ func (x *RecoverySource) GetStartedEmpty() bool {
 	return false
 }
 
-// ServerList has the volume servers that had replicas at a position. Every disk stores one, from cluster version 4 on.
+// ServerList has the volume servers that had a working disk or a replica at a position. Every disk stores one, from cluster version 4 on.
 type ServerList struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position *history.Position      `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -324,7 +324,7 @@ func (x *ServerList) GetServers() []*ListedServer {
 type ListedServer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// One of its disks with replicas, which identifies the server at any address.
+	// One of those disks, which identifies the server at any address.
 	Disk          uint64 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1138,12 +1138,10 @@ type RecoveryPlan struct {
 	DisputedFileCount uint64 `protobuf:"varint,15,opt,name=disputed_file_count,json=disputedFileCount,proto3" json:"disputed_file_count,omitempty"`
 	// As undecided_ids.
 	DisputedIds []string `protobuf:"bytes,16,rep,name=disputed_ids,json=disputedIds,proto3" json:"disputed_ids,omitempty"`
-	// That of the rebuilt metadata. Version 2 can record neither disputed files, which it deletes, nor incomplete volumes.
+	// That of the rebuilt metadata.
 	ClusterVersion uint32 `protobuf:"varint,17,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Ids are reserved, so the rebuild suspends the import.
 	MayLackParts bool `protobuf:"varint,18,opt,name=may_lack_parts,json=mayLackParts,proto3" json:"may_lack_parts,omitempty"`
-	// The metadata nodes that were emptied or restored, and cannot vote yet. Their logs, copied or their own, are evidence too.
-	RecoveringNodeCount uint32 `protobuf:"varint,20,opt,name=recovering_node_count,json=recoveringNodeCount,proto3" json:"recovering_node_count,omitempty"`
 	// The metadata nodes that started on an empty directory.
 	EmptiedNodes []string `protobuf:"bytes,21,rep,name=emptied_nodes,json=emptiedNodes,proto3" json:"emptied_nodes,omitempty"`
 	// The metadata nodes that started on an outdated or damaged log. It is evidence too.
@@ -1312,13 +1310,6 @@ func (x *RecoveryPlan) GetMayLackParts() bool {
 		return x.MayLackParts
 	}
 	return false
-}
-
-func (x *RecoveryPlan) GetRecoveringNodeCount() uint32 {
-	if x != nil {
-		return x.RecoveringNodeCount
-	}
-	return 0
 }
 
 func (x *RecoveryPlan) GetEmptiedNodes() []string {
@@ -1777,7 +1768,7 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"is_rebuild\x18\x1e \x01(\bR\tisRebuild\"K\n" +
 	"\x19ListStoredDigestsResponse\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12\x14\n" +
-	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xd9\a\n" +
+	"\x05marks\x18\x02 \x03(\aR\x05marks\"\xab\a\n" +
 	"\fRecoveryPlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fsurviving_nodes\x18\x02 \x03(\tR\x0esurvivingNodes\x12!\n" +
@@ -1798,13 +1789,12 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\x13disputed_file_count\x18\x0f \x01(\x04R\x11disputedFileCount\x12!\n" +
 	"\fdisputed_ids\x18\x10 \x03(\tR\vdisputedIds\x12'\n" +
 	"\x0fcluster_version\x18\x11 \x01(\rR\x0eclusterVersion\x12$\n" +
-	"\x0emay_lack_parts\x18\x12 \x01(\bR\fmayLackParts\x122\n" +
-	"\x15recovering_node_count\x18\x14 \x01(\rR\x13recoveringNodeCount\x12#\n" +
+	"\x0emay_lack_parts\x18\x12 \x01(\bR\fmayLackParts\x12#\n" +
 	"\remptied_nodes\x18\x15 \x03(\tR\femptiedNodes\x12%\n" +
 	"\x0erestored_nodes\x18\x16 \x03(\tR\rrestoredNodes\x12\x18\n" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x120\n" +
 	"\x14partial_volume_count\x18\x18 \x01(\x04R\x12partialVolumeCount\x12)\n" +
-	"\x10excluded_sources\x18\x19 \x03(\tR\x0fexcludedSourcesJ\x04\b\x13\x10\x14\"O\n" +
+	"\x10excluded_sources\x18\x19 \x03(\tR\x0fexcludedSourcesJ\x04\b\x13\x10\x14J\x04\b\x14\x10\x15\"O\n" +
 	"\x15CheckPositionsRequest\x126\n" +
 	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\"7\n" +
 	"\x16CheckPositionsResponse\x12\x1d\n" +

@@ -1127,13 +1127,6 @@ func (m *RecoveryPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xaa
 		}
 	}
-	if m.RecoveringNodeCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveringNodeCount))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.MayLackParts {
 		i--
 		if m.MayLackParts {
@@ -2082,9 +2075,6 @@ func (m *RecoveryPlan) SizeVT() (n int) {
 	}
 	if m.MayLackParts {
 		n += 3
-	}
-	if m.RecoveringNodeCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveringNodeCount))
 	}
 	if len(m.EmptiedNodes) > 0 {
 		for _, s := range m.EmptiedNodes {
@@ -5365,25 +5355,6 @@ func (m *RecoveryPlan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayLackParts = bool(v != 0)
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveringNodeCount", wireType)
-			}
-			m.RecoveringNodeCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RecoveringNodeCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 21:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EmptiedNodes", wireType)
@@ -9411,25 +9382,6 @@ func (m *RecoveryPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayLackParts = bool(v != 0)
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveringNodeCount", wireType)
-			}
-			m.RecoveringNodeCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RecoveringNodeCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 21:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EmptiedNodes", wireType)

@@ -24,7 +24,7 @@ const (
 // collectEvidence completes the reports of one volume id.
 func (p *planner) collectEvidence(ctx context.Context, id uint32, reports []*protocol.Evidence) (evidence Evidence, err error) {
 	evidence = Evidence{
-		Reports: slices.Clip(reports), IsPresent: p.servers.isPresent,
+		Reports: slices.Clip(reports), IsPresent: p.servers.isPresent, HasEveryServer: p.hasEveryServer,
 		HasDiverged: func(report, other *protocol.Evidence) bool {
 			origin := p.origins[report]
 			return origin != nil && origin.divergedSources[p.origins[other]]

@@ -21,6 +21,9 @@ import (
 func Merge(evidence Evidence) (*MergedVolume, error) {
 	v, err := selectVolume(evidence)
 	if v != nil && !v.isDropped() {
+		// Damage may have left no trace of a file on the present replicas, so only a metadata node's final list excuses a disk.
+		// A count of the former disks may fall short with all present, as after a move that was rolled back at once.
+		v.MayLackFiles = !v.hasFinalCommits && (v.absentCount > 0 || !evidence.HasEveryServer && !v.hasEveryFormerDisk())
 		v.commitProvenFiles()
 		v.decideComparedFiles(&evidence.Comparison)
 		v.renewMembers()
@@ -105,8 +108,6 @@ func newMergedVolume(all []*protocol.Evidence, isPresent func(disk uint64) bool,
 		}
 	}
 	sortReplicas(v.retired)
-	// Damage may have left no trace of a file on the present replicas, so only a metadata node's final list excuses a disk.
-	v.MayLackFiles = !v.hasFinalCommits && !v.hasEveryDisk()
 	return v
 }
 
@@ -114,7 +115,8 @@ func (v *MergedVolume) isDropped() bool { return len(v.Replicas) == 0 }
 
 // mayHaveUncommitted reports whether a replica may store a saved file that the recovery does not commit.
 func (v *MergedVolume) mayHaveUncommitted() bool {
-	return v.MayLackFiles || v.KeepsUncommitted && !v.hasEveryDisk() || v.stored.Subtract(v.committed).Subtract(v.deleted).Count() > 0
+	return v.MayLackFiles || (v.KeepsUncommitted || !v.hasFinalCommits) && !v.hasEveryDisk() ||
+		v.stored.Subtract(v.committed).Subtract(v.deleted).Count() > 0
 }
 
 func (v *MergedVolume) addEvidence(evidence *protocol.Evidence) {

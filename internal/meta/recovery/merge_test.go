@@ -265,3 +265,16 @@ func TestKeepsUncommittedEndsOnlyIfEveryFormerDiskHasNoSuchFile(t *testing.T) {
 		require.Equal(t, keepsUncommitted, sealed.KeepsUncommitted, disks)
 	}
 }
+
+// Replica 4 was rolled back before its disk had the volume.
+func TestUnusedReplicaIDLeavesNoDoubtIfEveryServerIsPresent(t *testing.T) {
+	const disks testDisks = "XXX"
+	all := disks.listEvidence()
+	all[0].Volume.NextReplica = 5
+	evidence := disks.collectEvidence(0, all...)
+	for _, evidence.HasEveryServer = range []bool{false, true} {
+		volume, err := Merge(evidence)
+		require.NoError(t, err)
+		require.Equal(t, !evidence.HasEveryServer, volume.MayLackFiles)
+	}
+}

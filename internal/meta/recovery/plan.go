@@ -55,10 +55,11 @@ func (*plan) Delete(uint64) error { return nil }
 // planner builds a plan from ranges of volumes, in ascending order.
 type planner struct {
 	*plan
-	sources       []*source
-	servers       *serverSet
-	cluster       metadata.RecoveredCluster // NextVolume follows the last described volume.
-	highestVolume uint32
+	sources        []*source
+	servers        *serverSet
+	cluster        metadata.RecoveredCluster // NextVolume follows the last described volume.
+	highestVolume  uint32
+	hasEveryServer bool // As in Evidence.
 	// sourceVersion is the highest cluster version that a source has seen in force.
 	sourceVersion version.Cluster
 	// origins has the source of each evidence in the current range.
@@ -85,6 +86,7 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 		return nil, err
 	}
 	p.allNodes, p.cluster.Loss, p.summary.ExcludedSources = allNodes, loss.record, loss.excluded
+	p.hasEveryServer = len(p.servers.absent) == 0 && len(subtractAddresses(request.Inventory, listServerAddresses(servers))) == 0
 	if err := findDivergedSources(ctx, nodes, servers); err != nil {
 		return nil, err
 	}
@@ -112,15 +114,15 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 	return p.plan, p.cluster.WriteTo(p.plan)
 }
 
-func (p *planner) summarizeServers(request *protocol.PlanRecoveryRequest, servers []*source) {
-	var remembered *protocol.ServerList
-	for _, described := range slices.Concat(p.nodes, servers) {
-		remembered = remembered.SelectNewer(described.ServerList)
-	}
-	found := attendance{incomplete: p.servers.listIncompleteServers(remembered), sourceVersion: p.sourceVersion}
+func listServerAddresses(servers []*source) (addresses []string) {
 	for _, server := range servers {
-		found.answering = append(found.answering, server.Location.GetAddress())
+		addresses = append(addresses, server.Location.GetAddress())
 	}
+	return addresses
+}
+
+func (p *planner) summarizeServers(request *protocol.PlanRecoveryRequest, servers []*source) {
+	found := attendance{answering: listServerAddresses(servers), incomplete: p.servers.absent, sourceVersion: p.sourceVersion}
 	absent, err := found.checkInventory(request)
 	if err != nil {
 		p.summary.Refusal = err.Error()

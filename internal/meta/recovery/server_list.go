@@ -16,7 +16,7 @@ import (
 )
 
 // A disk's volumes name only the servers that share one with it. Every disk therefore also stores the
-// list of all servers with replicas, so a rebuild notices an absent server that no present volume names.
+// list of all servers, so a rebuild notices an absent server that no present volume names.
 
 // serverListCache makes the cost of a call independent of the number of servers.
 type serverListCache struct {
@@ -28,7 +28,8 @@ type serverListCache struct {
 func (s *Service) buildServerList() *protocol.ServerList {
 	list := &protocol.ServerList{Position: s.log.History().GetPosition()}
 	for _, server := range s.state.Servers() {
-		if index := slices.IndexFunc(server.Disks, func(disk metadata.Disk) bool { return disk.ReplicaCount > 0 }); index >= 0 {
+		// A working disk without replicas may still have removed ones.
+		if index := slices.IndexFunc(server.Disks, func(disk metadata.Disk) bool { return disk.ReplicaCount > 0 || !disk.Missing }); index >= 0 {
 			listed := &protocol.ListedServer{Address: server.Location.Address, Disk: server.Disks[index].ID}
 			list.Servers = append(list.Servers, listed)
 			list.Digest += xxh3.HashStringSeed(listed.Address, listed.Disk)

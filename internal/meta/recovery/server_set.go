@@ -59,6 +59,7 @@ func newServerSet(nodes, servers []*source) (*serverSet, error) {
 			s.addDisk(server, metadata.Disk{ID: status.Disk, CapacityBytes: status.CapacityBytes, Admission: metadata.DiskRebuildSource})
 		}
 	}
+	s.addRememberedServers(slices.Concat(nodes, servers))
 	return s, nil
 }
 
@@ -78,6 +79,9 @@ func (s *serverSet) addDisk(server *metadata.Server, disk metadata.Disk) {
 // findServerID returns the server of a replica. It adds an absent disk to the server at its last known address.
 func (s *serverSet) findServerID(replica *protocol.VolumeMember) uint32 {
 	if server := s.byDisk[replica.Disk]; server != nil {
+		if replica.Location.GetAddress() == server.Location.Address && server.Location.PublicAddress == "" { // A ServerList has none.
+			server.Location.PublicAddress = strings.Clone(replica.Location.GetPublicAddress())
+		}
 		recordDirectory(server, replica)
 		return server.ID
 	}
@@ -105,15 +109,15 @@ func recordDirectory(server *metadata.Server, replica *protocol.VolumeMember) {
 	}
 }
 
-// listIncompleteServers returns the addresses of the servers with an absent disk that has a member, or that remembered names.
-func (s *serverSet) listIncompleteServers(remembered *protocol.ServerList) []string {
-	addresses := slices.Clone(s.absent)
-	for _, server := range remembered.GetServers() {
-		if s.byDisk[server.Disk] == nil {
-			addresses = append(addresses, server.Address)
-		}
+// addRememberedServers adds the absent servers of the newest list of sources, so the next rebuild knows them too.
+func (s *serverSet) addRememberedServers(sources []*source) {
+	var newest *protocol.ServerList
+	for _, described := range sources {
+		newest = newest.SelectNewer(described.ServerList)
 	}
-	return addresses
+	for _, server := range newest.GetServers() {
+		s.findServerID(&protocol.VolumeMember{Disk: server.Disk, Location: &protocol.Location{Address: server.Address}})
+	}
 }
 
 func (s *serverSet) isPresent(disk uint64) bool { return s.present[disk].server != nil }
