@@ -52,6 +52,9 @@ func TestLostServersOfThreeAreDrainedWhileTheHistoryIsUnconfirmed(t *testing.T) 
 	s.restartWithout(2)
 	s.waitForProblem("Unconfirmed history")
 	s.drainLostServers(s.VolumeServers[:2])
+	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+id, "smalti admin accept-loss")
+	volume, _, _ := strings.Cut(id, ",")
+	s.acceptLoss(volume)
 	s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?fileId="+id), http.StatusOK)
 }
 
@@ -63,12 +66,15 @@ func (s *site) drainLostServers(servers []*cluster.Node) {
 	}
 }
 
-func TestDrainedServersAreNotAwaitedAsWitnesses(t *testing.T) {
+func TestDrainedServersAreNotAwaitedAsWitnessesOfTheHistory(t *testing.T) {
 	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 7})
 	id := s.saveFiles(1)[0]
 	s.restartWithout(4)
 	s.waitForProblem("Unconfirmed history")
 	s.drainLostServers(s.VolumeServers[:4])
+	s.saveFiles(1)
+	volume, _, _ := strings.Cut(id, ",")
+	s.acceptLoss(volume)
 	s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?fileId="+id), http.StatusOK)
 }
 

@@ -58,33 +58,52 @@ func TestRecoveryFromAnOutdatedReplicaListDeniesNoFileAndIsCompletedLater(t *tes
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
 	s.launchNodes(outdated)
 	s.RebuildWithoutStoppedServers()
-	s.waitForRefusal(outdated, "/"+unseen, "rebuilt without two replicas")
-	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+unseen, "rebuilt without two replicas")
-	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?volumeId=60000", "may have missed it")
+	requireRefusals := func() {
+		for _, id := range []string{unseen, unused} {
+			s.waitForRefusal(outdated, "/"+id, "smalti admin accept-loss")
+			s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+id, "smalti admin accept-loss")
+		}
+		s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?volumeId=60000", "may have missed it")
+	}
+	requireRefusals()
+	s.waitForRefusal(outdated, "/"+deleted, "smalti admin accept-loss")
 
-	cluster.Restart(added...)
-	s.waitForStatus(outdated.URL("/"+deleted), http.StatusNotFound)
-	s.waitForProblem("files that the metadata lacks")
-	output, _ := s.NewCommand("ls", "--uncommitted").Output() // It fails for the absent servers.
-	require.NotContains(t, string(output), unseen)
+	s.launchNodes(added...)
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[1:]...)
 	s.RebuildWithoutStoppedServers()
+	requireRefusals() // The added replicas do not stand for the absent ones of the rebuilt list.
+	s.acceptLoss(volume)
 	s.requireFiles()
-
-	s.RunCommand("admin", "recover", "--declare-loss")
 	s.waitForStatus(outdated.URL("/"+unused), http.StatusNotFound)
 	s.waitForStatus(s.MetadataNodes[0].URL("/dir/lookup?volumeId=60000"), http.StatusNotFound)
 }
 
-func TestRecoveryKeepsAFileThatOnlyADivergedHistoryDeleted(t *testing.T) {
+// acceptLoss declares the stopped servers lost, and waives the promises for volume.
+func (s *site) acceptLoss(volume string) {
+	s.t.Helper()
+	arguments := []string{"admin", "recover", "--declare-loss", "--yes"}
+	for _, server := range s.VolumeServers {
+		if server.IsRunning() {
+			cluster.WaitUntilReady(server)
+		} else {
+			arguments = append(arguments, "--absent", server.Address)
+		}
+	}
+	s.RunCommand(arguments...)
+	s.RunCommand("admin", "accept-loss", volume, "--yes")
+}
+
+func TestFileThatOnlyADivergedHistoryDeletedWaitsForTheOperator(t *testing.T) {
 	s := startSite(t, cluster.Options{MetadataNodeCount: 3, VolumeServerCount: 3})
 	holders, other := s.VolumeServers[:2], s.VolumeServers[2]
-	ids := s.assignBatch(s.MetadataNodes[0], 2)
-	common, disputed := ids[0], ids[1]
+	ids := s.assignBatch(s.MetadataNodes[0], 3)
+	common, disputed, deletedAgain := ids[0], ids[1], ids[2]
+	volume, _, _ := strings.Cut(disputed, ",")
 	s.putFile(other, common)
 	cluster.Stop(other)
 	s.changeDisks((*cluster.Node).BackUpDisk, s.MetadataNodes...)
 	s.putFile(holders[0], disputed)
+	s.putFile(holders[0], deletedAgain)
 	cluster.Stop(holders...)
 
 	s.changeDisks((*cluster.Node).RollBackDisk, s.MetadataNodes...)
@@ -106,11 +125,22 @@ func TestRecoveryKeepsAFileThatOnlyADivergedHistoryDeleted(t *testing.T) {
 		})
 	}
 	require.Contains(t, string(s.RunCommand("admin", "recover")), disputed)
-	s.recoverMetadata()
-	s.waitUntilHealthy()
-	// The void tombstone does not return with the next recovery.
+	s.RunCommand("admin", "recover", "--yes")
+	s.waitForRefusal(holders[0], "/"+deletedAgain, "a diverged one deleted")
+	s.deleteFiles([]string{deletedAgain})
+	waiveDispute := func() {
+		s.waitForRefusal(holders[0], "/"+disputed, "a diverged one deleted")
+		s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+disputed, "a diverged one deleted")
+		s.acceptLoss(volume)
+		s.requireFiles()
+		s.RunCommand("admin", "resume", "compaction")
+		s.waitUntilHealthy()
+	}
+	waiveDispute()
+	// The void tombstone does not return with the next rebuild.
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
-	s.recoverMetadata()
+	s.RunCommand("admin", "recover", "--yes")
+	waiveDispute()
 }
 
 func TestUndetectedRestoreRepeatsNoVolumeID(t *testing.T) {

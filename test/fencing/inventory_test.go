@@ -120,7 +120,7 @@ func TestEveryRebuildRemembersAnAbsentServerWithoutReplicas(t *testing.T) {
 			time.Sleep(7 * time.Second) // The disks store the server list.
 			c.wipeMetadataNodes(0, 1, 2)
 			c.requireRecoveryRefused(new(protocol.PlanRecoveryRequest), "absent or lack a disk: v4:1.")
-			require.Zero(c.t, c.recoverMetadata().PartialVolumeCount, "the absent server has a replica")
+			require.Positive(c.t, c.recoverMetadata().PartialVolumeCount)
 		}
 	})
 }
