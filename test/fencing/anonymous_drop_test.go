@@ -14,8 +14,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 )
 
-const anonymousDropIssue = "A rebuild that sees only replicas which missed the deletes of a volume can serve its files again"
-
 // removeSecretOfDrop leaves the entry that a rewrite by release 0.2.0 does.
 func (c *cluster) removeSecretOfDrop(device disk, volume uint32) {
 	opened, positions, err := catalog.Open(diskguard.New(device, "/data"), "/data")

@@ -28,8 +28,6 @@ var (
 	CheckPositions = rpc.Declare[CheckPositionsRequest, CheckPositionsResponse](125, "CheckPositions", rpc.RoleNode)
 	// GetServerList is served by a metadata node from its local state.
 	GetServerList = rpc.Declare[GetServerListRequest, ServerList](127, "GetServerList", rpc.RoleNode)
-	// DeclareLoss makes the files that restarts and recoveries could not see count as never saved.
-	DeclareLoss = rpc.Declare[Empty, Empty](126, "DeclareLoss", rpc.RoleAdmin)
 )
 
 const (

@@ -17,10 +17,10 @@ const maxListedVolumeCount = 20
 const waiverHint = `or run "smalti admin recover --declare-loss --yes" and "smalti admin accept-loss VOLUME..."`
 
 type recoverCommand struct {
-	Yes         bool     `env:"-" help:"Replace the metadata. Without it, the command prints what it found and changes nothing."`
+	Yes         bool     `env:"-" help:"Replace the metadata, or declare the loss. Without it, the command prints what it found and changes nothing."`
 	Inventory   string   `env:"-" placeholder:"FILE" help:"A list with the HOST:PORT of every volume server of the cluster, or - for standard input. A rebuild needs it if a server is absent or lacks a disk."`
-	Absent      []string `env:"-" placeholder:"HOST:PORT" help:"The volume servers that are absent or lack a disk. Without it, a rebuild accepts only one."`
-	DeclareLoss bool     `env:"-" help:"Rebuild nothing. Declare that no absent disk will return, so that the ids which earlier rebuilds could not see get 404 instead of 503."`
+	Absent      []string `env:"-" placeholder:"HOST:PORT" help:"The volume servers that are absent or lack a disk. Without it, a rebuild accepts only one, and --declare-loss none that may be restarting."`
+	DeclareLoss bool     `env:"-" help:"Rebuild nothing. List the disks that are not in service and, with --yes, give them up permanently."`
 }
 
 func (*recoverCommand) Help() string {
@@ -31,14 +31,11 @@ Examples:
     smalti admin recover
     smalti admin recover --yes
     smalti admin recover --yes --inventory servers.txt
-    smalti admin recover --yes --inventory servers.txt --absent v7:8080,v9:8080`
+    smalti admin recover --yes --inventory servers.txt --absent v7:8080,v9:8080
+    smalti admin recover --declare-loss --yes`
 }
 
 func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
-	if c.DeclareLoss {
-		_, err := callProcedure(ctx, s.session, protocol.DeclareLoss, &protocol.Empty{})
-		return err
-	}
 	request := new(protocol.PlanRecoveryRequest)
 	for _, text := range c.Absent {
 		addresses := extractServerAddresses(text)
@@ -46,6 +43,9 @@ func (c *recoverCommand) Run(ctx context.Context, s *adminSession) error {
 			return fmt.Errorf("--absent: expected the HOST:PORT of a volume server, got %q", text)
 		}
 		request.AbsentServers = append(request.AbsentServers, addresses...)
+	}
+	if c.DeclareLoss {
+		return s.declareLoss(ctx, c.Yes, request.AbsentServers)
 	}
 	if c.Inventory != "" {
 		var err error

@@ -71,7 +71,6 @@ func NewService(state *metadata.State, log *replog.Log, environment node.Environ
 	})
 	protocol.GetServerList.Handle(environment.RPC, s.getServerList)
 	protocol.CheckPositions.Handle(environment.RPC, s.checkPositions)
-	protocol.DeclareLoss.Handle(environment.RPC, s.declareLoss)
 	protocol.PlanRecovery.Handle(environment.RPC, s.planRecovery)
 	protocol.ApplyRecovery.Handle(environment.RPC, s.applyRecovery)
 	protocol.InstallRecovery.Handle(environment.RPC, s.installRecovery)
@@ -132,14 +131,6 @@ func (s *Service) describeSource(ctx context.Context, _ *protocol.Empty) (*proto
 		source.Positions = append(source.Positions, position)
 	}
 	return source, err
-}
-
-func (s *Service) declareLoss(ctx context.Context, _ *protocol.Empty) (*protocol.Empty, error) {
-	if active := s.state.ClusterVersion(); active < version.Cluster3 {
-		return nil, rpc.Errorf(rpc.Conflict, "the cluster version is %d, expected at least %d; run smalti admin finalize first", active, version.Cluster3)
-	}
-	_, err := s.log.Propose(ctx, metadata.NewProposal(&metadata.ConfigureCluster{DeclaresLoss: true}))
-	return new(protocol.Empty), err
 }
 
 func (s *Service) installRecovery(ctx context.Context, request *protocol.InstallRecoveryRequest) (_ *protocol.Empty, err error) {

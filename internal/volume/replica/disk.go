@@ -93,7 +93,6 @@ func (m *Manager) DescribeDisks() []*protocol.DiskStatus {
 		m.addUnknownBytes(status)
 		m.describeFence(status)
 	}
-	m.addAnonymousDropBytes(statuses)
 	return statuses
 }
 

@@ -54,9 +54,6 @@ func (r *Replica) OpenAfter(ctx context.Context, key uint32, barrier *metaclient
 		}
 		return nil, newNotFoundError(protocol.FileState_FILE_STATE_DELETED)
 	}
-	if err := r.checkAnonymousDrop(); err != nil {
-		return nil, err
-	}
 	r.addOpenCount(key, 1)
 	file, err := r.openVerified(ctx, key, barrier)
 	if err != nil {

@@ -40,8 +40,6 @@ type Replica struct {
 	isOpenSinceCreation atomic.Bool
 	isOriginal          atomic.Bool
 	pendingCommitCount  atomic.Int32
-	// dropWitness is the id of a replica for which hasAnonymousDrop is true, or 0.
-	dropWitness atomic.Uint32
 
 	// restartCount is that of protocol.ReplicaStatus. deleted has the tombstones that the other
 	// replicas repeated after the restart with confirmedRestartCount. Both are written under mutex.
@@ -107,10 +105,6 @@ func newReplica(manager *Manager, volume *protocol.Volume, d *disk, store *stora
 		digestScheme: digest.NewScheme(volume.FormatVersion(), volume.Secret),
 	}
 	replica.volume.Store(volume)
-	if replica.hasAnonymousDrop() {
-		replica.dropWitness.Store(replica.id)
-		manager.workers.Go(replica.runAnonymousDropReports)
-	}
 	return replica
 }
 

@@ -13,7 +13,6 @@ func (m *Manager) RegisterRetiredProcedures() {
 	protocol.ListUncommittedHolders.Handle(m.config.RPC, m.listUncommittedHolders)
 	protocol.OfferDisplacedCopy.Handle(m.config.RPC, m.recordOffer)
 	protocol.ReadDisplacedCopy.Handle(m.config.RPC, m.readDisplacedCopy)
-	protocol.ReportAnonymousDrop.Handle(m.config.RPC, m.recordAnonymousDrop)
 }
 
 func (m *Manager) listUncommittedHolders(context.Context, *protocol.Empty) (*protocol.VolumeReplicas, error) {
