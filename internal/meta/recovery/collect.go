@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -21,9 +24,39 @@ const (
 	digestsPerCall  = 1024
 )
 
-// collectEvidence completes the reports of one volume id.
-func (p *planner) collectEvidence(ctx context.Context, id uint32, reports []*protocol.Evidence) (evidence Evidence, err error) {
-	evidence = Evidence{
+// collectEvidence completes the reports of each of ids.
+func (p *planner) collectEvidence(ctx context.Context, ids []uint32, reports map[uint32][]*protocol.Evidence) ([]Evidence, error) {
+	all, plans := make([]Evidence, len(ids)), make([]ComparisonPlan, len(ids))
+	computeInParallel(len(ids), func(index int) {
+		all[index] = p.newEvidence(ids[index], reports[ids[index]])
+		plans[index] = PlanComparison(all[index])
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	for index, plan := range plans {
+		group.Go(func() (err error) {
+			all[index].Comparison, err = p.servers.compareCopies(ctx, plan)
+			return err
+		})
+	}
+	return all, group.Wait()
+}
+
+// computeInParallel calls compute for each index below count. It leaves threads for the pings that keep the node's connections open.
+func computeInParallel(count int, compute func(index int)) {
+	var workers sync.WaitGroup
+	workerCount := max(1, runtime.GOMAXPROCS(0)/2)
+	for first := range workerCount {
+		workers.Go(func() {
+			for index := first; index < count; index += workerCount {
+				compute(index)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func (p *planner) newEvidence(id uint32, reports []*protocol.Evidence) Evidence {
+	evidence := Evidence{
 		Reports: slices.Clip(reports), IsPresent: p.servers.isPresent, HasEveryServer: p.hasEveryServer,
 		HasDiverged: func(report, other *protocol.Evidence) bool {
 			origin := p.origins[report]
@@ -35,31 +68,34 @@ func (p *planner) collectEvidence(ctx context.Context, id uint32, reports []*pro
 			evidence.Reports = append(evidence.Reports, &protocol.Evidence{Deleted: deleted})
 		}
 	}
-	evidence.Comparison, err = p.servers.compareCopies(ctx, PlanComparison(evidence))
-	return evidence, err
+	return evidence
 }
 
 func (s *serverSet) compareCopies(ctx context.Context, plan ComparisonPlan) (comparison Comparison, err error) {
+	storedKeys, responses := make([][]uint32, len(plan.Replicas)), make([]*protocol.ListStoredDigestsResponse, len(plan.Replicas))
+	var copies []Copy
 	for keys := range slices.Chunk(slices.Collect(plan.Keys.Keys()), digestsPerCall) {
-		copies := make(map[uint32][]Copy, len(keys))
-		for _, replica := range plan.Replicas {
-			stored := slices.DeleteFunc(slices.Clone(keys), func(key uint32) bool { return !bitmap.Bitmap(replica.Stored).Contains(key) })
-			if len(stored) == 0 {
+		for index, replica := range plan.Replicas {
+			storedKeys[index] = slices.DeleteFunc(slices.Clone(keys), func(key uint32) bool { return !bitmap.Bitmap(replica.Stored).Contains(key) })
+			if len(storedKeys[index]) == 0 {
 				continue
 			}
-			response, err := s.listDigests(ctx, &protocol.ListStoredDigestsRequest{
-				Disk: replica.Disk, Volume: plan.Volume.Id, Replica: replica.Id, Keys: stored, Format: plan.Volume.Format, Secret: plan.Volume.Secret,
-				IsRebuild: true,
+			responses[index], err = s.listDigests(ctx, &protocol.ListStoredDigestsRequest{
+				Disk: replica.Disk, Volume: plan.Volume.Id, Replica: replica.Id, Keys: storedKeys[index],
+				Format: plan.Volume.Format, Secret: plan.Volume.Secret, IsRebuild: true,
 			})
 			if err != nil {
 				return comparison, err
 			}
-			for index, key := range stored {
-				copies[key] = append(copies[key], Copy{replica.Id, replica.Disk, response.Digests[index], catalog.Mark(response.Marks[index])})
-			}
 		}
 		for _, key := range keys {
-			comparison.Add(key, copies[key], plan.Pinned.Contains(key))
+			copies = copies[:0]
+			for index, replica := range plan.Replicas {
+				if position, isStored := slices.BinarySearch(storedKeys[index], key); isStored {
+					copies = append(copies, Copy{replica.Id, replica.Disk, responses[index].Digests[position], catalog.Mark(responses[index].Marks[position])})
+				}
+			}
+			comparison.Add(key, copies, plan.Pinned.Contains(key))
 		}
 	}
 	return comparison, nil

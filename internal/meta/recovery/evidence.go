@@ -61,7 +61,7 @@ type Comparison struct {
 	others        map[uint32][]Copy
 }
 
-// Add records all copies of key. It retains them.
+// Add records all copies of key.
 func (c *Comparison) Add(key uint32, copies []Copy, isPinned bool) {
 	isEqual, isMarked := !isPinned, false
 	for _, found := range copies {
@@ -73,7 +73,7 @@ func (c *Comparison) Add(key uint32, copies []Copy, isPinned bool) {
 		if c.others == nil {
 			c.others = map[uint32][]Copy{}
 		}
-		c.others[key] = copies
+		c.others[key] = slices.Clone(copies)
 		return
 	}
 	if c.equal.Add(key); isMarked {

@@ -9,8 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -190,32 +188,22 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 
 func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protocol.Evidence) error {
 	ids := slices.Sorted(maps.Keys(evidence))
-	volumes, isAmbiguous := make([]*MergedVolume, len(ids)), make([]bool, len(ids))
-	group, ctx := errgroup.WithContext(ctx)
-	for index, id := range ids {
-		for _, described := range evidence[id] {
+	collected, err := p.collectEvidence(ctx, ids, evidence)
+	if err != nil {
+		return err
+	}
+	volumes, failures := make([]*MergedVolume, len(ids)), make([]error, len(ids))
+	computeInParallel(len(ids), func(index int) { volumes[index], failures[index] = Merge(collected[index]) })
+	for index, volume := range volumes {
+		for _, described := range evidence[ids[index]] {
 			p.cluster.ImportSettings = p.cluster.ImportSettings.SelectNewer(described.Volume.GetImportSettings())
 			p.sourceVersion = max(p.sourceVersion, version.DecodeCluster(described.Volume.GetFormat()))
 		}
-		group.Go(func() error {
-			collected, err := p.collectEvidence(ctx, id, evidence[id])
-			if err != nil {
-				return err
-			}
-			volumes[index], err = Merge(collected)
-			if isAmbiguous[index] = errors.Is(err, errAmbiguousDrop); isAmbiguous[index] {
-				return nil
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for index, volume := range volumes {
 		p.highestVolume = max(p.highestVolume, ids[index])
-		if isAmbiguous[index] {
+		if errors.Is(failures[index], errAmbiguousDrop) {
 			p.summary.AmbiguousVolumes = append(p.summary.AmbiguousVolumes, ids[index])
+		} else if failures[index] != nil {
+			return failures[index]
 		}
 		if volume == nil {
 			continue
