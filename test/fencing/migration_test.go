@@ -214,7 +214,7 @@ func TestFinalizeSyncsEarlyDeletesAndFencesBackups(t *testing.T) {
 		}
 		backup := c.start(servers[2].address, early.volumeDisks[2])
 		time.Sleep(5 * time.Second)
-		require.Error(c.t, backup.checkReady())
+		require.ErrorContains(c.t, backup.checkReady(), "salvage")
 		c.powerOff(backup)
 
 		c.wipeMetadataNodes(0, 1, 2)
