@@ -63,7 +63,7 @@ func (w *workstation) newShell(heading string) *exec.Cmd {
 	return command
 }
 
-// rebuildDuringMove destroys the metadata while importers copy the second batch. The loop of the guide must stop by itself.
+// rebuildDuringMove destroys the metadata while importers copy the second batch. The loop of the guide stops, or waits for the resumption.
 func (w *workstation) rebuildDuringMove(site *cluster.Cluster, c *clients) {
 	move := w.newShell("Move")
 	require.NoError(w.t, move.Start())
@@ -79,13 +79,14 @@ func (w *workstation) rebuildDuringMove(site *cluster.Cluster, c *clients) {
 	}
 	cluster.Launch(site.MetadataNodes...)
 	cluster.WaitUntil(w.t, waitTimeout, "the metadata is rebuilt", func() bool { return site.NewCommand("admin", "recover", "--yes").Run() == nil })
-	require.NoError(w.t, move.Wait())
+	time.Sleep(10 * time.Second) // Importers and clients meet the suspension.
 	require.Error(w.t, site.NewCommand("status", "--check").Run())
 	site.RunCommand("admin", "recover", "--declare-loss", "--yes")
 	site.RunCommand("admin", "accept-loss", "--imports", "--yes")
 	site.RunCommand("admin", "resume", "compaction")
 	time.Sleep(time.Second) // The last refusals reach their clients.
 	c.isInOutage.Store(false)
+	require.NoError(w.t, move.Wait())
 }
 
 func (w *workstation) runSection(heading string) {

@@ -136,12 +136,10 @@ type ImportState struct {
 	DeletedCookies []uint32 `protobuf:"fixed32,10,rep,packed,name=deleted_cookies,json=deletedCookies,proto3" json:"deleted_cookies,omitempty"`
 	// An archive is a part without files, whose state has only source, and earlier deletes in key order. It never changes.
 	// From cluster version 3 on.
-	IsArchive    bool   `protobuf:"varint,13,opt,name=is_archive,json=isArchive,proto3" json:"is_archive,omitempty"`
-	ArchiveCount uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
-	// Only in a catalog's missed_imports: a bitmap of the tombstones that the part had in the log of map_file.
-	PartTombstones []uint64 `protobuf:"fixed64,16,rep,packed,name=part_tombstones,json=partTombstones,proto3" json:"part_tombstones,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsArchive     bool   `protobuf:"varint,13,opt,name=is_archive,json=isArchive,proto3" json:"is_archive,omitempty"`
+	ArchiveCount  uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportState) Reset() {
@@ -258,13 +256,6 @@ func (x *ImportState) GetArchiveCount() uint32 {
 	return 0
 }
 
-func (x *ImportState) GetPartTombstones() []uint64 {
-	if x != nil {
-		return x.PartTombstones
-	}
-	return nil
-}
-
 var File_internal_cluster_protocol_import_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
@@ -278,7 +269,7 @@ const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	"oldMasters\x12\x1f\n" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
 	"isFinished\x12!\n" +
-	"\fis_suspended\x18\x06 \x01(\bR\visSuspended\"\xbe\x03\n" +
+	"\fis_suspended\x18\x06 \x01(\bR\visSuspended\"\x9b\x03\n" +
 	"\vImportState\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -295,8 +286,7 @@ const file_internal_cluster_protocol_import_state_proto_rawDesc = "" +
 	" \x03(\aR\x0edeletedCookies\x12\x1d\n" +
 	"\n" +
 	"is_archive\x18\r \x01(\bR\tisArchive\x12#\n" +
-	"\rarchive_count\x18\x0e \x01(\rR\farchiveCount\x12'\n" +
-	"\x0fpart_tombstones\x18\x10 \x03(\x06R\x0epartTombstonesJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0f\x10\x10B9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
+	"\rarchive_count\x18\x0e \x01(\rR\farchiveCountJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11B9Z7github.com/mosaic-lens/smalti/internal/cluster/protocolb\x06proto3"
 
 var (
 	file_internal_cluster_protocol_import_state_proto_rawDescOnce sync.Once

@@ -50,13 +50,6 @@ func (x *ImportState) CloneWithoutDeletes() *ImportState {
 	}
 }
 
-// IsSwitchSupersededBy reports whether x is switched, and current, which may be nil, has its map in a later part.
-func (x *ImportState) IsSwitchSupersededBy(current *ImportState) bool {
-	part, _ := UnpackFile(x.MapFile)
-	currentPart, _ := UnpackFile(current.GetMapFile())
-	return x.IsSwitched && part < currentPart
-}
-
 // AcceptsRestoredMap reports whether the map of a RESTORE request replaces that of x, which may be nil.
 // A map that was published after the recovery is in a higher part, and stays.
 func (x *ImportState) AcceptsRestoredMap(request *ChangeImportRequest) bool {
@@ -65,11 +58,8 @@ func (x *ImportState) AcceptsRestoredMap(request *ChangeImportRequest) bool {
 	return part >= currentPart && request.MapVersion > x.GetMapVersion() && (request.Switches || !x.GetIsSwitched())
 }
 
-// ErrPartAbsent describes a part that is neither present nor known to be dropped, and ErrPartLost one that will not return.
-var (
-	ErrPartAbsent = errors.New(`was absent from a rebuild of the metadata: rebuild with its volume servers, or run "smalti admin recover --declare-loss"`)
-	ErrPartLost   = errors.New("is lost")
-)
+// ErrPartLost describes an import volume that will not return.
+var ErrPartLost = errors.New("is lost")
 
 // CheckPartDropped takes the result of a Lookup of a part that is not among those of its volume. It returns
 // nil only if the part was dropped, which proves that all its files are deleted.

@@ -40,7 +40,7 @@ const (
 	// Records a forwarded delete or, with switches, one of a key that has no file in map_version.
 	// It fails with Conflict if the volume has been switched, or got another map, since then. Past the limit, it fails with TooLarge.
 	ChangeImportRequest_RECORD_DELETE ChangeImportRequest_Action = 7
-	// Repeats the map and the archive_count of a state that a recovery missed, unless they are superseded. From cluster version 3 on.
+	// Repeats the map and the archive_count of a state that a recovery missed, unless they are superseded. Only release 0.3.0 sends it.
 	ChangeImportRequest_RESTORE ChangeImportRequest_Action = 8
 )
 
@@ -474,7 +474,7 @@ type ChangeImportRequest struct {
 	NeedleKey     uint64 `protobuf:"fixed64,11,opt,name=needle_key,json=needleKey,proto3" json:"needle_key,omitempty"`
 	Cookie        uint32 `protobuf:"fixed32,12,opt,name=cookie,proto3" json:"cookie,omitempty"`
 	ArchiveCount  uint32 `protobuf:"varint,14,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
-	// For RECORD_DELETE: a recovery missed the record, so it is made even if the import is finished. From cluster version 3 on.
+	// For RECORD_DELETE: a recovery missed the record, so it is made even if the import is finished. Only release 0.3.0 sets it.
 	RestoresRecord bool `protobuf:"varint,15,opt,name=restores_record,json=restoresRecord,proto3" json:"restores_record,omitempty"`
 	// For RECORD_DELETE: the map may be outdated, so the record is made even after the cutover or the finish. From cluster version 4 on.
 	BypassesMap   bool `protobuf:"varint,16,opt,name=bypasses_map,json=bypassesMap,proto3" json:"bypasses_map,omitempty"`

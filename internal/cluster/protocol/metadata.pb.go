@@ -527,8 +527,6 @@ type LookupResponse struct {
 	// Set as in ImportSettings, if the volume id is reserved for imports.
 	FirstReserved uint32 `protobuf:"varint,3,opt,name=first_reserved,json=firstReserved,proto3" json:"first_reserved,omitempty"`
 	EndReserved   uint32 `protobuf:"varint,4,opt,name=end_reserved,json=endReserved,proto3" json:"end_reserved,omitempty"`
-	// The reserved volume has no files yet. Its locations are servers that refuse a delete, which an import could undo.
-	AwaitsImport  bool `protobuf:"varint,5,opt,name=awaits_import,json=awaitsImport,proto3" json:"awaits_import,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,13 +587,6 @@ func (x *LookupResponse) GetEndReserved() uint32 {
 		return x.EndReserved
 	}
 	return 0
-}
-
-func (x *LookupResponse) GetAwaitsImport() bool {
-	if x != nil {
-		return x.AwaitsImport
-	}
-	return false
 }
 
 // RegisterRequest is sent once per process start, and again when its disks change. A repeat with
@@ -3077,13 +3068,12 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\tR\x06fileId\x12$\n" +
-	"\x0eis_for_routing\x18\x03 \x01(\bR\fisForRouting\"\xd2\x01\n" +
+	"\x0eis_for_routing\x18\x03 \x01(\bR\fisForRouting\"\xb3\x01\n" +
 	"\x0eLookupResponse\x127\n" +
 	"\tlocations\x18\x01 \x03(\v2\x19.smalti.protocol.LocationR\tlocations\x12\x18\n" +
 	"\adropped\x18\x02 \x01(\bR\adropped\x12%\n" +
 	"\x0efirst_reserved\x18\x03 \x01(\rR\rfirstReserved\x12!\n" +
-	"\fend_reserved\x18\x04 \x01(\rR\vendReserved\x12#\n" +
-	"\rawaits_import\x18\x05 \x01(\bR\fawaitsImport\"\xa2\x03\n" +
+	"\fend_reserved\x18\x04 \x01(\rR\vendReservedJ\x04\b\x05\x10\x06\"\xa2\x03\n" +
 	"\x0fRegisterRequest\x125\n" +
 	"\blocation\x18\x01 \x01(\v2\x19.smalti.protocol.LocationR\blocation\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +

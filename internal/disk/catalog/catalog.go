@@ -150,9 +150,6 @@ func (u *Update) countEntries() (entryCount int) {
 // getWeight returns the number of ordinary entries that take as much space as e.
 func (e *Entry) getWeight() int {
 	deleteCount := len(e.Volume.GetImport().GetDeletedKeys())
-	for _, missed := range e.MissedImports {
-		deleteCount += len(missed.DeletedKeys) + len(missed.PartTombstones)
-	}
 	return 1 + deleteCount/recordedDeletesPerEntry + len(e.Deleted)/bitmapWordsPerEntry + len(e.UncommittedKeys)/listedKeysPerEntry + len(e.PinnedDigests)/pinsPerEntry
 }
 
@@ -181,7 +178,6 @@ func (c *Catalog) PutVolume(volume *protocol.Volume) {
 	if void := bitmap.New(volume.DisputedKeys); len(void) > 0 {
 		entry.Deleted = bitmap.Bitmap(entry.Deleted).Subtract(void.Subtract(bitmap.New(entry.Volume.GetDisputedKeys())))
 	}
-	entry.keepMissedImport(volume)
 	entry.Volume = volume
 	c.entries[volume.Id], c.unsynced[volume.Id] = entry, true
 }

@@ -39,7 +39,7 @@ type Entry struct {
 	RecoveryCount uint32 `protobuf:"varint,5,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	// The commit marks outlast verified_replica. It is set only in volumes of cluster version 3.
 	KeepsMarks bool `protobuf:"varint,6,opt,name=keeps_marks,json=keepsMarks,proto3" json:"keeps_marks,omitempty"`
-	// Earlier states of a part, with only the deletes that a rebuilt log lacked, until they are repeated there. Release 0.2.0 ignores them.
+	// Only release 0.3.0 adds these: earlier states of an import volume, with the deletes that a rebuilt log lacked.
 	MissedImports []*protocol.ImportState `protobuf:"bytes,7,rep,name=missed_imports,json=missedImports,proto3" json:"missed_imports,omitempty"`
 	// By key, the committed digests of files of which some replica had other content. They are stored from cluster version 3 on.
 	PinnedDigests map[uint32][]byte `protobuf:"bytes,8,rep,name=pinned_digests,json=pinnedDigests,proto3" json:"pinned_digests,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

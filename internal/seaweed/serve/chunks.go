@@ -2,14 +2,16 @@ package serve
 
 import (
 	"context"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
 )
 
-// parallelDeleteCount is how many chunks of a file are deleted at once.
+// parallelDeleteCount is how many files deleteNeedles deletes at once.
 const parallelDeleteCount = 64
 
 // chunkList is the file that lists the chunks of a joined file.
@@ -27,22 +29,27 @@ func (s *Service) deleteChunks(ctx context.Context, list chunkList) error {
 	} else if err != nil {
 		return err
 	}
+	if err := s.deleteNeedles(ctx, needlemap.DecodeChunkList(encoded)); err != nil {
+		return fmt.Errorf("the file is deleted, but not all its chunks: %w", err)
+	}
+	_, err = list.volume.deleteFile(ctx, list.file)
+	return err
+}
+
+// deleteNeedles deletes those of needles that exist, in any volumes.
+func (s *Service) deleteNeedles(ctx context.Context, needles []fileid.Needle) error {
 	routes := router{s.lookUpAnyRoute, s.lookUpAnyRoute}
-	group, groupCtx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelDeleteCount)
-	for _, chunk := range needlemap.DecodeChunkList(encoded) {
+	for _, needle := range needles {
 		group.Go(func() error {
-			_, _, err := s.deleteNeedle(groupCtx, routes, chunk)
+			_, _, err := s.deleteNeedle(ctx, routes, needle)
 			// The key may have been deleted and used again.
 			if code := rpc.CodeOf(err); err == nil || code == rpc.NotFound || code == rpc.InvalidArgument {
 				return nil
 			}
-			return rpc.Errorf(rpc.Unavailable, "the file is deleted, but not its chunk %s: %v", chunk, err)
+			return rpc.Errorf(rpc.Unavailable, "delete %s: %v", needle, err)
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	_, err = list.volume.deleteFile(ctx, list.file)
-	return err
+	return group.Wait()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -57,4 +58,18 @@ func TestDeleteInAnUnconfirmedVolumeTakesEffectDespiteItsRefusal(t *testing.T) {
 	c.state.Revision, c.state.DeletedKeys, c.state.DeletedCookies = 1, []uint64{testNeedle.Key}, []uint32{testNeedle.Cookie}
 	_, err = cachingService.Open(t.Context(), testNeedle, blobapi.Range{})
 	require.ErrorIs(t, err, errDeleted)
+}
+
+func TestMissedStateOfRelease030UndoesNoDelete(t *testing.T) {
+	service, c := startService(t)
+	c.state, c.settings = new(protocol.ImportState), new(protocol.ImportSettings)
+	missed := &protocol.ImportState{Source: testNeedle.Volume, DeletedKeys: []uint64{testNeedle.Key}, DeletedCookies: []uint32{testNeedle.Cookie}}
+	require.NoError(t, service.SettleMissedState(t.Context(), missed))
+	require.Len(t, c.records, 1)
+	require.False(t, c.settings.IsSuspended)
+	for _, missed := range []*protocol.ImportState{{MapFile: 1, MapVersion: 1, IsSwitched: true}, {MapFile: 1}} {
+		c.settings.IsSuspended = false
+		require.NoError(t, service.SettleMissedState(t.Context(), missed))
+		require.True(t, c.settings.IsSuspended)
+	}
 }

@@ -24,6 +24,7 @@ import (
 type Metadata interface {
 	LookupImport(ctx context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error)
 	ChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error)
+	SuspendImport(ctx context.Context) error
 	GetImportSettings() *protocol.ImportSettings
 }
 
@@ -37,8 +38,6 @@ type Files interface {
 	DeleteFile(ctx context.Context, id fileid.ID) (size int64, err error)
 	// GetLocalState returns the state that this server's replica of part has, or nil without one.
 	GetLocalState(part uint32) *protocol.ImportState
-	// ReadStoredMap is replica.Manager.ReadStoredMap.
-	ReadStoredMap(source uint32, mapFile uint64) []byte
 	// RequireLocal fails with Misdirected unless this server has a replica of part.
 	RequireLocal(ctx context.Context, part uint32) error
 	// RequireDropped looks a part up for protocol.CheckPartDropped.
@@ -53,9 +52,6 @@ type Service struct {
 	old      *proxy.Client
 	// volumes has a *mappedVolume by reserved id, for those of which this server had a part.
 	volumes sync.Map
-	leases  protocol.LeaseObserver
-	// refusedMaps has, by map file, the ImportState.Revision at which checkRestorable found garbage in it.
-	refusedMaps sync.Map
 }
 
 // New returns a service that charges the reads from the old cluster to buffers. The caller closes it.

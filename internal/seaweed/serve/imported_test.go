@@ -8,6 +8,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/api/blobapi"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
@@ -26,7 +27,6 @@ type fakeCluster struct {
 	state *protocol.ImportState
 	// encoded is the content of every file.
 	encoded         []byte
-	tombstones      []uint64
 	afterDelete     func()
 	recordErr       error
 	absenceErr      error
@@ -53,7 +53,7 @@ func (c *fakeCluster) publish(entries ...needlemap.Entry) {
 func (c *fakeCluster) LookupImport(_ context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error) {
 	return &protocol.LookupImportResponse{
 		Settings: c.settings, State: c.state, IsDeleted: c.state.HasDeleted(request.GetNeedleKey(), request.Cookie), UnconfirmedPart: c.unconfirmedPart,
-		Parts: []*protocol.ImportPart{{Volume: testPart, Deleted: c.tombstones, Secret: make([]byte, fileid.SecretSize)}},
+		Parts: []*protocol.ImportPart{{Volume: testPart, Secret: make([]byte, fileid.SecretSize)}},
 	}, nil
 }
 
@@ -91,7 +91,10 @@ func (c *fakeCluster) DeleteFile(context.Context, fileid.ID) (int64, error) {
 func (c *fakeCluster) GetLocalState(uint32) *protocol.ImportState { return c.state }
 func (c *fakeCluster) RequireLocal(context.Context, uint32) error { return nil }
 
-func (*fakeCluster) ReadStoredMap(uint32, uint64) []byte { return nil }
+func (c *fakeCluster) SuspendImport(context.Context) error {
+	c.settings = importphase.SuspendSettings(c.settings)
+	return nil
+}
 
 func (c *fakeCluster) RequireDropped(context.Context, uint32) error { return c.absenceErr }
 

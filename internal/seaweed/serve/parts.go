@@ -37,11 +37,6 @@ func (p *Parts) GetLocalState(part uint32) *protocol.ImportState {
 	return nil
 }
 
-// ReadStoredMap implements Files.
-func (p *Parts) ReadStoredMap(source uint32, mapFile uint64) []byte {
-	return p.Manager.ReadStoredMap(source, mapFile)
-}
-
 // RequireLocal implements Files.
 func (p *Parts) RequireLocal(ctx context.Context, part uint32) error {
 	_, err := p.Manager.Resolve(ctx, part)

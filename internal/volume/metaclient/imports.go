@@ -20,3 +20,9 @@ func (s *Session) ChangeImport(ctx context.Context, request *protocol.ChangeImpo
 func (s *Session) GetImportSettings() *protocol.ImportSettings {
 	return s.heartbeats.importSettings.Load()
 }
+
+// SuspendImport suspends the import of the cluster. It tries each metadata node once.
+func (s *Session) SuspendImport(ctx context.Context) error {
+	_, err := protocol.ConfigureImports.CallAny(ctx, s.metadata.group, &protocol.ConfigureImportsRequest{IsSuspended: new(true)})
+	return err
+}

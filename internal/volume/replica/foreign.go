@@ -100,8 +100,6 @@ func (m *Manager) checkVolumes(ctx context.Context, d *disk, stores map[uint32][
 		volume := volumes[id]
 		if volume != nil {
 			volume = copyVolume(volume)
-		} else if isFirstCheck {
-			d.catalog.KeepPartTombstones(id)
 		}
 		isDoubtfulDrop := volume.IsDropped() && !m.matchesCatalog(d, volume)
 		if isDoubtfulDrop && (isFirstCheck || len(closed) > 0) && m.isDropKnownToPeer(ctx, d.catalog.GetVolume(id)) {

@@ -3,12 +3,10 @@ package replica
 import (
 	"context"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
@@ -41,43 +39,14 @@ func (m *Manager) persistImport(ctx context.Context, request *protocol.PersistIm
 	}
 }
 
-// ReadStoredMap returns this server's copy of a published map of the reserved volume source, or nil without a readable one.
-// The metadata need not have the file or its part.
-func (m *Manager) ReadStoredMap(source uint32, mapFile uint64) []byte {
-	part, key := protocol.UnpackFile(mapFile)
-	for _, d := range m.listLoadedDisks() {
-		if d.catalog.GetVolume(part).GetImport().GetSource() != source || d.catalog.ListTombstonesExcept(part, nil).Contains(key) {
-			continue
-		}
-		for _, store := range d.ListReplicas() {
-			if store.ID().Volume != part {
-				continue
-			}
-			if content, err := readStoredFile(store, key); err == nil {
-				return content
-			}
-		}
-	}
-	return nil
-}
-
-func readStoredFile(store *storage.ReplicaStore, key uint32) ([]byte, error) {
-	reader, err := store.Open(key)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	return io.ReadAll(io.NewSectionReader(reader, 0, reader.Info().Size))
-}
-
-// RepeatMissedImports passes each catalog.Entry.MissedImports to repeat until that succeeds. It returns nil when ctx ends.
-func (m *Manager) RepeatMissedImports(ctx context.Context, repeat func(ctx context.Context, part uint32, state *protocol.ImportState) error) error {
+// SettleMissedImports passes each catalog.Entry.MissedImports to settle until that succeeds. It returns nil when ctx ends.
+func (m *Manager) SettleMissedImports(ctx context.Context, settle func(context.Context, *protocol.ImportState) error) error {
 	for async.SleepUntilTick(ctx, metaclient.HeartbeatInterval) {
 		var lastErr error
 		for _, d := range m.listLoadedDisks() {
 			for part, states := range d.catalog.ListMissedImports() {
 				for _, state := range states {
-					if err := repeat(ctx, part, state); err != nil {
+					if err := settle(ctx, state); err != nil {
 						lastErr = fmt.Errorf("volume %d: %w", state.Source, err)
 					} else {
 						d.catalog.RemoveMissedImport(part, state)
@@ -86,7 +55,7 @@ func (m *Manager) RepeatMissedImports(ctx context.Context, repeat func(ctx conte
 			}
 		}
 		if lastErr != nil && async.Sleep(ctx, failedErasureDelay) {
-			m.config.Logger.Warn("repeat the state of an import that a recovery missed", "error", lastErr)
+			m.config.Logger.Warn("apply the state of an import that a rebuild by release 0.3.0 missed", "error", lastErr)
 		}
 	}
 	return nil

@@ -127,7 +127,7 @@ func (s *Server) Run(parent context.Context) error {
 	group.Go(func() error { return s.manager.AwaitRecovery(ctx) })
 	group.Go(func() error { return s.maintenance.Run(ctx) })
 	group.Go(func() error { return s.runInterruptedUploads(ctx) })
-	group.Go(func() error { return s.manager.RepeatMissedImports(ctx, s.imported.RestoreState) })
+	group.Go(func() error { return s.manager.SettleMissedImports(ctx, s.imported.SettleMissedState) })
 	var runErr error
 	stopped := make(chan struct{})
 	go func() {
