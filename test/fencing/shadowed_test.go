@@ -44,11 +44,19 @@ func simulateEachClusterVersion(t *testing.T, test func(c *cluster, servers []*s
 	}
 }
 
+// waitForMarksOfEarlyVolume precedes a power loss in a migrated cluster, whose unmarked copies are not served alone.
+func (c *cluster) waitForMarksOfEarlyVolume() {
+	if c.migrates {
+		time.Sleep(time.Second)
+	}
+}
+
 func TestShadowedHolderServesReadsAndRepairs(t *testing.T) {
 	simulateEachClusterVersion(t, func(c *cluster, servers []*server, id string) {
 		content := strings.Repeat("saved", protocol.MaxInlineSize/4) // More than one response.
 		staleDisks := c.powerOff(servers[0])
 		c.expect(http.StatusCreated, http.MethodPut, servers[1], id, content)
+		c.waitForMarksOfEarlyVolume()
 		movedDisks := c.powerOff(servers[1])
 		c.powerOff(servers[2])
 		target := c.startWithMovedDisks(servers[0].address, staleDisks[0], movedDisks[0])
@@ -75,6 +83,7 @@ func TestShadowedHolderDoesNotServeARestoredFailedUpload(t *testing.T) {
 		holder := c.startReady(servers[1].address, emptyDisks...)
 		time.Sleep(time.Second)
 		c.sendToAny(http.StatusCreated, http.MethodPut, id, "saved")
+		c.waitForMarksOfEarlyVolume()
 		c.powerOff(holder)
 		savedDisks := c.powerOff(servers[2])
 

@@ -1446,7 +1446,7 @@ type RaiseVersion struct {
 	// The proposer asked the servers for their versions after this index. The command
 	// fails if one has registered since, because that may have been a rollback.
 	CheckedIndex uint64 `protobuf:"varint,2,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
-	// From cluster version 4 on: the command only clears ClusterRecord.is_migrating.
+	// From cluster version 4 on: the command only records MIGRATION_RECORD_FINALIZED.
 	CompletesMigration bool `protobuf:"varint,3,opt,name=completes_migration,json=completesMigration,proto3" json:"completes_migration,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

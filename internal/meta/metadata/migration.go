@@ -14,12 +14,17 @@ const (
 	MigrationComplete
 )
 
+// HasFinalizedMigration reports whether this log has recorded MIGRATION_RECORD_FINALIZED.
+func (s *State) HasFinalizedMigration() bool {
+	return MigrationRecord(s.current.Load().migration.Load()) == MigrationRecord_MIGRATION_RECORD_FINALIZED
+}
+
 // GetMigrationPhase returns the phase at the applied index.
 func (s *State) GetMigrationPhase() MigrationPhase {
 	switch c := s.current.Load(); {
 	case c.version.Get() < version.MinServing:
 		return MigrationRequired
-	case c.isMigrating.Load():
+	case MigrationRecord(c.migration.Load()) == MigrationRecord_MIGRATION_RECORD_STARTED:
 		return MigrationStarted
 	}
 	return MigrationComplete

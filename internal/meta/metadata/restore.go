@@ -101,7 +101,7 @@ func (r *restorer) putCluster(value []byte) error {
 	r.importSettings.Store(record.ImportSettings)
 	r.absentParts.Store(record.AbsentParts)
 	r.loss.Store(record.Loss)
-	r.isMigrating.Store(record.IsMigrating)
+	r.migration.Store(int32(record.Migration))
 	r.lastRestart.Store(record.LastRestart)
 	r.startedMoveCount.Store(record.StartedMoveCount)
 	r.nextServer, r.withdrawals = record.NextServer, record.Withdrawals

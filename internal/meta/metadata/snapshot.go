@@ -117,7 +117,7 @@ func (c *contents) encodeCluster() *ClusterRecord {
 	return &ClusterRecord{
 		FormatVersion: uint32(c.version.Get()) + recordVersionOffset, NextVolume: c.nextVolume.Load(), NextServer: c.nextServer,
 		CompactionPaused: settings.CompactionPaused, RepairPaused: settings.RepairPaused, Rebalancing: settings.Rebalancing,
-		LastRestart: c.lastRestart.Load(), Loss: c.loss.Load(), IsMigrating: c.isMigrating.Load(),
+		LastRestart: c.lastRestart.Load(), Loss: c.loss.Load(), Migration: MigrationRecord(c.migration.Load()),
 		Withdrawals: slices.Clone(c.withdrawals), StartedMoveCount: c.startedMoveCount.Load(), UnknownVolumes: c.listUnknownVolumes(),
 		ImportSettings: c.importSettings.Load(), AbsentParts: c.absentParts.Load(),
 	}

@@ -24,6 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// MigrationRecord is the last step of a migration from cluster version 1 or 2.
+type MigrationRecord int32
+
+const (
+	MigrationRecord_MIGRATION_RECORD_NONE MigrationRecord = 0
+	// The cluster version was raised from 1 or 2 to at least 4.
+	MigrationRecord_MIGRATION_RECORD_STARTED MigrationRecord = 1
+	// Every disk has synced the deletes from before cluster version 3, and all other copies are fenced.
+	MigrationRecord_MIGRATION_RECORD_FINALIZED MigrationRecord = 2
+)
+
+// Enum value maps for MigrationRecord.
+var (
+	MigrationRecord_name = map[int32]string{
+		0: "MIGRATION_RECORD_NONE",
+		1: "MIGRATION_RECORD_STARTED",
+		2: "MIGRATION_RECORD_FINALIZED",
+	}
+	MigrationRecord_value = map[string]int32{
+		"MIGRATION_RECORD_NONE":      0,
+		"MIGRATION_RECORD_STARTED":   1,
+		"MIGRATION_RECORD_FINALIZED": 2,
+	}
+)
+
+func (x MigrationRecord) Enum() *MigrationRecord {
+	p := new(MigrationRecord)
+	*p = x
+	return p
+}
+
+func (x MigrationRecord) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MigrationRecord) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_meta_metadata_snapshot_proto_enumTypes[0].Descriptor()
+}
+
+func (MigrationRecord) Type() protoreflect.EnumType {
+	return &file_internal_meta_metadata_snapshot_proto_enumTypes[0]
+}
+
+func (x MigrationRecord) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MigrationRecord.Descriptor instead.
+func (MigrationRecord) EnumDescriptor() ([]byte, []int) {
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{0}
+}
+
 type DiskAdmission int32
 
 const (
@@ -63,11 +115,11 @@ func (x DiskAdmission) String() string {
 }
 
 func (DiskAdmission) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_meta_metadata_snapshot_proto_enumTypes[0].Descriptor()
+	return file_internal_meta_metadata_snapshot_proto_enumTypes[1].Descriptor()
 }
 
 func (DiskAdmission) Type() protoreflect.EnumType {
-	return &file_internal_meta_metadata_snapshot_proto_enumTypes[0]
+	return &file_internal_meta_metadata_snapshot_proto_enumTypes[1]
 }
 
 func (x DiskAdmission) Number() protoreflect.EnumNumber {
@@ -76,7 +128,7 @@ func (x DiskAdmission) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DiskAdmission.Descriptor instead.
 func (DiskAdmission) EnumDescriptor() ([]byte, []int) {
-	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{0}
+	return file_internal_meta_metadata_snapshot_proto_rawDescGZIP(), []int{1}
 }
 
 type Withdrawal_Kind int32
@@ -116,11 +168,11 @@ func (x Withdrawal_Kind) String() string {
 }
 
 func (Withdrawal_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_meta_metadata_snapshot_proto_enumTypes[1].Descriptor()
+	return file_internal_meta_metadata_snapshot_proto_enumTypes[2].Descriptor()
 }
 
 func (Withdrawal_Kind) Type() protoreflect.EnumType {
-	return &file_internal_meta_metadata_snapshot_proto_enumTypes[1]
+	return &file_internal_meta_metadata_snapshot_proto_enumTypes[2]
 }
 
 func (x Withdrawal_Kind) Number() protoreflect.EnumNumber {
@@ -150,8 +202,8 @@ type ClusterRecord struct {
 	LastRestart *RestartRecord `protobuf:"bytes,20,opt,name=last_restart,json=lastRestart,proto3" json:"last_restart,omitempty"`
 	// From cluster version 4 on.
 	Loss *LossRecord `protobuf:"bytes,30,opt,name=loss,proto3" json:"loss,omitempty"`
-	// The cluster version was raised from 1 or 2 to at least 4, and no finalize has completed since.
-	IsMigrating bool `protobuf:"varint,40,opt,name=is_migrating,json=isMigrating,proto3" json:"is_migrating,omitempty"`
+	// From cluster version 4 on.
+	Migration MigrationRecord `protobuf:"varint,40,opt,name=migration,proto3,enum=smalti.metadata.MigrationRecord" json:"migration,omitempty"`
 	// From cluster version 3 on.
 	AbsentParts   *AbsentPartsRecord `protobuf:"bytes,21,opt,name=absent_parts,json=absentParts,proto3" json:"absent_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -272,11 +324,11 @@ func (x *ClusterRecord) GetLoss() *LossRecord {
 	return nil
 }
 
-func (x *ClusterRecord) GetIsMigrating() bool {
+func (x *ClusterRecord) GetMigration() MigrationRecord {
 	if x != nil {
-		return x.IsMigrating
+		return x.Migration
 	}
-	return false
+	return MigrationRecord_MIGRATION_RECORD_NONE
 }
 
 func (x *ClusterRecord) GetAbsentParts() *AbsentPartsRecord {
@@ -1524,7 +1576,7 @@ var File_internal_meta_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xce\x05\n" +
+	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xeb\x05\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1539,8 +1591,8 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x0fimport_settings\x18\r \x01(\v2\x1f.smalti.protocol.ImportSettingsR\x0eimportSettings\x12E\n" +
 	"\x0funknown_volumes\x18\x0f \x03(\v2\x1c.smalti.metadata.VolumeRangeR\x0eunknownVolumes\x12A\n" +
 	"\flast_restart\x18\x14 \x01(\v2\x1e.smalti.metadata.RestartRecordR\vlastRestart\x12/\n" +
-	"\x04loss\x18\x1e \x01(\v2\x1b.smalti.metadata.LossRecordR\x04loss\x12!\n" +
-	"\fis_migrating\x18( \x01(\bR\visMigrating\x12E\n" +
+	"\x04loss\x18\x1e \x01(\v2\x1b.smalti.metadata.LossRecordR\x04loss\x12>\n" +
+	"\tmigration\x18( \x01(\x0e2 .smalti.metadata.MigrationRecordR\tmigration\x12E\n" +
 	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentPartsJ\x04\b\x10\x10\x11\"O\n" +
 	"\x11AbsentPartsRecord\x12.\n" +
 	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCountJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"d\n" +
@@ -1661,7 +1713,11 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x19finished_compaction_grant\x18\t \x01(\x04R\x17finishedCompactionGrant\x12#\n" +
 	"\rrestart_count\x18\v \x01(\rR\frestartCount\x120\n" +
 	"\x14may_have_uncommitted\x18\r \x01(\bR\x12mayHaveUncommitted\x12+\n" +
-	"\x11compaction_failed\x18\x0e \x01(\bR\x10compactionFailed*\x83\x01\n" +
+	"\x11compaction_failed\x18\x0e \x01(\bR\x10compactionFailed*j\n" +
+	"\x0fMigrationRecord\x12\x19\n" +
+	"\x15MIGRATION_RECORD_NONE\x10\x00\x12\x1c\n" +
+	"\x18MIGRATION_RECORD_STARTED\x10\x01\x12\x1e\n" +
+	"\x1aMIGRATION_RECORD_FINALIZED\x10\x02*\x83\x01\n" +
 	"\rDiskAdmission\x12\x1b\n" +
 	"\x17DISK_ADMISSION_ADMITTED\x10\x00\x12!\n" +
 	"\x1dDISK_ADMISSION_REBUILD_SOURCE\x10\x01\x12\x19\n" +
@@ -1680,57 +1736,59 @@ func file_internal_meta_metadata_snapshot_proto_rawDescGZIP() []byte {
 	return file_internal_meta_metadata_snapshot_proto_rawDescData
 }
 
-var file_internal_meta_metadata_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_meta_metadata_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_meta_metadata_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
-	(DiskAdmission)(0),                // 0: smalti.metadata.DiskAdmission
-	(Withdrawal_Kind)(0),              // 1: smalti.metadata.Withdrawal.Kind
-	(*ClusterRecord)(nil),             // 2: smalti.metadata.ClusterRecord
-	(*AbsentPartsRecord)(nil),         // 3: smalti.metadata.AbsentPartsRecord
-	(*LossRecord)(nil),                // 4: smalti.metadata.LossRecord
-	(*RestartRecord)(nil),             // 5: smalti.metadata.RestartRecord
-	(*VolumeRange)(nil),               // 6: smalti.metadata.VolumeRange
-	(*Withdrawal)(nil),                // 7: smalti.metadata.Withdrawal
-	(*ServerRecord)(nil),              // 8: smalti.metadata.ServerRecord
-	(*OrderedServerRecord)(nil),       // 9: smalti.metadata.OrderedServerRecord
-	(*DiskRecord)(nil),                // 10: smalti.metadata.DiskRecord
-	(*VolumeRecord)(nil),              // 11: smalti.metadata.VolumeRecord
-	(*FilesRecord)(nil),               // 12: smalti.metadata.FilesRecord
-	(*TombstonesRecord)(nil),          // 13: smalti.metadata.TombstonesRecord
-	(*OrderedVolumeRecord)(nil),       // 14: smalti.metadata.OrderedVolumeRecord
-	(*ReplicaRecord)(nil),             // 15: smalti.metadata.ReplicaRecord
-	(*HeldRecord)(nil),                // 16: smalti.metadata.HeldRecord
-	(*ReportRecord)(nil),              // 17: smalti.metadata.ReportRecord
-	(*protocol.ImportSettings)(nil),   // 18: smalti.protocol.ImportSettings
-	(*protocol.HeartbeatRequest)(nil), // 19: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 20: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 21: smalti.protocol.VolumeState
-	(*protocol.ImportState)(nil),      // 22: smalti.protocol.ImportState
+	(MigrationRecord)(0),              // 0: smalti.metadata.MigrationRecord
+	(DiskAdmission)(0),                // 1: smalti.metadata.DiskAdmission
+	(Withdrawal_Kind)(0),              // 2: smalti.metadata.Withdrawal.Kind
+	(*ClusterRecord)(nil),             // 3: smalti.metadata.ClusterRecord
+	(*AbsentPartsRecord)(nil),         // 4: smalti.metadata.AbsentPartsRecord
+	(*LossRecord)(nil),                // 5: smalti.metadata.LossRecord
+	(*RestartRecord)(nil),             // 6: smalti.metadata.RestartRecord
+	(*VolumeRange)(nil),               // 7: smalti.metadata.VolumeRange
+	(*Withdrawal)(nil),                // 8: smalti.metadata.Withdrawal
+	(*ServerRecord)(nil),              // 9: smalti.metadata.ServerRecord
+	(*OrderedServerRecord)(nil),       // 10: smalti.metadata.OrderedServerRecord
+	(*DiskRecord)(nil),                // 11: smalti.metadata.DiskRecord
+	(*VolumeRecord)(nil),              // 12: smalti.metadata.VolumeRecord
+	(*FilesRecord)(nil),               // 13: smalti.metadata.FilesRecord
+	(*TombstonesRecord)(nil),          // 14: smalti.metadata.TombstonesRecord
+	(*OrderedVolumeRecord)(nil),       // 15: smalti.metadata.OrderedVolumeRecord
+	(*ReplicaRecord)(nil),             // 16: smalti.metadata.ReplicaRecord
+	(*HeldRecord)(nil),                // 17: smalti.metadata.HeldRecord
+	(*ReportRecord)(nil),              // 18: smalti.metadata.ReportRecord
+	(*protocol.ImportSettings)(nil),   // 19: smalti.protocol.ImportSettings
+	(*protocol.HeartbeatRequest)(nil), // 20: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 21: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 22: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 23: smalti.protocol.ImportState
 }
 var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
-	7,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
-	18, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
-	6,  // 2: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
-	5,  // 3: smalti.metadata.ClusterRecord.last_restart:type_name -> smalti.metadata.RestartRecord
-	4,  // 4: smalti.metadata.ClusterRecord.loss:type_name -> smalti.metadata.LossRecord
-	3,  // 5: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
-	1,  // 6: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
-	9,  // 7: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	19, // 8: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
-	10, // 9: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	0,  // 10: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
-	14, // 11: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	17, // 12: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	16, // 13: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	20, // 14: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	21, // 15: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	15, // 16: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	22, // 17: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
+	19, // 1: smalti.metadata.ClusterRecord.import_settings:type_name -> smalti.protocol.ImportSettings
+	7,  // 2: smalti.metadata.ClusterRecord.unknown_volumes:type_name -> smalti.metadata.VolumeRange
+	6,  // 3: smalti.metadata.ClusterRecord.last_restart:type_name -> smalti.metadata.RestartRecord
+	5,  // 4: smalti.metadata.ClusterRecord.loss:type_name -> smalti.metadata.LossRecord
+	0,  // 5: smalti.metadata.ClusterRecord.migration:type_name -> smalti.metadata.MigrationRecord
+	4,  // 6: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
+	2,  // 7: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
+	10, // 8: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
+	20, // 9: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	11, // 10: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
+	1,  // 11: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
+	15, // 12: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	18, // 13: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	17, // 14: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	21, // 15: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	22, // 16: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	16, // 17: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	23, // 18: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_snapshot_proto_init() }
@@ -1743,7 +1801,7 @@ func file_internal_meta_metadata_snapshot_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_meta_metadata_snapshot_proto_rawDesc), len(file_internal_meta_metadata_snapshot_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,

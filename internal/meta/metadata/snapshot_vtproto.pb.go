@@ -52,13 +52,8 @@ func (m *ClusterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsMigrating {
-		i--
-		if m.IsMigrating {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Migration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Migration))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -1425,8 +1420,8 @@ func (m *ClusterRecord) SizeVT() (n int) {
 		l = m.Loss.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsMigrating {
-		n += 3
+	if m.Migration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Migration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2280,9 +2275,9 @@ func (m *ClusterRecord) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsMigrating", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Migration", wireType)
 			}
-			var v int
+			m.Migration = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2292,12 +2287,11 @@ func (m *ClusterRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Migration |= MigrationRecord(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsMigrating = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5536,9 +5530,9 @@ func (m *ClusterRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsMigrating", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Migration", wireType)
 			}
-			var v int
+			m.Migration = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5548,12 +5542,11 @@ func (m *ClusterRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Migration |= MigrationRecord(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsMigrating = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,7 +50,7 @@ type Observer struct {
 type contents struct {
 	index            atomic.Uint64
 	version          version.Active
-	isMigrating      atomic.Bool
+	migration        atomic.Int32 // A MigrationRecord.
 	nextVolume       atomic.Uint32
 	startedMoveCount atomic.Uint64
 	settings         atomic.Pointer[Settings]

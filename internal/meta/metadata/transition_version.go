@@ -41,7 +41,7 @@ func (s *State) KeepsHistory() bool { return s.ClusterVersion() >= version.Clust
 
 func (t transition) raiseVersion(command *RaiseVersion) error {
 	if command.CompletesMigration {
-		t.isMigrating.Store(false)
+		t.migration.Store(int32(MigrationRecord_MIGRATION_RECORD_FINALIZED))
 		return nil
 	}
 	if version.Cluster(command.ClusterVersion) > version.MaxCluster {
@@ -61,7 +61,7 @@ func (t transition) raiseVersion(command *RaiseVersion) error {
 		t.markRangesWithoutParts()
 	}
 	if t.version.Get() < version.MinServing && version.Cluster(command.ClusterVersion) >= version.Cluster4 {
-		t.isMigrating.Store(true)
+		t.migration.Store(int32(MigrationRecord_MIGRATION_RECORD_STARTED))
 	}
 	if t.version.Get() < version.Cluster4 && version.Cluster(command.ClusterVersion) >= version.Cluster4 && t.hasUndeclaredRebuild() {
 		t.importSettings.Store(importphase.SuspendSettings(t.importSettings.Load()))

@@ -21,7 +21,7 @@ import (
 
 // hasUnfencedEarlyHistory is also true for a cluster that release 0.3.0 has raised to version 3.
 func (s *Server) hasUnfencedEarlyHistory() bool {
-	return s.state.GetMigrationPhase() != metadata.MigrationComplete || s.state.GetMinLossEpoch() == 0 &&
+	return s.state.GetMigrationPhase() != metadata.MigrationComplete || !s.state.HasFinalizedMigration() &&
 		slices.ContainsFunc(s.state.ListVolumes(0, math.MaxInt), func(volume *metadata.Volume) bool { return volume.Format < version.Cluster3 })
 }
 

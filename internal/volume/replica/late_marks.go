@@ -10,7 +10,11 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
-const lateMarkInterval = 5 * time.Second
+const (
+	lateMarkInterval = 5 * time.Second
+	// A read of up to maxUnpacedComparisonBytes costs a disk about as much as that of a header.
+	maxUnpacedComparisonBytes = 64 << 10
+)
 
 // runLateMarks is runMarkReads for the volumes from before cluster version 3, whose replicas keep their marks.
 // Its first pass can take hours, which the marks of new files must not wait for.
@@ -61,7 +65,7 @@ func (r *Replica) compareQueuedCopies(ctx context.Context) {
 			r.mutex.Unlock()
 			r.SetRepairHint()
 		}
-		if r.digestScheme.IsWeak() { // The comparison has read the whole file.
+		if size, _ := r.store.GetSize(key); r.digestScheme.IsWeak() && size > maxUnpacedComparisonBytes { // The comparison has read the whole file.
 			return r.disk.Guard().WaitUntilIdle(ctx, maxComparisonDelay)
 		}
 		return nil

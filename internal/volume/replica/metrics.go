@@ -17,6 +17,8 @@ func newMetrics(m *Manager) *metrics {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "replicas", Help: "Replicas on this server."},
 		func() float64 { return float64(len(m.ListReplicas())) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "uncompared_files", Help: "Copies from before cluster version 3 that need a second holder to be served."},
+		func() float64 { return float64(m.countUncomparedCopies()) })
 	return &metrics{
 		remoteReads:    newCounter("remote_reads_total", "Reads that were served from another replica's copy."),
 		hedgedReads:    newCounter("hedged_reads_total", "Reads that were also sent to another replica, because the local disk was slow."),

@@ -39,6 +39,20 @@ func (r *Replica) needsComparison(key uint32) bool {
 	return !r.hasMarks() && r.disk.catalog.GetMark(r.volumeID, key) == 0
 }
 
+// countUncomparedCopies counts all files of a replica whose states are not loaded yet.
+func (m *Manager) countUncomparedCopies() (copyCount int) {
+	for _, r := range slices.DeleteFunc(m.ListReplicas(), (*Replica).hasMarks) {
+		count := r.store.GetStats().FileCount
+		r.mutex.RLock()
+		if r.wasLoaded {
+			count = r.uncompared.Subtract(r.verified).Subtract(r.deleted).Count()
+		}
+		r.mutex.RUnlock()
+		copyCount += count
+	}
+	return copyCount
+}
+
 // compareUnmarkedCopies takes the holders by key. A comparison outlasts ctx, so a later request profits from that of a long file.
 func (r *Replica) compareUnmarkedCopies(ctx context.Context, holders map[uint32][]*protocol.VolumeMember) {
 	var waiters errgroup.Group
