@@ -36,6 +36,10 @@ until that segment is gone. It costs one comparison of each replica, a second wi
 
 The id is in the heartbeat, 9 bytes, and not in the registration, so it takes effect at the finalize without a restart. Virtual machines on shared hardware still need `host`.
 
+Six servers on one machine, with six addresses, were upgraded from 0.3.0 under uploads. While the setup changed their labels one by one, 16 of 28 volumes moved, which confirms the second row.
+The first version of the merge also moved 9 of 43 volumes in one of six finalizes. The ids arrive over a second, and a partial merge has three to five hosts. Now nothing is merged until
+every server has reported. A server that dies within that second defers the merge until it returns or is removed.
+
 ## 507
 
 With two full disks, the third replica stores the content, and may repeat the upload after a restart of the metadata. That case is now 503 `sealed`.

@@ -1662,8 +1662,8 @@ type HeartbeatRequest struct {
 	IsBlocked bool `protobuf:"varint,11,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
 	// From the kernel's random generator, so it differs between two copies of one process. From cluster version 3 on.
 	Nonce uint64 `protobuf:"fixed64,12,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// Unless 0, servers with the same value are on one host, whatever their host names. From cluster version 4 on.
-	MachineId uint64 `protobuf:"fixed64,15,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	// Unless 0, servers with the same value are on one host, whatever their host names. Present from cluster version 4 on.
+	MachineId *uint64 `protobuf:"fixed64,15,opt,name=machine_id,json=machineId,proto3,oneof" json:"machine_id,omitempty"`
 	// See WitnessRequest.
 	SeenHistory   []*history.Position `protobuf:"bytes,14,rep,name=seen_history,json=seenHistory,proto3" json:"seen_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1785,8 +1785,8 @@ func (x *HeartbeatRequest) GetNonce() uint64 {
 }
 
 func (x *HeartbeatRequest) GetMachineId() uint64 {
-	if x != nil {
-		return x.MachineId
+	if x != nil && x.MachineId != nil {
+		return *x.MachineId
 	}
 	return 0
 }
@@ -3174,7 +3174,7 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	"\avolumes\x18\x01 \x03(\v2\x17.smalti.protocol.VolumeR\avolumes\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x122\n" +
-	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xb3\x04\n" +
+	"\ahistory\x18\x0e \x01(\v2\x18.smalti.history.PositionR\ahistory\"\xc7\x04\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\"\n" +
 	"\fregistration\x18\x02 \x01(\x04R\fregistration\x12\x1a\n" +
@@ -3189,10 +3189,11 @@ const file_internal_cluster_protocol_metadata_proto_rawDesc = "" +
 	" \x03(\rR\x15detachedUploadVolumes\x12\x1d\n" +
 	"\n" +
 	"is_blocked\x18\v \x01(\bR\tisBlocked\x12\x14\n" +
-	"\x05nonce\x18\f \x01(\x06R\x05nonce\x12\x1d\n" +
+	"\x05nonce\x18\f \x01(\x06R\x05nonce\x12\"\n" +
 	"\n" +
-	"machine_id\x18\x0f \x01(\x06R\tmachineId\x12;\n" +
-	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistory\"\xa7\x03\n" +
+	"machine_id\x18\x0f \x01(\x06H\x00R\tmachineId\x88\x01\x01\x12;\n" +
+	"\fseen_history\x18\x0e \x03(\v2\x18.smalti.history.PositionR\vseenHistoryB\r\n" +
+	"\v_machine_id\"\xa7\x03\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x1d\n" +
@@ -3422,6 +3423,7 @@ func file_internal_cluster_protocol_metadata_proto_init() {
 	}
 	file_internal_cluster_protocol_import_state_proto_init()
 	file_internal_cluster_protocol_registration_proto_init()
+	file_internal_cluster_protocol_metadata_proto_msgTypes[15].OneofWrappers = []any{}
 	file_internal_cluster_protocol_metadata_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

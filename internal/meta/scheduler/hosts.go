@@ -1,6 +1,10 @@
 package scheduler
 
-import "github.com/mosaic-lens/smalti/internal/meta/metadata"
+import (
+	"slices"
+
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+)
 
 // MergedHosts is a disjoint-set forest of the host names that belong to one machine. It maps a name to a smaller one.
 //
@@ -8,10 +12,15 @@ import "github.com/mosaic-lens/smalti/internal/meta/metadata"
 type MergedHosts map[string]string
 
 // MergeHosts merges the hosts of the servers whose last heartbeats have the same machine id.
+// After a finalize it merges none until all servers have reported: a partial merge has domains that do not exist, and would start moves.
 func MergeHosts(state *metadata.State, servers []*metadata.Server) MergedHosts {
 	merged, firstHosts := MergedHosts{}, make(map[uint64]string, len(servers))
 	for _, server := range servers {
-		machineID := state.LastHeartbeat(server.ID).GetMachineId()
+		heartbeat := state.LastHeartbeat(server.ID)
+		if heartbeat != nil && heartbeat.MachineId == nil && slices.ContainsFunc(server.Disks, func(disk metadata.Disk) bool { return !disk.Missing }) {
+			return nil
+		}
+		machineID := heartbeat.GetMachineId()
 		if machineID == 0 || server.Host == "" {
 			continue
 		}

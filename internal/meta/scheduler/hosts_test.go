@@ -20,7 +20,7 @@ func newHostFixture(t *testing.T, hosts ...string) *fixture {
 // reportMachineIDs takes the ids of the servers 1, 2, ...
 func (f *fixture) reportMachineIDs(machineIDs ...uint64) {
 	for index, machineID := range machineIDs {
-		f.Heartbeat(&protocol.HeartbeatRequest{Server: uint32(index + 1), MachineId: machineID})
+		f.Heartbeat(&protocol.HeartbeatRequest{Server: uint32(index + 1), MachineId: new(machineID)})
 	}
 }
 
@@ -37,13 +37,26 @@ func TestMachineWithSeveralAddressesGetsOneReplica(t *testing.T) {
 	require.NotEmpty(t, f.step(confined, Ages{}))
 }
 
-func TestUpgradeOrRebootSplitsNoHost(t *testing.T) {
+func TestRebootSplitsNoHost(t *testing.T) {
 	f := newHostFixture(t, "a", "a", "a", "b")
 	volume := f.addSealedVolume(volumeSize, 1, 2, 4)
 	for _, machineIDs := range [][]uint64{{0, 0, 1, 0}, {1, 1, 1, 2}, {1, 1, 3, 2}} {
 		f.reportMachineIDs(machineIDs...)
 		require.Empty(t, f.step(volume, Ages{}), machineIDs)
 	}
+}
+
+func TestFinalizeOnOneMachineStartsNoMove(t *testing.T) {
+	f := newHostFixture(t, "a", "b", "c", "d")
+	volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+	for _, server := range f.Servers() {
+		f.Heartbeat(&protocol.HeartbeatRequest{Server: server.ID})
+	}
+	for index := range f.Servers() {
+		f.reportMachineIDs(slices.Repeat([]uint64{1}, index+1)...)
+		require.Empty(t, f.step(volume, Ages{}), "%d servers have reported", index+1)
+	}
+	require.Equal(t, "server", GetFailureDomain(f.State, f.Servers()))
 }
 
 // It tries all machine ids from 0 to 2 of five servers, against the transitive closure.

@@ -124,7 +124,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) error {
 		Nonce:                 state.nonces.drawNonce(), DetachedUploadVolumes: state.uploads.listDetached(statuses),
 	}
 	if s.config.Version.Get() >= version.Cluster4 {
-		request.MachineId = s.config.MachineID
+		request.MachineId = new(s.config.MachineID)
 	}
 	request.IsBlocked = request.Leaving && !state.isLeaving.Load()
 	for _, status := range statuses {
