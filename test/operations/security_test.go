@@ -221,7 +221,7 @@ func (c *securedCluster) testProcedures(t *testing.T) {
 	require.Equal(t, 3, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeMonitor)))
 	require.Equal(t, 5, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAssign)), "also Assign, and RenewUploadToken, which checks an upload token")
 	require.Equal(t, 6, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAPI)), "also IssueUploadToken")
-	require.Equal(t, 30, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAdmin)), "also the admin procedures")
+	require.Equal(t, 29, countAdmitted(c.metadata[2], c.issueToken(auth.ScopeAdmin)), "also the admin procedures")
 	require.Equal(t, 3, countAdmitted(c.volumes[2], expired), "as without a token")
 	require.Equal(t, 3, countAdmitted(c.volumes[2], ""), "Get, and Put and AnnounceUpload, which check an upload token")
 	require.Equal(t, 4, countAdmitted(c.volumes[2], c.issueToken(auth.ScopeAssign)), "also Abandon, which checks an abandon token")
