@@ -266,3 +266,34 @@ func TestLostWitnessesOfARestoreHaltNoMetadataNode(t *testing.T) {
 		require.NoError(c.t, survivor.checkReady())
 	})
 }
+
+func TestOriginalOfADiskWhoseBackupWasTheSourceOfARebuildIsFenced(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		backup := servers[2].copyDisks()
+		c.saveFiles(1)
+		_, disks := c.powerOffAll()
+		c.wipeMetadataNodes(0, 1, 2)
+		c.restartAll(servers, [][]disk{disks[0], disks[1], backup})
+		c.recoverMetadata()
+		c.powerOff(c.listServers()[2])
+		original := c.startFenced(protocol.MissedRebuild, c.newAddress(), disks[2]...)
+		plan, _ := c.planLoss()
+		require.Equal(c.t, []string{original.address}, plan.UnregisteredLocations)
+	})
+}
+
+func TestFullDisksSurviveARebuildAndADeclaration(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		id := c.saveFiles(1)[0]
+		time.Sleep(repairTime)
+		for _, s := range servers {
+			s.mounts.ListDisks()[0].SetCapacity(1)
+		}
+		c.recoverAfterPowerLoss()
+		require.NoError(c.t, c.applyLoss(c.planLoss()))
+		c.restartAll(c.powerOffAll())
+		c.waitUntilReady(c.listServers()...)
+		c.expectEverywhere(http.StatusOK, id, id)
+	})
+}

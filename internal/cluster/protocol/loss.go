@@ -26,10 +26,10 @@ const (
 
 // Explain returns why a disk is fenced, and the remedy.
 func (x FenceReason) Explain() string {
-	const reuse = `stop its server, export its files with "smalti salvage" if you need them, and empty its directory`
+	const reuse = "stop its server, export any files that you need with smalti salvage, and empty its directory"
 	if x == MissedRebuild {
-		return `fenced, since it was absent from the last rebuild of the metadata. To keep its files and deletes, ` +
-			`rebuild again with it ("smalti admin recover"; see docs/loss.md). Otherwise ` + reuse
+		return "fenced, since it was absent from the last rebuild of the metadata. To keep its files and deletes, " +
+			"rebuild again with it (smalti admin recover; see docs/loss.md). To give them up, " + reuse
 	}
 	return "fenced permanently, since it was absent from a declaration of loss, or is an earlier backup. To reuse it, " + reuse
 }

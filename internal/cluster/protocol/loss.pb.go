@@ -81,8 +81,10 @@ type LossPlan struct {
 	UnknownVolumeCount uint64 `protobuf:"varint,5,opt,name=unknown_volume_count,json=unknownVolumeCount,proto3" json:"unknown_volume_count,omitempty"`
 	// The declaration finalizes an upgrade.
 	RaisesVersion bool `protobuf:"varint,6,opt,name=raises_version,json=raisesVersion,proto3" json:"raises_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The running servers, and the directories of others, that are out of service and are not in disks. Their disks are given up too.
+	UnregisteredLocations []string `protobuf:"bytes,7,rep,name=unregistered_locations,json=unregisteredLocations,proto3" json:"unregistered_locations,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LossPlan) Reset() {
@@ -155,6 +157,13 @@ func (x *LossPlan) GetRaisesVersion() bool {
 		return x.RaisesVersion
 	}
 	return false
+}
+
+func (x *LossPlan) GetUnregisteredLocations() []string {
+	if x != nil {
+		return x.UnregisteredLocations
+	}
+	return nil
 }
 
 // AbsentDisk is a disk that the metadata knows, and that is not in service.
@@ -409,14 +418,15 @@ const file_internal_cluster_protocol_loss_proto_rawDesc = "" +
 	"\n" +
 	"$internal/cluster/protocol/loss.proto\x12\x0fsmalti.protocol\"8\n" +
 	"\x0fPlanLossRequest\x12%\n" +
-	"\x0eabsent_servers\x18\x01 \x03(\tR\rabsentServers\"\xa1\x02\n" +
+	"\x0eabsent_servers\x18\x01 \x03(\tR\rabsentServers\"\xd8\x02\n" +
 	"\bLossPlan\x121\n" +
 	"\x05disks\x18\x01 \x03(\v2\x1b.smalti.protocol.AbsentDiskR\x05disks\x120\n" +
 	"\x14surviving_disk_count\x18\x02 \x01(\rR\x12survivingDiskCount\x124\n" +
 	"\x16single_replica_volumes\x18\x03 \x03(\rR\x14singleReplicaVolumes\x12!\n" +
 	"\flost_volumes\x18\x04 \x03(\rR\vlostVolumes\x120\n" +
 	"\x14unknown_volume_count\x18\x05 \x01(\x04R\x12unknownVolumeCount\x12%\n" +
-	"\x0eraises_version\x18\x06 \x01(\bR\rraisesVersion\"\x92\x01\n" +
+	"\x0eraises_version\x18\x06 \x01(\bR\rraisesVersion\x125\n" +
+	"\x16unregistered_locations\x18\a \x03(\tR\x15unregisteredLocations\"\x92\x01\n" +
 	"\n" +
 	"AbsentDisk\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x18\n" +

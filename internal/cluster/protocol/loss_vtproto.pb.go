@@ -92,6 +92,15 @@ func (m *LossPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnregisteredLocations) > 0 {
+		for iNdEx := len(m.UnregisteredLocations) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnregisteredLocations[iNdEx])
+			copy(dAtA[i:], m.UnregisteredLocations[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnregisteredLocations[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.RaisesVersion {
 		i--
 		if m.RaisesVersion {
@@ -436,6 +445,12 @@ func (m *LossPlan) SizeVT() (n int) {
 	}
 	if m.RaisesVersion {
 		n += 2
+	}
+	if len(m.UnregisteredLocations) > 0 {
+		for _, s := range m.UnregisteredLocations {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -879,6 +894,38 @@ func (m *LossPlan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RaisesVersion = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnregisteredLocations", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnregisteredLocations = append(m.UnregisteredLocations, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1767,6 +1814,42 @@ func (m *LossPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RaisesVersion = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnregisteredLocations", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnregisteredLocations = append(m.UnregisteredLocations, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,7 +36,7 @@ func (s *adminSession) declareLoss(ctx context.Context, isConfirmed bool, absent
 	if _, err := protocol.ApplyLoss.Call(ctx, s.pool.Client(s.addresses[s.current]), apply); err != nil {
 		return err
 	}
-	fmt.Fprintln(os.Stderr, `The loss is declared. If a volume still gets 503, repeat your application's deletes in it, and run "smalti admin accept-loss VOLUME".`)
+	fmt.Fprintln(os.Stderr, `The loss is declared. "smalti admin accept-loss" lists the volumes that still get 503.`)
 	return nil
 }
 
@@ -50,11 +50,14 @@ func printLossPlan(plan *protocol.LossPlan) error {
 			if disk.MayReturn {
 				state = "may be restarting"
 			}
-			t.addRow(fmt.Sprintf("%016x", disk.Disk), disk.Address, cmp.Or(disk.Path, "unknown"), disk.ReplicaCount, state)
+			t.addRow(fmt.Sprintf("0x%016x", disk.Disk), disk.Address, cmp.Or(disk.Path, "unknown"), disk.ReplicaCount, state)
 		}
 		if err := t.Flush(); err != nil {
 			return err
 		}
+	}
+	for _, location := range plan.UnregisteredLocations {
+		fmt.Printf("Also out of service, and given up: %s. \"smalti status\" has the reason.\n", quoteText(location))
 	}
 	printVolumes := func(description string, ids []uint32) {
 		if len(ids) > 0 {

@@ -53,17 +53,16 @@ func (s *State) DescribeLoss(position *history.Position) {
 	}
 }
 
-// GetAdmissions returns Disk.Admission of the offered disks.
-func (s *State) GetAdmissions(offers []*protocol.DiskOffer) map[uint64]DiskAdmission {
+// GetAdmissions returns Disk.Admission of those offered disks that the state has. Of the copies
+// of a disk, only the one that a rebuild has read, and its successors, are DiskRebuildSource.
+func (s *State) GetAdmissions(request *protocol.RegisterRequest) map[uint64]DiskAdmission {
 	admissions := map[uint64]DiskAdmission{}
-	for _, offer := range offers {
-		admissions[offer.Disk] = DiskAdmitted
-	}
 	for _, server := range s.current.Load().listAllServers() {
 		for index := range server.Disks {
 			disk := &server.Disks[index]
-			if known, isOffered := admissions[disk.ID]; isOffered {
-				admissions[disk.ID] = max(known, disk.Admission)
+			offer := request.FindOffer(disk.ID)
+			if offer != nil && (disk.Admission != DiskRebuildSource || slices.Contains(offer.Generations, disk.Generation)) {
+				admissions[disk.ID] = max(admissions[disk.ID], disk.Admission)
 			}
 		}
 	}

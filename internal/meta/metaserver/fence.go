@@ -25,7 +25,7 @@ func (s *Server) removeFencedDisks(ctx context.Context, request *protocol.Regist
 }
 
 func (s *Server) listFencedDisks(request *protocol.RegisterRequest) (fenced []*protocol.FencedDisk) {
-	current, admissions := s.log.History().GetPosition(), s.state.GetAdmissions(request.Offers)
+	current, admissions := s.log.History().GetPosition(), s.state.GetAdmissions(request)
 	for _, offer := range request.Offers {
 		if reason := metadata.DecideFence(admissions[offer.Disk], offer.Position, current); reason != protocol.NotFenced {
 			fenced = append(fenced, &protocol.FencedDisk{Disk: offer.Disk, Reason: reason})

@@ -9,8 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/metaserver/liveness"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -27,6 +29,7 @@ var errMembershipChanged = errors.New("a volume server started or stopped meanwh
 func (s *Server) registerLossProcedures(server *rpc.Server) {
 	s.log.History().DescribeLoss = s.state.DescribeLoss
 	protocol.PlanLoss.Handle(server, func(ctx context.Context, request *protocol.PlanLossRequest) (*protocol.LossPlan, error) {
+		async.Sleep(ctx, liveness.Timeout) // A server that stopped before the call then counts as absent.
 		plan, err := s.planLoss(ctx, request.AbsentServers)
 		return plan.summary, err
 	})
@@ -45,15 +48,6 @@ func (s *Server) serveApplyLoss(ctx context.Context, request *protocol.ApplyLoss
 		return nil, err
 	}
 	return new(protocol.Empty), s.applyLoss(ctx, plan)
-}
-
-// declareAbsentDisksLost is a whole declaration. Its caller must have made sure that no server is only restarting.
-func (s *Server) declareAbsentDisksLost(ctx context.Context) error {
-	plan, err := s.planLoss(ctx, nil)
-	if err != nil {
-		return err
-	}
-	return s.applyLoss(ctx, plan)
 }
 
 // applyLoss fails with the code Conflict, so that the caller tries no other node.

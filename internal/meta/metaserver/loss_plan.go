@@ -3,6 +3,7 @@ package metaserver
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -43,6 +44,7 @@ func (s *Server) planLoss(ctx context.Context, namedAddresses []string) (plan lo
 		return lossPlan{}, rpc.Errorf(rpc.Unavailable, "this node does not know yet which volume servers are running")
 	}
 	s.countLostVolumes(plan.summary)
+	plan.summary.UnregisteredLocations = s.listUnregisteredLocations(plan)
 	return plan, nil
 }
 
@@ -102,4 +104,21 @@ func (s *Server) countLostVolumes(summary *protocol.LossPlan) {
 		}
 	}
 	summary.UnknownVolumeCount = s.state.CountUnseenVolumes()
+}
+
+// listUnregisteredLocations returns protocol.LossPlan.UnregisteredLocations. A rebuild records no disk of a volume whose replicas were all absent.
+func (s *Server) listUnregisteredLocations(plan lossPlan) []string {
+	refused := s.ListRefusedServers()
+	for _, disk := range plan.summary.Disks {
+		delete(refused, disk.Address)
+	}
+	locations := slices.Sorted(maps.Keys(refused))
+	for _, server := range plan.survivors {
+		for _, status := range s.state.ListLastDisks(server.ID) {
+			if status.Health == metadata.DiskFailed && !slices.ContainsFunc(plan.summary.Disks, func(disk *protocol.AbsentDisk) bool { return disk.Disk == status.Disk }) {
+				locations = append(locations, server.Location.Address+" "+status.Path)
+			}
+		}
+	}
+	return locations
 }

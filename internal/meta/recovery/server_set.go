@@ -58,6 +58,11 @@ func newServerSet(nodes, servers []*source) (*serverSet, error) {
 			s.present[status.Disk] = presentDisk{described, semaphore.NewWeighted(1)}
 			s.addDisk(server, metadata.Disk{ID: status.Disk, CapacityBytes: status.CapacityBytes, Admission: metadata.DiskRebuildSource})
 		}
+		for _, offer := range described.Offers {
+			if disk := server.FindDisk(offer.Disk); disk != nil {
+				disk.Generation = offer.Generation()
+			}
+		}
 	}
 	s.addRememberedServers(slices.Concat(nodes, servers))
 	return s, nil
