@@ -23,6 +23,8 @@ uploads after a replica died. Keys ascend, so a higher key in the vacuumed repli
 `FuzzMerge` interleaves acknowledged and failed requests, vacuums of single replicas, and passes. 12,000 seeds found nothing. Of its 300 committed seeds, 3 to 12 fail for each of
 four deliberate bugs. It has no clock skew.
 
+Release 0.4.0 [refuses conflicts](import-conflicts.md) in place of these rules about times and higher keys.
+
 ## When to switch
 
 One read-only replica is enough for every acknowledged request, since none succeeds after that. But a failed delete stays on the writable replicas, and a power loss

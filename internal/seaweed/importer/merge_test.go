@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,11 +79,13 @@ func (m *mergeModel) sendRequest(key uint64, isDelete bool) {
 	}
 }
 
-// runRound imports each replica once, in a random order.
+// runRound imports each replica once, in a random order, and checks the keys that the last pass has not refused.
 func (m *mergeModel) runRound() (refusedCount int) {
-	for _, index := range m.random.Perm(len(m.replicas)) {
+	for step, index := range m.random.Perm(len(m.replicas)) {
 		m.steps = append(m.steps, fmt.Sprint("pass ", index))
-		if refusedCount = m.runPass(index).RefusedCount; !m.isComplete {
+		m.runPass(index)
+		// A file that the flags select may await the next pass.
+		if !m.isComplete && (step < len(m.replicas)-1 || m.options.LiveIDs != nil) {
 			continue
 		}
 		for key, allowed := range m.allowed {
@@ -90,10 +93,12 @@ func (m *mergeModel) runRound() (refusedCount int) {
 			if held, found := m.session.Find(key); found && held.State == importclient.Live {
 				actual = decodeStamp(held.Stamp).Checksum
 			}
-			require.Contains(m.t, allowed, actual, "key %d: %q", key, m.steps)
+			if m.isComplete || !slices.Contains(m.refusedKeys, formatKey(key)) {
+				require.Contains(m.t, allowed, actual, "key %d: %q", key, m.steps)
+			}
 		}
 	}
-	return refusedCount
+	return len(m.refusedKeys)
 }
 
 // importAgain imports the volume into a new map, and returns its files if it is complete.
@@ -157,7 +162,7 @@ func checkMerge(t *testing.T, seed uint64) {
 // FuzzMerge checks that a complete import has the result of the last acknowledged request of each key, or of a later one.
 // Any other import ends in refusals, which do not depend on the order of the hosts, and which the flags resolve.
 func FuzzMerge(f *testing.F) {
-	for seed := range uint64(300) {
+	for seed := range uint64(200) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

@@ -26,6 +26,7 @@ type replicatedVolume struct {
 	options  Options
 	// isComplete is set if the last pass permitted the cutover.
 	isComplete bool
+	refusedKeys []string
 }
 
 func createVolume(t *testing.T, replication byte, fill func(index int, replica *oldvolume.Volume)) *replicatedVolume {
@@ -44,7 +45,13 @@ func (v *replicatedVolume) clearMap() { v.session, _ = openDrySession(v.t.Contex
 func (v *replicatedVolume) runPass(index int) (result VolumeResult) {
 	locations, err := format.FindReplicas([]string{filepath.Dir(v.replicas[index].BasePath)})
 	require.NoError(v.t, err)
-	v.options.Report = func(event Event) { result, _ = event.(VolumeResult) }
+	v.refusedKeys = nil
+	v.options.Report = func(event Event) {
+		if refused, isRefusal := event.(Refusal); isRefusal {
+			v.refusedKeys = append(v.refusedKeys, refused.Key)
+		}
+		result, _ = event.(VolumeResult)
+	}
 	im, err := New(nil, locations, v.options)
 	require.NoError(v.t, err)
 	im.host, im.settings, im.openSession = v.hosts[index], v.settings, func(context.Context, *job) (session, error) { return observedSession{v.session, &v.isComplete}, nil }
