@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 	"github.com/mosaic-lens/smalti/test/cluster"
 )
@@ -42,7 +42,7 @@ func (s *site) lookUpImport(volume uint32) *protocol.LookupImportResponse {
 // countStoredFiles includes the map.
 func (s *site) countStoredFiles(volume uint32) (fileCount int) {
 	for _, part := range s.lookUpImport(volume).Parts {
-		fileCount += storage.Bitmap(part.Committed).Subtract(part.Deleted).Count()
+		fileCount += bitmap.Bitmap(part.Committed).Subtract(part.Deleted).Count()
 	}
 	return fileCount
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -20,8 +21,10 @@ var PersistAllTombstones = rpc.Declare[GetFileStatesRequest, Empty](176, "Persis
 var PersistMove = rpc.Declare[VolumeReplica, PersistResponse](178, "PersistMove", rpc.RoleNode)
 
 // HasDeleteQuorum reports whether replicaIDs, which are from PersistResponses, are a delete quorum of v.
-func (v *Volume) HasDeleteQuorum(replicaIDs []uint32) bool {
-	return v.ReplicaSet().HasDeleteQuorum(func(index int) bool { return slices.Contains(replicaIDs, v.Replicas[index].Id) })
+// A voter that has dropped the volume names no replica, so witnessCount counts the successes at addresses for which HasWitnessAt holds.
+func (v *Volume) HasDeleteQuorum(witnessCount int, replicaIDs []uint32) bool {
+	return witnessCount >= replicaset.Quorum ||
+		v.ReplicaSet().HasDeleteQuorum(func(index int) bool { return slices.Contains(replicaIDs, v.Replicas[index].Id) })
 }
 
 // HasWitnessAt reports whether address has a replica of v, and no target of a move.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
@@ -123,7 +124,7 @@ func (s *State) DescribeImport(source uint32) (response *protocol.LookupImportRe
 
 // TakesImportedFiles reports whether an importer may be granted keys of a part.
 func (v *Volume) TakesImportedFiles() bool {
-	return v.State == Draining && !v.KeepsUncommitted && v.NextReplica == ReplicaCount+1 && v.SizeLimitBytes > 0
+	return v.State == Draining && !v.KeepsUncommitted && !replicaset.HasAddedReplica(v.NextReplica) && v.SizeLimitBytes > 0
 }
 
 // KeepsImportState reports whether v is a part whose drop could lose the state of its import.

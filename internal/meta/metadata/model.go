@@ -10,10 +10,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
-// ReplicaCount is the number of replicas that a volume is created with, and
-// never has fewer than.
-const ReplicaCount = replicaset.VoterCount
-
 // The lifecycle of a volume, in order. It never goes back.
 const (
 	Writable = protocol.VolumeState_VOLUME_STATE_WRITABLE

@@ -13,6 +13,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/meta/scheduler"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
@@ -126,7 +127,7 @@ func (s *Server) buildImportCommand(ctx context.Context, request *protocol.Chang
 		}
 	case request.Action == protocol.ChangeImportRequest_RECORD_DELETE && len(state.DeletedKeys) >= metadata.MaxRecordedDeleteCount:
 		command.NewPart, _ = s.controller.PlanPart(0) // The list has room until an archive can be placed.
-	case request.Action == protocol.ChangeImportRequest_GRANT_KEYS && s.countReachableReplicas(request.Part) < metadata.ReplicaCount-1:
+	case request.Action == protocol.ChangeImportRequest_GRANT_KEYS && !replicaset.HasUploadQuorum(s.countReachableReplicas(request.Part)):
 		return nil, convertImportError(metadata.ErrVolumeSealed)
 	}
 	return command, nil
@@ -253,7 +254,7 @@ func (s *Server) persistStateAt(ctx context.Context, part *protocol.Volume, sour
 		} else if answer.isWitness {
 			witnessCount++
 		}
-		if replicaIDs = append(replicaIDs, answer.replicaID); witnessCount == metadata.ReplicaCount-1 || part.HasDeleteQuorum(replicaIDs) {
+		if replicaIDs = append(replicaIDs, answer.replicaID); part.HasDeleteQuorum(witnessCount, replicaIDs) {
 			return nil
 		}
 	}

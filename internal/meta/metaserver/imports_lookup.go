@@ -5,6 +5,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/meta/metadata"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
@@ -131,7 +132,7 @@ func (r linearizableRead) locateImport(ctx context.Context, source uint32, impor
 // forward a request or record a delete, so the choice only spreads the volumes.
 func (s *Server) listForwarders(source uint32) (*protocol.LookupResponse, error) {
 	response, servers := new(protocol.LookupResponse), s.state.Servers()
-	for offset := 0; offset < len(servers) && len(response.Locations) < metadata.ReplicaCount; offset++ {
+	for offset := 0; offset < len(servers) && len(response.Locations) < replicaset.VoterCount; offset++ {
 		if server := servers[(int(source)+offset)%len(servers)]; s.liveness.IsReachable(server.ID) {
 			response.Locations = append(response.Locations, server.Location)
 		}

@@ -12,9 +12,9 @@ import (
 	"sync"
 
 	"github.com/mosaic-lens/smalti/client"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
 )
 
@@ -121,9 +121,9 @@ func (s *Session) discardMap(response *protocol.LookupImportResponse) {
 }
 
 func (s *Session) listUnreferencedFiles(parts []*protocol.ImportPart) (files []uint64) {
-	referenced := map[uint32]*storage.Bitmap{}
+	referenced := map[uint32]*bitmap.Bitmap{}
 	for _, part := range parts {
-		referenced[part.Volume] = new(storage.Bitmap)
+		referenced[part.Volume] = new(bitmap.Bitmap)
 	}
 	add := func(file uint64) {
 		if part, key := protocol.UnpackFile(file); referenced[part] != nil {
@@ -140,7 +140,7 @@ func (s *Session) listUnreferencedFiles(parts []*protocol.ImportPart) (files []u
 	}
 	for _, part := range parts {
 		// An upload that was interrupted may have left copies without a commit.
-		used := storage.Bitmap(part.Committed)
+		used := bitmap.Bitmap(part.Committed)
 		for key := range part.NextKey % fileid.KeyLimit {
 			used.Add(key)
 		}

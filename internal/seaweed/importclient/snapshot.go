@@ -13,7 +13,6 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/seaweed/needlemap"
 )
 
@@ -49,7 +48,7 @@ type tombstones struct {
 	recorded     map[recordedDelete]bool
 	archiveCount uint32
 	// parts has the deleted keys of each part that is not dropped.
-	parts map[uint32]storage.Bitmap
+	parts map[uint32]bitmap.Bitmap
 	// lastPart is the newest part. Later ones have no known tombstone.
 	lastPart uint32
 }
@@ -60,7 +59,7 @@ type recordedDelete struct {
 }
 
 func newTombstones(response *protocol.LookupImportResponse) tombstones {
-	t := tombstones{recorded: map[recordedDelete]bool{}, parts: map[uint32]storage.Bitmap{}}
+	t := tombstones{recorded: map[recordedDelete]bool{}, parts: map[uint32]bitmap.Bitmap{}}
 	t.addRecorded(response.State)
 	for _, part := range response.Parts {
 		t.parts[part.Volume], t.lastPart = part.Deleted, part.Volume

@@ -25,7 +25,7 @@ type replicatedVolume struct {
 	settings importclient.Settings
 	options  Options
 	// isComplete is set if the last pass permitted the cutover.
-	isComplete bool
+	isComplete  bool
 	refusedKeys []string
 }
 

@@ -15,9 +15,6 @@ import (
 // only for coordinators that were original. If all three are, then their memory has every key that got 201,
 // whatever has happened to the metadata and to copies of their disks.
 
-// originalCount is the number of replicas that a volume is created with. They have the lowest ids.
-const originalCount = replicaset.VoterCount
-
 // IsOriginal must be sent with each request for a vote.
 func (r *Replica) IsOriginal() bool { return r.isOriginal.Load() }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
@@ -97,7 +98,7 @@ func (m *Manager) runCatalogCompactions(ctx context.Context, d *disk) {
 
 // RecordComparison takes the result of comparing the replica with its sealed volume: the stored keys
 // that are neither committed nor deleted, and whether it has the committed content of every live file.
-func (r *Replica) RecordComparison(uncommitted storage.Bitmap, isComplete bool) error {
+func (r *Replica) RecordComparison(uncommitted bitmap.Bitmap, isComplete bool) error {
 	uncommitted, err := r.discardAbandoned(uncommitted)
 	if err != nil {
 		return err
@@ -138,6 +139,6 @@ func (m *Manager) loadFileStates(ctx context.Context, d *disk, id storage.Replic
 			return nil, err
 		}
 	}
-	(*storage.Bitmap)(&states.Deleted).AddAll(missed)
+	(*bitmap.Bitmap)(&states.Deleted).AddAll(missed)
 	return states, nil
 }

@@ -8,8 +8,10 @@ import (
 	"sync"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
@@ -139,7 +141,7 @@ func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error)
 	if evidence.Volume.GetEpoch() == 0 {
 		evidence.Volume = nil // Damage has left only tombstones.
 	}
-	var deleted storage.Bitmap
+	var deleted bitmap.Bitmap
 	deleted.AddAll(volume.entry.GetDeleted())
 	for _, store := range volume.stores {
 		stored, tombstones, err := listEvidenceKeys(store)
@@ -147,13 +149,13 @@ func (m *Manager) collectEvidence(volume diskVolume) (*protocol.Evidence, error)
 			return nil, err
 		}
 		// Only the catalog tells a later delete of a disputed key from its void tombstone.
-		deleted.AddAll(tombstones.Subtract(storage.NewBitmap(evidence.Volume.GetDisputedKeys())))
+		deleted.AddAll(tombstones.Subtract(bitmap.New(evidence.Volume.GetDisputedKeys())))
 		described := &protocol.StoredReplica{
 			Id: store.ID().Replica, Disk: store.Disk().ID(), Stored: stored, SizeBytes: uint64(store.GetStats().SizeBytes),
 			IsVerified: store.ID().Replica == volume.entry.GetVerifiedReplica(), Provenance: m.getProvenance(volume, store.ID().Replica),
 		}
-		if described.Id <= originalCount { // The marks beside an added replica are those of an erased one.
-			described.LostKeys = storage.NewBitmap(volume.disk.catalog.ListMarkedKeys(volume.id)).Subtract(stored).Subtract(deleted)
+		if replicaset.IsInitial(described.Id) { // The marks beside an added replica are those of an erased one.
+			described.LostKeys = bitmap.New(volume.disk.catalog.ListMarkedKeys(volume.id)).Subtract(stored).Subtract(deleted)
 		}
 		if open := m.Get(volume.id); open != nil && open.store == store {
 			open.addProofs(evidence, described)

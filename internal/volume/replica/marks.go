@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 	"github.com/mosaic-lens/smalti/internal/cluster/version"
 	"github.com/mosaic-lens/smalti/internal/disk/catalog"
 	"github.com/mosaic-lens/smalti/internal/disk/storage"
@@ -28,7 +30,7 @@ func (r *Replica) hasMarks() bool { return r.Volume().FormatVersion() >= version
 // needsMarks is false for a replica that can have only committed content: one that a move added to a volume
 // with marks, or that was verified with a linear history.
 func (r *Replica) needsMarks() bool {
-	return (r.id <= originalCount || !r.hasMarks()) && (r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
+	return (replicaset.IsInitial(r.id) || !r.hasMarks()) && (r.takesCommits() || !r.disk.catalog.AreMarksObsolete(r.volumeID, r.id))
 }
 
 // recordVote spares the mark of an upload a read of the disk.
@@ -70,7 +72,7 @@ func (r *Replica) queueMarkLocked(key uint32) {
 }
 
 // queueMissingMarksLocked precedes the addition of held to the verified keys. A crash may have taken their marks.
-func (r *Replica) queueMissingMarksLocked(held storage.Bitmap) {
+func (r *Replica) queueMissingMarksLocked(held bitmap.Bitmap) {
 	if !r.needsMarks() && r.hasMarks() {
 		return
 	}
@@ -133,7 +135,7 @@ func (m *Manager) RecordShutdown() {
 	}
 }
 
-func (r *Replica) repairContradictedCopies(ctx context.Context, keys storage.Bitmap) error {
+func (r *Replica) repairContradictedCopies(ctx context.Context, keys bitmap.Bitmap) error {
 	return r.visitInIdleTime(ctx, keys, func(key uint32) error {
 		if local, err := r.store.Stat(key); err == nil && r.isVerified(key, local.Digest) || r.IsDeleted(key) {
 			return nil
@@ -143,7 +145,7 @@ func (r *Replica) repairContradictedCopies(ctx context.Context, keys storage.Bit
 }
 
 // visitInIdleTime stops at the first error, or when the replica is closed.
-func (r *Replica) visitInIdleTime(ctx context.Context, keys storage.Bitmap, visit func(key uint32) error) error {
+func (r *Replica) visitInIdleTime(ctx context.Context, keys bitmap.Bitmap, visit func(key uint32) error) error {
 	visitCount := 0
 	for key := range keys.Keys() {
 		if visitCount++; visitCount%comparisonPageLength == 0 {
@@ -173,7 +175,7 @@ func (r *Replica) verifyByMark(key uint32, record *protocol.FileRecord) {
 		len(record.Holders) > 0 && !slices.ContainsFunc(record.Holders, r.isMember) {
 		return
 	}
-	if r.id <= originalCount && r.disk.catalog.GetMark(r.volumeID, key) == 0 {
+	if replicaset.IsInitial(r.id) && r.disk.catalog.GetMark(r.volumeID, key) == 0 {
 		return
 	}
 	if local, err := r.store.Stat(key); err == nil && !r.contradictsMark(key, local.Digest) {
@@ -204,7 +206,7 @@ func (m *Manager) runMarkWrites(ctx context.Context, d *disk) {
 
 // runMarkReads marks the verified copies whose digests only the disk has, and drops the marks of erased replicas and deleted files.
 func (m *Manager) runMarkReads(ctx context.Context, d *disk) {
-	var deletedMarks map[uint32]storage.Bitmap
+	var deletedMarks map[uint32]bitmap.Bitmap
 	for cleanup := time.Tick(erasureRetryInterval); ; {
 		select {
 		case <-d.wakeMarkReads:

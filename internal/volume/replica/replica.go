@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/digest"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -62,12 +63,12 @@ type Replica struct {
 
 	// The sets hold facts that never change, so they only grow.
 	mutex   sync.RWMutex
-	deleted storage.Bitmap
+	deleted bitmap.Bitmap
 	// verified has the saved files whose local copy, if there is one, has the
 	// committed content, unless it contradicts pinned.
-	verified storage.Bitmap
+	verified bitmap.Bitmap
 	// acknowledged has the keys that this replica has committed as a coordinator.
-	acknowledged storage.Bitmap
+	acknowledged bitmap.Bitmap
 	// pinned has the committed digests of files for which some replica had other content.
 	pinned map[uint32]contentID
 	// replacements has the digests that checkReplacedCopies has accepted.
@@ -77,21 +78,21 @@ type Replica struct {
 	// wasLoaded is set by the first response. Commands with earlier tokens precede that.
 	wasLoaded bool
 	// committedEarlier has the committed keys of that response, if hasFencedEarlierVotes.
-	committedEarlier storage.Bitmap
+	committedEarlier bitmap.Bitmap
 	// While isDiverged is set, the held bits of that response are in unproven; see lineage. It also has the keys that compareQueuedCopies could not prove.
 	isDiverged bool
-	unproven   storage.Bitmap
+	unproven   bitmap.Bitmap
 	// resetCount grows when the feed skips changes, which invalidates the loads in flight.
 	resetCount uint64
 	// loading is closed when the load that reads wait for ends.
 	loading chan struct{}
 	// votes has the marks of the uploads that await their commit, and unmarked the verified keys that await a mark.
 	votes    map[uint32]catalog.Mark
-	unmarked storage.Bitmap
+	unmarked bitmap.Bitmap
 	// unchecked has the held keys whose marks an earlier process recorded.
-	unchecked storage.Bitmap
+	unchecked bitmap.Bitmap
 	// uncompared has the held keys for which needsComparison was true when they were loaded.
-	uncompared  storage.Bitmap
+	uncompared  bitmap.Bitmap
 	comparisons singleflight.Group
 	// interruptedRestartCount is that of the last restart after which ListInterruptedUploads has read all keys.
 	interruptedRestartCount uint32

@@ -127,8 +127,8 @@ func (r *Replica) LoadStates(ctx context.Context) (*protocol.GetFileStatesRespon
 		r.pinLocked(pin.Key, pin.Digest)
 		unproven.Add(pin.Key) // The disk may have been rolled back to the content that lost.
 	}
-	states.Held = storage.Bitmap(states.Held).Subtract(unproven.Subtract(r.verified))
-	r.disk.catalog.AddTombstones(r.volumeID, slices.Collect(storage.Bitmap(states.Deleted).Subtract(r.deleted).Keys()))
+	states.Held = bitmap.Bitmap(states.Held).Subtract(unproven.Subtract(r.verified))
+	r.disk.catalog.AddTombstones(r.volumeID, slices.Collect(bitmap.Bitmap(states.Deleted).Subtract(r.deleted).Keys()))
 	r.deleted.AddAll(states.Deleted)
 	r.queueMissingMarksLocked(states.Held)
 	r.verified.AddAll(bitmap.Bitmap(states.Held).Subtract(r.uncompared))

@@ -115,8 +115,7 @@ func (m *Manager) ReplicateTombstone(ctx context.Context, file uint64, volume *p
 			result.err = fmt.Errorf("%d of the servers %v have not answered", pendingCount, addresses)
 		}
 		pendingCount--
-		// A witness that has dropped the volume names no replica.
-		if replicaIDs = append(replicaIDs, result.replicaID); witnessCount == replicaset.Quorum || volume.HasDeleteQuorum(replicaIDs) {
+		if replicaIDs = append(replicaIDs, result.replicaID); volume.HasDeleteQuorum(witnessCount, replicaIDs) {
 			return nil
 		}
 		err := result.err
