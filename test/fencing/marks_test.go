@@ -51,7 +51,7 @@ func TestRecoveryWaitsForTheAbsentHolderOfACommitMark(t *testing.T) {
 	}
 }
 
-func TestFileWhoseMarksWereLostIsServedOnceTheAbsentDiskReturnsOrIsReplaced(t *testing.T) {
+func TestFileWhoseMarksWereLostIsServedOnceTheAbsentDiskReturnsOrIsWaived(t *testing.T) {
 	for name, isReplaced := range map[string]bool{"returns": false, "is replaced": true} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
@@ -65,6 +65,9 @@ func TestFileWhoseMarksWereLostIsServedOnceTheAbsentDiskReturnsOrIsReplaced(t *t
 				require.Equal(c.t, []string{id}, c.recoverMetadata().UndecidedIds)
 				if isReplaced {
 					c.startReady(servers[0].address, newDisk())
+					time.Sleep(repairTime)
+					c.expect(http.StatusServiceUnavailable, http.MethodGet, servers[1], id, "")
+					c.acceptLoss(id)
 				} else {
 					c.recoverWith(servers[0].address, disks[0])
 				}
