@@ -72,7 +72,9 @@ func (e *exporter) listKeys() (keys, tombstones bitmap.Bitmap, err error) {
 	for _, r := range e.replicas {
 		stored, deleted, damage := r.ListAllKeys()
 		keys.AddAll(stored)
-		keys.AddAll(bitmap.New(r.catalog.ListMarkedKeys(e.id)))
+		if e.newest.FindMember(r.ID().Replica) != nil { // A retired replica has erased files whose marks remain.
+			keys.AddAll(bitmap.New(r.catalog.ListMarkedKeys(e.id)))
+		}
 		// Only the catalog tells a later delete of a disputed key from its void tombstone.
 		tombstones.AddAll(deleted.Subtract(bitmap.New(e.newest.GetDisputedKeys())))
 		if damage != nil {
