@@ -38,7 +38,7 @@ The id is in the heartbeat, 9 bytes, and not in the registration, so it takes ef
 
 Six servers on one machine, with six addresses, were upgraded from 0.3.0 under uploads. While the setup changed their labels one by one, 16 of 28 volumes moved, which confirms the second row.
 The first version of the merge also moved 9 of 43 volumes in one of six finalizes. The ids arrive over a second, and a partial merge has three to five hosts. Now nothing is merged until
-every server has reported. A server that dies within that second defers the merge until it returns or is removed.
+every server has reported, and six further runs had no move and no failure in 3,003 uploads. A server that dies within that second defers the merge until it returns or is removed.
 
 ## 507
 
