@@ -1,0 +1,44 @@
+package metadata_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata"
+	"github.com/mosaic-lens/smalti/internal/meta/metadata/metadatatest"
+)
+
+// moveFirstReplica returns a cluster whose volume 1 has replaced its replica 1.
+func moveFirstReplica(t *testing.T, clusterVersion version.Cluster) *metadatatest.Cluster {
+	c := metadatatest.New(t)
+	c.AddServers(4, 100*volumeSize)
+	require.Nil(t, c.Apply(&metadata.RaiseVersion{ClusterVersion: uint32(clusterVersion), CheckedIndex: c.Index()}))
+	volume := c.CreateVolume(volumeSize, 1, 2, 3)
+	c.Seal(volume)
+	c.StartMove(volume, 1, 4)
+	c.Change(volume, metadata.VolumeChange_REMOVE_REPLICA, 1)
+	return c
+}
+
+func TestRemovedVoterIsClearedOnlyFromClusterVersion4(t *testing.T) {
+	require.Equal(t, 1, moveFirstReplica(t, version.Cluster3).Volume(1).CountUnclearedVoters())
+	require.Zero(t, moveFirstReplica(t, version.Cluster4).Volume(1).CountUnclearedVoters())
+}
+
+func TestWaiverExcusesOnlyItsReplicasAndOutlastsASnapshot(t *testing.T) {
+	c := moveFirstReplica(t, version.Cluster4)
+	isFirst := func(index int) bool { return index == 0 }
+	for _, replica := range []uint32{3, 4} {
+		require.False(t, c.Volume(1).HasConfirmationQuorum(isFirst))
+		require.NoError(t, c.TryChange(1, &metadata.VolumeChange{Action: metadata.VolumeChange_ACCEPT_LOSS, WaivedReplicas: []uint32{replica}}))
+	}
+	require.True(t, c.Volume(1).HasConfirmationQuorum(isFirst))
+	require.False(t, c.Volume(1).HasConfirmationQuorum(func(int) bool { return false }))
+
+	snapshot, restored := make(records), metadata.New(metadatatest.Window)
+	require.NoError(t, c.CaptureChanges().WriteTo(snapshot))
+	require.NoError(t, snapshot.restore(t, restored).Install(c.Index(), nil))
+	require.Equal(t, c.Volume(1), restored.Volume(1))
+}
