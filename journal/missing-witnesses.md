@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.3.0 let two replicas confirm a volume after a restart of a majority, but excused a replica that was drained, missing, replaced at its address or
-covered by a declaration. Each excuse had a test that served a deleted file or denied a saved one. A rebuild required no confirmation at all. A key
+covered by a declaration. Each excuse had a test that served a deleted file or denied a saved one. After a rebuild, every absent server was excused. A key
 without a commit got 404 after the seal, although two replicas might store it. Equal unproven copies were served while a drained replica had the saved content.
 The decision was spread over the metadata node and the replica, each with its own conditions.
 

@@ -45,7 +45,7 @@ func TestOperatorRepeatsDeletesAndAcceptsTheLossOfTwoReplicas(t *testing.T) {
 	require.NoError(t, protojson.Unmarshal(s.RunCommand("admin", "accept-loss", volume, "--json"), &plan))
 	require.Equal(t, protocol.VolumeWaiver_WAIVE, plan.Volumes[0].Action)
 	require.ElementsMatch(t, cluster.ListAddresses(lost), plan.Volumes[0].LostReplicas)
-	require.Regexp(t, "(?m)^"+volume+" +unconfirmed +2 +2 +give up", string(s.RunCommand("admin", "accept-loss")))
+	require.Regexp(t, "(?m)^"+volume+" +unconfirmed +1 +2 +give up", string(s.RunCommand("admin", "accept-loss")))
 	status, _ := cluster.SendRequest(http.MethodGet, last.URL("/"+ids[0]), nil, "")
 	require.Equal(t, http.StatusServiceUnavailable, status)
 

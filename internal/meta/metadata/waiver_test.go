@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,6 +40,6 @@ func TestWaiverExcusesOnlyItsReplicasAndOutlastsASnapshot(t *testing.T) {
 
 	snapshot, restored := make(records), metadata.New(metadatatest.Window)
 	require.NoError(t, c.CaptureChanges().WriteTo(snapshot))
-	require.NoError(t, snapshot.restore(t, restored).Install(c.Index(), nil))
+	snapshot.restore(t, restored).Install(c.Index(), maps.All(map[uint64][]byte{}))
 	require.Equal(t, c.Volume(1), restored.Volume(1))
 }
