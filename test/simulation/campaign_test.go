@@ -21,6 +21,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mosaic-lens/smalti/test/overlay"
 	"github.com/mosaic-lens/smalti/test/simulation/harness"
 )
 
@@ -39,6 +40,14 @@ const (
 	maxExcerptLength = 2000
 )
 
+func buildSimulation(t *testing.T, mutations ...overlay.Edit) string {
+	// The importer stores these values of the real machine.
+	return harness.BuildDeterministic(t, append(mutations,
+		overlay.Edit{Path: "seaweed/format/identity.go", Original: "status.Ino, status.Ctim.Nano()", Replacement: "1, status.Size"},
+		overlay.Edit{Path: "seaweed/importer/importer.go", Original: "os.Getpid()", Replacement: "1"},
+	)...)
+}
+
 func newSeedCommand(binary string, seed uint64, timeout time.Duration) *exec.Cmd {
 	arguments := []string{"-test.v", "-test.run=^TestSeeds$", "-seeds=1", fmt.Sprint("-first-seed=", seed), fmt.Sprint("-test.timeout=", timeout)}
 	for _, name := range []string{"rounds", "simulated-time", "fault", "logs", "answers"} {
@@ -51,7 +60,7 @@ func TestReplay(t *testing.T) {
 	if !*isReplay {
 		t.Skip("run with: make simulate-system-seed")
 	}
-	command := newSeedCommand(harness.BuildDeterministic(t), *firstSeed, 0)
+	command := newSeedCommand(buildSimulation(t), *firstSeed, 0)
 	command.Stdout, command.Stderr = os.Stdout, os.Stdout
 	require.NoError(t, command.Run())
 }
@@ -90,7 +99,7 @@ func TestCampaign(t *testing.T) {
 	if *campaignTime == 0 {
 		t.Skip("run with: make simulate-system")
 	}
-	binary := harness.BuildDeterministic(t)
+	binary := buildSimulation(t)
 	if *outputDirectory != "" {
 		require.NoError(t, os.CopyFS(*outputDirectory, os.DirFS(filepath.Dir(binary))))
 	}

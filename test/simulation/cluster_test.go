@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -23,10 +24,11 @@ import (
 )
 
 const (
-	clusterID         = "simulated"
-	gatewayAddress    = "localhost:1" // A gateway without TLS accepts no other Host header.
-	repairGracePeriod = 10 * time.Second
-	garbageThreshold  = 0.25
+	clusterID            = "simulated"
+	gatewayAddress       = "localhost:1" // A gateway without TLS accepts no other Host header.
+	repairGracePeriod    = 10 * time.Second
+	garbageThreshold     = 0.25
+	maxVolumeServerCount = 6
 )
 
 // cluster has the machines, and the clients on the application's host.
@@ -51,7 +53,7 @@ func (s *simulation) startCluster() {
 	for index := range s.metadataAddresses {
 		s.addMetadataNode(index)
 	}
-	for range 4 + s.random.IntN(3) {
+	for range maxVolumeServerCount - s.random.IntN(3) {
 		s.addVolumeServer()
 	}
 	s.addMachine(&machine{address: gatewayAddress, role: gatewayRole, newService: func(_ vfs.FS, _ []string, environment node.Environment) (node.Service, error) {
@@ -121,8 +123,12 @@ func (s *simulation) listVolumes() ([]*protocol.VolumeDetail, error) {
 	return response.GetVolumes(), err
 }
 
-// drawVolume returns the volume of a file, or nil.
-func (s *simulation) drawVolume() *protocol.VolumeDetail { return s.getVolume(s.drawFile().volume) }
+// drawVolume returns a volume with files, or nil.
+func (s *simulation) drawVolume() *protocol.VolumeDetail {
+	volumes, _ := s.listVolumes()
+	volumes = filterElements(volumes, func(volume *protocol.VolumeDetail) bool { return volume.LiveFileCount+volume.DeletedFileCount > 0 })
+	return cmp.Or(drawSubset(s, volumes, 1)...)
+}
 
 // getVolume returns nil after an error.
 func (s *simulation) getVolume(id uint32) *protocol.VolumeDetail {

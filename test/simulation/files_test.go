@@ -30,7 +30,8 @@ type fileKey struct{ volume, key uint32 }
 type file struct {
 	fileKey
 	fileState
-	id string
+	id         string
+	isImported bool
 	// assignment is empty if the Go client or the gateway made the assign.
 	assignment client.Assignment
 	// contents has all that were sent to the id.
@@ -72,7 +73,7 @@ func (s *simulation) drawFile() *file {
 	return drawElement(s, s.files[max(0, len(s.files)-recentFileCount):])
 }
 
-// visitFiles calls visit concurrently, and joins its errors.
+// visitFiles calls visit concurrently, and joins its errors. It stops after the first batch with an error.
 func (s *simulation) visitFiles(files []*file, visit func(*file) error) error {
 	var failures []error
 	for batch := range slices.Chunk(files, 32) {
@@ -84,8 +85,11 @@ func (s *simulation) visitFiles(files []*file, visit func(*file) error) error {
 			}))
 		}
 		s.waitForTasks(tasks...)
+		if err := errors.Join(failures...); err != nil {
+			return err
+		}
 	}
-	return errors.Join(failures...)
+	return nil
 }
 
 // trimFiles deletes and forgets the files beyond maxFileCount.

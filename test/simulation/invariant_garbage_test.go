@@ -19,7 +19,8 @@ var _ = register(&invariants, invariant{name: "Garbage", checkAfterConvergence: 
 		copies, examples := s.scanDisks(), map[uint32]error{}
 		for _, f := range s.files {
 			for _, c := range f.contents {
-				if f.isDeleted && len(copies[c.serial]) > 0 {
+				// An imported file with a recorded delete keeps its space until another pass.
+				if f.isDeleted && !f.isImported && len(copies[c.serial]) > 0 {
 					examples[f.volume] = fmt.Errorf("the deleted file %s remains in %v", f.id, copies[c.serial])
 				}
 			}

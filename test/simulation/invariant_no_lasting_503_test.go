@@ -1,6 +1,9 @@
 package simulation
 
-import "errors"
+import (
+	"errors"
+	"strings"
+)
 
 var _ = register(&invariants, invariant{name: "No lasting 503", checkConverged: func(s *simulation) error {
 	if a := s.assignFile(drawElement(s, s.metadataAddresses)); !a.isSuccess() {
@@ -12,6 +15,7 @@ var _ = register(&invariants, invariant{name: "No lasting 503", checkConverged: 
 	return s.visitFiles(filterElements(s.files, func(f *file) bool { return f.verifiedRound != s.round }), func(f *file) error {
 		for _, server := range drawSubset(s, s.listMachines(volumeRole), 2) {
 			if a := s.readFile(f, server.address); !a.isSuccess() && !a.reportsAbsence() {
+				s.deleteUndecidedFile(a)
 				return errors.New(a.String())
 			}
 		}
@@ -24,5 +28,15 @@ var _ = register(&invariants, invariant{name: "No lasting 503", checkConverged: 
 func (s *simulation) forgetVerifiedFiles() {
 	for _, f := range s.files {
 		f.verifiedRound = nil
+	}
+}
+
+// deleteUndecidedFile deletes a file that the application does not need, if its refusal says so.
+// Once disks have lost data, the cluster cannot always know that an upload without an acknowledgement failed.
+func (s *simulation) deleteUndecidedFile(refusal *answer) {
+	f := refusal.file
+	isNeeded := f.savedContent != nil && !f.mayBeDeleted
+	if s.round.severity >= destructive && !isNeeded && strings.Contains(refusal.errorText, "smalti rm") {
+		s.deleteFile(f, gatewayAddress)
 	}
 }

@@ -65,20 +65,21 @@ func (s *simulation) applyRemedy(errorText string) {
 	s.forgetVerifiedFiles()
 }
 
-func (s *simulation) tryRemedy(r remedy, errorText string) bool {
+func (s *simulation) tryRemedy(r remedy, errorText string) (isApplicable bool) {
 	matches := r.pattern.FindAllStringSubmatch(errorText, -1)
 	if matches == nil {
 		return false
 	}
 	err := r.apply(s, matches)
-	if !errors.Is(err, errNotApplicable) {
-		s.logf("the remedy %q returned %.500v", r.name, err)
+	if errors.Is(err, errNotApplicable) {
+		return false
 	}
+	s.logf("the remedy %q returned %.500v", r.name, err)
 	if err == nil {
 		s.round.appliedRemedies[r.name] = true
 		s.monitor.addCount(r.getCountName())
 	}
-	return err == nil
+	return true
 }
 
 var numberPattern = regexp.MustCompile(`\d[\da-f]*`)

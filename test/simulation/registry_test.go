@@ -60,7 +60,7 @@ type invariant struct {
 type remedy struct {
 	name    string
 	pattern *regexp.Regexp
-	// priority orders the remedies that match. The lowest that succeeds is the only one applied.
+	// priority orders the remedies that match. Only the lowest that does not return errNotApplicable is applied.
 	priority int
 	// apply gets the submatches of each match.
 	apply func(s *simulation, matches [][]string) error

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,7 +28,10 @@ func acceptLoss(s *simulation, matches [][]string) error {
 	for _, match := range matches {
 		volumes[match[1]] = true
 	}
-	files := filterElements(s.files, func(f *file) bool { return volumes[fmt.Sprint(f.volume)] })
+	if delete(volumes, ""); len(volumes) == 0 {
+		return cmp.Or(err, errNotApplicable)
+	}
+	files := filterElements(s.files, func(f *file) bool { return f.isImported || volumes[fmt.Sprint(f.volume)] })
 	if err := errors.Join(err, s.visitFiles(files, s.repeatDelete)); err != nil {
 		return err
 	}
@@ -35,12 +39,13 @@ func acceptLoss(s *simulation, matches [][]string) error {
 	return s.runAdmin(time.Minute, "accept-loss %s --yes", strings.Join(slices.Sorted(maps.Keys(volumes)), " "))
 }
 
-// repeatDelete relies on a lookup, because the delete takes effect but gets 503.
+// repeatDelete is "smalti rm". In a volume with one replica it takes effect, but fails.
 func (s *simulation) repeatDelete(f *file) error {
-	if f.isDeleted && !s.deleteFile(f, gatewayAddress).isSuccess() {
-		if a := s.lookUpFile(f, drawElement(s, s.metadataAddresses)); !a.reportsAbsence() {
-			return fmt.Errorf("the repeated delete has no effect: %v", a)
-		}
+	if !f.isDeleted || !s.round.mayHaveLostRequests() {
+		return nil
+	}
+	if a := s.deleteFile(f, goClientRoute); !a.isSuccess() && !a.reportsAbsence() && !strings.Contains(a.errorText, "the file is deleted") {
+		return fmt.Errorf("the repeated delete has no effect: %v", a)
 	}
 	return nil
 }

@@ -8,9 +8,9 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
-// Afterwards the lost disks may turn up. They must then be refused.
-var _ = register(&remedies, remedy{name: "declare the loss", pattern: regexp.MustCompile(`smalti admin recover --declare-loss`), priority: 40, apply: func(s *simulation, _ [][]string) error {
-	if !s.hasLostVolumeDisk() || s.round.appliedRemedies["declare the loss"] {
+// A waiver is refused without it. Afterwards the lost disks may turn up. They must then be refused.
+var _ = register(&remedies, remedy{name: "declare the loss", pattern: regexp.MustCompile(`smalti admin (recover --declare-loss|accept-loss)`), priority: 40, apply: func(s *simulation, _ [][]string) error {
+	if !s.hasLostVolumeDisk() && s.old == nil || s.round.appliedRemedies["declare the loss"] {
 		return errNotApplicable
 	}
 	volumes, err := s.listVolumes()
@@ -36,7 +36,7 @@ var _ = register(&remedies, remedy{name: "empty the lost disks", pattern: regexp
 	return nil
 }})
 
-// hasLostVolumeDisk includes earlier rounds. A cluster that has every disk must need no declaration.
+// hasLostVolumeDisk includes earlier rounds. A cluster that has every disk and no import must need no declaration.
 func (s *simulation) hasLostVolumeDisk() bool {
 	return len(s.round.lostServers) > 0 || slices.ContainsFunc(s.listMachines(volumeRole), func(m *machine) bool {
 		return slices.ContainsFunc(m.disks, func(d *disk) bool { return d.wipeCount > 0 })

@@ -14,12 +14,10 @@ import (
 // One rebuild with every server that is not lost must suffice.
 var _ = register(&remedies, remedy{
 	name: "rebuild", priority: 20,
-	pattern: regexp.MustCompile(`smalti admin recover( again| --declare-loss)?|rebuild the metadata( with all)`),
+	pattern: regexp.MustCompile(`(?m)smalti admin recover(?: if | includes|\)|$)|(smalti admin recover again|rebuild the metadata with all|rebuild again with it)`),
 	apply: func(s *simulation, matches [][]string) error {
-		isAdvised := func(match []string) bool {
-			return match[1] == "" || match[1] != " --declare-loss" && len(s.round.lostServers) == 0
-		}
-		if s.round.appliedRemedies["rebuild"] || !slices.ContainsFunc(matches, isAdvised) {
+		isFeasible := func(match []string) bool { return match[1] == "" || len(s.round.lostServers) == 0 }
+		if s.round.appliedRemedies["rebuild"] || !slices.ContainsFunc(matches, isFeasible) {
 			return errNotApplicable
 		}
 		err := s.rebuildMetadata()
@@ -27,6 +25,7 @@ var _ = register(&remedies, remedy{
 			s.logf("restarting %v on empty directories", wiped)
 			defer s.cutPower(wiped...)()
 			s.wipeDisks(wiped...)
+			delete(s.round.appliedRemedies, "declare the loss")
 		}
 		return err
 	},

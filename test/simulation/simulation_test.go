@@ -35,6 +35,7 @@ type simulation struct {
 	cluster
 	fileSet
 	round *round
+	old   *oldCluster // nil before the first import.
 	// trace digests every answer and fault with its time.
 	trace     hash.Hash64
 	hasFailed bool
@@ -47,7 +48,10 @@ type result struct {
 	Counts   map[string]int
 }
 
-// runSeed runs roundCount rounds, and then more until minDuration has passed.
+// maxIdleDuration lets the slow timers of the nodes expire between the rounds of a long run.
+const maxIdleDuration = 30 * time.Minute
+
+// runSeed runs roundCount rounds, and then more, between idle periods, until minDuration has passed.
 func runSeed(t *testing.T, seed uint64, roundCount int, minDuration time.Duration) (outcome result) {
 	t.Chdir(t.TempDir()) // For the files of admin commands.
 	harness.RunBubble(t, seed, func(t *testing.T) {
@@ -56,6 +60,9 @@ func runSeed(t *testing.T, seed uint64, roundCount int, minDuration time.Duratio
 		s.startTask(func() {
 			s.startCluster()
 			for index := 0; index < roundCount || harness.GetElapsed() < minDuration; index++ {
+				if index >= roundCount {
+					s.sleepUpTo(drawElement(s, []time.Duration{time.Second, time.Minute, maxIdleDuration}))
+				}
 				s.runRound(index)
 			}
 		})

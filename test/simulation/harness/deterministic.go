@@ -47,6 +47,10 @@ var runtimeEdits = []overlay.Edit{
 	insertAfter("time.go", "t := new(timeTimer)", "; t.process = getg().process"),
 	{Path: "time.go", Original: "\tf(arg, seq, delay)", Replacement: "getg().process = t.process; f(arg, seq, delay)"},
 	{Path: "time.go", Original: "return sec, nsec, 0", Replacement: "return getg().process.readClocks(bubble.now)"},
+
+	{Path: "../net/simulation.go", Replacement: `package net; import "context"; var SimulatedDial func(context.Context, string) (Conn, error)`},
+	insertAfter("../net/dial.go", "func (d *Dialer) DialContext(ctx context.Context, network, address string) (Conn, error) {",
+		"if true { return SimulatedDial(ctx, address) }"),
 }
 
 func insertAfter(path, original, addition string) overlay.Edit {

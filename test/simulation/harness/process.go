@@ -23,9 +23,12 @@ func (*Process) SetPaused(isPaused bool) { requireZero(isPaused) }
 // SetClockOffset sets the error of the wall clock. It needs IsDeterministic.
 func (*Process) SetClockOffset(nanoseconds int64) { requireZero(nanoseconds) }
 
+// RedirectDials connects every net.Dialer through source, for code without a dial.Connector. It needs IsDeterministic.
+func RedirectDials(source *Endpoint) { requireZero(source) }
+
 func requireZero[Value comparable](value Value) {
 	if value != *new(Value) {
-		panic("pauses and clock offsets need a binary from BuildDeterministic")
+		panic("pauses, clock offsets and redirected dials need a binary from BuildDeterministic")
 	}
 }
 

@@ -2,7 +2,10 @@
 
 package harness
 
-import "runtime"
+import (
+	"net"
+	"runtime"
+)
 
 // process.go documents these declarations, and testdata/runtime.go implements them.
 
@@ -15,3 +18,5 @@ var (
 	seedRuntime       = runtime.SeedBubble
 	getBubbleUnixNano = runtime.GetBubbleUnixNano
 )
+
+func RedirectDials(source *Endpoint) { net.SimulatedDial = source.Connect }
