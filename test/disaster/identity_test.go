@@ -67,11 +67,11 @@ func TestDropInADivergedHistoryErasesNoFile(t *testing.T) {
 	s.dropVolumes(ids)
 	cluster.WaitUntilReady(others...)
 
-	// The witnesses miss a recovery, and then get a drop of their volume's id.
+	// The witnesses miss a rebuild, which has a drop of their volume's id.
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[1:]...)
 	s.RebuildWithoutStoppedServers()
-	cluster.Restart(witnesses...)
-	s.waitForProblem("files that the metadata lacks")
+	s.launchNodes(witnesses...)
+	s.waitForProblem("Refused volume servers")
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes[1:]...)
 	s.recoverMetadata()
 }

@@ -15,8 +15,10 @@ import (
 const maxInventoryBytes = 4 << 20
 
 var (
-	// serverAddressPattern matches HOST:PORT, alone or as a URL. A host has more than digits, so a time of day is none.
-	serverAddressPattern = regexp.MustCompile(`^(?i:https?://)?((?:\[[\w:.%]+\]|\d+(?:\.\d+){3}|\d*[\pL_][\pL\w.-]*):\d{1,5})/?$`)
+	// serverAddressPattern matches HOST:PORT, alone, as a URL, or at an end of a list in brackets.
+	serverAddressPattern = regexp.MustCompile(`^\[??(?i:https?://)?((?:\[[\w:.%]+\]|[\pL\w][\pL\w.-]*):\d{1,5})/?\]?$`)
+	// timeOfDayPattern matches a column that only looks like an address.
+	timeOfDayPattern = regexp.MustCompile(`^(\d{4}-\d\d-\d\dT)?\d+:\d+$`)
 	// inventoryHeaderPattern matches a line of column names.
 	inventoryHeaderPattern = regexp.MustCompile(`(?i)(^|[\s,;|"'\[_])(address(es)?|hosts?|servers?|urls?)($|[\s,;|"'\]:])`)
 )
@@ -68,7 +70,7 @@ func extractServerAddresses(line string) (addresses []string) {
 		return unicode.IsSpace(r) || unicode.In(r, unicode.Cf, unicode.Quotation_Mark) || strings.ContainsRune(",;|=", r)
 	}
 	for field := range strings.FieldsFuncSeq(line, isSeparator) {
-		if match := serverAddressPattern.FindStringSubmatch(field); match != nil {
+		if match := serverAddressPattern.FindStringSubmatch(field); match != nil && !timeOfDayPattern.MatchString(match[1]) {
 			addresses = append(addresses, match[1])
 		}
 	}

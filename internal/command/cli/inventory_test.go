@@ -13,6 +13,7 @@ func TestInventoryIsReadAsUsersSaveIt(t *testing.T) {
 		"Windows":       "\uFEFFv1:8080\r\n\r\n10.0.0.2:8080 \r\n[fd00::3]:8080",
 		"bare CR":       "v1:8080\r10.0.0.2:8080\r[fd00::3]:8080\r",
 		"one line":      "v1:8080, 10.0.0.2:8080;[fd00::3]:8080",
+		"YAML":          "servers: [v1:8080, 10.0.0.2:8080, [fd00::3]:8080]",
 		"comments":      "# rack 1\nv1:8080 # replaces v0:8080\n10.0.0.2:8080\n[fd00::3]:8080\n",
 		"URLs":          "https://v1:8080/\nhttp://10.0.0.2:8080\nhttp://[fd00::3]:8080\n",
 		"JSON":          "[\n\"v1:8080\",\n\"10.0.0.2:8080\",\n\"[fd00::3]:8080\"\n]\n",
@@ -22,6 +23,10 @@ func TestInventoryIsReadAsUsersSaveIt(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, []string{"v1:8080", "10.0.0.2:8080", "[fd00::3]:8080"}, addresses, name)
 	}
+}
+
+func TestHostNameMayStartWithDigits(t *testing.T) {
+	require.Equal(t, []string{"10-0-0-2.pod:8080"}, extractServerAddresses("10-0-0-2.pod:8080"))
 }
 
 func TestInventoryThatMayOmitAServerIsRefused(t *testing.T) {
