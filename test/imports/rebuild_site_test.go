@@ -45,19 +45,20 @@ func (s *site) rebuildMetadata(returning ...*cluster.Node) {
 	for _, node := range started {
 		s.waitForAnswer(http.MethodGet, node.URL("/healthz"))
 	}
-	s.RebuildWithoutStoppedServers()
+	s.runRecover("--inventory", s.WriteInventory())
 	cluster.WaitUntilReady(s.listRunningNodes()...)
 }
 
-func (s *site) declareLoss() {
-	arguments := []string{"admin", "recover", "--declare-loss", "--yes"}
-	for _, server := range s.VolumeServers {
-		if !server.IsRunning() {
-			arguments = append(arguments, "--absent", server.Address)
-		}
+// runRecover names the stopped and the lost volume servers as absent.
+func (s *site) runRecover(flags ...string) {
+	stopped := slices.DeleteFunc(slices.Clone(s.VolumeServers), (*cluster.Node).IsRunning)
+	for _, server := range slices.Concat(stopped, s.lostServers) {
+		flags = append(flags, "--absent", server.Address)
 	}
-	s.RunCommand(arguments...)
+	s.RunCommand(append([]string{"admin", "recover", "--yes"}, flags...)...)
 }
+
+func (s *site) declareLoss() { s.runRecover("--declare-loss") }
 
 func (s *site) resumeImport() { s.RunCommand("admin", "accept-loss", "--imports", "--yes") }
 
@@ -71,20 +72,23 @@ func (s *site) rebuildAndResume() {
 	s.resumeImport()
 }
 
-// runLostServers runs servers whose disks were declared lost, also during a rebuild, and stops them again.
+// runLostServers starts servers whose disks were declared lost. It calls check before and after a rebuild with them.
 func (s *site) runLostServers(servers []*cluster.Node, check func()) {
 	admitted := *s.Cluster
 	admitted.VolumeServers = slices.DeleteFunc(slices.Clone(s.VolumeServers), func(server *cluster.Node) bool { return slices.Contains(servers, server) })
-	s.Cluster = &admitted
+	s.Cluster, s.lostServers = &admitted, servers
 	cluster.Launch(servers...)
 	for _, server := range servers {
 		cluster.WaitUntil(s.t, waitTimeout, server.Name()+" is refused", func() bool {
-			_, body := cluster.SendRequest(http.MethodGet, server.URL("/readyz"), nil, "")
-			return strings.Contains(body, "lost")
+			return strings.Contains(string(s.RunCommand("status")), server.Address+" (disk")
 		})
 	}
 	check()
 	s.rebuildMetadata()
+	s.declareLoss()
+	for _, part := range s.lookUpImport(1).Parts {
+		s.acceptLoss(part.Volume) // Its repair may not have finished.
+	}
 	check()
 }
 

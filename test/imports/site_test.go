@@ -29,6 +29,8 @@ type site struct {
 	t        *testing.T
 	store    *client.Client
 	importer *importclient.Cluster
+	// lostServers run with disks that were declared lost, and are not in VolumeServers.
+	lostServers []*cluster.Node
 }
 
 func startSite(t *testing.T) *site {

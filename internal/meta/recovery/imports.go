@@ -1,9 +1,12 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -13,15 +16,28 @@ import (
 // importStates has, by reserved id and then by volume id, the states of the import volumes and archives of a plan.
 type importStates map[uint32]map[uint32]*protocol.ImportState
 
-// add ignores a nil state.
-func (s importStates) add(volumeID uint32, state *protocol.ImportState) {
-	if state == nil {
+// add ignores a volume that is dropped or has no import state. The report with the highest epoch need not have the
+// newest state: its log may stem from a rebuild that lacked the disks of the other reports.
+func (s importStates) add(volume *MergedVolume, reports []*protocol.Evidence) {
+	state := volume.Import
+	if state == nil || volume.isDropped() {
 		return
+	}
+	distinct := []*protocol.ImportState{state}
+	for _, report := range reports {
+		reported := report.Volume.GetImport()
+		isKnown := func(known *protocol.ImportState) bool { return proto.Equal(known, reported) }
+		if reported != nil && bytes.Equal(report.Volume.Secret, volume.Secret) && !slices.ContainsFunc(distinct, isKnown) {
+			distinct = append(distinct, reported)
+		}
+	}
+	if len(distinct) > 1 && !state.IsArchive {
+		state = mergeImportStates(distinct)
 	}
 	if s[state.Source] == nil {
 		s[state.Source] = map[uint32]*protocol.ImportState{}
 	}
-	s[state.Source][volumeID] = state
+	s[state.Source][volume.Id] = state
 }
 
 // mergeImports suspends the import, since an absent disk may have import volumes of which no source has a trace.
@@ -31,7 +47,11 @@ func (p *planner) mergeImports() error {
 	p.summary.MayLackParts = p.cluster.ImportSettings != nil
 	states := map[uint32]*protocol.ImportState{}
 	for _, found := range p.imports {
-		merged := mergeImportStates(found)
+		var ordered []*protocol.ImportState
+		for _, id := range slices.Sorted(maps.Keys(found)) {
+			ordered = append(ordered, found[id])
+		}
+		merged := mergeImportStates(ordered)
 		merged.Revision = max(merged.Revision, uint64(p.recoveryCount)*protocol.EpochsPerRecovery)
 		for id, state := range found {
 			if !state.IsArchive {
@@ -56,23 +76,17 @@ func (p *planner) mergeImports() error {
 
 // mergeImportStates returns the last published map of found, no lease, and the union of the recorded deletes that
 // are in no archive. It ignores revisions, since those of different logs have no order.
-func mergeImportStates(found map[uint32]*protocol.ImportState) *protocol.ImportState {
+func mergeImportStates(found []*protocol.ImportState) *protocol.ImportState {
 	var states []*protocol.ImportState
 	var archives metadata.DeleteArchives
-	var newest *protocol.ImportState
-	for _, id := range slices.Sorted(maps.Keys(found)) {
-		state := found[id]
+	for _, state := range found {
 		if state.IsArchive {
 			archives = append(archives, state)
-			continue
-		}
-		states = append(states, state)
-		// A rebuild seals all volumes and skips ids, so the maps of a later log are in higher ones.
-		if cmp.Or(cmp.Compare(getMapVolume(state), getMapVolume(newest)), cmp.Compare(state.MapVersion, newest.GetMapVersion())) >= 0 {
-			newest = state
+		} else {
+			states = append(states, state)
 		}
 	}
-	merged := newest.CloneWithoutDeletes()
+	merged := selectLastMap(states).CloneWithoutDeletes()
 	merged.Session, merged.Owner = 0, ""
 	isListed := map[[2]uint64]bool{}
 	for _, state := range states {
@@ -85,6 +99,22 @@ func mergeImportStates(found map[uint32]*protocol.ImportState) *protocol.ImportS
 		}
 	}
 	return merged
+}
+
+// selectLastMap returns the state with the last map, or nil for no states.
+func selectLastMap(states []*protocol.ImportState) (last *protocol.ImportState) {
+	for _, state := range states {
+		// A rebuild seals all volumes and skips ids, so the maps of a later log are in higher ones.
+		if cmp.Or(cmp.Compare(getMapVolume(state), getMapVolume(last)), cmp.Compare(state.MapVersion, last.GetMapVersion())) >= 0 {
+			last = state
+		}
+	}
+	for _, state := range states {
+		if state.MapFile == 0 && state.MapVersion > last.MapVersion {
+			last = state // A waiver has discarded the map.
+		}
+	}
+	return last
 }
 
 func getMapVolume(state *protocol.ImportState) uint32 {

@@ -210,9 +210,7 @@ func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protoco
 		}
 		p.skipVolumesBelow(volume.Id)
 		p.cluster.NextVolume++
-		if !volume.isDropped() {
-			p.imports.add(volume.Id, volume.Import)
-		}
+		p.imports.add(volume, evidence[ids[index]])
 		if err := p.addVolume(volume); err != nil {
 			return err
 		}

@@ -99,11 +99,6 @@ func (s *Session) load(ctx context.Context) error {
 	s.mapFile, s.mapVersion, s.writer.part = response.State.MapFile, response.State.MapVersion, s.tombstones.lastPart
 	s.isDirty = len(s.tombstones.listSupersededRemovals(s.entries)) > 0
 	garbage := s.listUnreferencedFiles(response.Parts)
-	if len(garbage) > 0 && slices.ContainsFunc(response.Parts, func(part *protocol.ImportPart) bool { return part.NextKey == fileid.KeyLimit }) {
-		// Until the next map is published, a replica may restore one that a recovery missed, and that has these files.
-		s.garbage, s.isDirty = garbage, true
-		return nil
-	}
 	if len(garbage) > 0 && s.mapFile != 0 {
 		// The last session may have ended before its map reached the catalogs.
 		if _, err := s.publish(ctx, &publication{file: s.mapFile}, s.mapVersion); err != nil {
