@@ -72,6 +72,7 @@ func TestMigrationOutlastsACrashAtEachStep(t *testing.T) {
 				require.Error(t, err)
 				return strings.Contains(string(output), absent.Address) && strings.Contains(string(output), "--declare-loss")
 			})
+			require.Regexp(t, `Reads +refused with 503: .*smalti admin finalize`, string(c.RunCommand("status")))
 			cluster.Kill(running...)
 
 			cluster.Launch(nodes...)

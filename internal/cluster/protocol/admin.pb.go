@@ -70,8 +70,10 @@ type ClusterStatus struct {
 	FreeBytes uint64 `protobuf:"varint,25,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	// A recovery may lack a part of an unfinished import, so importers are refused, and so are reads of volumes that are not switched.
 	AreImportsBlocked bool `protobuf:"varint,31,opt,name=are_imports_blocked,json=areImportsBlocked,proto3" json:"are_imports_blocked,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unless empty, why no client is served, with the command that advances the migration.
+	MigrationError string `protobuf:"bytes,40,opt,name=migration_error,json=migrationError,proto3" json:"migration_error,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -277,6 +279,13 @@ func (x *ClusterStatus) GetAreImportsBlocked() bool {
 		return x.AreImportsBlocked
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetMigrationError() string {
+	if x != nil {
+		return x.MigrationError
+	}
+	return ""
 }
 
 // Redundancy divides the degraded volumes that have live files by their copies: the
@@ -1809,7 +1818,7 @@ var File_internal_cluster_protocol_admin_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/protocol/admin.proto\x12\x0fsmalti.protocol\x1a(internal/cluster/protocol/metadata.proto\"\x83\t\n" +
+	"%internal/cluster/protocol/admin.proto\x12\x0fsmalti.protocol\x1a(internal/cluster/protocol/metadata.proto\"\xac\t\n" +
 	"\rClusterStatus\x127\n" +
 	"\aservers\x18\x01 \x03(\v2\x1d.smalti.protocol.ServerStatusR\aservers\x12&\n" +
 	"\x0flive_file_count\x18\x02 \x01(\x04R\rliveFileCount\x122\n" +
@@ -1840,7 +1849,8 @@ const file_internal_cluster_protocol_admin_proto_rawDesc = "" +
 	"\x12stalled_move_count\x18\x18 \x01(\rR\x10stalledMoveCount\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x19 \x01(\x04R\tfreeBytes\x12.\n" +
-	"\x13are_imports_blocked\x18\x1f \x01(\bR\x11areImportsBlocked\"\x98\x02\n" +
+	"\x13are_imports_blocked\x18\x1f \x01(\bR\x11areImportsBlocked\x12'\n" +
+	"\x0fmigration_error\x18( \x01(\tR\x0emigrationError\"\x98\x02\n" +
 	"\n" +
 	"Redundancy\x12/\n" +
 	"\x14no_copy_volume_count\x18\x01 \x01(\x04R\x11noCopyVolumeCount\x121\n" +

@@ -30,6 +30,9 @@ func (c *Controller) GetClusterStatus() *protocol.ClusterStatus {
 		FailureDomain: scheduler.GetFailureDomain(c.state, servers), UnavailableCopyCount: sums.unavailableCopyCount, FreeBytes: c.sumFreeBytes(servers),
 		AreImportsBlocked: c.state.AreImportsBlocked(),
 	}
+	if err := c.state.GetMigrationPhase().CheckComplete(); err != nil {
+		status.MigrationError = err.Error()
+	}
 	if err := c.creationError.Load(); err != nil {
 		status.CreationError = (*err).Error()
 	}

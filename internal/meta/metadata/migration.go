@@ -1,6 +1,9 @@
 package metadata
 
-import "github.com/mosaic-lens/smalti/internal/cluster/version"
+import (
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+)
 
 // MigrationPhase is the progress of a cluster from a version below version.MinServing. It only grows.
 type MigrationPhase uint8
@@ -13,6 +16,11 @@ const (
 	// MigrationComplete is also the phase of a cluster that needed no migration.
 	MigrationComplete
 )
+
+// CheckComplete returns the error that clients get in this phase, or nil.
+func (p MigrationPhase) CheckComplete() error {
+	return [...]error{MigrationRequired: protocol.ErrMigrationRequired, MigrationStarted: protocol.ErrMigrationUnfinished, MigrationComplete: nil}[p]
+}
 
 // HasFinalizedMigration reports whether this log has recorded MIGRATION_RECORD_FINALIZED.
 func (s *State) HasFinalizedMigration() bool {

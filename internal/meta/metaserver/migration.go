@@ -20,11 +20,6 @@ const (
 	migrationRetryDelay   = time.Second
 )
 
-var migrationErrors = map[metadata.MigrationPhase]error{
-	metadata.MigrationRequired: protocol.ErrMigrationRequired,
-	metadata.MigrationStarted:  protocol.ErrMigrationUnfinished,
-}
-
 // checkPhase returns nil if the migration has reached minPhase. Otherwise the error names the command that advances it.
 func (s *Server) checkPhase(ctx context.Context, minPhase metadata.MigrationPhase) error {
 	if s.state.GetMigrationPhase() >= minPhase {
@@ -37,7 +32,7 @@ func (s *Server) checkPhase(ctx context.Context, minPhase metadata.MigrationPhas
 		return err
 	}
 	if phase := s.state.GetMigrationPhase(); phase < minPhase {
-		return migrationErrors[phase]
+		return phase.CheckComplete()
 	}
 	return nil
 }

@@ -61,6 +61,10 @@ func (o *Overview) assess(probeResults []error) {
 		o.Uploads = newVerdict(LevelFailing, "refused with 503 until the history is confirmed")
 		o.Reads = o.Uploads
 	}
+	if reason := o.Storage.GetMigrationError(); isReady && reason != "" {
+		o.Uploads = newVerdict(LevelFailing, "refused with 503: %s", reason)
+		o.Reads = o.Uploads
+	}
 	o.ServerStates = make(map[uint32]Verdict, len(o.Storage.Servers))
 	for _, server := range o.Storage.Servers {
 		o.ServerStates[server.Id] = newVerdict(LevelUnknown, "unknown")
