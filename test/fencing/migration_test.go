@@ -167,6 +167,7 @@ func TestClusterBelowVersion3ServesNoClientUntilTheFinalize(t *testing.T) {
 		c.startEarlyCluster(early.metadataDisks, early.volumeDisks)
 		c.requireClientsRefused(early, "smalti metadata --migrate")
 		require.ErrorContains(c.t, c.tryFinalize(), "smalti metadata --migrate")
+		require.ErrorContains(c.t, c.drainServer(c.listServers()[0]), "smalti metadata --migrate")
 
 		c.migrates = true
 		c.restoreMetadata(c.backUpMetadata())

@@ -14,8 +14,8 @@ const migrationMarker = "the cluster serves no client until its migration from c
 
 // The errors of a cluster that is not migrated yet.
 var (
-	ErrMigrationRequired   = rpc.Errorf(rpc.Unavailable, migrationMarker+`; stop it, upgrade every node, and start "smalti metadata --migrate"`)
-	ErrMigrationUnfinished = rpc.Errorf(rpc.Unavailable, migrationMarker+`; start every volume server, and run "smalti admin finalize"`)
+	ErrMigrationRequired   = rpc.Errorf(rpc.Unavailable, migrationMarker+"; stop it, upgrade every node, and start smalti metadata --migrate")
+	ErrMigrationUnfinished = rpc.Errorf(rpc.Unavailable, migrationMarker+"; start every volume server, and run smalti admin finalize")
 )
 
 // IsMigrationError reports whether err has the text of ErrMigrationRequired or ErrMigrationUnfinished. Only an operator ends those.

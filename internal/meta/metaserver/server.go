@@ -97,7 +97,7 @@ func New(config Config, environment node.Environment) (*Server, error) {
 		IsReachabilityKnown: s.liveness.IsKnown, IsAwaitedAsWitness: s.isAwaitedAsWitness, PersistAllTombstones: s.persistAllTombstones,
 		IsHistoryConfirmed: s.confirmation.IsHistoryConfirmed,
 	}
-	if s.controller, err = controller.New(controllerConfig, s.state, confirmation.ConfirmedLog{Log: s.log}, s.liveness.IsReachable, environment); err != nil {
+	if s.controller, err = controller.New(controllerConfig, s.state, migratedLog{confirmation.ConfirmedLog{Log: s.log}, s}, s.liveness.IsReachable, environment); err != nil {
 		return nil, err
 	}
 	s.registerMetrics()
