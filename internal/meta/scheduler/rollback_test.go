@@ -129,5 +129,8 @@ func TestDeadTargetStaysWhileAConfirmationAwaitsIt(t *testing.T) {
 	require.Nil(t, f.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 4}))
 	require.Empty(t, selectMoves(f.settle(volume)), "server 3 may have acknowledged deletes with the target")
 	require.Nil(t, f.Apply(&metadata.ConfigureServer{Action: metadata.ConfigureServer_DRAIN, Server: 3}))
+	require.Empty(t, selectMoves(f.settle(volume)), "a drain excuses no replica from a confirmation")
+	f.health[3] = Reachable
+	f.Report(&protocol.ReplicaStatus{Volume: volume, Replica: 3, SizeBytes: volumeSize, FileCount: 2, RestartCount: 1})
 	require.Equal(t, []string{"REMOVE_REPLICA"}, selectMoves(f.settle(volume)))
 }
