@@ -21,7 +21,9 @@ var _ = register(&invariants, invariant{name: "Garbage", checkAfterConvergence: 
 			for _, c := range f.contents {
 				// An imported file with a recorded delete keeps its space until another pass.
 				if f.isDeleted && !f.isImported && len(copies[c.serial]) > 0 {
-					examples[f.volume] = fmt.Errorf("the deleted file %s remains in %v", f.id, copies[c.serial])
+					volume := f.volume // The Go client may have sent the content to another id first, and deleted that.
+					_, _ = fmt.Sscanf(copies[c.serial][0].path, "/data/%d-", &volume)
+					examples[volume] = fmt.Errorf("the deleted file %s remains in %v", f.id, copies[c.serial])
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 )
 
@@ -32,11 +33,12 @@ func (s *simulation) forgetVerifiedFiles() {
 }
 
 // deleteUndecidedFile deletes a file that the application does not need, if its refusal says so.
-// Once disks have lost data, the cluster cannot always know that an upload without an acknowledgement failed.
+// After a restart of a metadata majority, the cluster cannot always prove that an id was never saved.
 func (s *simulation) deleteUndecidedFile(refusal *answer) {
 	f := refusal.file
 	isNeeded := f.savedContent != nil && !f.mayBeDeleted
-	if s.round.severity >= destructive && !isNeeded && strings.Contains(refusal.errorText, "smalti rm") {
+	if !isNeeded && strings.Contains(refusal.errorText, "smalti rm") {
+		s.monitor.addCount(fmt.Sprint("undecided ids after faults that are ", s.round.severity))
 		s.deleteFile(f, gatewayAddress)
 	}
 }

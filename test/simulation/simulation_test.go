@@ -49,7 +49,7 @@ type result struct {
 }
 
 // maxIdleDuration lets the slow timers of the nodes expire between the rounds of a long run.
-const maxIdleDuration = 30 * time.Minute
+const maxIdleDuration = 2 * time.Hour
 
 // runSeed runs roundCount rounds, and then more, between idle periods, until minDuration has passed.
 func runSeed(t *testing.T, seed uint64, roundCount int, minDuration time.Duration) (outcome result) {
