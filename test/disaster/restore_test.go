@@ -137,13 +137,9 @@ func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
 	output, err := s.NewCommand("admin", "seal", volume, "--immediate").CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "may have uploads to repeat")
-	s.RunCommand("admin", "recover", "--declare-loss")
-	for volume := range listVolumes(lost) {
-		s.RunCommand("admin", "seal", volume, "--immediate")
-	}
+	s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+lost[0], "fewer than 2 replicas have confirmed")
 	cluster.Restart(s.VolumeServers...)
-	status, _ := s.waitForAnswer(http.MethodGet, s.MetadataNodes[0].URL("/dir/lookup?fileId="+lost[0]))
-	require.Equal(t, http.StatusNotFound, status, "the restore must be undetected for this test")
+	s.requireFiles()
 	s.saveFiles(50)
 
 	s.sealAndCompact(slices.Concat(earlier, lost))
@@ -151,10 +147,7 @@ func TestUndetectedRestoreErasesNoFileAndRepeatsNoID(t *testing.T) {
 	s.RunCommand("admin", "move", volume, source.Address, "--immediate")
 	cluster.Restart(source)
 	s.waitUntilHealthy()
-	require.True(t, hasContent(source, lost[0]), "the retired replica has erased a file whose commit was lost")
-	cluster.WaitUntil(t, waitTimeout, "the file is listed as uncommitted", func() bool {
-		return strings.Contains(string(s.RunCommand("ls", "--uncommitted")), lost[0])
-	})
+	s.requireFiles()
 	s.changeDisks((*cluster.Node).WipeDisk, s.MetadataNodes...)
 	s.recoverMetadata()
 }

@@ -37,7 +37,7 @@ func TestEachFaultOfAServerIsNamed(t *testing.T) {
 		{"1 disk failed", "Volume servers with a failed or missing disk: v1 /mnt/2 (EIO)", &protocol.DiskDetail{Missing: true, Health: failed, Path: "/mnt/2", Reason: "EIO"}, nil},
 		{"1 disk slow", "Volume servers with a slow disk: v1 /mnt/2", &protocol.DiskDetail{Health: slow, Path: "/mnt/2"}, nil},
 		{"ready", "Volume servers with a nearly full disk: v1 /mnt/2", &protocol.DiskDetail{Path: "/mnt/2", CapacityBytes: 100, FreeBytes: 4}, nil},
-		{"ready", "Disks with drops or files that the metadata lacks (see docs/recovery.md#after-a-recovery): v1 /mnt/2 (9 B)", &protocol.DiskDetail{Path: "/mnt/2", UnknownBytes: 9}, nil},
+		{"ready", "Disks with drops or files that the metadata lacks (see docs/recovery.md#after-a-rebuild): v1 /mnt/2 (9 B)", &protocol.DiskDetail{Path: "/mnt/2", UnknownBytes: 9}, nil},
 		{state: "drained", drain: &protocol.DrainStatus{}},
 		{state: "1 disk drained", disk: &protocol.DiskDetail{Id: 8, Draining: true}, drain: &protocol.DrainStatus{}},
 		{state: "draining (3 left)", drain: &protocol.DrainStatus{RemainingCount: 3}},

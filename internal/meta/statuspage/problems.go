@@ -116,7 +116,7 @@ func (p *problemList) addStorageProblems(storage *protocol.ClusterStatus) {
 	addEach(p, "Volume servers with a failed or missing disk", disks, func(disk namedDisk) (string, bool) { return disk.name, isFailed(disk.DiskDetail) })
 	addEach(p, "Volume servers with a slow disk", disks, func(disk namedDisk) (string, bool) { return disk.name, isSlow(disk.DiskDetail) })
 	addEach(p, "Volume servers with a nearly full disk", disks, func(disk namedDisk) (string, bool) { return disk.name, isLowOnSpace(disk.DiskDetail) })
-	addEach(p, "Disks with drops or files that the metadata lacks (see docs/recovery.md#after-a-recovery)", disks, func(disk namedDisk) (string, bool) {
+	addEach(p, "Disks with drops or files that the metadata lacks (see docs/recovery.md#after-a-rebuild)", disks, func(disk namedDisk) (string, bool) {
 		return disk.name + " (" + humanize.IBytes(disk.UnknownBytes) + ")", disk.UnknownBytes > 0
 	})
 	addEach(p, "Volume servers whose certificate has expired or expires within a day", storage.Servers, func(server *protocol.ServerStatus) (string, bool) {
