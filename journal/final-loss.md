@@ -26,12 +26,16 @@ A source of a rebuild is identified by its generation, and not only by its id. T
 The first plan took a server that had been killed 0.1 s earlier for a survivor, and the declaration failed at its second step. The plan now observes one liveness timeout first.
 
 A restarting server looks like a lost one. Requiring a name for every absent server would repeat what the operator has just told the rebuild. So only a server that was heard
-within the repair grace period must be named.
+within the repair grace period must be named. That missed a server that is slow to boot after a power loss of the site, which no running process has heard.
+It must now be named if a volume would keep no replica. Otherwise it cannot be told from the two dead servers for which the command exists.
 
 ## Salvage
 
 A second reader of the disk formats would have to repeat the replay of journals, the rebuild of indexes and the handling of bad sectors. `vfs.Overlay` instead runs the
 storage's own recovery with its writes in memory. The cost is memory for each index that must be rebuilt.
+
+In 45 runs on the stored disks of three releases, each with five files removed, truncated or overwritten, it exported 2,693 of 3,270 files and no wrong content. Five runs stopped
+for lack of `--cluster-id`. Nine omitted files and still exited with 0.
 
 ## Costs
 

@@ -297,3 +297,17 @@ func TestFullDisksSurviveARebuildAndADeclaration(t *testing.T) {
 		c.expectEverywhere(http.StatusOK, id, id)
 	})
 }
+
+func TestDeclarationJustAfterAPowerLossTakesNoLastReplicaOfAnUnnamedServer(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		c.saveFiles(1)
+		spare := c.startReady(c.newAddress(), newDisk())
+		_, disks := c.powerOffAll()
+		c.restartMetadata()
+		c.start(spare.address, disks[3]...)
+		time.Sleep(5 * time.Second)
+		require.ErrorContains(c.t, c.applyLoss(c.planLoss()), "may only be restarting")
+		time.Sleep(5 * time.Minute)
+		require.NoError(c.t, c.applyLoss(c.planLoss()))
+	})
+}

@@ -20,7 +20,6 @@ func TestFenceMatchesEveryShortHistory(t *testing.T) {
 		interruptedDeclaration
 		// forgottenDeclaration is an interrupted one that a restore of the log has lost.
 		forgottenDeclaration
-		eventCount
 	)
 	type world struct {
 		recoveryCount, storedRecoveryCount uint32
@@ -38,7 +37,7 @@ func TestFenceMatchesEveryShortHistory(t *testing.T) {
 		if reachedCounts[w.expected]++; depth == 5 {
 			return
 		}
-		for kind := range eventCount {
+		for kind := range forgottenDeclaration + 1 {
 			for _, isPresent := range []bool{false, true} {
 				next := w
 				if kind == rebuild {
@@ -56,7 +55,7 @@ func TestFenceMatchesEveryShortHistory(t *testing.T) {
 				} else if kind == declaration {
 					next.expected = protocol.DeclaredLost
 				}
-				if kind != forgottenDeclaration {
+				if kind == declaration || kind == interruptedDeclaration {
 					next.epoch = epoch
 				}
 				if kind == declaration {

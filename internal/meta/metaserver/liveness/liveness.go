@@ -32,7 +32,8 @@ const (
 
 // Tracker records when each server was last heard from. It is safe for concurrent use.
 type Tracker struct {
-	state *metadata.State
+	state     *metadata.State
+	startTime time.Time
 
 	mutex    sync.RWMutex
 	contacts map[uint32]contact
@@ -67,7 +68,7 @@ func (c *contact) getHorizon(appliedIndex uint64) uint64 {
 
 // NewTracker returns a tracker that observes state. Call it before the log starts.
 func NewTracker(state *metadata.State) *Tracker {
-	tracker := &Tracker{state: state, contacts: make(map[uint32]contact)}
+	tracker := &Tracker{state: state, startTime: time.Now(), contacts: make(map[uint32]contact)}
 	state.AddObserver(metadata.Observer{
 		ServerChanged: func(slot uint64, server *metadata.Server) {
 			if server.Registration == slot {
@@ -211,3 +212,6 @@ func (t *Tracker) GetContactTime(server uint32) time.Time {
 	defer t.mutex.RUnlock()
 	return t.contacts[server].time
 }
+
+// GetStartTime returns a time before which this process has observed no server.
+func (t *Tracker) GetStartTime() time.Time { return t.startTime }
