@@ -57,8 +57,12 @@ const (
 	RecordAndRefuse
 )
 
-// Remedy tells an operator how to end a suspension.
-const Remedy = `after a rebuild of the metadata, run "smalti admin recover --declare-loss"; then repeat the application's deletes, and run "smalti admin accept-loss --imports"`
+const (
+	// Remedy tells an operator how to end a suspension.
+	Remedy = `after a rebuild of the metadata, run "smalti admin recover --declare-loss"; then repeat the application's deletes, and run "smalti admin accept-loss --imports"`
+	// BlockedRemedy is Remedy for the phase Blocked. Release 0.3.0 admitted returning disks without their import volumes.
+	BlockedRemedy = `rebuild again with every volume server that has returned, or else run "smalti admin finalize"; ` + Remedy
+)
 
 // ErrSuspended is wrapped by the refusals in the phases Suspended, Unconfirmed and Blocked.
 var ErrSuspended = errors.New("is suspended")
@@ -126,7 +130,7 @@ func (v Volume) CheckResumed() error {
 	case Suspended:
 		return rpc.Errorf(rpc.Unavailable, "the import of volume %d %w: %s", v.Source, ErrSuspended, Remedy)
 	case Blocked:
-		return rpc.Errorf(rpc.Unavailable, `the import of volume %d %w: run "smalti admin finalize"; %s`, v.Source, ErrSuspended, Remedy)
+		return rpc.Errorf(rpc.Unavailable, "the import of volume %d %w: %s", v.Source, ErrSuspended, BlockedRemedy)
 	case Unconfirmed:
 		return rpc.Errorf(rpc.Unavailable, `the import of volume %d %w until two replicas confirm its import volume %d: start their servers; if they are lost, `+
 			`run "smalti admin recover --declare-loss", repeat the application's deletes, and run "smalti admin accept-loss %[3]d"`, v.Source, ErrSuspended, v.UnconfirmedID)

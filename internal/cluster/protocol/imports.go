@@ -61,24 +61,24 @@ func (x *ImportState) AcceptsRestoredMap(request *ChangeImportRequest) bool {
 // ErrPartLost describes an import volume that will not return.
 var ErrPartLost = errors.New("is lost")
 
-// CheckPartDropped takes the result of a Lookup of a part that is not among those of its volume. It returns
-// nil only if the part was dropped, which proves that all its files are deleted.
+// CheckPartDropped takes the result of a Lookup of an import volume that is not among those of its volume. It returns
+// nil only if the import volume was dropped, which proves that all its files are deleted.
 func CheckPartDropped(part uint32, response *LookupResponse, err error) error {
 	switch {
 	case response.GetDropped():
 		return nil
 	case rpc.CodeOf(err) == rpc.NotFound:
-		return rpc.Errorf(rpc.NotFound, "part %d %w", part, ErrPartLost)
+		return rpc.Errorf(rpc.NotFound, "import volume %d %w", part, ErrPartLost)
 	case err == nil:
-		return rpc.Errorf(rpc.Unavailable, "part %d has just returned", part)
+		return rpc.Errorf(rpc.Unavailable, "import volume %d has just returned", part)
 	}
-	return rpc.Errorf(rpc.Unavailable, "look up part %d: %v", part, err)
+	return rpc.Errorf(rpc.Unavailable, "look up import volume %d: %v", part, err)
 }
 
-// PartSigners sign the ids of the files in the parts of a volume.
+// PartSigners sign the ids of the files in the import volumes of a volume.
 type PartSigners map[uint32]fileid.Signer
 
-// NewPartSigners returns the signers of parts.
+// NewPartSigners returns the signers of import volumes.
 func NewPartSigners(parts []*ImportPart) PartSigners {
 	signers := make(PartSigners, len(parts))
 	for _, part := range parts {
@@ -87,7 +87,7 @@ func NewPartSigners(parts []*ImportPart) PartSigners {
 	return signers
 }
 
-// Sign returns the id of a packed file, or NotFound if its part is dropped or absent from a recovery.
+// Sign returns the id of a packed file, or NotFound if its import volume is dropped or absent from a recovery.
 func (s PartSigners) Sign(file uint64) (fileid.ID, error) {
 	part, key := UnpackFile(file)
 	signer, found := s[part]

@@ -148,7 +148,7 @@ func (importsCommand) Run(ctx context.Context, s *adminSession) error {
 	}
 	return s.printResult(listing, func() error {
 		if listing.AreImportsBlocked && !listing.Settings.IsSuspended {
-			fmt.Printf("A rebuild by release 0.3.0 has suspended the import: run \"smalti admin finalize\"; %s.\n", importphase.Remedy)
+			fmt.Printf("A rebuild by release 0.3.0 has suspended the import: %s.\n", importphase.BlockedRemedy)
 		}
 		if err := printImportSettings(listing.Settings); err != nil || len(listing.Imports) == 0 {
 			return err

@@ -7,7 +7,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
-// DeleteArchives hold the earlier recorded deletes of a reserved volume. Each is the state of a part of its own, so
+// DeleteArchives hold the earlier recorded deletes of a reserved volume. Each is the state of an import volume of its own, so
 // snapshots, catalogs and recoveries keep it, and no message or record grows with the number of deletes.
 type DeleteArchives []*protocol.ImportState
 
@@ -49,7 +49,7 @@ func (s *State) FindDeleteArchive(source uint32, needleKey uint64, cookie uint32
 	return 0
 }
 
-// archiveDeletes moves the deletes of state to a new part. If that cannot be created, a later command tries again.
+// archiveDeletes moves the deletes of state to a new import volume. If that cannot be created, a later command tries again.
 func (t transition) archiveDeletes(state *protocol.ImportState, part *NewVolume) {
 	order := make([]int, len(state.DeletedKeys))
 	for index := range order {

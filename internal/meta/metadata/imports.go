@@ -11,9 +11,9 @@ import (
 )
 
 // A reserved volume id never belongs to a Volume. The files of the SeaweedFS volume with that id
-// are in parts: volumes with ordinary ids, whose Import names the reserved one.
+// are in import volumes: volumes with ordinary ids, whose Import names the reserved one.
 
-var errVolumeReserved = fmt.Errorf(`%w: its id is reserved, and "smalti admin imports" lists the parts that have its files`, ErrUnknownVolume)
+var errVolumeReserved = fmt.Errorf(`%w: its id is reserved, and "smalti admin imports" lists the import volumes that have its files`, ErrUnknownVolume)
 
 // ImportSettingsConflictKey is the conflict key of ConfigureImports. No volume has its id.
 var ImportSettingsConflictKey = VolumeConflictKey(1<<32 - 1)
@@ -49,7 +49,7 @@ func (c *contents) hasUndeclaredRebuild() bool {
 	return slices.ContainsFunc(c.listUnknownVolumes(), func(ids *VolumeRange) bool { return !ids.IsLost && !ids.HasNoParts })
 }
 
-// GetImport returns the state of a reserved volume and its parts in id order, or nil if it has none. It omits the archives.
+// GetImport returns the state of a reserved volume and its import volumes in id order, or nil if it has none. It omits the archives.
 func (s *State) GetImport(source uint32) (*protocol.ImportState, []*Volume) {
 	return s.current.Load().getImport(source)
 }
@@ -65,7 +65,7 @@ func (c *contents) getImport(source uint32) (state *protocol.ImportState, parts 
 	return state, parts
 }
 
-// ListImportSources returns, in ascending order, up to limit reserved ids above afterSource that have a part.
+// ListImportSources returns, in ascending order, up to limit reserved ids above afterSource that have an import volume.
 func (s *State) ListImportSources(afterSource uint32, limit int) (sources []uint32) {
 	for source := range s.current.Load().importParts.from(afterSource) {
 		if len(sources) == limit {
@@ -85,7 +85,7 @@ func (c *contents) listParts(source uint32) idSet {
 	return nil
 }
 
-// indexPart adds or removes a volume, if it is a part.
+// indexPart adds or removes a volume, if it is an import volume.
 func (c *contents) indexPart(volume *Volume, isMember bool) {
 	source := volume.Import.GetSource()
 	if source == 0 {
@@ -122,11 +122,11 @@ func (s *State) DescribeImport(source uint32) (response *protocol.LookupImportRe
 	return response, c.listParts(source)
 }
 
-// TakesImportedFiles reports whether an importer may be granted keys of a part.
+// TakesImportedFiles reports whether an importer may be granted keys of an import volume.
 func (v *Volume) TakesImportedFiles() bool {
 	return v.State == Draining && !v.KeepsUncommitted && !replicaset.HasAddedReplica(v.NextReplica) && v.SizeLimitBytes > 0
 }
 
-// KeepsImportState reports whether v is a part whose drop could lose the state of its import.
-// Once there is a map, its file keeps one part from being dropped.
+// KeepsImportState reports whether v is an import volume whose drop could lose the state of its import.
+// Once there is a map, its file keeps one import volume from being dropped.
 func (v *Volume) KeepsImportState() bool { return v.Import != nil && v.Import.MapFile == 0 }

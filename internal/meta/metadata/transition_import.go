@@ -14,7 +14,7 @@ import (
 const (
 	// MaxFirstVolumeID leaves half of the volume ids unreserved.
 	MaxFirstVolumeID = math.MaxInt32
-	// MaxRecordedDeleteCount bounds ImportState.DeletedKeys, which every change of a part sends to its servers.
+	// MaxRecordedDeleteCount bounds ImportState.DeletedKeys, which every change of an import volume sends to its servers.
 	// From cluster version 3 on, a list of this length is archived, and may reach twice that meanwhile.
 	MaxRecordedDeleteCount = 4096
 )
@@ -79,12 +79,12 @@ func (t transition) changeImport(command *ChangeImport) ImportResult {
 	if !t.importSettings.Load().IsReserved(request.GetSource()) {
 		return ImportResult{Err: newInvalidError("volume id %d is not reserved for imports", request.GetSource())}
 	}
-	switch phase, action := importphase.GetPhase(t.importSettings.Load()), request.Action; {
-	case action == protocol.ChangeImportRequest_RECORD_DELETE:
+	switch phase := importphase.GetPhase(t.importSettings.Load()); request.Action {
+	case protocol.ChangeImportRequest_RECORD_DELETE:
 		if phase.IsFinished() && !request.RestoresRecord && !request.BypassesMap {
 			return ImportResult{} // No pass can bring the file.
 		}
-	case action == protocol.ChangeImportRequest_CLOSE, action == protocol.ChangeImportRequest_RESTORE:
+	case protocol.ChangeImportRequest_CLOSE, protocol.ChangeImportRequest_RESTORE:
 	default:
 		if err := phase.CheckImporter(); err != nil {
 			return ImportResult{Err: err}

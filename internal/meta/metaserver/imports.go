@@ -67,7 +67,7 @@ func convertImportError(err error) error {
 	case errors.Is(err, metadata.ErrConflict):
 		return rpc.Errorf(rpc.Conflict, "%w", err)
 	case errors.Is(err, metadata.ErrVolumeSealed):
-		return rpc.Errorf(rpc.Sealed, "the part takes no more files")
+		return rpc.Errorf(rpc.Sealed, "the import volume takes no more files")
 	case errors.Is(err, metadata.ErrTooManyRecordedDeletes):
 		return rpc.Errorf(rpc.TooLarge, "%w", err)
 	case errors.Is(err, metadata.ErrInvalid) || rpc.CodeOf(err) == rpc.InvalidArgument:
@@ -90,7 +90,7 @@ func (s *Server) serveChangeImport(ctx context.Context, request *protocol.Change
 	}
 	result := proposed.Value.(metadata.ImportResult)
 	if command.NewPart != nil && errors.Is(result.Err, metadata.ErrInvalid) {
-		return nil, rpc.Errorf(rpc.Unavailable, "a disk changed while a part was placed: %w", result.Err)
+		return nil, rpc.Errorf(rpc.Unavailable, "a disk changed while an import volume was placed: %w", result.Err)
 	} else if result.Err != nil {
 		return nil, convertImportError(result.Err)
 	}
@@ -200,12 +200,12 @@ func (s *Server) persistRecord(ctx context.Context, request *protocol.ChangeImpo
 	return s.persistState(ctx, request.Source, expected)
 }
 
-// persistState counts the same replicas as a delete does: any two of them can confirm the part.
+// persistState counts the same replicas as a delete does: any two of them can confirm the import volume.
 func (s *Server) persistState(ctx context.Context, source uint32, request *protocol.PersistImportRequest) (err error) {
 	for previous := []string(nil); ; {
 		part := s.state.Volume(request.Part)
 		if part == nil {
-			return rpc.Errorf(rpc.Conflict, "part %d of volume %d was dropped", request.Part, source)
+			return rpc.Errorf(rpc.Conflict, "import volume %d of volume %d was dropped", request.Part, source)
 		}
 		// The calls are repeated only if a move has started or ended during them.
 		encoded := s.state.EncodeVolume(part)

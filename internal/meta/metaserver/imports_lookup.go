@@ -31,7 +31,7 @@ func (s *Server) serveLookupImport(ctx context.Context, request *protocol.Lookup
 	}
 	for _, part := range response.Parts {
 		if request.IncludesBitmaps {
-			states, _ := s.state.GetFileStates(part.Volume, 0) // A part that was just dropped has no files.
+			states, _ := s.state.GetFileStates(part.Volume, 0) // An import volume that was just dropped has no files.
 			part.Committed, part.Deleted = states.GetCommitted(), states.GetDeleted()
 		}
 	}
@@ -123,7 +123,7 @@ func (r linearizableRead) locateImport(ctx context.Context, source uint32, impor
 	}
 	part, err := r.getVolume(ctx, imported.MainPart)
 	if err != nil {
-		return nil, rpc.Errorf(rpc.Unavailable, "part %d of volume %d: %v", imported.MainPart, source, err)
+		return nil, rpc.Errorf(rpc.Unavailable, "import volume %d of volume %d: %v", imported.MainPart, source, err)
 	}
 	return r.server.listLocations(part)
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/volume/metaclient"
 )
 
-// Metadata is the part of *metaclient.Session that a Service uses.
+// Metadata is the import volume of *metaclient.Session that a Service uses.
 type Metadata interface {
 	LookupImport(ctx context.Context, request *protocol.LookupImportRequest) (*protocol.LookupImportResponse, error)
 	ChangeImport(ctx context.Context, request *protocol.ChangeImportRequest) (*protocol.ChangeImportResponse, error)
@@ -28,7 +28,7 @@ type Metadata interface {
 	GetImportSettings() *protocol.ImportSettings
 }
 
-// Files reaches the files of parts by their ordinary ids.
+// Files reaches the files of import volumes by their ordinary ids.
 type Files interface {
 	// WaitForBarrier returns the barrier for the files that one request opens. They reflect the deletes that preceded it.
 	WaitForBarrier(ctx context.Context) (*metaclient.Barrier, error)
@@ -40,7 +40,7 @@ type Files interface {
 	GetLocalState(part uint32) *protocol.ImportState
 	// RequireLocal fails with Misdirected unless this server has a replica of part.
 	RequireLocal(ctx context.Context, part uint32) error
-	// RequireDropped looks a part up for protocol.CheckPartDropped.
+	// RequireDropped looks an import volume up for protocol.CheckPartDropped.
 	RequireDropped(ctx context.Context, part uint32) error
 }
 
@@ -50,7 +50,7 @@ type Service struct {
 	files    Files
 	buffers  *bufferpool.Budget
 	old      *proxy.Client
-	// volumes has a *mappedVolume by reserved id, for those of which this server had a part.
+	// volumes has a *mappedVolume by reserved id, for those of which this server had an import volume.
 	volumes sync.Map
 }
 

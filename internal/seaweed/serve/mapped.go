@@ -24,7 +24,7 @@ var (
 	errNotInMap = rpc.Errorf(rpc.NotFound, "the file is deleted, was never imported, or has another cookie")
 	// errMapDeleted says nothing about the file: an importer deletes a map when it has published the next.
 	errMapDeleted = rpc.Errorf(rpc.Unavailable, "the map of the imported volume is missing")
-	// errPartUnknown says nothing about the file either: a later recovery may have found its part.
+	// errPartUnknown says nothing about the file either: a later recovery may have found its import volume.
 	errPartUnknown = rpc.Errorf(rpc.Unavailable, "the file is in an import volume that is unavailable")
 )
 
@@ -47,7 +47,7 @@ func newMappedVolume(files Files, response *protocol.LookupImportResponse) *mapp
 	return &mappedVolume{files: files, state: response.State, signers: protocol.NewPartSigners(response.Parts), localPart: response.MainPart}
 }
 
-// newLocalVolume fails with Misdirected if this server has no part of the volume.
+// newLocalVolume fails with Misdirected if this server has no import volume of the volume.
 func newLocalVolume(ctx context.Context, files Files, response *protocol.LookupImportResponse) (*mappedVolume, error) {
 	v := newMappedVolume(files, response)
 	for _, part := range response.Parts {
@@ -57,7 +57,7 @@ func newLocalVolume(ctx context.Context, files Files, response *protocol.LookupI
 	}
 	err := files.RequireLocal(ctx, v.localPart)
 	if rpc.CodeOf(err) == rpc.NotFound {
-		err = rpc.Errorf(rpc.Unavailable, "part %d of volume %d: %v", v.localPart, v.state.Source, err)
+		err = rpc.Errorf(rpc.Unavailable, "import volume %d of volume %d: %v", v.localPart, v.state.Source, err)
 	}
 	return v, err
 }

@@ -16,7 +16,7 @@ import (
 // pageMemory covers the blocks of storage that a page of a map lies in.
 const pageMemory = 32 << 10
 
-// Parts implements Files. It relays the calls for a part on other servers, which only a volume with several parts has.
+// Parts implements Files. It relays the calls for an import volume on other servers, which only a volume with several import volumes has.
 type Parts struct {
 	// OpenDownload calls open, and returns its file with the memory for sending it to a client.
 	OpenDownload func(open func() (*replica.File, error)) (blobapi.File, error)
@@ -90,7 +90,7 @@ func (p *Parts) DeleteFile(ctx context.Context, id fileid.ID) (size int64, err e
 	if local := p.Manager.Get(id.Volume); local != nil {
 		return local.Delete(ctx, id.Key())
 	}
-	// The metadata cannot store the tombstone of a part that it lacks.
+	// The metadata cannot store the tombstone of an import volume that it lacks.
 	replicas, err := p.locate(ctx, id.Volume)
 	if rpc.CodeOf(err) == rpc.NotFound {
 		return 0, nil
@@ -138,7 +138,7 @@ type localFile struct{ *replica.File }
 
 func (f localFile) GetInfo() blobapi.FileInfo { return blobapi.FileInfo{Size: f.Info.Size} }
 
-// remoteFile is a source in a part on other servers.
+// remoteFile is a source in an import volume on other servers.
 type remoteFile struct {
 	hedger   *rpc.Hedger
 	replicas []*rpc.Client
@@ -154,7 +154,7 @@ func (f *remoteFile) fetch(ctx context.Context, offset, length int64) error {
 	if err == nil {
 		f.last, f.lastOffset = response, offset
 	} else if rpc.CodeOf(err) == rpc.Misdirected {
-		err = rpc.Errorf(rpc.Unavailable, "part %d has moved: %v", f.id.Volume, err)
+		err = rpc.Errorf(rpc.Unavailable, "import volume %d has moved: %v", f.id.Volume, err)
 	}
 	return err
 }
