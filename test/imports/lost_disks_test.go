@@ -69,7 +69,7 @@ func TestDeleteOnLostDisksCanBeRepeatedBeforeTheImportResumes(t *testing.T) {
 	require.Contains(t, string(output), "--declare-loss")
 	s.declareLoss()
 	s.requireRefusal(http.MethodGet, deleted, "accept-loss --imports")
-	cluster.SendRequest(http.MethodDelete, s.VolumeServers[2].URL("/"+deleted.String()), nil, "")
+	s.requireRefusal(http.MethodDelete, deleted, "the file is deleted, but")
 	s.resumeImport()
 	part := s.lookUpImport(1).Parts[0].Volume
 	s.requireRefusal(http.MethodGet, kept, fmt.Sprint("accept-loss ", part))

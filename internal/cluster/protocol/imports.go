@@ -58,6 +58,9 @@ func (x *ImportState) AcceptsRestoredMap(request *ChangeImportRequest) bool {
 	return part >= currentPart && request.MapVersion > x.GetMapVersion() && (request.Switches || !x.GetIsSwitched())
 }
 
+// RecordedMarker starts the error of a delete that the metadata has recorded, but that cannot be acknowledged.
+const RecordedMarker = rpc.DeletedMarker + ", but"
+
 // ErrPartLost describes an import volume that will not return.
 var ErrPartLost = errors.New("is lost")
 

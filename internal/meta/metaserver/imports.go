@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -102,7 +103,9 @@ func (s *Server) serveChangeImport(ctx context.Context, request *protocol.Change
 	case protocol.ChangeImportRequest_PUBLISH:
 		response.State, err = result.State, s.persistMap(ctx, request)
 	case protocol.ChangeImportRequest_RECORD_DELETE:
-		err = s.persistRecord(ctx, request, result)
+		if err = s.persistRecord(ctx, request, result); err != nil {
+			err = fmt.Errorf("%s %w", protocol.RecordedMarker, err)
+		}
 	}
 	return response, err
 }

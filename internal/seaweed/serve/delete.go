@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
@@ -13,7 +14,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/seaweed/proxy"
 )
 
-var errNotRecorded = rpc.Errorf(rpc.Unavailable, "an import may still bring the file, and its delete is not durably recorded")
+var errNotRecorded = rpc.Errorf(rpc.Unavailable, "an import may still bring the file, and its delete could not be recorded")
 
 // Delete is blobapi.Backend.DeleteFile. Applications take NotFound for success, so no import may undo that either.
 func (s *Service) Delete(ctx context.Context, needle fileid.Needle) (size int64, err error) {
@@ -39,10 +40,14 @@ func (s *Service) deleteNeedle(ctx context.Context, routes router, needle fileid
 			isFinal = err != nil && rpc.CodeOf(err) != rpc.Unavailable && !errors.Is(err, errNotInMap)
 		case action == importphase.Forward && !r.isDeleted:
 			deletedSize, err = s.deleteForwarded(ctx, r.oldMasters, needle)
+		case action == importphase.RecordAndRefuse:
+			if err := s.recordDelete(ctx, r, needle); errors.Is(err, errNotRecorded) {
+				return true, fmt.Errorf("%w; %w", err, refusal)
+			}
+			return true, fmt.Errorf("%s %w", protocol.RecordedMarker, refusal)
 		default:
 			// With r.isDeleted, the request that recorded it may have failed before the catalogs had the record.
-			err = cmp.Or(refusal, s.recordDelete(ctx, r, needle))
-			isFinal = refusal != nil
+			err = s.recordDelete(ctx, r, needle)
 		}
 		size = max(size, deletedSize)
 		return isFinal, err
@@ -85,8 +90,12 @@ func (s *Service) recordDelete(ctx context.Context, observed route, needle filei
 	if observed.mapped != nil {
 		request.Switches, request.MapVersion = true, observed.mapped.state.MapVersion
 	}
-	if err := s.changeImport(ctx, request); err != nil {
+	switch err := s.changeImport(ctx, request); {
+	case err == nil:
+		return nil
+	case strings.Contains(err.Error(), protocol.RecordedMarker):
+		return rpc.Errorf(rpc.Unavailable, "%v", err)
+	default:
 		return fmt.Errorf("%w: %s", errNotRecorded, err.Error())
 	}
-	return nil
 }

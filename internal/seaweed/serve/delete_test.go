@@ -51,8 +51,12 @@ func TestDeleteInAnUnconfirmedVolumeTakesEffectDespiteItsRefusal(t *testing.T) {
 	require.ErrorIs(t, err, importphase.ErrSuspended)
 	_, err = service.Delete(t.Context(), testNeedle)
 	require.ErrorIs(t, err, importphase.ErrSuspended)
+	require.ErrorContains(t, err, protocol.RecordedMarker)
 	require.Len(t, c.records, 1)
 	require.True(t, c.records[0].BypassesMap)
+	c.recordErr = rpc.Errorf(rpc.Unavailable, "no majority")
+	_, err = service.Delete(t.Context(), testNeedle)
+	require.NotContains(t, err.Error(), protocol.RecordedMarker)
 
 	c.state = c.state.CloneWithoutDeletes()
 	c.state.Revision, c.state.DeletedKeys, c.state.DeletedCookies = 1, []uint64{testNeedle.Key}, []uint32{testNeedle.Cookie}
