@@ -474,7 +474,8 @@ func (x *ListUploads) GetUploadIdMarker() []byte {
 	return nil
 }
 
-// ListParts returns upload, unless that is discarded, and its parts above part_number_marker.
+// ListParts returns upload and its parts above part_number_marker. A finished upload has none. It also
+// finds completed uploads, for which S3's ListParts must answer NoSuchUpload.
 type ListParts struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Upload           *UploadRef             `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
@@ -903,7 +904,7 @@ type QueryResult struct {
 	Uploads        []*Upload      `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
 	Upload         *Upload        `protobuf:"bytes,9,opt,name=upload,proto3" json:"upload,omitempty"`
 	Parts          []*Part        `protobuf:"bytes,10,rep,name=parts,proto3" json:"parts,omitempty"`
-	// At least one more entry exists. A page of large entries may be truncated below its limit.
+	// More entries follow.
 	IsTruncated bool `protobuf:"varint,11,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	// With is_truncated, the markers of the next page. That of parts is the last part's number.
 	NextMarker         []byte        `protobuf:"bytes,12,opt,name=next_marker,json=nextMarker,proto3" json:"next_marker,omitempty"`

@@ -1424,8 +1424,9 @@ type Upload struct {
 	// Multipart: the result of CompleteUpload, without metadata and tags.
 	CompletedObject *Object `protobuf:"bytes,8,opt,name=completed_object,json=completedObject,proto3" json:"completed_object,omitempty"`
 	// Resumable: the sum of the parts' sizes.
-	Offset       uint64 `protobuf:"varint,9,opt,name=offset,proto3" json:"offset,omitempty"`
-	ExpireTimeMs int64  `protobuf:"varint,10,opt,name=expire_time_ms,json=expireTimeMs,proto3" json:"expire_time_ms,omitempty"`
+	Offset uint64 `protobuf:"varint,9,opt,name=offset,proto3" json:"offset,omitempty"`
+	// When a resumable or unlinked upload becomes invisible. Otherwise 0.
+	ExpireTimeMs int64 `protobuf:"varint,10,opt,name=expire_time_ms,json=expireTimeMs,proto3" json:"expire_time_ms,omitempty"`
 	// The index does not own this file.
 	FinishedFileId []byte `protobuf:"bytes,11,opt,name=finished_file_id,json=finishedFileId,proto3" json:"finished_file_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields

@@ -1,0 +1,75 @@
+package names
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+)
+
+// ReportInterval is the period of each node's reports. The log time lags real time by about as much.
+const ReportInterval = 250 * time.Millisecond
+
+// NewNodeReport returns the command with which a node reports its clock and the versions that it supports.
+func NewNodeReport(nodeIndex, nodeCount int, now time.Time) *schema.Command {
+	return schema.NewCommand(&schema.Command_ReportNode{ReportNode: &schema.ReportNode{
+		NodeIndex: uint32(nodeIndex),
+		NodeCount: uint32(nodeCount),
+		Report:    &schema.NodeReport{ClockMs: now.UnixMilli(), MaxClusterVersion: uint32(version.MaxCluster)},
+	}})
+}
+
+func (t *transaction) reportNode(command *schema.ReportNode) schema.Status {
+	state := t.state
+	if len(state.Nodes) == 0 {
+		for range command.NodeCount {
+			state.Nodes = append(state.Nodes, &schema.NodeReport{})
+		}
+	}
+	if len(state.Nodes) != int(command.NodeCount) {
+		return schema.Status_NODE_COUNT_MISMATCH
+	}
+	// A report may lower its node's clock. Otherwise the past jumps of several nodes would add up to a majority.
+	state.Nodes[command.NodeIndex] = command.Report
+	state.TimeMs = max(state.TimeMs, getMajorityTime(state.Nodes))
+	state.Holds = slices.DeleteFunc(state.Holds, func(hold *schema.Hold) bool { return hold.ExpireTimeMs <= state.TimeMs })
+	return schema.Status_OK
+}
+
+// getMajorityTime returns the highest time that a majority of the clocks has reached.
+func getMajorityTime(nodes []*schema.NodeReport) int64 {
+	clocks := make([]int64, len(nodes))
+	for index, node := range nodes {
+		clocks[index] = node.ClockMs
+	}
+	slices.Sort(clocks)
+	return clocks[(len(clocks)-1)/2]
+}
+
+func (t *transaction) raiseVersion(command *schema.RaiseVersion) schema.Status {
+	if command.ClusterVersion <= t.state.ClusterVersion {
+		return schema.Status_OK
+	}
+	isTooOld := func(node *schema.NodeReport) bool { return node.MaxClusterVersion < command.ClusterVersion }
+	if len(t.state.Nodes) == 0 || slices.ContainsFunc(t.state.Nodes, isTooOld) {
+		return schema.Status_VERSION_NOT_ACTIVE
+	}
+	t.state.ClusterVersion = command.ClusterVersion
+	return schema.Status_OK
+}
+
+func (t *transaction) changeSettings(changes *schema.Settings) {
+	settings := t.state.Settings
+	settings.LeaseDurationMs = cmp.Or(changes.LeaseDurationMs, settings.LeaseDurationMs)
+	settings.GarbageDelayMs = cmp.Or(changes.GarbageDelayMs, settings.GarbageDelayMs)
+	settings.PartRetentionMs = cmp.Or(changes.PartRetentionMs, settings.PartRetentionMs)
+	settings.ResumableExpiryMs = cmp.Or(changes.ResumableExpiryMs, settings.ResumableExpiryMs)
+	settings.LifecycleDayMs = cmp.Or(changes.LifecycleDayMs, settings.LifecycleDayMs)
+}
+
+// isDue reports whether the log time has reached timeMs. 0 means never.
+func (v *view) isDue(timeMs int64) bool {
+	return timeMs != 0 && timeMs <= v.state.TimeMs
+}
