@@ -131,6 +131,18 @@ linters:
             - github.com/mosaic-lens/smalti/internal/volume/metaclient
             - github.com/mosaic-lens/smalti/internal/volume/replica
             - github.com/mosaic-lens/smalti/client
+        index:
+          list-mode: lax
+          files: ["**/internal/index/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/mosaic-lens/smalti/internal/base
+            - github.com/mosaic-lens/smalti/internal/cluster
+            - github.com/mosaic-lens/smalti/internal/net
+            - github.com/mosaic-lens/smalti/internal/log
+            - github.com/mosaic-lens/smalti/internal/process
+            - github.com/mosaic-lens/smalti/internal/index
+            - github.com/mosaic-lens/smalti/client
         client:
           list-mode: lax
           files: ["${base-path}/client/**", "!$test"]
@@ -140,7 +152,7 @@ linters:
             - github.com/mosaic-lens/smalti/internal/cluster
             - github.com/mosaic-lens/smalti/internal/net
         pure:
-          files: ["**/internal/log/consensus/**", "**/internal/cluster/replicaset/**", "!$test"]
+          files: ["**/internal/log/consensus/**", "**/internal/cluster/replicaset/**", "**/internal/index/names/**", "**/internal/index/schema/**", "!$test"]
           deny:
             - {pkg: "context$", desc: "a pure package has no goroutine or I/O"}
             - {pkg: "net$", desc: "a pure package has no goroutine or I/O"}
