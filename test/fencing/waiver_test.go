@@ -181,3 +181,25 @@ func TestEqualCopiesWithoutProofAreRefusedWhileADrainedReplicaIsSilent(t *testin
 		c.waitForOnlyStatus(http.StatusNotFound, id)
 	})
 }
+
+func TestUnusedIDIsDeniedOnceAReplacedReplicaReturnsWithoutIt(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		ids := c.assignBatch(2)
+		savedID, unusedID := ids[0], ids[1]
+		c.expect(http.StatusCreated, http.MethodPut, servers[0], savedID, savedID)
+		time.Sleep(repairTime)
+		disks := c.powerOff(servers[0])
+		c.powerOff(servers[1])
+		c.sealImmediately(savedID)
+		c.copyToNewServers(savedID, servers[:2])
+		c.waitUntil("the moves end", func() bool { return len(c.getVolume(savedID).Replicas) == 3 })
+		c.restartMetadata()
+		c.waitForOnlyStatus(http.StatusOK, savedID)
+		c.requireRefusedEverywhere(unusedID)
+
+		c.startReady(servers[0].address, disks...)
+		time.Sleep(repairTime)
+		require.Equal(c.t, []int{http.StatusNotFound}, c.listStatuses(unusedID, servers[2]))
+	})
+}

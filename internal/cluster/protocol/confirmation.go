@@ -7,4 +7,6 @@ var (
 	ConfirmVolume = rpc.Declare[ConfirmRequest, ConfirmResponse](180, "ConfirmVolume", rpc.RoleNode)
 	// ConfirmReplica is a procedure of a volume server. It succeeds once ReplicaStatus.RestartCount has reached that of the request.
 	ConfirmReplica = rpc.Declare[ConfirmRequest, ConfirmResponse](181, "ConfirmReplica", rpc.RoleNode)
+	// ClearVoter tells a metadata node that a removed initial voter has no uncommitted copy. It needs cluster version 4.
+	ClearVoter = rpc.Declare[GetFileStatesRequest, Empty](183, "ClearVoter", rpc.RoleNode)
 )

@@ -91,7 +91,7 @@ func (s *Service) planWaiver(id uint32) (*protocol.VolumeWaiver, *metadata.Volum
 	}
 	canConfirm := s.canConfirm(status.Volume)
 	awaited := s.listAddresses(status.Volume, func(index int) bool { return !isLost(index) && !canConfirm(index) })
-	hasUnclearedVoters := state.MayLackCommits(status.Volume) && !status.IsRebuilt() && status.CountUnclearedVoters() > 0
+	hasUnclearedVoters := state.MayLackCommits(status.Volume) && !status.IsRebuilt() && len(status.ListUnclearedVoters()) > 0
 	switch {
 	case len(waiver.LostReplicas) == len(status.Replicas):
 		waiver.Action, change.Action = protocol.VolumeWaiver_DROP, metadata.VolumeChange_SEAL

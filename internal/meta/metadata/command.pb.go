@@ -100,21 +100,24 @@ const (
 	// From cluster version 4 on: an operator's waiver. It sets is_waived of the volume and of waived_replicas,
 	// clears may_lack_files, and counts every removed initial voter as cleared.
 	VolumeChange_ACCEPT_LOSS VolumeChange_Action = 9
+	// From cluster version 4 on: replica, a removed initial voter, has no uncommitted copy.
+	VolumeChange_CLEAR_VOTER VolumeChange_Action = 10
 )
 
 // Enum value maps for VolumeChange_Action.
 var (
 	VolumeChange_Action_name = map[int32]string{
-		0: "ACTION_UNSPECIFIED",
-		1: "DRAIN",
-		2: "SEAL",
-		3: "ADD_REPLICA",
-		4: "REMOVE_REPLICA",
-		5: "START_COMPACTION",
-		6: "FINISH_COMPACTION",
-		7: "RESERVE",
-		8: "DROP",
-		9: "ACCEPT_LOSS",
+		0:  "ACTION_UNSPECIFIED",
+		1:  "DRAIN",
+		2:  "SEAL",
+		3:  "ADD_REPLICA",
+		4:  "REMOVE_REPLICA",
+		5:  "START_COMPACTION",
+		6:  "FINISH_COMPACTION",
+		7:  "RESERVE",
+		8:  "DROP",
+		9:  "ACCEPT_LOSS",
+		10: "CLEAR_VOTER",
 	}
 	VolumeChange_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -127,6 +130,7 @@ var (
 		"RESERVE":            7,
 		"DROP":               8,
 		"ACCEPT_LOSS":        9,
+		"CLEAR_VOTER":        10,
 	}
 )
 
@@ -1826,7 +1830,7 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\rChangeVolumes\x127\n" +
 	"\achanges\x18\x01 \x03(\v2\x1d.smalti.metadata.VolumeChangeR\achanges\x12B\n" +
 	"\x1bexpected_started_move_count\x18\x02 \x01(\x04H\x00R\x18expectedStartedMoveCount\x88\x01\x01B\x1e\n" +
-	"\x1c_expected_started_move_count\"\xef\x03\n" +
+	"\x1c_expected_started_move_count\"\x80\x04\n" +
 	"\fVolumeChange\x12<\n" +
 	"\x06action\x18\x01 \x01(\x0e2$.smalti.metadata.VolumeChange.ActionR\x06action\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\rR\x06volume\x12\x14\n" +
@@ -1836,7 +1840,7 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x122\n" +
 	"\x06target\x18\x06 \x01(\v2\x1a.smalti.metadata.PlacementR\x06target\x12+\n" +
 	"\x11keeps_uncommitted\x18\r \x01(\bR\x10keepsUncommitted\x12'\n" +
-	"\x0fwaived_replicas\x18\x0e \x03(\rR\x0ewaivedReplicas\"\xaf\x01\n" +
+	"\x0fwaived_replicas\x18\x0e \x03(\rR\x0ewaivedReplicas\"\xc0\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\b\n" +
@@ -1847,7 +1851,9 @@ const file_internal_meta_metadata_command_proto_rawDesc = "" +
 	"\x11FINISH_COMPACTION\x10\x06\x12\v\n" +
 	"\aRESERVE\x10\a\x12\b\n" +
 	"\x04DROP\x10\b\x12\x0f\n" +
-	"\vACCEPT_LOSS\x10\t\"\xa2\x02\n" +
+	"\vACCEPT_LOSS\x10\t\x12\x0f\n" +
+	"\vCLEAR_VOTER\x10\n" +
+	"\"\xa2\x02\n" +
 	"\x10ConfigureCluster\x120\n" +
 	"\x11compaction_paused\x18\x01 \x01(\bH\x00R\x10compactionPaused\x88\x01\x01\x12(\n" +
 	"\rrepair_paused\x18\x02 \x01(\bH\x01R\frepairPaused\x88\x01\x01\x12%\n" +

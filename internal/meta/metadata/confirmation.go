@@ -77,17 +77,14 @@ func (s *State) MayLackCommits(volume *Volume) bool {
 
 // ListReportedEvidence returns what is known of every key without a commit before a replica is asked. The index is the replica id minus 1.
 func (v *VolumeStatus) ListReportedEvidence() (voters [replicaset.VoterCount]readstate.Evidence) {
-	clearedCount := v.ClearedVoterCount
 	for index := range voters {
 		replicaIndex := slices.IndexFunc(v.Replicas, func(replica ReplicaPlacement) bool { return replica.ID == uint32(index+1) })
 		isAbsent := v.IsRebuilt() // MayLackFiles stands for the disks that a rebuild lacked.
 		if replicaIndex >= 0 {
 			report := &v.Statuses[replicaIndex]
 			isAbsent = isAbsent || v.Replicas[replicaIndex].IsWaived || v.State == Sealed && report.Version != Version{} && !report.MayHaveUncommitted
-		} else if clearedCount > 0 {
-			isAbsent, clearedCount = true, clearedCount-1
 		}
-		if isAbsent {
+		if isAbsent || v.IsVoterCleared(uint32(index+1)) {
 			voters[index].Copy = readstate.CopyAbsent
 		}
 	}

@@ -52,9 +52,9 @@ type Volume struct {
 	DisputedKeys []uint32
 	// IsWaived is as in protocol.Volume.
 	IsWaived bool
-	// ClearedVoterCount is the number of initial voters that were removed without an uncommitted copy, or with a waiver.
-	// Removals below cluster version 4 are not counted.
-	ClearedVoterCount uint32
+	// ClearedVoters has bit i set if the initial voter with id i was removed, and has reported having no
+	// uncommitted copy or was waived. It is 0 below cluster version 4.
+	ClearedVoters uint32
 	// UnconfirmedKeys is sorted; see protocol.FileRecord.Candidates.
 	UnconfirmedKeys []uint32
 	// SizeLimitBytes is the size at which the volume is drained.

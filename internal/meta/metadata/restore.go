@@ -230,7 +230,7 @@ func decodeOrderedVolume(id uint32, record *OrderedVolumeRecord) (*Volume, error
 		CompactingReplica: record.CompactingReplica, CompactionGrant: record.CompactionGrant,
 		Format: version.DecodeCluster(record.Format), KeepsUncommitted: record.KeepsUncommitted, Replicas: make([]ReplicaPlacement, len(record.Replicas)),
 		MayLackFiles: record.MayLackFiles, DisputedKeys: record.DisputedKeys, UnconfirmedKeys: record.UnconfirmedKeys,
-		IsWaived: record.IsWaived, ClearedVoterCount: record.ClearedVoterCount,
+		IsWaived: record.IsWaived, ClearedVoters: record.ClearedVoters,
 	}
 	if record.Import != nil {
 		// The record aliases the buffer of the snapshot.

@@ -1132,10 +1132,10 @@ type OrderedVolumeRecord struct {
 	KeepsUncommitted bool                  `protobuf:"varint,14,opt,name=keeps_uncommitted,json=keepsUncommitted,proto3" json:"keeps_uncommitted,omitempty"`
 	Format           uint32                `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
 	// These two are set from cluster version 4 on.
-	IsWaived          bool   `protobuf:"varint,17,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
-	ClearedVoterCount uint32 `protobuf:"varint,18,opt,name=cleared_voter_count,json=clearedVoterCount,proto3" json:"cleared_voter_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	IsWaived      bool   `protobuf:"varint,17,opt,name=is_waived,json=isWaived,proto3" json:"is_waived,omitempty"`
+	ClearedVoters uint32 `protobuf:"varint,18,opt,name=cleared_voters,json=clearedVoters,proto3" json:"cleared_voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OrderedVolumeRecord) Reset() {
@@ -1280,9 +1280,9 @@ func (x *OrderedVolumeRecord) GetIsWaived() bool {
 	return false
 }
 
-func (x *OrderedVolumeRecord) GetClearedVoterCount() uint32 {
+func (x *OrderedVolumeRecord) GetClearedVoters() uint32 {
 	if x != nil {
-		return x.ClearedVoterCount
+		return x.ClearedVoters
 	}
 	return 0
 }
@@ -1666,7 +1666,7 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2\x1b.smalti.metadata.HeldRecordR\x04held\x12D\n" +
 	"\x0epinned_digests\x18\x04 \x03(\v2\x1d.smalti.protocol.PinnedDigestR\rpinnedDigests\"&\n" +
 	"\x10TombstonesRecord\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xb3\x05\n" +
+	"\x04keys\x18\x01 \x03(\rR\x04keys\"\xaa\x05\n" +
 	"\x13OrderedVolumeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.smalti.protocol.VolumeStateR\x05state\x12\x16\n" +
@@ -1684,8 +1684,8 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\x06import\x18\f \x01(\v2\x1c.smalti.protocol.ImportStateR\x06import\x12+\n" +
 	"\x11keeps_uncommitted\x18\x0e \x01(\bR\x10keepsUncommitted\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12\x1b\n" +
-	"\tis_waived\x18\x11 \x01(\bR\bisWaived\x12.\n" +
-	"\x13cleared_voter_count\x18\x12 \x01(\rR\x11clearedVoterCount\"\xc8\x01\n" +
+	"\tis_waived\x18\x11 \x01(\bR\bisWaived\x12%\n" +
+	"\x0ecleared_voters\x18\x12 \x01(\rR\rclearedVoters\"\xc8\x01\n" +
 	"\rReplicaRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x12\n" +

@@ -105,7 +105,7 @@ func (e *volumeEncoder) encodeOrdered(volume *Volume) *OrderedVolumeRecord {
 		CompactingReplica: volume.CompactingReplica, CompactionGrant: volume.CompactionGrant, Import: volume.Import,
 		Format: uint32(volume.Format), KeepsUncommitted: volume.KeepsUncommitted, Replicas: e.ordered.Replicas[:0],
 		MayLackFiles: volume.MayLackFiles, DisputedKeys: volume.DisputedKeys, UnconfirmedKeys: volume.UnconfirmedKeys,
-		IsWaived: volume.IsWaived, ClearedVoterCount: volume.ClearedVoterCount,
+		IsWaived: volume.IsWaived, ClearedVoters: volume.ClearedVoters,
 	}
 	for _, replica := range volume.Replicas {
 		*appendReused(&e.ordered.Replicas) = ReplicaRecord{

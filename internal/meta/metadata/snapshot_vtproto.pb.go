@@ -957,8 +957,8 @@ func (m *OrderedVolumeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ClearedVoterCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClearedVoterCount))
+	if m.ClearedVoters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClearedVoters))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1784,8 +1784,8 @@ func (m *OrderedVolumeRecord) SizeVT() (n int) {
 	if m.IsWaived {
 		n += 3
 	}
-	if m.ClearedVoterCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClearedVoterCount))
+	if m.ClearedVoters != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClearedVoters))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4522,9 +4522,9 @@ func (m *OrderedVolumeRecord) UnmarshalVT(dAtA []byte) error {
 			m.IsWaived = bool(v != 0)
 		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClearedVoterCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearedVoters", wireType)
 			}
-			m.ClearedVoterCount = 0
+			m.ClearedVoters = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4534,7 +4534,7 @@ func (m *OrderedVolumeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ClearedVoterCount |= uint32(b&0x7F) << shift
+				m.ClearedVoters |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7785,9 +7785,9 @@ func (m *OrderedVolumeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsWaived = bool(v != 0)
 		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClearedVoterCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearedVoters", wireType)
 			}
-			m.ClearedVoterCount = 0
+			m.ClearedVoters = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7797,7 +7797,7 @@ func (m *OrderedVolumeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ClearedVoterCount |= uint32(b&0x7F) << shift
+				m.ClearedVoters |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

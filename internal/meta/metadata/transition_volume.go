@@ -139,6 +139,8 @@ func (t transition) changeVolume(change *VolumeChange) error {
 		}
 		t.withdraw(Withdrawal_DROP, volume.ID, 0)
 		volume = nil
+	case VolumeChange_CLEAR_VOTER:
+		volume.ClearedVoters |= 1 << change.Replica
 	case VolumeChange_ACCEPT_LOSS:
 		volume.acceptLoss(change.WaivedReplicas)
 	default:
@@ -171,7 +173,7 @@ func (t transition) changeReplica(volume *Volume, change *VolumeChange) error {
 	case VolumeChange_REMOVE_REPLICA:
 		volume.KeepsUncommitted = volume.KeepsUncommitted || change.KeepsUncommitted && t.version.Get() >= version.Cluster2
 		if replicaset.IsInitial(replica.ID) && (!change.KeepsUncommitted || replica.IsWaived) && t.version.Get() >= version.Cluster4 {
-			volume.ClearedVoterCount++
+			volume.ClearedVoters |= 1 << replica.ID
 		}
 		return t.removeReplica(volume, *replica)
 	case VolumeChange_START_COMPACTION:

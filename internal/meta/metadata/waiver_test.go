@@ -24,8 +24,8 @@ func moveFirstReplica(t *testing.T, clusterVersion version.Cluster) *metadatates
 }
 
 func TestRemovedVoterIsClearedOnlyFromClusterVersion4(t *testing.T) {
-	require.Equal(t, 1, moveFirstReplica(t, version.Cluster3).Volume(1).CountUnclearedVoters())
-	require.Zero(t, moveFirstReplica(t, version.Cluster4).Volume(1).CountUnclearedVoters())
+	require.Equal(t, []uint32{1}, moveFirstReplica(t, version.Cluster3).Volume(1).ListUnclearedVoters())
+	require.Empty(t, moveFirstReplica(t, version.Cluster4).Volume(1).ListUnclearedVoters())
 }
 
 func TestWaiverExcusesOnlyItsReplicasAndOutlastsASnapshot(t *testing.T) {

@@ -113,6 +113,7 @@ func (s *Server) registerProcedures() {
 	protocol.Lookup.HandleInline(server, requireMigratedInline(s, s.serveLookup))
 	protocol.ConfirmVolume.Handle(server, s.serveConfirmVolume)
 	protocol.AcceptLoss.Handle(server, s.confirmation.AcceptLoss)
+	protocol.ClearVoter.Handle(server, requireHistory(s, s.confirmation.ClearVoter))
 	protocol.VerifyToken.Handle(server, s.serveVerifyToken)
 	protocol.IssueUploadToken.Handle(server, s.serveIssueUploadToken)
 	protocol.RenewUploadToken.Handle(server, s.serveRenewUploadToken)

@@ -101,6 +101,7 @@ type metadataClient struct {
 	lookup        *metadataCall[protocol.LookupRequest, protocol.LookupResponse]
 	lookupFiles   *metadataCall[protocol.LookupFilesRequest, protocol.LookupFilesResponse]
 	getFileStates *metadataCall[protocol.GetFileStatesRequest, protocol.GetFileStatesResponse]
+	clearVoter    *metadataCall[protocol.GetFileStatesRequest, protocol.Empty]
 	confirmVolume *metadataCall[protocol.ConfirmRequest, protocol.ConfirmResponse]
 	reportHeld    *metadataCall[protocol.ReportHeldRequest, protocol.Empty]
 	heartbeat     *metadataCall[protocol.HeartbeatRequest, protocol.HeartbeatResponse]
@@ -122,6 +123,7 @@ func newMetadataClient(group *rpc.Group, witness *history.Witness) metadataClien
 		lookup:        newCall(group, witness, protocol.Lookup, 0),
 		lookupFiles:   newCall(group, witness, protocol.LookupFiles, 0),
 		getFileStates: newCall(group, witness, protocol.GetFileStates, 50*time.Millisecond),
+		clearVoter:    newCall(group, witness, protocol.ClearVoter, 150*time.Millisecond),
 		confirmVolume: newCall(group, witness, protocol.ConfirmVolume, 150*time.Millisecond),
 		reportHeld:    newCall(group, witness, protocol.ReportHeld, 120*time.Millisecond),
 		heartbeat:     newCall(group, witness, protocol.Heartbeat, 120*time.Millisecond), // Nodes collect them for 50 ms.

@@ -20,3 +20,11 @@ func (s *Session) ConfirmVolume(ctx context.Context, volume uint32, key *uint32)
 	}
 	return response.MayBeSaved, nil
 }
+
+// ClearVoter calls protocol.ClearVoter.
+func (s *Session) ClearVoter(ctx context.Context, volume, replica uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
+	defer cancel()
+	_, err := s.metadata.clearVoter.call(ctx, &protocol.GetFileStatesRequest{Volume: volume, Replica: replica})
+	return err
+}

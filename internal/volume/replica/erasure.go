@@ -114,6 +114,9 @@ func (m *Manager) eraseRetired(d *disk, store *storage.ReplicaStore) error {
 	// The emptied store shows the next recovery that this replica had no further file.
 	isEvidence := states.Volume.GetMayLackFiles() && replicaset.IsInitial(store.ID().Replica)
 	if m.uncommitted.put(store, uncommitted); uncommitted.Count() == 0 && !isEvidence {
+		if err := m.reportClearedVoter(d, store, states); err != nil {
+			return err
+		}
 		return m.eraseStore(d, store, states)
 	}
 	if states.Volume.State == protocol.VolumeState_VOLUME_STATE_SEALED {

@@ -5,6 +5,8 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
+	"github.com/mosaic-lens/smalti/internal/cluster/version"
+	"github.com/mosaic-lens/smalti/internal/disk/storage"
 	"github.com/mosaic-lens/smalti/internal/net/rpc"
 )
 
@@ -33,4 +35,18 @@ func (m *Manager) listUncommittedHolders(context.Context, *protocol.Empty) (*pro
 		return nil, rpc.Errorf(rpc.Misdirected, "a disk is out of service")
 	}
 	return response, nil
+}
+
+// reportClearedVoter precedes the erasure of a retired store, after which nothing else could show that it had no uncommitted copy.
+// It reports nothing for a store that may lack copies which it once had: one with a read fault, or on an outdated disk.
+func (m *Manager) reportClearedVoter(d *disk, store *storage.ReplicaStore, states *protocol.GetFileStatesResponse) error {
+	id := store.ID()
+	if !states.Volume.GetKeepsUncommitted() || !replicaset.IsInitial(id.Replica) || m.config.Version.Get() < version.Cluster4 {
+		return nil
+	}
+	stored, _, err := store.ListAllKeys()
+	if err == nil && !d.lineage.isDiverged(id.Volume) && stored.Subtract(states.Committed).Subtract(states.Deleted).Count() == 0 {
+		return m.session.ClearVoter(m.ctx, id.Volume, id.Replica)
+	}
+	return nil
 }
