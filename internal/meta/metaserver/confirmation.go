@@ -54,9 +54,3 @@ func (r linearizableRead) confirmLookup(ctx context.Context, l lookup) (confirme
 	r.round, err = s.log.Read(ctx)
 	return r, mayBeSaved, err
 }
-
-func (s *Server) isVolumeConfirmed(id uint32) bool { return s.confirmation.IsVolumeConfirmed(id) }
-
-func (r linearizableRead) confirmVolume(ctx context.Context, id uint32, key *uint32) (mayBeSaved bool, err error) {
-	return r.server.confirmation.ConfirmVolume(ctx, r.deadline, id, key)
-}

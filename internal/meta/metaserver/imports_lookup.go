@@ -71,10 +71,10 @@ func (r linearizableRead) getImport(ctx context.Context, source uint32) (*protoc
 		return response, nil
 	}
 	for _, id := range volumeIDs {
-		if r.server.isVolumeConfirmed(id) {
+		if r.server.confirmation.IsVolumeConfirmed(id) {
 			continue
 		}
-		if _, err := r.confirmVolume(ctx, id, nil); err != nil {
+		if _, err := r.server.confirmation.ConfirmVolume(ctx, r.deadline, id, nil); err != nil {
 			response.UnconfirmedPart = id
 			break
 		}
