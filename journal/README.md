@@ -28,6 +28,20 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [erasure](erasure.md) | When an uncommitted or replaced copy may be erased |
 | [recovery](recovery.md) | Rebuilding the metadata from the volume servers |
 | [import](import.md) | Serving the ids of SeaweedFS: parts, maps, and deletes during the move |
+| [replica-sets](replica-sets.md) | Roles and quorums in one pure package, and the proof that they intersect |
+
+## Refusing instead of guessing
+
+| Entry | Subject |
+|---|---|
+| [removing-states](removing-states.md) | The five rules that ended the known wrong answers, their cost, and their size |
+| [missing-witnesses](missing-witnesses.md) | 503 until two replicas confirm a volume, or an operator waives it |
+| [rebuild-merge](rebuild-merge.md) | A pure merge without votes, and the operator's inventory |
+| [final-loss](final-loss.md) | Loss epochs, fenced disks and salvage |
+| [import-suspension](import-suspension.md) | The phases of an import, and its suspension by a rebuild |
+| [import-conflicts](import-conflicts.md) | Keys on which SeaweedFS's replicas differ |
+| [migration](migration.md) | Serving only from cluster version 3 on |
+| [safe-defaults](safe-defaults.md) | Orphan lists, caching, batch signatures and hosts |
 | [importer](importer.md) | `smalti import`: merging replicas, chunked files, its bandwidth, and the move of a million files |
 
 ## Uploads and reads
@@ -105,6 +119,7 @@ of writing, and a later one may supersede it. The [manual](../docs/architecture.
 | [outside-check](outside-check.md) | Checking the promises from outside, under rounds of random faults |
 | [overlapping-faults](overlapping-faults.md) | The same on a deployed site, with overlapping faults and a scan of the disks |
 | [review-design](review-design.md) | Package boundaries, duplicated logic and unsafe defaults |
+| [package-layout](package-layout.md) | Groups of packages, and the check of their imports |
 | [review-durability](review-durability.md) | Durability and progress in storage, metadata and the log |
 | [review-interfaces](review-interfaces.md) | The HTTP API, the command line and the volume server |
 

@@ -14,7 +14,7 @@ import (
 // ExpectFailure runs check, which asserts the right behavior on its argument. The test passes, and logs
 // the failure, if one of those assertions fails. It fails if they all hold, since the bug is then gone.
 //
-// title is that of the bug's entry in the known issues of README.md. Assert the test's setup on t,
+// title is that of the bug's entry in docs/known-issues.md, or in the fault model of docs/guarantees.md. Assert the test's setup on t,
 // before this call, so that a broken setup does not count as the bug.
 func ExpectFailure(t testing.TB, title string, check func(t require.TestingT)) {
 	t.Helper()
@@ -23,7 +23,7 @@ func ExpectFailure(t testing.TB, title string, check func(t require.TestingT)) {
 	group.Go(func() { check(&recorder) })
 	group.Wait()
 	if len(recorder.messages) == 0 {
-		t.Errorf("the known issue %q did not show: remove ExpectFailure from this test, and the entry from README.md", title)
+		t.Errorf("the known issue %q did not show: remove ExpectFailure from this test, and its entry from docs/", title)
 		return
 	}
 	t.Logf("expected failure, known issue %q:%s", title, strings.Join(recorder.messages, "\n"))
