@@ -101,13 +101,17 @@ func (r *Replica) openRemote(ctx context.Context, key uint32, record *protocol.F
 			response, err = r.readCopy(ctx, sources, request, timeouts.Request, nil)
 		}
 	}
-	if err != nil && acceptsAgreement && request.Digest == nil {
+	switch {
+	case err == nil:
+		return r.newRemoteFile(key, response, request.Background), nil
+	case acceptsAgreement && request.Digest == nil:
 		return nil, rpc.Errorf(rpc.Unavailable, "%w; a copy without proof is served once all replicas answer with equal copies; %s; "+
 			"if the copies differ, delete the file with smalti rm", err, readstate.DescribeWaiver(r.volumeID))
-	} else if err != nil {
-		return nil, err
+	case len(record.Holders) > 0 && !slices.ContainsFunc(record.Holders, func(holder *protocol.VolumeMember) bool { return !holder.IsWaived }):
+		return nil, rpc.Errorf(rpc.Unavailable, "%w; only lost disks had this file, and the repair of its volume waits until you delete it with smalti rm", err)
+	default:
+		return nil, rpc.Errorf(rpc.Unavailable, "%w; %s", err, readstate.DescribeWaiver(r.volumeID))
 	}
-	return r.newRemoteFile(key, response, request.Background), nil
 }
 
 func (r *Replica) newRemoteFile(key uint32, response *protocol.ReadCopyResponse, isBackground bool) *File {
