@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"regexp"
-
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
 )
 
@@ -50,11 +48,3 @@ func (s *simulation) wipeDisks(machines ...*machine) {
 		}
 	}
 }
-
-var _ = register(&remedies, remedy{name: "replace lost servers", pattern: regexp.MustCompile(`is not ready`), priority: 70, apply: func(s *simulation, _ [][]string) error {
-	if s.round.restoreLostPower == nil {
-		return errNotApplicable
-	}
-	s.startLostServers(false)
-	return nil
-}})

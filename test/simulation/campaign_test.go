@@ -27,13 +27,14 @@ import (
 
 var (
 	campaignTime    = flag.Duration("campaign-time", 0, "how long TestCampaign starts seeds")
+	replayPeriod    = flag.Uint64("replay-period", 16, "TestCampaign runs one in this many seeds twice")
 	isReplay        = flag.Bool("replay", false, "run TestReplay")
 	outputDirectory = flag.String("output-directory", "", "a new directory for the output of failed seeds, and the deterministic binary")
 )
 
 const (
-	// replayPeriod selects the seeds that a campaign runs twice.
-	replayPeriod = 16
+	// A campaign outlasts -campaign-time, up to this many seeds, until it has reached every path. So a slow machine passes too.
+	maxCoverageSeedCount = 200
 	// seedTimeout is in real time. A seed takes about 10 s.
 	seedTimeout = 3 * time.Minute
 	// maxExcerptLength bounds what a campaign prints of a failed seed.
@@ -103,36 +104,53 @@ func TestCampaign(t *testing.T) {
 	if *outputDirectory != "" {
 		require.NoError(t, os.CopyFS(*outputDirectory, os.DirFS(filepath.Dir(binary))))
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), *campaignTime)
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	endTime := time.Now().Add(*campaignTime)
 	var mutex sync.Mutex
 	total, passedCount := result{Counts: map[string]int{}}, 0
 	runSeedsUntil(ctx, func(seed uint64) {
 		outcome, err := runSeedProcess(binary, seed)
-		if err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-			return
-		}
-		if (seed-*firstSeed)%replayPeriod == 0 {
-			if replayed, err := runSeedProcess(binary, seed); err != nil || replayed.Trace != outcome.Trace {
-				t.Errorf("seed %d: a replay has the trace %x, expected %x; error: %v", seed, replayed.Trace, outcome.Trace, err)
-			}
+		if err == nil && (seed-*firstSeed)%*replayPeriod == 0 {
+			err = checkReplay(binary, seed, outcome.Trace)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		passedCount++
-		total.Duration += outcome.Duration
-		for name, count := range outcome.Counts {
-			total.Counts[name] += count
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		} else {
+			passedCount++
+			total.addResult(outcome)
+		}
+		if time.Now().After(endTime) && (t.Failed() || len(total.listUnreachedCounts()) == 0 || seed-*firstSeed >= maxCoverageSeedCount) {
+			cancel()
 		}
 	})
 	for _, name := range slices.Sorted(maps.Keys(total.Counts)) {
 		fmt.Fprintf(t.Output(), "%9d %s\n", total.Counts[name], name)
 	}
 	t.Logf("%d seeds passed, in %v of simulated time", passedCount, total.Duration.Round(time.Second))
-	for _, name := range listRequiredCounts() {
-		if total.Counts[name] == 0 && *firstFault == "" {
-			t.Errorf("no seed reached the %s", name)
-		}
+	for _, name := range total.listUnreachedCounts() {
+		t.Errorf("no seed reached the %s", name)
 	}
+}
+
+func checkReplay(binary string, seed, expectedTrace uint64) error {
+	replayed, err := runSeedProcess(binary, seed)
+	if err != nil || replayed.Trace != expectedTrace {
+		return errors.Join(fmt.Errorf("a replay has the trace %x, expected %x", replayed.Trace, expectedTrace), err)
+	}
+	return nil
+}
+
+func (r *result) addResult(other result) {
+	r.Duration += other.Duration
+	for name, count := range other.Counts {
+		r.Counts[name] += count
+	}
+}
+
+// listUnreachedCounts is empty if -fault restricts the rounds.
+func (r *result) listUnreachedCounts() []string {
+	return filterElements(listRequiredCounts(), func(name string) bool { return r.Counts[name] == 0 && *firstFault == "" })
 }

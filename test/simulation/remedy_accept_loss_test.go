@@ -39,14 +39,12 @@ func acceptLoss(s *simulation, matches [][]string) error {
 	return s.runAdmin(time.Minute, "accept-loss %s --yes", strings.Join(slices.Sorted(maps.Keys(volumes)), " "))
 }
 
-var effectiveDeletePattern = regexp.MustCompile(`the file is deleted|is suspended until two replicas confirm`)
-
 // repeatDelete is "smalti rm". In a volume with one replica it takes effect, but fails.
 func (s *simulation) repeatDelete(f *file) error {
 	if !f.isDeleted || !s.round.mayHaveLostRequests() {
 		return nil
 	}
-	if a := s.deleteFile(f, goClientRoute); !a.isSuccess() && !a.reportsAbsence() && !effectiveDeletePattern.MatchString(a.errorText) {
+	if a := s.deleteFile(f, goClientRoute); !a.isSuccess() && !a.reportsAbsence() && !strings.Contains(a.errorText, "the file is deleted") {
 		return fmt.Errorf("the repeated delete has no effect: %v", a)
 	}
 	return nil
