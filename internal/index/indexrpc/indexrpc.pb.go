@@ -133,6 +133,8 @@ type NodeStatus struct {
 	CopiedCheckpointCount uint64 `protobuf:"varint,8,opt,name=copied_checkpoint_count,json=copiedCheckpointCount,proto3" json:"copied_checkpoint_count,omitempty"`
 	// The state digests at a few recent sequences, which all nodes choose alike.
 	DigestSamples []*DigestSample `protobuf:"bytes,9,rep,name=digest_samples,json=digestSamples,proto3" json:"digest_samples,omitempty"`
+	// The log runs, has not halted, and need not recover its disk. Peers catch up only from such a node.
+	IsIntact      bool `protobuf:"varint,10,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *NodeStatus) GetDigestSamples() []*DigestSample {
 		return x.DigestSamples
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetIsIntact() bool {
+	if x != nil {
+		return x.IsIntact
+	}
+	return false
 }
 
 type DigestSample struct {
@@ -435,7 +444,7 @@ func (x *ReadJournalResponse) GetRecords() []byte {
 type ReadCheckpointRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Requester *Requester             `protobuf:"bytes,1,opt,name=requester,proto3" json:"requester,omitempty"`
-	// Random. A new id with an empty start_key replaces the requester's previous checkpoint.
+	// Both are unset in the first request, which replaces the requester's previous checkpoint.
 	CheckpointId  uint64 `protobuf:"fixed64,2,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
 	StartKey      []byte `protobuf:"bytes,3,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -498,7 +507,9 @@ type ReadCheckpointResponse struct {
 	// Rows from start_key on, in the page format of package pebblestore.
 	Page []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	// The start_key of the next page. Empty after the last one.
-	NextKey       []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// The sender draws it at random, so a delayed first request cannot give other rows the same id.
+	CheckpointId  uint64 `protobuf:"fixed64,3,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,12 +558,19 @@ func (x *ReadCheckpointResponse) GetNextKey() []byte {
 	return nil
 }
 
+func (x *ReadCheckpointResponse) GetCheckpointId() uint64 {
+	if x != nil {
+		return x.CheckpointId
+	}
+	return 0
+}
+
 var File_internal_index_indexrpc_indexrpc_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\n" +
 	"&internal/index/indexrpc/indexrpc.proto\x12\x0fsmalti.indexrpc\"\x0f\n" +
-	"\rStatusRequest\"\xfb\x03\n" +
+	"\rStatusRequest\"\x98\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -565,7 +583,9 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\x16first_journal_sequence\x18\x06 \x01(\x04R\x14firstJournalSequence\x122\n" +
 	"\x15fetched_command_count\x18\a \x01(\x04R\x13fetchedCommandCount\x126\n" +
 	"\x17copied_checkpoint_count\x18\b \x01(\x04R\x15copiedCheckpointCount\x12D\n" +
-	"\x0edigest_samples\x18\t \x03(\v2\x1d.smalti.indexrpc.DigestSampleR\rdigestSamples\"I\n" +
+	"\x0edigest_samples\x18\t \x03(\v2\x1d.smalti.indexrpc.DigestSampleR\rdigestSamples\x12\x1b\n" +
+	"\tis_intact\x18\n" +
+	" \x01(\bR\bisIntact\"I\n" +
 	"\x05Phase\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +
@@ -588,10 +608,11 @@ const file_internal_index_indexrpc_indexrpc_proto_rawDesc = "" +
 	"\x15ReadCheckpointRequest\x128\n" +
 	"\trequester\x18\x01 \x01(\v2\x1a.smalti.indexrpc.RequesterR\trequester\x12#\n" +
 	"\rcheckpoint_id\x18\x02 \x01(\x06R\fcheckpointId\x12\x1b\n" +
-	"\tstart_key\x18\x03 \x01(\fR\bstartKey\"G\n" +
+	"\tstart_key\x18\x03 \x01(\fR\bstartKey\"l\n" +
 	"\x16ReadCheckpointResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x19\n" +
-	"\bnext_key\x18\x02 \x01(\fR\anextKeyB7Z5github.com/mosaic-lens/smalti/internal/index/indexrpcb\x06proto3"
+	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12#\n" +
+	"\rcheckpoint_id\x18\x03 \x01(\x06R\fcheckpointIdB7Z5github.com/mosaic-lens/smalti/internal/index/indexrpcb\x06proto3"
 
 var (
 	file_internal_index_indexrpc_indexrpc_proto_rawDescOnce sync.Once

@@ -1,0 +1,67 @@
+package indexnode
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/mosaic-lens/smalti/internal/index/journal"
+	"github.com/mosaic-lens/smalti/internal/index/names"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+)
+
+// maxTransactionBytes bounds the commands of one transaction: about 2,000 names.
+const maxTransactionBytes = 256 << 10
+
+// runApplier applies the journal to the store, until ctx ends or the store fails.
+func (r *replica) runApplier(ctx context.Context) error {
+	var cursor journal.Cursor
+	for ctx.Err() == nil {
+		if err := r.journal.Flush(); err != nil {
+			return err
+		}
+		_, appliedSequence := r.progress.getSequences()
+		records, err := r.journal.Read(&cursor, appliedSequence+1, maxTransactionBytes)
+		if err != nil {
+			return err
+		}
+		if len(records) > 0 {
+			if err := r.applyRecords(ctx, records); err != nil {
+				return err
+			}
+			continue
+		}
+		select {
+		case <-r.appended:
+		case <-ctx.Done():
+		case <-r.store.Failed():
+			return r.store.Err()
+		}
+	}
+	return nil
+}
+
+func (r *replica) applyRecords(ctx context.Context, records []journal.Record) (err error) {
+	commands, results := make([]*schema.Command, len(records)), make([]*schema.Result, len(records))
+	var readKeys [][]byte
+	for index, record := range records {
+		if commands[index], err = names.DecodeCommand(record.Command); err != nil {
+			return fmt.Errorf("decode index command %d: %w", record.Sequence, err)
+		}
+		readKeys = names.AppendReadKeys(readKeys, commands[index])
+	}
+	err = r.store.Update(ctx, readKeys, func(store names.Store) (err error) {
+		for index, record := range records {
+			if results[index], err = names.Apply(store, record.Sequence, commands[index]); err != nil {
+				return fmt.Errorf("apply index command %d: %w", record.Sequence, err)
+			}
+			if err := r.digests.sampleState(store, record.Sequence); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		r.progress.recordResults(results)
+	}
+	return err
+}

@@ -1,0 +1,79 @@
+package indexnode
+
+import (
+	"cmp"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// Config describes a node.
+type Config struct {
+	ClusterID string
+	Directory string
+	// Addresses and NodeIndex are as in replog.Config.
+	Addresses []string
+	NodeIndex int
+	Limits    Limits
+	// FS is nil for the operating system's.
+	FS vfs.FS
+
+	// Bootstrap does not use the remaining fields. Logger may be nil.
+	Authorize func(*http.Request) (rpc.Grant, error)
+	Peers     *rpc.Pool
+	Logger    *slog.Logger
+}
+
+// Limits tunes a node. No value affects safety, and a zero field selects its default.
+type Limits struct {
+	Log replog.Limits
+	// JournalBytes is how much of the journal is retained for peers. The default is the size of the
+	// store, beyond which a checkpoint is the smaller transfer, between 1 GiB and 64 GiB.
+	JournalBytes int64
+	SegmentBytes int64
+	// MemtableBytes and CacheBytes are as in pebblestore.Config.
+	MemtableBytes uint64
+	CacheBytes    int64
+	// RequestBytes bounds the writes in progress and, separately, the reads.
+	RequestBytes int64
+	// PageBytes is the size of a reply to a peer that catches up. TransferRate limits a node's
+	// catching up, in bytes per second.
+	PageBytes    int
+	TransferRate int64
+}
+
+func (c Config) withDefaults() Config {
+	if c.FS == nil {
+		c.FS = vfs.OS{}
+	}
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.Limits.SegmentBytes = cmp.Or(c.Limits.SegmentBytes, 64<<20)
+	c.Limits.RequestBytes = cmp.Or(c.Limits.RequestBytes, 64<<20)
+	c.Limits.PageBytes = cmp.Or(c.Limits.PageBytes, 1<<20)
+	c.Limits.TransferRate = cmp.Or(c.Limits.TransferRate, 200<<20)
+	return c
+}
+
+func (l Limits) computeRetentionBytes(storeBytes int64) int64 {
+	return cmp.Or(l.JournalBytes, min(max(storeBytes, 1<<30), 64<<30))
+}
+
+func (c Config) newLogConfig(server *rpc.Server) replog.Config {
+	return replog.Config{
+		// The suffix makes the log refuse the directories and messages of the same cluster's metadata log.
+		ClusterID:    c.ClusterID + "/index",
+		Directory:    filepath.Join(c.Directory, "log"),
+		Addresses:    c.Addresses,
+		NodeIndex:    c.NodeIndex,
+		Limits:       c.Limits.Log,
+		FS:           c.FS,
+		KeepsHistory: func() bool { return true },
+		RPC:          server,
+		Peers:        c.Peers,
+		Logger:       c.Logger,
+	}
+}

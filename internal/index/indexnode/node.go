@@ -1,0 +1,88 @@
+package indexnode
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// Node is one member of the name index. It runs one replica at a time, and replaces that after it has copied a checkpoint.
+type Node struct {
+	config Config
+	// server is replaced with each replica, because a log registers its procedures when it opens.
+	server  atomic.Pointer[rpc.Server]
+	replica atomic.Pointer[replica] // nil unless a log runs
+	// lastLog knows the addresses of replaced peers, also after it has stopped.
+	lastLog   atomic.Pointer[replog.Log]
+	isCopying atomic.Bool
+
+	fetchedCommandCount, copiedCheckpointCount atomic.Uint64
+}
+
+// Bootstrap initializes config.Directory as a founding node of a new index. A node that replaces another must not use it.
+func Bootstrap(config Config) error {
+	config = config.withDefaults()
+	lock, err := config.lockDirectory()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if generation, err := config.selectGeneration(0); err != nil {
+		return err
+	} else if generation > 0 {
+		return fmt.Errorf("%w: %s", replog.ErrBootstrapped, config.Directory)
+	}
+	return replog.Bootstrap(config.newLogConfig(nil))
+}
+
+// New returns a node that refuses requests until Run has started it.
+func New(config Config) *Node {
+	n := &Node{config: config.withDefaults()}
+	n.server.Store(n.newServer())
+	return n
+}
+
+// ServeHTTP serves rpc.Path. The node needs a port of its own, since all logs use the same procedure numbers.
+func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	n.server.Load().ServeHTTP(writer, request)
+}
+
+// Run serves until ctx ends, when it returns nil. It fails if the disk does, or if a command cannot be applied.
+func (n *Node) Run(ctx context.Context) error {
+	defer func() { n.server.Load().Close() }()
+	lock, err := n.config.lockDirectory()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for ctx.Err() == nil {
+		if err := n.runGeneration(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runGeneration serves from the newest state for as long as that is usable, and then creates the next.
+func (n *Node) runGeneration(ctx context.Context) error {
+	generation, err := n.config.selectGeneration(0)
+	if err != nil {
+		return err
+	}
+	if generation == 0 {
+		return n.config.createState(1, func(*pebblestore.Store) error { return nil })
+	}
+	if err = n.runReplica(ctx, generation); !needsCheckpoint(err) {
+		return err
+	}
+	if len(n.config.Addresses) == 1 {
+		return fmt.Errorf("%w; the index has no other node to copy it from", err)
+	}
+	n.config.Logger.Warn("replacing the index state with a peer's checkpoint", "error", err)
+	return n.copyCheckpoint(ctx, generation+1)
+}

@@ -1,0 +1,72 @@
+package indexnode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/index/names"
+	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
+)
+
+// replica is one run of the log and the applier on one state.
+type replica struct {
+	state
+	node     *Node
+	log      *replog.Log
+	progress *progress
+	digests  digestSamples
+	// appended wakes the applier.
+	appended              async.Signal
+	writeBytes, readBytes *semaphore.Weighted
+	transfers             []transfer // by requester
+}
+
+func (n *Node) runReplica(ctx context.Context, generation int) (err error) {
+	opened, err := n.config.openState(generation)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(cmp.Or(opened.store.Err(), err), opened.close()) }()
+	flushed, err := pebblestore.ReadFlushed(opened.store, names.ReadState)
+	if err != nil {
+		return err
+	}
+	r := &replica{
+		state:      opened,
+		node:       n,
+		progress:   newProgress(flushed.Sequence),
+		appended:   async.NewSignal(),
+		writeBytes: semaphore.NewWeighted(n.config.Limits.RequestBytes),
+		readBytes:  semaphore.NewWeighted(n.config.Limits.RequestBytes),
+		transfers:  make([]transfer, len(n.config.Addresses)),
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.runApplier(ctx) })
+	group.Go(func() error { return r.expireCheckpoints(ctx) })
+	group.Go(func() (err error) {
+		server := n.newServer()
+		if r.log, err = replog.Open(n.config.newLogConfig(server), &machine{ctx: ctx, replica: r}); err != nil {
+			return err
+		}
+		n.lastLog.Store(r.log)
+		n.replica.Store(r)
+		defer n.replica.Store(nil)
+		n.server.Swap(server).Close()
+		group.Go(func() error {
+			// Only now does this state have every command that the log has dropped.
+			_, err := n.config.selectGeneration(generation)
+			return err
+		})
+		group.Go(func() error { return r.reportClock(ctx) })
+		group.Go(func() error { return r.collectExpired(ctx) })
+		group.Go(func() error { return r.compareDigests(ctx) })
+		return r.log.Run(ctx)
+	})
+	return group.Wait()
+}

@@ -1,0 +1,141 @@
+package indexnode
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+	"github.com/mosaic-lens/smalti/internal/index/names"
+	"github.com/mosaic-lens/smalti/internal/index/pebblestore"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/log/replog"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// requestOverheadBytes is charged to each request for its goroutine.
+const requestOverheadBytes = 8 << 10
+
+var (
+	errNotRunning = rpc.Errorf(rpc.Unavailable, "this index node is starting, or copying a peer's checkpoint")
+	errLagging    = rpc.Errorf(rpc.Unavailable, "this index node has not applied the latest commands")
+	errNoResult   = rpc.Errorf(rpc.Unavailable, "the command is committed, but this index node did not keep its result")
+	errOverloaded = rpc.Errorf(rpc.Overloaded, "this index node has too many requests in progress")
+)
+
+func (n *Node) newServer() *rpc.Server {
+	server := rpc.NewServer(n.config.ClusterID, n.config.Authorize)
+	indexrpc.Submit.Handle(server, bindReplica(n, (*replica).submitCommand))
+	indexrpc.Query.Handle(server, bindReplica(n, (*replica).runQuery))
+	indexrpc.ReadJournal.Handle(server, bindReplica(n, (*replica).readJournal))
+	indexrpc.ReadCheckpoint.Handle(server, bindReplica(n, (*replica).readCheckpoint))
+	indexrpc.GetStatus.Handle(server, func(context.Context, *indexrpc.StatusRequest) (*indexrpc.NodeStatus, error) {
+		return n.GetStatus(), nil
+	})
+	return server
+}
+
+// bindReplica returns a handler that calls handle with the running replica.
+func bindReplica[Request, Response any](
+	n *Node, handle func(*replica, context.Context, *Request) (*Response, error),
+) func(context.Context, *Request) (*Response, error) {
+	return func(ctx context.Context, request *Request) (*Response, error) {
+		if r := n.replica.Load(); r != nil {
+			return handle(r, ctx, request)
+		}
+		return nil, errNotRunning
+	}
+}
+
+// admitRequest charges request to budget, until release.
+func admitRequest(budget *semaphore.Weighted, request rpc.Message) (release func(), err error) {
+	size := int64(request.SizeVT())
+	if size > replog.MaxCommandSize {
+		return nil, rpc.Errorf(rpc.TooLarge, "request has %d bytes, expected at most %d", size, replog.MaxCommandSize)
+	}
+	if !budget.TryAcquire(size + requestOverheadBytes) {
+		return nil, errOverloaded
+	}
+	return func() { budget.Release(size + requestOverheadBytes) }, nil
+}
+
+func (r *replica) submitCommand(ctx context.Context, command *schema.Command) (*schema.Result, error) {
+	if command.GetBatch() == nil && command.GetOpenLease() == nil && command.GetCloseLease() == nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "command has kind %T, expected batch, open_lease or close_lease", command.Kind)
+	}
+	release, err := admitRequest(r.writeBytes, command)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return r.commitCommand(ctx, command)
+}
+
+// commitCommand proposes command, and waits for its result.
+func (r *replica) commitCommand(ctx context.Context, command *schema.Command) (*schema.Result, error) {
+	encoded, err := command.MarshalVT()
+	if err == nil {
+		// The applier does the same, and a failure there would stop every node.
+		_, err = names.DecodeCommand(encoded)
+	}
+	if err != nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	}
+	if r.progress.isLagging(time.Now()) {
+		return nil, errLagging
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	proposed, err := r.log.Propose(ctx, replog.Proposal{Command: encoded})
+	if err != nil {
+		return nil, err
+	}
+	delivered := proposed.Value.(*delivery)
+	if err := r.progress.waitUntilApplied(ctx, delivered.sequence); err != nil {
+		return nil, err
+	}
+	if delivered.result == nil {
+		return nil, errNoResult
+	}
+	return delivered.result, nil
+}
+
+func (r *replica) runQuery(ctx context.Context, query *schema.Query) (*schema.QueryResult, error) {
+	release, err := admitRequest(r.readBytes, query)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if err := query.Check(); err != nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "%w", err)
+	}
+	if err := r.waitForWrites(ctx, names.ListQueryConflictKeys(query)); err != nil {
+		return nil, err
+	}
+	return pebblestore.Read(r.store, func(reader names.Reader) (*schema.QueryResult, error) { return names.RunQuery(reader, query) })
+}
+
+// waitForWrites returns once the store has every command with one of conflictKeys that was committed
+// before the call. nil stands for all keys.
+func (r *replica) waitForWrites(ctx context.Context, conflictKeys []uint64) error {
+	if r.progress.isLagging(time.Now()) {
+		return errLagging
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	round, err := r.log.Read(ctx)
+	if err != nil {
+		return err
+	}
+	slots := round.Slots
+	if conflictKeys != nil {
+		slots = round.ListConflictSlots(conflictKeys...)
+	}
+	if err := r.log.WaitSlots(ctx, slots); err != nil {
+		return err
+	}
+	deliveredSequence, _ := r.progress.getSequences()
+	return r.progress.waitUntilApplied(ctx, deliveredSequence)
+}

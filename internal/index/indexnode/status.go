@@ -1,0 +1,78 @@
+package indexnode
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// GetStatus describes the node. It does no I/O.
+func (n *Node) GetStatus() *indexrpc.NodeStatus {
+	status := &indexrpc.NodeStatus{
+		ClusterId:             n.config.ClusterID,
+		NodeIndex:             uint32(n.config.NodeIndex),
+		FetchedCommandCount:   n.fetchedCommandCount.Load(),
+		CopiedCheckpointCount: n.copiedCheckpointCount.Load(),
+	}
+	r := n.replica.Load()
+	if r == nil {
+		if n.isCopying.Load() {
+			status.Phase = indexrpc.NodeStatus_COPYING
+		}
+		return status
+	}
+	logStatus := r.log.Status()
+	switch {
+	case !logStatus.Voting || !logStatus.Intact:
+		status.Phase = indexrpc.NodeStatus_JOINING
+	case logStatus.Downloading || r.progress.isLagging(time.Now()):
+		status.Phase = indexrpc.NodeStatus_LAGGING
+	default:
+		status.Phase = indexrpc.NodeStatus_SERVING
+	}
+	status.IsIntact, status.Problem, status.DigestSamples = logStatus.Intact, logStatus.Problem, r.digests.listSamples()
+	_, status.AppliedSequence = r.progress.getSequences()
+	status.FirstJournalSequence, _ = r.journal.GetRange()
+	return status
+}
+
+type peer struct {
+	client *rpc.Client
+	status *indexrpc.NodeStatus
+}
+
+// listPeers returns the other nodes that answer and are intact, the most advanced first.
+func (n *Node) listPeers(ctx context.Context) []peer {
+	addresses := slices.Clone(n.config.Addresses)
+	if log := n.lastLog.Load(); log != nil {
+		for _, member := range log.Status().Members {
+			addresses[member.Index] = member.Address
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Request)
+	defer cancel()
+	peers := make([]peer, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		if index == n.config.NodeIndex {
+			continue
+		}
+		calls.Go(func() {
+			client := n.config.Peers.BulkClient(address)
+			status, err := indexrpc.GetStatus.Call(ctx, client, &indexrpc.StatusRequest{})
+			if err == nil && status.ClusterId == n.config.ClusterID && status.IsIntact {
+				peers[index] = peer{client, status}
+			}
+		})
+	}
+	calls.Wait()
+	peers = slices.DeleteFunc(peers, func(p peer) bool { return p.status == nil })
+	slices.SortStableFunc(peers, func(a, b peer) int { return cmp.Compare(b.status.AppliedSequence, a.status.AppliedSequence) })
+	return peers
+}

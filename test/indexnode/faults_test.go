@@ -1,0 +1,198 @@
+package indexnode
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/base/vfs"
+	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
+)
+
+var seedCount = flag.Uint64("seeds", 2, "number of fault schedules in TestRandomFaults")
+
+// damageFiles inverts a byte in every 64 of each file below path whose path contains pattern, and returns their number.
+func damageFiles(t *testing.T, disk *vfs.Memory, path, pattern string) (fileCount int) {
+	if entries, err := disk.ReadDir(path); err == nil {
+		for _, entry := range entries {
+			fileCount += damageFiles(t, disk, filepath.Join(path, entry), pattern)
+		}
+		return fileCount
+	}
+	if !strings.Contains(path, pattern) {
+		return 0
+	}
+	content, err := vfs.ReadFile(disk, path)
+	require.NoError(t, err)
+	for offset := 10; offset < len(content); offset += 64 {
+		content[offset] ^= 0xff
+	}
+	require.NoError(t, vfs.WriteFileAtomic(disk, path, content))
+	return 1
+}
+
+var damagePatterns = []string{".sst", ".journal", "store/MANIFEST", "store/OPTIONS", "identity", "/log/"}
+
+func TestRandomFaults(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runSimulation(t, seed, 5, smallLimits, func(t *testing.T, s *simulation) {
+				random, w := rand.New(rand.NewPCG(seed, 0)), startWorkload(t, s.client, 30*time.Millisecond)
+				for range 8 {
+					injectFaults(t, s, random)
+					for _, h := range s.hosts {
+						h.waitForPhase(indexrpc.NodeStatus_SERVING)
+					}
+				}
+				w.stopAndVerify()
+			})
+		})
+	}
+}
+
+// injectFaults gives two nodes a fault each, and may cut the power of all nodes while those recover.
+func injectFaults(t *testing.T, s *simulation, random *rand.Rand) {
+	sleepUpTo := func(limit time.Duration) { time.Sleep(time.Duration(random.Int64N(int64(limit)))) }
+	for _, index := range random.Perm(len(s.hosts))[:2] {
+		switch h := s.hosts[index]; random.IntN(5) {
+		case 0:
+			s.isolateHost(h)
+		case 1:
+			h.crashNode(vfs.CrashMode(random.IntN(3)))
+		case 2:
+			h.crashNode(vfs.DropUnsynced)
+			h.disk = vfs.NewMemory(random.Uint64())
+		case 3:
+			h.crashNode(vfs.TearUnsynced)
+			damageFiles(t, h.disk, "/", damagePatterns[random.IntN(len(damagePatterns))])
+		case 4:
+			outdated := h.disk.Clone()
+			sleepUpTo(time.Second)
+			h.crashNode(vfs.DropUnsynced)
+			h.disk = outdated
+		}
+	}
+	sleepUpTo(4 * time.Second)
+	s.network.RestoreLinks()
+	for _, h := range s.hosts {
+		if h.stopNode == nil {
+			h.startNode()
+		}
+	}
+	sleepUpTo(time.Second)
+	if random.IntN(2) == 0 {
+		for _, h := range s.hosts {
+			h.crashNode(vfs.CrashMode(random.IntN(2)))
+		}
+		for _, h := range s.hosts {
+			h.startNode()
+		}
+	}
+}
+
+func TestDamagedNodeRepairsItself(t *testing.T) {
+	for _, pattern := range damagePatterns {
+		t.Run(filepath.Base(pattern), func(t *testing.T) {
+			runSimulation(t, 1, 3, smallLimits, func(t *testing.T, s *simulation) {
+				h, w := s.hosts[0], startWorkload(t, s.client, 30*time.Millisecond)
+				s.waitUntilTrimmed(nil)
+				h.crashNode(vfs.KeepUnsynced)
+				require.Positive(t, damageFiles(t, h.disk, "/", pattern))
+				h.startNode()
+				w.stopAndVerify()
+			})
+		})
+	}
+}
+
+func TestOutdatedNodeCopiesCheckpointWhileItRuns(t *testing.T) {
+	runSimulation(t, 1, 5, smallLimits, func(t *testing.T, s *simulation) {
+		h, w := s.hosts[0], startWorkload(t, s.client, 30*time.Millisecond)
+		s.isolateHost(h)
+		s.waitUntilTrimmed(h)
+		s.network.RestoreLinks()
+		waitUntil(t, "a checkpoint is copied", func() bool { return h.node.GetStatus().CopiedCheckpointCount == 1 })
+		h.waitForPhase(indexrpc.NodeStatus_SERVING)
+		w.stopAndVerify()
+		require.Less(t, w.takeMaxLatency(), timeouts.Promised)
+		entries, err := h.disk.ReadDir(h.config.Directory)
+		require.NoError(t, err)
+		require.Equal(t, []string{"lock", "log", "state-2"}, entries)
+	})
+}
+
+func TestEmptyNodeDoesNotVoteWithoutTheRows(t *testing.T) {
+	limits := smallLimits
+	limits.JournalBytes = 1 << 30
+	runSimulation(t, 1, 3, limits, func(t *testing.T, s *simulation) {
+		h, w := s.hosts[0], startWorkload(t, s.client, 50*time.Millisecond)
+		time.Sleep(2 * time.Second)
+		for _, other := range s.hosts[1:] {
+			other.disk.SetHook(failFiles(vfs.OperationRead, "0000000000000001.journal", syscall.EIO))
+		}
+		h.restartOnDisk(vfs.NewMemory(1))
+		for range 300 {
+			time.Sleep(10 * time.Millisecond)
+			require.LessOrEqual(t, h.node.GetStatus().Phase, indexrpc.NodeStatus_JOINING)
+		}
+		s.hosts[2].disk.SetHook(nil)
+		h.waitForPhase(indexrpc.NodeStatus_SERVING)
+		w.stopAndVerify()
+	})
+}
+
+func TestCopySurvivesRestartOfItsSource(t *testing.T) {
+	limits := smallLimits
+	limits.TransferRate, limits.PageBytes = 10_000, 1000
+	runSimulation(t, 1, 5, limits, func(t *testing.T, s *simulation) {
+		h, w := s.hosts[0], startWorkload(t, s.client, 30*time.Millisecond)
+		s.waitUntilTrimmed(nil)
+		w.stopAndVerify()
+		h.restartOnDisk(vfs.NewMemory(1))
+		h.waitForPhase(indexrpc.NodeStatus_COPYING)
+		time.Sleep(300 * time.Millisecond)
+		require.Zero(t, h.node.GetStatus().CopiedCheckpointCount)
+		for _, other := range s.hosts[1:] {
+			other.crashNode(vfs.DropUnsynced)
+			other.startNode()
+		}
+		w.stopAndVerify()
+	})
+}
+
+func failFiles(failedOperation vfs.Operation, pattern string, err error) vfs.Hook {
+	return func(operation vfs.Operation, name string) error {
+		if operation == failedOperation && strings.Contains(name, pattern) {
+			return err
+		}
+		return nil
+	}
+}
+
+func TestDiskErrorStopsNode(t *testing.T) {
+	for _, pattern := range []string{".journal", ".sst", "store/MANIFEST"} {
+		for operation, expected := range map[vfs.Operation]error{vfs.OperationWrite: syscall.ENOSPC, vfs.OperationSync: syscall.EIO} {
+			t.Run(fmt.Sprint(filepath.Base(pattern), "_", operation), func(t *testing.T) {
+				runSimulation(t, 1, 3, smallLimits, func(t *testing.T, s *simulation) {
+					h, w := s.hosts[0], startWorkload(t, s.client, 30*time.Millisecond)
+					h.disk.SetHook(failFiles(operation, pattern, expected))
+					waitUntil(t, "the log stops", func() bool { return !h.node.GetStatus().IsIntact })
+					time.Sleep(100 * time.Millisecond)
+					require.ErrorIs(t, h.stopNode(), expected)
+					h.crashNode(vfs.KeepUnsynced)
+					h.startNode()
+					w.stopAndVerify()
+					require.Zero(t, h.node.GetStatus().CopiedCheckpointCount)
+				})
+			})
+		}
+	}
+}
