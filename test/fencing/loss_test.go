@@ -208,7 +208,7 @@ func TestPowerLossAtEachSyncOfADeclarationFencesNoSurvivor(t *testing.T) {
 				}
 				c.waitUntilReady(c.listServers()[:3]...)
 				if !crash.isComplete {
-					require.NoError(c.t, c.applyLoss(c.planLoss()))
+					require.NoError(c.t, c.applyLoss(c.planLoss(servers[3])))
 					c.start(servers[3].address, copyDisks(lost...)...)
 				}
 				c.requireRefusal(c.listServers()[3], protocol.DeclaredLost.Explain())
@@ -259,7 +259,7 @@ func TestLostWitnessesOfARestoreHaltNoMetadataNode(t *testing.T) {
 		witnesses, disks := c.powerOffAll()
 		c.restoreMetadata(backups)
 		survivor := c.startReady(servers[2].address, outdated...)
-		require.NoError(c.t, c.applyLoss(c.planLoss()))
+		require.NoError(c.t, c.applyLoss(c.planLoss(witnesses...)))
 		for index, s := range witnesses {
 			c.startFenced(protocol.DeclaredLost, s.address, disks[index]...)
 		}
@@ -298,16 +298,40 @@ func TestFullDisksSurviveARebuildAndADeclaration(t *testing.T) {
 	})
 }
 
-func TestDeclarationJustAfterAPowerLossTakesNoLastReplicaOfAnUnnamedServer(t *testing.T) {
-	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
-		c.saveFiles(1)
-		spare := c.startReady(c.newAddress(), newDisk())
-		_, disks := c.powerOffAll()
-		c.restartMetadata()
-		c.start(spare.address, disks[3]...)
-		time.Sleep(5 * time.Second)
-		require.ErrorContains(c.t, c.applyLoss(c.planLoss()), "may only be restarting")
-		time.Sleep(5 * time.Minute)
-		require.NoError(c.t, c.applyLoss(c.planLoss()))
+func TestDeclarationNeedsTheNameOfAServerUntilItsAbsenceWasObserved(t *testing.T) {
+	for name, restart := range map[string]func(c *cluster, booting *server){
+		"power loss": func(c *cluster, _ *server) { c.restartSite() },
+		"rebuild":    func(c *cluster, _ *server) { c.recoverAfterPowerLoss() },
+		"power loss during a drain": func(c *cluster, booting *server) {
+			require.NoError(c.t, c.drainServer(booting))
+			c.restartSite()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, fourServers, func(c *cluster, servers []*server) {
+				booting := servers[3]
+				c.saveFilesOnEachDisk(booting)
+				c.powerOff(booting)
+				restart(c, booting)
+				time.Sleep(5 * time.Second)
+				require.ErrorContains(c.t, c.applyLoss(c.planLoss()), "smalti admin recover --declare-loss --yes --absent "+booting.address)
+				time.Sleep(5 * time.Minute)
+				require.NoError(c.t, c.applyLoss(c.planLoss()))
+			})
+		})
+	}
+}
+
+func (c *cluster) restartSite() {
+	servers, disks := c.powerOffAll()
+	c.restartMetadata()
+	c.restartAll(servers, disks)
+}
+
+func TestRefusedDeclarationKeepsTheNamedServersInItsCommand(t *testing.T) {
+	simulate(t, 1, fourServers, func(c *cluster, servers []*server) {
+		c.powerOff(servers[2])
+		c.powerOff(servers[3])
+		require.ErrorContains(c.t, c.applyLoss(c.planLoss(servers[3])), "--yes --absent "+servers[2].address+","+servers[3].address)
 	})
 }

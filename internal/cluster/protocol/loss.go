@@ -43,17 +43,17 @@ func (x *LossPlan) ListDiskIDs() (ids []uint64) {
 	return ids
 }
 
-// CheckReturningServers fails with Conflict if a disk has MayReturn.
-func (x *LossPlan) CheckReturningServers() error {
+// CheckReturningServers fails with Conflict if a disk has MayReturn. namedAddresses is PlanLossRequest.AbsentServers.
+func (x *LossPlan) CheckReturningServers(namedAddresses []string) error {
+	if !slices.ContainsFunc(x.Disks, (*AbsentDisk).GetMayReturn) {
+		return nil
+	}
 	var addresses []string
 	for _, disk := range x.Disks {
-		if disk.MayReturn {
+		if disk.MayReturn || slices.Contains(namedAddresses, disk.Address) {
 			addresses = append(addresses, disk.Address)
 		}
 	}
-	if len(addresses) == 0 {
-		return nil
-	}
-	return rpc.Errorf(rpc.Conflict, "nothing was changed, since some servers ran a short time ago and may only be restarting. "+
-		"Wait for them or, if they are lost, add --absent %s", strings.Join(slices.Compact(addresses), ","))
+	return rpc.Errorf(rpc.Conflict, "nothing was changed, since some disks have not been seen absent for repair-grace-period, and their servers may only be restarting. "+
+		"Wait for them or, if they are lost, run: smalti admin recover --declare-loss --yes --absent %s", strings.Join(slices.Compact(addresses), ","))
 }

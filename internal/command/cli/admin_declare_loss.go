@@ -29,7 +29,7 @@ func (s *adminSession) declareLoss(ctx context.Context, isConfirmed bool, absent
 	}
 	if !isConfirmed {
 		// An exit status of 0 would tell a script that the loss is declared.
-		return cmp.Or(plan.CheckReturningServers(), errors.New("nothing was changed. Add --yes to declare this loss, which cannot be undone"))
+		return cmp.Or(plan.CheckReturningServers(absentServers), errors.New("nothing was changed. Add --yes to declare this loss, which cannot be undone"))
 	}
 	// The call has no timeout, since the node bounds each step.
 	apply := &protocol.ApplyLossRequest{Plan: request, ExpectedDisks: plan.ListDiskIDs()}

@@ -44,7 +44,7 @@ func (s *Server) serveApplyLoss(ctx context.Context, request *protocol.ApplyLoss
 	if !slices.Equal(plan.summary.ListDiskIDs(), request.ExpectedDisks) {
 		return nil, rpc.Errorf(rpc.Conflict, "nothing was changed, since the absent disks are no longer those that were listed; repeat the command")
 	}
-	if err := plan.summary.CheckReturningServers(); err != nil {
+	if err := plan.summary.CheckReturningServers(request.Plan.GetAbsentServers()); err != nil {
 		return nil, err
 	}
 	return new(protocol.Empty), s.applyLoss(ctx, plan)

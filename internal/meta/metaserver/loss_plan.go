@@ -24,8 +24,6 @@ type lossPlan struct {
 	checkedIndex uint64
 	// survivors are the running servers. Their disks survive, unless they are missing.
 	survivors []*metadata.Server
-	// unnamedDisks has, by id, the absent disks of silent servers that the operator has neither named nor drained.
-	unnamedDisks map[uint64]*protocol.AbsentDisk
 	// hasSilentServers is set if a reconnection could shorten the list of absent disks.
 	hasSilentServers bool
 }
@@ -45,7 +43,7 @@ func (s *Server) planLoss(ctx context.Context, namedAddresses []string) (plan lo
 	if plan.hasSilentServers && !s.liveness.AreAllKnown() {
 		return lossPlan{}, rpc.Errorf(rpc.Unavailable, "this node does not know yet which volume servers are running")
 	}
-	s.assessVolumes(plan)
+	s.assessVolumes(plan.summary)
 	plan.summary.UnregisteredLocations = s.listUnregisteredLocations(plan)
 	return plan, nil
 }
@@ -53,7 +51,6 @@ func (s *Server) planLoss(ctx context.Context, namedAddresses []string) (plan lo
 // listAbsentDisks omits the disks that an earlier declaration has given up.
 func (s *Server) listAbsentDisks(namedAddresses []string) lossPlan {
 	plan := lossPlan{summary: &protocol.LossPlan{RaisesVersion: s.state.CheckFinalized() != nil}, checkedIndex: s.state.Index()}
-	plan.unnamedDisks = map[uint64]*protocol.AbsentDisk{}
 	for _, server := range s.state.Servers() {
 		isRunning, isNamed := s.liveness.IsRunning(server.ID), slices.Contains(namedAddresses, server.Location.Address)
 		if isRunning {
@@ -63,7 +60,7 @@ func (s *Server) listAbsentDisks(namedAddresses []string) lossPlan {
 			if isRunning && !disk.Missing {
 				plan.summary.SurvivingDiskCount++
 			} else if disk.Admission != metadata.DiskLost {
-				s.addAbsentDisk(&plan, server, disk, isNamed || server.Draining || disk.Draining)
+				s.addAbsentDisk(&plan, server, disk, isNamed)
 			}
 		}
 	}
@@ -73,27 +70,25 @@ func (s *Server) listAbsentDisks(namedAddresses []string) lossPlan {
 	return plan
 }
 
-// addAbsentDisk sets MayReturn if the absence looks like a restart of server, unless an operator has given the disk up.
-func (s *Server) addAbsentDisk(plan *lossPlan, server *metadata.Server, disk metadata.Disk, isGivenUp bool) {
+// addAbsentDisk sets MayReturn unless the operator has named server, or this node has observed the absence for the repair grace period.
+func (s *Server) addAbsentDisk(plan *lossPlan, server *metadata.Server, disk metadata.Disk, isNamed bool) {
 	status := s.state.FindLastDiskStatus(server.ID, disk.ID)
 	absent := &protocol.AbsentDisk{Disk: disk.ID, Address: server.Location.Address, Path: status.GetPath(), ReplicaCount: uint32(disk.ReplicaCount)}
 	plan.summary.Disks = append(plan.summary.Disks, absent)
 	plan.hasSilentServers = plan.hasSilentServers || !disk.Missing && disk.Admission != metadata.DiskFenced
 	switch {
-	case isGivenUp || disk.Admission == metadata.DiskFenced:
-	case disk.Missing:
-		absent.MayReturn = status.GetReason() == protocol.DiskOpeningReason
+	case isNamed:
+	case disk.Missing && s.liveness.IsRunning(server.ID):
+		// A server can start before its disks are mounted.
+		absent.MayReturn = status.GetReason() == protocol.DiskOpeningReason || s.liveness.MeasureRegistrationAge(server.ID) < s.policy.RepairGracePeriod
 	default:
 		hasYetToRegister := disk.Admission == metadata.DiskRebuildSource && server.ProcessID == ""
-		absent.MayReturn = hasYetToRegister || time.Since(s.liveness.GetContactTime(server.ID)) < s.policy.RepairGracePeriod
-		plan.unnamedDisks[disk.ID] = absent
+		absent.MayReturn = hasYetToRegister || s.liveness.MeasureSilence(server.ID) < s.policy.RepairGracePeriod
 	}
 }
 
-// assessVolumes lists the volumes that lose replicas. Shortly after a start, as after a power loss of
-// the site, it also sets MayReturn of the unnamed disks of each volume that would keep none.
-func (s *Server) assessVolumes(plan lossPlan) {
-	summary, hasJustStarted := plan.summary, time.Since(s.liveness.GetStartTime()) < s.policy.RepairGracePeriod
+// assessVolumes lists the volumes that lose replicas.
+func (s *Server) assessVolumes(summary *protocol.LossPlan) {
 	absentIDs := summary.ListDiskIDs()
 	for _, volume := range s.state.ListVolumes(0, math.MaxInt) {
 		survivorCount := 0
@@ -105,11 +100,6 @@ func (s *Server) assessVolumes(plan lossPlan) {
 		switch survivorCount {
 		case 0:
 			summary.LostVolumes = append(summary.LostVolumes, volume.ID)
-			for _, replica := range volume.Replicas {
-				if absent := plan.unnamedDisks[replica.Disk]; absent != nil && hasJustStarted {
-					absent.MayReturn = true
-				}
-			}
 		case 1:
 			summary.SingleReplicaVolumes = append(summary.SingleReplicaVolumes, volume.ID)
 		}

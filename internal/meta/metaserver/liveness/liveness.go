@@ -32,8 +32,7 @@ const (
 
 // Tracker records when each server was last heard from. It is safe for concurrent use.
 type Tracker struct {
-	state     *metadata.State
-	startTime time.Time
+	state *metadata.State
 
 	mutex    sync.RWMutex
 	contacts map[uint32]contact
@@ -51,6 +50,8 @@ type contact struct {
 	// time is zero if the heartbeat was applied while the node was behind.
 	time    time.Time
 	leaving bool
+	// registrationTime is when this process first saw version.Registration.
+	registrationTime time.Time
 	// slots are those of the last heartbeats, newest first.
 	slots [missedHeartbeatCount + 1]uint64
 	// previousHorizon is the result of getHorizon before the last heartbeat.
@@ -68,7 +69,7 @@ func (c *contact) getHorizon(appliedIndex uint64) uint64 {
 
 // NewTracker returns a tracker that observes state. Call it before the log starts.
 func NewTracker(state *metadata.State) *Tracker {
-	tracker := &Tracker{state: state, startTime: time.Now(), contacts: make(map[uint32]contact)}
+	tracker := &Tracker{state: state, contacts: make(map[uint32]contact)}
 	state.AddObserver(metadata.Observer{
 		ServerChanged: func(slot uint64, server *metadata.Server) {
 			if server.Registration == slot {
@@ -117,6 +118,9 @@ func (t *Tracker) recordContact(server uint32, slot uint64, version metadata.Ver
 		return // A node that resumes commits the hedged duplicates of old heartbeats.
 	}
 	next := contact{version: version, leaving: leaving, previousHorizon: previous.getHorizon(t.state.Index())}
+	if next.registrationTime = previous.registrationTime; version.Registration != previous.version.Registration {
+		next.registrationTime = time.Now()
+	}
 	next.slots[0] = slot
 	copy(next.slots[1:], previous.slots[:])
 	if now := time.Now(); t.isCurrent(now) {
@@ -206,12 +210,24 @@ func (t *Tracker) GetCatchUpTime() time.Time {
 	return t.catchUpTime
 }
 
-// GetContactTime returns when this process observed the server's last heartbeat or registration, or the zero time.
-func (t *Tracker) GetContactTime(server uint32) time.Time {
+// MeasureSilence returns for how long this node has observed, without interruption, that the server sends no heartbeat.
+func (t *Tracker) MeasureSilence(server uint32) time.Duration {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.contacts[server].time
+	return t.measureObservation(t.contacts[server].time)
 }
 
-// GetStartTime returns a time before which this process has observed no server.
-func (t *Tracker) GetStartTime() time.Time { return t.startTime }
+// MeasureRegistrationAge is MeasureSilence for registrations, which follow each start of the server and each change of its disks.
+func (t *Tracker) MeasureRegistrationAge(server uint32) time.Duration {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.measureObservation(t.contacts[server].registrationTime)
+}
+
+// measureObservation returns the time since startTime, or since this node last caught up with the log if that is later.
+func (t *Tracker) measureObservation(startTime time.Time) time.Duration {
+	if !t.isCurrent(time.Now()) {
+		return 0
+	}
+	return min(time.Since(startTime), time.Since(t.currentSince))
+}
