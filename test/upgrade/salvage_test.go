@@ -28,7 +28,9 @@ func TestSalvagesTheDisksOfEachRelease(t *testing.T) {
 			disks, err := filepath.Glob(filepath.Join(directory, "volume-?"))
 			require.NoError(t, err)
 			output, err = exec.Command(cluster.BuildBinary(t), append([]string{"salvage", "--output", outputDirectory}, disks...)...).CombinedOutput()
-			require.NoError(t, err, "%s", output)
+			// Each cluster was killed before the first checkpoint of a replica.
+			require.Error(t, err)
+			require.Contains(t, string(output), "damaged or missing files: 0;")
 
 			manifest, err := os.ReadFile(filepath.Join(outputDirectory, "manifest.jsonl"))
 			require.NoError(t, err)
@@ -36,7 +38,11 @@ func TestSalvagesTheDisksOfEachRelease(t *testing.T) {
 			for line := range strings.Lines(string(manifest)) {
 				var record salvage.Record
 				require.NoError(t, json.Unmarshal([]byte(line), &record))
-				records[[2]uint32{record.Volume, record.Key}] = record
+				if record.State == salvage.Incomplete {
+					require.Contains(t, record.Error, ".index: file does not exist")
+				} else {
+					records[[2]uint32{record.Volume, record.Key}] = record
+				}
 			}
 			table, err := os.ReadFile(filepath.Join(directory, "files.tsv"))
 			require.NoError(t, err)

@@ -33,7 +33,7 @@ type SalvageCommand struct {
 func (*SalvageCommand) Help() string {
 	return `It needs no cluster, and changes nothing in the data directories. Name all of them in one command, so that the deletes on each apply to the copies on the others.
 
-Each line has a state, the file id, the exported path, the media type and the name. The states are saved, unproven (maybe a failed upload), damaged, deleted, dropped (a whole volume) and tombstoned (maybe by an importer; do not repeat such a delete). A disk lacks the deletes that followed its last run.
+Each line has a state, the file id, the exported path, the media type and the name. The states are saved, unproven (maybe a failed upload), damaged, incomplete (further files may be missing), deleted, dropped (a whole volume) and tombstoned (maybe by an importer; do not repeat such a delete). A disk lacks the deletes that followed its last run.
 
 Examples:
 
@@ -41,7 +41,7 @@ Examples:
     smalti salvage --list /mnt/disk1 | awk '$1 == "deleted" {print $2}' | smalti rm -`
 }
 
-// Run fails if any file is damaged, after it has exported the others.
+// Run fails if any file is damaged or may be missing, after it has exported the others.
 func (c *SalvageCommand) Run(ctx context.Context) (err error) {
 	config := salvage.Config{Source: vfs.NewReadOnlyOS(), ClusterID: c.ClusterID, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
 	for _, directory := range c.Directories {
@@ -69,8 +69,9 @@ func (c *SalvageCommand) Run(ctx context.Context) (err error) {
 	}
 	fmt.Fprintf(os.Stderr, "Files: %d saved, %d unproven, %d deleted, %d tombstoned. Dropped volumes: %d.\n",
 		counts[salvage.Saved], counts[salvage.Unproven], counts[salvage.Deleted], counts[salvage.Tombstoned], counts[salvage.Dropped])
-	if counts[salvage.Damaged] > 0 {
-		return fmt.Errorf("damaged files or ranges: %d; their lines have the causes", counts[salvage.Damaged])
+	if counts[salvage.Damaged]+counts[salvage.Incomplete] > 0 {
+		return fmt.Errorf("damaged or missing files: %d; disks and replicas that may lack further files: %d; their lines have the causes",
+			counts[salvage.Damaged], counts[salvage.Incomplete])
 	}
 	return nil
 }
@@ -109,6 +110,8 @@ func (c *SalvageCommand) printRecord(record salvage.Record) (err error) {
 		return printJSON(record)
 	case record.State == salvage.Damaged:
 		_, err = fmt.Printf("%s\t%s\t%s\n", record.State, id, quoteText(record.Error))
+	case record.State == salvage.Incomplete:
+		_, err = fmt.Printf("%s\tvolume-%d\t%s\n", record.State, record.Volume, quoteText(record.Error))
 	case record.State == salvage.Dropped:
 		_, err = fmt.Printf("%s\tvolume-%d\n", record.State, record.Volume)
 	case record.State == salvage.Deleted:

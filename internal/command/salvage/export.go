@@ -64,22 +64,26 @@ func (e *exporter) exportVolume(ctx context.Context, volumes []*volume) error {
 	return nil
 }
 
-// listKeys returns the keys that have a record, a commit mark or a tombstone, and those that have a tombstone.
+// listKeys returns the keys that any evidence names, and those that have a tombstone. It reports why there may be others.
 func (e *exporter) listKeys() (keys, tombstones bitmap.Bitmap, err error) {
-	for _, entry := range e.entries {
-		tombstones.AddAll(entry.Deleted)
-	}
+	keys.AddAll(e.expectedKeys)
+	tombstones.AddAll(e.indexedTombstones)
+	gaps := slices.Clone(e.gaps)
 	for _, r := range e.replicas {
 		stored, deleted, damage := r.ListAllKeys()
 		keys.AddAll(stored)
-		if e.newest.FindMember(r.ID().Replica) != nil { // A retired replica has erased files whose marks remain.
-			keys.AddAll(bitmap.New(r.catalog.ListMarkedKeys(e.id)))
-		}
-		// Only the catalog tells a later delete of a disputed key from its void tombstone.
-		tombstones.AddAll(deleted.Subtract(bitmap.New(e.newest.GetDisputedKeys())))
+		tombstones.AddAll(deleted)
 		if damage != nil {
-			err = errors.Join(err, e.report(Record{State: Damaged, Volume: e.id, Error: describeDamage(r, damage)}))
+			gaps = append(gaps, describeDamage(r, damage))
 		}
+	}
+	for _, gap := range gaps {
+		err = errors.Join(err, e.report(Record{State: Incomplete, Volume: e.id, Error: gap}))
+	}
+	// Only the catalog tells a later delete of a disputed key from its void tombstone.
+	tombstones = tombstones.Subtract(bitmap.New(e.newest.GetDisputedKeys()))
+	for _, entry := range e.entries {
+		tombstones.AddAll(entry.Deleted)
 	}
 	keys.AddAll(tombstones)
 	return keys, tombstones, err
@@ -92,7 +96,7 @@ func describeDamage(r replica, damage error) string {
 // exportFile exports the saved content of record's key or, without a proof, each distinct content.
 func (e *exporter) exportFile(record Record, hasTombstone bool) error {
 	var copies []storedCopy
-	var lastDamage string
+	lastDamage := "the data files of its volume are missing"
 	for _, r := range e.replicas {
 		r.RetainFile(record.Key)
 		defer r.ReleaseFile(record.Key)

@@ -28,8 +28,10 @@ const (
 	Saved State = "saved"
 	// Unproven is intact content that may be that of a failed upload.
 	Unproven State = "unproven"
-	// Damaged is a file without an intact copy, or a part of a disk that cannot be listed.
+	// Damaged is a file without an intact copy.
 	Damaged State = "damaged"
+	// Incomplete is a disk or a replica that may have had files which no record names.
+	Incomplete State = "incomplete"
 	// Deleted is an id that a client deleted. It is not exported.
 	Deleted State = "deleted"
 	// Tombstoned has a tombstone that may be an importer's and not a client's. It is exported if its content remains.
@@ -70,7 +72,8 @@ type Config struct {
 
 type disk struct {
 	*storage.Disk
-	catalog *catalog.Catalog
+	catalog  *catalog.Catalog
+	evidence map[storage.ReplicaID]storage.ReplicaEvidence
 }
 
 // Run reports damage in records and continues. It fails if a directory cannot be opened, or the output cannot be written.
@@ -83,18 +86,19 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	var disks []disk
 	for _, directory := range config.Directories {
-		opened, err := storage.OpenDiskReadOnly(config.Source, directory, config.ClusterID, config.Logger)
+		opened, evidence, err := storage.OpenDiskReadOnly(config.Source, directory, config.ClusterID, config.Logger)
 		if err != nil {
 			return err
 		}
 		defer opened.Close()
 		entries, _, catalogErr := catalog.Open(opened.Guard(), directory)
-		if damage := errors.Join(catalogErr, opened.CheckJournalsReplayed()); damage != nil {
-			if err := report(Record{State: Damaged, Error: fmt.Sprintf("%s: %v", directory, damage)}); err != nil {
+		d := disk{opened, entries, evidence}
+		if damage := errors.Join(catalogErr, d.checkCatalog(), opened.CheckJournalsReplayed()); damage != nil {
+			if err := report(Record{State: Incomplete, Error: fmt.Sprintf("%s: %v", directory, damage)}); err != nil {
 				return err
 			}
 		}
-		disks = append(disks, disk{opened, entries})
+		disks = append(disks, d)
 	}
 	volumes := groupVolumes(disks)
 	workers, ctx := errgroup.WithContext(ctx)
@@ -132,7 +136,12 @@ func groupVolumes(disks []disk) []*volume {
 			return volumes[identity]
 		}
 		for _, entry := range d.catalog.ListEntries() {
-			findVolume(entry.Volume.Id).addEntry(entry)
+			v := findVolume(entry.Volume.Id)
+			v.addEntry(entry)
+			v.addCatalogEvidence(d, entry)
+		}
+		for id, evidence := range d.evidence {
+			findVolume(id.Volume).addIndexEvidence(d, evidence)
 		}
 		for _, store := range d.ListReplicas() {
 			v := findVolume(store.ID().Volume)

@@ -178,20 +178,22 @@ func TestDamagedCopyIsReportedOrTakenFromAnotherDisk(t *testing.T) {
 			f.flipByte("/disk0/7-1.1.data", "first", offset)
 			f.requireRecords("damaged 1", "saved 2 second")
 			require.NoError(t, f.system.Remove("/disk0/7-1.index"))
-			f.requireRecords("damaged 1", "saved 2 second")
+			f.requireRecords("incomplete 0", "damaged 1", "saved 2 second")
 			f.addDisk(fill)
-			f.requireRecords("saved 1 first", "saved 2 second")
+			f.requireRecords("incomplete 0", "saved 1 first", "saved 2 second")
 		})
 	}
 }
 
 func TestUnreadableFilesOfADiskAreSkippedOrReported(t *testing.T) {
-	for suffix, expected := range map[string]string{".index": "saved 1 content", "disk.json": "saved 1 content", "volumes": "unproven 1 content", ".data": "damaged 1"} {
+	for suffix, expected := range map[string][]string{
+		".index": {"incomplete 0", "saved 1 content"}, "disk.json": {"saved 1 content"}, "volumes": {"incomplete 0", "unproven 1 content"}, ".data": {"damaged 1"},
+	} {
 		f := newFixture(t)
 		f.addDisk(func(r testReplica) { r.saveFile(1, "content") })
 		records, err := f.runSalvage("", func(path string) bool { return strings.HasSuffix(path, suffix) })
 		require.NoError(t, err, suffix)
-		require.Equal(t, []string{expected}, summarizeRecords(records), suffix)
+		require.Equal(t, expected, summarizeRecords(records), suffix)
 	}
 }
 

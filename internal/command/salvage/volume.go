@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/mosaic-lens/smalti/internal/cluster/bitmap"
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
@@ -21,6 +22,10 @@ type volume struct {
 	isDropped bool
 	entries   []*catalog.Entry
 	replicas  []replica
+	// expectedKeys are named by an index or a catalog, whether or not their records remain.
+	expectedKeys, indexedTombstones bitmap.Bitmap
+	// gaps describe why the volume may have had further keys.
+	gaps []string
 }
 
 type replica struct {

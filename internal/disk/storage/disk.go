@@ -35,6 +35,9 @@ const (
 
 // Options configure a Disk.
 type Options struct {
+	// inspectReplica, unless nil, is called before the recovery of each replica that has any file.
+	inspectReplica func(*ReplicaStore)
+
 	// FS defaults to the operating system's.
 	FS vfs.FS
 	// Guard makes every call of the disk. The default is a guard of FS that nothing watches.
@@ -192,6 +195,9 @@ func (d *Disk) load() (err error) {
 		numbers = slices.DeleteFunc(numbers, func(number uint32) bool { return number == 0 })
 		slices.Sort(numbers)
 		replica := d.newReplica(id, slices.Compact(numbers))
+		if d.options.inspectReplica != nil {
+			d.options.inspectReplica(replica)
+		}
 		if len(numbers) == 0 {
 			group.Go(replica.index.remove) // left by an interrupted Erase
 			continue

@@ -14,14 +14,14 @@ import (
 var ErrClusterIDNeeded = errors.New("both copies of the disk's identity are unusable")
 
 // OpenDiskReadOnly recovers the disk in directory without changing it; see vfs.Overlay. clusterID may be empty, except after ErrClusterIDNeeded.
-func OpenDiskReadOnly(source vfs.Source, directory, clusterID string, logger *slog.Logger) (*Disk, error) {
+func OpenDiskReadOnly(source vfs.Source, directory, clusterID string, logger *slog.Logger) (*Disk, map[ReplicaID]ReplicaEvidence, error) {
 	overlay, err := vfs.NewOverlay(source, directory)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	names, _ := overlay.ReadDir(directory) // The names are in memory.
 	if !ContainsDisk(names) {
-		return nil, fmt.Errorf("%s is no data directory of a volume server: it has neither %s nor a replica", directory, identityFileName)
+		return nil, nil, fmt.Errorf("%s is no data directory of a volume server: it has neither %s nor a replica", directory, identityFileName)
 	}
 	id, idErr := readIdentity(overlay, filepath.Join(directory, identityFileName))
 	if idErr != nil {
@@ -30,14 +30,17 @@ func OpenDiskReadOnly(source vfs.Source, directory, clusterID string, logger *sl
 	options := Options{FS: overlay, Directory: directory, ClusterID: cmp.Or(clusterID, id.ClusterID), Logger: logger, DisableJournal: true}
 	if idErr != nil {
 		if clusterID == "" {
-			return nil, fmt.Errorf("%s: %w: %w", directory, ErrClusterIDNeeded, idErr)
+			return nil, nil, fmt.Errorf("%s: %w: %w", directory, ErrClusterIDNeeded, idErr)
 		}
 		// Without an identity, OpenDisk would return a new, empty disk.
 		if _, err := recoverIdentity(&options, names, idErr); err != nil {
-			return nil, fmt.Errorf("%s: %w", directory, err)
+			return nil, nil, fmt.Errorf("%s: %w", directory, err)
 		}
 	}
-	return OpenDisk(options)
+	evidence := map[ReplicaID]ReplicaEvidence{}
+	options.inspectReplica = func(r *ReplicaStore) { evidence[r.id] = r.collectEvidence() }
+	opened, err := OpenDisk(options)
+	return opened, evidence, err
 }
 
 // HasFirstFormat reports whether the disk had stored no file since cluster version 1 when it was opened.
