@@ -147,7 +147,7 @@ func (h *history) runSteps(stepCount int) {
 		case draw < 10:
 			h.sendCommand(newCommand(&schema.CloseLease{LeaseId: g.leaseID, Nonce: pickOne(h.random, g.nonce, 0)}))
 		case draw < 80:
-			h.advanceTime(pickOne[time.Duration](h.random, 1, 1, 2, 5, 15) * time.Second)
+			h.advanceTime(time.Duration(pickOne(h.random, 1, 1, 2, 5, 15)) * time.Second)
 		case draw < 150:
 			h.sendMaintenance()
 		case draw < 220:

@@ -194,7 +194,9 @@ func (m *model) applyLifecycle(command *schema.ApplyLifecycle) {
 		}
 	}
 	for _, candidate := range command.UploadIds {
-		m.removeUploads(func(id string, upload *modelUpload) bool { return id == string(candidate) && m.isUploadExpired(upload) })
+		m.removeUploads(func(id string, upload *modelUpload) bool {
+			return id == string(candidate) && upload.creation.Multipart.GetBucketId() == command.BucketId && m.isUploadExpired(upload)
+		})
 	}
 }
 

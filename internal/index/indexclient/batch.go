@@ -1,0 +1,75 @@
+package indexclient
+
+import (
+	"context"
+	"errors"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+// maxBatchSize limits the operations of a batch, in bytes. The rest is for releases and framing.
+const maxBatchSize = schema.MaxCommandSize - 32<<10
+
+// batch has one operation for each request, followed by one for the releases, if any.
+type batch struct {
+	message  *schema.Batch
+	requests []*request
+	releases []release
+}
+
+// fillBatch moves queued requests and releases into message.
+func (c *Client) fillBatch(message *schema.Batch) *batch {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	b := &batch{message: message}
+	for size := 0; len(c.queue) > 0 && len(b.requests) < schema.MaxItemCount-1 && size+c.queue[0].size <= maxBatchSize; {
+		if request := c.dequeueRequest(); request.ctx.Err() == nil {
+			b.requests, message.Operations = append(b.requests, request), append(message.Operations, request.operation)
+			size += request.size
+			c.releaseLowWaterMark = message.Number + 1
+		}
+	}
+	var fileIDs [][]byte
+	for len(c.releases) > 0 && len(fileIDs) < schema.MaxItemCount && c.releases[0].minLowWaterMark <= message.LowWaterMark {
+		b.releases, fileIDs = append(b.releases, c.releases[0]), append(fileIDs, c.releases[0].fileID)
+		c.releases = c.releases[1:]
+	}
+	if len(fileIDs) > 0 {
+		kind := &schema.Operation_ReleaseFiles{ReleaseFiles: &schema.ReleaseFiles{FileIds: fileIDs}}
+		message.Operations = append(message.Operations, &schema.Operation{Kind: kind})
+	}
+	return b
+}
+
+// sendBatch repeats the batch for as long as a caller waits for it, and then completes its requests.
+func (c *Client) sendBatch(ctx context.Context, b *batch) (*schema.Result, error) {
+	command := schema.NewCommand(&schema.Command_Batch{Batch: b.message})
+	for {
+		result, err := c.submitCommand(ctx, command)
+		if err == nil {
+			for index, request := range b.requests {
+				request.setOutcome(Result{OperationResult: result.Operations[index], TimeMs: result.TimeMs}, nil)
+			}
+			return result, nil
+		}
+		// The delay also follows the last attempt, since the releases of an abandoned batch are sent again at once.
+		if errors.Is(err, ErrLeaseExpired) || !async.Sleep(ctx, retryDelay) ||
+			!rpc.CodeOf(err).IsNodeSpecific() || !hasWaitingCaller(b.requests) {
+			c.abandonBatch(b, err)
+			return nil, err
+		}
+	}
+}
+
+// abandonBatch fails the requests of a batch whose outcome is unknown. It can still take effect until a
+// batch with a higher low-water mark does.
+func (c *Client) abandonBatch(b *batch, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.releases = append(c.releases, b.releases...)
+	for _, request := range b.requests {
+		request.setOutcome(Result{}, err)
+	}
+}

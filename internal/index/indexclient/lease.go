@@ -1,0 +1,145 @@
+package indexclient
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/mosaic-lens/smalti/internal/base/async"
+	"github.com/mosaic-lens/smalti/internal/base/timeouts"
+	"github.com/mosaic-lens/smalti/internal/index/schema"
+	"github.com/mosaic-lens/smalti/internal/net/rpc"
+)
+
+const (
+	// maxInFlightCount limits the concurrent batches. Operations that arrive meanwhile share the next one.
+	maxInFlightCount = 4
+	// maxRenewalInterval also bounds the time that an idle client takes to notice an expired lease.
+	maxRenewalInterval = time.Second
+)
+
+// Run holds a lease and sends the batches until ctx ends. It then closes the lease, which releases all
+// claims. It may be called once.
+func (c *Client) Run(ctx context.Context) {
+	s := sender{Client: c, finishedBatches: make(chan finishedBatch)}
+	for ctx.Err() == nil {
+		s.nonce = rand.Uint64()
+		result, err := c.submitCommand(ctx, schema.NewCommand(&schema.Command_OpenLease{OpenLease: &schema.OpenLease{Nonce: s.nonce}}))
+		if err != nil {
+			async.Sleep(ctx, timeouts.Ping)
+			continue
+		}
+		s.leaseID, s.leaseDurationMs = result.LeaseId, result.LeaseDurationMs
+		s.serveLease(ctx)
+	}
+	c.mutex.Lock()
+	for c.isStopped = true; len(c.queue) > 0; {
+		c.dequeueRequest().setOutcome(Result{}, errStopped)
+	}
+	c.mutex.Unlock()
+	if s.leaseID != 0 {
+		closure := &schema.Command_CloseLease{CloseLease: &schema.CloseLease{LeaseId: s.leaseID, Nonce: s.nonce}}
+		_, _ = c.submitCommand(context.WithoutCancel(ctx), schema.NewCommand(closure)) // If this fails, the lease expires.
+	}
+}
+
+// submitCommand makes one attempt, and converts a status other than OK to an error.
+func (c *Client) submitCommand(ctx context.Context, command *schema.Command) (*schema.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Promised)
+	defer cancel()
+	result, err := c.transport.SubmitCommand(ctx, command)
+	switch operationCount := len(command.GetBatch().GetOperations()); {
+	case err != nil:
+	case result.Status == schema.Status_LEASE_EXPIRED:
+		err = rpc.Errorf(rpc.Unavailable, "%w", ErrLeaseExpired)
+	case result.Status != schema.Status_OK:
+		err = rpc.Errorf(rpc.Unavailable, "the name index refused a command with the status %v", result.Status)
+	case len(result.Operations) != operationCount:
+		err = rpc.Errorf(rpc.Internal, "the name index returned %d results for %d operations", len(result.Operations), operationCount)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastError = err
+	return result, err
+}
+
+// sender is the state of Run's goroutine.
+type sender struct {
+	*Client
+	leaseID, nonce  uint64
+	leaseDurationMs int64
+	// nextNumber continues across leases, so that release.minLowWaterMark stays comparable.
+	nextNumber uint64
+	// inFlightNumbers is ascending.
+	inFlightNumbers []uint64
+	finishedBatches chan finishedBatch
+}
+
+type finishedBatch struct {
+	number uint64
+	result *schema.Result
+	err    error
+}
+
+// serveLease returns when the lease must be replaced or ctx has ended, and no batch is in flight.
+func (s *sender) serveLease(ctx context.Context) {
+	renewalTimer := time.NewTimer(s.getRenewalInterval())
+	defer renewalTimer.Stop()
+	for isExpired, isRenewalDue := false, false; !isExpired && !s.takeDroppedReleasesFlag() && ctx.Err() == nil; {
+		for s.startBatch(ctx, isRenewalDue) {
+			isRenewalDue = false
+			renewalTimer.Reset(s.getRenewalInterval())
+		}
+		select {
+		case <-s.hasWork:
+		case <-renewalTimer.C:
+			isRenewalDue = true
+		case finished := <-s.finishedBatches:
+			s.inFlightNumbers = slices.DeleteFunc(s.inFlightNumbers, func(number uint64) bool { return number == finished.number })
+			isExpired = errors.Is(finished.err, ErrLeaseExpired)
+			if finished.err == nil && finished.result.LeaseDurationMs != s.leaseDurationMs {
+				s.leaseDurationMs, isRenewalDue = finished.result.LeaseDurationMs, true
+			}
+		case <-ctx.Done():
+		}
+	}
+	for range s.inFlightNumbers {
+		<-s.finishedBatches
+	}
+	s.inFlightNumbers = nil
+}
+
+func (c *Client) takeDroppedReleasesFlag() (wasSet bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	wasSet, c.hasDroppedReleases = c.hasDroppedReleases, false
+	return wasSet
+}
+
+func (s *sender) getRenewalInterval() time.Duration {
+	return min(maxRenewalInterval, time.Duration(s.leaseDurationMs)*time.Millisecond/4)
+}
+
+// startBatch sends the next batch, if the limits permit one and there is a reason to.
+func (s *sender) startBatch(ctx context.Context, isRenewalDue bool) (isStarted bool) {
+	header := &schema.Batch{LeaseId: s.leaseID, Nonce: s.nonce, Number: s.nextNumber, LowWaterMark: s.nextNumber}
+	if len(s.inFlightNumbers) > 0 {
+		header.LowWaterMark = s.inFlightNumbers[0]
+	}
+	if len(s.inFlightNumbers) == maxInFlightCount || header.Number-header.LowWaterMark == schema.BatchWindow {
+		return false
+	}
+	b := s.fillBatch(header)
+	if len(b.message.Operations) == 0 && !isRenewalDue {
+		return false
+	}
+	s.inFlightNumbers = append(s.inFlightNumbers, s.nextNumber)
+	s.nextNumber++
+	go func() {
+		result, err := s.sendBatch(ctx, b)
+		s.finishedBatches <- finishedBatch{number: header.Number, result: result, err: err}
+	}()
+	return true
+}
