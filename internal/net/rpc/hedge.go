@@ -109,11 +109,14 @@ func IsDialError(err error) bool {
 	return found && failure.Op == "dial"
 }
 
-// KeepOverload returns the error of the latest node. If that is a failed dial after
-// another node's Overloaded, the result wraps both, and has the code Overloaded.
+// KeepOverload returns the error of the latest node. Of a failed dial and another node's Overloaded,
+// in either order, the result wraps both, and has the code Overloaded.
 func KeepOverload(previous, latest error) error {
-	if IsDialError(latest) && CodeOf(previous) == Overloaded {
+	switch {
+	case IsDialError(latest) && CodeOf(previous) == Overloaded:
 		return fmt.Errorf("%w (another node: %w)", previous, latest)
+	case IsDialError(previous) && CodeOf(latest) == Overloaded:
+		return fmt.Errorf("%w (another node: %w)", latest, previous)
 	}
 	return latest
 }
