@@ -131,10 +131,16 @@ func TestFileThatOnlyADivergedHistoryDeletedWaitsForTheOperator(t *testing.T) {
 	waiveDispute := func() {
 		s.waitForRefusal(holders[0], "/"+disputed, "a diverged one deleted")
 		s.waitForRefusal(s.MetadataNodes[0], "/dir/lookup?fileId="+disputed, "a diverged one deleted")
+		listing, err := s.NewCommand("ls").CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(listing), disputed+" is disputed")
+		require.NotContains(t, string(listing), common+" is disputed")
+		require.NotContains(t, string(listing), deletedAgain)
 		s.acceptLoss(volume)
 		s.requireFiles()
 		s.RunCommand("admin", "resume", "compaction")
 		s.waitUntilHealthy()
+		cluster.WaitUntil(t, waitTimeout, "the list is complete", func() bool { return s.NewCommand("ls").Run() == nil })
 	}
 	waiveDispute()
 	// The void tombstone does not return with the next rebuild.

@@ -80,8 +80,10 @@ type ListFilesResponse struct {
 	UncertainVolumes []uint32 `protobuf:"varint,14,rep,packed,name=uncertain_volumes,json=uncertainVolumes,proto3" json:"uncertain_volumes,omitempty"`
 	// Of ListFiles: the metadata may lack whole volumes.
 	MayLackVolumes bool `protobuf:"varint,15,opt,name=may_lack_volumes,json=mayLackVolumes,proto3" json:"may_lack_volumes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of ListFiles: the listed ids that a diverged history has deleted, and whose reads get 503.
+	DisputedIds   []string `protobuf:"bytes,16,rep,name=disputed_ids,json=disputedIds,proto3" json:"disputed_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListFilesResponse) Reset() {
@@ -147,6 +149,13 @@ func (x *ListFilesResponse) GetMayLackVolumes() bool {
 		return x.MayLackVolumes
 	}
 	return false
+}
+
+func (x *ListFilesResponse) GetDisputedIds() []string {
+	if x != nil {
+		return x.DisputedIds
+	}
+	return nil
 }
 
 // ListedFiles are the ids of single files: each has the batch count 1. The arrays are parallel.
@@ -261,14 +270,15 @@ const file_internal_cluster_protocol_listing_proto_rawDesc = "" +
 	"\n" +
 	"'internal/cluster/protocol/listing.proto\x12\x0fsmalti.protocol\"(\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\x06R\x05start\"\xe8\x01\n" +
+	"\x05start\x18\x01 \x01(\x06R\x05start\"\x8b\x02\n" +
 	"\x11ListFilesResponse\x126\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1c.smalti.protocol.ListedFilesR\avolumes\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x02 \x01(\x06R\tnextStart\x12%\n" +
 	"\x0eabsent_servers\x18\r \x03(\tR\rabsentServers\x12+\n" +
 	"\x11uncertain_volumes\x18\x0e \x03(\rR\x10uncertainVolumes\x12(\n" +
-	"\x10may_lack_volumes\x18\x0f \x01(\bR\x0emayLackVolumes\"M\n" +
+	"\x10may_lack_volumes\x18\x0f \x01(\bR\x0emayLackVolumes\x12!\n" +
+	"\fdisputed_ids\x18\x10 \x03(\tR\vdisputedIds\"M\n" +
 	"\vListedFiles\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\rR\x04keys\x12\x12\n" +

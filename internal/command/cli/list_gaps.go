@@ -8,7 +8,7 @@ import (
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
-// listGaps is the set of reasons why the output of ls may lack files.
+// listGaps is the set of reasons why the output of ls may lack files, or have deleted ones.
 type listGaps map[string]bool
 
 // addReason prints reason to standard error, once.
@@ -34,6 +34,9 @@ func (g listGaps) addPage(page *protocol.ListFilesResponse) {
 	}
 	for _, volume := range page.UncertainVolumes {
 		g.addReason(fmt.Sprintf(`Too few replicas of volume %d have confirmed its files; see "smalti status".`, volume))
+	}
+	for _, id := range page.DisputedIds {
+		g.addReason(fmt.Sprintf(`The listed file %s is disputed: a diverged history has deleted it. Delete it with "smalti rm", or keep it with "smalti admin accept-loss".`, id))
 	}
 	for _, address := range page.AbsentServers {
 		g.addReason(fmt.Sprintf("The volume server %s does not answer, so the list may lack its files.", quoteText(address)))

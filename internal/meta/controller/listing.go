@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
@@ -34,7 +35,11 @@ func (c *Controller) listFiles(ctx context.Context, request *protocol.ListFilesR
 		}
 		listed, signer := &protocol.ListedFiles{Volume: volume.ID, Keys: keys, Macs: make([]uint64, len(keys))}, fileid.NewSigner(volume.ID, volume.Secret[:])
 		for index, key := range keys {
-			listed.Macs[index] = signer.Sign(key, 1).MAC
+			id := signer.Sign(key, 1)
+			listed.Macs[index] = id.MAC
+			if _, isDisputed := slices.BinarySearch(volume.DisputedKeys, key); isDisputed && !volume.IsWaived {
+				response.DisputedIds = append(response.DisputedIds, id.String())
+			}
 		}
 		response.Volumes = append(response.Volumes, listed)
 		remainingCount -= len(keys)
