@@ -36,6 +36,7 @@ Hard disks will be limited by their seeks: two header reads for each copy. In vo
 
 - The first background pass waited for an idle period after every file of 0.1.0. Its catalog then grew at a quarter of the rate of the pass for 0.2.0. Only files over 64 KiB wait now.
 - A minimum loss epoch stood for "the early deletes are synced". A plain declaration sets that too, so the finalize got its own record.
+- A rebuild took cluster version 4 for proof that every delete is on two disks. `--migrate` raises the version before the finalize syncs them, so positions now carry `is_migrating`, and the finalize ends with a sync of one without it.
 - `smalti status` said "Reads working" during a migration until it was tried on real processes.
 - The volume server's unit tests had always run at version 1, because their fake metadata sent none. One expected 202 from disks that failed every write. Several of the scheduler's did too.
 

@@ -80,8 +80,6 @@ func (Provenance) EnumDescriptor() ([]byte, []int) {
 type RecoverySource struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Positions []*history.Position    `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
-	// The highest cluster version that it knows to be in force.
-	ClusterVersion uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The highest cluster version that its program supports. Releases before 0.4.0 send 0.
 	MaxClusterVersion uint32 `protobuf:"varint,14,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// The newest that it has.
@@ -145,13 +143,6 @@ func (x *RecoverySource) GetPositions() []*history.Position {
 		return x.Positions
 	}
 	return nil
-}
-
-func (x *RecoverySource) GetClusterVersion() uint32 {
-	if x != nil {
-		return x.ClusterVersion
-	}
-	return 0
 }
 
 func (x *RecoverySource) GetMaxClusterVersion() uint32 {
@@ -1675,11 +1666,9 @@ var File_internal_cluster_protocol_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a,internal/cluster/protocol/registration.proto\"\x89\x06\n" +
+	"(internal/cluster/protocol/recovery.proto\x12\x0fsmalti.protocol\x1a\"internal/log/history/history.proto\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a,internal/cluster/protocol/registration.proto\"\xe6\x05\n" +
 	"\x0eRecoverySource\x126\n" +
-	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12'\n" +
-	"\x0fcluster_version\x18\n" +
-	" \x01(\rR\x0eclusterVersion\x12.\n" +
+	"\tpositions\x18\x01 \x03(\v2\x18.smalti.history.PositionR\tpositions\x12.\n" +
 	"\x13max_cluster_version\x18\x0e \x01(\rR\x11maxClusterVersion\x12<\n" +
 	"\vserver_list\x18\x0f \x01(\v2\x1b.smalti.protocol.ServerListR\n" +
 	"serverList\x12H\n" +
@@ -1695,7 +1684,8 @@ const file_internal_cluster_protocol_recovery_proto_rawDesc = "" +
 	"\rgranted_disks\x18\t \x03(\v2\x1c.smalti.protocol.GrantedDiskR\fgrantedDisks\x12+\n" +
 	"\x11announced_servers\x18\v \x03(\tR\x10announcedServers\x12#\n" +
 	"\ris_recovering\x18\r \x01(\bR\fisRecovering\x12#\n" +
-	"\rstarted_empty\x18\x10 \x01(\bR\fstartedEmpty\"\x93\x01\n" +
+	"\rstarted_empty\x18\x10 \x01(\bR\fstartedEmptyJ\x04\b\n" +
+	"\x10\v\"\x93\x01\n" +
 	"\n" +
 	"ServerList\x124\n" +
 	"\bposition\x18\x01 \x01(\v2\x18.smalti.history.PositionR\bposition\x12\x16\n" +

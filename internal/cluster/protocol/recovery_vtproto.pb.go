@@ -122,11 +122,6 @@ func (m *RecoverySource) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x5a
 		}
 	}
-	if m.ClusterVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
-		i--
-		dAtA[i] = 0x50
-	}
 	if len(m.GrantedDisks) > 0 {
 		for iNdEx := len(m.GrantedDisks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.GrantedDisks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1642,9 +1637,6 @@ func (m *RecoverySource) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.ClusterVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
-	}
 	if len(m.AnnouncedServers) > 0 {
 		for _, s := range m.AnnouncedServers {
 			l = len(s)
@@ -2538,25 +2530,6 @@ func (m *RecoverySource) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
-			}
-			m.ClusterVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClusterVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedServers", wireType)
@@ -6537,25 +6510,6 @@ func (m *RecoverySource) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
-			}
-			m.ClusterVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClusterVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedServers", wireType)

@@ -33,7 +33,7 @@ type Chain struct {
 	recentStart uint64
 	// GetNextVolume, unless nil, supplies Position.NextVolume. It must be set before any concurrent use.
 	GetNextVolume func() uint32
-	// DescribeLoss, unless nil, sets the loss epochs of a Position. It must be set before any concurrent use.
+	// DescribeLoss, unless nil, sets the loss epochs and IsMigrating of a Position. It must be set before any concurrent use.
 	DescribeLoss func(*Position)
 }
 

@@ -41,7 +41,9 @@ type Position struct {
 	// From cluster version 4 on: the last declaration of loss that has begun or, on a volume server's disk, that has named it as a survivor.
 	LossEpoch uint64 `protobuf:"varint,12,opt,name=loss_epoch,json=lossEpoch,proto3" json:"loss_epoch,omitempty"`
 	// From cluster version 4 on: a disk with a lower loss_epoch is lost.
-	MinLossEpoch  uint64 `protobuf:"varint,13,opt,name=min_loss_epoch,json=minLossEpoch,proto3" json:"min_loss_epoch,omitempty"`
+	MinLossEpoch uint64 `protobuf:"varint,13,opt,name=min_loss_epoch,json=minLossEpoch,proto3" json:"min_loss_epoch,omitempty"`
+	// Set until the finalize of a migration from cluster version 1 or 2. The disks may lack deletes until then.
+	IsMigrating   bool `protobuf:"varint,14,opt,name=is_migrating,json=isMigrating,proto3" json:"is_migrating,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *Position) GetMinLossEpoch() uint64 {
 		return x.MinLossEpoch
 	}
 	return 0
+}
+
+func (x *Position) GetIsMigrating() bool {
+	if x != nil {
+		return x.IsMigrating
+	}
+	return false
 }
 
 // Era is the batches from the first of one process to the first of the next.
@@ -293,7 +302,7 @@ var File_internal_log_history_history_proto protoreflect.FileDescriptor
 
 const file_internal_log_history_history_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/log/history/history.proto\x12\x0esmalti.history\"\xb1\x02\n" +
+	"\"internal/log/history/history.proto\x12\x0esmalti.history\"\xd4\x02\n" +
 	"\bPosition\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x16\n" +
@@ -305,7 +314,8 @@ const file_internal_log_history_history_proto_rawDesc = "" +
 	"\x13loss_recovery_count\x18\v \x01(\rR\x11lossRecoveryCount\x12\x1d\n" +
 	"\n" +
 	"loss_epoch\x18\f \x01(\x04R\tlossEpoch\x12$\n" +
-	"\x0emin_loss_epoch\x18\r \x01(\x04R\fminLossEpochJ\x04\b\a\x10\v\"+\n" +
+	"\x0emin_loss_epoch\x18\r \x01(\x04R\fminLossEpoch\x12!\n" +
+	"\fis_migrating\x18\x0e \x01(\bR\visMigratingJ\x04\b\a\x10\v\"+\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\"\xec\x01\n" +

@@ -42,8 +42,9 @@ func (s *State) HasDeclaredLoss() bool { return s.current.Load().loss.Load().Get
 // GetMinLossEpoch returns LossRecord.MinEpoch.
 func (s *State) GetMinLossEpoch() uint64 { return s.current.Load().loss.Load().GetMinEpoch() }
 
-// DescribeLoss sets LossEpoch, MinLossEpoch and LossRecoveryCount of position.
+// DescribeLoss sets LossEpoch, MinLossEpoch, LossRecoveryCount and IsMigrating of position.
 func (s *State) DescribeLoss(position *history.Position) {
+	position.IsMigrating = s.GetMigrationPhase() != MigrationComplete
 	c := s.current.Load()
 	loss := c.loss.Load()
 	position.LossEpoch, position.MinLossEpoch, position.LossRecoveryCount = loss.GetEpoch(), loss.GetMinEpoch(), c.absentParts.Load().GetLossRecoveryCount()

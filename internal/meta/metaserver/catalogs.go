@@ -34,7 +34,10 @@ func (s *Server) persistImportSettings(ctx context.Context) error {
 
 // persistCatalogs returns nil once requiredCount of servers have stored the current cluster version and import settings.
 func (s *Server) persistCatalogs(ctx context.Context, servers []*metadata.Server, requiredCount int) error {
-	request := &protocol.PersistCatalogsRequest{ClusterVersion: uint32(s.state.ClusterVersion()), ImportRevision: s.state.ImportSettings().GetRevision()}
+	request := &protocol.PersistCatalogsRequest{
+		ClusterVersion: uint32(s.state.ClusterVersion()), ImportRevision: s.state.ImportSettings().GetRevision(),
+		IsMigrated: s.state.GetMigrationPhase() == metadata.MigrationComplete,
+	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, persistCatalogsTimeout)

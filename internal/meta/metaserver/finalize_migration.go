@@ -53,8 +53,10 @@ func (s *Server) finishMigration(ctx context.Context) (pendingVolumeCount uint64
 	if err := s.applyLoss(ctx, plan); err != nil {
 		return 0, err
 	}
-	_, err = s.log.Propose(ctx, metadata.NewProposal(&metadata.RaiseVersion{CompletesMigration: true}))
-	return 0, err
+	if _, err := s.log.Propose(ctx, metadata.NewProposal(&metadata.RaiseVersion{CompletesMigration: true})); err != nil {
+		return 0, err
+	}
+	return 0, s.persistClusterVersion(ctx, plan.survivors)
 }
 
 func (s *Server) persistEarlyDeletes(ctx context.Context, servers []*metadata.Server) (pendingVolumeCount uint64, err error) {

@@ -54,6 +54,6 @@ func TestPositionSuppliesTheHighestVolumeAndTheClusterVersion(t *testing.T) {
 	p, err := newPlanner(nil, []*source{{RecoverySource: &protocol.RecoverySource{Positions: []*history.Position{{Incarnation: 1, NextVolume: 900_000}}}}})
 	require.NoError(t, err)
 	require.EqualValues(t, 899_999, p.highestVolume)
-	require.Equal(t, version.Cluster3, p.sourceVersion)
+	require.True(t, p.hasSyncedDeletes)
 	require.Equal(t, version.Cluster4, p.cluster.Version)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 	"github.com/mosaic-lens/smalti/internal/cluster/replicaset"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 // Servers that were down while they were replaced describe a cluster that no longer exists, and agree with each other.
@@ -18,8 +17,8 @@ type attendance struct {
 	answering []string
 	// incomplete has the servers that a source remembers, and that are absent or lack a disk.
 	incomplete []string
-	// sourceVersion is the highest cluster version that a source has seen in force.
-	sourceVersion version.Cluster
+	// hasSyncedDeletes is set if a source has seen the cluster at version 3 or later, outside a migration.
+	hasSyncedDeletes bool
 }
 
 // checkInventory returns the servers that are absent or lack a disk, and an error unless the rebuild may go on without them.
@@ -30,9 +29,9 @@ func (a attendance) checkInventory(request *protocol.PlanRecoveryRequest) (absen
 	case len(request.Inventory) > 0 && len(unlisted) > 0:
 		err = fmt.Errorf("these volume servers answer, but the inventory lacks them: %s. Add them in this spelling, or stop them", strings.Join(unlisted, ", "))
 	case len(absent) == 0:
-	case a.sourceVersion < version.MinServing:
-		err = fmt.Errorf("the disks are at cluster version %d, which may have a delete on only one of them, so a rebuild needs every disk. "+
-			"Start these volume servers with all their disks: %s", a.sourceVersion, list)
+	case !a.hasSyncedDeletes:
+		err = fmt.Errorf("the disks have not completed the migration from cluster version 1 or 2. A delete may be on only one of them, so a rebuild needs every disk. "+
+			"Start these volume servers with all their disks: %s", list)
 	case len(request.Inventory) == 0:
 		err = fmt.Errorf("these volume servers are absent or lack a disk: %s. The present disks may not know of further ones. "+
 			"Start them, or add --inventory FILE, with the HOST:PORT of every volume server of the cluster on a line", list)

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
-	"github.com/mosaic-lens/smalti/internal/cluster/version"
 )
 
 func listAddresses(set uint) (addresses []string) {
@@ -22,21 +21,21 @@ func TestInventoryRuleForEverySetOfFourServers(t *testing.T) {
 	for sets := range uint(1 << 16) {
 		answering, incomplete, inventory, named := sets&15, sets>>4&15, sets>>8&15, sets>>12
 		request := &protocol.PlanRecoveryRequest{Inventory: listAddresses(inventory), AbsentServers: listAddresses(named)}
-		for _, sourceVersion := range []version.Cluster{version.Cluster2, version.Cluster3} {
-			absent, err := attendance{listAddresses(answering), listAddresses(incomplete), sourceVersion}.checkInventory(request)
+		for _, hasSyncedDeletes := range []bool{false, true} {
+			absent, err := attendance{listAddresses(answering), listAddresses(incomplete), hasSyncedDeletes}.checkInventory(request)
 			expectedAbsent, isInventoryComplete := incomplete|inventory&^answering, inventory != 0 && answering&^inventory == 0
 			isAccepted := inventory == 0 || isInventoryComplete
 			if expectedAbsent != 0 {
-				isAccepted = sourceVersion >= version.Cluster3 && isInventoryComplete && (len(absent) == 1 || expectedAbsent&^named == 0)
+				isAccepted = hasSyncedDeletes && isInventoryComplete && (len(absent) == 1 || expectedAbsent&^named == 0)
 			}
 			require.Equal(t, listAddresses(expectedAbsent), absent)
-			require.Equal(t, isAccepted, err == nil, "sets %04x, version %d: %v", sets, sourceVersion, err)
+			require.Equal(t, isAccepted, err == nil, "sets %04x, hasSyncedDeletes %t: %v", sets, hasSyncedDeletes, err)
 		}
 	}
 }
 
 func TestInventoryIgnoresCaseAndRepeatedAddresses(t *testing.T) {
-	found := attendance{answering: []string{"v1:1"}, incomplete: []string{"v2:1", "v2:1"}, sourceVersion: version.Cluster4}
+	found := attendance{answering: []string{"v1:1"}, incomplete: []string{"v2:1", "v2:1"}, hasSyncedDeletes: true}
 	absent, err := found.checkInventory(&protocol.PlanRecoveryRequest{Inventory: []string{"V1:1", "V2:1", "v2:1"}})
 	require.NoError(t, err)
 	require.Equal(t, []string{"v2:1"}, absent)

@@ -53,13 +53,12 @@ func (*plan) Delete(uint64) error { return nil }
 // planner builds a plan from ranges of volumes, in ascending order.
 type planner struct {
 	*plan
-	sources        []*source
-	servers        *serverSet
-	cluster        metadata.RecoveredCluster // NextVolume follows the last described volume.
-	highestVolume  uint32
-	hasEveryServer bool // As in Evidence.
-	// sourceVersion is the highest cluster version that a source has seen in force.
-	sourceVersion version.Cluster
+	sources          []*source
+	servers          *serverSet
+	cluster          metadata.RecoveredCluster // NextVolume follows the last described volume.
+	highestVolume    uint32
+	hasEveryServer   bool // As in Evidence.
+	hasSyncedDeletes bool // As in attendance.
 	// origins has the source of each evidence in the current range.
 	origins map[*protocol.Evidence]*source
 	imports importStates
@@ -120,7 +119,7 @@ func listServerAddresses(servers []*source) (addresses []string) {
 }
 
 func (p *planner) summarizeServers(request *protocol.PlanRecoveryRequest, servers []*source) {
-	found := attendance{answering: listServerAddresses(servers), incomplete: p.servers.absent, sourceVersion: p.sourceVersion}
+	found := attendance{answering: listServerAddresses(servers), incomplete: p.servers.absent, hasSyncedDeletes: p.hasSyncedDeletes}
 	absent, err := found.checkInventory(request)
 	if err != nil {
 		p.summary.Refusal = err.Error()
@@ -150,11 +149,11 @@ func newPlanner(nodes, servers []*source) (p *planner, err error) {
 		p.predecessors = []uint64{incarnation}
 	}
 	for _, described := range slices.Concat(servers, nodes) {
-		p.sourceVersion = max(p.sourceVersion, version.DecodeCluster(described.ClusterVersion))
 		p.cluster.ImportSettings = p.cluster.ImportSettings.SelectNewer(described.ImportSettings)
 		for _, position := range described.Positions {
-			if position.NextVolume != 0 {
-				p.sourceVersion, p.highestVolume = max(p.sourceVersion, version.Cluster3), max(p.highestVolume, position.NextVolume-1)
+			if position.NextVolume != 0 { // From cluster version 3 on.
+				p.hasSyncedDeletes = p.hasSyncedDeletes || !position.IsMigrating
+				p.highestVolume = max(p.highestVolume, position.NextVolume-1)
 			}
 			p.recoveryCount = max(p.recoveryCount, position.RecoveryCount+1)
 			if !slices.Contains(p.predecessors, position.Incarnation) {
@@ -197,7 +196,7 @@ func (p *planner) addVolumes(ctx context.Context, evidence map[uint32][]*protoco
 	for index, volume := range volumes {
 		for _, described := range evidence[ids[index]] {
 			p.cluster.ImportSettings = p.cluster.ImportSettings.SelectNewer(described.Volume.GetImportSettings())
-			p.sourceVersion = max(p.sourceVersion, version.DecodeCluster(described.Volume.GetFormat()))
+			p.hasSyncedDeletes = p.hasSyncedDeletes || described.Volume.FormatVersion() >= version.Cluster3 // A migration creates no volume.
 		}
 		p.highestVolume = max(p.highestVolume, ids[index])
 		if errors.Is(failures[index], errAmbiguousDrop) {

@@ -116,8 +116,7 @@ func (s *Service) describeSource(ctx context.Context, _ *protocol.Empty) (*proto
 	keys, err := s.log.ListPendingKeys(ctx)
 	source := &protocol.RecoverySource{
 		IsIntact: s.log.Status().Intact, Process: s.process, ImportSettings: s.state.ImportSettings(),
-		ClusterVersion: uint32(s.state.ClusterVersion()), AnnouncedServers: s.listAnnouncedServers(),
-		MaxClusterVersion: uint32(version.MaxCluster), StartedEmpty: s.startedEmpty, ServerList: s.buildServerList(),
+		AnnouncedServers: s.listAnnouncedServers(), MaxClusterVersion: uint32(version.MaxCluster), StartedEmpty: s.startedEmpty, ServerList: s.buildServerList(),
 		PendingDeletes: slices.DeleteFunc(keys, func(key uint64) bool { return !metadata.IsDeleteConflictKey(key) }),
 	}
 	source.IsRecovering = !source.IsIntact && !s.log.IsHalted()

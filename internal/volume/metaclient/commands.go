@@ -151,7 +151,7 @@ func (s *Session) Announce() {
 // DescribeSource describes this server to a recovery, except for its disks.
 func (s *Session) DescribeSource() *protocol.RecoverySource {
 	return &protocol.RecoverySource{
-		Positions: s.config.Witness.ListPositions(), ClusterVersion: uint32(s.config.Version.Get()),
-		Location: s.config.Location, Rack: s.config.Rack, Host: s.config.Host,
+		Positions: s.config.Witness.ListPositions(),
+		Location:  s.config.Location, Rack: s.config.Rack, Host: s.config.Host,
 	}
 }

@@ -22,7 +22,7 @@ func (m *Manager) persistCatalogs(ctx context.Context, request *protocol.Persist
 	defer cancel()
 	m.session.RequestHeartbeat()
 	for m.config.Version.Get() < version.DecodeCluster(request.ClusterVersion) || m.witness.GetNewest() == nil ||
-		m.session.GetImportSettings().GetRevision() < request.ImportRevision {
+		m.session.GetImportSettings().GetRevision() < request.ImportRevision || request.IsMigrated && m.witness.GetNewest().GetIsMigrating() {
 		if !async.Sleep(ctx, settingsPollInterval) {
 			return nil, rpc.Errorf(rpc.Misdirected, "the server has not learned of cluster version %d and revision %d of the import settings", request.ClusterVersion, request.ImportRevision)
 		}
@@ -46,5 +46,5 @@ func (m *Manager) persistCatalog(d *disk) error {
 	if position == nil || m.witness.GetNewest() == nil {
 		return errors.New("the metadata nodes have not checked the history of a new disk")
 	}
-	return errors.Join(d.catalog.StorePosition(position), m.syncCatalog(d))
+	return errors.Join(d.catalog.SyncPosition(position), m.syncCatalog(d))
 }
