@@ -47,6 +47,32 @@ func TestRecoveryWithAReplicaThatSawTheDropEndsTheReadsOfItsVolume(t *testing.T)
 			id, disks := c.recoverWithoutDrop(servers, hasSecret)
 			c.recoverWith(servers[2].address, disks)
 			require.Equal(c.t, []int{expectedStatus}, c.listStatuses(id, c.listServers()...))
+
+			disks = c.powerOff(c.listServers()[2])
+			c.restartAll(c.powerOffAll())
+			time.Sleep(5 * time.Second)
+			require.Equal(c.t, []int{expectedStatus}, c.listStatuses(id, c.listServers()...))
+			if hasSecret {
+				return
+			}
+			c.startReady(servers[2].address, disks...)
+			time.Sleep(erasureTime)
+			for _, s := range c.listServers()[:2] {
+				require.NotEmpty(c.t, listFilesWith(s.mounts[0].Load(), savedContent), "a drop without a secret erases nothing")
+			}
+			require.NotZero(c.t, c.sumUnknownBytes())
+			c.expectEverywhere(http.StatusServiceUnavailable, id, "--declare-loss")
+			c.declareLoss()
+			c.waitForOnlyStatus(http.StatusNotFound, id)
 		})
 	}
+}
+
+func (c *cluster) sumUnknownBytes() (byteCount uint64) {
+	for _, described := range c.getStatus().Servers {
+		for _, device := range described.Disks {
+			byteCount += device.UnknownBytes
+		}
+	}
+	return byteCount
 }

@@ -94,7 +94,8 @@ func (r *RecoveredCluster) WriteTo(writer replog.RecordWriter) error {
 }
 
 // ErrUnseenVolume is an ErrUnknownVolume for an id that a volume on absent disks may have.
-var ErrUnseenVolume = fmt.Errorf("%w in the metadata, but %s", ErrUnknownVolume, protocol.UnseenVolumeMarker)
+var ErrUnseenVolume = fmt.Errorf("%w in the metadata, but %s; start the absent volume servers, or if they are lost, run smalti admin recover --declare-loss",
+	ErrUnknownVolume, protocol.UnseenVolumeMarker)
 
 // listUnknownVolumes returns ClusterRecord.UnknownVolumes, which must not be modified.
 func (c *contents) listUnknownVolumes() []*VolumeRange {
