@@ -20,7 +20,6 @@ var mutations = []struct {
 	{"a superseded process takes a new id and keeps its replicas", deletedFileServed, []overlay.Edit{
 		newEdit("volume/metaclient/registration.go", "Server: s.ServerID(), ", ""),
 		newEdit("volume/metaclient/registration.go", "offer.WasGranted = state.wasGranted", ""),
-		newEdit("volume/metaclient/registration.go", "case s.ServerID() != 0 && response.Server != s.ServerID():", "case false:"),
 		newEdit("volume/metaclient/registration.go", "r.grants = grants", `r.grants = grants
 			if s.IsStarted() && s.ServerID() != response.Server {
 				r.server.Store(response.Server); r.slot.Store(response.Registration); r.listingIndex = 0
@@ -46,6 +45,15 @@ var mutations = []struct {
 
 // holderCheckEdit removes a second defense against two contents, which hides most effects of those bugs.
 var holderCheckEdit = newEdit("meta/metaserver/commit.go", "fileState == metadata.Saved &&", "false &&")
+
+func TestEditsMatchTheSource(t *testing.T) {
+	for _, mutation := range mutations {
+		t.Run(mutation.name, func(t *testing.T) {
+			t.Chdir("../../internal")
+			overlay.Write(t, append(slices.Clip(mutation.edits), holderCheckEdit))
+		})
+	}
+}
 
 // findScriptedFailure returns the first scripted test that fails, or "". It skips the test of the holder check.
 func findScriptedFailure(binary string) (testName string) {

@@ -99,6 +99,12 @@ var mutations = []mutation{
 		"n.unchained = nil", ""}}},
 }
 
+func TestEditsMatchTheSource(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m.edits) })
+	}
+}
+
 // TestMutations shows that the checks can fail: the simulator or a scripted test
 // must catch each deliberate bug.
 func TestMutations(t *testing.T) {
