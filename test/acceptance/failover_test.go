@@ -22,7 +22,7 @@ func TestFilesSurviveCrashesPausesAndAFullRestart(t *testing.T) {
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
-	c := cluster.Start(t, cluster.Options{VolumeSize: "2MiB"})
+	c := cluster.Start(t, cluster.Options{VolumeSize: "2MiB", ExtraArguments: []string{"--shared-batch-signatures"}}) // The load then uses fid_N too.
 	run := faults.StartRun(t, c, workload.Config{Seed: seed, Rate: 400, MaxFileSize: 256 << 10})
 	run.WaitForUploads(100)
 

@@ -46,7 +46,8 @@ func TestRandomFaults(t *testing.T) {
 	seed := pickSeed(t)
 	c := cluster.Start(t, cluster.Options{
 		VolumeServerCount: volumeServerCount, VolumeSize: *volumeSizeFlag, DistinctAddresses: cluster.IsInNamespaces(),
-		ExtraArguments: []string{"--repair-grace-period", graceFlag.String()},
+		// Half of the batches then use the spelling fid_N. TestOverlappingFaults has the default.
+		ExtraArguments: []string{"--repair-grace-period", graceFlag.String(), "--shared-batch-signatures"},
 	})
 	s := newSchedule(t, c, seed)
 	s.run = StartRun(t, c, workload.Config{

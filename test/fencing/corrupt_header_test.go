@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
 const (
@@ -126,6 +128,13 @@ func TestFileThatARecoveryMissedIsNoFailedUpload(t *testing.T) {
 				c.recoverMetadata()
 				time.Sleep(5 * time.Second)
 				require.Equal(c.t, []int{http.StatusServiceUnavailable}, c.listStatuses(id, c.listServers()...))
+
+				listed, err := protocol.ListUncommittedFiles.Call(c.t.Context(), c.admin, new(protocol.ListFilesRequest))
+				require.NoError(c.t, err)
+				require.Empty(c.t, listed.Volumes)
+				require.Equal(c.t, []string{servers[2].address}, listed.AbsentServers)
+				require.Contains(c.t, c.metadata[0].ListWaitingVolumes()["incomplete"], c.parseVolume(id))
+
 				require.EqualValues(c.t, 1, c.recoverWith(servers[2].address, intact).LiveFileCount)
 				c.waitUntilCopiesAreRepaired(id)
 			})

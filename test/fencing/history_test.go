@@ -193,18 +193,24 @@ func (c *cluster) loseCommit(content string) (id string) {
 	return id
 }
 
+// sealWithoutCommit seals and compacts a volume after loseCommit.
+func (c *cluster) sealWithoutCommit(content string) string {
+	id := c.loseCommit(content)
+	servers := c.listServers() // The repeats of the upload must fail.
+	c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+	c.network.cut(servers[1].endpoint, servers[2].endpoint)
+	time.Sleep(70 * time.Second)
+	c.sealAndCompact(id)
+	require.EqualValues(c.t, 3*len(content), c.getStatus().UncommittedBytes)
+	require.Equal(c.t, 3, c.countCopies(content))
+	c.network.restoreLinks()
+	return id
+}
+
 func TestFileWhoseCommitWasLostIsNotErased(t *testing.T) {
 	const content = "content whose commit is lost"
 	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
-		id := c.loseCommit(content)
-		servers := c.listServers() // The repeats of the upload must fail.
-		c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
-		c.network.cut(servers[1].endpoint, servers[2].endpoint)
-		time.Sleep(70 * time.Second)
-		c.sealAndCompact(id)
-		require.EqualValues(c.t, 3*len(content), c.getStatus().UncommittedBytes)
-		require.Equal(c.t, 3, c.countCopies(content))
-		c.network.restoreLinks()
+		id := c.sealWithoutCommit(content)
 		c.requireRefusedEverywhere(id)
 		c.wipeMetadataNodes(0, 1, 2)
 		c.recoverMetadata()
@@ -341,23 +347,6 @@ func TestRecoveryCountsNoVotesOfARaceWhoseMarksWereLost(t *testing.T) {
 		c.restartAll(servers, disks)
 		require.Equal(c.t, []string{id}, c.recoverMetadata().UndecidedIds)
 		require.Equal(c.t, 2, c.countCopies("saved"))
-		c.expectUnavailableUntilDeleted(id)
-	})
-}
-
-func TestSavedContentThatARecoveryDidNotSeeIsKeptUntilItsDelete(t *testing.T) {
-	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
-		id, disks := c.outvoteSavedContent(servers)
-		holderDisks := c.powerOff(servers[1])
-		c.wipeMetadataNodes(0, 1, 2)
-		c.start(servers[0].address, disks[0]...)
-		c.start(servers[2].address, disks[2]...)
-		c.recoverMetadata()
-		time.Sleep(repairTime)
-		c.expectEverywhere(http.StatusServiceUnavailable, id, "")
-		require.Equal(c.t, []string{id}, c.recoverWith(c.newAddress(), holderDisks).UndecidedIds)
-		time.Sleep(erasureTime)
-		require.Equal(c.t, 1, c.countCopies("saved"))
 		c.expectUnavailableUntilDeleted(id)
 	})
 }

@@ -104,3 +104,26 @@ func TestForwardingNeedsTwoReplicasAndNoOperatorAfterAPowerLoss(t *testing.T) {
 		c.waitUntil("the volume is forwarded", func() bool { return c.isForwarded(sourceWithPart) })
 	})
 }
+
+func TestRebuildKeepsTheImportSettingsOfTheLastLog(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, _ []*server) {
+		setOldMasters := func(urls ...string) {
+			for _, url := range urls {
+				_, err := protocol.ConfigureImports.Call(c.t.Context(), c.admin, &protocol.ConfigureImportsRequest{SetsOldMasters: true, OldMasters: []string{url}})
+				require.NoError(c.t, err)
+			}
+		}
+		c.startMigration()
+		setOldMasters("http://first")
+		outdated, outdatedDisks := c.replaceAllServers()
+		setOldMasters("http://second", "http://third", "http://fourth")
+		absent, absentDisks := c.powerOffAll()
+		c.wipeMetadataNodes(0, 1, 2)
+		c.restartAll(outdated, outdatedDisks)
+		c.recoverMetadata()
+		setOldMasters("http://last")
+		c.restartAll(absent, absentDisks)
+		c.rebuildFromRunningServers()
+		require.Equal(c.t, []string{"http://last"}, c.lookUpFirstNeedle(sourceWithPart).Settings.OldMasters)
+	})
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/mosaic-lens/smalti/client"
 	"github.com/mosaic-lens/smalti/test/cluster"
+	"github.com/mosaic-lens/smalti/test/knownbug"
 )
 
 func TestRestoreWithTheFirstReleaseIsRefused(t *testing.T) {
@@ -48,4 +49,8 @@ func TestRestoreWithTheFirstReleaseIsRefused(t *testing.T) {
 		status, body := cluster.SendRequest(http.MethodGet, server.URL("/"+file.ID), nil, "")
 		require.Equal(t, http.StatusServiceUnavailable, status, body)
 	}
+	status, body := cluster.SendRequest(http.MethodGet, c.MetadataNodes[0].URL("/dir/lookup?fileId="+file.ID), nil, "")
+	knownbug.ExpectFailure(t, "Metadata hosts that are restored with the binary of 0.1.0 answer lookups wrongly", func(t require.TestingT) {
+		require.NotEqual(t, http.StatusNotFound, status, body)
+	})
 }

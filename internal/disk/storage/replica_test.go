@@ -22,6 +22,38 @@ func TestFilesOfEverySizeRoundTrip(t *testing.T) {
 	t.Run("appended", func(t *testing.T) { testRoundTrips(t, false) })
 }
 
+func TestChunkRecordsOfEverySizeAreRead(t *testing.T) {
+	r, random, files := openReplica(t, vfs.NewMemory(1)), rand.New(rand.NewPCG(1, 1)), map[uint32][]byte{}
+	for key, size := range []int{chunkRecordSize - 1, chunkRecordSize, chunkRecordSize + 1, 2 * chunkRecordSize, ExtentSize + 12345, MaxAppendSize} {
+		files[uint32(key)] = mustStoreChunkRecords(t, r, uint32(key), size)
+	}
+	for range 2 {
+		requireFiles(t, r, files)
+		for key := range uint32(len(files)) {
+			reader, err := r.Open(key)
+			require.NoError(t, err)
+			requireRandomRanges(t, reader, files[key], random)
+			require.NoError(t, reader.Close())
+		}
+		require.NoError(t, r.Compact(t.Context(), nil))
+	}
+}
+
+func requireRandomRanges(t *testing.T, reader *Reader, content []byte, random *rand.Rand) {
+	size := len(content)
+	for range 30 {
+		start := random.IntN(size + 1)
+		length := random.IntN(size + 10)
+		var output bytes.Buffer
+		_, err := reader.WriteRange(&output, int64(start), int64(length))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(content[start:min(start+length, size)], output.Bytes()), "size %d range %d+%d", size, start, length)
+	}
+	count, err := reader.ReadAt(make([]byte, size+1), 0)
+	require.Equal(t, size, count)
+	require.ErrorIs(t, err, io.EOF)
+}
+
 func testRoundTrips(t *testing.T, isStreamed bool) {
 	options := makeOptions(vfs.OS{})
 	options.Directory, options.DirectLargeFiles = t.TempDir(), !isStreamed
@@ -37,17 +69,7 @@ func testRoundTrips(t *testing.T, isStreamed bool) {
 			require.NoError(t, err)
 			require.Equal(t, FileInfo{attributes, int64(size), crc32.Checksum(content, castagnoli), makeDigest(content)}, reader.Info())
 			require.NoError(t, checkFile(r, uint32(key), content))
-			for range 30 {
-				start := random.IntN(size + 1)
-				length := random.IntN(size + 10)
-				var output bytes.Buffer
-				_, err := reader.WriteRange(&output, int64(start), int64(length))
-				require.NoError(t, err)
-				require.True(t, bytes.Equal(content[start:min(start+length, size)], output.Bytes()), "size %d range %d+%d", size, start, length)
-			}
-			count, err := reader.ReadAt(make([]byte, size+1), 0)
-			require.Equal(t, size, count)
-			require.ErrorIs(t, err, io.EOF)
+			requireRandomRanges(t, reader, content, random)
 			require.NoError(t, reader.Close())
 		}
 	}

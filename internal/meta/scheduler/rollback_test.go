@@ -75,11 +75,11 @@ func TestDrainOfTargetsCopiesBeforeItErases(t *testing.T) {
 	}
 	require.Equal(t, []string{"ADD_REPLICA", "ADD_REPLICA"}, selectMoves(f.settle(volume)))
 	require.Equal(t, 2, f.countReplicas(4)+f.countReplicas(5))
-	for _, added := range []uint32{6, 7} {
-		f.copySecondFile(volume, added)
-		require.Contains(t, selectMoves(f.settle(volume)), "REMOVE_REPLICA")
+	for index, expected := range [][]string{{"REMOVE_REPLICA"}, {"REMOVE_REPLICA", "ADD_REPLICA"}} {
+		f.copySecondFile(volume, uint32(6+index))
+		require.Equal(t, expected, selectMoves(f.settle(volume)))
+		require.Equal(t, 1-index, f.countReplicas(4)+f.countReplicas(5), "only the target whose successor has its file is erased")
 	}
-	require.Zero(t, f.countReplicas(4)+f.countReplicas(5))
 }
 
 func TestDeadTargetWithUnreportedFilesDoesNotStopRepair(t *testing.T) {

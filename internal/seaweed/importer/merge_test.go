@@ -162,7 +162,7 @@ func checkMerge(t *testing.T, seed uint64) {
 // FuzzMerge checks that a complete import has the result of the last acknowledged request of each key, or of a later one.
 // Any other import ends in refusals, which do not depend on the order of the hosts, and which the flags resolve.
 func FuzzMerge(f *testing.F) {
-	for seed := range uint64(200) {
+	for seed := range uint64(300) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
