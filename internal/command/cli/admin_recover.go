@@ -121,8 +121,8 @@ func printRecoveryPlan(plan *protocol.RecoveryPlan) error {
 		}
 	}
 	if plan.UnknownVolumeCount > 0 {
-		missing = append(missing, fmt.Sprintf("Volume ids that no source knows: %d. They were dropped or skipped, or all their replicas are absent. They would get 503.",
-			plan.UnknownVolumeCount))
+		missing = append(missing, fmt.Sprintf("Volume ids that no source knows: %d. They were dropped or skipped, or all their replicas are absent. "+
+			`They would get 503 until you rebuild with such a replica, or run "smalti admin recover --declare-loss --yes".`, plan.UnknownVolumeCount))
 	}
 	if plan.MayLackParts {
 		missing = append(missing, "The import from SeaweedFS would be suspended, so reserved volumes that are not switched would get 503. To resume it: "+importphase.Remedy+".")
