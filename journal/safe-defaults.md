@@ -40,6 +40,10 @@ Six servers on one machine, with six addresses, were upgraded from 0.3.0 under u
 The first version of the merge also moved 9 of 43 volumes in one of six finalizes. The ids arrive over a second, and a partial merge has three to five hosts. Now nothing is merged until
 every server has reported, and six further runs had no move and no failure in 3,003 uploads. A server that dies within that second defers the merge until it returns or is removed.
 
+A new server has the same gap, between its registration and its first heartbeat. It counted as a second host, so the volumes of a single machine started to move to it.
+When twelve servers joined three, all 4 sealed volumes moved in each of four runs. Repair now takes no target before its first heartbeat, and none moved in four runs.
+Merging nothing in that gap was rejected without a run: new volumes could then have had three replicas on one machine.
+
 ## 507
 
 With two full disks, the third replica stores the content, and may repeat the upload after a restart of the metadata. That case is now 503 `sealed`.

@@ -42,3 +42,19 @@ func (m MergedHosts) GetHost(host string) string {
 	}
 	return host
 }
+
+// findUnidentifiedServers returns the ids of the servers whose first heartbeat may still merge their host with another.
+func findUnidentifiedServers(state *metadata.State, servers []*metadata.Server) map[uint32]bool {
+	unidentified, hasMachineID := make(map[uint32]bool), false
+	for _, server := range servers {
+		if heartbeat := state.LastHeartbeat(server.ID); heartbeat == nil {
+			unidentified[server.ID] = true
+		} else if heartbeat.GetMachineId() != 0 {
+			hasMachineID = true
+		}
+	}
+	if !hasMachineID {
+		return nil
+	}
+	return unidentified
+}

@@ -59,6 +59,21 @@ func TestFinalizeOnOneMachineStartsNoMove(t *testing.T) {
 	require.Equal(t, "server", GetFailureDomain(f.State, f.Servers()))
 }
 
+func TestNewServerStartsNoMoveBeforeItsMachineIsKnown(t *testing.T) {
+	for _, newHosts := range [][]string{{"d"}, {"d", "e"}} {
+		for _, machineID := range []uint64{1, 2} {
+			f := newHostFixture(t, slices.Concat([]string{"a", "b", "c"}, newHosts)...)
+			volume := f.addSealedVolume(volumeSize, 1, 2, 3)
+			f.reportMachineIDs(1, 1, 1)
+			status, _ := f.GetVolumeStatus(volume)
+			require.Equal(t, VolumePlan{RevisitAfter: retryDelay}, f.newPlanner().PlanVolume(status, Ages{}), newHosts)
+
+			f.reportMachineIDs(slices.Concat([]uint64{1, 1, 1}, slices.Repeat([]uint64{machineID}, len(newHosts)))...)
+			require.Equal(t, machineID != 1, len(f.step(volume, Ages{})) > 0, "hosts %v on machine %d", newHosts, machineID)
+		}
+	}
+}
+
 // It tries all machine ids from 0 to 2 of five servers, against the transitive closure.
 func TestMergedHostsAreTheConnectedComponents(t *testing.T) {
 	hosts := []string{"d", "b", "c", "b", "a"}

@@ -79,7 +79,7 @@ func (v *volumePlanner) planMoves() {
 			}
 			continue
 		}
-		if v.startMove(replica, v.disks, nil) {
+		if v.startMove(replica, v.disks, func(target *disk) bool { return !v.unidentifiedServers[target.server.ID] }) {
 			return
 		}
 		// The volumes with the fewest copies ask most often, and so get the next free disk.

@@ -54,6 +54,8 @@ type Planner struct {
 	level, fullLevel replicaset.Level
 	// spreadLevel is the widest level with two working domains. A volume uses both.
 	spreadLevel replicaset.Level
+	// unidentifiedServers are no targets of repair, since their failure domains may not exist.
+	unidentifiedServers map[uint32]bool
 	// The two counters are read before the rest, so that placements planned from
 	// an older view always fail their compare-and-swap.
 	nextVolume       uint32
@@ -117,7 +119,10 @@ func readState(
 }
 
 func (p *Planner) addDisks(getHealth func(server uint32) Health) {
-	p.disks = listDisks(p.state, p.state.Servers())
+	servers := p.state.Servers()
+	// This precedes the merge of hosts in listDisks, since a heartbeat may be applied between the two.
+	p.unidentifiedServers = findUnidentifiedServers(p.state, servers)
+	p.disks = listDisks(p.state, servers)
 	p.disksByID = make(map[uint64]*disk, len(p.disks))
 	for _, d := range p.disks {
 		d.health, d.freeBytes = getHealth(d.server.ID), GetFreeBytes(p.state, d.server.ID, d.Disk)
