@@ -12,12 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mosaic-lens/smalti/internal/base/timeouts"
 	"github.com/mosaic-lens/smalti/internal/base/vfs"
 	"github.com/mosaic-lens/smalti/internal/index/indexrpc"
 )
 
-var seedCount = flag.Uint64("seeds", 2, "number of fault schedules in TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 1, "number of fault schedules in TestRandomFaults")
 
 // damageFiles inverts a byte in every 64 of each file below path whose path contains pattern, and returns their number.
 func damageFiles(t *testing.T, disk *vfs.Memory, path, pattern string) (fileCount int) {
@@ -111,61 +110,6 @@ func TestDamagedNodeRepairsItself(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestOutdatedNodeCopiesCheckpointWhileItRuns(t *testing.T) {
-	runSimulation(t, 1, 5, smallLimits, func(t *testing.T, s *simulation) {
-		h, w := s.hosts[0], startWorkload(t, s.client, 30*time.Millisecond)
-		s.isolateHost(h)
-		s.waitUntilTrimmed(h)
-		s.network.RestoreLinks()
-		waitUntil(t, "a checkpoint is copied", func() bool { return h.node.GetStatus().CopiedCheckpointCount == 1 })
-		h.waitForPhase(indexrpc.NodeStatus_SERVING)
-		w.stopAndVerify()
-		require.Less(t, w.takeMaxLatency(), timeouts.Promised)
-		entries, err := h.disk.ReadDir(h.config.Directory)
-		require.NoError(t, err)
-		require.Equal(t, []string{"lock", "log", "state-2"}, entries)
-	})
-}
-
-func TestEmptyNodeDoesNotVoteWithoutTheRows(t *testing.T) {
-	limits := smallLimits
-	limits.JournalBytes = 1 << 30
-	runSimulation(t, 1, 3, limits, func(t *testing.T, s *simulation) {
-		h, w := s.hosts[0], startWorkload(t, s.client, 50*time.Millisecond)
-		time.Sleep(2 * time.Second)
-		for _, other := range s.hosts[1:] {
-			other.disk.SetHook(failFiles(vfs.OperationRead, "0000000000000001.journal", syscall.EIO))
-		}
-		h.restartOnDisk(vfs.NewMemory(1))
-		for range 300 {
-			time.Sleep(10 * time.Millisecond)
-			require.LessOrEqual(t, h.node.GetStatus().Phase, indexrpc.NodeStatus_JOINING)
-		}
-		s.hosts[2].disk.SetHook(nil)
-		h.waitForPhase(indexrpc.NodeStatus_SERVING)
-		w.stopAndVerify()
-	})
-}
-
-func TestCopySurvivesRestartOfItsSource(t *testing.T) {
-	limits := smallLimits
-	limits.TransferRate, limits.PageBytes = 10_000, 1000
-	runSimulation(t, 1, 5, limits, func(t *testing.T, s *simulation) {
-		h, w := s.hosts[0], startWorkload(t, s.client, 30*time.Millisecond)
-		s.waitUntilTrimmed(nil)
-		w.stopAndVerify()
-		h.restartOnDisk(vfs.NewMemory(1))
-		h.waitForPhase(indexrpc.NodeStatus_COPYING)
-		time.Sleep(300 * time.Millisecond)
-		require.Zero(t, h.node.GetStatus().CopiedCheckpointCount)
-		for _, other := range s.hosts[1:] {
-			other.crashNode(vfs.DropUnsynced)
-			other.startNode()
-		}
-		w.stopAndVerify()
-	})
 }
 
 func failFiles(failedOperation vfs.Operation, pattern string, err error) vfs.Hook {

@@ -48,8 +48,10 @@ func TestLoad(t *testing.T) {
 }
 
 func measureLoad(t *testing.T, fault processFault) {
-	// The journal is short, so that a wiped node soon needs a checkpoint.
-	processes, c := startProcesses(t, indexnode.Limits{JournalBytes: int64(*nameRate) * 500, SegmentBytes: 1 << 20})
+	// The log and the journal retain little, so that a wiped node soon needs a checkpoint.
+	limits := indexnode.Limits{JournalBytes: int64(*nameRate) * 500, SegmentBytes: 1 << 20}
+	limits.Log.RetentionTime = 3 * time.Second
+	processes, c := startProcesses(t, limits)
 	bucketID := c.createBucket(t)
 	var sessions []*session
 	for range loadSessionCount {

@@ -76,7 +76,11 @@ func TestPowerLossAtEachStepOfSingleNode(t *testing.T) {
 func TestPowerLossAtEachStepOfCatchingUp(t *testing.T) {
 	for _, source := range []string{"journal", "checkpoint"} {
 		t.Run(source, func(t *testing.T) {
-			runSimulation(t, 1, 3, smallLimits, func(t *testing.T, s *simulation) {
+			limits := smallLimits
+			if source == "journal" {
+				limits.SegmentBytes = 1 << 20 // No full segment causes a sync.
+			}
+			runSimulation(t, 1, 3, limits, func(t *testing.T, s *simulation) {
 				h, w := s.hosts[0], startWorkload(t, s.client, 50*time.Millisecond)
 				h.crashNode(vfs.DropUnsynced)
 				time.Sleep(2 * time.Second)

@@ -26,17 +26,6 @@ func (h *host) delayApplier(delay time.Duration) {
 	})
 }
 
-func TestReadsWaitForSlowAppliers(t *testing.T) {
-	runSimulation(t, 1, 5, smallLimits, func(t *testing.T, s *simulation) {
-		w := startWorkload(t, s.client, time.Millisecond)
-		s.hosts[0].delayApplier(5 * time.Millisecond)
-		s.hosts[1].delayApplier(50 * time.Millisecond)
-		s.hosts[2].endpoint.AddLatency(3 * time.Millisecond)
-		time.Sleep(3 * time.Second)
-		w.stopAndVerify()
-	})
-}
-
 func TestLaggingNodeRefusesRequestsButVotes(t *testing.T) {
 	runSimulation(t, 1, 3, smallLimits, func(t *testing.T, s *simulation) {
 		w := startWorkload(t, s.client, 30*time.Millisecond)

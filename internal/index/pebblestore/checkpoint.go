@@ -45,7 +45,12 @@ func (c *Checkpoint) ReadPage(startKey []byte, pageBytes int) (page, nextKey []b
 		return nil, nil, err
 	}
 	page = make([]byte, 0, pageBytes+pageBytes/16)
-	for iterator.SeekGE(startKey); iterator.Valid() && len(page) < pageBytes; iterator.Next() {
+	if len(startKey) == 0 {
+		iterator.First() // With the race detector, Pebble panics on a seek to an empty key.
+	} else {
+		iterator.SeekGE(startKey)
+	}
+	for ; iterator.Valid() && len(page) < pageBytes; iterator.Next() {
 		page = protowire.AppendBytes(protowire.AppendBytes(page, iterator.Key()), iterator.Value())
 	}
 	if iterator.Valid() {

@@ -81,7 +81,7 @@ func readRows(reader names.Reader) (map[string]string, error) {
 		return nil, err
 	}
 	rows := map[string]string{}
-	for isValid := iterator.SeekGE(nil); isValid; isValid = iterator.Next() {
+	for isValid := iterator.SeekGE([]byte{0}); isValid; isValid = iterator.Next() {
 		value, _ := iterator.ValueAndErr() // Close returns the error.
 		rows[string(iterator.Key())] = string(value)
 	}
