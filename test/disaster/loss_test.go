@@ -18,6 +18,7 @@ func TestDeclarationNeedsConfirmationAndIsFinal(t *testing.T) {
 	s.deleteFiles(ids[:1])
 	s.waitUntilHealthy()
 	cluster.Stop(lost)
+	require.Error(t, s.NewCommand("admin", "recover", "--declare-loss").Run(), "the declaration needs a confirmation")
 	for expected, flags := range map[string][]string{"Add --yes": {"--absent", lost.Address}, "may only be restarting": {"--yes"}} {
 		output, err := s.NewCommand(append([]string{"admin", "recover", "--declare-loss"}, flags...)...).CombinedOutput()
 		require.Error(t, err)
