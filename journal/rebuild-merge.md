@@ -44,6 +44,9 @@ No list helps if every present disk is outdated. Such disks notice only that a s
 - The first version doubted a volume whenever fewer disks gave evidence than it had had replica ids. The whole-system simulation showed 20 of 70 volumes of one seed
   in doubt with every disk present: a move that is rolled back at once uses an id and leaves no catalog entry. The count now matters only while a server is absent.
   For that, the list had to include servers without replicas, and a rebuild has to keep the absent ones.
+- The list had only the disks that servers still had. Repair removes a fenced disk from a running server within seconds, so a second rebuild found every server complete,
+  and answered 404 for a saved file that only that disk had. The rebuilt state now keeps such disks until a declaration of loss, and the list includes them.
+  Keeping them on their servers was not built: the status would show a failed disk after each replacement.
 - The search for disputes still counted copies, so a repeated report changed the result. The property test found that at its tenth seed.
 - A removed replica with a needed copy could take the place of an absent voter. Two outdated replicas could then have confirmed the volume. It now only joins a move.
 

@@ -39,6 +39,11 @@ func (s *State) IsDiskLost(server uint32, disk uint64) bool {
 // HasDeclaredLoss reports whether a declaration of loss has completed since the last rebuild.
 func (s *State) HasDeclaredLoss() bool { return s.current.Load().loss.Load().GetHasCompleted() }
 
+// ListAwaitedDisks returns LossRecord.AwaitedDisks. The caller must not change the result.
+func (s *State) ListAwaitedDisks() []*protocol.ListedServer {
+	return s.current.Load().loss.Load().GetAwaitedDisks()
+}
+
 // GetMinLossEpoch returns LossRecord.MinEpoch.
 func (s *State) GetMinLossEpoch() uint64 { return s.current.Load().loss.Load().GetMinEpoch() }
 
@@ -99,7 +104,7 @@ func (t transition) hasFencedDisk(request *protocol.RegisterRequest) bool {
 
 func (t transition) advanceDeclaration(command *DeclareLoss) error {
 	previous := t.loss.Load()
-	next := &LossRecord{Epoch: previous.GetEpoch(), MinEpoch: previous.GetMinEpoch(), HasCompleted: previous.GetHasCompleted()}
+	next := &LossRecord{Epoch: previous.GetEpoch(), MinEpoch: previous.GetMinEpoch(), HasCompleted: previous.GetHasCompleted(), AwaitedDisks: previous.GetAwaitedDisks()}
 	switch command.Step {
 	case DeclareLoss_BEGIN:
 		if command.Epoch <= next.Epoch {
@@ -116,7 +121,7 @@ func (t transition) advanceDeclaration(command *DeclareLoss) error {
 		if command.Epoch != next.MinEpoch {
 			return ErrConflict
 		}
-		next.HasCompleted = true
+		next.HasCompleted, next.AwaitedDisks = true, nil
 		t.markFencedDisksLost()
 		t.markUnknownVolumesLost()
 	default:

@@ -390,7 +390,10 @@ type LossRecord struct {
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	MinEpoch uint64                 `protobuf:"varint,2,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
 	// A declaration has completed in this log.
-	HasCompleted  bool `protobuf:"varint,3,opt,name=has_completed,json=hasCompleted,proto3" json:"has_completed,omitempty"`
+	HasCompleted bool `protobuf:"varint,3,opt,name=has_completed,json=hasCompleted,proto3" json:"has_completed,omitempty"`
+	// The disks whose absence from the last rebuild left volumes incomplete, until a declaration completes.
+	// Repair removes them from their servers, but they may have files that no other disk has.
+	AwaitedDisks  []*protocol.ListedServer `protobuf:"bytes,4,rep,name=awaited_disks,json=awaitedDisks,proto3" json:"awaited_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +447,13 @@ func (x *LossRecord) GetHasCompleted() bool {
 		return x.HasCompleted
 	}
 	return false
+}
+
+func (x *LossRecord) GetAwaitedDisks() []*protocol.ListedServer {
+	if x != nil {
+		return x.AwaitedDisks
+	}
+	return nil
 }
 
 // RestartRecord describes a RecordRestart command.
@@ -1576,7 +1586,7 @@ var File_internal_meta_metadata_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\"\xeb\x05\n" +
+	"%internal/meta/metadata/snapshot.proto\x12\x0fsmalti.metadata\x1a,internal/cluster/protocol/import_state.proto\x1a(internal/cluster/protocol/metadata.proto\x1a(internal/cluster/protocol/recovery.proto\"\xeb\x05\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1595,12 +1605,13 @@ const file_internal_meta_metadata_snapshot_proto_rawDesc = "" +
 	"\tmigration\x18( \x01(\x0e2 .smalti.metadata.MigrationRecordR\tmigration\x12E\n" +
 	"\fabsent_parts\x18\x15 \x01(\v2\".smalti.metadata.AbsentPartsRecordR\vabsentPartsJ\x04\b\x10\x10\x11\"O\n" +
 	"\x11AbsentPartsRecord\x12.\n" +
-	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCountJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"d\n" +
+	"\x13loss_recovery_count\x18\x03 \x01(\rR\x11lossRecoveryCountJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa8\x01\n" +
 	"\n" +
 	"LossRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tmin_epoch\x18\x02 \x01(\x04R\bminEpoch\x12#\n" +
-	"\rhas_completed\x18\x03 \x01(\bR\fhasCompleted\"v\n" +
+	"\rhas_completed\x18\x03 \x01(\bR\fhasCompleted\x12B\n" +
+	"\rawaited_disks\x18\x04 \x03(\v2\x1d.smalti.protocol.ListedServerR\fawaitedDisks\"v\n" +
 	"\rRestartRecord\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1f\n" +
 	"\vnext_volume\x18\x02 \x01(\rR\n" +
@@ -1759,10 +1770,11 @@ var file_internal_meta_metadata_snapshot_proto_goTypes = []any{
 	(*HeldRecord)(nil),                // 17: smalti.metadata.HeldRecord
 	(*ReportRecord)(nil),              // 18: smalti.metadata.ReportRecord
 	(*protocol.ImportSettings)(nil),   // 19: smalti.protocol.ImportSettings
-	(*protocol.HeartbeatRequest)(nil), // 20: smalti.protocol.HeartbeatRequest
-	(*protocol.PinnedDigest)(nil),     // 21: smalti.protocol.PinnedDigest
-	(protocol.VolumeState)(0),         // 22: smalti.protocol.VolumeState
-	(*protocol.ImportState)(nil),      // 23: smalti.protocol.ImportState
+	(*protocol.ListedServer)(nil),     // 20: smalti.protocol.ListedServer
+	(*protocol.HeartbeatRequest)(nil), // 21: smalti.protocol.HeartbeatRequest
+	(*protocol.PinnedDigest)(nil),     // 22: smalti.protocol.PinnedDigest
+	(protocol.VolumeState)(0),         // 23: smalti.protocol.VolumeState
+	(*protocol.ImportState)(nil),      // 24: smalti.protocol.ImportState
 }
 var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	8,  // 0: smalti.metadata.ClusterRecord.withdrawals:type_name -> smalti.metadata.Withdrawal
@@ -1772,23 +1784,24 @@ var file_internal_meta_metadata_snapshot_proto_depIdxs = []int32{
 	5,  // 4: smalti.metadata.ClusterRecord.loss:type_name -> smalti.metadata.LossRecord
 	0,  // 5: smalti.metadata.ClusterRecord.migration:type_name -> smalti.metadata.MigrationRecord
 	4,  // 6: smalti.metadata.ClusterRecord.absent_parts:type_name -> smalti.metadata.AbsentPartsRecord
-	2,  // 7: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
-	10, // 8: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
-	20, // 9: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
-	11, // 10: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
-	1,  // 11: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
-	15, // 12: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
-	18, // 13: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
-	17, // 14: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
-	21, // 15: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
-	22, // 16: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
-	16, // 17: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
-	23, // 18: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 7: smalti.metadata.LossRecord.awaited_disks:type_name -> smalti.protocol.ListedServer
+	2,  // 8: smalti.metadata.Withdrawal.kind:type_name -> smalti.metadata.Withdrawal.Kind
+	10, // 9: smalti.metadata.ServerRecord.ordered:type_name -> smalti.metadata.OrderedServerRecord
+	21, // 10: smalti.metadata.ServerRecord.heartbeat:type_name -> smalti.protocol.HeartbeatRequest
+	11, // 11: smalti.metadata.OrderedServerRecord.disks:type_name -> smalti.metadata.DiskRecord
+	1,  // 12: smalti.metadata.DiskRecord.admission:type_name -> smalti.metadata.DiskAdmission
+	15, // 13: smalti.metadata.VolumeRecord.ordered:type_name -> smalti.metadata.OrderedVolumeRecord
+	18, // 14: smalti.metadata.VolumeRecord.reports:type_name -> smalti.metadata.ReportRecord
+	17, // 15: smalti.metadata.FilesRecord.held:type_name -> smalti.metadata.HeldRecord
+	22, // 16: smalti.metadata.FilesRecord.pinned_digests:type_name -> smalti.protocol.PinnedDigest
+	23, // 17: smalti.metadata.OrderedVolumeRecord.state:type_name -> smalti.protocol.VolumeState
+	16, // 18: smalti.metadata.OrderedVolumeRecord.replicas:type_name -> smalti.metadata.ReplicaRecord
+	24, // 19: smalti.metadata.OrderedVolumeRecord.import:type_name -> smalti.protocol.ImportState
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_meta_metadata_snapshot_proto_init() }

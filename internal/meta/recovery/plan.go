@@ -105,6 +105,9 @@ func buildPlan(ctx context.Context, request *protocol.PlanRecoveryRequest, allNo
 	p.summary.UnknownVolumeCount -= skippedCount + uint64(reserved.GetEndReserved()-reserved.GetFirstReserved())
 	p.cluster.Servers, p.summary.ClusterVersion = p.servers.servers, uint32(p.cluster.Version)
 	p.summarizeServers(request, servers)
+	if p.summary.PartialVolumeCount > 0 {
+		p.cluster.Loss.AwaitedDisks = p.servers.listAbsentDisks()
+	}
 	if err := p.mergeImports(); err != nil {
 		return nil, err
 	}

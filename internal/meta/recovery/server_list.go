@@ -30,10 +30,12 @@ func (s *Service) buildServerList() *protocol.ServerList {
 	for _, server := range s.state.Servers() {
 		// A working disk without replicas may still have removed ones.
 		if index := slices.IndexFunc(server.Disks, func(disk metadata.Disk) bool { return disk.ReplicaCount > 0 || !disk.Missing }); index >= 0 {
-			listed := &protocol.ListedServer{Address: server.Location.Address, Disk: server.Disks[index].ID}
-			list.Servers = append(list.Servers, listed)
-			list.Digest += xxh3.HashStringSeed(listed.Address, listed.Disk)
+			list.Servers = append(list.Servers, &protocol.ListedServer{Address: server.Location.Address, Disk: server.Disks[index].ID})
 		}
+	}
+	list.Servers = append(list.Servers, s.state.ListAwaitedDisks()...)
+	for _, listed := range list.Servers {
+		list.Digest += xxh3.HashStringSeed(listed.Address, listed.Disk)
 	}
 	return list
 }

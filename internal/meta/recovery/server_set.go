@@ -125,4 +125,15 @@ func (s *serverSet) addRememberedServers(sources []*source) {
 	}
 }
 
+func (s *serverSet) listAbsentDisks() (disks []*protocol.ListedServer) {
+	for _, server := range s.servers {
+		for _, disk := range server.Disks {
+			if !s.isPresent(disk.ID) {
+				disks = append(disks, &protocol.ListedServer{Address: server.Location.Address, Disk: disk.ID})
+			}
+		}
+	}
+	return disks
+}
+
 func (s *serverSet) isPresent(disk uint64) bool { return s.present[disk].server != nil }
