@@ -71,6 +71,7 @@ func TestOverlappingFaults(t *testing.T) {
 	for deadline := time.Now().Add(*durationFlag); time.Now().Before(deadline); {
 		s.runEpisode()
 	}
+	s.runAbsentServerRebuilds()
 	finishMigration()
 	stopStatusChecks()
 

@@ -246,22 +246,11 @@ func (s *schedule) restoreAllMetadata(*Fault) func() {
 	cluster.Restart(nodes...)
 	s.run.WaitForUploads(100)
 	time.Sleep(s.pickDuration(s.maxFaultDuration))
+	// The cluster serves by now, so a status that is healthy before this second stop is true.
+	defer s.run.BeginOutage("outage: metadata stopped for the restore").recordEnd()
 	restoreCurrent := backUpNodes()
 	restoreOld()
 	return restoreCurrent
-}
-
-func (s *schedule) destroyMetadata(*Fault) func() {
-	nodes := s.pickNodes(s.run.Cluster.MetadataNodes, 3+s.random.IntN(3))
-	cluster.Kill(nodes...)
-	for _, node := range nodes {
-		node.WipeDisk()
-	}
-	cluster.Launch(nodes...)
-	return func() {
-		s.repeatCommand("admin", "recover", "--yes")
-		s.repeatCommand("admin", "resume", "compaction")
-	}
 }
 
 func (s *schedule) fillAllDisks(*Fault) func() {

@@ -17,13 +17,30 @@ const (
 	// as lost, whatever error the cluster gives.
 	auditTimeout       = 30 * time.Second
 	auditRetryInterval = 100 * time.Millisecond
+	// deleteRemedy is in each 503 that only a delete of its id ends.
+	deleteRemedy = "smalti rm"
 )
 
 // Audit reads every file that the scenarios ever sent, deleted or not, and the live
 // files and a sample of the deleted ones of the bulk load, from each replica.
 // Every node must be up. The answers go to the history; Audit
 // itself fails only if some replica gives no definite answer.
-func (w *Workload) Audit() error {
+func (w *Workload) Audit() error { return w.auditFiles(func(*file) bool { return true }) }
+
+// AuditIDs is Audit for the files with the volumes and keys of ids.
+func (w *Workload) AuditIDs(ids []string) error {
+	isListed := map[[2]uint64]bool{}
+	for _, id := range ids {
+		f, err := parseFile(id)
+		if err != nil {
+			return err
+		}
+		isListed[[2]uint64{uint64(f.volume), f.key}] = true
+	}
+	return w.auditFiles(func(f *file) bool { return isListed[[2]uint64{uint64(f.volume), f.key}] })
+}
+
+func (w *Workload) auditFiles(isSelected func(*file) bool) error {
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(w.getAuditConcurrency())
 	for _, table := range w.listTables() {
@@ -31,6 +48,9 @@ func (w *Workload) Audit() error {
 		for _, f := range table.listFiles() {
 			if ctx.Err() != nil {
 				break
+			}
+			if !isSelected(f) {
+				continue
 			}
 			s := w.newScenario()
 			s.files = table
@@ -62,14 +82,26 @@ func (w *Workload) getAuditConcurrency() int {
 func (s *scenario) auditFile(f *file) error {
 	deadline := time.Now().Add(auditTimeout)
 	for _, address := range s.findReplicas(f) {
-		for !s.http.read(address, f, byteRange{}).IsDefinite() {
+		for start := s.Recorder.Now(); !s.http.read(address, f, byteRange{}).IsDefinite(); start = s.Recorder.Now() {
 			if time.Now().After(deadline) {
 				return fmt.Errorf("%s gave no definite answer for %s in %v", address, f.id, auditTimeout)
+			}
+			if f.awaitsDelete.Load() && !f.isDeleting.Load() {
+				s.deleteUndecidedFile(address, f, start)
 			}
 			time.Sleep(auditRetryInterval)
 		}
 	}
 	return nil
+}
+
+// deleteUndecidedFile ends the 503 that a failed upload can get after a restart of a majority or a rebuild. It
+// records the read that began at start as a 404, so the check reports a lost file if any answer has shown f as saved.
+func (s *scenario) deleteUndecidedFile(address string, f *file, start time.Duration) {
+	read := f.newOperation(history.Read)
+	read.Node, read.Outcome, read.Start, read.End = s.Recorder.IdentifyNode(address), history.NotFound, start, s.Recorder.Now()
+	s.Recorder.Record(read, "503 until the id is deleted")
+	s.http.delete(address, f)
 }
 
 // DeleteFiles deletes random files until at most liveBytes remain.

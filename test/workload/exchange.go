@@ -163,6 +163,9 @@ func (d *httpDriver) sendOnce(address string, e exchange) (outcome history.Outco
 	if response.StatusCode == http.StatusInsufficientStorage || operation.Outcome == history.Refused && bytes.Contains(body, []byte("assign a new")) {
 		operation.Flags |= history.Excused
 	}
+	if e.file != nil && operation.Kind == history.Read {
+		e.file.awaitsDelete.Store(operation.Outcome == history.Refused && bytes.Contains(body, []byte(deleteRemedy)))
+	}
 	d.recorder.Record(*operation, describeAnswer(&e, response.StatusCode, body))
 	return operation.Outcome, location
 }

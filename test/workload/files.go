@@ -29,6 +29,8 @@ type file struct {
 	// there is none, and otherwise that of content.
 	otherContent content
 	isDeleting   atomic.Bool
+	// awaitsDelete is set if the last read over HTTP got a 503 with deleteRemedy.
+	awaitsDelete atomic.Bool
 }
 
 func (f *file) newOperation(kind history.Kind) history.Operation {

@@ -113,6 +113,12 @@ func (s *scenario) deleteAtOldCluster(old OldCluster) {
 	runConcurrently(func() { s.readEveryReplica(f) }, s.newLookup(f))
 }
 
+// BeginImportSuspension must precede a rebuild of the metadata.
+func (w *Workload) BeginImportSuspension() { w.suspensionEnd.Store(int64(history.Never)) }
+
+// EndImportSuspension follows "admin accept-loss --imports".
+func (w *Workload) EndImportSuspension() { w.suspensionEnd.Store(int64(w.Recorder.Now())) }
+
 // probeCookie reads and deletes an old file with a wrong cookie. If that delete
 // takes effect, whatever its answer, a later read reports a lost file.
 func (s *scenario) probeCookie() {
@@ -128,10 +134,18 @@ func (s *scenario) probeCookie() {
 	if strings.HasSuffix(f.id, lastDigit) {
 		lastDigit = "1"
 	}
+	_, isImported := s.importTimes.Load(f.volume)
 	for _, method := range []string{http.MethodGet, http.MethodDelete} {
 		s.http.send(s.pickAddress(s.findReplicas(f)), exchange{
 			operation: history.Operation{Kind: history.ProbeAccess},
 			method:    method, path: "/" + prefix + lastDigit, outcomes: accessOutcomes,
+			parseSuccess: func(operation *history.Operation, _ *http.Response, _ []byte) error {
+				// A suspended import cannot check the cookie. It records the delete for that cookie only.
+				if method == http.MethodDelete && !isImported && operation.Start < time.Duration(s.suspensionEnd.Load()) {
+					operation.Outcome = history.Refused
+				}
+				return nil
+			},
 		})
 	}
 	s.readEveryReplica(f)

@@ -95,6 +95,8 @@ type Workload struct {
 	hasProbes     atomic.Bool
 	// importTimes maps an old volume's id to the end of its import.
 	importTimes sync.Map
+	// suspensionEnd is the time on the Recorder at which the import was last resumed.
+	suspensionEnd atomic.Int64
 }
 
 // New returns an idle workload, which the caller must close.
