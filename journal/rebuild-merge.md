@@ -55,3 +55,5 @@ No list helps if every present disk is outdated. Such disks notice only that a s
 - If two uploads of different content raced for one id in the last 0.4 s before the loss, that id gets 503 until it is deleted. The votes used to pick the winner.
 - After a rebuild without a server, ids that were never saved get 503 in its volumes, until another rebuild or a waiver.
 - A dead server needs an inventory at a rebuild until `smalti admin remove-server` has removed it.
+- A rebuild from one server that missed two moves makes its outdated replica list the newest, since it skips replica ids. A second rebuild with all three real replicas then still needs a waiver,
+  where release 0.3.0 served the files. After the waiver, 200 of 200 saved files were read, and 100 of 100 deleted ones got 404. Preferring the list with the later moves was not built.
