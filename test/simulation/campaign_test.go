@@ -67,8 +67,10 @@ func TestReplay(t *testing.T) {
 }
 
 // runSeedProcess returns an error with an excerpt of the output if the seed fails.
-func runSeedProcess(binary string, seed uint64) (outcome result, err error) {
-	output, err := newSeedCommand(binary, seed, seedTimeout).CombinedOutput()
+func runSeedProcess(binary string, seed uint64, environment ...string) (outcome result, err error) {
+	command := newSeedCommand(binary, seed, seedTimeout)
+	command.Env = append(command.Env, environment...)
+	output, err := command.CombinedOutput()
 	if err != nil {
 		if *outputDirectory != "" {
 			err = errors.Join(err, os.WriteFile(filepath.Join(*outputDirectory, fmt.Sprint(seed, ".log")), output, 0o600))
@@ -135,8 +137,9 @@ func TestCampaign(t *testing.T) {
 	}
 }
 
+// checkReplay changes the times of the collections, and so the addresses of objects.
 func checkReplay(binary string, seed, expectedTrace uint64) error {
-	replayed, err := runSeedProcess(binary, seed)
+	replayed, err := runSeedProcess(binary, seed, "GOGC=130")
 	if err != nil || replayed.Trace != expectedTrace {
 		return errors.Join(fmt.Errorf("a replay has the trace %x, expected %x", replayed.Trace, expectedTrace), err)
 	}

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/test/oldvolume"
@@ -34,7 +37,8 @@ type oldVolume struct {
 
 func (s *simulation) startOldCluster() {
 	// The importer stores the path, whose length must therefore be the same in every run.
-	directory := s.t.TempDir() + "/old"
+	directory, err := filepath.Abs("old")
+	require.NoError(s.t, err)
 	s.old = &oldCluster{directory: directory + strings.Repeat("_", max(0, 200-len(directory))), storedFiles: map[fileKey]*file{}}
 	endpoint := s.network.Listen(oldClusterAddress)
 	harness.RedirectDials(endpoint)

@@ -23,12 +23,15 @@ var runtimeEdits = []overlay.Edit{
 	{Path: "rand.go", Original: "globalRand.state.Init(*seed)", Replacement: "globalRand.state.Init([32]byte{})"},
 	insertAfter("rand.go", "func rand() uint64 {", "if getg().bubble != nil { return drawInBubble() }"),
 	{Path: "select.go", Original: "cheaprandn(", Replacement: "randn("},
-	{Path: "time.go", Original: "t.rand = cheaprand()", Replacement: "t.rand = uint32(drawInBubble())"},
+	// A select adds its timers to the heap in the order of their addresses, so the draw that breaks ties must precede that.
+	{Path: "time.go", Original: "t.rand = cheaprand()"},
+	insertAfter("time.go", "t := new(timeTimer)", "; t.rand = uint32(rand())"),
 	{Path: "alg.go", Original: "useAeshash = true", Replacement: "hashkey = [4]uintptr{0xa0761d6478bd642f, 0xe7037ed1a0b428db, 0x8ebc6af09c88c6e3, 0x589965cc75374cc3}"},
 	{Path: "hash64.go", Original: "a := r8(p)", Replacement: "a := readHashedWord(p)"},
 
 	{Path: "mgc.go", Original: "stwSwept = gcSweep(", Replacement: "removeDeadIdentities(); stwSwept = gcSweep("},
 	{Path: "mgc.go", Original: "if poolcleanup != nil {", Replacement: "if false {"},
+	insertAfter("mcleanup.go", "func AddCleanup[T, S any](ptr *T, cleanup func(S), arg S) Cleanup {", "if getg().bubble != nil { return Cleanup{} }"),
 	insertAfter("sema.go", "func internal_sync_nanotime() int64 {", "if true { return 1 }"), // No mutex enters starvation mode.
 	insertAfter("proc.go", "const haveSysmon =", "false &&"),
 
