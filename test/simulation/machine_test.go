@@ -51,12 +51,14 @@ type process struct {
 	terminate  context.CancelFunc
 	exited     chan struct{}
 	pauseCount int
+	// lastPauseTime is the last start or end of a pause, or the time of the crash.
+	lastPauseTime time.Duration
 	// exitError is why the node last exited by itself.
 	exitError atomic.Pointer[error]
 }
 
 func (p *process) addPauseCount(delta int) {
-	p.pauseCount += delta
+	p.pauseCount, p.lastPauseTime = p.pauseCount+delta, harness.GetElapsed()
 	p.SetPaused(p.pauseCount > 0)
 }
 
