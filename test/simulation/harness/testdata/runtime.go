@@ -53,8 +53,9 @@ func enqueueInBubble(gp *g) bool {
 func dequeueInBubble() *g {
 	for queue := &bubbleQueue; queue.current == 0 && queue.head != queue.tail; {
 		first := &queue.ring[queue.head%bubbleQueueSize]
-		if random := drawInBubble(); random%8 == 0 {
-			other := &queue.ring[(queue.head+uint32(random>>32)%(queue.tail-queue.head))%bubbleQueueSize]
+		// The root goroutine also wakes, alone, for stopped timers. Their number depends on addresses, so that must draw nothing.
+		if length := queue.tail - queue.head; length > 1 && drawInBubble()%8 == 0 {
+			other := &queue.ring[(queue.head+uint32(drawInBubble())%length)%bubbleQueueSize]
 			*first, *other = *other, *first
 		}
 		gp := first.ptr()
