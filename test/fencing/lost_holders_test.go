@@ -6,7 +6,36 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
+
+func (c *cluster) listFilesWithoutHolder() (ids []string) {
+	page, err := protocol.ListFiles.Call(c.t.Context(), c.admin, &protocol.ListFilesRequest{OmitsHeldFiles: true})
+	require.NoError(c.t, err)
+	for _, listed := range page.Volumes {
+		for index, key := range listed.Keys {
+			ids = append(ids, fileid.ID{Volume: listed.Volume, BaseKey: key, BatchCount: 1, MAC: listed.Macs[index]}.String())
+		}
+	}
+	return ids
+}
+
+func TestFailedUploadsThatARebuildLeavesUndecidedAreListed(t *testing.T) {
+	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
+		c.saveFiles(1)
+		id := c.assign()
+		c.network.cut(servers[0].endpoint, servers[1].endpoint, servers[2].endpoint)
+		c.network.cut(servers[1].endpoint, servers[2].endpoint)
+		for _, s := range servers[:2] {
+			c.expect(http.StatusServiceUnavailable, http.MethodPut, s, id, s.address)
+		}
+		require.Equal(c.t, []string{id}, c.recoverAfterPowerLoss().UndecidedIds)
+		time.Sleep(repairTime)
+		require.Equal(c.t, []string{id}, c.listFilesWithoutHolder())
+	})
+}
 
 func TestFileWhoseHoldersAreLostNamesTheCommandsThatEndItsRefusal(t *testing.T) {
 	simulate(t, 1, threeServers, func(c *cluster, servers []*server) {
@@ -17,10 +46,13 @@ func TestFileWhoseHoldersAreLostNamesTheCommandsThatEndItsRefusal(t *testing.T) 
 		survivor := c.startReady(servers[2].address, disks...)
 		require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodGet, survivor, lostID, ""), "smalti admin accept-loss")
 
+		require.Empty(c.t, c.listFilesWithoutHolder(), "the holders are not declared lost")
 		c.acceptLoss(lostID)
+		require.Equal(c.t, []string{lostID}, c.listFilesWithoutHolder())
 		require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodGet, survivor, lostID, ""), "smalti rm")
 
 		require.Contains(c.t, c.expect(http.StatusServiceUnavailable, http.MethodDelete, survivor, lostID, ""), "the file is deleted")
+		require.Empty(c.t, c.listFilesWithoutHolder())
 		c.startReady(c.newAddress(), newDisk())
 		c.startReady(c.newAddress(), newDisk())
 		time.Sleep(time.Second)

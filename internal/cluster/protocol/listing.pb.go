@@ -27,9 +27,11 @@ const (
 type ListFilesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first file to consider, as volume<<32 | key.
-	Start         uint64 `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Start uint64 `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Of ListFiles: omit the files that a replica is known to hold, unless its disk is declared lost.
+	OmitsHeldFiles bool `protobuf:"varint,2,opt,name=omits_held_files,json=omitsHeldFiles,proto3" json:"omits_held_files,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListFilesRequest) Reset() {
@@ -69,6 +71,13 @@ func (x *ListFilesRequest) GetStart() uint64 {
 	return 0
 }
 
+func (x *ListFilesRequest) GetOmitsHeldFiles() bool {
+	if x != nil {
+		return x.OmitsHeldFiles
+	}
+	return false
+}
+
 type ListFilesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Volumes []*ListedFiles         `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
@@ -81,9 +90,11 @@ type ListFilesResponse struct {
 	// Of ListFiles: the metadata may lack whole volumes.
 	MayLackVolumes bool `protobuf:"varint,15,opt,name=may_lack_volumes,json=mayLackVolumes,proto3" json:"may_lack_volumes,omitempty"`
 	// Of ListFiles: the listed ids that a diverged history has deleted, and whose reads get 503.
-	DisputedIds   []string `protobuf:"bytes,16,rep,name=disputed_ids,json=disputedIds,proto3" json:"disputed_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DisputedIds []string `protobuf:"bytes,16,rep,name=disputed_ids,json=disputedIds,proto3" json:"disputed_ids,omitempty"`
+	// As in the request. Release 0.3.0 ignores that field, and lists every file.
+	OmitsHeldFiles bool `protobuf:"varint,17,opt,name=omits_held_files,json=omitsHeldFiles,proto3" json:"omits_held_files,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListFilesResponse) Reset() {
@@ -156,6 +167,13 @@ func (x *ListFilesResponse) GetDisputedIds() []string {
 		return x.DisputedIds
 	}
 	return nil
+}
+
+func (x *ListFilesResponse) GetOmitsHeldFiles() bool {
+	if x != nil {
+		return x.OmitsHeldFiles
+	}
+	return false
 }
 
 // ListedFiles are the ids of single files: each has the batch count 1. The arrays are parallel.
@@ -268,9 +286,10 @@ var File_internal_cluster_protocol_listing_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_protocol_listing_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/protocol/listing.proto\x12\x0fsmalti.protocol\"(\n" +
+	"'internal/cluster/protocol/listing.proto\x12\x0fsmalti.protocol\"R\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\x06R\x05start\"\x8b\x02\n" +
+	"\x05start\x18\x01 \x01(\x06R\x05start\x12(\n" +
+	"\x10omits_held_files\x18\x02 \x01(\bR\x0eomitsHeldFiles\"\xb5\x02\n" +
 	"\x11ListFilesResponse\x126\n" +
 	"\avolumes\x18\x01 \x03(\v2\x1c.smalti.protocol.ListedFilesR\avolumes\x12\x1d\n" +
 	"\n" +
@@ -278,7 +297,8 @@ const file_internal_cluster_protocol_listing_proto_rawDesc = "" +
 	"\x0eabsent_servers\x18\r \x03(\tR\rabsentServers\x12+\n" +
 	"\x11uncertain_volumes\x18\x0e \x03(\rR\x10uncertainVolumes\x12(\n" +
 	"\x10may_lack_volumes\x18\x0f \x01(\bR\x0emayLackVolumes\x12!\n" +
-	"\fdisputed_ids\x18\x10 \x03(\tR\vdisputedIds\"M\n" +
+	"\fdisputed_ids\x18\x10 \x03(\tR\vdisputedIds\x12(\n" +
+	"\x10omits_held_files\x18\x11 \x01(\bR\x0eomitsHeldFiles\"M\n" +
 	"\vListedFiles\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\rR\x04keys\x12\x12\n" +

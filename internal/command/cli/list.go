@@ -18,7 +18,8 @@ import (
 type ListCommand struct {
 	Except          []string `env:"-" sep:"none" type:"rawpath" placeholder:"FILE" help:"Omit the files whose ids, in any spelling or column, are in this list; - is standard input. It may be repeated, and needs --candidates."`
 	Candidates      string   `env:"-" type:"rawpath" placeholder:"FILE" help:"List only the files in this output of an earlier ls, which has ended before the export of the --except lists began."`
-	Uncommitted     bool     `env:"-" help:"List instead what failed uploads have left in sealed volumes. It gets 404, and keeps its space until it is deleted."`
+	Uncommitted     bool     `env:"-" xor:"kind" help:"List instead what failed uploads have left in sealed volumes. It gets 404, and keeps its space until it is deleted."`
+	WithoutHolder   bool     `env:"-" xor:"kind" help:"List only the files of which no replica has a proven copy, apart from disks that are declared lost. Imported files are omitted."`
 	AllowIncomplete bool     `env:"-" help:"Exit with 0 although the list may lack files."`
 	config.Connection
 }
@@ -60,7 +61,7 @@ func (c *ListCommand) Run(ctx context.Context) error {
 	}
 	gaps := listGaps{}
 	switch {
-	case c.Uncommitted:
+	case c.Uncommitted, c.WithoutHolder:
 	case len(c.Except) > 0 && len(listing.Imports) > 0 && !listing.Settings.IsFinished:
 		fmt.Fprintln(os.Stderr, `Imported files are omitted until "smalti admin finish-import": any of them may be a chunk of a file that is not imported yet.`)
 	default:
@@ -82,10 +83,13 @@ func (c *ListCommand) listNativeFiles(ctx context.Context, s *session, filter li
 		procedure = protocol.ListUncommittedFiles
 	}
 	var text []byte
-	for request := new(protocol.ListFilesRequest); ; text = text[:0] {
+	for request := (&protocol.ListFilesRequest{OmitsHeldFiles: c.WithoutHolder}); ; text = text[:0] {
 		page, err := callProcedure(ctx, s, procedure, request)
 		if err != nil {
 			return err
+		}
+		if page.OmitsHeldFiles != request.OmitsHeldFiles {
+			return errors.New("--without-holder needs this release on every metadata node")
 		}
 		gaps.addPage(page)
 		for _, listed := range page.Volumes {

@@ -16,7 +16,11 @@ func (c *Controller) listFiles(ctx context.Context, request *protocol.ListFilesR
 		return nil, err
 	}
 	startVolume, startKey := protocol.UnpackFile(request.Start)
-	response, remainingCount := new(protocol.ListFilesResponse), filePageSize
+	response, remainingCount := &protocol.ListFilesResponse{OmitsHeldFiles: request.OmitsHeldFiles}, filePageSize
+	listKeys := c.state.ListLiveKeys
+	if request.OmitsHeldFiles {
+		listKeys = c.state.ListKeysWithoutHolder
+	}
 	volumes := c.state.ListVolumes(max(startVolume, 1)-1, volumePageSize)
 	response.MayLackVolumes = c.state.HasUnseenVolumes() || c.config.IsHistoryConfirmed != nil && !c.config.IsHistoryConfirmed()
 	for _, volume := range volumes {
@@ -29,7 +33,7 @@ func (c *Controller) listFiles(ctx context.Context, request *protocol.ListFilesR
 		if volume.ID != startVolume {
 			startKey = 0
 		}
-		keys := c.state.ListLiveKeys(volume.ID, startKey, remainingCount)
+		keys := listKeys(volume.ID, startKey, remainingCount)
 		if len(keys) == 0 {
 			continue
 		}

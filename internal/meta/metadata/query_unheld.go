@@ -3,6 +3,7 @@ package metadata
 import (
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // UnheldFiles are the keys of the live files that a replica was not known to hold at one instant, as
@@ -21,6 +22,31 @@ func (s *State) ListUnheldFiles(volumeID, replica uint32) (files UnheldFiles) {
 		files.setWord(wordIndex, word)
 	}
 	return files
+}
+
+// ListKeysWithoutHolder is ListLiveKeys for the files that no replica is known to hold, apart from those on lost disks.
+func (s *State) ListKeysWithoutHolder(volumeID, firstKey uint32, limit int) (keys []uint32) {
+	volume := s.Volume(volumeID)
+	if volume == nil {
+		return nil
+	}
+	survivors := slices.DeleteFunc(slices.Clone(volume.Replicas), func(replica ReplicaPlacement) bool { return s.IsDiskLost(replica.Server, replica.Disk) })
+	if len(survivors) == 0 {
+		return s.ListLiveKeys(volumeID, firstKey, limit)
+	}
+	files := s.ListUnheldFiles(volumeID, survivors[0].ID)
+	for _, replica := range survivors[1:] {
+		files = files.Intersect(s.ListUnheldFiles(volumeID, replica.ID))
+	}
+	for wordIndex, word := range files {
+		for ; word != 0; word &= word - 1 {
+			if key := wordIndex*keysPerWord + uint32(bits.TrailingZeros64(word)); key >= firstKey {
+				keys = append(keys, key)
+			}
+		}
+	}
+	slices.Sort(keys)
+	return keys[:min(len(keys), limit)]
 }
 
 // CountUnheldFiles returns the number of live files that a replica is not known

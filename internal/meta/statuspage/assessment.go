@@ -104,7 +104,8 @@ func assessUploads(storage *protocol.ClusterStatus, probeResults []error) Verdic
 
 func assessReads(storage *protocol.ClusterStatus) Verdict {
 	if volumeCount := storage.Redundancy.GetNoCopyVolumeCount(); volumeCount > 0 {
-		return newVerdict(LevelFailing, "failing for files in %s with no complete, available replica", countVolumes(volumeCount))
+		return newVerdict(LevelFailing, "failing for files in %s with no complete, available replica; start the absent servers, or see smalti ls --without-holder and docs/confirmation.md",
+			countVolumes(volumeCount))
 	}
 	if storage.AreImportsBlocked {
 		return newVerdict(LevelFailing, "refused in the reserved volumes that are not switched, since the import is suspended: "+importphase.Remedy)
