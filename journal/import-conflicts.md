@@ -10,7 +10,7 @@ and could undo an acknowledged request. Its history had four maps for that (`Abs
 The history has one map: how each replica differs from the imported map. The map changes for four reasons only.
 
 1. The key is new. Its bytes are kept, and the vacuumed replicas that lack it get a difference.
-2. Neither replica was vacuumed, one has higher counts, and the append times do not dispute that.
+2. Before the cutover, neither replica was vacuumed, one has higher counts, and the append times do not dispute that. This only copies the likely result early: the other replica remains a difference.
 3. All replicas have the same new result, and show a sign of a later request.
 4. The operator has chosen, with `--live-ids` or `--prefer-replica`.
 
@@ -51,4 +51,6 @@ and that the flags end every conflict. 3,928 executions found nothing. It is not
 - Each request that failed on some replicas is a refusal after the next vacuum. How many a real cluster has is unmeasured.
 - After a killed pass, the other hosts verify that volume again.
 - A delete leaves no tombstone on a replica that lacks the file. If the only replica with the file loses the delete, no disk shows it.
-- Without a vacuum, a replica with more failed requests than lost ones, and a clock that is ahead, still wins by its counts.
+- Counts decided between unvacuumed replicas at first. But X, F, G beats X, Y although F and G failed and Y was acknowledged, if the first clock is ahead. So each failed overwrite or delete is a refusal now.
+  Finding Y among the other replica's superseded needles would spare some of those, but a stamp has no room for a history, and tombstones have no identity. Counts still decide for a key whose entry is visibly damaged, or one flipped bit would stop the import.
+- An unvacuumed replica that never had a key opposes no file. Refusing that too would close the limit above, at one refusal for each upload that failed or was lost on one replica.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -201,7 +202,10 @@ func testDifferingReplicas(t *testing.T, s *site) {
 		a.Delete(5)
 		b.Delete(5)
 		expected[put(5, "rewritten", a)] = "rewritten"
-		return expected, nil
+		liveIDs := slices.DeleteFunc(slices.Collect(maps.Keys(expected)), func(id string) bool { return expected[id] == notFound })
+		host, err := os.Hostname()
+		require.NoError(t, err)
+		return expected, []string{"--live-ids", writeLiveIDs(t, liveIDs...), "--prefer-replica", host + ":" + b.directory}
 	})
 }
 
@@ -443,7 +447,8 @@ func TestForwardedVolumeSwitchesAfterItsLastReadOnlyReplica(t *testing.T) {
 	requireState(importer.StateCopied, false, 0, a.directory)
 	b.Delete(2)
 	b.MarkReadOnly()
-	requireState(importer.StateSwitched, true, 0, b.directory)
+	requireState(importer.StateCopied, false, cli.ExitRefused, b.directory)
+	requireState(importer.StateSwitched, true, 0, b.directory, "--live-ids", writeLiveIDs(t, kept))
 	requireState(importer.StateSwitched, true, 0, a.directory)
 	s.requireFiles(t, map[string]string{kept: "kept", deleted: notFound})
 

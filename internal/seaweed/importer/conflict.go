@@ -42,6 +42,8 @@ const (
 type difference struct {
 	observation
 	State differenceState `json:",omitempty"`
+	// hasDamagedEntry is set in a comparison, from history.DamagedKeys.
+	hasDamagedEntry bool
 }
 
 // census says which replicas speak for a volume.
@@ -95,6 +97,8 @@ func (c comparison) listOpponents() []string {
 			return d.State == overruled
 		case isHeldLost && (!d.isListed() || d.mayFollow(c.held.stamp)):
 			return false // The held counts may include the failed requests of a replaced replica.
+		case d.isListed() && !d.hasDamagedEntry:
+			return false // Higher counts may be those of failed requests, in a replica that has lost the request of d.
 		}
 		for _, other := range c.differences {
 			if d.precedes(other.stamp) {

@@ -9,8 +9,8 @@ import (
 	"github.com/mosaic-lens/smalti/internal/seaweed/importclient"
 )
 
-// A pass records where its replica differs from the map, and changes the map only for a new key, a request that
-// provably follows the held one, a result that all replicas have, or a choice of the operator.
+// A pass records where its replica differs from the map, and changes the map only for a new key, a result that all replicas have,
+// or a choice of the operator. Before the cutover it also copies a likely later request, which the other replicas must then confirm.
 
 // startReplica precedes the reading of r, which records all its differences again.
 func (p *pass) startReplica(r replica) {
@@ -65,13 +65,15 @@ func (p *pass) recordDifference(replicaName string, key uint64, held heldVersion
 		d.State = previous.State
 	}
 	p.history.setDifference(replicaName, key, d)
-	return d.State == chosen || d.State == undecided && held.precedes(observed.stamp) || p.compareKey(key, held).isUnanimous(observed.getResult())
+	isProvisional := d.State == undecided && held.precedes(observed.stamp) && (!held.isListed() || !p.session.IsSwitched())
+	return d.State == chosen || isProvisional || p.compareKey(key, held).isUnanimous(observed.getResult())
 }
 
 func (p *pass) compareKey(key uint64, held heldVersion) comparison {
 	c := comparison{census: p.census, held: held.observation, differences: map[string]difference{}}
 	for name, differences := range p.history.Differences {
 		if d, differs := differences[key]; differs && d.State != outdated {
+			d.hasDamagedEntry = slices.Contains(p.history.DamagedKeys[key], name)
 			c.differences[name] = d
 		}
 	}
@@ -104,11 +106,11 @@ func (p *pass) recordChange(key uint64, previous heldVersion, current result, so
 		case !isSettled && state != overruled || differs && !isObserved:
 			h.setDifference(name, key, difference{State: outdated})
 		case differs:
-			h.setDifference(name, key, difference{d.observation, state})
+			h.setDifference(name, key, difference{observation: d.observation, State: state})
 		default:
 			agreeing := previous.observation
 			agreeing.Revision, agreeing.IsInferred = record.Revision, false
-			h.setDifference(name, key, difference{agreeing, state})
+			h.setDifference(name, key, difference{observation: agreeing, State: state})
 		}
 	}
 }

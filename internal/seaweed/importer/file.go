@@ -54,7 +54,7 @@ func (p *pass) importEntry(ctx context.Context, r replica, run *format.Run, entr
 	isDelete := entry.IsDeleted() || err == nil && f.isExpired()
 	switch conflict := format.FindKeyConflict(err); {
 	case conflict != nil:
-		p.addKeyConflict(keyConflict{entry: entry, header: conflict, version: f.version, subject: f.subject})
+		p.addKeyConflict(f.replicaName, keyConflict{entry: entry, header: conflict, version: f.version, subject: f.subject})
 		return nil
 	case entry.IsSuperseded:
 		return nil

@@ -28,6 +28,8 @@ type history struct {
 	Votes map[uint64]map[string]vote `json:"votes,omitempty"`
 	// Differences has, for each replica, the keys in which it differs from the map.
 	Differences map[string]map[uint64]difference `json:"differences"`
+	// DamagedKeys has, by key, the replicas in which a damaged index entry or needle hides a request.
+	DamagedKeys map[uint64][]string `json:"damagedKeys,omitempty"`
 	// OnlyDirectoryID, unless empty, is the UUID of the directory from which all passes have read.
 	OnlyDirectoryID string `json:"onlyDirectoryId,omitempty"`
 	// IsVerified is set once all replicas were final, or the operator has switched the volume without the others.
@@ -52,7 +54,7 @@ type vacuum struct {
 }
 
 func decodeHistory(encoded []byte, collection string) (history, error) {
-	h := history{Collection: collection, Replicas: map[string]replicaRecord{}, Votes: map[uint64]map[string]vote{}}
+	h := history{Collection: collection, Replicas: map[string]replicaRecord{}, Votes: map[uint64]map[string]vote{}, DamagedKeys: map[uint64][]string{}}
 	if len(encoded) > 0 {
 		if err := json.Unmarshal(encoded, &h); err != nil {
 			return h, fmt.Errorf("decode the history of the import: %w", err)

@@ -101,3 +101,21 @@ func TestPassesOfAnEarlierReleaseAreRepeated(t *testing.T) {
 	require.False(t, v.isComplete)
 	require.Equal(t, 2, v.runPass(1).RefusedCount)
 }
+
+func TestFailedRequestsHideNoLostOneWithoutAVacuum(t *testing.T) {
+	for firstIndex := range 2 {
+		v := createVolume(t, 1, func(index int, replica *oldvolume.Volume) {
+			if putAt(replica, "first", time.Now()); index == 0 {
+				putAt(replica, "acknowledged", time.Now())
+			} else {
+				putAt(replica, "failed", time.Now().Add(time.Hour))
+				putAt(replica, "failed again", time.Now().Add(time.Hour))
+			}
+		})
+		require.Nil(t, v.runUntilComplete(firstIndex))
+		v.options = Options{PreferredReplicas: []string{"a"}}
+		require.Len(t, v.runUntilComplete(firstIndex), 1)
+		held, _ := v.session.Find(2)
+		require.Equal(t, crc32.Checksum([]byte("acknowledged"), castagnoli), decodeStamp(held.Stamp).Checksum)
+	}
+}

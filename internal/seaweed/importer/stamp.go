@@ -60,7 +60,7 @@ func (s stamp) hasHigherCounts(other stamp) bool {
 		cmp.Or(cmp.Compare(s.DeleteCount, other.DeleteCount), cmp.Compare(s.WriteCount, other.WriteCount)) > 0
 }
 
-// precedes reports whether the replica of s has provably missed the request of later.
+// precedes reports whether the replica of s appears to have missed the request of later. If s is listed, failed and lost requests can give that appearance.
 func (s stamp) precedes(later stamp) bool {
 	if s.Revision > 0 || s.IsInferred || !later.isListed() {
 		return false

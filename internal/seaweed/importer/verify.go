@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
 	"github.com/mosaic-lens/smalti/internal/seaweed/format"
@@ -120,10 +121,15 @@ type keyConflict struct {
 	subject Warning
 }
 
-func (p *pass) addKeyConflict(conflict keyConflict) {
+func (p *pass) addKeyConflict(replicaName string, conflict keyConflict) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.keyConflicts = append(p.keyConflicts, conflict)
+	for _, key := range []uint64{conflict.entry.Key, conflict.header.Key} {
+		if names := p.history.DamagedKeys[key]; !slices.Contains(names, replicaName) && len(p.history.DamagedKeys) < maxVotedKeyCount {
+			p.history.DamagedKeys[key] = append(names, replicaName)
+		}
+	}
 }
 
 // resolveKeyConflicts returns a warning for each entry whose request the map has from elsewhere, and refuses the others.
