@@ -128,7 +128,7 @@ type ImportState struct {
 	// The file that has the map, as part<<32 | key, and the number of maps so far.
 	MapFile    uint64 `protobuf:"fixed64,6,opt,name=map_file,json=mapFile,proto3" json:"map_file,omitempty"`
 	MapVersion uint64 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// The map, and no longer the old cluster, decides which files exist. It is never cleared.
+	// The map, and no longer the old cluster, decides which files exist. Only the waiver of a lost map clears it.
 	IsSwitched bool `protobuf:"varint,8,opt,name=is_switched,json=isSwitched,proto3" json:"is_switched,omitempty"`
 	// The files that were deleted before the switch, or before they were imported, except those in archives.
 	// They are deleted, whatever the map says. The arrays are parallel.

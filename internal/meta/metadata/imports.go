@@ -110,7 +110,7 @@ func (s *State) DescribeImport(source uint32) (response *protocol.LookupImportRe
 		// A rebuild by release 0.3.0 did not always suspend the import. A declaration marks all ranges, and the first is from the rebuild.
 		response.MayHaveAbsentParts = isSuspended || !s.HasDeclaredLoss() && len(unknown) > 0 && !unknown[0].IsLost
 	} else {
-		response.MayHaveAbsentParts = isSuspended && !state.GetIsSwitched()
+		response.MayHaveAbsentParts = isSuspended && (!state.GetIsSwitched() || isMapLost(state, parts))
 	}
 	var mainFileCount uint32
 	for _, part := range parts {

@@ -59,6 +59,11 @@ func (t transition) configureImports(command *ConfigureImports) error {
 	}
 	switch end := request.GetEndReserved(); {
 	case request.EndReserved == nil || previous != nil && end == previous.EndReserved:
+		if previous.GetIsSuspended() && !settings.IsSuspended {
+			for _, source := range t.listLostMaps() {
+				t.discardMap(t.getImport(source))
+			}
+		}
 		t.importSettings.Store(settings)
 	case previous != nil:
 		return newInvalidError("the ids from %d to %d are already reserved, and a cluster has one such range", previous.FirstReserved, previous.EndReserved-1)

@@ -1,11 +1,13 @@
 package metadata
 
 import (
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mosaic-lens/smalti/internal/cluster/importphase"
+	"github.com/mosaic-lens/smalti/internal/cluster/protocol"
 )
 
 func (t transition) areAllDisksLost(volume *Volume) bool {
@@ -15,7 +17,7 @@ func (t transition) areAllDisksLost(volume *Volume) bool {
 // publishImportLoss is publishVolume for an operator's waiver of an import volume or archive. next is nil if that drops it.
 func (t transition) publishImportLoss(previous, next *Volume) {
 	source := previous.Import.Source
-	if _, parts := t.getImport(source); next == nil && (previous.Import.IsArchive || len(parts) == 1) {
+	if state, parts := t.getImport(source); next == nil && (previous.Import.IsArchive || len(parts) == 1 || state.IsSwitched && previous.hasMap(state)) {
 		// Its recorded deletes are lost, and can be repeated only after the drop.
 		t.importSettings.Store(importphase.SuspendSettings(t.importSettings.Load()))
 	}
@@ -25,7 +27,28 @@ func (t transition) publishImportLoss(previous, next *Volume) {
 		return
 	}
 	// The map may name lost files, which SeaweedFS still has. Without a map, the next pass copies them again.
+	t.discardMap(current, parts)
+}
+
+// discardMap also undoes the cutover.
+func (t transition) discardMap(current *protocol.ImportState, parts []*Volume) {
 	state := proto.CloneOf(current)
+	state.IsSwitched = false
 	state.Revision, state.MapFile, state.MapVersion, state.Session, state.Owner = state.Revision+1, 0, state.MapVersion+1, 0, ""
 	t.storeImportState(parts, state)
+}
+
+func (v *Volume) hasMap(state *protocol.ImportState) bool {
+	mapPart, _ := protocol.UnpackFile(state.MapFile)
+	return v.ID == mapPart
+}
+
+// isMapLost reports whether a volume is cut over, and none of its import volumes has its map.
+func isMapLost(state *protocol.ImportState, parts []*Volume) bool {
+	return state.GetIsSwitched() && !slices.ContainsFunc(parts, func(part *Volume) bool { return part.hasMap(state) })
+}
+
+// listLostMaps returns the reserved ids for which isMapLost holds.
+func (t transition) listLostMaps() []uint32 {
+	return slices.DeleteFunc(t.state.ListImportSources(0, math.MaxInt), func(source uint32) bool { return !isMapLost(t.getImport(source)) })
 }

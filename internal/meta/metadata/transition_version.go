@@ -63,7 +63,7 @@ func (t transition) raiseVersion(command *RaiseVersion) error {
 	if t.version.Get() < version.MinServing && version.Cluster(command.ClusterVersion) >= version.Cluster4 {
 		t.migration.Store(int32(MigrationRecord_MIGRATION_RECORD_STARTED))
 	}
-	if t.version.Get() < version.Cluster4 && version.Cluster(command.ClusterVersion) >= version.Cluster4 && t.hasUndeclaredRebuild() {
+	if t.version.Get() < version.Cluster4 && version.Cluster(command.ClusterVersion) >= version.Cluster4 && (t.hasUndeclaredRebuild() || len(t.listLostMaps()) > 0) {
 		t.importSettings.Store(importphase.SuspendSettings(t.importSettings.Load()))
 	}
 	t.version.Raise(version.Cluster(command.ClusterVersion))

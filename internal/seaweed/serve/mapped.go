@@ -23,9 +23,9 @@ var (
 	// errNotInMap is also the error for a wrong cookie, so that a read reveals nothing about the key.
 	errNotInMap = rpc.Errorf(rpc.NotFound, "the file is deleted, was never imported, or has another cookie")
 	// errMapDeleted says nothing about the file: an importer deletes a map when it has published the next.
-	errMapDeleted = rpc.Errorf(rpc.Unavailable, "the map of the imported volume is missing")
+	errMapDeleted = rpc.Errorf(rpc.Unavailable, `the map of the imported volume is missing; if this lasts, finalize any upgrade, and run "smalti admin accept-loss --imports"`)
 	// errPartUnknown says nothing about the file either: a later recovery may have found its import volume.
-	errPartUnknown = rpc.Errorf(rpc.Unavailable, "the file is in an import volume that is unavailable")
+	errPartUnknown = rpc.Errorf(rpc.Unavailable, `the file is in an import volume that is unavailable (if its disks are lost, run "smalti admin recover --declare-loss")`)
 )
 
 // mayBeOutdated reports whether err may not occur with the present state of the volume.

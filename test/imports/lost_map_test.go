@@ -1,0 +1,46 @@
+package imports
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/mosaic-lens/smalti/internal/cluster/fileid"
+	"github.com/mosaic-lens/smalti/test/cluster"
+)
+
+func TestVolumeWhoseMapIsLostCanBeImportedAgainAfterTheWaiver(t *testing.T) {
+	t.Parallel()
+	for name, isRebuilt := range map[string]bool{"dropped": false, "unknown after a rebuild": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startSiteWithServers(t, 6, "--racks=3")
+			absent, present := s.VolumeServers[:3], s.VolumeServers[3:]
+			kept, deleted := newNeedle(1, 1), newNeedle(1, 2)
+			for index, servers := range [][]*cluster.Node{present, absent} {
+				s.importFiles(1, map[fileid.Needle]string{newNeedle(1, uint64(index+1)): "content"})
+				s.sealParts(1)
+				s.movePart(s.lookUpImport(1).Parts[index].Volume, servers)
+			}
+			s.requireContent(kept, "content")
+			mapPart := s.lookUpImport(1).Parts[1].Volume
+			if cluster.Stop(absent...); isRebuilt {
+				s.rebuildMetadata()
+				s.requireRefusal(http.MethodGet, kept, "--declare-loss")
+			}
+			if s.declareLoss(); !isRebuilt {
+				s.acceptLoss(mapPart)
+			}
+			s.requireRefusal(http.MethodGet, kept, "accept-loss --imports")
+			s.RunCommand("rm", deleted.String())
+			s.startForwarding(kept, deleted)
+			s.resumeImport()
+			s.requireContent(kept, "content")
+			s.requireAbsent(deleted)
+
+			s.importFiles(1, map[fileid.Needle]string{kept: "again"})
+			s.requireContent(kept, "again")
+			s.rebuildMetadata()
+			s.requireContent(kept, "again")
+			s.requireAbsent(deleted)
+		})
+	}
+}
